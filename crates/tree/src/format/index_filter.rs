@@ -29,6 +29,9 @@ pub struct StoredIndexFilter {
     pub keys: StoredFilter,
     #[prost(message, required, tag = 6)]
     pub prefixes: StoredFilter,
+    /// Only in a hot set's copy: the file has a filter of keys, which was left out.
+    #[prost(bool, tag = 7)]
+    pub lacks_keys: bool,
 }
 
 impl StoredIndexFilter {
@@ -44,6 +47,8 @@ pub struct IndexFilter {
     pub index: Index,
     pub keys: Filter,
     pub prefixes: Filter,
+    /// The file's filter of keys was dropped, so `keys` lets everything pass.
+    pub lacks_keys: bool,
     /// Whole, unlike the bounds in the manifest.
     first_key: Vec<u8>,
     last_key: Vec<u8>,
@@ -63,6 +68,7 @@ impl IndexFilter {
             index: Index::parse(&stored.index, meta.blocks_bytes)?,
             keys: stored.keys.parse()?,
             prefixes: stored.prefixes.parse()?,
+            lacks_keys: stored.lacks_keys,
             first_key: stored.first_key,
             last_key: stored.last_key,
         })
@@ -82,6 +88,7 @@ impl IndexFilter {
             index: Bytes::copy_from_slice(self.index.entries()),
             keys: self.keys.to_stored(),
             prefixes: self.prefixes.to_stored(),
+            lacks_keys: self.lacks_keys,
         };
         let mut piece = Vec::with_capacity(meta.index_filter_bytes as usize);
         stored.append(&mut piece, meta.id().seed(meta.blocks_bytes));
@@ -90,10 +97,16 @@ impl IndexFilter {
 
     /// The same, but its filters let everything pass.
     pub fn without_filters(&self) -> Self {
+        Self { prefixes: Filter::default(), ..self.without_keys() }
+    }
+
+    /// The same with only its filter of prefixes, which is all that ranges need.
+    pub fn without_keys(&self) -> Self {
         Self {
             index: self.index.clone(),
             keys: Filter::default(),
-            prefixes: Filter::default(),
+            prefixes: self.prefixes.clone(),
+            lacks_keys: true,
             first_key: self.first_key.clone(),
             last_key: self.last_key.clone(),
         }

@@ -216,6 +216,7 @@ impl SstBuilder {
             index: self.index.finish().into(),
             keys,
             prefixes,
+            lacks_keys: false,
         };
         out.reserve_exact(stored.encoded_len() + CHECKSUM_BYTES);
         stored.append(&mut out, meta.id().seed(meta.blocks_bytes));

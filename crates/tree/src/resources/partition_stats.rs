@@ -18,6 +18,8 @@ pub struct PartitionStats {
     stripe: u64,
     /// This tree's own part of [`Counter::MissGets`].
     miss_gets: AtomicU64,
+    /// Keys are looked up, so their filters are needed, and a row that is written may be read soon.
+    pub has_gets: AtomicBool,
     pub demand: DiskDemand,
     pub skipped_tombstones: SkippedTombstones,
     /// That of the replica's current row cache. Both are replaced when an older manifest is restored.
@@ -29,7 +31,17 @@ pub struct PartitionStats {
 impl PartitionStats {
     pub fn new(counters: Arc<Counters>, stripe: u64) -> Self {
         let (miss_gets, demand, skipped_tombstones, warm_up, lost_hot_part) = Default::default();
-        Self { counters, stripe, miss_gets, demand, skipped_tombstones, warm_up, lost_hot_part }
+        let has_gets = AtomicBool::default();
+        Self {
+            counters,
+            stripe,
+            miss_gets,
+            has_gets,
+            demand,
+            skipped_tombstones,
+            warm_up,
+            lost_hot_part,
+        }
     }
 
     pub fn miss_gets(&self) -> u64 {

@@ -30,8 +30,6 @@ pub struct RowCache {
     /// has loaded, saved or given up on.
     pub(super) catch_up_lock: tokio::sync::Mutex<Option<SstId>>,
     pub warm_up: Arc<WarmUp>,
-    /// Keys are looked up, so one that is written may well be read soon.
-    pub(super) has_gets: AtomicBool,
     has_pages: AtomicBool,
     misses: Mutex<Misses>,
     /// Since the last miss.
@@ -67,7 +65,6 @@ impl RowCache {
             is_empty: true.into(),
             catch_up_lock: tokio::sync::Mutex::default(),
             warm_up: Arc::default(),
-            has_gets: AtomicBool::default(),
             has_pages: AtomicBool::default(),
             misses: Mutex::default(),
             hits: AtomicU64::default(),
@@ -76,9 +73,15 @@ impl RowCache {
     }
 
     pub fn note_get(&self) {
-        if !self.has_gets.load(Relaxed) {
-            self.has_gets.store(true, Relaxed);
+        if !self.has_gets() {
+            self.io.stats.has_gets.store(true, Relaxed);
+            // Filters of keys may have been dropped.
+            self.all.memory.index_filter_crowded.notify_one();
         }
+    }
+
+    pub(super) fn has_gets(&self) -> bool {
+        self.io.stats.has_gets.load(Relaxed)
     }
 
     pub fn note_page(&self) {
@@ -88,12 +91,12 @@ impl RowCache {
     }
 
     pub(super) fn was_read(&self) -> bool {
-        self.has_gets.load(Relaxed) || self.has_pages.load(Relaxed)
+        self.has_gets() || self.has_pages.load(Relaxed)
     }
 
     /// Whether this replica has been read, and never by range.
     pub fn has_only_gets(&self) -> bool {
-        self.has_gets.load(Relaxed) && !self.has_pages.load(Relaxed)
+        self.has_gets() && !self.has_pages.load(Relaxed)
     }
 
     /// Beside a disk cache, misses bring the file there instead.

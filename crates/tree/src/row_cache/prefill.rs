@@ -3,8 +3,8 @@
 //! A small tree is kept whole. Of a larger one it is the keys that were written last, since a stream
 //! job reads what it writes. See journal/prefill.md.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Range;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::pin::pin;
 use std::sync::Arc;
@@ -122,6 +122,8 @@ struct Selection {
     shape: Shape,
     prefix: Prefix,
     rows: BTreeMap<Key, Selected>,
+    /// For [`Shape::Keys`]: those of `rows` that an older run has too.
+    rewritten: BTreeSet<Key>,
     /// For [`Shape::Newest`]: each prefix that it has taken, and the key from which it is kept.
     starts: BTreeMap<Key, Key>,
     /// What it holds, and the most that it may.
@@ -133,9 +135,9 @@ struct Selection {
 
 impl Selection {
     fn new(prefill: &Prefill, prefix: Prefix) -> Self {
-        let (shape, room_bytes, (rows, starts)) =
+        let (shape, room_bytes, (rows, rewritten, starts)) =
             (prefill.shape, prefill.room_bytes, Default::default());
-        Self { shape, prefix, rows, starts, size_bytes: 0, room_bytes, is_full: false }
+        Self { shape, prefix, rows, rewritten, starts, size_bytes: 0, room_bytes, is_full: false }
     }
 
     fn offer(&mut self, entry: Entry<'_>, is_live: bool) {
@@ -178,6 +180,8 @@ impl Selection {
             let row = value.map(|value| (Bytes::copy_from_slice(value), entry.written));
             self.size_bytes += selected_bytes(entry.key, &row);
             self.rows.insert(Key::from_slice(entry.key), row);
+        } else if self.shape == Shape::Keys && self.rewritten.insert(Key::from_slice(entry.key)) {
+            self.size_bytes += selected_bytes(entry.key, &None);
         }
     }
 
@@ -208,16 +212,20 @@ impl Selection {
     }
 
     async fn give_to(self, version: &SuperVersion) -> bool {
-        let (origin, newest_rows) = match self.shape {
-            Shape::All => (Origin::Write, 0),
-            Shape::Keys => (Origin::Read, 0),
-            Shape::Newest(limit) => (Origin::Read, limit),
-        };
         for keys in self.known_ranges() {
             let rows = Vec::from_iter(self.rows_in(&keys).filter_map(|(key, row)| {
                 let (value, written) = row.as_ref()?;
                 Some(Record { key, value: Some(value), timestamp: *written })
             }));
+            // As at a flush, each write counts as a use. On probation, rows that are read every few
+            // seconds would be evicted before that.
+            let has_room = version.rows.all.protected_room_bytes() > 0;
+            let by_uses = |is_hot| if is_hot && has_room { Origin::HotSet } else { Origin::Read };
+            let (origin, newest_rows) = match self.shape {
+                Shape::All => (Origin::Write, 0),
+                Shape::Keys => (by_uses(self.rewritten.contains(&keys.start[..])), 0),
+                Shape::Newest(limit) => (by_uses(rows.len() > 1), limit),
+            };
             version.rows.all.make_room().await;
             let bounds = (&keys.start[..], keys.end.as_deref());
             let learn = |table: &mut SpanTable| table.learn(bounds, &rows, origin, newest_rows);

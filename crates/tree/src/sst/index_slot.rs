@@ -61,8 +61,19 @@ impl Sst {
         self.index_slot.loaded.load_full().filter(|loaded| loaded.has_filters)
     }
 
+    /// Whether it has those that its tree's reads need.
     pub fn has_filters(&self) -> bool {
-        self.index_slot.loaded.load().as_ref().is_some_and(|loaded| loaded.has_filters)
+        self.index_slot.loaded.load().as_ref().is_some_and(|loaded| {
+            loaded.has_filters && !(loaded.lacks_keys && self.io.stats.has_gets.load(Relaxed))
+        })
+    }
+
+    /// For a tree that is read only by ranges. The first get has the filter reloaded.
+    pub fn drop_key_filter(&self) {
+        let is_spare = |it: &Arc<LoadedIndex>| it.keys.slots() > 0 && it.prefixes.slots() > 0;
+        if let Some(loaded) = self.with_filters().filter(is_spare) {
+            self.cache(loaded.without_keys(), true);
+        }
     }
 
     /// Whether its index has been unused since the last eviction pass.

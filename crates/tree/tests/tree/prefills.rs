@@ -170,3 +170,32 @@ async fn a_run_that_ranges_keep_missing_is_read_whole_while_blocks_have_room() {
     assert_eq!(node.metric("prefills"), 0);
     assert!((4..8).contains(&node.metric("miss_gets")), "{}", node.metric("miss_gets"));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_tree_of_ranges_gives_up_its_filters_of_keys_until_a_get_comes_to_any_replica() {
+    let (world, prefix) = (World::new(1), Prefix::Bytes(1));
+    let config = Config { gets_per_s: 100_000, ..small() };
+    let row = events(&world, 0).await;
+    let (node, writer) = take_over(&world, &config).await;
+    for entity in (0..100).flat_map(|entity| [entity; 2]) {
+        let (view, range) = (writer.view().unwrap(), KeyRange::prefix(&[entity]));
+        view.page(&range, Direction::Forward, 200, usize::MAX).await.unwrap();
+    }
+    let whole_bytes = node.metric("index_filter_bytes");
+    publish(&writer, prefix, [(row(0, 240), Some(value(0)), 0)]).await;
+    assert!(node.metric("index_filter_bytes") < whole_bytes / 2);
+    world.env.sleep(config.hot_set_age * 2).await;
+    assert!(node.metric("hot_sets_saved") > 0);
+
+    let (successor, second) = take_over(&world, &config).await;
+    assert!(successor.metric("index_filter_bytes") < whole_bytes / 2);
+    for (node, writer) in [(&node, &writer), (&successor, &second)] {
+        for entity in 0..100 {
+            let found = writer.view().unwrap().get(&row(entity, 220).into()).await.unwrap();
+            assert_eq!(found.unwrap().value, value(220));
+        }
+        world.settle().await;
+        let size_bytes = node.metric("index_filter_bytes");
+        assert!(size_bytes > whole_bytes * 3 / 4, "{size_bytes} of {whole_bytes}");
+    }
+}
