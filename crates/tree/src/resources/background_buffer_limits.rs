@@ -64,6 +64,7 @@ pub struct BufferLimits {
     pub verifications: BufferLimit,
     /// Hot sets, the SSTs that bring them up to date, and prefills.
     pub row_cache_loads: BufferLimit,
+    /// They rank with flushes, since a successor needs them most when memory is short.
     pub hot_set_uploads: BufferLimit,
 }
 
@@ -78,7 +79,7 @@ impl BufferLimits {
             reloads: limit(Class::Background),
             verifications: limit(Class::Background),
             row_cache_loads: limit(Class::Read),
-            hot_set_uploads: limit(Class::Background),
+            hot_set_uploads: limit(Class::Flush),
         }
     }
 }

@@ -16,7 +16,7 @@ use super::catch_up::read_in_order;
 use super::span::KnownRange;
 use super::span_table::{LruTier, Origin, SpanTable};
 use super::version_with_cache::SuperVersion;
-use crate::config::Warmth;
+use crate::config::{Config, Warmth};
 use crate::constants::{
     HOT_SET_BEHIND_RATIO, HOT_SET_ENTRIES_PER_LOCK, HOT_SET_GROWTH_PART, HOT_SET_NEW_PART,
     MAX_BUNDLED_INDEX_BYTES, MAX_BUNDLED_INDEXES, MAX_HOT_SET_PARTS, STALE_HOT_SET_FILES,
@@ -52,6 +52,13 @@ impl HotSetDraft {
         !version.rows.all.has_disk && version.rows.with_table(has_grown) || is_stale(version)
     }
 
+    /// About the size of its largest part.
+    pub fn part_bytes(version: &SuperVersion) -> u64 {
+        let rows_bytes = version.rows.with_table(|table| table.sizes.protected_bytes());
+        let most_bytes = max_part_bytes(&version.io.resources.config) as u64;
+        rows_bytes.min(most_bytes) + index_filter_bytes(&files_to_bundle(version))
+    }
+
     /// What to save in place of the hot set of `version`, if that is worth its PUTs.
     pub fn new(version: &SuperVersion, is_urgent: bool) -> Option<Self> {
         let (rows, config) = (&version.rows, &version.io.resources.config);
@@ -84,7 +91,7 @@ impl HotSetDraft {
         // The last used come first, since a node with less room loads only the first.
         let now = rows.all.now();
         ranges.sort_by_key(|(_, usage)| now.wrapping_sub(usage.used_at));
-        let mut parts = cut(ranges.into_iter().map(|(range, _)| range), config.file_bytes / 4 + 1);
+        let mut parts = cut(ranges.into_iter().map(|(range, _)| range), max_part_bytes(config));
         if parts.is_empty() && is_stale && files.len() > 1 {
             parts.push(DraftPart::default());
         }
@@ -96,11 +103,6 @@ impl HotSetDraft {
 }
 
 impl DraftPart {
-    pub fn size_bytes(&self) -> u64 {
-        let entries_bytes: u64 = self.entries.iter().map(|entry| entry.span.size_bytes()).sum();
-        entries_bytes + index_filter_bytes(&self.files)
-    }
-
     /// What the manifest is to say of it, and its bytes.
     pub fn build(self, io: &PartitionIo, generation: Generation) -> (SstMeta, Bytes) {
         let id = SstId { generation, nonce: io.resources.env.random() };
@@ -134,6 +136,10 @@ fn files_to_bundle(version: &SuperVersion) -> Vec<Arc<Sst>> {
     let is_small = |file: &&Arc<Sst>| file.meta.index_filter_bytes <= MAX_BUNDLED_INDEX_BYTES;
     let files = version.files().filter(|_| !version.rows.all.has_disk).filter(is_small);
     files.filter(|file| file.has_filters()).take(MAX_BUNDLED_INDEXES).cloned().collect()
+}
+
+fn max_part_bytes(config: &Config) -> usize {
+    config.file_bytes / 4 + 1
 }
 
 fn index_filter_bytes(files: &[Arc<Sst>]) -> u64 {

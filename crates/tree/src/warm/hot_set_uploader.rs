@@ -108,19 +108,22 @@ async fn upload(manifest: Arc<ManifestWriter>, is_urgent: bool) -> Result<(), Er
     let incarnation = |version: &Version| {
         version.meta.as_ref().filter(|meta| !meta.dropped).map(|meta| meta.incarnation)
     };
+    // Before the draft, which keeps alive each span that a flush replaces while it waits.
+    let part_bytes = HotSetDraft::part_bytes(&manifest.version());
+    let grant = resources.buffers.hot_set_uploads.acquire(part_bytes).await;
     let version = manifest.version();
     let Some(drafted_in) = incarnation(&version) else { return Ok(()) };
     let Some(draft) = HotSetDraft::new(&version, is_urgent) else { return Ok(()) };
     drop(version);
     let mut hot_set = HotSet { flush_id: draft.flush_id, parts: Vec::new() };
     for part in draft.parts {
-        let _grant = resources.buffers.hot_set_uploads.acquire(part.size_bytes()).await;
         let (meta, bytes) = part.build(io, manifest.generation);
         let part = Sst::open(io, meta);
         part.set_obsolete(true);
         part.upload(bytes).await?;
         hot_set.parts.push(part);
     }
+    drop(grant);
     let change = |base: &Version| {
         let next = base.next(base.meta.clone(), base.runs.clone());
         let hot_set = (!hot_set.parts.is_empty()).then(|| hot_set.clone());
