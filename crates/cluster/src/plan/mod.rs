@@ -77,7 +77,7 @@ pub(crate) fn plan(
         .iter()
         .map(|member| reports.get(&member.id).map(|report| report.lease))
         .collect();
-    let (mut next_slots, usage): (Vec<_>, Vec<_>) = match present.slots.is_empty() {
+    let (mut next_slots, mut usage): (Vec<_>, Vec<_>) = match present.slots.is_empty() {
         true => {
             (0..slots as usize).map(|number| (step.assign(number, 0), Usage::default())).unzip()
         }
@@ -85,6 +85,7 @@ pub(crate) fn plan(
             .map(|(number, slot)| step.advance(number, slot, leases[slot.primary as usize]))
             .unzip(),
     };
+    raise_throttled(&step, &next_slots, &mut usage);
     history.record(now, &members, &usage, present.slots.iter().any(|slot| slot.moving.is_some()));
     for side in [Side::Primary, Side::Standby] {
         balance(side, &step, &mut next_slots, &usage, history);
@@ -96,6 +97,16 @@ pub(crate) fn plan(
     let changed = departure || members != present.members || next_slots != present.slots;
     let (slots, cluster) = (next_slots, present.cluster);
     changed.then_some(Placement { version, nonce: 0, admits_from, members, slots, cluster })
+}
+
+/// Load is work that was done, and tasks that wait for a throttled member's GETs get little done. So
+/// its busy slots count as no lighter than the mean of the other members', or it would never be relieved.
+fn raise_throttled(step: &Step, slots: &[Slot], usage: &mut [Usage]) {
+    let busy = slots.iter().zip(usage).filter(|(_, it)| it.load > 0 && it.measured && !it.idle);
+    let (held_back, free): (Vec<_>, Vec<_>) =
+        busy.partition(|(slot, _)| step.throttled[slot.primary as usize]);
+    let mean_load = free.iter().map(|(_, it)| it.load).sum::<u64>() / free.len().max(1) as u64;
+    held_back.into_iter().for_each(|(_, it)| it.load = it.load.max(mean_load));
 }
 
 fn next_members(present: &Placement, reports: &Reports) -> Vec<MemberEntry> {

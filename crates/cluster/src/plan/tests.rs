@@ -418,3 +418,20 @@ fn a_node_that_restarts_gets_back_the_slots_that_are_on_its_disk() {
         cases.map(|(fill_percent, drains)| percent_kept_through_restarts(fill_percent, drains));
     assert!(kept.iter().all(|&percent| percent >= 90), "{kept:?}");
 }
+
+#[test]
+fn throttled_members_are_relieved_though_their_tasks_get_little_done() {
+    let mut model = Model::new(2, 120);
+    model.loads.fill(100);
+    model.settle();
+    (0..2).for_each(|member| model.lease(member).throttled = true);
+    model.add(1);
+    for _ in 0..100 {
+        let slots = model.placement.slots.iter();
+        model.loads = slots.map(|slot| if slot.primary == 2 { 2000 } else { 100 }).collect();
+        model.report();
+        model.plan();
+    }
+    let relieved = model.placement.slots.iter().filter(|slot| slot.primary == 2).count();
+    assert!((33..=47).contains(&relieved), "{relieved}");
+}
