@@ -83,7 +83,7 @@ pub async fn publish(
         }
         let mut next = base.next(Some(meta), runs);
         next.flush_id = FlushId(next.number);
-        next.runs.extend(run.map(|run| run.of_flush_id(next.flush_id)));
+        next.runs.extend(run.map(|run| run.of_flush_id(next.flush_id, None)));
         if !absorbed.is_empty() {
             next.purged = next.flush_id;
         }
@@ -180,7 +180,7 @@ fn unexpired(
             runs.push(run.clone());
         } else {
             let rest = Run::new(files, run.shape.replaced_rows);
-            runs.extend(rest.map(|rest| rest.of_flush_id(run.flush_id)));
+            runs.extend(rest.map(|rest| rest.of_flush_id(run.flush_id, run.partial_from)));
         }
     }
     runs

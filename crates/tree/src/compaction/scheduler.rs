@@ -303,7 +303,8 @@ impl CompactionScheduler {
             let compaction = state.compaction(number)?;
             // The run now has changes from all the inputs, and the compaction may never finish.
             let (old, flush_id) = (&compaction.inputs[0], latest_flush_id(&compaction.inputs));
-            let new = Run::new(files, old.shape.replaced_rows)?.of_flush_id(flush_id);
+            let partial_from = old.partial_from.or(Some(old.shape.newest));
+            let new = Run::new(files, old.shape.replaced_rows)?.of_flush_id(flush_id, partial_from);
             let mut next = base.next(base.meta.clone(), base.runs.clone());
             *next.runs.iter_mut().find(|run| Arc::ptr_eq(run, old))? = new.clone();
             if compaction.inputs.iter().any(|run| run.shape.tombstones > 0) {
@@ -340,7 +341,7 @@ fn replace(base: &Version, inputs: &[Arc<Run>], compacted: Option<Arc<Run>>) -> 
     let is_purge = compacted.as_ref().map_or(0, |run| run.shape.tombstones)
         < inputs.iter().map(|run| run.shape.tombstones).sum();
     let purged = if is_purge { base.purged.max(flush_id) } else { base.purged };
-    let compacted = compacted.map(|run| run.of_flush_id(flush_id));
+    let compacted = compacted.map(|run| run.of_flush_id(flush_id, Run::partial_from(inputs)));
     let replaced = runs.splice(start..start + inputs.len(), compacted);
     assert!(replaced.zip(inputs).all(|(run, input)| Arc::ptr_eq(&run, input)));
     Some(Version { purged, ..base.next(base.meta.clone(), runs) })

@@ -55,6 +55,9 @@ pub struct RunInfo {
     /// The last flush whose changes it contains.
     #[prost(uint64, tag = 3)]
     pub flush_id: u64,
+    /// If a compaction has left it half done, the stream time from which it has only some rows.
+    #[prost(uint64, optional, tag = 4)]
+    pub partial_from: Option<u64>,
 }
 
 #[derive(Message)]

@@ -79,7 +79,12 @@ fn forged_index_filter_is_refused_or_can_be_searched() {
 fn a_forged_manifest_is_refused_or_can_be_written_again() {
     let (partition, mut rng) = (PartitionId::new("a", "b", 0).unwrap(), Rng::with_seed(3));
     let runs = (0..3)
-        .map(|_| RunInfo { files: vec![file().meta], replaced_rows: 1, flush_id: 1 })
+        .map(|_| RunInfo {
+            files: vec![file().meta],
+            replaced_rows: 1,
+            flush_id: 1,
+            partial_from: None,
+        })
         .collect();
     let manifest = Manifest {
         generation: Generation(1),

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use futures::stream::{self, Stream, StreamExt};
 use tidemark_env::{Pool, yield_now};
-use tidemark_protocol::{KeyRange, Timestamp};
+use tidemark_protocol::KeyRange;
 
 use super::hot_set::load_hot_set;
 use super::span_table::{Keep, Origin};
@@ -20,7 +20,7 @@ use crate::error::{Error, Problem};
 use crate::format::{Entry, FlushId, IndexFilter, SstMeta};
 use crate::resources::{Counter, FillGuard, Filled, Grant, Priority};
 use crate::sst::{PartitionIo, Sst};
-use crate::version::{Contents, MemoryBatch, UnflushedBatch, Version, latest_by_key};
+use crate::version::{Contents, MemoryBatch, Run, UnflushedBatch, Version, latest_by_key};
 
 /// Whether `size_bytes` of entries as of `flush_id` are worth reading the runs that they lack.
 fn is_worth_catching_up(version: &Version, flush_id: FlushId, size_bytes: u64) -> bool {
@@ -217,9 +217,11 @@ async fn apply_runs(version: &SuperVersion, priority: Priority) -> Result<(), Er
         return Ok(());
     }
     let runs = version.runs_after(through);
-    let newest_older = version.files_up_to(through).map(|file| Timestamp(file.meta.newest)).max();
+    let older = version.runs_up_to(through);
+    let newest_older = older.iter().map(|run| run.shape.newest).max();
     if newest_older.is_none() || version.purged > through {
-        version.rows.with_table(|table| table.doubt_rows_from(newest_older));
+        let doubted_from = Run::partial_from(older).into_iter().chain(newest_older).min();
+        version.rows.with_table(|table| table.doubt_rows(doubted_from, newest_older));
     }
     let keeps_writes = io.resources.disk.is_none() && io.stats.demand.is_served();
     let keep = if keeps_writes { Keep::Ranges } else { Keep::Known };

@@ -316,20 +316,21 @@ impl SpanTable {
     /// A compaction of those runs may have dropped a cached row together with its tombstone, and
     /// then nothing would delete it here. A row of the older runs is safe, since its tombstone has
     /// to stay. `newest_older` is when the last of those was written, if there are any. A row that
-    /// is newer is deleted, and the later runs bring it back if it lives. One of just that time may
-    /// be of either kind, so its span is forgotten.
-    pub fn doubt_rows_from(&mut self, newest_older: Option<Timestamp>) {
+    /// is newer is deleted, and the later runs bring it back if it lives. One that was written `from` a
+    /// time up to that may be of either kind, so its span is forgotten. The two times differ only
+    /// if a compaction has left the older runs half done.
+    pub fn doubt_rows(&mut self, from: Option<Timestamp>, newest_older: Option<Timestamp>) {
         self.slots.retain(|start, slot| {
             let old = slot.span.rows();
-            if old.iter().all(|row| Some(row.timestamp) < newest_older) {
+            if old.iter().all(|row| Some(row.timestamp) < from) {
                 return true;
             }
             let tier_bytes = &mut self.sizes.tier_bytes[slot.usage.tier() as usize];
             *tier_bytes -= slot.size_bytes(start);
-            if old.iter().any(|row| Some(row.timestamp) == newest_older) {
+            if old.iter().any(|row| (from..=newest_older).contains(&Some(row.timestamp))) {
                 return false;
             }
-            let rows = old.iter().filter(|row| Some(row.timestamp) < newest_older);
+            let rows = old.iter().filter(|row| Some(row.timestamp) < from);
             slot.span = Span::new(slot.span.end(), &Vec::from_iter(rows));
             *tier_bytes += slot.size_bytes(start);
             true

@@ -7,7 +7,7 @@ mod unflushed;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidemark_protocol::{Generation, Settings};
+use tidemark_protocol::{Generation, Settings, Timestamp};
 
 pub(crate) use self::hot_set_files::HotSet;
 pub(crate) use self::run::{Run, RunShape};
@@ -38,7 +38,8 @@ impl Version {
     pub fn load(io: &Arc<PartitionIo>, manifest: Manifest) -> Self {
         let load = |run: RunInfo| {
             let files = run.files.into_iter().map(|meta| Sst::open(io, meta));
-            Some(Run::new(files.collect(), run.replaced_rows)?.of_flush_id(FlushId(run.flush_id)))
+            let (flush_id, partial_from) = (FlushId(run.flush_id), run.partial_from.map(Timestamp));
+            Some(Run::new(files.collect(), run.replaced_rows)?.of_flush_id(flush_id, partial_from))
         };
         Self {
             io: io.clone(),
@@ -60,6 +61,7 @@ impl Version {
             files: run.files.iter().map(|file| file.meta.clone()).collect(),
             replaced_rows: run.shape.replaced_rows,
             flush_id: run.flush_id.0,
+            partial_from: run.partial_from.map(|time| time.0),
         };
         let (meta, runs) = (self.meta.clone(), self.runs.iter().map(run_info).collect());
         let (flush_id, hot_set) = (self.flush_id, self.hot_set.as_ref().map(HotSet::to_info));
@@ -93,10 +95,9 @@ impl Version {
         self.runs_after(flush_id).iter().map(|run| run.shape.bytes).sum()
     }
 
-    /// The files of all other runs, youngest first.
-    pub fn files_up_to(&self, flush_id: FlushId) -> impl Iterator<Item = &Arc<Sst>> {
-        let older = &self.runs[..self.runs.len() - self.runs_after(flush_id).len()];
-        older.iter().rev().flat_map(|run| &run.files)
+    /// All other runs, oldest first.
+    pub fn runs_up_to(&self, flush_id: FlushId) -> &[Arc<Run>] {
+        &self.runs[..self.runs.len() - self.runs_after(flush_id).len()]
     }
 
     /// Whether it is `other`, or was made from it by claims and commits.

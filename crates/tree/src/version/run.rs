@@ -13,6 +13,9 @@ pub struct Run {
     pub shape: RunShape,
     /// The last flush whose changes it contains. It is set as the run enters a manifest.
     pub flush_id: FlushId,
+    /// Set while a compaction has left it half done: of the rows written from this time on it has only
+    /// some, and younger runs have the others.
+    pub partial_from: Option<Timestamp>,
 }
 
 impl Run {
@@ -27,11 +30,20 @@ impl Run {
             oldest: Timestamp(metas().map(|meta| meta.oldest).min()?),
             newest: Timestamp(metas().map(|meta| meta.newest).max()?),
         };
-        Some(Arc::new(Self { files, shape, flush_id: FlushId::default() }))
+        Some(Arc::new(Self { files, shape, flush_id: FlushId::default(), partial_from: None }))
     }
 
-    pub fn of_flush_id(&self, flush_id: FlushId) -> Arc<Self> {
-        Arc::new(Self { files: self.files.clone(), flush_id, ..*self })
+    pub fn of_flush_id(&self, flush_id: FlushId, partial_from: Option<Timestamp>) -> Arc<Self> {
+        Arc::new(Self { files: self.files.clone(), flush_id, partial_from, ..*self })
+    }
+
+    /// [`Run::partial_from`] of neighbouring `runs` as a whole. One that is half done no longer counts
+    /// if they end with a whole run of its flush or a later one.
+    pub fn partial_from(runs: &[Arc<Self>]) -> Option<Timestamp> {
+        let last = runs.last()?;
+        let is_open =
+            |run: &&Arc<Self>| last.partial_from.is_some() || run.flush_id > last.flush_id;
+        runs.iter().filter(is_open).filter_map(|run| run.partial_from).min()
     }
 
     /// The stored size of its largest row, or of a mean one if none fills a block.

@@ -140,6 +140,51 @@ async fn a_row_that_a_compaction_removed_before_it_was_cut_short_does_not_come_b
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_row_that_a_compaction_had_not_reached_when_it_was_cut_short_stays_deleted() {
+    let (world, node, writer) = warm().await;
+    node.forest.limit_compactions(Some(0));
+    let publish = async |writer: &Writer, changes: Vec<_>| {
+        let batch = writer.batch(records(changes), Timestamp::ZERO);
+        writer.publish(vec![batch], head(Settings::default())).await.unwrap();
+    };
+    // The highest key is written before a low one, which the compaction's first stage takes.
+    let puts = [(ROWS, 10), (301, 20)].map(|(it, time)| (key(it).into(), Some(value(it)), time));
+    let deletes = (0..300).chain((302..ROWS).step_by(100)).map(|it| (key(it).into(), None, 20));
+    publish(&writer, puts.into_iter().chain(deletes).collect()).await;
+    for _ in 0..2 {
+        read(&node, (1..=ROWS).rev().step_by(75).take(250)).await;
+    }
+    world.settle().await;
+    assert!(node.metric("hot_sets_saved") > 1);
+    let (hot_set, rows_before) = (hot_set_part(&writer), node.metric("rows"));
+    node.forest.limit_compactions(Some(100_000));
+    while node.metric("rows") == rows_before {
+        let view = writer.view().unwrap().with_unflushed(Vec::new(), Timestamp(21));
+        view.page(&KeyRange::all(), Direction::Forward, 1, usize::MAX).await.unwrap();
+        world.env.sleep(Duration::from_millis(10)).await;
+    }
+    assert!(writer.view().unwrap().is_half_compacted());
+    drop((writer, node));
+
+    // The next primary compacts the young runs alone, and drops the row with its tombstone.
+    let node = world.node(&Config { hot_set_age: HOT_SET_AGE * 10_000, ..small() }, None);
+    let writer = node.claim().await;
+    publish(&writer, vec![(key(ROWS).into(), None, 30)]).await;
+    for first in 0..20 {
+        put(&writer, (1001 + 2 * first..ROWS).step_by(100)).await.unwrap();
+        world.settle().await;
+    }
+    assert_eq!(hot_set_part(&writer), hot_set);
+    drop((writer, node));
+
+    let writer = world.node(&small(), None).claim().await;
+    world.settle().await;
+    let (view, last) = (writer.view().unwrap(), KeyRange::prefix(&key(ROWS)));
+    assert!(view.page(&last, Direction::Forward, 1, usize::MAX).await.unwrap().rows.is_empty());
+    assert_eq!(view.verify_cache().await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_standby_loads_it_if_it_is_told_to_or_is_woken_or_inherits() {
     let (world, _node, writer) = warm().await;
     let manifest_update = writer.manifest_update().borrow().bytes.clone();
