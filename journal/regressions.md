@@ -86,4 +86,6 @@ scripts/mutants lab/mutants/regressions/late-answer-becomes-floor.patch
 - **The limit of 64 verifies at a time.** Its test checks only that a request is small while it waits.
 - **Two races between threads** that a review found in the floor's wait for a move target. That wait is gone. The standby's keeps the same lock, and no test shows that it must.
 - **A corrupt placement** needed [a command](lost-placement.md), which has tests of its own.
+- **Two that only their seeds show,** on 1f620e7. A catch-up that yielded at every block kept dead files for ten minutes (1000001072029). And a standby that had inherited
+  open files from an earlier replica never called itself warm (1000001072429).
 - **Bugs of the checker, the stand-ins and the Java client.**

@@ -185,6 +185,9 @@ pub const SPANS_PER_LOCK: usize = 256;
 pub const CHANGES_PER_LOCK: usize = 64;
 /// The same for loading a hot set.
 pub const HOT_SET_ENTRIES_PER_LOCK: usize = 256;
+/// A catch-up lets other work run after this many bytes of blocks. It keeps its version's files from
+/// being deleted, so it must not wait for a turn at every block.
+pub const CATCH_UP_BYTES_PER_YIELD: u64 = 64 << 10;
 /// A flush up to this size is applied without yielding, so that no read finds the table behind.
 pub const SMALL_FLUSH_BYTES: u64 = 256 << 10;
 /// A flush of this size into a tree that nobody has read is a backfill's, and empties its table. To

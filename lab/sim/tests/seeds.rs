@@ -6,8 +6,28 @@ const SEEDS: u64 = 500;
 const STREAM_SEEDS: u64 = 100;
 
 /// Seeds that once failed; `journal/simulation.md` says how.
-const REGRESSIONS: &[u64] =
-    &[9120, 187, 436, 4241, 28, 494, 699, 1979, 5206, 8991, 103, 1930, 81_053_808, 81_053_228];
+const REGRESSIONS: &[u64] = &[
+    9120,
+    187,
+    436,
+    4241,
+    28,
+    494,
+    699,
+    1979,
+    5206,
+    8991,
+    103,
+    1930,
+    81_053_808,
+    81_053_228,
+    105_004_316,
+    1_000_001_062_253,
+    1_000_001_072_029,
+    1_000_001_072_429,
+    1_000_001_072_514,
+    1_000_001_075_618,
+];
 
 /// If a change to the store or the workload makes one of these unreachable, passing means less.
 const SITUATIONS: &[&str] = &[

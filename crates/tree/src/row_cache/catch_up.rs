@@ -13,8 +13,8 @@ use super::hot_set::load_hot_set;
 use super::span_table::{Keep, Origin};
 use super::version_with_cache::SuperVersion;
 use crate::constants::{
-    BACKFILL_FLUSH_BYTES, CATCH_UP_FILES_AT_ONCE, CHANGES_PER_LOCK, MAX_CATCH_UP_RATIO,
-    SMALL_FLUSH_BYTES,
+    BACKFILL_FLUSH_BYTES, CATCH_UP_BYTES_PER_YIELD, CATCH_UP_FILES_AT_ONCE, CHANGES_PER_LOCK,
+    MAX_CATCH_UP_RATIO, SMALL_FLUSH_BYTES,
 };
 use crate::error::{Error, Problem};
 use crate::format::{Entry, FlushId, IndexFilter, SstMeta};
@@ -227,6 +227,7 @@ async fn apply_runs(version: &SuperVersion, priority: Priority) -> Result<(), Er
     let keep = if keeps_writes { Keep::Ranges } else { Keep::Known };
     let files = runs.iter().flat_map(|run| &run.files).cloned().collect();
     let mut reads = pin!(read_in_order(files, priority, parse_whole));
+    let mut busy_bytes = 0;
     while let Some((file, read, _permit)) = reads.next().await {
         let (index_filter, bytes) = read?;
         let handles: Vec<_> = index_filter.index.handles(0).collect();
@@ -234,11 +235,15 @@ async fn apply_runs(version: &SuperVersion, priority: Priority) -> Result<(), Er
         for handle in handles {
             let block = file.cut_block(handle, &bytes, 0)?;
             advance.apply(&Vec::from_iter((0..block.rows()).map(|row| block.entry(row))), keep);
+            busy_bytes += block.size_bytes();
             // They hold what has become hot since the entries were saved.
             if keeps_writes && file.has_index_filter() {
                 file.cache_block(handle.number, block);
             }
-            yield_now().await;
+            if busy_bytes >= CATCH_UP_BYTES_PER_YIELD {
+                busy_bytes = 0;
+                yield_now().await;
+            }
         }
     }
     advance.arrive();

@@ -74,8 +74,10 @@ impl Warmer {
             state.lacks_since = None;
             return true;
         }
+        // A file that an earlier replica opened goes by that one's admission, and the plan by ours.
+        let is_admitted = self.versions.io.stats.demand.is_admitted();
         now - *state.lacks_since.get_or_insert(now) >= FULL_DISK_WAIT
-            && !missing.any(|file| file.needs_download())
+            && !(is_admitted && missing.any(|file| file.needs_download()))
     }
 
     pub fn pending_loads(&self) -> usize {
