@@ -53,6 +53,22 @@ pub(crate) fn retry_for<T>(
     }
 }
 
+/// The same for work of many calls, any of which a broker that has just died may fail.
+pub(crate) async fn retry_async<T, F: Future<Output = Result<T, LogError>>>(
+    timeout: Duration,
+    work: impl Fn() -> F,
+) -> Result<T, LogError> {
+    let since = Instant::now();
+    loop {
+        match work().await {
+            Err(LogError::Unavailable(_)) if since.elapsed() < timeout => {
+                tokio::time::sleep(CALL_RETRY_DELAY).await;
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
 /// Runs a call of Kafka's client, all of which block.
 pub(crate) async fn blocking<T: Send + 'static>(
     call: impl FnOnce() -> Result<T, LogError> + Send + 'static,

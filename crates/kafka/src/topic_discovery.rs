@@ -7,7 +7,7 @@ use rdkafka::admin::{AdminOptions, ResourceSpecifier};
 use tidemark_client::LogError;
 use tidemark_protocol::{Invalid, Name, PartitionId, Settings};
 
-use crate::blocking_calls::{coded_error, invalid, log_error};
+use crate::blocking_calls::{coded_error, invalid, log_error, retry_async};
 use crate::changelog::{Shared, Topic};
 use crate::constants::SAMPLE_KEYS;
 use crate::{KafkaLog, StoreFormat};
@@ -109,6 +109,10 @@ impl KafkaLog {
     /// The changelogs of a Kafka Streams job: those that are `wanted`, or else all. One of windows
     /// or sessions that is empty, and so cannot tell which, is left out.
     pub async fn sources(&self, job: &Name, wanted: &[Wanted]) -> Result<Vec<Source>, LogError> {
+        retry_async(self.shared.config.timeout, || self.find_sources(job, wanted)).await
+    }
+
+    async fn find_sources(&self, job: &Name, wanted: &[Wanted]) -> Result<Vec<Source>, LogError> {
         let stores = self.stores(job, StoreFormat::KeyValue).await?;
         let all = stores.iter().map(|(store, _)| store.parse().map_err(invalid));
         let wanted =
