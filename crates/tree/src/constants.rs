@@ -209,6 +209,8 @@ pub const MAX_COLD_MISS_GAP: Duration = Duration::from_millis(500);
 pub const MIN_PREFILL_GAP: Duration = Duration::from_secs(10);
 /// More at once would take longer each, and so be overtaken by more flushes.
 pub const PREFILLS_AT_ONCE: u64 = 4;
+/// A young run that is read whole may displace this part of the cached blocks.
+pub const DISPLACED_BLOCKS_PART: u64 = 4;
 /// A hot set has at most this many files, each a quarter of an SST's size.
 pub const MAX_HOT_SET_PARTS: usize = 32;
 /// A hot set is saved again once this part of it is new.
@@ -253,6 +255,8 @@ pub const MAX_READ_AHEAD_BYTES: u32 = 1 << 20;
 /// Each GET is a long wait, and a few more bytes are not. So a page asks object storage for all its
 /// rows in each run, up to this size, in one GET. If it needs more, it asks for this much again.
 pub const STORAGE_READ_AHEAD_BYTES: u32 = 192 << 10;
+/// A shorter page's part of a run is likely to lie in one block, which then enters the block cache.
+pub const STRADDLING_BYTES: f64 = 1024.0;
 /// A page's first read of a run in the disk cache takes up to this much more than one block.
 pub const DISK_READ_AHEAD_BYTES: u32 = 48 << 10;
 /// A node without a disk cache reads that much ahead once this many ranges in a row have missed, each

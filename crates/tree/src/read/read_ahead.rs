@@ -21,7 +21,7 @@ pub fn follow_range(
     has_missed: bool,
 ) {
     let (version, resources) = (source.version, &source.version.io.resources);
-    let prefix = source.settings.prefix.of_range(range.keys).unwrap_or_default();
+    let prefix = source.prefix.of_range(range.keys).unwrap_or_default();
     let cut = cut.filter(|_| range.direction == Direction::Forward);
     let moves_on = source.settings.retention_ms > 0 && !prefix.is_empty();
     if source.view.is_reading_ahead || cut.is_some() && !(moves_on && has_missed) {

@@ -10,6 +10,7 @@ use super::range_query::RangeQuery;
 use crate::constants::{
     DISK_READ_AHEAD_BYTES, LONG_PAGE_MARGIN, MAX_OVERDRAWN_ROW_BYTES, MAX_READ_AHEAD_BYTES,
     RANGE_CACHED_BLOCKS, READ_AHEAD_RATIO, SMALL_READ_BYTES, STORAGE_READ_AHEAD_BYTES,
+    STRADDLING_BYTES,
 };
 use crate::format::{Block, BlockHandle, Entry, Index, PackedBlock};
 use crate::resources::Loan;
@@ -112,7 +113,10 @@ impl<'a> RunIter<'a> {
         let page_bytes_on_disk = if max_rows == 1 { [0; 2] } else { on_disk };
         let page_bytes =
             (page_bytes as f64 * LONG_PAGE_MARGIN).min(STORAGE_READ_AHEAD_BYTES.into());
-        let is_short = max_rows == 1 || page_bytes <= SMALL_READ_BYTES as f64 / 2.0;
+        // A block ends anywhere in a range across prefixes, and the next would take a second GET.
+        let may_straddle = query.prefix_hash(&files[0]).is_none() && own_bytes >= STRADDLING_BYTES;
+        let is_short =
+            max_rows == 1 || page_bytes <= SMALL_READ_BYTES as f64 / 2.0 && !may_straddle;
         let likely_bytes =
             if is_short { 0 } else { page_bytes.max(share * run.size_bytes as f64) as u32 };
         let likely_rows = (run.rows / spacing).max(1) as usize;
@@ -374,7 +378,8 @@ impl<'a> RunIter<'a> {
         }
         let left = self.blocks_left(file, next.number, query);
         let block_bytes = (file.sst.meta.blocks_bytes / index(file).blocks()).max(1);
-        if left < RANGE_CACHED_BLOCKS { 0 } else { left.min(likely_bytes / block_bytes + 1) }
+        let is_cached = left < RANGE_CACHED_BLOCKS && query.prefix_hash(file).is_some();
+        if is_cached { 0 } else { left.min(likely_bytes / block_bytes + 1) }
     }
 
     /// The same for the disk cache, where a read costs as much as some tens of kilobytes more in

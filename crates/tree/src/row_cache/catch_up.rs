@@ -9,8 +9,9 @@ use futures::stream::{self, Stream, StreamExt};
 use tidemark_env::{Pool, yield_now};
 use tidemark_protocol::KeyRange;
 
+use super::cache::RowCache;
 use super::hot_set::load_hot_set;
-use super::span_table::{Keep, Origin};
+use super::span_table::{FlushPeriod, Keep, Origin};
 use super::version_with_cache::SuperVersion;
 use crate::constants::{
     BACKFILL_FLUSH_BYTES, CATCH_UP_BYTES_PER_YIELD, CATCH_UP_FILES_AT_ONCE, CHANGES_PER_LOCK,
@@ -110,27 +111,38 @@ pub async fn apply_flush(
         if let Some(start) = base.empty_from.filter(|_| !rows.all.has_disk) {
             rows.with_table(|table| table.learn((&start, None), &[], Origin::Write, 0));
         }
+        let advance = Advance::to(&version);
+        let is_wanted = !rows.all.has_disk || !rows.is_empty();
+        let changes = if is_wanted { changes_in(&batches) } else { Vec::new() };
         let keep = match (rows.all.has_disk, rows.has_gets()) {
             (true, _) => Keep::Known,
             (false, false) => Keep::Ranges,
-            (false, true) => Keep::Rows { max_bytes: rows.max_entry_bytes() },
+            (false, true) => {
+                Keep::Rows { max_bytes: rows.max_entry_bytes(), period: period(rows, &changes) }
+            }
         };
-        let advance = Advance::to(&version);
-        if keep != Keep::Known || !rows.is_empty() {
-            for some in in_steps(&changes_in(&batches)) {
-                if !rows.all.has_room() {
-                    rows.all.make_room().await;
-                }
-                advance.apply(some, keep);
-                if !is_small {
-                    yield_now().await;
-                }
+        for some in in_steps(&changes) {
+            if !rows.all.has_room() {
+                rows.all.make_room().await;
+            }
+            advance.apply(some, keep);
+            if !is_small {
+                yield_now().await;
             }
         }
         advance.arrive();
         true
     };
     if is_quick { apply_flush.await } else { env.spawn_on(Pool::Flush, apply_flush).await }
+}
+
+fn period(rows: &RowCache, changes: &[Entry<'_>]) -> FlushPeriod {
+    let times = || changes.iter().map(|change| change.written);
+    let ticks = rows.with_table(|table| {
+        table.flushed_at.replace(table.now).map_or(0, |before| table.now.wrapping_sub(before))
+    });
+    let (oldest, newest) = (times().min().unwrap_or_default(), times().max().unwrap_or_default());
+    FlushPeriod { oldest, newest, ticks }
 }
 
 /// Each key's last entry, in key order.

@@ -41,7 +41,25 @@ pub enum Keep {
     /// A span that overflows is split.
     Ranges,
     /// Also, a row that is in no span gets its own.
-    Rows { max_bytes: usize },
+    Rows { max_bytes: usize, period: FlushPeriod },
+}
+
+/// When a flush's rows were written. A row's last use was then, and not at the flush, so of a flush
+/// that does not fit it is the newest rows that stay.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct FlushPeriod {
+    pub oldest: Timestamp,
+    pub newest: Timestamp,
+    /// How far the LRU clock has gone since the flush before.
+    pub ticks: u32,
+}
+
+impl FlushPeriod {
+    /// In ticks.
+    fn age(self, written: Timestamp) -> u32 {
+        let [age_ms, all_ms] = [written, self.oldest].map(|it| self.newest.0.saturating_sub(it.0));
+        (f64::from(self.ticks) * age_ms as f64 / all_ms.max(1) as f64) as u32
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -125,6 +143,8 @@ pub struct SpanTable {
     pub target: FlushId,
     /// The LRU clock, which all tables share.
     pub now: u32,
+    /// That clock at the last flush.
+    pub flushed_at: Option<u32>,
     /// Whether spans that have been used are compressed as they are written.
     pub packs: bool,
 }
@@ -266,8 +286,11 @@ impl SpanTable {
             if let Some((start, slot)) = self.slot_of(first.key) {
                 count = changes.partition_point(|change| is_below(change.key, slot.span.end()));
                 self.update(&start.clone(), &changes[..count], keep, &is_live);
-            } else if matches!(keep, Keep::Rows { max_bytes } if first.size_bytes() <= max_bytes) {
-                let usage = Usage { used_at: self.now, uses: Origin::Write as u8, newest_rows: 0 };
+            } else if let Keep::Rows { max_bytes, period } = keep
+                && first.size_bytes() <= max_bytes
+            {
+                let used_at = self.now.wrapping_sub(period.age(first.timestamp));
+                let usage = Usage { used_at, uses: Origin::Write as u8, newest_rows: 0 };
                 let row = Some(first).filter(&is_live);
                 self.put(first.key, Some(&just_after(first.key)), row.as_slice(), usage);
             }

@@ -12,8 +12,8 @@ use tidemark_env::{Env, Pool, Spawned};
 use tidemark_limits::ByteSemaphore;
 
 use crate::constants::{
-    BUFFERS_PART, CATCH_UP_FILES_AT_ONCE, DOWNLOAD_MIN_MISSES, PREFILL_CHECK_INTERVAL,
-    PREFILLS_AT_ONCE, UNPACKED_TO_STORED,
+    BUFFERS_PART, CATCH_UP_FILES_AT_ONCE, DISPLACED_BLOCKS_PART, DOWNLOAD_MIN_MISSES,
+    PREFILL_CHECK_INTERVAL, PREFILLS_AT_ONCE, UNPACKED_TO_STORED,
 };
 use crate::manifest::{VersionSet, VersionSets};
 use crate::resources::{FillGuard, Purpose};
@@ -56,11 +56,14 @@ fn missed_run(version: &SuperVersion) -> Option<&Arc<Run>> {
     if !rows.has_missed_lately() || resources.gets.is_scarce() {
         return None;
     }
-    // The rows that were only written are there for reads of the last flush, which miss all the same.
-    let mut unused_bytes = if rows.has_only_gets() { 0 } else { rows.unused_bytes() };
+    // The youngest run may also displace some old blocks, and the rows that were only written. Those
+    // are there for reads of the last flush, which miss all the same.
+    let stale_bytes =
+        rows.unused_bytes() + resources.memory.blocks.weight() / DISPLACED_BLOCKS_PART;
+    let mut stale_bytes = if rows.has_only_gets() { 0 } else { stale_bytes };
     version.runs.iter().rev().find(|run| {
         let misses: u64 = run.files.iter().map(|file| file.misses.load(Relaxed)).sum();
-        let room_bytes = resources.memory.spare_block_bytes() + std::mem::take(&mut unused_bytes);
+        let room_bytes = resources.memory.spare_block_bytes() + std::mem::take(&mut stale_bytes);
         misses >= (run.files.len() as u64).max(DOWNLOAD_MIN_MISSES)
             && run.shape.bytes * UNPACKED_TO_STORED <= room_bytes
     })
