@@ -100,13 +100,20 @@ pub(crate) fn plan(
 }
 
 /// Load is work that was done, and tasks that wait for a throttled member's GETs get little done. So
-/// its busy slots count as no lighter than the mean of the other members', or it would never be relieved.
+/// its busy slots count as no lighter than any member's average one, or it would never be relieved.
 fn raise_throttled(step: &Step, slots: &[Slot], usage: &mut [Usage]) {
-    let busy = slots.iter().zip(usage).filter(|(_, it)| it.load > 0 && it.measured && !it.idle);
-    let (held_back, free): (Vec<_>, Vec<_>) =
-        busy.partition(|(slot, _)| step.throttled[slot.primary as usize]);
-    let mean_load = free.iter().map(|(_, it)| it.load).sum::<u64>() / free.len().max(1) as u64;
-    held_back.into_iter().for_each(|(_, it)| it.load = it.load.max(mean_load));
+    let is_busy = |usage: &Usage| usage.load > 0 && usage.measured && !usage.idle;
+    let mut totals = vec![(0u64, 0u64); step.members.len()];
+    for (slot, usage) in slots.iter().zip(&*usage).filter(|(_, usage)| is_busy(usage)) {
+        let (load, count) = &mut totals[slot.primary as usize];
+        (*load, *count) = (*load + usage.load, *count + 1);
+    }
+    let least_load = totals.iter().filter_map(|(load, count)| load.checked_div(*count)).max();
+    for (slot, usage) in slots.iter().zip(usage) {
+        if step.throttled[slot.primary as usize] && is_busy(usage) {
+            usage.load = usage.load.max(least_load.unwrap_or(0));
+        }
+    }
 }
 
 fn next_members(present: &Placement, reports: &Reports) -> Vec<MemberEntry> {
