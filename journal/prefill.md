@@ -4,6 +4,8 @@
 would take gets a *prefill*: all of it if it is small, and otherwise the keys that were written last. A range that misses reads on a little beyond its end.
 Rows that have been read are compressed once the cache takes an eighth of the memory.
 
+**Later** [a takeover](cold-takeover.md) changed when a guess is made, and how long its rows stay.
+
 **The problem.** `cold-cache --scale 0.1` never caught up with its own start, and some draws of `shapes --no-disk` missed their row. We logged each node's
 memory every second, and every lookup that went to object storage.
 
@@ -43,5 +45,5 @@ Only the chosen ones were built.
 ## What it does not do
 
 - Forward ranges and undeclared prefixes get a prefill only if the whole tree is small.
-- A range that is known only in part is still scanned from its start, dead rows included.
+- A range that is known only in part is still scanned from its start, dead rows included. **Later** an owner's came to end at the gap.
 - A filter's false positives still cost a GET each: about one for 8,000 absent keys.
