@@ -30,6 +30,8 @@ const LOADS_AT_ONCE: usize = 8;
 const SEGMENT_ROWS: u64 = 20_000;
 const READ_EVERY: Duration = Duration::from_millis(50);
 const POLL_EVERY: Duration = Duration::from_millis(50);
+/// Until then the planner counts the bulk load as the tasks' load.
+const SETTLE: Duration = Duration::from_secs(70);
 const LONG: Duration = Duration::from_secs(3600);
 
 #[tokio::main]
@@ -84,6 +86,7 @@ impl Watched<'_> {
         let all_loaded = |began| {
             try_join_all((0..nodes.len()).map(move |index| self.until_loaded(index, began)))
         };
+        sleep(SETTLE).await;
         all_loaded(Instant::now()).await?;
         self.report_reads("at rest").await;
 
