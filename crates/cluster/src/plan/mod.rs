@@ -182,7 +182,8 @@ impl Step<'_> {
                 if load == 0 { self.none_late || draining } else { draining && assigned.is_none() };
             self.round_robin.are_different_nodes(standby, next.primary) && !replaced
         };
-        let kept = next.standby.filter(is_kept);
+        let is_other = |&member: &u32| self.round_robin.are_different_nodes(member, next.primary);
+        let kept = next.standby.filter(is_kept).or(self.restarted(slot, load).find(is_other));
         next.standby = kept.or(assigned);
         if next.since == self.version {
             next.size = size;
@@ -190,6 +191,16 @@ impl Step<'_> {
         next.former = if load == 0 { 0 } else { self.former(slot, &next) };
         let measured = since(slot.since).is_some() && next.since == slot.since;
         (next, Usage { load, size, idle, measured, new_standby: kept.is_none() })
+    }
+
+    /// The new members of the nodes that lose a replica of a slot in use in this step, if those have
+    /// restarted already. Their disk caches are likely to have its files.
+    fn restarted(&self, slot: &Slot, load: u64) -> impl Iterator<Item = u32> {
+        let has_left = move |&member: &u32| load > 0 && self.renumbered[member as usize].is_none();
+        [slot.primary].into_iter().chain(slot.standby).filter(has_left).filter_map(|member| {
+            let node = self.present_members[member as usize].node();
+            self.round_robin.open.iter().copied().find(|&new| self.nodes[new as usize] == node)
+        })
     }
 
     /// See [`Slot::former`].
@@ -223,7 +234,7 @@ impl Step<'_> {
             None if releasing => (target.or(standby), standby),
             None => (standby.or(target), target),
         };
-        match successor {
+        match successor.or_else(|| self.restarted(slot, load).next()) {
             Some(successor) => self.start_term(successor, second, load),
             None => self.assign(number, load),
         }

@@ -8,6 +8,7 @@ use crate::format::encode;
 struct Model {
     placement: Placement,
     leases: BTreeMap<MemberId, Lease>,
+    late: BTreeSet<MemberId>,
     loads: Vec<u64>,
     sizes: Vec<u64>,
     random: fastrand::Rng,
@@ -17,10 +18,10 @@ struct Model {
 
 impl Model {
     fn new(nodes: usize, slots: usize) -> Self {
-        let (placement, leases) = Default::default();
+        let (placement, leases, late) = Default::default();
         let random = fastrand::Rng::with_seed(1);
         let (loads, sizes) = (vec![0; slots], vec![0; slots]);
-        let mut model = Self { placement, leases, loads, sizes, random, moves: 0 };
+        let mut model = Self { placement, leases, late, loads, sizes, random, moves: 0 };
         model.add(nodes);
         model.settle();
         model
@@ -68,10 +69,8 @@ impl Model {
     }
 
     fn plan_at(&mut self, history: &mut History, now: Instant) -> bool {
-        let reports = self
-            .leases
-            .iter()
-            .map(|(&id, lease)| (id, Report { lease, late: false, verified: true }));
+        let report = |id, lease| Report { lease, late: self.late.contains(id), verified: true };
+        let reports = self.leases.iter().map(|(id, lease)| (*id, report(id, lease)));
         let next = plan(&self.placement, &reports.collect(), self.loads.len() as u32, history, now);
         let Some(next) = next else { return false };
         assert_eq!(next.check(), Ok(()));
@@ -434,4 +433,33 @@ fn throttled_members_are_relieved_though_their_tasks_get_little_done() {
     }
     let relieved = model.placement.slots.iter().filter(|slot| slot.primary == 2).count();
     assert!((33..=47).contains(&relieved), "{relieved}");
+}
+
+#[test]
+fn nodes_that_all_restart_at_once_keep_their_replicas() {
+    for revoked_at_once in [14, 5, 1] {
+        let mut model = Model::new(14, 5040);
+        model.load(600);
+        model.settle();
+        let nodes = |model: &Model| -> Vec<BTreeSet<String>> {
+            let address = |member| model.placement.address(member).to_owned();
+            let of = |slot: &Slot| [slot.primary, slot.standby.unwrap()].map(address).into();
+            model.placement.slots[..600].iter().map(of).collect()
+        };
+        let (before, dead) = (nodes(&model), model.placement.members.clone());
+        for member in dead.iter().rev() {
+            model.late.insert(member.id);
+            let id = MemberId { born: model.placement.version, random: model.random.u64(..) };
+            model.leases.insert(id, Lease { address: member.address.clone(), ..Lease::default() });
+        }
+        for some in dead.chunks(revoked_at_once) {
+            some.iter().for_each(|it| model.leases.get_mut(&it.id).unwrap().revoked = true);
+            model.plan();
+        }
+        model.settle();
+        let kept =
+            before.iter().zip(nodes(&model)).map(|(old, new)| old.intersection(&new).count());
+        let percent = kept.sum::<usize>() * 100 / 1200;
+        assert!(percent >= 90, "{percent}% if {revoked_at_once} are revoked at once");
+    }
 }
