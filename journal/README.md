@@ -108,6 +108,9 @@ either what was chosen or a target that was missed.
 | [orphans](orphans.md) | Who deletes a dropped store's files if its node restarts first? | The next primaries of that node's slots look for them, once. |
 | [failover](failover.md) | What does it take for no task to notice a move or a death? | A standby, and eight fixes to the seconds that follow. |
 | [failure-detector](failure-detector.md) | When does a read go to the standby? | When one detector for each client finds the primary silent. No read has a timer of its own. |
+| [takeover](takeover.md) | Why were reads slowest in the seconds when partitions were claimed? | Whole tails, downloads and purges all came at once. Each is now spread out, or off the threads that read. |
+| [warm-up](warm-up.md) | Who decides what a replica loads? | One pure function, and one executor with a lane for each urgency. |
+| [large-nodes](large-nodes.md) | What do restarts and drains cost with a billion rows on a node? | Seconds, now that a node gets back the slots that are on its disk. |
 | [move-target](move-target.md) | Why did reads wait half a second when a frozen node came back? | The floor passed the target of a move. The primary now has it load the last manifest, after the release and before the placement changes. |
 | [drain-timeout](drain-timeout.md) | How long does a drain wait for a node that never gets warm? | For as long as the others make progress. After 45 s without any it hands the rest over cold. `/ready` waits for the warm-up. |
 | [outage](outage.md) | What does a node send while storage is away, and how does it refill an empty disk? | Four attempts at a time. Downloads go before the misses that they will end. |

@@ -39,7 +39,7 @@ operations. What a cold handover costs reads at full scale was not measured.
 No one limit suits both a small node and one with 2.6 TB. With the default, a large node's drain spent 45 s on a warm-up that needs minutes,
 and then went cold all the same. And whatever the setting, each move went ahead cold after 300 s.
 
-Each node now puts in its lease how many files it has yet to load. A draining node reads its targets' leases every 2 s. The 300 s remain only for moves for balance.
+Each node now puts in its lease how many files it has yet to load. A draining node reads its targets' leases every 2 s. The 300 s remain only for moves for balance, and [grow with the slot](large-nodes.md#what-it-found).
 
 | what counts as progress | against it |
 | --- | --- |
