@@ -109,6 +109,8 @@ pub(crate) const INDEX_BYTES_PER_RECORD: u64 = 48;
 pub(crate) const MIN_INDEX_BUCKETS: usize = 16;
 /// A walk along this many records costs about as much as a search of an ordered map.
 pub(crate) const SHORT_CHAIN_RECORDS: usize = 32;
+/// A chain of this many records stays sorted until the next write.
+pub(crate) const KEPT_SORTED_RECORDS: usize = 64;
 /// To build that map and keep it until the next trim costs as much as walking all records this often.
 pub(crate) const WALKS_PER_ORDERING: usize = 8;
 /// What a segment takes beside its records. It makes even empty ones fill a tail in the end.

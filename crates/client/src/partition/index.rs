@@ -19,7 +19,8 @@ use tidemark_protocol::{Direction, KeyRangeRef, Prefix, RangeRef, compare_keys};
 use super::overlay::{Batches, RecordHandle};
 use crate::cache::Key;
 use crate::constants::{
-    MIN_INDEX_BUCKETS, SHORT_CHAIN_RECORDS, WALKS_PER_ORDERING, WARMED_RECORD_BYTES,
+    KEPT_SORTED_RECORDS, MIN_INDEX_BUCKETS, SHORT_CHAIN_RECORDS, WALKS_PER_ORDERING,
+    WARMED_RECORD_BYTES,
 };
 use crate::rows::USUAL_ROWS;
 
@@ -36,6 +37,9 @@ pub(crate) struct Index {
     open: usize,
     /// Steps along long chains since the last trim.
     walked: usize,
+    /// The long chains that ranges have sorted since the last change, each with its hash. A large batch
+    /// reads a hot prefix dozens of times.
+    sorted: Vec<(u32, Handles)>,
     ordered: Option<Box<Ordered>>,
 }
 
@@ -75,9 +79,20 @@ fn filter_bits(hash: u32) -> u32 {
 
 impl Index {
     pub(crate) fn new(prefix: Prefix, seed: u64) -> Self {
-        let (hasher, (buckets, links, ordered)) = (FixedState::with_seed(seed), Default::default());
+        let (hasher, (buckets, links, sorted, ordered)) =
+            (FixedState::with_seed(seed), Default::default());
         // The numbers wrap around early on, so that the tests see it happen.
-        Self { prefix, hasher, buckets, links, first: u32::MAX - 20, open: 0, walked: 0, ordered }
+        Self {
+            prefix,
+            hasher,
+            buckets,
+            links,
+            first: u32::MAX - 20,
+            open: 0,
+            walked: 0,
+            sorted,
+            ordered,
+        }
     }
 
     /// See [`Prefix::guess`]. If there is one, keys are hashed by it from now on.
@@ -89,6 +104,7 @@ impl Index {
         for index in 0..self.links.len() {
             self.links[index].hash = self.hash(batches.key(self.links[index].handle));
         }
+        self.sorted.clear();
         self.resize(self.buckets.len());
         Some(self.prefix)
     }
@@ -113,6 +129,7 @@ impl Index {
 
     /// Adds a record of the open transaction, as the newest of `key`.
     pub(crate) fn insert(&mut self, key: &[u8], handle: RecordHandle) {
+        self.sorted.clear();
         if self.links.len() == self.buckets.len() {
             self.resize(MIN_INDEX_BUCKETS.max(2 * self.buckets.len()));
         }
@@ -193,12 +210,9 @@ impl Index {
         wanted: W,
     ) -> impl Iterator<Item = RecordHandle> + use<'a, W> {
         let hash = self.prefix.of_range(keys).map(|prefix| self.hash(prefix));
-        let chained =
-            hash.and_then(|hash| self.search(hash, |handles| handles.take_while(wanted).collect()));
+        let chained = hash.and_then(|hash| self.chained(hash, keys, direction, batches, wanted));
         let mut handles = match chained {
-            Some(handles) => {
-                Either::Left(newest_in_order(handles, keys, direction, batches).into_iter())
-            }
+            Some(handles) => Either::Left(handles.into_iter()),
             None => {
                 let end = keys.end.map_or(Bound::Unbounded, Bound::Excluded);
                 let handles =
@@ -213,6 +227,29 @@ impl Index {
             Either::Left(handles) => handles.next(),
             Either::Right(handles) => handles.next(),
         })
+    }
+
+    /// As [`Index::range`], for `keys` that all have this `hash`. `None` if the ordered map should be asked.
+    fn chained(
+        &mut self,
+        hash: u32,
+        keys: KeyRangeRef<'_>,
+        direction: Direction,
+        batches: &Batches,
+        wanted: impl Fn(&RecordHandle) -> bool + Copy,
+    ) -> Option<Handles> {
+        if self.sorted.iter().all(|sorted| sorted.0 != hash) {
+            let handles: Handles = self.search(hash, |all| all.take_while(wanted).collect())?;
+            if handles.len() < KEPT_SORTED_RECORDS {
+                return Some(newest_in_order(handles, keys, direction, batches));
+            }
+            let all = KeyRangeRef { start: &[], end: None };
+            self.sorted.push((hash, newest_in_order(handles, all, Direction::Forward, batches)));
+        }
+        let (_, all) = self.sorted.iter().find(|sorted| sorted.0 == hash)?;
+        let below = |bound: &[u8]| all.partition_point(|&handle| batches.key(handle) < bound);
+        let within = &all[below(keys.start)..keys.end.map_or(all.len(), below)];
+        Some(direction.arrange(within.iter().copied()).filter(wanted).collect())
     }
 
     fn ordered(&mut self, batches: &Batches) -> &BTreeMap<Key, RecordHandle> {
@@ -239,6 +276,7 @@ impl Index {
 
     /// Removes the open transaction's records, which `batches` still has.
     pub(crate) fn abort(&mut self, batches: &Batches) {
+        self.sorted.clear();
         for _ in 0..std::mem::take(&mut self.open) {
             let link =
                 self.links.pop_back().expect("the open transaction has a link for each record");
@@ -269,6 +307,7 @@ impl Index {
     pub(crate) fn remove_before(&mut self, batch: u32, records: usize) {
         let len_before = self.links.len();
         self.links.drain(..records);
+        self.sorted.clear();
         (self.first, self.walked) = (self.first.wrapping_add(records as u32), 0);
         // A busy store will fill the same room again; an idle one gives it all back.
         let room = if self.links.is_empty() { 0 } else { len_before.next_power_of_two() };

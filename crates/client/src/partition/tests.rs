@@ -387,6 +387,33 @@ fn a_crowded_prefix_stays_in_order() {
 }
 
 #[test]
+fn a_long_chain_that_stays_sorted_follows_each_write_abort_and_trim() {
+    let mut rig = Rig::new(PREFIXED, 0);
+    let check = |rig: &mut Rig| {
+        for range in
+            [Range::prefix(&[0]), Range::between(&[0, 20], &[0, 60, 1]), Range::prefix(&[1])]
+        {
+            rig.check(&Query::Range(Store(0), range.clone().reverse().limit(30)), 1);
+            rig.check(&Query::Range(Store(0), range), 1);
+        }
+    };
+    for round in 0..9u8 {
+        for number in 0..200 {
+            rig.write(&[number % 2, number / 2, round % 4], number % 7 != round, 0);
+        }
+        check(&mut rig);
+        if round % 3 == 2 {
+            rig.abort()
+        } else {
+            rig.commit()
+        }
+        check(&mut rig);
+        rig.flush(1);
+        check(&mut rig);
+    }
+}
+
+#[test]
 fn a_long_chain_gives_the_same_answers_once_it_is_ordered_in_the_middle_of_a_transaction() {
     let mut rig = Rig::new(PREFIXED, 0);
     let newest = Query::Range(Store(0), Range::prefix(&[0]).reverse().limit(50));
