@@ -40,7 +40,7 @@ either what was chosen or a target that was missed.
 | [compaction-debt](compaction-debt.md) | What do compactions that fall behind, and one very large task, do to reads? | Twelve runs cost little. Reads get slow when they wait for a core. |
 | [restored-manifest](restored-manifest.md) | What if an operator puts an older manifest back? | A lineage tells caches that history has forked, and a second object keeps epochs from coming again. |
 | [tree-layers](tree-layers.md) | How do the tree's folders come to import one way? | Lower layers report upward through queues, and a test checks every import. |
-| [replay](replay.md) | How fast can one partition be filled, and who pays for it? | A long replay streams through the tail, and flushes overlap. Compactions are the limit. |
+| [replay](replay.md) | How fast can one partition be filled, and who pays for it? | At a million records a second. A long replay streams through the tail, and its runs are written ahead. |
 
 ## Caches and memory
 
@@ -52,6 +52,7 @@ either what was chosen or a target that was missed.
 | [disk-cache](disk-cache.md) | What is the cheapest way to read 3 KB from a local disk? | io_uring, or a plain `pread` on tmpfs. |
 | [pacing](pacing.md) | How does background work keep out of the way of reads? | Compactions run at a rate that follows flushes and their backlog, and yield the core between slices. |
 | [fast-writers](fast-writers.md) | Why did fast writers fall behind on small nodes? | Memory was held for two requests to storage. Segments now spill to the disk cache. |
+| [large-values](large-values.md) | Why did overwrites of large values cost four times what RocksDB's do? | Wake-ups, and memory held for requests. They now cost 2 to 2.6 times as much, which misses the target. |
 | [background-cpu](background-cpu.md) | What does a node spend beside reads? | A flush merges what is due, on the thread that makes its requests. About 8 µs a payment are left, and the aim of 5 is missed. |
 | [stalls](stalls.md) | Why does one very busy task stop for 80 ms every so often? | It runs an aborted transaction again. Smaller stalls came from reads that cleared away dead files. |
 | [overloaded-disk](overloaded-disk.md) | Why did a job commit a third of what its disk could carry? | Our own hedges, retries and queues. At most 96 reads now go to the device at once. |

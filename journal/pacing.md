@@ -45,3 +45,21 @@ Yielding costs the yielder most of its share of a full machine. So a flush, whic
 `peak --scale 0.05` ran on 18 cores with a load of 170, with nodes of 128 MiB whose trees had about 32 MB. One node had memory for only one compaction at a time, and that one,
 of 155 MB, got too little CPU to end in 30 s. Trees reached their cap, flushes rewrote their youngest runs, and write amplification was 8.9. The build before pacing and the memory bound had 2.5 beside it, and held 96% of the rate
 where this held all. At a load of 125 it was 3.0. Small compactions should not wait for a large one's memory, and **that is not mended**.
+
+## Is debt growing?
+
+At half scale `debt_growth_bytes` was 7 to 11 MB, before flushes merged small runs. It compares the lowest debt of the last 30 s with that of the first, and debt is the input of the compactions
+that are under way. On a virtual machine of 8 cores, with caches on tmpfs:
+
+| `peak` | seconds | growth | most runs | read p99 and p99.9, ms | the control's p99 | background µs a payment |
+| --- | --- | --- | --- | --- | --- | --- |
+| scale 0.1 | 90 | 0 | 10 | 5.3, 7.1 | 0.8 | 8.4, with a profiler |
+| scale 0.15, which nearly fills the machine | 120 | 0 | 10 | 9.0, **23** | 2.8 | 7.8 |
+| scale 0.12 | 70 | 0 | 10 | 5.2, 6.8 | 0.8 | 7.6 |
+| the same seed, before [the work on large values](large-values.md) | 70 | 0 | 10 | 5.2, 10.5 | 0.8 | 7.8 |
+
+Neither debt nor the number of runs has a trend. At 0.15 debt is zero in about two seconds of five, and otherwise mostly one compaction of 13 MB. So at half scale it would be zero in one second of 15,
+and at full scale hardly ever. The figure then compares two draws from the same noise, and **may come out above zero by chance**. Nothing was changed for it, and half scale has not run again.
+
+Offered more than they can take, nodes go on applying. `overload --scale 0.03` has two nodes of the least size, and the peak is 15,000 payments a second there. At `--rate 110000` they applied
+315,000 updates a second, and at 180,000 they applied 415,000, with at most 10 runs and within their memory. The busiest task fell behind in both. **32 nodes against 4 have not run.**

@@ -1,7 +1,7 @@
 # Filling one partition
 
-**Decision.** A replay that would outgrow the tail [streams](#streaming) through it, and a backfill's flushes overlap and bypass the row cache.
-The sections before that one are in the order of time.
+**Decision.** A replay that would outgrow the tail [streams](#streaming) through it. Its node [writes its runs ahead](#runs-that-wait), and merges them on several
+threads. That fills one partition at **1.0 to 1.15 million records a second**. The sections are in the order of time.
 
 **The problem.** A task that is new to Tidemark, or whose store is rebuilt, replays its whole changelog before
 it can run. A task may also load data in bulk. Both send one partition far more than it usually gets, beside
@@ -82,3 +82,35 @@ without a disk cache now loads young files whole, while it has memory to spare.
 **Missed, and not measured on a quiet machine.** A compaction now has eight uploads under way where it had three, and [a replay's are not paced](pacing.md). With a load of 100 to 160, and before that exemption,
 replays ran at 375,000 and 285,000 records a second, and at 463,000 with a tail of 512 MiB. There the tail was seldom full: a replay reads the log, asks for its extent and sends a segment one round trip after another, for under 1 MiB each.
 On a quiet machine the tail would be the next bound: a million records a second turn over 128 MiB in about 0.6 s, and a record waits about 0.15 s for its flush to begin and 0.5 s for it to end.
+
+## Streaming
+
+A replay's records had to stay in the tail until they were durable, and each was indexed and cached, although nothing reads during an open. The log still has them.
+So a replay that would outgrow the tail now drops each segment once it is applied, and reads the log again if a new primary lacks it. A backfill's flushes
+also bypass the row cache. That alone gave 434,000 and 539,000 records a second: the node's log showed bursts of over a million, between flushes of 2 s at the cap of runs.
+
+## Runs that wait
+
+One thread merges about 800,000 rows a second. A compaction's inputs keep their run slots while it lasts, and four flushes come each second. So no schedule keeps such a tree below 12 runs.
+
+A virtual machine of 8 cores, with the stand-ins on tmpfs. Each row adds to those above it. The example's bulk load was at 400,000 to 415,000 at first, and at 363,000 to 415,000 in the last row.
+
+| change | thousands of records a second | |
+| --- | --- | --- |
+| | 434, 539 | |
+| flushes of a quarter of the memory for segments; compactions split by key; none for space alone | 627 | Still six stops of 1.7 s at the cap. |
+| runs are written ahead, leave memory, and are merged into one when their turn comes | 612 | No stop, but now the client's thread was the limit. |
+| the log is read 4 MiB at a time, and the client keeps its write buffer | **1,023, 1,153, 1,111, 1,157** | The neighbours' read p99 was 2.8 to 4.2 ms. The last is of `20b6469`. |
+
+- **Runs that wait** balance themselves. A merge takes 1.5 s, so the next has six or more flushes in it, and the tree gets few, large runs. At most 16 wait, and the write stall begins at 8.
+- **The rule for space** rewrote a tree whole each time it had grown by 80%, and freed nothing. It is off while a new partition is filled, unless compactions find overwrites. So one large compaction
+  follows the open, and is not in these figures.
+- **Split compactions** have no stages, so one needs space for a second copy of its input. That is why only a tree that is being filled has them.
+
+| not built | why |
+| --- | --- |
+| more than 12 runs while nobody reads | It would change the manifest's limit and a promise, for one case. |
+| wait at the cap for a compaction, and not merge into the youngest run | An open or a drain could then wait for minutes. |
+| spill everything, and merge once at the end | A failure would lose all progress, and the merge would not overlap the reading. |
+
+**Not measured:** more than 3.2 GB. A longer replay rewrites each row more often, and will be slower. A node with under about 600 MiB of memory (450 beside a disk cache) has no room for such flushes, and spills as before.

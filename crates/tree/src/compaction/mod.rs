@@ -1,7 +1,7 @@
 //! Compaction: the `picker` chooses runs, and the `scheduler` starts a `job` for them.
 //!
 //! A job merges an `input` for each run into one `output`. A flush is a job too, whose youngest input
-//! is its `new_rows`.
+//! is its `new_rows`. While a tree is filled, a `subcompaction` is a job for a part of the keys.
 
 mod disk_pressure;
 mod input;
