@@ -37,16 +37,16 @@ Cells are records a core-second, the ratio, the share of the rate held, and the 
 | the same | 1,354, 0.45, all, 479 | 803, 0.39, all, 27 | 195, 0.39, 87%, 3,539 | 2.9 to 3.8 |
 | the same | | | 191, 0.38, 87%, 3,686 | 3.7 |
 
-The host was busier for the last three rows. The build of the row above them then took as much CPU in draw 22 as they did.
+The host was busier for the last three rows. The build of the row above them then made 189 in draw 22, and held 92%.
 
 Of [the earlier fast writers](fast-writers.md#results), draw 0 gained 11% and draw 8 a third. Draws 5 and 16 lost 4% and 3%, in one run each.
 
 ## What is left
 
-- **The workers alone take 0.75 to 1.1 times all of RocksDB's CPU.** They send each value to the log as RocksDB's do, and then to a node, and get a fifth to a half of their reads over a socket.
+- **The workers alone take 0.75 to 1.2 times all of RocksDB's CPU.** They send each value to the log as RocksDB's do, and then to a node, and get up to half of their reads over a socket.
   So 0.8 would need nodes that cost next to nothing.
 - **The nodes are bound by memory.** Buffers hold 35 to 44 MB of the trees' 45, since a file stays in memory for the 0.12 s of its request. Trees reach 12 runs, and writers are stalled.
-- **The standbys fall behind.** Uploads come before downloads, so in these runs a standby fetched only a quarter to two thirds of the new files. That flatters the CPU figures, and a
+- **The standbys fall behind.** Uploads come before downloads, so in these runs a standby fetched only a fifth to three fifths of the new files. That flatters the CPU figures, and a
   failover would be partly cold. In draw 4 compactions lag too, and storage held twice its usual size.
 
 | not built | what it would give |
@@ -58,4 +58,4 @@ Of [the earlier fast writers](fast-writers.md#results), draw 0 gained 11% and dr
 
 **What failed:** keeping a new file open for its first read. It saves one trip to the pool for each file, but two of the disk cache's tests make their faults by replacing a file that is not open yet.
 
-**Wrong guess:** that copies and checksums were the cost. All of them together were about 12% of draw 4.
+**Wrong guess:** that copies and checksums were the cost. All of them together, the kernel's too, were about 15% of draw 4.
