@@ -14,7 +14,15 @@ Two nodes on one virtual machine of 8 cores and one disk, each with 8.9 GiB of f
 cargo run --release --example large_node target/release/tidemark 2 1000 /dev/shm /tmp
 ```
 
-TABLE
+| what happens | joined after | `/ready`, with its filters loaded | reads: p99, and the slowest |
+| --- | --- | --- | --- |
+| nothing | | | 1.4 ms, 5.7 ms |
+| one is killed, and restarted with its disk | 5.0 s | 7.7 s | 3.4 ms, 48 ms |
+| both are | 6.6 s | 8.6 s | 21 ms, 7.1 s |
+| one drains, in 7.3 s, and is restarted with its disk | 1.8 s | 4.3 s | 2.4 ms, 13 ms |
+| one comes back empty, and the other drains to it, in 14.4 s | 1.8 s | 16.0 s | 2.2 ms, 902 ms: see the end |
+
+When both restart, the last read that waited is answered 1.5 s before the filters are loaded. Listing a cache of 81,000 sparse files took 0.34 s, with their names in the kernel's cache.
 
 No read on the restarted nodes needed a GET. The rows never change, so nothing here waits for flushes. [Sizing](../docs/sizing.md#restarts-and-drains) extrapolates.
 
