@@ -4,6 +4,7 @@ import static dev.tidemark.example.operators.Parts.fold;
 
 import java.time.Duration;
 import java.util.Arrays;
+import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.common.utils.Bytes;
 import org.apache.kafka.streams.KeyValue;
 import org.apache.kafka.streams.kstream.Aggregator;
@@ -102,6 +103,8 @@ final class DslJobs {
 
   private static KTable<Windowed<String>, byte[]> kept(TimeWindowedKStream<String, byte[]> in) {
     Materialized<String, byte[], WindowStore<Bytes, byte[]>> store = Materialized.as("windows");
+    // The buffer of suppress() does not wrap the default serde for windowed keys.
+    store.withKeySerde(Serdes.String());
     return in.aggregate(() -> null, ADD, store.withRetention(ROUND.multipliedBy(2)));
   }
 
