@@ -20,6 +20,7 @@ import org.apache.kafka.streams.kstream.Suppressed;
 import org.apache.kafka.streams.kstream.TimeWindowedKStream;
 import org.apache.kafka.streams.kstream.TimeWindows;
 import org.apache.kafka.streams.kstream.Windowed;
+import org.apache.kafka.streams.state.KeyValueStore;
 import org.apache.kafka.streams.state.SessionStore;
 import org.apache.kafka.streams.state.WindowStore;
 
@@ -130,8 +131,14 @@ final class DslJobs {
     byId(parts, parts.left().join(table(parts, Job.RIGHT), (event, row) -> fold(row, event)));
   }
 
+  /** With record caches that evict, Streams' results vary from run to run on RocksDB too. */
   static void tableJoin(Parts parts) {
-    parts.emit(table(parts, Job.LEFT).outerJoin(table(parts, Job.RIGHT), Parts::fold));
+    parts.emit(uncached(parts, Job.LEFT).outerJoin(uncached(parts, Job.RIGHT), Parts::fold));
+  }
+
+  private static KTable<String, byte[]> uncached(Parts parts, String topic) {
+    Materialized<String, byte[], KeyValueStore<Bytes, byte[]>> store = Materialized.as(topic);
+    return parts.builder().table(topic, store.withCachingDisabled());
   }
 
   static void foreignKeyJoin(Parts parts) {
