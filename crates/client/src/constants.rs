@@ -137,6 +137,11 @@ pub(crate) const LARGE_READ_QUERIES: usize = 512;
 /// What one task may have prefetched and not yet read.
 pub(crate) const MAX_PREFETCHED_QUERIES: usize = 4 * MAX_READS_PER_REQUEST;
 pub(crate) const MAX_PREFETCHED_BYTES: usize = 16 << 20;
+/// A task remembers this many of the batches that it has announced, and this much of each.
+pub(crate) const REMEMBERED_BATCHES: usize = 8;
+pub(crate) const MAX_ANNOUNCED_BYTES: usize = 32 << 10;
+/// A read whose prefetch is gone looks at this many after it, which takes about as long as its round trip.
+pub(crate) const RENEWED_QUERIES: usize = 128;
 /// An answer that nobody has asked for in this long is forgotten.
 pub(crate) const PREFETCH_EXPIRY: Duration = Duration::from_secs(10);
 

@@ -115,21 +115,23 @@ impl Task {
         if let Err(invalid) = self.check_store(store).and_then(|()| range.check()) {
             return stream::iter([Err(invalid.into())]).boxed();
         }
-        let first = (self, (!range.is_empty()).then_some(range), FIRST_SCAN_ROWS);
-        let pages = stream::try_unfold(first, move |(task, range, page_rows)| async move {
-            let Some(range) = range else { return Ok::<_, Error>(None) };
-            let (rows, rest) = task.scan_page(store, range, page_rows).await?;
-            let next = (task, rest, MAX_SCAN_ROWS.min(2 * page_rows));
+        let first = (self, (!range.is_empty()).then(|| range.clone()), range, FIRST_SCAN_ROWS);
+        let pages = stream::try_unfold(first, move |(task, rest, whole, page_rows)| async move {
+            let Some(rest) = rest else { return Ok::<_, Error>(None) };
+            let (rows, rest) = task.scan_page(store, &whole, rest, page_rows).await?;
+            let next = (task, rest, whole, MAX_SCAN_ROWS.min(2 * page_rows));
             Ok(Some((stream::iter(Vec::from(rows)).map(Ok), next)))
         });
         pages.try_flatten().boxed()
     }
 
-    /// The first rows of `range`, for one round trip at most, and what is left of it. Each page may
-    /// come from another offset: with the overlay laid over them, all show one state.
+    /// The first rows of `range`, which is the rest of `whole`, for one round trip at most, and what is
+    /// left of it. Each page may come from another offset: with the overlay laid over them, all show one
+    /// state.
     async fn scan_page(
         &mut self,
         store: Store,
+        whole: &Range,
         range: Range,
         page_rows: usize,
     ) -> Result<(Rows, Option<Range>), Error> {
@@ -142,7 +144,8 @@ impl Task {
         batch.range(store, keys, range.direction, page_rows);
         let mut read = Read::start(&self.owner, &mut batch, false)?;
         self.node_reads += self.count_reads(1, read.page_needs_node().into());
-        let unread = read.finish_page(is_first).await?.map(|rest| rest.as_ref().keys.into());
+        let scan = QueryRef::Range(store.0, whole.as_ref());
+        let unread = read.finish_page(scan, is_first).await?.map(|rest| rest.as_ref().keys.into());
         drop(read);
         let rows = batch.take_rows();
         self.spare = batch;

@@ -1,13 +1,14 @@
 //! An owner's read, from its queries to their answers.
 //!
 //! The partition answers what it knows. `round_trip` asks for the rest in one request, `hedge` picks the
-//! node, and `prefetch` keeps the answers that were asked for ahead of their reads.
+//! node, and `prefetch` keeps the answers that were asked for ahead of their reads, which are `announced`.
 //!
 //! Nothing here changes what the task would read next, so a read may be dropped at any point. Once
 //! one has been, the next goes by way of prefetches, which outlive it: a caller that keeps dropping
 //! and repeating a slow read still gets its answers. So does a large read, which is the likeliest to
 //! be slow, and to name a key twice.
 
+mod announced;
 mod hedge;
 mod prefetch;
 mod round_trip;
@@ -72,6 +73,8 @@ pub(crate) struct Read<'a> {
     answers: &'a mut Answers,
     /// Whether it goes by way of prefetches.
     prefetches: bool,
+    /// Whether the task has ever announced reads.
+    has_announced: bool,
     wants: Vec<Want<'a>>,
     /// If it `prefetches`, the queries that are answered. Their prefetched answers stay until it ends,
     /// in case it is dropped and repeated.
@@ -133,7 +136,8 @@ impl<'a> Read<'a> {
         }
         let prefetches =
             last_was_dropped || wants.len() >= LARGE_READ_QUERIES || !prefetched.is_empty();
-        Ok(Self { owner, answers, prefetches, wants, done, ahead, queries: count })
+        let has_announced = prefetched.has_announced();
+        Ok(Self { owner, answers, prefetches, has_announced, wants, done, ahead, queries: count })
     }
 
     /// How many of the queries need a node.
@@ -145,6 +149,9 @@ impl<'a> Read<'a> {
     pub(crate) async fn finish(&mut self) -> Result<(), Error> {
         if self.prefetches && !self.wants.is_empty() {
             self.take_arrived(&mut *self.owner.lock()?);
+        }
+        if let Some(last) = self.wants.last().filter(|_| self.has_announced) {
+            self.renew_prefetches(last.packed(), last.whole_query())?;
         }
         if self.prefetches && !self.wants.is_empty() {
             Box::pin(self.take_prefetched(0)).await?;
@@ -162,6 +169,14 @@ impl<'a> Read<'a> {
         self.release()
     }
 
+    /// `asked` is what is left of `query`.
+    fn renew_prefetches(&self, asked: &[u8], query: QueryRef<'_>) -> Result<(), Error> {
+        if !self.owner.lock()?.prefetched.has(asked) {
+            prefetch::renew_after(self.owner, query);
+        }
+        Ok(())
+    }
+
     fn release(&mut self) -> Result<(), Error> {
         if !self.done.is_empty() {
             let prefetched = &mut self.owner.lock()?.prefetched;
@@ -177,9 +192,11 @@ impl<'a> Read<'a> {
 
     /// For a read of one range: stops at its known rows, or if there are none, at those of one round
     /// trip. Those are then all the batch's rows. Gives the keys that it has not come to.
-    /// A later page of a scan is no sequential miss, since the scan asks for longer pages itself.
+    /// It is a page of `scan`. Only the first can be a sequential miss, since the scan asks for longer
+    /// pages itself.
     pub(crate) async fn finish_page(
         &mut self,
+        scan: QueryRef<'_>,
         is_first: bool,
     ) -> Result<Option<InlineRange>, Error> {
         if self.page_needs_node() && self.owner.lock()?.prefetched.has(self.wants[0].packed()) {
@@ -189,6 +206,9 @@ impl<'a> Read<'a> {
             self.take_arrived(&mut *self.owner.lock()?);
         }
         if self.page_needs_node() {
+            if self.has_announced {
+                self.renew_prefetches(self.wants[0].packed(), scan)?;
+            }
             if is_first {
                 self.note_misses()?;
             }

@@ -13,11 +13,12 @@ use smallvec::SmallVec;
 use tidemark_env::Instant;
 use tidemark_protocol::{Offset, QueryRef, RangeRef, ResultRef};
 
+use super::announced::Announced;
 use super::round_trip::{Fetched, Reply, Request};
 use super::{ReadAhead, learn, packed_queries, unpack};
 use crate::cache::{Cause, Miss};
 use crate::constants::{
-    MAX_PREFETCHED_BYTES, MAX_PREFETCHED_QUERIES, PREFETCH_EXPIRY, STAGED_KEYS,
+    MAX_PREFETCHED_BYTES, MAX_PREFETCHED_QUERIES, PREFETCH_EXPIRY, RENEWED_QUERIES, STAGED_KEYS,
 };
 use crate::owner::{Owner, State};
 use crate::partition::Partition;
@@ -30,6 +31,7 @@ pub(crate) struct Prefetched {
     entries: HashMap<PackedQuery, Entry, FixedState>,
     size_bytes: usize,
     next_expiry: Instant,
+    announced: Announced,
 }
 
 struct Entry {
@@ -70,11 +72,20 @@ impl Entry {
 impl Prefetched {
     pub(crate) fn new(seed: u64) -> Self {
         let entries = HashMap::with_hasher(FixedState::with_seed(seed));
-        Self { entries, size_bytes: 0, next_expiry: Instant::default() }
+        Self {
+            entries,
+            size_bytes: 0,
+            next_expiry: Instant::default(),
+            announced: Announced::default(),
+        }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
         self.entries.is_empty()
+    }
+
+    pub(super) fn has_announced(&self) -> bool {
+        !self.announced.is_empty()
     }
 
     /// Notes that `query` is wanted, and says whether the caller should fetch it.
@@ -156,12 +167,15 @@ pub(crate) fn announce(
     else {
         return;
     };
-    let (partitions, mut needed, mut rests) = (&mut state.partitions, Vec::new(), Vec::new());
+    let (State { partitions, prefetched, .. }, mut needed, mut rests) =
+        (&mut *state, Vec::new(), Vec::new());
+    prefetched.announced.begin();
     let mut valid = packed_queries(queries).filter(|&(_, query)| is_valid(query)).peekable();
     while valid.peek().is_some() {
         let staged: SmallVec<[_; STAGED_KEYS]> = valid.by_ref().take(STAGED_KEYS).collect();
         Partition::prepare(partitions, staged.iter().map(|&(_, query)| query));
         for (packed, query) in staged {
+            prefetched.announced.push(packed);
             match query {
                 QueryRef::Get(store, key) if partitions[store].get(key, &mut rows) => {}
                 QueryRef::Get(..) => needed.push(packed),
@@ -181,6 +195,23 @@ pub(crate) fn announce(
     let rests = packed_queries(&rests).map(|(packed, _)| (packed, Purpose::Cache));
     let needed = needed.into_iter().map(|packed| (packed, Purpose::Announced));
     start(owner, &mut state, needed.chain(rests), ahead);
+}
+
+/// For a read of `query` that has to ask a node by itself. If it was announced, fetches those of the
+/// next announced reads that would have to as well, and whole, so that they do not depend on the cache.
+pub(crate) fn renew_after(owner: &Arc<Owner>, query: QueryRef<'_>) {
+    let Ok(mut state) = owner.lock() else { return };
+    let State { partitions, prefetched, .. } = &mut *state;
+    let next = packed_queries(prefetched.announced.after(query)).take(RENEWED_QUERIES);
+    let next: Vec<u8> = next.flat_map(|(packed, _)| packed).copied().collect();
+    let is_missing = |&(packed, query): &(&[u8], QueryRef<'_>)| match query {
+        _ if prefetched.has(packed) => false,
+        QueryRef::Get(store, key) => !partitions[store].get(key, &mut RowCount::default()),
+        QueryRef::Range(store, range) => partitions[store].miss(range).is_some(),
+    };
+    let missing: Vec<_> = packed_queries(&next).filter(is_missing).collect();
+    let missing = missing.into_iter().map(|(packed, _)| (packed, Purpose::Announced));
+    start(owner, &mut state, missing, Vec::new());
 }
 
 /// Whether a prefetch has asked for the first rows of `range`, with no lower limit than its own.

@@ -67,6 +67,11 @@ impl<'a> Want<'a> {
         unpack(self.packed())
     }
 
+    /// The caller's.
+    pub(super) fn whole_query(&self) -> QueryRef<'a> {
+        unpack(self.query)
+    }
+
     /// A range's rows so far, and what is left of it.
     pub(super) fn into_parts(self) -> (Rows, InlineRange) {
         match (self.part, unpack(self.query)) {
@@ -168,6 +173,10 @@ impl ReadAhead {
         misses.for_each(|query| lasts[query.store()] = Some(query.key()));
         for (store, (partition, last)) in partitions.iter_mut().zip(lasts).enumerate() {
             let range = last.and_then(|last| partition.sequence.note(last));
+            // A queue's read-ahead beyond its head would be the same rows.
+            let is_ahead =
+                |it: &Self| it.store == store && it.range.end.is_none() && it.range.limit > 1;
+            let range = range.filter(|_| !all.iter().any(is_ahead));
             all.extend(range.map(|range| Self { store, range, cause: Cause::Sequence }));
         }
     }
