@@ -136,7 +136,8 @@ pub(crate) const SLOW_READ: Duration = Duration::from_millis(5);
 pub(crate) const LARGE_READ_QUERIES: usize = 512;
 /// What one task may have prefetched and not yet read.
 pub(crate) const MAX_PREFETCHED_QUERIES: usize = 4 * MAX_READS_PER_REQUEST;
-pub(crate) const MAX_PREFETCHED_BYTES: usize = 16 << 20;
+/// The second is with the answers that its very next reads need.
+pub(crate) const MAX_PREFETCHED_BYTES: [usize; 2] = [16 << 20, 24 << 20];
 /// A task remembers this many of the batches that it has announced, and this much of each.
 pub(crate) const REMEMBERED_BATCHES: usize = 8;
 pub(crate) const MAX_ANNOUNCED_BYTES: usize = 32 << 10;

@@ -216,7 +216,7 @@ impl<'a> Read<'a> {
         }
         self.release()?;
         let Some(want) = self.wants.pop() else { return Ok(None) };
-        want.release(&mut self.owner.lock()?.prefetched);
+        want.release_used(&mut self.owner.lock()?.prefetched);
         let (rows, rest) = want.into_parts();
         self.answers.rows.append(rows);
         Ok(Some(rest))

@@ -30,6 +30,8 @@ type PackedQuery = SmallVec<[u8; 56]>;
 pub(crate) struct Prefetched {
     entries: HashMap<PackedQuery, Entry, FixedState>,
     size_bytes: usize,
+    /// Whether an answer has been read and kept, since the last ones were dropped for room.
+    has_read_answers: bool,
     next_expiry: Instant,
     announced: Announced,
 }
@@ -39,20 +41,22 @@ struct Entry {
     kept: Option<Kept>,
     /// How many reads have been announced and have yet to complete.
     reads: usize,
-    /// It has been wanted only as [`Purpose::Cache`].
-    is_for_cache: bool,
+    /// One has. The others may be the same read, announced again.
+    was_read: bool,
+    /// The most pressing that it has been wanted for.
+    purpose: Purpose,
     last_wanted: Instant,
 }
 
-/// Why a query is fetched.
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// Why a query is fetched, the least pressing first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Purpose {
-    /// One more read of it is going to come.
-    Announced,
-    /// A read waits for it.
-    Awaited,
     /// It extends a known range.
     Cache,
+    /// One more read of it is going to come.
+    Announced,
+    /// A read waits for it, or is about to. It has room even if those that are far ahead have none.
+    Awaited,
 }
 
 /// A [`Fetched`] that shares its reply's bytes.
@@ -75,6 +79,7 @@ impl Prefetched {
         Self {
             entries,
             size_bytes: 0,
+            has_read_answers: false,
             next_expiry: Instant::default(),
             announced: Announced::default(),
         }
@@ -90,22 +95,36 @@ impl Prefetched {
 
     /// Notes that `query` is wanted, and says whether the caller should fetch it.
     fn want(&mut self, query: &[u8], purpose: Purpose, floor: Offset, now: Instant) -> bool {
-        let (reads, is_for_cache) =
-            (usize::from(purpose == Purpose::Announced), purpose == Purpose::Cache);
+        let reads = usize::from(purpose == Purpose::Announced);
         if let Some(entry) = self.entries.get_mut(query) {
             (entry.reads, entry.last_wanted) = (entry.reads + reads, now);
-            entry.is_for_cache &= is_for_cache;
+            entry.purpose = entry.purpose.max(purpose);
             let stale = entry.kept.take_if(|kept| kept.offset < floor);
             self.size_bytes -= stale.as_ref().map_or(0, |kept| kept.rows.len());
             return stale.is_some();
         }
-        let has_room =
-            self.entries.len() < MAX_PREFETCHED_QUERIES && self.size_bytes < MAX_PREFETCHED_BYTES;
+        let has_room = self.make_room(purpose) && self.entries.len() < MAX_PREFETCHED_QUERIES;
         if has_room {
-            let entry = Entry { kept: None, reads, is_for_cache, last_wanted: now };
+            let entry = Entry { kept: None, reads, was_read: false, purpose, last_wanted: now };
             self.entries.insert(PackedQuery::from_slice(query), entry);
         }
         has_room
+    }
+
+    /// Says whether another answer may be kept for `purpose`.
+    fn make_room(&mut self, purpose: Purpose) -> bool {
+        let most_bytes = MAX_PREFETCHED_BYTES[usize::from(purpose == Purpose::Awaited)];
+        if self.size_bytes >= most_bytes && std::mem::take(&mut self.has_read_answers) {
+            let read = self.entries.extract_if(|_, entry| entry.was_read && entry.kept.is_some());
+            self.size_bytes -= read.map(|(_, entry)| entry.size_bytes()).sum::<usize>();
+        }
+        self.size_bytes < most_bytes
+    }
+
+    /// Whether `query` is on its way, and there is room for its answer.
+    fn still_wants(&mut self, query: &[u8]) -> bool {
+        let awaited = self.entries.get(query).filter(|entry| entry.kept.is_none());
+        awaited.map(|entry| entry.purpose).is_some_and(|purpose| self.make_room(purpose))
     }
 
     fn expire(&mut self, now: Instant) {
@@ -121,9 +140,9 @@ impl Prefetched {
 
     /// Ends the wait for `query`. Without an answer, its reads will ask for themselves.
     fn deliver(&mut self, query: &[u8], kept: Option<Kept>) {
-        let awaited = self.entries.get_mut(query).filter(|entry| entry.kept.is_none());
-        match (awaited, kept.filter(|_| self.size_bytes < MAX_PREFETCHED_BYTES)) {
-            (Some(entry), Some(kept)) if !entry.is_for_cache => {
+        let kept = kept.filter(|_| self.still_wants(query));
+        match (self.entries.get_mut(query).filter(|entry| entry.kept.is_none()), kept) {
+            (Some(entry), Some(kept)) if entry.purpose != Purpose::Cache => {
                 self.size_bytes += entry.kept.insert(kept).rows.len();
             }
             (Some(_), _) => _ = self.entries.remove(query),
@@ -148,7 +167,8 @@ impl Prefetched {
     /// A read of `query` has completed. After the last one that was announced, its answer goes.
     pub(crate) fn release(&mut self, query: &[u8]) {
         let Some(entry) = self.entries.get_mut(query) else { return };
-        entry.reads = entry.reads.saturating_sub(1);
+        (entry.reads, entry.was_read) = (entry.reads.saturating_sub(1), true);
+        self.has_read_answers |= entry.reads > 0;
         if entry.reads == 0 {
             self.size_bytes -= entry.size_bytes();
             self.entries.remove(query);
@@ -210,7 +230,7 @@ pub(crate) fn renew_after(owner: &Arc<Owner>, query: QueryRef<'_>) {
         QueryRef::Range(store, range) => partitions[store].miss(range).is_some(),
     };
     let missing: Vec<_> = packed_queries(&next).filter(is_missing).collect();
-    let missing = missing.into_iter().map(|(packed, _)| (packed, Purpose::Announced));
+    let missing = missing.into_iter().map(|(packed, _)| (packed, Purpose::Awaited));
     start(owner, &mut state, missing, Vec::new());
 }
 
@@ -275,10 +295,8 @@ fn deliver(
     for (packed, query) in packed_queries(queries) {
         let fetched = reply.and_then(|reply| Some((reply, reply.get(count)?)));
         count += 1;
-        if fetched.is_none() && reply.is_some() && prefetched.size_bytes < MAX_PREFETCHED_BYTES {
-            if prefetched.is_on_its_way(packed) {
-                again.extend_from_slice(packed);
-            }
+        if fetched.is_none() && reply.is_some() && prefetched.still_wants(packed) {
+            again.extend_from_slice(packed);
             continue;
         }
         let keep = |(reply, fetched): (&Reply, Fetched<'_>)| {

@@ -129,9 +129,15 @@ impl<'a> Want<'a> {
 
     /// Its read has completed, and needs none of the prefetched answers any more.
     pub(super) fn release(&self, prefetched: &mut Prefetched) {
+        self.release_used(prefetched);
+        self.part.as_ref().inspect(|_| prefetched.release(self.packed()));
+    }
+
+    /// The same, but for the part that it would ask next. The next page of its scan will.
+    pub(super) fn release_used(&self, prefetched: &mut Prefetched) {
         prefetched.release(self.query);
-        let parts = self.part.iter().flat_map(|part| super::packed_queries(&part.asked));
-        parts.for_each(|(packed, _)| prefetched.release(packed));
+        let used = self.part.as_ref().map_or(&[][..], |part| &part.asked[..part.last_start]);
+        super::packed_queries(used).for_each(|(packed, _)| prefetched.release(packed));
     }
 
     fn ask_for(&mut self, rows: Rows, next: &InlineRange, rest: InlineRange) {

@@ -172,6 +172,40 @@ async fn prefetched_polls_of_a_queue_read_ahead_as_others_do() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn announced_reads_whose_rows_have_left_the_cache_since_share_their_round_trips() {
+    let world = World::new(|config| config.cache_bytes = 1 << 20);
+    let mut task = world.open().await.unwrap();
+    let keys: Vec<_> = (0..50).map(|number| (number * 37 % 50).to_string()).collect();
+    keys.iter().for_each(|key| put(&mut task, key, "old"));
+    task.commit(0).await.unwrap();
+    task.flush().await.unwrap();
+    task.prefetch(
+        &keys.iter().map(|key| Query::Get(STORE, key.clone().into())).collect::<Vec<_>>(),
+    );
+    keys.iter().for_each(|key| put(&mut task, key, "aborted, which leaves it unknown"));
+    task.abort().await.unwrap();
+    for key in &keys {
+        assert_eq!(get(&mut task, key).await.unwrap(), "old");
+    }
+    assert_eq!(world.nodes.reads(FIRST), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_scan_that_begins_with_known_rows_waits_for_the_prefetch_of_the_rest() {
+    let world = World::new(|config| config.cache_bytes = 1 << 20);
+    let mut task = world.open().await.unwrap();
+    ["a", "b", "c"].iter().for_each(|key| put(&mut task, key, "value"));
+    task.commit(0).await.unwrap();
+    task.flush().await.unwrap();
+    let (mut task, all) = (world.open().await.unwrap(), Range::all().limit(100));
+    task.range(STORE, Range::all().limit(1)).await.unwrap();
+    task.prefetch(&[Query::Range(STORE, all.clone())]);
+    let rows: Vec<_> = task.scan(STORE, all).try_collect().await.unwrap();
+    tokio::time::sleep(A_WHILE).await;
+    assert_eq!((rows.len(), world.nodes.reads(FIRST)), (3, 2));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_slow_read_that_is_dropped_and_repeated_gets_its_answers() {
     const ROUND_TRIP: Duration = Duration::from_millis(100);
     let world = World::new(|_| {});
