@@ -138,6 +138,8 @@ pub(crate) const LARGE_READ_QUERIES: usize = 512;
 pub(crate) const MAX_PREFETCHED_QUERIES: usize = 4 * MAX_READS_PER_REQUEST;
 /// The second is with the answers that its very next reads need.
 pub(crate) const MAX_PREFETCHED_BYTES: [usize; 2] = [16 << 20, 24 << 20];
+/// A prefetch's request may always have this many ranges.
+pub(crate) const MIN_REQUEST_RANGES: usize = 4;
 /// A task remembers this many of the batches that it has announced, and this much of each.
 pub(crate) const REMEMBERED_BATCHES: usize = 8;
 pub(crate) const MAX_ANNOUNCED_BYTES: usize = 32 << 10;

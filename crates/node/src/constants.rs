@@ -99,6 +99,9 @@ pub(crate) const OUTDATED_RETRY_DELAY: Duration = Duration::from_millis(1);
 pub(crate) const MAX_STORES_PER_READ: usize = 256;
 /// A read's ranges share the reply's size evenly, but each may return at least this much.
 pub(crate) const MIN_PAGE_BYTES: usize = 32 << 10;
+/// The same for a prefetch. It asks again for ranges that a reply has no room for, but the rest of a page
+/// that is cut short costs its read a round trip.
+pub(crate) const MIN_PREFETCH_PAGE_BYTES: usize = 256 << 10;
 /// The rows in one page, whatever limit the range names.
 pub(crate) const MAX_PAGE_ROWS: usize = 16_384;
 /// The lookups in a read's first wave, before anything is known of their sizes.

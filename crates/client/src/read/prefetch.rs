@@ -11,14 +11,17 @@ use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use smallvec::SmallVec;
 use tidemark_env::Instant;
-use tidemark_protocol::{Offset, QueryRef, RangeRef, ResultRef};
+use tidemark_protocol::{
+    MAX_READS_PER_REQUEST, Offset, QueryRef, RangeRef, ResultRef, TARGET_MESSAGE_BYTES,
+};
 
 use super::announced::Announced;
 use super::round_trip::{Fetched, Reply, Request};
 use super::{ReadAhead, learn, packed_queries, unpack};
 use crate::cache::{Cause, Miss};
 use crate::constants::{
-    MAX_PREFETCHED_BYTES, MAX_PREFETCHED_QUERIES, PREFETCH_EXPIRY, RENEWED_QUERIES, STAGED_KEYS,
+    MAX_PREFETCHED_BYTES, MAX_PREFETCHED_QUERIES, MIN_REQUEST_RANGES, PREFETCH_EXPIRY,
+    RENEWED_QUERIES, STAGED_KEYS,
 };
 use crate::owner::{Owner, State};
 use crate::partition::Partition;
@@ -34,6 +37,8 @@ pub(crate) struct Prefetched {
     has_read_answers: bool,
     next_expiry: Instant,
     announced: Announced,
+    /// The most ranges in one request. A node would read for more, and then have no room for their pages.
+    request_ranges: usize,
 }
 
 struct Entry {
@@ -82,6 +87,7 @@ impl Prefetched {
             has_read_answers: false,
             next_expiry: Instant::default(),
             announced: Announced::default(),
+            request_ranges: MAX_READS_PER_REQUEST,
         }
     }
 
@@ -125,6 +131,27 @@ impl Prefetched {
     fn still_wants(&mut self, query: &[u8]) -> bool {
         let awaited = self.entries.get(query).filter(|entry| entry.kept.is_none());
         awaited.map(|entry| entry.purpose).is_some_and(|purpose| self.make_room(purpose))
+    }
+
+    /// For a `query` that has had no answer: adds it to `again` if a node `has_replied` and it is still
+    /// wanted, or else gives it up.
+    fn ask_again(&mut self, query: &[u8], has_replied: bool, again: &mut Vec<u8>) {
+        match has_replied && self.still_wants(query) {
+            true => again.extend_from_slice(query),
+            false => self.deliver(query, None),
+        }
+    }
+
+    /// Sizes the next request by the pages that `reply` has for `queries`.
+    fn note_pages(&mut self, queries: &[u8], reply: &Reply) {
+        let ranges = QueryRef::all(queries).enumerate();
+        let pages = ranges.filter(|&(number, query)| {
+            matches!(query, QueryRef::Range(..)) && reply.get(number).is_some()
+        });
+        if let pages @ 1.. = pages.count() {
+            let ranges = TARGET_MESSAGE_BYTES * pages / reply.results.len();
+            self.request_ranges = ranges.max(MIN_REQUEST_RANGES);
+        }
     }
 
     fn expire(&mut self, now: Instant) {
@@ -276,12 +303,29 @@ pub(super) fn start<'a>(
 /// What a node has at hand comes first, so a cold query delays only the reads that need it.
 async fn fetch_all(owner: Arc<Owner>, mut queries: Vec<u8>, mut ahead: Vec<ReadAhead>) {
     while !queries.is_empty() {
+        let ranges = owner.state.lock().prefetched.request_ranges;
+        let later = queries.split_off(size_of_first(&queries, ranges));
+        let ahead = Vec::from_iter(ahead.drain(..ahead.len().min(ranges)));
         let request =
             Request::new(QueryRef::all(&queries).chain(ahead.iter().map(ReadAhead::query)));
         let reply = request.send(&owner, true).await.ok();
-        let ahead = std::mem::take(&mut ahead);
-        queries = owner.update(|state| deliver(state, &queries, &ahead, reply.as_ref()));
+        queries = owner.update(|state| {
+            let mut again = deliver(state, &queries, &ahead, reply.as_ref());
+            for (packed, _) in packed_queries(&later) {
+                state.prefetched.ask_again(packed, reply.is_some(), &mut again);
+            }
+            again
+        });
     }
+}
+
+/// The bytes of the packed `queries` up to the one that would exceed `ranges`.
+fn size_of_first(queries: &[u8], mut ranges: usize) -> usize {
+    let fits = |(_, query): &(&[u8], QueryRef<'_>)| {
+        let left = ranges.checked_sub(usize::from(matches!(query, QueryRef::Range(..))));
+        left.map(|left| ranges = left).is_some()
+    };
+    packed_queries(queries).take_while(fits).map(|(packed, _)| packed.len()).sum()
 }
 
 /// Gives the queries to ask for again.
@@ -295,17 +339,18 @@ fn deliver(
     for (packed, query) in packed_queries(queries) {
         let fetched = reply.and_then(|reply| Some((reply, reply.get(count)?)));
         count += 1;
-        if fetched.is_none() && reply.is_some() && prefetched.still_wants(packed) {
-            again.extend_from_slice(packed);
+        let Some((reply, fetched)) = fetched else {
+            prefetched.ask_again(packed, reply.is_some(), &mut again);
             continue;
-        }
-        let keep = |(reply, fetched): (&Reply, Fetched<'_>)| {
-            learn(partitions, query, fetched, Cause::Read);
-            let Fetched { offset, result: ResultRef { rows, more, .. } } = fetched;
-            Kept { offset, rows: reply.results.slice_ref(rows), more }
         };
-        prefetched.deliver(packed, fetched.map(keep));
+        learn(partitions, query, fetched, Cause::Read);
+        let Fetched { offset, result: ResultRef { rows, more, .. } } = fetched;
+        let kept = Kept { offset, rows: reply.results.slice_ref(rows), more };
+        prefetched.deliver(packed, Some(kept));
     }
-    reply.inspect(|reply| ReadAhead::learn_all(partitions, ahead, reply, count));
+    if let Some(reply) = reply {
+        prefetched.note_pages(queries, reply);
+        ReadAhead::learn_all(partitions, ahead, reply, count);
+    }
     again
 }

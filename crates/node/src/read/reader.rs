@@ -21,7 +21,8 @@ use super::source::Source;
 use super::{MissLimiter, Sources, StreamViews, ViewQuota};
 use crate::constants::{
     FIRST_WAVE_LOOKUPS, MAX_PAGE_ROWS, MAX_STORES_PER_READ, MAX_WAIT, MIN_PAGE_BYTES,
-    MISS_ROOM_TIMEOUT, OUTDATED_RETRY_DELAY, PARTIAL_ANSWER_AFTER, READ_TIMEOUT, WAVE_GROWTH,
+    MIN_PREFETCH_PAGE_BYTES, MISS_ROOM_TIMEOUT, OUTDATED_RETRY_DELAY, PARTIAL_ANSWER_AFTER,
+    READ_TIMEOUT, WAVE_GROWTH,
 };
 use crate::corruption_log::CorruptionLog;
 use crate::counters::Counters;
@@ -140,9 +141,10 @@ impl Reader {
         sources: &[Source],
         (began, mut turn): (Instant, Option<BytePermit>),
     ) -> Result<ReadOutput, Error> {
-        let page_bytes = (TARGET_MESSAGE_BYTES / queries.ranges.max(1)).max(MIN_PAGE_BYTES);
         let (memory, skip_cold) =
             (&self.forest.read_memory(), read.skip_cold && !queries.are_listed);
+        let least_bytes = if skip_cold { MIN_PREFETCH_PAGE_BYTES } else { MIN_PAGE_BYTES };
+        let page_bytes = (TARGET_MESSAGE_BYTES / queries.ranges.max(1)).max(least_bytes);
         let limits = ReadLimits {
             page_rows: MAX_PAGE_ROWS,
             page_bytes,
