@@ -201,7 +201,7 @@ async fn a_scan_that_begins_with_known_rows_waits_for_the_prefetch_of_the_rest()
     task.range(STORE, Range::all().limit(1)).await.unwrap();
     task.prefetch(&[Query::Range(STORE, all.clone())]);
     let rows: Vec<_> = task.scan(STORE, all).try_collect().await.unwrap();
-    tokio::time::sleep(A_WHILE).await;
+    world.env.sleep(A_WHILE).await;
     assert_eq!((rows.len(), world.nodes.reads(FIRST)), (3, 2));
 }
 
