@@ -1,5 +1,7 @@
 //! A corrupt or missing object is an error that names it, and never reads as "absent".
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use crc_fast::crc32_iscsi;
 use tidemark_protocol::{Generation, Incarnation, PartitionId, Settings, Timestamp};
@@ -168,7 +170,8 @@ async fn rows_out_of_order_behind_a_good_checksum_fail_their_compaction_and_not_
     assert!(node.refresh().await.get(&key_of(0).into()).await.is_ok(), "the checksum is bad");
     let writer = node.claim().await;
     for _ in 0..20 {
-        publish(&writer).await;
+        let published = world.env.timeout(Duration::from_secs(3600), publish(&writer)).await;
+        published.expect("a flush waits for a compaction that has panicked");
     }
     world.settle().await;
     assert_eq!(node.metric("failed_compactions"), 1);
