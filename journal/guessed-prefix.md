@@ -37,6 +37,6 @@ Records a core-second, taken as in [round-trips](round-trips.md).
 | 18; 22 | with declared prefixes | 9,285; 8,680 | 9,284; 8,879 |
 | 6; 12 | across entities; timers | 19,216; 52,644 | 19,726; 52,434 |
 
-**A wrong guess does little harm.** Timers that are set ahead have a time that does not rise and then a sequence number that does, so their time is taken for an entity. That is draw 12.
+**A wrong guess does little harm.** Timers that are set ahead have a time that does not rise and then a sequence number that does, so their time is taken for an entity. That is draw 12. **Later** it proved to [do much harm](needless-fetches.md) after an abort, which is mended.
 
 The Java client does not guess. Kafka Streams' windowed stores have a prefix by their format.

@@ -1,9 +1,9 @@
 # What does a task fetch and not use?
 
-**The decision.** Each read-ahead needs evidence that it will be used, and an announced read never depends on the cache alone. Seven faults of that kind are mended.
+**The decision.** Each read-ahead needs evidence that it will be used, and an announced read never depends on the cache alone. Eight faults of that kind are mended.
 
 **The problem.** Some [random workloads](shapes.md) cost far more than their reads explain, and some never caught up once they were behind. Profiles showed only copies and system calls.
-So we logged each round trip and page of 60 draws, and compared the bytes fetched with the bytes returned, and the round trips with the ticks. That found what
+So we logged each round trip and page of 100 draws, and compared the bytes fetched with the bytes returned, and the round trips with the ticks. That found what
 [the profiles](round-trips.md) had hidden.
 
 | what the log showed | cause | cure |
@@ -13,6 +13,7 @@ So we logged each round trip and page of 60 draws, and compared the bytes fetche
 | A queue fetched twice its bytes. | Two read-aheads asked for the same rows. | The one beyond the head wins. |
 | So did a queue that was scanned. | A first page of known rows dropped the prefetch of the rest. | It keeps that. |
 | A read amid deletes fetched them 8 times. | Its next page, four times as long, ran on through a range that was known to be empty. | It stops there. That left 4 times: see below. |
+| After an abort, each poll of a timer queue made up to three round trips. | The gap lay within one prefix, which had been [guessed](guessed-prefix.md). It was cached by that prefix, where a range across prefixes does not look. | A gap beside a range that crosses prefixes is kept in order with it. |
 | A task that was behind made a round trip for each read. | Its large batch evicted rows that were known at the prefetch, or answers that had been announced twice filled all room. | Such a read brings the next announced ones along. Answers that have been read make room. |
 | The same, with ranges of over 32 KiB. | A node cut pages to that when a request had many. | A prefetch's pages may have 256 KiB, and its request has only as many ranges as filled the last reply. |
 

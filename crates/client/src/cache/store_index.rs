@@ -333,7 +333,13 @@ impl StoreIndex {
 
     /// Adds a span, in place of whatever was known of its keys.
     pub(super) fn insert_span(&mut self, mut span: Span) {
-        let Some(prefix) = self.prefix.of_range(span.keys()) else {
+        // A range across prefixes sees only ordered spans, so the gaps that it fills go there too.
+        let is_alone = |&prefix: &&[u8]| {
+            let mut near = self.spans_near(span.keys(), Direction::Forward);
+            !self.may_be_ordered(Some(prefix))
+                || near.all(|other| self.prefix.of_range(other.keys()) == Some(prefix))
+        };
+        let Some(prefix) = self.prefix.of_range(span.keys()).filter(is_alone) else {
             return self.insert_ordered(span);
         };
         match self.bucket_of(Some(prefix)).map(|bucket| self.take_hashed(bucket)) {

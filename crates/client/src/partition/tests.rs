@@ -503,6 +503,20 @@ fn a_short_range_in_reverse_asks_for_nothing_above_just_because_something_below_
 }
 
 #[test]
+fn a_gap_within_one_prefix_is_learned_for_the_range_across_prefixes_that_it_cuts() {
+    let mut rig = Rig::new(PREFIXED, 1 << 20);
+    (0..3).for_each(|entity| rig.write(&[entity, 5], true, 0));
+    rig.commit();
+    rig.flush(0);
+    let all = Query::Range(Store(0), Range::all());
+    rig.check(&all, 1);
+    rig.write(&[1, 5], false, 0);
+    rig.abort();
+    (0..3).for_each(|_| rig.check(&all, 1));
+    assert_eq!(rig.node_reads, 2);
+}
+
+#[test]
 fn what_lies_above_the_files_needs_neither_a_node_nor_a_cache() {
     let key = |entity: u8, time: u64| [&[entity][..], &time.to_be_bytes()].concat();
     let mut rig = Rig { sends_bounds: true, ..Rig::new(PREFIXED, 0) };
