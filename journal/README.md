@@ -80,6 +80,7 @@ either what was chosen or a target that was missed.
 | [at-least-once](at-least-once.md) | What is committed, for a Streams job without transactions? | What all in-sync replicas have acknowledged. The client flushes the producer every 100 ms. |
 | [kafka-prefetch](kafka-prefetch.md) | How does a store know what a polled record will read? | It searches for a rule that explains its misses. For the rest, a job can opt in to a rehearsal. |
 | [kafka-tail](kafka-tail.md) | What limits a Streams job whose state is far larger than its memory? | The tail, so it is kept once: the overlay is an index into its packed records. |
+| [kafka-speed](kafka-speed.md) | What is left between a Streams job and RocksDB's speed? | Waits: for pages, which are now read ahead; for the first rows of a poll; and for room in the tails. |
 | [kafka-expiry](kafka-expiry.md) | How are rows found by their times, to emit windows or to expire keys? | By a bounded index that a scan refills, and by a sweep that deletes through the changelog. |
 | [kafka-versions](kafka-versions.md) | How does one jar hook into Kafka 3.9 to 4.4, both group protocols, Spring and the test driver? | It is compiled against the newest, and stands in for each hook that is missing. |
 | [kafka-import](kafka-import.md) | When may an import go on, from a log that forgets its deletes? | Within half of `delete.retention.ms`, by a mark that is kept in a consumer group. |
