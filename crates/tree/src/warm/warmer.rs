@@ -39,7 +39,7 @@ struct State {
     after_rows: Option<Spawned<()>>,
     /// When a primary last asked, it had all the SSTs that it is going to download.
     has_files: bool,
-    /// Since when the disk cache has lacked some of its SSTs.
+    /// Since when the disk cache has had no room for the SSTs that it lacks, in this role.
     lacks_since: Option<Instant>,
 }
 
@@ -70,14 +70,13 @@ impl Warmer {
         let mut missing = files.filter(|it| it.meta.has_blocks() && !it.is_on_disk()).peekable();
         let (now, mut state) = (resources.env.now(), self.state.lock());
         state.has_files = missing.peek().is_none();
-        if state.has_files {
-            state.lacks_since = None;
-            return true;
-        }
         // A file that an earlier replica opened goes by that one's admission, and the plan by ours.
         let is_admitted = self.versions.io.stats.demand.is_admitted();
+        if state.has_files || is_admitted && missing.any(|file| file.needs_download()) {
+            state.lacks_since = None;
+            return state.has_files;
+        }
         now - *state.lacks_since.get_or_insert(now) >= FULL_DISK_WAIT
-            && !(is_admitted && missing.any(|file| file.needs_download()))
     }
 
     pub fn pending_loads(&self) -> usize {
@@ -181,6 +180,10 @@ impl Warmer {
         state.role = role;
         self.is_awake.store(role == Role::Serving, Relaxed);
         let has_changed = io.stats.demand.set_served(role.is_served());
+        if has_changed && role.is_served() {
+            // It has the first claim to the disk only from now on.
+            state.lacks_since = None;
+        }
         drop(state);
         if has_changed && role.is_served() && !self.has_files() {
             self.admission.review(&io.resources);

@@ -453,3 +453,20 @@ async fn indexes_that_do_not_fit_are_evicted_and_loaded_again() {
     }
     assert!(node.metric("index_filter_evictions") > 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_that_had_no_room_waits_for_it_again_as_a_move_target() {
+    let (world, config) = (filled(20_000, &Config::default()).await, Config::default());
+    let writer = world.node(&config, None).claim().await;
+    let update = writer.manifest_update().borrow().bytes.clone();
+    let standby = world.node(&config, Some(Disk::new(1000)));
+    standby.tree.follow(update.clone()).await.unwrap();
+    for is_move_target in [false, true] {
+        if is_move_target {
+            standby.tree.follow_as_move_target(update.clone()).await.unwrap();
+        }
+        assert!(!standby.tree.is_warm());
+        world.env.sleep(Duration::from_secs(5)).await;
+        assert!(standby.tree.is_warm());
+    }
+}
