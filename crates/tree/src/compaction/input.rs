@@ -12,7 +12,7 @@ use crate::constants::{
 };
 use crate::error::Error;
 use crate::format::{Block, BlockHandle, MAX_SHARED_BLOCK_BYTES, PackedBlock, abbreviated_key};
-use crate::resources::Priority;
+use crate::resources::{Filled, Priority};
 use crate::sst::Sst;
 use crate::version::Run;
 
@@ -25,6 +25,7 @@ struct Chunk {
     /// Set if it is one row, which is too large to hold until its turn.
     unheld: Option<BlockHandle>,
     blocks: std::vec::IntoIter<(u32, PackedBlock)>,
+    _filled: Filled,
 }
 
 pub struct InputBlock {
@@ -94,7 +95,7 @@ impl Input {
 
     pub async fn next(&mut self) -> Result<Option<InputBlock>, Error> {
         loop {
-            if let Some(Chunk { position, has_single_rows, unheld, blocks }) = &mut self.chunk
+            if let Some(Chunk { position, has_single_rows, unheld, blocks, .. }) = &mut self.chunk
                 && let Some((number, packed)) = blocks.next()
             {
                 let file = &self.files[*position];
@@ -215,7 +216,10 @@ impl Input {
             let env = file.io.resources.env.clone();
             let chunk = async move {
                 let blocks = read(&file, &handles).await?.into_iter();
-                Ok(Chunk { position, has_single_rows, unheld, blocks })
+                let size_bytes = handles[count - 1].end - handles[0].start;
+                let held_bytes = if unheld.is_some() { 0 } else { size_bytes.into() };
+                let _filled = file.io.resources.memory.filled(held_bytes);
+                Ok(Chunk { position, has_single_rows, unheld, blocks, _filled })
             };
             // With nothing to overlap, another task would only cost wake-ups.
             self.reads.push_back(if ahead == 0 {

@@ -20,7 +20,7 @@ use crate::format::{
     abbreviated_key,
 };
 use crate::manifest::ManifestWriter;
-use crate::resources::{Counter, Grant, Resources};
+use crate::resources::{Counter, Filled, Grant, Resources};
 use crate::sst::Sst;
 use crate::version::Run;
 
@@ -84,6 +84,8 @@ pub struct Output<'a> {
     written_bytes: u64,
     caches_hot_blocks: bool,
     builder: Option<SstBuilder>,
+    /// The builder's buffer, which it allocates whole.
+    filled: Option<Filled>,
     /// How many rows of the current SST are written for the first time.
     new_rows: u32,
     step_bytes: usize,
@@ -119,6 +121,7 @@ impl<'a> Output<'a> {
             written_bytes: 0,
             caches_hot_blocks: caches_hot_blocks(manifest),
             builder: None,
+            filled: None,
             new_rows: 0,
             step_bytes: 0,
             slices: 0,
@@ -172,12 +175,9 @@ impl<'a> Output<'a> {
         self.builder.get_or_insert_with(|| {
             let resources = &self.manifest.io.resources;
             let id = SstId { generation: self.manifest.generation, nonce: resources.env.random() };
-            SstBuilder::new(
-                id,
-                self.prefix,
-                &resources.config,
-                self.expected_bytes.saturating_sub(self.written_bytes) as usize,
-            )
+            let left_bytes = self.expected_bytes.saturating_sub(self.written_bytes);
+            self.filled = Some(resources.memory.filled(Self::buffer_bytes(resources, left_bytes)));
+            SstBuilder::new(id, self.prefix, &resources.config, left_bytes as usize)
         })
     }
 
@@ -298,6 +298,7 @@ impl<'a> Output<'a> {
         hot.into_iter().for_each(|(number, block)| file.cache_block(number, block));
         self.caches_hot_blocks = caches_hot_blocks(self.manifest);
         let size_bytes = bytes.len() as u64;
+        self.filled = None;
         let filled = io.resources.memory.filled(size_bytes);
         let (mut hand_over, grant) = oneshot::channel();
         let store = store(file, bytes, self.cause, new_bytes).inspect(|_| drop((filled, grant)));
