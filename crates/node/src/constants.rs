@@ -79,6 +79,10 @@ pub(crate) const DRAIN_SCAN_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// A replica that has moved away keeps its memory and disk for up to two of these intervals.
 pub(crate) const EVICTION_INTERVAL: Duration = Duration::from_secs(3);
+/// What a new replica may take while it loads its manifest, most of it for a connection to storage.
+pub(crate) const NEW_REPLICA_BYTES: u64 = 64 << 10;
+/// A job's first this many may take the ledger's whole reserve, so that no other job keeps it out.
+pub(crate) const FEW_REPLICAS: usize = 16;
 /// Replicas of one job whose partitions are not known to exist.
 pub(crate) const MAX_UNKNOWN_PARTITIONS_PER_JOB: usize = 16_384;
 /// The same for the node, so that a few jobs at their limit still leave room for others.

@@ -135,9 +135,9 @@ impl Forest {
         self.resources.memory.fit();
     }
 
-    /// Whether memory has run out, and the trees can give up no more of theirs.
-    pub fn is_out_of_memory(&self) -> bool {
-        self.resources.memory.is_exhausted()
+    /// Whether the trees and the ledger could give up `bytes`, with all of its reserve if it `takes_reserve`.
+    pub fn can_cede_memory(&self, bytes: u64, takes_reserve: bool) -> bool {
+        self.resources.memory.can_cede(bytes, takes_reserve)
     }
 
     /// Holds compactions, but not flushes, to this rate. `None` lifts the limit.

@@ -212,7 +212,7 @@ impl Ingest {
 
     async fn spill(&self, primary: &PrimaryPartition, upload: &mut Upload) -> Result<(), Refusal> {
         // Each spill leaves the description of a run, which nothing can evict.
-        if !upload.spilled.is_empty() && self.forest.is_out_of_memory() {
+        if !upload.spilled.is_empty() && !self.forest.can_cede_memory(0, false) {
             return Err(Refusal::new(Reason::Busy, "the node has no memory for this segment"));
         }
         let spill = primary.writer.spill(std::mem::take(&mut upload.in_memory));

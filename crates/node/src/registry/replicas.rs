@@ -8,6 +8,7 @@ use tidemark_protocol::{Invalid, Name, PartitionId, Reason, Refusal, TaskId, wir
 use tidemark_tree::Forest;
 
 use super::{Replica, UnknownPartitions};
+use crate::constants::{FEW_REPLICAS, NEW_REPLICA_BYTES};
 use crate::primary::PrimaryPartition;
 
 type Tasks = BTreeMap<u32, Vec<Arc<Replica>>>;
@@ -33,12 +34,18 @@ impl Registry {
             Some(replica) => replica,
             None => {
                 let id = PartitionId::new(job, store, task)?;
+                let mut unknown = self.unknown.lock();
                 // What a replica holds beside its rows and filters can be neither evicted nor flushed.
-                if self.forest.is_out_of_memory() {
+                // The job's other new ones may have yet to take theirs.
+                let new_replicas = unknown.of_job(&id.task.job) as u64 + 1;
+                let replicas = |tasks: &BTreeMap<_, Vec<_>>| {
+                    tasks.values().take(FEW_REPLICAS).map(Vec::len).sum::<usize>()
+                };
+                let has_few = self.jobs.read().get(job).map_or(0, replicas) < FEW_REPLICAS;
+                if !self.forest.can_cede_memory(new_replicas * NEW_REPLICA_BYTES, has_few) {
                     let message = "the node has no memory for another partition";
                     return Err(Refusal::new(Reason::Busy, message));
                 }
-                let mut unknown = self.unknown.lock();
                 unknown.check_limit(&id.task.job)?;
                 let mut jobs = self.jobs.write();
                 let stores = jobs.entry(id.task.job.clone()).or_default().entry(task).or_default();

@@ -16,12 +16,15 @@ pub(crate) struct UnknownPartitions {
 
 impl UnknownPartitions {
     pub fn check_limit(&self, job: &Name) -> Result<(), Refusal> {
-        if self.total < MAX_UNKNOWN_PARTITIONS
-            && self.by_job.get(job).is_none_or(|&count| count < MAX_UNKNOWN_PARTITIONS_PER_JOB)
+        if self.total < MAX_UNKNOWN_PARTITIONS && self.of_job(job) < MAX_UNKNOWN_PARTITIONS_PER_JOB
         {
             return Ok(());
         }
         Err(Refusal::new(Reason::Busy, "too many new partitions have been named at once"))
+    }
+
+    pub fn of_job(&self, job: &Name) -> usize {
+        self.by_job.get(job).copied().unwrap_or(0)
     }
 
     pub fn add(&mut self, job: &Name) {

@@ -227,9 +227,14 @@ impl MemoryBudget {
             .clamp(self.budget_bytes / MIN_BUDGET_PART, self.budget_bytes)
     }
 
-    /// Whether the process is deep in its reserve, although the budget is as small as it gets.
-    pub fn is_exhausted(&self) -> bool {
-        self.ledger.urgent_bytes() < 0 && self.offered_bytes.load(Relaxed) < self.fitted_bytes()
+    /// Whether the rest of the process could take `bytes` more: from the trees down to their least
+    /// budget, and from the ledger down to half of its reserve, or to nothing if it `takes_reserve`.
+    pub fn can_cede(&self, bytes: u64, takes_reserve: bool) -> bool {
+        let used_bytes = self.all_used_bytes() + self.blocks.weight();
+        let own_bytes = used_bytes.saturating_sub(self.budget_bytes / MIN_BUDGET_PART);
+        let free_bytes =
+            if takes_reserve { self.ledger.free_bytes() } else { self.ledger.urgent_bytes() };
+        own_bytes as i64 + free_bytes >= bytes as i64
     }
 
     /// How far the caches may fill the budget: they leave headroom in the ledger.
