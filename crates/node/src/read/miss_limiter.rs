@@ -100,16 +100,19 @@ impl MissLimiter {
                 _ => break,
             }
         }
-        let bytes = (wave.lookups as u64 * WAITING_LOOKUP_BYTES).max(blocks * MISSED_BLOCK_BYTES);
-        let _misses = self.misses.try_acquire(bytes.min(self.misses.capacity_bytes()))?;
+        let _misses = self.misses.try_acquire(self.miss_bytes(wave.lookups, blocks))?;
         drop(start);
         Some(lookups.await)
     }
 
-    /// Waits in line until there is room for `count` more lookups that miss.
-    pub async fn turn(&self, count: usize) -> BytePermit {
-        let bytes = (count as u64 * WAITING_LOOKUP_BYTES).min(self.misses.capacity_bytes());
-        self.misses.acquire(bytes).await
+    /// Waits in line until there is room for `count` more lookups that miss, and their `blocks`.
+    pub async fn turn(&self, count: usize, blocks: usize) -> BytePermit {
+        self.misses.acquire(self.miss_bytes(count, blocks as u64)).await
+    }
+
+    fn miss_bytes(&self, count: usize, blocks: u64) -> u64 {
+        let bytes = (count as u64 * WAITING_LOOKUP_BYTES).max(blocks * MISSED_BLOCK_BYTES);
+        bytes.min(self.misses.capacity_bytes())
     }
 
     async fn wait_to_start(&self, wave: Wave<'_>) -> BytePermit {

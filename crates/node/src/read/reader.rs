@@ -49,6 +49,14 @@ struct Queries {
     ranges: usize,
 }
 
+/// A read's place among those that wait for object storage, once it has found no room there.
+#[derive(Default)]
+struct Turn {
+    /// What its first wave could hold.
+    blocks: usize,
+    permit: Option<BytePermit>,
+}
+
 impl Reader {
     pub async fn read(
         &self,
@@ -59,13 +67,13 @@ impl Reader {
         self.counters.reads.add(queries.len());
         let wait = Duration::from_millis(read.wait_ms.into()).min(MAX_WAIT);
         let attempts = async {
-            let mut turn = None;
+            let mut turn = Turn::default();
             loop {
                 let sources = match self.sources.all_at_hand(read, &queries.of_store) {
                     Some(sources) => sources,
                     None => self.find_sources(views, read, &queries, wait).boxed().await?,
                 };
-                match self.run(read, &queries, &sources, (began, turn.take())).await {
+                match self.run(read, &queries, &sources, (began, &mut turn)).await {
                     Ok(output) if queries.are_listed => {
                         let mut answers = self.answers(&sources, output, began);
                         read.list_results(
@@ -84,7 +92,8 @@ impl Reader {
                     // The tree has moved on to the manifest that replaced those files.
                     Err(Error::Outdated) => self.env.sleep(OUTDATED_RETRY_DELAY).await,
                     Err(Error::NoRoom) => {
-                        turn = Box::pin(self.wait_for_room(&sources, queries.len(), began)).await?;
+                        let wanted = (queries.len(), turn.blocks);
+                        turn.permit = Box::pin(self.wait_for_room(&sources, wanted, began)).await?;
                     }
                     Err(other) => return Err(self.corruption.refuse(other)),
                 }
@@ -112,12 +121,12 @@ impl Reader {
     async fn wait_for_room(
         &self,
         sources: &[Source],
-        count: usize,
+        (count, blocks): (usize, usize),
         began: Instant,
     ) -> Result<Option<BytePermit>, Refusal> {
         let room = async {
             if !sources.iter().any(|source| source.view.is_loading()) {
-                return Some(self.miss_limiter.turn(count.min(FIRST_WAVE_LOOKUPS)).await);
+                return Some(self.miss_limiter.turn(count.min(FIRST_WAVE_LOOKUPS), blocks).await);
             }
             join_all(sources.iter().map(|source| source.view.loaded())).await;
             None
@@ -139,7 +148,7 @@ impl Reader {
         read: &wire::Read,
         queries: &Queries,
         sources: &[Source],
-        (began, mut turn): (Instant, Option<BytePermit>),
+        (began, turn): (Instant, &mut Turn),
     ) -> Result<ReadOutput, Error> {
         let (memory, skip_cold) =
             (&self.forest.read_memory(), read.skip_cold && !queries.are_listed);
@@ -173,12 +182,13 @@ impl Reader {
                 let next = std::iter::from_fn(|| QueryRef::take(&mut rest)).take(count);
                 let lookups =
                     pin!(multi_read(sources.iter().map(view_of), next, limits, &mut output));
-                match turn.take() {
+                match turn.permit.take() {
                     Some(_turn) => Some(lookups.await),
                     None => self.miss_limiter.run(&self.env, wave, waiting, lookups).await,
                 }
             };
             let Some(outcome) = outcome else {
+                turn.blocks = memory.blocks().min(wave.blocks);
                 return if done == 0 { Err(Error::NoRoom) } else { Ok(output) };
             };
             outcome?;
