@@ -303,6 +303,7 @@ async fn very_many_small_reads_keep_a_node_within_its_memory() {
             let keys = Vec::from_iter((0..2000).map(|_| random.u32(..).to_be_bytes()));
             writers[0].flush(&records(keys.iter().map(|key| (&key[..], &value[..])))).await;
         }
+        siege.expect_within_memory("large segments that compress");
         for lookups in [1, 40, 250] {
             let mut range = || {
                 let start = random.u32(..).to_be_bytes().to_vec().into();
