@@ -82,6 +82,10 @@ pub const MAX_OVERDRAWN_ROW_BYTES: u64 = 256 << 10;
 
 // GETs
 
+/// A node has one GET under way for each this much memory. Its connection takes up to an eighth of that.
+pub const MEMORY_BYTES_PER_GET: u64 = 512 << 10;
+/// But it may always have this many, which at 200 ms each is more than the default rate.
+pub const MIN_CONCURRENT_GETS: u64 = 256;
 /// The token bucket saves up unused GETs for this long.
 pub const GET_BURST: Duration = Duration::from_millis(25);
 /// Queued background work may use only this much of the burst, which leaves the rest to reads.

@@ -26,6 +26,7 @@ use std::sync::{Arc, OnceLock};
 
 use tidemark_env::{Env, Spawned};
 use tidemark_storage::Storage;
+use tokio::sync::Semaphore;
 
 pub(crate) use self::background_buffer_limits::BufferLimit;
 use self::background_buffer_limits::BufferLimits;
@@ -50,6 +51,7 @@ pub(crate) use self::read_memory::{Allowance, Loan};
 use self::spill_space::SpillSpace;
 pub(crate) use self::weak_registry::WeakRegistry;
 use crate::config::Config;
+use crate::constants::{MEMORY_BYTES_PER_GET, MIN_CONCURRENT_GETS};
 
 /// One for each node. Every tree, SST and view keeps it alive.
 pub struct Resources {
@@ -63,6 +65,8 @@ pub struct Resources {
     background_tasks: OnceLock<Vec<Spawned<()>>>,
     pub gets: GetScheduler,
     pub hedges: HedgePolicy,
+    /// A permit for each GET under way. Its rate does not bound those, since storage may be slow.
+    pub connections: Semaphore,
     /// The size of the GETs for missed blocks that are in flight.
     pub span_bytes: Gauge,
     pub reads: Arc<ReadPool>,
@@ -92,6 +96,9 @@ impl Resources {
             spills: SpillSpace::default(),
             background_tasks: OnceLock::new(),
             gets: GetScheduler::new(env.clone(), config.gets_per_s),
+            connections: Semaphore::new(
+                (config.memory_bytes / MEMORY_BYTES_PER_GET).max(MIN_CONCURRENT_GETS) as usize,
+            ),
             hedges: HedgePolicy::default(),
             span_bytes: Gauge::default(),
             reads: ReadPool::new(&memory),

@@ -28,6 +28,7 @@ pub(super) async fn get_range(
         get_hedged(io, path, range).await
     } else {
         let permit = || async { io.get_permit(priority).await.is_ok() };
+        let _connection = io.resources.connections.acquire().await;
         io.resources.storage.get_range(path, range, permit).await
     };
     bytes.map_err(|error| Error::from_storage(path, error))
@@ -66,6 +67,10 @@ async fn attempt(
     responses: mpsc::Sender<Response>,
     is_hedge: bool,
 ) {
+    let _connection = io.resources.connections.acquire().await;
+    if responses.is_closed() {
+        return;
+    }
     let (resources, sent) = (&io.resources, io.resources.env.now());
     let permit = || async {
         !is_hedge && !responses.is_closed() && io.get_permit(Priority::Read).await.is_ok()
