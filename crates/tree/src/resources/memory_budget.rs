@@ -273,7 +273,7 @@ impl MemoryBudget {
         // part of the reserve too.
         let room_bytes = self.calm_room_bytes();
         let lasting_bytes = (self.lasting_room_bytes.load(Relaxed))
-            .clamp(room_bytes, room_bytes + self.ledger.reserve_bytes() / 4);
+            .clamp(room_bytes, room_bytes + self.ledger.reserve_bytes() / 4 * 3);
         let most_bytes = lasting_bytes + self.headroom_bytes();
         self.working_set_bytes().clamp(room_bytes / 8 * self.row_eighths, most_bytes)
     }
