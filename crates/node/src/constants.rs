@@ -122,6 +122,10 @@ pub(crate) const MISS_GRACE: Duration = Duration::from_millis(50);
 pub(crate) const MISS_QUEUE_S: u64 = 3;
 /// A read that finds no room among those waits for it up to this long, and is then refused.
 pub(crate) const MISS_ROOM_TIMEOUT: Duration = Duration::from_secs(2);
+/// Such reads may take 1/n of the node's memory.
+pub(crate) const MISS_LINE_DIVISOR: u64 = 32;
+/// Roughly the memory of each: its task and its request.
+pub(crate) const READ_IN_LINE_BYTES: u64 = 8 << 10;
 /// How many such periods a busy disk cache can grant: 2 s in all.
 pub(crate) const MAX_MISS_GRACES: u32 = 40;
 /// Roughly the memory that one lookup takes while it waits: a range has a block or a load for each run.

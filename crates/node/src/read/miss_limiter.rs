@@ -15,18 +15,29 @@ use tidemark_env::Env;
 use tidemark_limits::{BytePermit, ByteSemaphore, FairQueue, MemoryLedger};
 
 use crate::constants::{
-    BLOCK_BUFFER_BYTES, MAX_MISS_GRACES, MISS_GRACE, MISS_MEMORY_DIVISOR, MISS_QUEUE_S,
-    MISSED_BLOCK_BYTES, ONE_WAVE_RESERVE_PART, START_MEMORY_DIVISOR, WAITING_LOOKUP_BYTES,
+    BLOCK_BUFFER_BYTES, MAX_MISS_GRACES, MISS_GRACE, MISS_LINE_DIVISOR, MISS_MEMORY_DIVISOR,
+    MISS_QUEUE_S, MISSED_BLOCK_BYTES, ONE_WAVE_RESERVE_PART, READ_IN_LINE_BYTES,
+    START_MEMORY_DIVISOR, WAITING_LOOKUP_BYTES,
 };
 
 pub(crate) struct MissLimiter {
     /// The memory of lookups that wait for object storage.
     misses: ByteSemaphore,
+    /// The memory of reads that wait for a [`Turn`], with no lookups.
+    line: ByteSemaphore,
     /// Taken by a wave until it ends or gets its miss permits.
     starts: ByteSemaphore,
     /// Jobs take turns to wait for those.
     queue: FairQueue<String>,
     ledger: MemoryLedger,
+}
+
+/// A read's claim to miss permits, after a wave of it was dropped.
+#[derive(Default)]
+pub(crate) struct Turn {
+    /// What that wave asked for.
+    size_bytes: u64,
+    permits: Option<BytePermit>,
 }
 
 /// Lookups that run together.
@@ -52,6 +63,7 @@ impl MissLimiter {
     pub fn new(memory_bytes: u64, ledger: MemoryLedger) -> Self {
         Self {
             misses: ByteSemaphore::new(memory_bytes / MISS_MEMORY_DIVISOR, WAITING_LOOKUP_BYTES),
+            line: ByteSemaphore::new(memory_bytes / MISS_LINE_DIVISOR, READ_IN_LINE_BYTES),
             starts: ByteSemaphore::new(memory_bytes / START_MEMORY_DIVISOR, BLOCK_BUFFER_BYTES),
             queue: FairQueue::default(),
             ledger,
@@ -75,10 +87,11 @@ impl MissLimiter {
     pub async fn run<F: Future>(
         &self,
         env: &Env,
-        wave: Wave<'_>,
+        (wave, turn): (Wave<'_>, &mut Turn),
         waiting: impl Fn() -> Waiting,
         lookups: F,
     ) -> Option<F::Output> {
+        let permits = turn.permits.take();
         let mut start = match self.starts.try_acquire(self.start_bytes(wave)) {
             Some(start) => start,
             None => Box::pin(self.wait_to_start(wave)).await,
@@ -100,19 +113,21 @@ impl MissLimiter {
                 _ => break,
             }
         }
-        let _misses = self.misses.try_acquire(self.miss_bytes(wave.lookups, blocks))?;
+        let bytes = (wave.lookups as u64 * WAITING_LOOKUP_BYTES).max(blocks * MISSED_BLOCK_BYTES);
+        turn.size_bytes = bytes.min(self.misses.capacity_bytes());
+        let _misses = permits.or_else(|| self.misses.try_acquire(turn.size_bytes))?;
         drop(start);
         Some(lookups.await)
     }
 
-    /// Waits in line until there is room for `count` more lookups that miss, and their `blocks`.
-    pub async fn turn(&self, count: usize, blocks: usize) -> BytePermit {
-        self.misses.acquire(self.miss_bytes(count, blocks as u64)).await
+    /// A place among the reads that wait without lookups, unless there are too many.
+    pub fn join_line(&self) -> Option<BytePermit> {
+        self.line.try_acquire(READ_IN_LINE_BYTES)
     }
 
-    fn miss_bytes(&self, count: usize, blocks: u64) -> u64 {
-        let bytes = (count as u64 * WAITING_LOOKUP_BYTES).max(blocks * MISSED_BLOCK_BYTES);
-        bytes.min(self.misses.capacity_bytes())
+    /// Waits until the wave that was dropped can run again, and will not be dropped then.
+    pub async fn wait_for(&self, turn: &mut Turn) {
+        turn.permits = Some(self.misses.acquire(turn.size_bytes).await);
     }
 
     async fn wait_to_start(&self, wave: Wave<'_>) -> BytePermit {
@@ -152,7 +167,29 @@ mod tests {
         lookups: F,
     ) -> Option<F::Output> {
         let wave = Wave { job, lookups: count, blocks: count };
-        limiter.run(env, wave, || Waiting { blocks: count, ..waiting }, lookups).await
+        let turn = &mut Turn::default();
+        limiter.run(env, (wave, turn), || Waiting { blocks: count, ..waiting }, lookups).await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn waves_that_were_dropped_run_in_turn_and_no_more_at_once_than_the_limit() {
+        let (env, limiter) = (&Env::seeded(1), &limiter(100, MemoryLedger::default()));
+        let (running, wave) = (&Semaphore::new(2), Wave { job: "job", lookups: 40, blocks: 40 });
+        let lookups = async || {
+            env.sleep(MISS_GRACE).await;
+            let _memory = running.try_acquire().expect("too many are running");
+            env.sleep(MISS_GRACE).await;
+        };
+        let read = async |_| {
+            let turn = &mut Turn::default();
+            let is_dropped = limiter.run(env, (wave, turn), || COLD, lookups()).await.is_none();
+            if is_dropped {
+                limiter.wait_for(turn).await;
+                limiter.run(env, (wave, turn), || COLD, lookups()).await.unwrap();
+            }
+            is_dropped
+        };
+        assert_eq!(join_all((0..10).map(read)).await.into_iter().filter(|&it| it).count(), 8);
     }
 
     #[tokio::test(start_paused = true)]

@@ -9,14 +9,13 @@ use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
 use smallvec::SmallVec;
 use tidemark_env::{Env, Instant, yield_now};
-use tidemark_limits::BytePermit;
 use tidemark_protocol::{
     Invalid, MAX_READS_PER_REQUEST, Page, PartitionId, QueryRef, Reason, Refusal,
     TARGET_MESSAGE_BYTES, check_key, wire,
 };
 use tidemark_tree::{Error, Forest, ReadLimits, ReadOutput, View, multi_read};
 
-use super::miss_limiter::{Waiting, Wave};
+use super::miss_limiter::{Turn, Waiting, Wave};
 use super::source::Source;
 use super::{MissLimiter, Sources, StreamViews, ViewQuota};
 use crate::constants::{
@@ -47,14 +46,6 @@ struct Queries {
     are_listed: bool,
     of_store: PerStore<usize>,
     ranges: usize,
-}
-
-/// A read's place among those that wait for object storage, once it has found no room there.
-#[derive(Default)]
-struct Turn {
-    /// What its first wave could hold.
-    blocks: usize,
-    permit: Option<BytePermit>,
 }
 
 impl Reader {
@@ -92,8 +83,7 @@ impl Reader {
                     // The tree has moved on to the manifest that replaced those files.
                     Err(Error::Outdated) => self.env.sleep(OUTDATED_RETRY_DELAY).await,
                     Err(Error::NoRoom) => {
-                        let wanted = (queries.len(), turn.blocks);
-                        turn.permit = Box::pin(self.wait_for_room(&sources, wanted, began)).await?;
+                        Box::pin(self.wait_for_room(&sources, &mut turn, began)).await?;
                     }
                     Err(other) => return Err(self.corruption.refuse(other)),
                 }
@@ -121,21 +111,21 @@ impl Reader {
     async fn wait_for_room(
         &self,
         sources: &[Source],
-        (count, blocks): (usize, usize),
+        turn: &mut Turn,
         began: Instant,
-    ) -> Result<Option<BytePermit>, Refusal> {
+    ) -> Result<(), Refusal> {
         let room = async {
             if !sources.iter().any(|source| source.view.is_loading()) {
-                return Some(self.miss_limiter.turn(count.min(FIRST_WAVE_LOOKUPS), blocks).await);
+                return self.miss_limiter.wait_for(turn).await;
             }
             join_all(sources.iter().map(|source| source.view.loaded())).await;
-            None
         };
         let left = MISS_ROOM_TIMEOUT.saturating_sub(self.env.now() - began);
         if !left.is_zero()
-            && let Ok(turn) = self.env.timeout(left, room).await
+            && let Some(_place) = self.miss_limiter.join_line()
+            && self.env.timeout(left, room).await.is_ok()
         {
-            return Ok(turn);
+            return Ok(());
         }
         self.counters.rejected_reads.add(1);
         Err(Refusal::new(Reason::Unavailable, "too many reads are waiting for object storage"))
@@ -182,13 +172,9 @@ impl Reader {
                 let next = std::iter::from_fn(|| QueryRef::take(&mut rest)).take(count);
                 let lookups =
                     pin!(multi_read(sources.iter().map(view_of), next, limits, &mut output));
-                match turn.permit.take() {
-                    Some(_turn) => Some(lookups.await),
-                    None => self.miss_limiter.run(&self.env, wave, waiting, lookups).await,
-                }
+                self.miss_limiter.run(&self.env, (wave, turn), waiting, lookups).await
             };
             let Some(outcome) = outcome else {
-                turn.blocks = memory.blocks().min(wave.blocks);
                 return if done == 0 { Err(Error::NoRoom) } else { Ok(output) };
             };
             outcome?;
