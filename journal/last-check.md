@@ -32,6 +32,14 @@ A check in bold is new.
 | An import is an exact prefix, and yields to the first owner. | the refusal | `--import-seconds` |
 | A Streams standby fences nobody. | | `num.standby.replicas=1` |
 | `verify` finds a sound store sound. | after the runs on separate machines | the same |
+| A guessed prefix, and the bounds of the files that a primary reports, change no answer. | **`--streams`** | |
+| `read_batch`, `read_some` and a scan after its prefetch answer as single reads do. An abort undoes appends. | **`--streams`** | |
+| A segment that leaves out overwritten records gives the same state. | **each segment that fits one message; `--large`** | |
+| A replay that streams, and a tail that is sent in slices, lose nothing. | **drops and takeovers** | takeovers |
+| A node that is short of memory, or has no disk, answers the same. | **`--large`, with a node of 128 MiB** | |
+| With `at_least_once`, a task begins with all that its changelogs had. So it does with `group.protocol=streams`. | | **both** |
+
+Only the simulation checks that a write beyond `max_transaction_bytes` is refused and changes nothing.
 
 ## Those that none does
 
@@ -44,6 +52,9 @@ A check in bold is new.
 - **A log that is compacted, is another, or has lost records.** Monotonic clocks that drift.
 - **Rights and limits:** one job's token on another job, hostile callers, new certificates, and keys and values of the largest sizes.
 - **Of Kafka Streams:** the DSL's operators, interactive queries, going back to RocksDB, what is refused at the start, and TLS.
+- **New in Kafka Streams:** rehearsals, learned keys, retention of key-value stores, windows that are emitted on close, the assignor,
+  Spring Boot, and versions before 4.4. Tests without faults guard them, and [the matrix](kafka-matrix.md).
+- **Of rollouts:** when `/ready` says 200, and that a drain hands over cold after its timeout.
 - **Of operating:** old formats, status, metrics, alerts, exit codes and settings, and when `drain` says that a node has left.
 - **How, and not what:** that a standby answers for a silent primary, that a move is warm and its target is at the floor, and that an
   outage of storage moves no task. The runs check only the answers.
@@ -66,6 +77,91 @@ With 120 tasks, the slowest step of recovery took 55 to 93 s of its 120. It is t
 in turn while external readers go on. When sampled, the node of 2 MiB was at its budget of 1,000 GETs a second. The limit stays.
 
 A warm-up that meets a corrupt cache disk can log the *object* as corrupt. That was left alone.
+
+## The runs on the second design
+
+Someone who wrote none of the store checked all that came after ea0c063, and repeated that on the last commit. **The simulation found two wrong answers, and two things that stuck.**
+The same person fixed them, so nobody else has reviewed those fixes. No run of chaos or of the audit showed any of them.
+
+| seeds | commit | what was wrong | since |
+| --- | --- | --- | --- |
+| 1000001061156, 1000001061443, 1000001062253 | 5db77d3 | **A range in reverse ended early.** It read ahead past the start of a file on disk, and took each block for the one before. | 4589899 |
+| 1000001075618; 105021031 | 1f620e7; c7cd713 | **A hot set brought back a deleted row,** after a compaction had been cut short between two stages. | before ea0c063 |
+| 1000001072029, 1000001072514 | 1f620e7 | A row cache's catch-up waited for a turn at every block, and kept dead files for ten minutes. | not traced |
+| 1000001072429; 1000001091085 | 1f620e7; c7cd713 | A standby that had inherited open files never called itself warm, and was polled for ever. | not traced |
+| 105004316 | 687b240 | The simulation itself put an old manifest back over a newer one. | before ea0c063 |
+
+A seed is one history only on one commit. So each of these but the first three was run again on its own commit with only the fixes added, and passed.
+The wrong answers have [directed tests](regressions.md). Manifests that were written before the second fix do not say that a run is half done, and keep that risk until it is compacted.
+
+FINAL
+
+### The runs before those
+
+Each seed ran once. Chaos ran on a machine of 8 cores, up to three runs at a time, and the audit on a busy shared one.
+
+| commit | run | checked | faults | violations |
+| --- | --- | --- | --- | --- |
+| 687b240 | chaos, seeds 1050001 to 1050004 and 1050006 to 1050008 | 56.6 million operations | 380 | 0 |
+| deb3d64 | **chaos for 30 minutes:** `--seed 1050009 --large --tasks 40 --rate 600000 --seconds 1800 --timeout 600s` | 240.5 million operations | 304 | 0 |
+| c7cd713 | chaos, seeds 1050012 to 1050014 | 23.9 million operations | 204 | 0 |
+| 7a633f4 | chaos, seeds 1050016 to 1050018 | 17.8 million operations | 187 | 0 |
+| 304cf07 | chaos, seed 1050019, `--large` | S19 |
+| 687b240 | the audit, seed 1050005 | no verdict | | |
+| deb3d64, 5db77d3 for Java | the audit, seeds 1050010 and 1050011, the second with `at_least_once` and `group.protocol=streams` | 2.9 million calls | 98 | 0 |
+| 304cf07, 7a633f4 for Java | the audit, seed 1050015, with an import and standbys | 656,589 calls | 51 | 0 |
+| 687b240 | the simulation: 6,300 seeds from 1000001050000, and 5,000 from 105000000 | | | **1** |
+| 5db77d3 | 3,000 from 1000001060000 | | | **3** |
+| 1f620e7 | 6,000 from 1000001070000 | | | **4** |
+| c7cd713 | 12,000 from 1000001080000, and 12,000 from 105010000 | | | **2** |
+| 304cf07 | 14,000 from 1000001100000 | | | 0 |
+
+**The long run missed its rate.** A third of the peak is 500,000 updates a second. It made 115,000, with the nodes, the workers, both stand-ins and the checker on
+those 8 cores. One node came to hold 7.1 GiB of files, and the nodes had 128, 512 and 1,024 MiB of memory. Its logs were trimmed, so it had no drop, restore or copy of
+the bucket. The shorter runs with `--large` had some.
+
+In seed 1050005 the storage stand-in died while it was frozen. The shell that had started the audit ended just then, and a frozen process then gets SIGHUP. A small experiment repeated that.
+
+### What the runs reached
+
+Builds of 7a633f4 that count how often each line runs made seeds 1050016 to 1050018, and 400 seeds of the simulation. Together they ran 3,963 of the 4,054
+lines in `crates/` that had changed since ea0c063.
+
+| how often | chaos | `--streams` | `--large` | the simulation |
+| --- | --- | --- | --- | --- |
+| an owner guessed a prefix | 51 | 86 | 33 | 665 |
+| a scan looked for its prefetched page | 10,275 | 237,574 | 3,751 | 50,465 |
+| an abort undid an append | 14,262 | 76,924 | 69,156 | 118,024 |
+| the files' bounds spared a range its node | 8,771 | 30,395 | 2,644 | 16,140 |
+| several blocks came in one read of the disk | 33,226 | 123,708 | 12,352 | 103,443 |
+| a flush merged runs | 270 | 404 | 1,468 | 3,130 |
+| a compaction copied a large row | 14 | 0 | 0 | 19,469 |
+| a compaction was split by key | 0 | 3 | 1 | 2 |
+| a segment of a replay streamed | 0 | 6 | 157 | 789 |
+| a segment left out overwritten records | 0 | 0 | 12 | 1 |
+| a tail was set to go in slices | 6,558 | 4,961 | 3,741 | 28,388 |
+| a read was hedged | 5,386 | 6,337 | 1,174 | 11,788 |
+| a node without a disk made a prefill | 231 | 230 | 105 | 330 |
+| work had to wait for memory | 60,940 | 97,249 | 1,266 | 128,917 |
+| a write was refused for its transaction's size | 0 | 0 | 0 | 161,186 |
+
+Split compactions and shortened segments are rare, so they are checked least. Never reached: rows of many megabytes in a compaction, and a young run that is loaded whole into the block cache.
+Not checked: the bound on memory, power loss, and separate machines. Also left alone: a primary that catches up while it saves a hot set seems to load the older one again, which costs only GETs.
+
+### Changed tests
+
+Each change to a fault test since ea0c063 was read. No scenario of the benchmark changed.
+
+| change | as strict? |
+| --- | --- |
+| The client's model test prefetched before each scan. | **No.** Its second scan met known rows, so none went to a node unprepared. Restored. |
+| 119f4ef: a claim excuses overlapping segments in the simulation. | **Not quite.** Any node's claim did. Now only that of the node that took them. |
+| `FaultTest` compares no output with `at_least_once`. | That mode is new, and the audit checks it. With transactions it also freezes a broker. |
+| Two Java tests write more or have less memory, to fill larger tails. Some tests of the tree have less memory, to prevent a prefill. | Yes. |
+| The checker takes a segment that has exactly the last record of each key. | It had to, after 7e92c06. Five planted forms in between are caught. **By the reviewer, and unreviewed.** |
+| The simulation puts a corrupt manifest back only if it is still there. | Whatever replaced it was checked as it was written. **By the reviewer, and unreviewed.** |
+
+`scripts/mutants` caught 42 of 44 on 5db77d3. One named its test wrongly, and the other's test hung where it should fail. Both were mended.
 
 ## The runs on the new read path
 
