@@ -161,7 +161,7 @@ Each change to a fault test since ea0c063 was read. No scenario of the benchmark
 | The checker takes a segment that has exactly the last record of each key. | It had to, after 7e92c06. Five planted forms in between are caught. **By the reviewer, and unreviewed.** |
 | The simulation puts a corrupt manifest back only if it is still there. | Whatever replaced it was checked as it was written. **By the reviewer, and unreviewed.** |
 
-`scripts/mutants` caught 42 of 44 on 5db77d3. One named its test wrongly, and the other's test hung where it should fail. Both were mended.
+`scripts/mutants` caught 42 of 44 on 5db77d3. One named its test wrongly, and the other's test hung where it should fail. Both were mended. A third now also takes out the second fix above, which hid it.
 
 ## The runs on the new read path
 
