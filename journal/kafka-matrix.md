@@ -14,7 +14,7 @@ which keeps the fault test on three brokers, and two short audits on one.
 
 ## The runs
 
-All were on one machine of 32 cores, whose load was two to seven times that. No run found a wrong answer or a lost write.
+All were on one machine of 32 cores, whose load was one to seven times that. No run found a wrong answer or a lost write.
 
 | commit | cells | seed | passed | what failed |
 | --- | --- | --- | --- | --- |
@@ -27,6 +27,10 @@ All were on one machine of 32 cores, whose load was two to seven times that. No 
 | `d0cb71b`, with 4.2 allowed | *rejoins* on 4.2.2, `at_least_once` | 103 | 0 of 1 | 14 threads died of (5) |
 | `bda7993` | audits of 80 s with an import and standbys, on 3.9.2, 4.2.2 and 4.4.0 | 104 | 4 of 6 | 3.9.2 and 4.2.2, `at_least_once`: the check itself threw (3) |
 | `d0cb71b` | `import` for 80 s on 3.9.2, 4.2.2 and 4.3.2; `library` on 4.3.2 | 104 | 1 of 4 | The import ended twice (4). A new test reads its log through Log4j, which these cells lack. |
+| `297a368` | **all,** in 26 minutes with 6 at once | 104 | **58 of 58** | |
+| `91217ad` | `faults` and `audit` on 3.9.2 and 4.4.0 | 105 | 12 of 12 | |
+
+The 24 audits and imports at `297a368` checked 4.2 million calls and 51,000 external reads, through 870 faults, 255 of them of brokers. No thread died.
 
 *Rejoins* are audits in which threads give their tasks up about a hundred times:
 
@@ -50,6 +54,8 @@ with four frozen instances (seed 102).
 4. **An import ended if a broker died while it looked for the changelogs.** It now tries again for 30 s, as it does later on.
 5. **On 4.2 the streams protocol loses track of its tasks' partitions** when threads join again: "No current assignment for partition", and
    "Task was unexpectedly missing". Neither was seen on 4.3 or 4.4, and we did not find the cause. So that protocol stays refused before 4.3.
+
+The change to the audit in (3) was made after it had failed. It only adds lives to those that are checked.
 
 ## As a new user
 
