@@ -61,6 +61,7 @@ either what was chosen or a target that was missed.
 | [read-memory](read-memory.md) | How did one read take gigabytes? | It guessed sizes from earlier rows. Now a lookup borrows bytes before it allocates, or the reply stops short. |
 | [memory](memory.md) | Why does a node take more than its budget? | The allocator and buffers. jemalloc and a second limit helped, and the target was still missed. |
 | [memory-bound](memory-bound.md) | How does `--memory` come to bound the whole process? | Work takes its memory from one ledger, which whoever allocates sets to a measurement. Small nodes collapsed since the kernel filled purged pages again. |
+| [memory-holes](memory-holes.md) | What still took a node past `--memory`? | Things that a caller could multiply and nobody counted: small blocks, huge rows in merges, parts of segments, connections to storage. |
 
 ## The clients
 

@@ -161,9 +161,8 @@ reserve, which one message of 16 MiB needs.
 
 ## What is left
 
-- **The siege passes the bound of a node of 128 MiB,** in a debug build by up to 1.3 times. A read of an 8 MiB row holds it four times over, and the job that may always run can be larger than the
-  reserve, such as a compaction of twelve runs of such rows. Rows of megabytes need 256 MiB or more.
+- The siege passed the bound of a node of 128 MiB, by up to 1.3 times. **Later** [that was mended](memory-holes.md), with five more holes.
 - What libraries allocate unasked is seen only by the next measurement, and the margin has to take it.
-- Reads that wait for storage are bounded by an estimate, small ones only after 50 ms, and the ledger learns of them by measuring. So it does of partitions. A node that is out of memory
+- Reads that wait for storage are bounded by an estimate, and the ledger learns of them by measuring. So it does of partitions. A node that is out of memory
   takes no new one, but the planner does not know that, so its tasks block until the node has memory or they are moved.
 - A small node pays most: its segments are flushed early, and `compaction-debt` at scale 0.05 has a write amplification of 3 to 4 where large nodes have 2.7.
