@@ -59,4 +59,4 @@ A node is known by its address. If it comes back without its disk, nothing is lo
 - When all nodes restart, reads wait until the old leases have run out, though the files are there.
 - A task that only reads is claimed by its new primary within 10 s, and gets a warm standby only then. `/ready` does not wait for that.
 
-**A wrong guess.** A read of 902 ms looked like a cold handover. The example had deleted a cache on the thread that reads.
+**A wrong guess.** A read of 902 ms looked like a cold handover. But the example had deleted a cache of 9 GB on the thread that reads. It no longer does, and has since run only at smaller sizes.

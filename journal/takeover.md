@@ -12,8 +12,35 @@ second by second, and profiled what it pointed to.
 | Free pages were purged under a lock that every allocation needed. | All serving threads of a node stood still for 150 to 240 ms. | The timer's thread purges, without that lock. |
 | A transaction that ran again after an abort sorted its hottest card's records for each read. | The busiest task paused for up to 118 ms, with no fault, while the control took 1 ms. | A long chain of the overlay stays sorted until the next write. |
 
-For the last, the longest wait outside the move and the warm-up in `rebalance --scale 0.1` was 118 and 118 ms before, and 49 after.
+For the last, the longest wait outside the move and the warm-up in `rebalance --scale 0.1` was 118 and 118 ms before, and 49 and 67 after.
 We could also have ordered the whole overlay sooner, which [had cost 2%](client-batches.md), or looked in the cache again before each answer, which every prefetched read would pay for.
+
+The first three were not timed one by one, with and without.
+
+## Results
+
+`--scale 0.1 --cache-on-tmpfs` on a virtual machine of 8 cores, whose host took from 0 to 15% of the CPU in spells. No run had a wrong answer or a lost update. The first two runs of
+`failover` and `rebalance` have the code of `f85c03c`, and the others that of `7282547`, each before a rebase.
+
+| scenario | target | three runs |
+| --- | --- | --- |
+| `failover` | longest pause, 100 ms | 32, 87, 44 |
+| | read p99 in the worst 5 s, 10 ms | 5.6, **20.0**, 9.6; the control's was 1.6, 8.0, 4.5 |
+| | GETs in a second, 2,000 | 314, 379, 365 |
+| `rebalance` | move p99, 1 s | 0.69, 0.75, 0.80 |
+| | steady again, 5 s | 1.0, 2.0, 2.0 |
+| `rolling-restart --seconds 150` | longest pause, 250 ms | **3,195, 305, 971**; and **1,491** before the last change |
+| | read p99 in the worst 5 s, 10 ms | **2,277, 10.1**, 9.2; and **1,221** |
+
+Earlier builds, with the pause and the worst p99 in ms: `failover` had 49 and 5.4, and 50 and 5.4, at scale 0.08; 51 and **14**, and **126** and **37**, at 0.1; and **272** and **50** at 0.15, where the
+machine was saturated. In the last three, reads were as slow before any fault. `rolling-restart` had 69 and 5.2 at 0.08 in 240 s, and 64 and **29** at 0.1 in 150 s, both with no GET for a read.
+
+**`rolling-restart` is not solved.** Its pauses are reads that wait for object storage, 22 to 2,337 GETs in a run. The scenario drains the next node as soon as the last has joined, and does not
+wait for `/ready`. So for a while the replicas on one node want a fifth to a third more than its disk cache, and the long pauses came on such a node as it claimed partitions.
+
+- We first blamed the rule that a replica with no room for 4 s counts as warm, whose clock ran on from its days as a standby. That was a bug, and is fixed, but the pauses stayed.
+- We now suspect eviction. Admission is reviewed every 250 ms, and in between a full disk evicts files that were never read. Those include a move target's. The disk's index could be told which files are served. That is neither proved nor built.
+- Nor have we ruled out a change to the planner, such as [giving a node back its slots](large-nodes.md).
 
 ## What grows with scale
 
