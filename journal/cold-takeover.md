@@ -45,3 +45,30 @@ of the rows above it. Nodes have 230 MB, of which the trees get about 100, and 1
 | The last flush's blocks were lost in a burst, and came back one by one, with 25 MB free. | A run that is missed once for each file is read whole. | 101-21: GETs for a warm read from 0.11 to 0.006, which still misses |
 | A prefix's oldest rows cost a GET for every run. | One run is asked first, if it has many rows for each prefix. | 101-19: GETs for a read from 0.40 to 0.22 and 0.30; it still falls behind |
 | A range across prefixes often needed its next block, in a second round. | Both come in one GET. | 202-13: cold p99 from 639 ms to 487 |
+
+`tidemark bench shapes --no-disk --seed 405 --draws 32 --parallel 5`, on new draws, with the code of `91217ad`: **25 of 32 were steady**, and no answer was wrong.
+Before these changes 22 of 28 were (seed 101), and halfway 19 of 24 (seed 202), so no gain shows in the count. Of the seven, five missed the warm p99 (40 to 770 ms), three the GETs for a warm read
+(at most 0.0027), two the cold p99 (664 and 2,195 ms), and one held 98.2% of its rate. They have not been traced. In 10 draws most GETs for misses were hedges; in 7 of those reads made
+under one GET a second.
+
+## What is missed
+
+`tidemark bench cold-cache --scale 0.12`, as written, with a release build on 8 cores. At 0.14 that machine is saturated. No answer was wrong and no update lost.
+
+| | before the last change | with it | `91217ad`'s code | the same |
+| --- | --- | --- | --- | --- |
+| seed | 3945882382 | 2737927304 | 2682469531 | 2620854293 |
+| most GETs in a second, of 600 | 522 | 496 | 567 | not yet known |
+| longest wait from the kill to the freeze, of 3 s | 2.0 s, and **65 s** after a later collapse | 2.1 s | 2.4 s | not yet known |
+| p99 under 10 ms again, of 6 s | **never** | **never** | **after 37 s** | not yet known |
+| the median second's p99 before the freeze, and the control's, ms | | 28, 6.7 | 5.6, 0.5 | not yet known |
+| longest wait after the freeze | **182 s** | **115 s** | **114 s** | **over 100 s** |
+| state over the memory that holds rows, of 8; tails grow after the freeze | **5.5** | **5.6** | **5.5** | not yet known |
+
+- **Eviction can run away.** In the first run one node's rows fell from 45 MB to 16 within a second, and its heap by 1 MB. Evicted rows leave gaps in pages, which the measurement still counts,
+  so each eviction lowers the budget by as much as it frees. The last change lets the working set keep three quarters of the reserve through a shortage. That makes it rarer, and does not cure it.
+  A cure needs rows in memory that can be given back, or a budget that counts the gaps as room for rows.
+- **Two survivors lack the memory.** At scale 0.14 each needs about 58 MB of rows, 30 of filters and 25 for segments and buffers, and has 70 to 85. About 55 MB more of its heap is in many small
+  things: connections, and what each replica takes. Once the frozen node is back, moves to it are slow: it had 141 of 864 partitions after 80 s.
+- **The claim is a second pause,** of about 1 s, 5 s after the kill. For some 10 s more, misses are twice their usual rate and the budget of GETs is full. That alone misses the 6 s.
+- **Strays keep close to 1% of payments slow** at any time, so on a busy machine p99 is over 10 ms with no fault too.
