@@ -40,7 +40,8 @@ wait for `/ready`. So for a while the replicas on one node want a fifth to a thi
 
 - We first blamed the rule that a replica with no room for 4 s counts as warm, whose clock ran on from its days as a standby. That was a bug, and is fixed, but the pauses stayed.
 - We now suspect eviction. Admission is reviewed every 250 ms, and in between a full disk evicts files that were never read. Those include a move target's. The disk's index could be told which files are served. That is neither proved nor built.
-- Nor have we ruled out a change to the planner, such as [giving a node back its slots](large-nodes.md).
+- Nor have we ruled out a change to the planner, such as [giving a node back its slots](large-nodes.md). A second run of the build from before it had 17 GETs for reads, a pause of 214 ms and a worst p99 of **17**.
+  So the fault is older, but may have grown.
 
 ## What grows with scale
 
