@@ -58,12 +58,12 @@ under one GET a second.
 | | before the last change | with it | `91217ad`'s code | the same |
 | --- | --- | --- | --- | --- |
 | seed | 3945882382 | 2737927304 | 2682469531 | 2620854293 |
-| most GETs in a second, of 600 | 522 | 496 | 567 | not yet known |
-| longest wait from the kill to the freeze, of 3 s | 2.0 s, and **65 s** after a later collapse | 2.1 s | 2.4 s | not yet known |
-| p99 under 10 ms again, of 6 s | **never** | **never** | **after 37 s** | not yet known |
-| the median second's p99 before the freeze, and the control's, ms | | 28, 6.7 | 5.6, 0.5 | not yet known |
-| longest wait after the freeze | **182 s** | **115 s** | **114 s** | **over 100 s** |
-| state over the memory that holds rows, of 8; tails grow after the freeze | **5.5** | **5.6** | **5.5** | not yet known |
+| most GETs in a second, of 600 | 522 | 496 | 567 | 480 |
+| longest wait from the kill to the freeze, of 3 s | 2.0 s, and **65 s** after a later collapse | 2.1 s | 2.4 s | 2.1 s |
+| p99 under 10 ms again, of 6 s | **never** | **never** | **after 37 s** | **after 12 s** |
+| the median second's p99 before the freeze, and the control's, ms | | 28, 6.7 | 5.6, 0.5 | 4.9, 0.2 |
+| longest wait after the freeze | **182 s** | **115 s** | **114 s** | **116 s** |
+| state over the memory that holds rows, of 8; tails grow after the freeze | **5.5** | **5.6** | **5.5** | **5.4** |
 
 - **Eviction can run away.** In the first run one node's rows fell from 45 MB to 16 within a second, and its heap by 1 MB. Evicted rows leave gaps in pages, which the measurement still counts,
   so each eviction lowers the budget by as much as it frees. The last change lets the working set keep three quarters of the reserve through a shortage. That makes it rarer, and does not cure it.
