@@ -206,6 +206,14 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn without_a_disk_only_as_many_wait_as_the_gets_of_a_few_seconds_can_serve() {
+        let node = (Env::seeded(1), limiter(1 << 20, MemoryLedger::default()).without_disk(10));
+        let sleep = async || node.0.sleep(MISS_GRACE * 9).await;
+        let outcomes = join_all((0..20).map(|_| gets(&node, ("job", 10), COLD, sleep()))).await;
+        assert_eq!(outcomes.iter().flatten().count() as u64, MISS_QUEUE_S);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn lookups_that_wait_for_a_busy_disk_queue_and_are_not_rejected() {
         let node = (Env::seeded(1), limiter(100, MemoryLedger::default()));
         let sleep = async || node.0.sleep(MISS_GRACE * 9).await;
