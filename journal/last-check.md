@@ -94,7 +94,24 @@ The same person fixed them, so nobody else has reviewed those fixes. No run of c
 A seed is one history only on one commit. So each of these but the first three was run again on its own commit with only the fixes added, and passed.
 The wrong answers have [directed tests](regressions.md). Manifests that were written before the second fix do not say that a run is half done, and keep that risk until it is compacted.
 
-FINAL
+### On the last commit
+
+A release build of ce5bf28, whose code is that of 91217ad. Each seed ran once. **No answer was wrong and no update lost. One seed of the simulation failed.**
+
+| seed | run | checked | faults | violations |
+| --- | --- | --- | --- | --- |
+| 1060001 | `chaos --rate 60000 --seconds 300 --timeout 90s` | 6,589,238 | 73 | 0 |
+| 1060002 | `chaos --streams --secure --tasks 40 --rate 60000 --seconds 300` | 5,151,374 | 59 | 0 |
+| 1060003 | `chaos --large --tasks 6 --rate 90000 --seconds 280 --timeout 300s`, with only drops, restores, kills, wipes and slow storage | 5,543,254 | 83 | 0 |
+| 1060004 | `chaos --large --tasks 40 --rate 600000 --seconds 720 --timeout 600s`: 87,000 updates a second, and 4 GiB on a node | 72,719,124 | 139 | 0 |
+| 1060005 | `audit --seconds 300 --delay-one-commit-in 1000` | 1,874,159 calls, 9,427 external reads | 60 | 0 |
+| 1060006 | `audit --seconds 200`, with `at_least_once` and `group.protocol=streams` | 1,563,855 calls, 4,497 external reads | 41 | 0 |
+| 1000001200000 to 1000001217999 | the simulation, with stream jobs | 18,000 histories | | 0 |
+| 106000000 to 106011999 | the simulation | 12,000 histories | | **1** |
+
+**Seed 106011276 still fails,** with "the durable offset stays behind". A rebuild had fenced an owner, which then committed once more to its log. The simulation sent it to rest
+58 ms later, before the node had refused its segment, so it made no further call and nobody opened the task again. The commit is safe in the log. We take this for a fault of the
+simulation, which should wait for a new owner there, and left both it and the store unchanged.
 
 ### The runs before those
 
@@ -106,11 +123,11 @@ Each seed ran once. Chaos ran on a machine of 8 cores, up to three runs at a tim
 | deb3d64 | **chaos for 30 minutes:** `--seed 1050009 --large --tasks 40 --rate 600000 --seconds 1800 --timeout 600s` | 240.5 million operations | 304 | 0 |
 | c7cd713 | chaos, seeds 1050012 to 1050014 | 23.9 million operations | 204 | 0 |
 | 7a633f4 | chaos, seeds 1050016 to 1050018 | 17.8 million operations | 187 | 0 |
-| 304cf07 | chaos, seed 1050019, `--large` | S19 |
+| 304cf07 | chaos, seed 1050019, `--large` | 75.6 million operations | 95 | 0 |
 | 687b240 | the audit, seed 1050005 | no verdict | | |
 | deb3d64, 5db77d3 for Java | the audit, seeds 1050010 and 1050011, the second with `at_least_once` and `group.protocol=streams` | 2.9 million calls | 98 | 0 |
 | 304cf07, 7a633f4 for Java | the audit, seed 1050015, with an import and standbys | 656,589 calls | 51 | 0 |
-| 687b240 | the simulation: 6,300 seeds from 1000001050000, and 5,000 from 105000000 | | | **1** |
+| 687b240 | the simulation: 300 seeds from 1000001050000, 6,000 from 1000001051000, and 5,000 from 105000000 | | | **1** |
 | 5db77d3 | 3,000 from 1000001060000 | | | **3** |
 | 1f620e7 | 6,000 from 1000001070000 | | | **4** |
 | c7cd713 | 12,000 from 1000001080000, and 12,000 from 105010000 | | | **2** |
@@ -157,6 +174,7 @@ Each change to a fault test since ea0c063 was read. No scenario of the benchmark
 | The client's model test prefetched before each scan. | **No.** Its second scan met known rows, so none went to a node unprepared. Restored. |
 | 119f4ef: a claim excuses overlapping segments in the simulation. | **Not quite.** Any node's claim did. Now only that of the node that took them. |
 | `FaultTest` compares no output with `at_least_once`. | That mode is new, and the audit checks it. With transactions it also freezes a broker. |
+| ba38e00 took out the test of how many lookups wait on a node without a disk. | **No,** since the bound stayed. Restored. |
 | Two Java tests write more or have less memory, to fill larger tails. Some tests of the tree have less memory, to prevent a prefill. | Yes. |
 | The checker takes a segment that has exactly the last record of each key. | It had to, after 7e92c06. Five planted forms in between are caught. **By the reviewer, and unreviewed.** |
 | The simulation puts a corrupt manifest back only if it is still there. | Whatever replaced it was checked as it was written. **By the reviewer, and unreviewed.** |
