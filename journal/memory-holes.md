@@ -90,3 +90,19 @@ State was only 5.3 to 6.6 times the memory that held rows in `outage`, and in `c
   the pauses above, and have not shown it.
 - SSTs that were written before this do not record their largest row, so their compactions still go by the mean.
 - A job that opens partitions without end leaves the trees an eighth of the memory, and other jobs 16 partitions each.
+
+## Before, at `93d5877`
+
+At scale 0.05 some scenarios give a node the least `--memory`, 128 MiB. It then **fails where `e916ed7` recovered**, which took over twice its smaller budget. Each ran once, with
+`--scale 0.05 --cache-on-tmpfs`. In `outage` and `failover` the trees' budget fell to about 17 MB and stayed there, with filters evicted. We suspect that, and have not proved it.
+No run that reached its final check had a wrong answer or a lost update. The faults have not been run on larger nodes since.
+
+| scenario, `--seed` | `93d5877` | `e916ed7` |
+| --- | --- | --- |
+| `compaction-debt`, 1536067988 | **the rate fell to 0, and the run ended** on a refusal for request memory | held its rate |
+| `outage`, 3667914552 | **never steady again**; resident size **1.24** times `--memory` | steady in 6 s |
+| `failover`, 46609071 | **a pause of 3.8 s,** long after the faults; resident size **1.01** times | 0.11 s |
+| `rebalance`, 2248389913 | move p99 0.57 s; no stale segment applied; steady after **11 s** | not run |
+
+`defaults --scale 0.1` was steady, with no needless move. With `--tasks 60 --node-count 4` its nodes are smaller, and it **collapsed:** a read p99 of 46 s, resident size 1.3 times `--memory`, and two
+needless moves. `many --scale 0.1 --seconds 60` had a read p99 of **19 ms**.

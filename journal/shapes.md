@@ -60,3 +60,13 @@ Three things are left, and a better cache in the client mends none of them.
   we looked at (0, 5, 8 and 16) offer from about 50 to 260 MB a second to nodes of about 50 MB. We suspect that flushes are bound by that memory and storage's latency, and have not
   proved it. `large-overwrites` is the scenario. **Later** it was [proved, and mostly mended](fast-writers.md).
 - **An open transaction has no bound.** Draw 89 writes about 90 MB a second and commits every 30 s. The kernel killed a worker at 4.7 GB.
+
+## Later draws
+
+| build | draws | median | worst | steady |
+| --- | --- | --- | --- | --- |
+| `93d5877`, whose nodes had 160 MiB that RocksDB lacked | 97 of seed 20270105 | 1.03 | 0.14, and five did not finish | 55 |
+| `91217ad` | 100 of seed 20270107 | 1.15 | 0.34, and one did not finish | 53 |
+
+Mending [cliffs](needless-fetches.md) has moved the median little. The usual draw does the same block reads and compactions as RocksDB, and pays on top for a round trip in each tick, an upload and a standby.
+We see no design here that would do it at half of RocksDB's CPU.

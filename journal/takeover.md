@@ -43,6 +43,10 @@ wait for `/ready`. So for a while the replicas on one node want a fifth to a thi
 - Nor have we ruled out a change to the planner, such as [giving a node back its slots](large-nodes.md). A second run of the build from before it had 17 GETs for reads, a pause of 214 ms and a worst p99 of **17**.
   So the fault is older, but may have grown.
 
+**Later** six more runs at `91217ad` ruled eviction out. Five, with `--seconds 150`, logged each file that was evicted though it was wanted: there was one in all. Their longest pauses were 27, 264, 440, 1,160 and 1,220 ms.
+The first had a quiet host. In the others the control's p99 was 7 to 9 ms, and each had move targets that were made to serve while they still lacked files, with 51 to 219 GETs for reads. So look at the
+handover's wait of 2 s. The sixth ran for its full six minutes, and had 305 ms.
+
 ## What grows with scale
 
 A small run has few partitions, and a claim's cost is for each. So we also ran the partitions of full and of half scale on a tenth of the state, at a low rate and with four times the memory. One run each:
