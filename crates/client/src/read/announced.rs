@@ -42,19 +42,43 @@ impl Announced {
         batch.into_iter().for_each(|batch| batch.queries.extend_from_slice(query));
     }
 
-    /// The packed queries that were announced after `query`, which is being read.
+    /// The packed queries that were announced after `query`, which is being read. If it was not
+    /// announced the oldest batch goes, so that a task which has stopped announcing soon stops searching.
     pub(super) fn after(&mut self, query: QueryRef<'_>) -> &[u8] {
-        for batch in &mut self.batches {
-            let mut end = batch.read_bytes;
-            let is_same = |(packed, other): (&[u8], QueryRef<'_>)| {
-                end += packed.len();
-                other == query
-            };
-            if packed_queries(&batch.queries[batch.read_bytes..]).any(is_same) {
-                batch.read_bytes = end;
-                return &batch.queries[end..];
-            }
+        let Some(found) = self.batches.iter_mut().position(|batch| batch.skip_past(query)) else {
+            self.batches.pop_back();
+            return &[];
+        };
+        let Batch { queries, read_bytes } = &self.batches[found];
+        &queries[*read_bytes..]
+    }
+}
+
+impl Batch {
+    /// Says whether `query` is among its unread ones. If so, all up to there count as read.
+    fn skip_past(&mut self, query: QueryRef<'_>) -> bool {
+        let mut end = self.read_bytes;
+        let is_same = |(packed, other): (&[u8], QueryRef<'_>)| {
+            end += packed.len();
+            other == query
+        };
+        let is_there = packed_queries(&self.queries[self.read_bytes..]).any(is_same);
+        if is_there {
+            self.read_bytes = end;
         }
-        &[]
+        is_there
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reads_that_were_not_announced_wear_the_batches_away() {
+        let mut announced = Announced::default();
+        (0..REMEMBERED_BATCHES).for_each(|_| announced.begin());
+        (0..REMEMBERED_BATCHES).for_each(|_| _ = announced.after(QueryRef::Get(0, b"other")));
+        assert!(announced.is_empty());
     }
 }

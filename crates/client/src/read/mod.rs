@@ -73,7 +73,7 @@ pub(crate) struct Read<'a> {
     answers: &'a mut Answers,
     /// Whether it goes by way of prefetches.
     prefetches: bool,
-    /// Whether the task has ever announced reads.
+    /// Whether the task has lately announced reads.
     has_announced: bool,
     wants: Vec<Want<'a>>,
     /// If it `prefetches`, the queries that are answered. Their prefetched answers stay until it ends,
