@@ -343,3 +343,11 @@ A reviewer who wrote none of these changes found each test as strict as before.
 | The Java example found a port free, and its broker could not bind it 3 s later. We did not see what took it. | once | The port stays bound. Of 40,000 other binds none got one of 500 such ports, against 2,252 before. |
 | `chromedriver --port=0` chose a port that was taken on IPv4. | 6 starts in 200, beside 200 servers | It gets a reserved port: none in 200. |
 | A test of the log measured a file while it was being replaced. | 4 to 11% of busy runs | It waits for one more answer first: none in 200. |
+
+## A second reading of the changed fault tests
+
+Someone who wrote none of them read every line that left the chaos harness, `FaultAudit`, `FaultTest` and the simulation's fixture and seeds since `b1693b0`, and the checker's new form of a segment.
+The modes that existed keep their faults, sizes, seeds and checks. Two new modes check less than those:
+
+- With `at_least_once`, `FaultTest` compares no output and aborts no commit.
+- `chaos --large` makes a scan of everything a 32nd as often.
