@@ -94,7 +94,7 @@ either what was chosen or a target that was missed.
 | [file-bounds](file-bounds.md) | Must a task ask a node about keys that it has written since the last flush? | No. The primary reports the bounds of its files, and the overlay answers outside them. |
 | [round-trips](round-trips.md) | Where do random workloads spend their CPU? | In needless round trips and disk reads. Four kinds are gone. |
 | [needless-fetches](needless-fetches.md) | What does a task fetch and not use? | Up to ten times what it read. A log of every page showed eight causes. |
-| [overload-regression](overload-regression.md) | Why does an overloaded node serve less than it did? | Waves of lookups queue for the permits that bound their memory. It is not mended. |
+| [overload-regression](overload-regression.md) | Why does an overloaded node serve less than it did? | One wave of lookups could take all the permits that bound their memory. Now it leaves half. |
 | [read-engine](read-engine.md) | How does a node run a request's lookups? | As one batch, in stages, with no I/O. It gained far less than the prototype promised. |
 | [client-batches](client-batches.md) | What does a read cost a task? | Batches are reused, and writes go into hash chains. The worker is still the largest part. |
 | [node-cpu](node-cpu.md) | Where does a node's time go? | Into serving reads, with no one hot spot. Compactions are a tenth. |

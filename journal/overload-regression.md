@@ -1,7 +1,7 @@
 # Why does an overloaded node serve less since `ba38e00`?
 
-**Not mended.** Each wave of lookups takes [start permits](memory-holes.md#the-options) for the blocks that it could hold, and under overload waves queue for those. That closed a hole in the memory bound,
-so it cannot just be taken out.
+**Because it read on one core.** Each wave of lookups takes [start permits](memory-holes.md#the-options) for the blocks that it could hold, and a wave of a large read could take them all.
+That is [fixed](bugs/backlog-lowers-read-capacity.md). We first took it for a node near the limit of its CPU, but a collapsed cluster left two thirds of its cores idle.
 
 **The problem.** `failover` and `rebalance` [collapsed at half scale](../docs/performance.md#failures-since-then) on a contended host. In a full `failover`, slow round trips spent 50 ms in the node and none on its disk.
 
@@ -25,6 +25,7 @@ The tests ran beside the last two rounds.
 
 So it is the number of permits. We have not shown that this is all of the collapses at half scale. **Wrong guess:** the client, whose CPU had risen too. That rise went with the permits.
 
-## To try
+## What followed
 
-A task that is behind sends large batches, and one such wave may take every permit. Let it have an eighth at most, or count only the blocks that the filters let through. The tests in `memory_bound.rs` must still pass.
+A pause of 2 s reproduced it on 8 cores: the node then held 0.55 to 0.67 of a rate that it had carried with ease, for good, on under two cores. With waves of a sixteenth of the permits at most it held
+all of it, and so did a `rebalance` at half scale on 32 cores that had held 0.48. A fixed share would make a lone read on a small node wait for the disk after every few lookups, so a wave is sized by what is free.

@@ -1,5 +1,7 @@
 //! One node, spoken to in the wire's own words, in virtual time.
 
+mod reads;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
