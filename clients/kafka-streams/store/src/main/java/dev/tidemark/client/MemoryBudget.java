@@ -49,14 +49,17 @@ public final class MemoryBudget {
     return tailBytes.get() >= budgetBytes;
   }
 
+  /** Whether tails have so much that replays pause. They are not yet full then. */
+  public boolean holdsUpReplays() {
+    return tailBytes.get() >= budgetBytes * 3 / 8;
+  }
+
   /**
    * Waits until {@code partition} may replay more, and returns false on timeout. Replays pause
    * before the tails are full, so that they never stall running tasks.
    */
   public synchronized boolean awaitMemoryToReplay(Partition partition, Duration limit) {
-    return await(
-        () -> tailBytes.get() < budgetBytes * 3 / 8 || partition.tailBytes() < worthwhileBytes(),
-        limit);
+    return await(() -> !holdsUpReplays() || partition.tailBytes() < worthwhileBytes(), limit);
   }
 
   /** Waits until it is not {@link #isFull}, or for {@code limit}. */

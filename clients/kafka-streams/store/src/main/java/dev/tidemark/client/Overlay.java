@@ -17,7 +17,14 @@ final class Overlay {
   /**
    * A transaction whose writes end before number {@code end}, and what they pin beside the tail.
    */
-  record Sealed(long end, long pinnedBytes, long copiedBytes) {}
+  record Sealed(long end, long pinnedBytes, long copiedBytes) {
+    Sealed and(Sealed other) {
+      return new Sealed(
+          Math.max(end, other.end),
+          pinnedBytes + other.pinnedBytes,
+          copiedBytes + other.copiedBytes);
+    }
+  }
 
   /** The header of a write's own array. */
   private static final int ARRAY_BYTES = 20;

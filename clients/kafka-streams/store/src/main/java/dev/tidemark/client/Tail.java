@@ -78,6 +78,23 @@ final class Tail {
     sendLimit = offset;
   }
 
+  /**
+   * Makes one of the segments that end above {@code offset}, none of which has been sent. Returns
+   * how much less they are charged.
+   */
+  long join(long offset) {
+    var later = segments.tailMap(offset, false);
+    if (later.size() < 2) {
+      return 0;
+    }
+    var parts = List.copyOf(later.values());
+    var batches = parts.stream().flatMap(part -> part.batches.stream()).toList();
+    var rows = parts.stream().map(Segment::rows).reduce(Overlay.Sealed::and).orElseThrow();
+    later.clear();
+    segments.put(committed, new Segment(committed, batches, rows));
+    return (parts.size() - 1) * SEGMENT_BYTES;
+  }
+
   /** Asks for all that is committed to be made durable. */
   void flush() {
     flushTo = committed;

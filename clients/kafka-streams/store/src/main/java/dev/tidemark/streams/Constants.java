@@ -23,8 +23,19 @@ final class Constants {
   /** Without transactions, how often the producer is flushed. It is Streams' interval with them. */
   static final long FLUSH_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** Without transactions, how often an idle owner looks for a zombie's records. */
+  /** How often an idle owner looks for a zombie's records. */
   static final long IDLE_CHECK_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** How many offsets below the store's are searched for the latest owner that has written. */
+  static final int LOOK_BACK_OFFSETS = 100;
+
+  /** One poll logs at most this many keys again after a zombie, or about this many bytes. */
+  static final int RELOGGED_KEYS = 1000;
+
+  static final int RELOGGED_BYTES = 1 << 20;
+
+  /** While the tails are full, how long segments wait for the next of those keys. */
+  static final long RELOG_WAIT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** How often gaps in the offsets are verified. Segments wait for that. */
   static final long VERIFY_EVERY_MS = 100;

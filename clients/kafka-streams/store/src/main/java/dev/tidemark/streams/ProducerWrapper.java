@@ -46,8 +46,7 @@ final class ProducerWrapper extends ForwardingProxy<Producer<byte[], byte[]>> {
         if (!threadContext.worker.transactional) {
           threadContext.unflushed = inner;
         }
-        return inner.send(
-            record, threadContext.sending(record, args.length > 1 ? (Callback) args[1] : null));
+        return threadContext.send(inner, record, args.length > 1 ? (Callback) args[1] : null);
       }
       case "flush" -> flush(threadContext);
       case "commitTransaction" -> commit(threadContext);

@@ -1,7 +1,11 @@
 package dev.tidemark.streams;
 
 import static dev.tidemark.streams.Constants.IDLE_CHECK_NANOS;
+import static dev.tidemark.streams.Constants.LOOK_BACK_OFFSETS;
 import static dev.tidemark.streams.Constants.QUIET_NANOS;
+import static dev.tidemark.streams.Constants.RELOGGED_BYTES;
+import static dev.tidemark.streams.Constants.RELOGGED_KEYS;
+import static dev.tidemark.streams.Constants.RELOG_WAIT_NANOS;
 import static dev.tidemark.streams.Constants.RENEWALS_PER_CHECKPOINT;
 import static dev.tidemark.streams.Constants.SHORTEST_RENEWAL_MS;
 
@@ -11,12 +15,18 @@ import dev.tidemark.client.Partition;
 import dev.tidemark.client.RecordPacker;
 import dev.tidemark.streams.Changelogs.Extent;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Callback;
+import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -24,11 +34,17 @@ import org.apache.kafka.common.TopicPartition;
  *
  * <p>A segment must contain all the committed records of its offsets. Kafka lets a zombie's
  * producer write between ours, so any gap in our offsets is first verified against the log.
+ *
+ * <p>Without transactions those records are committed. They are left out, and their keys are logged
+ * again with this owner's rows. All from the first of them up to that goes as one segment, which
+ * takes the store to the same state as the changelog.
  */
 final class SegmentFeeder {
 
   /** Offsets that the segment which starts at {@code segment} covers, but has no records for. */
   private record Gap(long segment, long from, long until) {}
+
+  private static final long NO_LIMIT = Long.MAX_VALUE;
 
   final Partition partition;
   private final Changelogs log;
@@ -37,6 +53,9 @@ final class SegmentFeeder {
   private final TopicPartition changelog;
   private final Extent opened;
   private final boolean transactional;
+  private final boolean timestamped;
+  private final BooleanSupplier isOwner;
+  private final ZombieRecords zombies;
   private final RecordPacker sent = new RecordPacker();
   private final AckedOffsets ackedOffsets = new AckedOffsets();
   private final Deque<Gap> unverifiedGaps = new ArrayDeque<>();
@@ -53,7 +72,17 @@ final class SegmentFeeder {
   private long unsent;
 
   private volatile boolean written;
+  private boolean hasLogged;
   private int sends;
+
+  /** Where the open transaction's segment starts. */
+  private long sendsFrom;
+
+  /** Segments above this wait until the keys of a zombie's records are logged again. */
+  private long heldFrom = NO_LIMIT;
+
+  /** When they began to wait, or when some of those keys were last logged. */
+  private long lastRelog;
 
   /**
    * The last segment ends with a record of ours, so one of the next offsets is its transaction
@@ -76,6 +105,10 @@ final class SegmentFeeder {
         layout == RowLayout.KEY_VALUE ? FutureTimestampLimit.NONE : opening.worker().timeLimit;
     changelog = opening.changelog();
     transactional = opening.worker().transactional;
+    timestamped = opening.spec().timestamped();
+    isOwner = opening.isOwner();
+    var own = new WriterHeader(opened.id().hashCode(), opened.end(), partition.epoch(), 0);
+    zombies = new ZombieRecords(own);
   }
 
   /** The offset at which a replay resumes. */
@@ -94,11 +127,25 @@ final class SegmentFeeder {
     return ((long) Arrays.hashCode(key) << 24) + (value == null ? 1 : value.length);
   }
 
+  /** The next record as it is to be sent. */
+  ProducerRecord<byte[], byte[]> withWriter(ProducerRecord<byte[], byte[]> record) {
+    if (transactional) {
+      return record;
+    }
+    sendsFrom = sends == 0 ? next() : sendsFrom;
+    return zombies.own.expecting(sendsFrom + sends).addTo(record);
+  }
+
   Callback sending(ProducerRecord<byte[], byte[]> record, Callback callback) {
-    written = true;
     var key = layout.rowKey(record.key());
+    return sending(record, key, layout.rowTimestamp(key, record.timestamp()), callback);
+  }
+
+  private Callback sending(
+      ProducerRecord<byte[], byte[]> record, byte[] key, long timestamp, Callback callback) {
+    written = true;
     var value = RowLayout.stamp(record.timestamp(), record.value());
-    sent.add(key, value, layout.rowTimestamp(key, record.timestamp()));
+    sent.add(key, value, timestamp);
     unsent -= digest(key, value);
     sends++;
     return (metadata, error) -> {
@@ -137,9 +184,101 @@ final class SegmentFeeder {
       partition.fail(failure);
     }
     written = false;
+    hasLogged = true;
+    zombies.noteWriter(zombies.own);
     sends = 0;
     markerDue = transactional;
     noteActive();
+  }
+
+  /** Logs some of the rows that a zombie has overwritten in the changelog. Between two records. */
+  void relog(Producer<byte[], byte[]> producer) {
+    List<ZombieRecords.Overwritten> due;
+    long start;
+    synchronized (this) {
+      start = partition.offsets().committed();
+      if (zombies.isEmpty() || start < opened.end()) {
+        return;
+      }
+      due = zombies.first(RELOGGED_KEYS);
+    }
+    try {
+      var records = presentRecords(due);
+      synchronized (this) {
+        // Streams may still be restoring, on another thread.
+        if (partition.offsets().committed() == start) {
+          records.forEach(record -> relog(record, producer));
+          producer.flush();
+          committed();
+          lastRelog = System.nanoTime();
+          releaseIfRelogged();
+        }
+      }
+    } catch (Failure failure) {
+      partition.fail(failure);
+    } catch (KafkaException e) {
+      partition.fail(new Failure(Kind.REOPEN, "its rows cannot be logged again: " + e));
+    }
+  }
+
+  /** Records that give the first of these keys the rows that they have here. */
+  private List<ProducerRecord<byte[], byte[]>> presentRecords(List<ZombieRecords.Overwritten> due) {
+    var records = new ArrayList<ProducerRecord<byte[], byte[]>>();
+    long sizeBytes = 0;
+    var keys = due.stream().map(each -> layout.rowKey(each.key())).toList();
+    partition.prefetch(keys);
+    for (int at = 0; at < due.size() && sizeBytes < RELOGGED_BYTES; at++) {
+      var row = partition.get(keys.get(at));
+      // A plain store's cached row lacks the timestamp that it was logged with.
+      boolean hasTime = row != null && (timestamped || RowLayout.timestamp(row) != 0);
+      long timestamp = Math.max(0, hasTime ? RowLayout.timestamp(row) : due.get(at).timestamp());
+      var key = due.get(at).key();
+      records.add(
+          new ProducerRecord<>(
+              changelog.topic(), changelog.partition(), timestamp, key, RowLayout.unstamp(row)));
+      sizeBytes += key.length + (row == null ? 0 : row.length);
+    }
+    return records;
+  }
+
+  private void relog(ProducerRecord<byte[], byte[]> record, Producer<byte[], byte[]> producer) {
+    var key = layout.rowKey(record.key());
+    var value = RowLayout.stamp(record.timestamp(), record.value());
+    // The delete of a window that only the zombie has reached must not expire ours.
+    long timestamp = layout.rowTimestamp(key, record.timestamp());
+    if (layout != RowLayout.KEY_VALUE) {
+      timestamp = Math.min(timestamp, partition.streamTime());
+    }
+    partition.put(key, value, timestamp);
+    unsent += digest(key, value);
+    producer.send(withWriter(record), sending(record, key, timestamp, null));
+    zombies.remove(record.key());
+  }
+
+  /** Segments above {@code start} leave out a zombie's records, if there are any. */
+  private void holdIfOverwritten(long start) {
+    if (!zombies.isEmpty() && start < heldFrom) {
+      heldFrom = start;
+      lastRelog = System.nanoTime();
+      limitSending();
+    }
+  }
+
+  private void releaseIfRelogged() {
+    if (zombies.isEmpty() && heldFrom != NO_LIMIT) {
+      partition.joinSegments(heldFrom);
+      release();
+    }
+  }
+
+  private void release() {
+    heldFrom = NO_LIMIT;
+    limitSending();
+  }
+
+  private void limitSending() {
+    var gap = unverifiedGaps.peek();
+    partition.limitSending(Math.min(heldFrom, gap == null ? NO_LIMIT : gap.segment));
   }
 
   void lose(String why) {
@@ -157,12 +296,20 @@ final class SegmentFeeder {
     if (!client.memory().awaitMemoryToReplay(partition, client.config().timeout())) {
       throw new Failure(Kind.REOPEN, "Tidemark takes no more of its replay");
     }
+    if (!transactional && !zombies.hasBegunReplay()) {
+      lookBack();
+    }
     synchronized (this) {
       long start = partition.offsets().committed();
       long end = start;
       var records = new RecordPacker();
       for (var record : batch) {
-        if (record.offset() >= start && record.key() != null) {
+        if (record.offset() < start || record.key() == null) {
+          continue;
+        }
+        if (!transactional && !zombies.admits(record)) {
+          holdIfOverwritten(start);
+        } else {
           var key = layout.rowKey(record.key());
           var value =
               stamped ? record.value() : RowLayout.stamp(record.timestamp(), record.value());
@@ -172,14 +319,29 @@ final class SegmentFeeder {
           partition.put(key, value, timestamp);
           records.add(key, value, timestamp);
           partition.counters().replayedRecords.increment();
-          end = record.offset() + 1;
         }
+        end = record.offset() + 1;
       }
       if (end > start) {
         checkPace(start);
         partition.commit(end, records);
+        releaseIfRelogged();
         noteActive();
       }
+    }
+  }
+
+  /** The last records that the store has tell which owners have written. */
+  private void lookBack() {
+    long offset = partition.offsets().committed();
+    var before = new ArrayList<WriterHeader>();
+    for (long from = Math.max(opened.start(), offset - LOOK_BACK_OFFSETS); from < offset; ) {
+      var batch = log.read(changelog, from, offset);
+      batch.records().stream().map(zombies::writer).filter(Objects::nonNull).forEach(before::add);
+      from = batch.end();
+    }
+    synchronized (this) {
+      zombies.beginReplay(offset, before);
     }
   }
 
@@ -220,7 +382,7 @@ final class SegmentFeeder {
 
   private void gap(Gap gap) {
     unverifiedGaps.add(gap);
-    partition.limitSending(unverifiedGaps.element().segment);
+    limitSending();
   }
 
   /**
@@ -233,7 +395,13 @@ final class SegmentFeeder {
     synchronized (this) {
       gap = unverifiedGaps.peek();
       long idleNanos = System.nanoTime() - lastActive;
-      quiet = atLogEnd ? !transactional && idleNanos > IDLE_CHECK_NANOS : idleNanos > QUIET_NANOS;
+      quiet = idleNanos > (atLogEnd ? IDLE_CHECK_NANOS : QUIET_NANOS);
+      // A replay, or the stream thread itself, may be waiting for the room that they take.
+      if (heldFrom != NO_LIMIT
+          && System.nanoTime() - lastRelog > RELOG_WAIT_NANOS
+          && partition.client().memory().holdsUpReplays()) {
+        release();
+      }
     }
     if (gap != null) {
       resolve(gap, log.decidedEnd(changelog));
@@ -266,37 +434,82 @@ final class SegmentFeeder {
 
   private void resolve(Gap gap, long decided) {
     while (gap != null && gap.until <= decided) {
-      if (emptyUntil(gap.from, gap.until) < gap.until) {
-        throw foreignRecords();
+      for (long from = emptyUntil(gap.from, gap.until); from < gap.until; ) {
+        var batch = log.read(changelog, from, gap.until);
+        checkSuperseded(batch.records());
+        synchronized (this) {
+          batch.records().forEach(zombies::add);
+          holdIfOverwritten(gap.segment);
+        }
+        from = batch.end();
       }
       synchronized (this) {
         unverifiedGaps.remove();
         gap = unverifiedGaps.peek();
-        partition.limitSending(gap == null ? Long.MAX_VALUE : gap.segment);
+        limitSending();
       }
+    }
+  }
+
+  /** Throws unless these records of another writer are a zombie's. This owner may be the zombie. */
+  private void checkSuperseded(List<ConsumerRecord<byte[], byte[]>> records) {
+    if (records.isEmpty()) {
+      return;
+    }
+    var writers = records.stream().map(zombies::writer).filter(Objects::nonNull);
+    if (transactional
+        || records.get(0).offset() < opened.end()
+        || writers.anyMatch(zombies.own::isBefore)
+        || !isOwner.getAsBoolean()) {
+      throw foreignRecords();
     }
   }
 
   /**
    * Skips trailing transaction markers, so that an external read at the log's end gets an answer.
-   * For the same reason, a zombie's records force a new open even if the owner writes nothing.
+   * For the same reason, it skips a zombie's records even if the owner writes nothing.
    */
   private void passMarkers() {
     long start = partition.offsets().committed();
     long decided = log.decidedEnd(changelog);
     long end = emptyUntil(Math.max(start, opened.start()), decided);
+    if (end < decided && isForeign(start, decided)) {
+      passZombie(start, log.read(changelog, end, decided));
+      return;
+    }
     synchronized (this) {
       if (partition.offsets().committed() == start) {
-        boolean streamsWillRestore = !restoreEnded && decided <= opened.end();
-        if (!transactional && !written && end < decided && !streamsWillRestore) {
-          throw foreignRecords();
-        }
         if (end > start) {
           partition.skip(end);
           markerDue = false;
         }
         atLogEnd = end >= decided && !markerDue && end >= opened.end();
         lastActive = System.nanoTime();
+      }
+    }
+  }
+
+  /** Whether records between these offsets are neither this owner's nor for Streams to restore. */
+  private synchronized boolean isForeign(long start, long decided) {
+    boolean streamsWillRestore = !restoreEnded && decided <= opened.end();
+    return !transactional
+        && !written
+        && !streamsWillRestore
+        && partition.offsets().committed() == start;
+  }
+
+  private void passZombie(long start, Changelogs.Batch batch) {
+    checkSuperseded(batch.records());
+    synchronized (this) {
+      // No record shows yet that this owner came first, so a replay would take the zombie's.
+      if (!hasLogged) {
+        throw foreignRecords();
+      }
+      if (!written && partition.offsets().committed() == start) {
+        batch.records().forEach(zombies::add);
+        holdIfOverwritten(start);
+        partition.skip(batch.end());
+        atLogEnd = false;
       }
     }
   }

@@ -99,7 +99,10 @@ final class StoreOwnership {
     var member = threadContext.member;
     // A member loses a task only by giving it up or by being removed from the group.
     BooleanSupplier isOwner =
-        () -> threadContext.worker.log.hasMember(member) && !attempt.isDone() && isActive();
+        () ->
+            threadContext.worker.log.hasMember(member)
+                && !attempt.isCompletedExceptionally()
+                && isActive();
     var plan = new StoreOpener(threadContext.worker, spec, id, changelog, isOwner, counters);
     opening = attempt;
     threadContext.worker.opener.execute(() -> run(plan, catchUpTo, attempt));

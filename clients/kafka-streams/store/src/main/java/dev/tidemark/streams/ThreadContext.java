@@ -10,11 +10,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ProducerFencedException;
@@ -52,6 +54,9 @@ final class ThreadContext {
 
   /** Without transactions: the producer, if it has sent anything since it was last flushed. */
   Producer<byte[], byte[]> unflushed;
+
+  /** Without transactions, the thread's one producer. */
+  volatile Producer<byte[], byte[]> producer;
 
   private long lastCommit = System.nanoTime();
   private final List<StoreOwnership> ownerships = new CopyOnWriteArrayList<>();
@@ -117,6 +122,9 @@ final class ThreadContext {
     if (unflushed != null && System.nanoTime() - lastCommit >= FLUSH_EVERY_NANOS) {
       flush(unflushed);
     }
+    if (!worker.transactional) {
+      feeders().forEach(feeder -> feeder.relog(producer));
+    }
     if (mustRejoin) {
       mustRejoin = false;
       throw StoreOwnership.forStreams(
@@ -178,13 +186,16 @@ final class ThreadContext {
     }
   }
 
-  /** A record is being sent to Kafka. Returns the callback to send it with. */
-  Callback sending(ProducerRecord<byte[], byte[]> record, Callback callback) {
+  /** Sends a record of the thread's to Kafka. */
+  Future<RecordMetadata> send(
+      Producer<byte[], byte[]> producer, ProducerRecord<byte[], byte[]> record, Callback callback) {
     var partition = record.partition();
     var ownership =
         partition == null ? null : ownership(new TopicPartition(record.topic(), partition));
     var feeder = ownership == null ? null : ownership.openFeeder();
-    return feeder == null ? callback : feeder.sending(record, callback);
+    return feeder == null
+        ? producer.send(record, callback)
+        : producer.send(feeder.withWriter(record), feeder.sending(record, callback));
   }
 
   /** A processor may have caught the exception of a failed read, and skipped its record. */

@@ -72,7 +72,12 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
   @Override
   public Producer<byte[], byte[]> getProducer(Map<String, Object> props) {
     config.checkProducer(props);
-    return ProducerWrapper.around(clients.getProducer(props));
+    var producer = clients.getProducer(props);
+    var thread = NEW_THREAD.get();
+    if (thread != null) {
+      thread.context.thenAccept(context -> context.producer = producer);
+    }
+    return ProducerWrapper.around(producer);
   }
 
   /** The first client that Streams makes for a new thread. */

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Without transactions: what is acknowledged is committed, a zombie's records too. */
+/** Without transactions: what is acknowledged is committed. {@link ZombieTest} has more. */
 class AtLeastOnceTest {
   private final String job = DevCluster.newJob();
   private final MemoryChangelog log = new MemoryChangelog(false);
@@ -89,22 +89,6 @@ class AtLeastOnceTest {
     var thrown = assertThrows(StreamsException.class, thread.threadContext::admitsInput);
     assertEquals(StreamsException.class, thrown.getClass());
     UnsupportedSettingsTest.assertSays("RecordTooLargeException", thrown);
-  }
-
-  /** With transactions, one offset between two commits would be a marker. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void oneRecordOfAZombieForcesANewOpenEvenOfAnIdleOwner(boolean idle) {
-    save("a", "1");
-    logAsZombie("zombie", "x".getBytes());
-    if (!idle) {
-      store.put("b", "2");
-      thread.producer.flush();
-    }
-    DevCluster.await("the record to be found", () -> thread.partition().failure() != null);
-    assertThrows(TaskMigratedException.class, thread.threadContext::admitsInput);
-    assertEquals(1, applied());
-    assertEquals("x", another().start(newStore()).get("zombie"));
   }
 
   /** Before 4.3, Streams reads the log's end while the open is under way. */

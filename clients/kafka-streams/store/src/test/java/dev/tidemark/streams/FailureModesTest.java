@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -243,6 +244,19 @@ class FailureModesTest {
             new PartitionCounters());
     assertEquals(Failure.Kind.FENCED, assertThrows(Failure.class, opening::run).kind());
     assertEquals(2, described().getEpoch());
+  }
+
+  @Test
+  void anOwnerThatIsIdleAtTheLogsEndPassesLaterAbortedRecords() {
+    store.put("k", "v");
+    thread.commit();
+    Callable<Boolean> isAtTheEnd =
+        () -> thread.partition().offsets().applied() == log.writtenEnd(null);
+    DevCluster.await("the marker", isAtTheEnd);
+    var zombie = log.new Writer();
+    zombie.send(new ProducerRecord<>("t", 0, 1L, "k".getBytes(), "stale".getBytes()));
+    zombie.abortTransaction();
+    DevCluster.await("the aborted record", isAtTheEnd);
   }
 
   @Test

@@ -58,6 +58,7 @@ public final class FakeStreamThread implements AutoCloseable {
       log.members.add(threadContext.member);
     }
     writer = log.new Writer();
+    threadContext.producer = writer;
     producer = ProducerWrapper.around(writer);
   }
 

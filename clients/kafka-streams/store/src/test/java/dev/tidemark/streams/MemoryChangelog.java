@@ -14,7 +14,6 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
 
 /** One changelog partition with Kafka's semantics, whose history a test can script. */
@@ -79,7 +78,7 @@ final class MemoryChangelog implements Changelogs {
                 0,
                 sent.key(),
                 sent.value(),
-                new RecordHeaders(),
+                sent.headers(),
                 Optional.empty());
         entries.add(new Entry(record, open));
         var metadata =
