@@ -12,6 +12,12 @@ pub trait Changelog: Send + Sync + 'static {
     /// and fences it.
     async fn fence(&self, task: &TaskId, stores: &[Name]) -> Result<Ownership, LogError>;
 
+    /// Refuses a partition whose log is set up so that it could lose committed records. A replay
+    /// calls it for each segment, so it may remember its answer for a while.
+    async fn check_settings(&self, _partition: &PartitionId) -> Result<(), LogError> {
+        Ok(())
+    }
+
     /// What the log holds of a partition now. Fences nobody.
     async fn extent(&self, partition: &PartitionId) -> Result<Extent, LogError>;
 

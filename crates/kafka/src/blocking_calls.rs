@@ -1,12 +1,18 @@
-//! Runs librdkafka's blocking calls, with retries, and classifies their errors.
+//! Runs librdkafka's blocking calls, with deadlines and retries, and classifies their errors.
+//!
+//! Some of those calls take no timeout, and some overrun the one that they are given, for ever. So
+//! each runs on a thread of its own, which neither its caller nor the runtime's shutdown waits for.
 
-use std::thread::sleep;
+use std::ops::Deref;
+use std::sync::mpsc;
+use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use tidemark_client::LogError;
+use tokio::sync::oneshot;
 
-use crate::constants::CALL_RETRY_DELAY;
+use crate::constants::{CALL_GRACE, CALL_RETRY_DELAY, CLOSE_TIMEOUT};
 
 pub(crate) fn invalid(error: impl ToString) -> LogError {
     LogError::Invalid(error.to_string())
@@ -34,6 +40,7 @@ pub(crate) fn coded_error(code: RDKafkaErrorCode, message: String) -> LogError {
         | Code::TopicAuthorizationFailed
         | Code::TransactionalIdAuthorizationFailed
         | Code::MessageSizeTooLarge
+        | Code::PolicyViolation
         | Code::NotImplemented => LogError::Invalid(message),
         _ => LogError::Unavailable(message),
     }
@@ -69,10 +76,93 @@ pub(crate) async fn retry_async<T, F: Future<Output = Result<T, LogError>>>(
     }
 }
 
-/// Runs a call of Kafka's client, all of which block.
+/// Waits for a call of Kafka's client that was given `timeout`, whether or not it keeps to that.
+pub(crate) async fn within<T>(
+    timeout: Duration,
+    call: impl Future<Output = T>,
+) -> Result<T, LogError> {
+    let silent = |_| LogError::Unavailable(format!("Kafka gave no answer in {timeout:?}"));
+    tokio::time::timeout(timeout.saturating_add(CALL_GRACE), call).await.map_err(silent)
+}
+
+/// Runs a call of Kafka's client that blocks, and gives it up after `timeout`.
 pub(crate) async fn blocking<T: Send + 'static>(
+    timeout: Duration,
     call: impl FnOnce() -> Result<T, LogError> + Send + 'static,
 ) -> Result<T, LogError> {
-    let outcome = tokio::task::spawn_blocking(call).await;
-    outcome.map_err(|error| LogError::Unavailable(error.to_string()))?
+    let (done, outcome) = oneshot::channel();
+    let thread = thread::Builder::new().name("kafka-call".into());
+    let started = thread.spawn(move || _ = done.send(call()));
+    started.map_err(|error| LogError::Unavailable(format!("cannot start a thread: {error}")))?;
+    let panicked = |_| LogError::Unavailable("a call of Kafka's client panicked".into());
+    within(timeout, outcome).await?.map_err(panicked)?
+}
+
+/// A client of Kafka's. To close one is a blocking call too, so a drop waits for that only briefly.
+pub(crate) struct Disposable<T: Send + 'static>(Option<T>);
+
+impl<T: Send + 'static> Disposable<T> {
+    pub(crate) fn new(client: T) -> Self {
+        Self(Some(client))
+    }
+}
+
+impl<T: Send + 'static> Deref for Disposable<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        self.0.as_ref().expect("only the drop takes it")
+    }
+}
+
+impl<T: Send + 'static> Drop for Disposable<T> {
+    fn drop(&mut self) {
+        let (client, (done, closed)) = (self.0.take(), mpsc::channel());
+        _ = thread::Builder::new().name("kafka-close".into()).spawn(move || {
+            drop(client);
+            _ = done.send(());
+        });
+        // With no wait at all, the process could exit while that thread still uses OpenSSL.
+        _ = closed.recv_timeout(CLOSE_TIMEOUT);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn hang() -> ! {
+        loop {
+            thread::park();
+        }
+    }
+
+    fn assert_ends(work: impl FnOnce() + Send + 'static) {
+        let (done, ended) = mpsc::channel();
+        thread::spawn(move || {
+            work();
+            done.send(())
+        });
+        ended.recv_timeout(Duration::from_secs(60)).expect("it has not ended");
+    }
+
+    #[test]
+    fn a_call_that_never_returns_fails_and_lets_the_runtime_shut_down() {
+        assert_ends(|| {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build();
+            let outcome = runtime.unwrap().block_on(blocking::<()>(Duration::ZERO, || hang()));
+            assert!(matches!(outcome, Err(LogError::Unavailable(_))));
+        });
+    }
+
+    #[test]
+    fn a_client_that_never_closes_can_be_dropped() {
+        struct Stuck;
+        impl Drop for Stuck {
+            fn drop(&mut self) {
+                hang()
+            }
+        }
+        assert_ends(|| drop(Disposable::new(Stuck)));
+    }
 }

@@ -4,13 +4,15 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rdkafka::ClientConfig;
-use rdkafka::admin::AdminClient;
+use rdkafka::admin::{AdminClient, AdminOptions};
 use rdkafka::client::DefaultClientContext;
 use rdkafka::config::RDKafkaLogLevel;
 use rdkafka::consumer::BaseConsumer;
 use rdkafka::error::KafkaError;
 use rdkafka::producer::{ProducerContext, ThreadedProducer};
 use tidemark_client::LogError;
+
+use crate::blocking_calls::Disposable;
 
 /// Defaults that the user's properties may override. Each keeps a reader from idling, or bounds its
 /// memory.
@@ -64,25 +66,31 @@ impl KafkaConfig {
     }
 
     /// It never joins `group`.
-    pub(crate) fn consumer(&self, group: &str) -> Result<BaseConsumer, LogError> {
+    pub(crate) fn consumer(&self, group: &str) -> Result<Disposable<BaseConsumer>, LogError> {
         self.layered(&CONSUMER_DEFAULTS, &CONSUMER_FIXED)
             .set("group.id", group)
             .create()
+            .map(Disposable::new)
             .map_err(refusal)
     }
 
-    pub(crate) fn admin(&self) -> Result<AdminClient<DefaultClientContext>, LogError> {
-        self.layered(&[], &[READ_COMMITTED]).create().map_err(refusal)
+    pub(crate) fn admin(&self) -> Result<Disposable<AdminClient<DefaultClientContext>>, LogError> {
+        self.layered(&[], &[READ_COMMITTED]).create().map(Disposable::new).map_err(refusal)
+    }
+
+    pub(crate) fn admin_options(&self) -> AdminOptions {
+        AdminOptions::new().request_timeout(Some(self.timeout))
     }
 
     pub(crate) fn producer<C: ProducerContext>(
         &self,
         transactional_id: &str,
         context: C,
-    ) -> Result<ThreadedProducer<C>, LogError> {
+    ) -> Result<Disposable<ThreadedProducer<C>>, LogError> {
         let fixed =
             [("transactional.id", transactional_id), ("delivery.report.only.error", "false")];
-        self.layered(&PRODUCER_DEFAULTS, &fixed).create_with_context(context).map_err(refusal)
+        let config = self.layered(&PRODUCER_DEFAULTS, &fixed);
+        config.create_with_context(context).map(Disposable::new).map_err(refusal)
     }
 }
 

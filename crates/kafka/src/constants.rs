@@ -21,6 +21,19 @@ pub(crate) const SAMPLE_KEYS: usize = 200;
 pub(crate) const PRODUCER_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// Delay between attempts while leaders and coordinators move.
 pub(crate) const CALL_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// How long past its timeout a call of Kafka's client has to return its own error.
+pub(crate) const CALL_GRACE: Duration = Duration::from_secs(1);
+/// How long a drop waits for a client to close. It takes about 100 ms unless it is stuck.
+pub(crate) const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How often a topic in use is checked for unclean elections again.
+pub(crate) const ELECTIONS_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+
+// Input positions
+
+/// The search for a position reads this many offsets first, and this many times more at each step.
+pub(crate) const POSITION_SEARCH_FACTOR: u64 = 16;
+/// Log compaction leaves the last segment alone, and one record of it matters. Kafka's default is 1 GiB.
+pub(crate) const POSITIONS_SEGMENT_BYTES: u64 = 16 << 20;
 
 // Imports
 

@@ -2,6 +2,7 @@
 //! the next range.
 
 use std::collections::VecDeque;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rdkafka::TopicPartitionList;
@@ -11,7 +12,7 @@ use tidemark_client::LogError;
 use tidemark_protocol::Offset;
 
 use crate::KafkaConfig;
-use crate::blocking_calls::{coded_error, log_error};
+use crate::blocking_calls::{Disposable, coded_error, log_error};
 use crate::constants::{MAX_IDLE_CONSUMERS, POLL_TIMEOUT};
 use crate::librdkafka_ffi::Polled;
 
@@ -29,7 +30,7 @@ pub(crate) struct Position {
 }
 
 struct IdleConsumer {
-    consumer: BaseConsumer,
+    consumer: Disposable<BaseConsumer>,
     /// Where it goes on, unless it has stopped fetching.
     next: Option<Position>,
 }
@@ -48,10 +49,14 @@ impl ConsumerPool {
         take: impl FnMut(&Polled<'_>) -> Result<bool, LogError>,
     ) -> Result<Offset, LogError> {
         let consumer = self.consumer_at(config, &from)?;
-        let offset = poll(&consumer, from.offset, until, take)?;
+        let offset = poll(&consumer, (from.offset, until), config.timeout / 2, take)?;
         let next = (offset < until).then_some(Position { offset, ..from });
         if next.is_none() {
             consumer.unassign().map_err(log_error)?;
+            // Each open reads its position, and hundreds may do so at once.
+            if self.0.lock().len() >= MAX_IDLE_CONSUMERS {
+                return Ok(offset);
+            }
         }
         self.0.lock().push_back(IdleConsumer { consumer, next });
         Ok(offset)
@@ -68,7 +73,7 @@ impl ConsumerPool {
         &self,
         config: &KafkaConfig,
         position: &Position,
-    ) -> Result<BaseConsumer, LogError> {
+    ) -> Result<Disposable<BaseConsumer>, LogError> {
         let pooled = {
             let mut idle = self.0.lock();
             let at = |next| idle.iter().position(|pooled| pooled.next.as_ref() == next);
@@ -103,15 +108,17 @@ impl Drop for ConsumerPool {
 }
 
 /// Markers, aborted records and what log compaction has removed are never delivered. They are known
-/// to be passed once a later record comes, or the end.
+/// to be passed once a later record comes, or the end. After `limit` it gives what it has, so that
+/// a slow read is not given up with all its progress.
 fn poll(
     consumer: &BaseConsumer,
-    from: Offset,
-    until: Offset,
+    (from, until): (Offset, Offset),
+    limit: Duration,
     mut take: impl FnMut(&Polled<'_>) -> Result<bool, LogError>,
 ) -> Result<Offset, LogError> {
-    let mut reached = from;
+    let (mut reached, since) = (from, Instant::now());
     while reached < until
+        && since.elapsed() < limit
         && let Some(polled) = Polled::next(consumer, POLL_TIMEOUT)
     {
         let offset = Offset(polled.offset().try_into().unwrap_or(0));

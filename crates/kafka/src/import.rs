@@ -11,6 +11,7 @@ use tidemark_protocol::{Name, Offset, PartitionId, Settings, Timestamp};
 use tokio::sync::Semaphore;
 
 use crate::KafkaLog;
+use crate::blocking_calls::Disposable;
 use crate::constants::{
     FOLLOW_POLL_INTERVAL, IMPORT_RETRY_DELAY, MAX_IMPORT_FAILURES, PROGRESS_POLL_INTERVAL,
     SAVES_PER_CHECKPOINT_LIFETIME,
@@ -60,7 +61,7 @@ pub struct Importer {
     client: Client,
     log: KafkaLog,
     /// A consumer of the group whose offsets are the checkpoints.
-    checkpoints: Arc<BaseConsumer>,
+    checkpoints: Arc<Disposable<BaseConsumer>>,
     /// For partitions that are far behind. It bounds the consumers, and the tails that are full.
     backfill_permits: Semaphore,
     /// For those that have caught up, which must not wait for hours behind the others.
@@ -155,6 +156,7 @@ impl Importer {
         follows: bool,
         progress: &Progress,
     ) -> Result<Outcome, Error> {
+        self.log.check_elections(&self.log.topic(partition).await?.name).await?;
         progress.set_extent(&self.log.extent(partition).await?);
         let permit = self.backfill_permits.acquire().await;
         let Some(mut open) = self.begin(partition, settings).await? else {

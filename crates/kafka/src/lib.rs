@@ -1,19 +1,21 @@
 //! Kafka topics as Tidemark's changelogs.
 //!
 //! A [`KafkaLog`] reads the changelogs of Kafka Streams jobs as rows (`store_format`), and reads
-//! and writes those of jobs that use the Rust client (`producer`). An [`Importer`] fills the store
-//! from them. Its `import_checkpoint` records when it last caught up, since log compaction removes
-//! old tombstones.
+//! and writes those of jobs that use the Rust client (`producer`), with their input
+//! `positions`. An [`Importer`] fills the store from them. Its `import_checkpoint` records when it
+//! last caught up, since log compaction removes old tombstones.
 
 mod blocking_calls;
 mod changelog;
 mod config;
 mod constants;
 mod consumer_pool;
+mod elections;
 mod group_offsets;
 mod import;
 mod import_checkpoint;
 mod librdkafka_ffi;
+mod positions;
 mod producer;
 mod store_format;
 mod topic_discovery;

@@ -55,6 +55,7 @@ impl Import {
             let partition = &self.owner.stores[0].id;
             return Err(Error::Corrupt(format!("the log of {partition} was made anew")));
         }
+        log.check_settings(&self.owner.stores[0].id).await?;
         // Another import may have gone past `extent` before this one's open arrived. That is no fault
         // if the log has those records.
         let committed = self.owner.lock()?.partitions[0].tail.offsets().committed;

@@ -49,6 +49,7 @@ impl Client {
         settings: Option<Settings>,
         ceiling: Option<Timestamp>,
     ) -> Result<Settings, Error> {
+        log.check_settings(partition).await?;
         let found = match self.refresh(partition).await {
             Ok(description) => Some(description),
             Err(Error::Corrupt(_)) => None,
