@@ -16,7 +16,7 @@ Those versions do not ask a store for its offset (KIP-1035). Only the last optio
 | Write Streams' checkpoint file | RocksDB would take our offsets for its own after a switch back, and skip records. |
 | Set the offset in Streams' state manager, in `init` | Each store's open would wait for the one before, on the stream thread. |
 | Replay with our own consumer, and hide the changelog from Streams | Restore listeners would see nothing, and that consumer is shared and slow. |
-| **Move the restore consumer on when Streams seeks to the start** | Chosen. The store says that it is not persistent, so no checkpoint names it. |
+| **Move the restore consumer to the store's offset whenever Streams seeks** | Chosen, and since done on every version. Streams' checkpoint files say "unknown" for the store. At first it said that it was not persistent, which [an adapter hid](bugs/plain-supplier-loses-its-state.md). |
 
 Streams then reads the changelog's end while the open is still under way. So the client no longer assumes that all it saw at the open was
 restored, and verifies that gap too. Without transactions, a zombie's last records may fall between those two ends, and an idle owner

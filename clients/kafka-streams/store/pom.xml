@@ -111,7 +111,7 @@
         <artifactId>protobuf-maven-plugin</artifactId>
       </plugin>
       <plugin>
-        <!-- For StreamsVersionTest: versions that are refused, wholly or in part. -->
+        <!-- For the tests that run on the jars of older versions. -->
         <artifactId>maven-dependency-plugin</artifactId>
         <version>3.8.1</version>
         <executions>
@@ -143,6 +143,22 @@
                   <groupId>org.apache.kafka</groupId>
                   <artifactId>kafka-streams</artifactId>
                   <version>4.2.2</version>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>org.apache.kafka</groupId>
+                  <artifactId>kafka-clients</artifactId>
+                  <version>3.9.2</version>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>org.apache.kafka</groupId>
+                  <artifactId>kafka-streams</artifactId>
+                  <version>3.9.2</version>
+                </artifactItem>
+                <artifactItem>
+                  <!-- Kafka 3.9's. -->
+                  <groupId>org.rocksdb</groupId>
+                  <artifactId>rocksdbjni</artifactId>
+                  <version>7.9.2</version>
                 </artifactItem>
               </artifactItems>
             </configuration>

@@ -43,6 +43,7 @@ final class LocalFallbackStore extends ForwardingProxy<StateStore> {
       return stock.get();
     }
     var store = new LocalFallbackStore(remote.get(), stock);
+    CheckpointFiles.noteBuilt(store.spec.name());
     // Without the marker interface Streams strips the timestamps.
     return (S)
         (store.spec.timestamped() ? store.as(type, TimestampedBytesStore.class) : store.as(type));
@@ -61,6 +62,7 @@ final class LocalFallbackStore extends ForwardingProxy<StateStore> {
   @Override
   public Object invoke(Object proxy, Method method, Object[] args) throws Throwable {
     if (method.getName().equals("init") && inner instanceof RemoteStore) {
+      CheckpointFiles.noteStarted(spec.name());
       var why = whyLocal((StateStoreContext) args[0]);
       if (why != null) {
         fallBack((StateStore) args[1], why);
@@ -127,7 +129,7 @@ final class LocalFallbackStore extends ForwardingProxy<StateStore> {
     }
   }
 
-  private static Field field(Object of, String name) throws NoSuchFieldException {
+  static Field field(Object of, String name) throws NoSuchFieldException {
     var field = of.getClass().getDeclaredField(name);
     field.setAccessible(true);
     return field;

@@ -74,7 +74,8 @@ abstract class RemoteStore implements StateStore {
     }
     var bound = ownership;
     open = true;
-    context.register(root, (RecordBatchingStateRestoreCallback) records -> bound.restore(records));
+    RecordBatchingStateRestoreCallback restore = records -> bound.restore(records);
+    context.register(root, restore, CheckpointFiles.keepOffsetsOut(context, root, spec));
   }
 
   /** Streams' record cache among the layers of {@code root}, or null. */
@@ -95,13 +96,10 @@ abstract class RemoteStore implements StateStore {
     return spec.name();
   }
 
-  /**
-   * Before 4.3, Streams keeps the offsets of a persistent store in a checkpoint file, which RocksDB
-   * would later take for its own. It still makes the folders that a local fallback needs.
-   */
+  /** {@link CheckpointFiles} keeps Streams from saving its offsets for that reason. */
   @Override
   public final boolean persistent() {
-    return context == null || StreamsVersion.asksForOffsets();
+    return true;
   }
 
   @Override

@@ -90,6 +90,12 @@ final class SegmentFeeder {
    */
   private boolean markerDue;
 
+  /** The log has been read up to here, and has no committed record that the partition lacks. */
+  private volatile long readUntil;
+
+  /** Streams' restore consumer was put at {@link #next}, so its batches leave nothing out. */
+  private volatile boolean restoreIsWhole;
+
   private volatile boolean restoreEnded;
   private boolean atLogEnd;
   private long lastActive = System.nanoTime();
@@ -291,7 +297,7 @@ final class SegmentFeeder {
    * Applies committed records, in order. {@code stamped} says that their values start with a
    * timestamp.
    */
-  void replay(Collection<ConsumerRecord<byte[], byte[]>> batch, boolean stamped) {
+  private void replay(Collection<ConsumerRecord<byte[], byte[]>> batch, boolean stamped) {
     var client = partition.client();
     if (!client.memory().awaitMemoryToReplay(partition, client.config().timeout())) {
       throw new Failure(Kind.REOPEN, "Tidemark takes no more of its replay");
@@ -363,16 +369,54 @@ final class SegmentFeeder {
 
   /** Replays up to {@code until}, or the end at the open, with a consumer of our own. */
   void catchUp(long until) {
-    until = Math.max(until, opened.end());
-    for (long from = next(); from < until; ) {
+    readUntil(Math.max(until, opened.end()));
+  }
+
+  /** Replays whatever Streams has not restored of the log as it was at the open. */
+  SegmentFeeder complete() {
+    readUntil(opened.end());
+    return this;
+  }
+
+  private void readUntil(long until) {
+    if (readUntil >= until) {
+      return;
+    }
+    for (long from = Math.max(next(), readUntil); from < until; ) {
       var batch = log.read(changelog, from, until);
       replay(batch.records(), false);
       from = batch.end();
     }
+    readUntil = until;
   }
 
-  void restoreEnded() {
+  /** Streams' restore consumer is about to be put at {@code start}. */
+  void restoreBegins(long start) {
+    restoreIsWhole = start <= next();
+  }
+
+  /** Replays a batch that Streams has read, after any records that it has skipped. */
+  void restore(Collection<ConsumerRecord<byte[], byte[]>> batch, boolean stamped) {
+    if (!restoreIsWhole && !batch.isEmpty()) {
+      readUntil(batch.iterator().next().offset());
+    }
+    replay(batch, stamped);
+  }
+
+  /**
+   * Streams has stopped reading at {@code position}. It may have kept back records below that, if
+   * they were beyond the end that it saw: the last that it polled ends at {@code polledEnd}.
+   */
+  void restoreEnded(long polledEnd, long position) {
+    if (restoreIsWhole && polledEnd <= next()) {
+      readUntil = Math.max(readUntil, position);
+    }
+    restoreIsWhole = false;
     restoreEnded = true;
+  }
+
+  boolean hasRestoreEnded() {
+    return restoreEnded;
   }
 
   private void noteActive() {

@@ -148,12 +148,18 @@ final class StoreOwnership {
   }
 
   /**
-   * The first offset that Streams must restore, for a version that does not ask. It is empty after
-   * a failure, which a poll reports.
+   * The first offset that Streams must restore, whatever it believes. It is empty after a failure,
+   * which a poll reports.
    */
   OptionalLong restoreStart() {
+    holdsInput = true;
     try {
-      return OptionalLong.of(skipToStoredOffset(threadContext.worker.client.config().timeout()));
+      long start = skipToStoredOffset(threadContext.worker.client.config().timeout());
+      var open = feeder;
+      if (open != null) {
+        open.restoreBegins(start);
+      }
+      return OptionalLong.of(start);
     } catch (Failure failure) {
       fail(failure);
       return OptionalLong.empty();
@@ -161,10 +167,10 @@ final class StoreOwnership {
   }
 
   /** Streams will restore no more, though it may have read the log's end before the open did. */
-  void restoreEnded() {
+  void restoreEnded(long polledEnd, long position) {
     var open = feeder;
     if (open != null) {
-      open.restoreEnded();
+      open.restoreEnded(polledEnd, position);
     }
   }
 
@@ -182,7 +188,7 @@ final class StoreOwnership {
       return;
     }
     try {
-      await(threadContext.worker.client.config().timeout()).replay(records, spec.timestamped());
+      await(threadContext.worker.client.config().timeout()).restore(records, spec.timestamped());
     } catch (Failure failure) {
       fail(failure);
     }
@@ -256,12 +262,13 @@ final class StoreOwnership {
   SegmentFeeder feeder() {
     var open = feeder;
     if (open != null && isActive()) {
-      return open;
+      // Only a query that accepts stale rows reads a store that Streams is still restoring.
+      return threadContext.isCurrent() || open.hasRestoreEnded() ? open.complete() : open;
     }
     if (!isActive() || !threadContext.isCurrent()) {
       throw new InvalidStateStoreException(this + " can be read only where its task is running");
     }
-    return await(threadContext.worker.client.config().timeout());
+    return await(threadContext.worker.client.config().timeout()).complete();
   }
 
   /** What to throw for a read that failed. On the task's own thread that gives the task up. */

@@ -63,8 +63,10 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
         config.getConfiguredInstance(TidemarkConfig.CLIENT_SUPPLIER, KafkaClientSupplier.class);
   }
 
+  /** The first client of an instance. Streams has built its topology, and locked its folder. */
   @Override
   public synchronized Admin getAdmin(Map<String, Object> props) {
+    CheckpointFiles.resetAll(config);
     adminConfig = props;
     return clients.getAdmin(props);
   }
@@ -90,9 +92,7 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
     restoreConfig = committed;
     var thread = new NewThread(this, new CompletableFuture<>());
     NEW_THREAD.set(thread);
-    return StreamsVersion.asksForOffsets()
-        ? consumer
-        : RestoreConsumerWrapper.around(consumer, thread.context::join);
+    return RestoreConsumerWrapper.around(consumer, thread.context::join);
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
@@ -132,6 +133,13 @@ public final class TidemarkConfig extends AbstractConfig {
 
   static String job(Map<String, ?> props) {
     return String.valueOf(props.get(StreamsConfig.APPLICATION_ID_CONFIG)).strip();
+  }
+
+  /** The folder that has a folder for each task. */
+  Path stateFolder() {
+    var name = StreamsConfig.STATE_DIR_CONFIG;
+    var standard = StreamsConfig.configDef().defaultValues().get(name).toString();
+    return Path.of(Objects.requireNonNullElse(streams(name), standard), job(originals()));
   }
 
   boolean isTransactional() {

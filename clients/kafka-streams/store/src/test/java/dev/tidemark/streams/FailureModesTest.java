@@ -201,6 +201,21 @@ class FailureModesTest {
     assertEquals(3, standby.ownership().counters.replayedRecords.sum());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4})
+  void recordsThatStreamsSkipsAreReplayedBeforeTheTaskRuns(int skippedUntil) {
+    store.close();
+    logElsewhere("a", "1", true);
+    logElsewhere("b", "2", true);
+    var next = another();
+    var reopened = newStore();
+    next.init(reopened, FakeStreamThread.mockContext());
+    next.ownership().restore(log.read(null, skippedUntil, 4).records());
+    assertEquals("12", reopened.get("a") + reopened.get("b"));
+    DevCluster.flushAndEvict(next.partition());
+    assertEquals("12", reopened.get("a") + reopened.get("b"));
+  }
+
   @Test
   void aTaskThatWasAStandbyInBetweenForgetsItsCache() {
     save("k", "mine");

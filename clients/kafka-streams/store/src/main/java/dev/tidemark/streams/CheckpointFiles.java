@@ -1,0 +1,143 @@
+package dev.tidemark.streams;
+
+import static org.apache.kafka.streams.state.internals.OffsetCheckpoint.OFFSET_UNKNOWN;
+
+import java.io.File;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.streams.errors.ProcessorStateException;
+import org.apache.kafka.streams.processor.CommitCallback;
+import org.apache.kafka.streams.processor.StateStore;
+import org.apache.kafka.streams.processor.internals.InternalProcessorContext;
+import org.apache.kafka.streams.processor.internals.ProcessorContextImpl;
+import org.apache.kafka.streams.state.internals.OffsetCheckpoint;
+
+/**
+ * Keeps a remote store's offset "unknown" in Streams' {@code .checkpoint} files. After a switch
+ * back, RocksDB would take any other offset for its own, and skip the changelog up to it. With no
+ * line at all, {@code exactly_once_v2} would wipe the task's folder, with its local stores.
+ *
+ * <p>Before 4.3 a task has one such file. Since then a store has one of its own if it does not say
+ * that it manages its offsets, as behind a job's wrapper.
+ */
+final class CheckpointFiles {
+  private static final String NAME = ".checkpoint";
+
+  /**
+   * The stores that this thread has built and not started. Streams builds all of a job's stores
+   * before it makes any client, and that is all that an instance without tasks learns of them.
+   */
+  private static final ThreadLocal<Set<String>> BUILT = ThreadLocal.withInitial(HashSet::new);
+
+  private CheckpointFiles() {}
+
+  static void noteBuilt(String store) {
+    BUILT.get().add(store);
+  }
+
+  static void noteStarted(String store) {
+    BUILT.get().remove(store);
+  }
+
+  /**
+   * At an instance's start, resets the offsets that RocksDB has left, also for tasks that will not
+   * run here again. They would outlive the stores' folders, which the guide says to delete.
+   */
+  static void resetAll(TidemarkConfig config) {
+    var job = TidemarkConfig.job(config.originals());
+    var topics = new HashSet<String>();
+    BUILT.get().forEach(store -> topics.add(job + "-" + store + "-changelog"));
+    BUILT.remove();
+    for (var task : list(config.stateFolder().toFile(), "\\d+_\\d+")) {
+      for (var file : list(task, "\\.checkpoint(_.*)?")) {
+        var checkpoint = new OffsetCheckpoint(file);
+        try {
+          var offsets = new HashMap<>(read(checkpoint));
+          var before = Map.copyOf(offsets);
+          offsets.replaceAll((log, at) -> topics.contains(log.topic()) ? OFFSET_UNKNOWN : at);
+          if (!offsets.equals(before)) {
+            checkpoint.write(offsets);
+          }
+        } catch (IOException e) {
+          throw new ProcessorStateException("Cannot reset the offsets in " + file, e);
+        }
+      }
+    }
+  }
+
+  private static File[] list(File folder, String pattern) {
+    var files = folder.listFiles((in, name) -> name.matches(pattern));
+    return files == null ? new File[0] : files;
+  }
+
+  /** A file that a crash has left half written gives Streams no offsets either. */
+  private static Map<TopicPartition, Long> read(OffsetCheckpoint checkpoint) {
+    try {
+      return checkpoint.read();
+    } catch (IOException | IllegalArgumentException e) {
+      return Map.of();
+    }
+  }
+
+  /** For a remote store's {@code init}. Returns what Streams must call before it writes a file. */
+  static CommitCallback keepOffsetsOut(
+      InternalProcessorContext<?, ?> context, StateStore root, StoreSpec spec) {
+    var store = spec.name();
+    boolean hasOwnFile = root.getClass().getSimpleName().equals("LegacyCheckpointingStateStore");
+    if (!hasOwnFile && StreamsVersion.asksForOffsets()) {
+      return () -> {};
+    }
+    var changelog = new TopicPartition(context.changelogFor(store), context.taskId().partition());
+    var file = new File(context.stateDir(), hasOwnFile ? NAME + "_" + store : NAME);
+    try {
+      reset(file, changelog, spec);
+      if (hasOwnFile) {
+        return silence(root, file, changelog);
+      }
+    } catch (IOException | ReflectiveOperationException e) {
+      throw new ProcessorStateException("Cannot keep Tidemark's offsets out of " + file, e);
+    }
+    var unknown = Collections.singletonMap(changelog, (Long) null);
+    return () -> ((ProcessorContextImpl) context).stateManager().updateChangelogOffsets(unknown);
+  }
+
+  private static void reset(File file, TopicPartition changelog, StoreSpec spec)
+      throws IOException {
+    var checkpoint = new OffsetCheckpoint(file);
+    var offsets = new HashMap<>(checkpoint.read());
+    var before = offsets.put(changelog, OFFSET_UNKNOWN);
+    if (before == null) {
+      // RocksDB did not close cleanly. The new line must not vouch for its uncommitted rows.
+      var parent = spec.layout() == RowLayout.KEY_VALUE ? "rocksdb" : spec.name();
+      var name = Pattern.quote(spec.name()) + (spec.layout() == RowLayout.KEY_VALUE ? "" : ".\\d+");
+      for (var folder : list(new File(file.getParentFile(), parent), name)) {
+        Utils.delete(folder);
+      }
+    }
+    if (before == null || before != OFFSET_UNKNOWN) {
+      checkpoint.write(offsets);
+    }
+  }
+
+  /** The layer that writes a store's own file does so only while it has a changelog. */
+  @SuppressWarnings("unchecked")
+  private static CommitCallback silence(StateStore layer, File file, TopicPartition changelog)
+      throws ReflectiveOperationException {
+    LocalFallbackStore.field(layer, "changelogPartitions").set(layer, Set.of());
+    var offsets = (Map<TopicPartition, Long>) LocalFallbackStore.field(layer, "offsets").get(layer);
+    offsets.put(changelog, OFFSET_UNKNOWN);
+    // With transactions, it deletes the file after the store's init.
+    return () -> {
+      if (!file.exists()) {
+        new OffsetCheckpoint(file).write(Map.of(changelog, OFFSET_UNKNOWN));
+      }
+    };
+  }
+}
