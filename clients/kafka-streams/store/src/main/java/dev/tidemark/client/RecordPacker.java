@@ -42,7 +42,7 @@ public final class RecordPacker {
     }
   }
 
-  static void check(byte[] key, byte[] value) {
+  public static void check(byte[] key, byte[] value) {
     check("key", key.length, MAX_KEY_BYTES);
     check("value", value == null ? 0 : value.length, MAX_VALUE_BYTES);
   }

@@ -5,6 +5,7 @@ import dev.tidemark.client.RowIterator;
 import dev.tidemark.client.RowReader;
 import java.util.List;
 import java.util.Objects;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.serialization.Serializer;
 import org.apache.kafka.common.utils.Bytes;
 import org.apache.kafka.streams.KeyValue;
@@ -13,6 +14,7 @@ import org.apache.kafka.streams.processor.StateStore;
 import org.apache.kafka.streams.processor.StateStoreContext;
 import org.apache.kafka.streams.state.KeyValueIterator;
 import org.apache.kafka.streams.state.KeyValueStore;
+import org.apache.kafka.streams.state.ReadOnlyKeyValueStore;
 import org.apache.kafka.streams.state.internals.WrappedStateStore;
 
 /** A key-value store. */
@@ -65,9 +67,9 @@ final class RemoteKeyValueStore extends RemoteStore implements KeyValueStore<Byt
     if (expiry == null || value == null) {
       write(copy(key), value);
     } else {
-      // As the changelog will have it.
-      var stamped =
-          spec.timestamped() ? value : RowLayout.stamp(context.recordContext().timestamp(), value);
+      // As the changelog will have it. Kafka 3.9 has no record in a processor's init, and logs 0.
+      long timestamp = context.recordContext() == null ? 0 : context.recordContext().timestamp();
+      var stamped = spec.timestamped() ? value : RowLayout.stamp(timestamp, value);
       writeStamped(copy(key), stamped);
       expiry.noteWrite(RowLayout.timestamp(stamped));
     }
@@ -89,6 +91,8 @@ final class RemoteKeyValueStore extends RemoteStore implements KeyValueStore<Byt
 
   @Override
   public void putAll(List<KeyValue<Bytes, byte[]>> entries) {
+    // Streams logs none of them if this throws.
+    entries.forEach(entry -> checkSize(copy(entry.key), entry.value));
     entries.forEach(entry -> put(entry.key, entry.value));
   }
 
@@ -129,6 +133,12 @@ final class RemoteKeyValueStore extends RemoteStore implements KeyValueStore<Byt
   @Override
   public long approximateNumEntries() {
     return read(RowReader::estimateRows);
+  }
+
+  @Override
+  public ReadOnlyKeyValueStore<Bytes, byte[]> readOnly(IsolationLevel level) {
+    checkIsolation(level);
+    return this;
   }
 
   private Range between(Bytes from, Bytes to) {

@@ -1,10 +1,12 @@
 package dev.tidemark.streams;
 
 import dev.tidemark.client.RowIterator;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.utils.Bytes;
 import org.apache.kafka.streams.kstream.Windowed;
 import org.apache.kafka.streams.kstream.internals.SessionWindow;
 import org.apache.kafka.streams.state.KeyValueIterator;
+import org.apache.kafka.streams.state.ReadOnlySessionStore;
 import org.apache.kafka.streams.state.SessionStore;
 
 /** A session store. */
@@ -85,6 +87,12 @@ final class RemoteSessionStore extends RemoteTimedStore implements SessionStore<
   @Override
   public KeyValueIterator<Windowed<Bytes>, byte[]> backwardFetch(Bytes keyFrom, Bytes keyTo) {
     return backwardFindSessions(keyFrom, keyTo, 0, Long.MAX_VALUE);
+  }
+
+  @Override
+  public ReadOnlySessionStore<Bytes, byte[]> readOnly(IsolationLevel level) {
+    checkIsolation(level);
+    return this;
   }
 
   private long live(long earliestEnd) {

@@ -3,9 +3,11 @@ package dev.tidemark.streams;
 import dev.tidemark.client.Failure;
 import dev.tidemark.client.Lookahead;
 import dev.tidemark.client.Range;
+import dev.tidemark.client.RecordPacker;
 import dev.tidemark.client.RowIterator;
 import dev.tidemark.client.RowReader;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
@@ -16,7 +18,9 @@ import org.apache.kafka.streams.processor.StateStore;
 import org.apache.kafka.streams.processor.StateStoreContext;
 import org.apache.kafka.streams.processor.internals.InternalProcessorContext;
 import org.apache.kafka.streams.processor.internals.ProcessorContextImpl;
+import org.apache.kafka.streams.processor.internals.ProcessorStateManager;
 import org.apache.kafka.streams.processor.internals.RecordBatchingStateRestoreCallback;
+import org.apache.kafka.streams.processor.internals.Task;
 import org.apache.kafka.streams.query.FailureReason;
 import org.apache.kafka.streams.query.Position;
 import org.apache.kafka.streams.query.PositionBound;
@@ -29,6 +33,9 @@ import org.apache.kafka.streams.state.internals.WrappedStateStore;
 
 /** The base of all stores: the lifecycle within a task, and reading and writing rows. */
 abstract class RemoteStore implements StateStore {
+  private static final String SEES_OPEN_TRANSACTION =
+      "Queries of Tidemark's stores see the open transaction: use READ_UNCOMMITTED";
+
   final StoreSpec spec;
   private final Position position = Position.emptyPosition();
   InternalProcessorContext<?, ?> context;
@@ -148,11 +155,17 @@ abstract class RemoteStore implements StateStore {
   public final <R> QueryResult<R> query(Query<R> query, PositionBound bound, QueryConfig config) {
     if (StreamsVersion.hasQueryIsolation()
         && config.getIsolationLevel() == IsolationLevel.READ_COMMITTED) {
-      var why = "Queries of Tidemark's stores see the open transaction: use READ_UNCOMMITTED";
-      return QueryResult.forFailure(FailureReason.STORE_EXCEPTION, why);
+      return QueryResult.forFailure(FailureReason.STORE_EXCEPTION, SEES_OPEN_TRANSACTION);
     }
     // The query holds its position's lock, and the task must not wait for a node with it.
     return StoreQueryUtils.handleBasicQueries(query, bound, config, this, position.copy(), context);
+  }
+
+  /** For {@code readOnly}, whose default is the store itself at any level. */
+  static void checkIsolation(IsolationLevel level) {
+    if (Objects.requireNonNull(level, "level cannot be null") == IsolationLevel.READ_COMMITTED) {
+      throw new StreamsException(SEES_OPEN_TRANSACTION);
+    }
   }
 
   final StoreOwnership ownership() {
@@ -166,6 +179,20 @@ abstract class RemoteStore implements StateStore {
   /** Whether the caller is the task itself, and neither a query nor a rehearsal. */
   final boolean isTask() {
     return lookahead == null && ownership().threadContext.isCurrent();
+  }
+
+  /** Whether the task has restored its stores, and each processor's {@code init} has returned. */
+  final boolean isRunning() {
+    if (!(context instanceof ProcessorContextImpl real)) {
+      return true;
+    }
+    try {
+      var state = ProcessorStateManager.class.getDeclaredMethod("taskState");
+      state.setAccessible(true);
+      return state.invoke(real.stateManager()) == Task.State.RUNNING;
+    } catch (ReflectiveOperationException e) {
+      throw new StreamsException("Cannot tell the state of the task of " + name(), e);
+    }
   }
 
   /** For the task itself. */
@@ -223,13 +250,29 @@ abstract class RemoteStore implements StateStore {
     try {
       bound.feeder().put(rowKey, stamped, spec.layout().rowTimestamp(rowKey, 0));
     } catch (Failure failure) {
-      // The record cache never writes the entries behind one that was refused, so then the
-      // transaction must not commit, even if a processor catches this.
-      throw failure.kind() == Failure.Kind.INVALID && !cached
-          ? StoreOwnership.forStreams(failure, bound)
-          : bound.readFailed(failure);
+      throw writeFailed(failure);
     }
     StoreQueryUtils.updatePosition(position, context);
+  }
+
+  /** Throws what a write of this row would, if it is too large. */
+  final void checkSize(byte[] rowKey, byte[] value) {
+    if (lookahead != null) {
+      return;
+    }
+    try {
+      RecordPacker.check(rowKey, spec.timestamped() ? value : RowLayout.stamp(0, value));
+    } catch (Failure failure) {
+      throw writeFailed(failure);
+    }
+  }
+
+  private RuntimeException writeFailed(Failure failure) {
+    // The record cache never writes the entries behind one that was refused, so then the
+    // transaction must not commit, even if a processor catches this.
+    return failure.kind() == Failure.Kind.INVALID && !cached
+        ? StoreOwnership.forStreams(failure, ownership())
+        : ownership().readFailed(failure);
   }
 
   /** A row's value as Streams expects it. */

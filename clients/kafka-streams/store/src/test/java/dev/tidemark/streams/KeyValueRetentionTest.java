@@ -1,6 +1,7 @@
 package dev.tidemark.streams;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.DevCluster;
@@ -16,7 +17,10 @@ import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.Topology;
 import org.apache.kafka.streams.kstream.Materialized;
+import org.apache.kafka.streams.processor.PunctuationType;
 import org.apache.kafka.streams.processor.api.ContextualProcessor;
+import org.apache.kafka.streams.processor.api.ProcessorContext;
+import org.apache.kafka.streams.processor.api.ProcessorSupplier;
 import org.apache.kafka.streams.processor.api.Record;
 import org.apache.kafka.streams.state.KeyValueBytesStoreSupplier;
 import org.apache.kafka.streams.state.KeyValueStore;
@@ -58,10 +62,35 @@ class KeyValueRetentionTest {
     }
   }
 
+  /** Uses the store only in a punctuator, from the first minute of stream time on. */
+  private static final class Report extends ContextualProcessor<String, String, String, String> {
+    @Override
+    public void init(ProcessorContext<String, String> context) {
+      super.init(context);
+      context.schedule(Duration.ofMinutes(1), PunctuationType.STREAM_TIME, this::report);
+    }
+
+    private void report(long now) {
+      if (now >= 60_000) {
+        KeyValueStore<String, String> rows = context().getStateStore("rows");
+        context().forward(new Record<>("old", "" + rows.get("old"), now));
+      }
+    }
+
+    @Override
+    public void process(Record<String, String> record) {}
+  }
+
   private Topology topology(KeyValueBytesStoreSupplier supplier) {
+    return topology(supplier, Obey::new);
+  }
+
+  private Topology topology(
+      KeyValueBytesStoreSupplier supplier,
+      ProcessorSupplier<String, String, String, String> processor) {
     return new Topology()
         .addSource("in", in)
-        .addProcessor("obey", Obey::new, "in")
+        .addProcessor("obey", processor, "in")
         .addSink("out", out, "obey")
         .addStateStore(
             Stores.keyValueStoreBuilder(supplier, Serdes.String(), Serdes.String()), "obey");
@@ -140,6 +169,21 @@ class KeyValueRetentionTest {
     var local = topology(Stores.persistentKeyValueStore("rows"));
     try (var instance = new Instance(local, Instance.onRocksDb(job, settings))) {
       assertEquals("[new]", answers(instance, 3).get(2));
+    }
+  }
+
+  @Test
+  void aPunctuatorReadsNoExpiredRowJustAfterARestart() {
+    send(1000, "put", "old");
+    send(1000, "get", "old");
+    try (var instance = start(Map.of())) {
+      assertEquals(List.of("v"), answers(instance, 1));
+    }
+    send(60_000, "", "");
+    var reports = topology(TidemarkStores.persistentKeyValueStore("rows", RETENTION), Report::new);
+    try (var instance = new Instance(reports, Instance.onTidemark(job, Map.of()))) {
+      assertEquals(List.of("v", "null"), answers(instance, 2));
+      assertFalse(logged().contains("old"));
     }
   }
 

@@ -1,0 +1,81 @@
+package dev.tidemark.streams;
+
+import static org.apache.kafka.common.IsolationLevel.READ_COMMITTED;
+import static org.apache.kafka.common.IsolationLevel.READ_UNCOMMITTED;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import dev.tidemark.client.DevCluster;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BiFunction;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.serialization.Serde;
+import org.apache.kafka.common.serialization.Serdes;
+import org.apache.kafka.streams.KeyValue;
+import org.apache.kafka.streams.errors.StreamsException;
+import org.apache.kafka.streams.processor.StateStore;
+import org.apache.kafka.streams.state.KeyValueStore;
+import org.apache.kafka.streams.state.StoreBuilder;
+import org.apache.kafka.streams.state.Stores;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A call that a store cannot serve throws, and changes nothing. */
+class RefusedCallsTest {
+  private static final Serde<String> TEXT = Serdes.String();
+  private static final Duration HOUR = Duration.ofHours(1);
+
+  private static StoreBuilder<KeyValueStore<String, String>> rows() {
+    return Stores.keyValueStoreBuilder(TidemarkStores.persistentKeyValueStore("s"), TEXT, TEXT);
+  }
+
+  /** The second value is too large only with the timestamp that its row gets. */
+  @ParameterizedTest
+  @CsvSource({"20000,1", "1,8388608"})
+  void aPutAllWithOneEntryThatIsTooLargePutsNone(int keyBytes, int valueBytes) {
+    var entries =
+        List.of(
+            KeyValue.pair("small", "v"),
+            KeyValue.pair("k".repeat(keyBytes), "v".repeat(valueBytes)));
+    try (var thread = new FakeStreamThread()) {
+      var store = thread.start(rows().build());
+      assertThrows(StreamsException.class, () -> store.putAll(entries));
+      assertNull(store.get("small"));
+      store.put("next", "v");
+      thread.commit();
+      DevCluster.flushAndEvict(thread.partition());
+      assertEquals("v", store.get("next"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aViewOfCommittedRowsIsRefusedByEveryKindOfStore(boolean isCached) {
+    var windows = TidemarkStores.persistentWindowStore("s", HOUR, HOUR, false);
+    var sessions = TidemarkStores.persistentSessionStore("s", HOUR);
+    checkViews(rows(), isCached, (store, level) -> store.readOnly(level));
+    checkViews(
+        Stores.windowStoreBuilder(windows, TEXT, TEXT),
+        isCached,
+        (store, level) -> store.readOnly(level));
+    checkViews(
+        Stores.sessionStoreBuilder(sessions, TEXT, TEXT),
+        isCached,
+        (store, level) -> store.readOnly(level));
+  }
+
+  private static <S extends StateStore> void checkViews(
+      StoreBuilder<S> builder, boolean isCached, BiFunction<S, IsolationLevel, Object> view) {
+    try (var thread = new FakeStreamThread()) {
+      var store = thread.start((isCached ? builder.withCachingEnabled() : builder).build());
+      assertNotNull(view.apply(store, READ_UNCOMMITTED));
+      UnsupportedSettingsTest.assertSays(
+          "see the open transaction",
+          assertThrows(StreamsException.class, () -> view.apply(store, READ_COMMITTED)));
+    }
+  }
+}
