@@ -28,9 +28,9 @@ import java.util.stream.Stream;
  * writes of all earlier inputs and no others, and each of its reads has exactly one right answer.
  * That is true of a fenced life too. The check trusts nothing that the store reports.
  *
- * <p>Without transactions, all that a changelog has is committed. A life must then begin with a
- * prefix of it that has all that was there when the task was assigned. The store says which prefix,
- * and a wrong claim can only fail the check.
+ * <p>Without transactions, all that a changelog has is committed, but for a zombie's late writes. A
+ * life must then begin with a prefix of it that has all that was there when the task was assigned.
+ * The store says which prefix, and a wrong claim can only fail the check.
  *
  * @param inputs the timestamps of the task's input, all of which is committed
  */
@@ -107,7 +107,12 @@ record HistoryChecker(
     checkEachInputIsLogged(result);
     logs.forEach(
         (store, log) -> {
-          var state = new Replay(store, log);
+          var begun = new HashMap<String, Long>();
+          onTidemark().forEach(life -> begun.put(life.name, life.beginnings.get(store).due));
+          var zombies = new ZombieChecker(log.entries(), begun);
+          zombies.check(result);
+          var rightful = log.entries().stream().filter(it -> !zombies.isLate(it)).toList();
+          var state = new Replay(store, new RecordedChangelog(rightful, log.end()));
           var byOffset = Comparator.comparing((Life life) -> life.beginnings.get(store).claimed);
           for (Life life : onTidemark().sorted(byOffset).toList()) {
             Beginning began = life.beginnings.get(store);

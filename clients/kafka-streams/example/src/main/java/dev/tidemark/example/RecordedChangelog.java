@@ -1,19 +1,48 @@
 package dev.tidemark.example;
 
 import dev.tidemark.example.StoreCall.Store;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.StringDeserializer;
 
 /** The committed records of one store of one task, as read from Kafka. */
 record RecordedChangelog(List<Entry> entries, long end) {
   /** A record has the timestamp of the input that caused it, and no two inputs have the same. */
-  record Entry(long offset, long input, String row, String value) {}
+  record Entry(long offset, long input, String row, String value, Writer writer) {
+    Entry(long offset, long input, String row, String value) {
+      this(offset, input, row, value, Writer.NONE);
+    }
+  }
+
+  /** The owner that a record's header names, as docs/kafka-rows.md tells. */
+  record Writer(long since, long epoch) {
+    static final Writer NONE = new Writer(-1, 0);
+
+    static Writer of(Headers headers) {
+      var header = headers.lastHeader("tidemark");
+      if (header == null) {
+        return NONE;
+      }
+      var value = ByteBuffer.wrap(header.value()).position(Integer.BYTES);
+      return new Writer(varint(value), varint(value));
+    }
+
+    private static long varint(ByteBuffer bytes) {
+      byte first = bytes.get();
+      return first >= 0 ? first : (first & 0x7f) | varint(bytes) << 7;
+    }
+
+    boolean isBefore(Writer other) {
+      return since != other.since ? since < other.since : epoch < other.epoch;
+    }
+  }
 
   static RecordedChangelog read(String kafka, Store store, int task) throws Exception {
     Map<String, Object> config =
@@ -37,7 +66,8 @@ record RecordedChangelog(List<Entry> entries, long end) {
         for (var record : consumer.poll(Duration.ofMillis(20))) {
           String row = StoreModel.row(store, StoreCall.hex(record.key()));
           String value = record.value() == null ? null : StoreModel.brief(record.value());
-          entries.add(new Entry(record.offset(), record.timestamp(), row, value));
+          var writer = Writer.of(record.headers());
+          entries.add(new Entry(record.offset(), record.timestamp(), row, value, writer));
         }
       }
       return new RecordedChangelog(entries, end);

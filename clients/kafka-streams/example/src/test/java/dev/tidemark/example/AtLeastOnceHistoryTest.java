@@ -48,6 +48,21 @@ class AtLeastOnceHistoryTest {
   }
 
   @Test
+  void aZombiesWriteThatStandsIsCaught() {
+    log.add(new Entry(2, 2, "01", "a.1:"));
+    assertEquals(List.of(Promise.SAVED), broken(1, "[01=a.0:]"));
+    log.add(new Entry(3, 2, "01", "b.0:"));
+    assertEquals(List.of(), broken(1, "[01=a.0:]"));
+  }
+
+  @Test
+  void anOldValueThatIsLoggedAgainIsCaught() {
+    log.add(new Entry(2, 2, "01", "a.1:"));
+    log.add(new Entry(3, 1, "01", "a.0:"));
+    assertEquals(List.of(Promise.SAVED), broken(1, "[01=a.0:]"));
+  }
+
+  @Test
   void anInputWhoseWriteIsLostIsCaught() {
     log.remove(1);
     assertEquals(List.of(Promise.SAVED), broken(1, "[01=a.0:]"));
