@@ -22,6 +22,7 @@ Only the last was built.
 - **No offset is a marker.** A gap of one offset is verified like any other, and a store that lacks the log's last offset is behind.
 - **A zombie's records are committed,** so the store must take them. The owner gives its tasks up and opens again. Replaying them in place
   would leave Streams' record cache stale. An idle owner has no gap to notice, so it asks for the log's end every 5 s.
+  **Later:** that [lost the owner's updates](bugs/zombie-overwrites-the-new-owners-rows.md). It now keeps its rows, and logs them again.
 - **A failed send** ends the ownership, since the record may be in the log. The thread joins again, as after [a failed transaction](audit.md#what-it-found).
   A record that Kafka will never take, such as one that is too large, stops the job instead, whatever its `ProductionExceptionHandler` says.
 - **A failed read that a processor caught** throws from Streams' next flush, before the input's offsets are committed.
