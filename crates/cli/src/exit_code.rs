@@ -1,6 +1,6 @@
 //! The exit codes, and which error gives which.
 
-use std::io;
+use std::io::{self, Write};
 use std::process::ExitCode;
 
 use tidemark_client::{Error, LogError};
@@ -73,7 +73,7 @@ pub fn report(error: anyhow::Error) -> ExitCode {
     if crate::logging::is_json() {
         tracing::error!("{error:#}");
     } else {
-        eprintln!("error: {error:#}");
+        let _ = writeln!(io::stderr(), "error: {error:#}");
     }
     Exit::of(&error).into()
 }

@@ -56,6 +56,7 @@ enum Command {
 fn main() -> ExitCode {
     #[cfg(feature = "lab")]
     tidemark_harness::die_with_parent();
+    signals::survive_file_size_limit();
     let cli: Cli = node::config_sources::parse();
     logging::start(cli.log_format);
     // Each command starts the threads that suit it.

@@ -1,4 +1,4 @@
-//! Ctrl-C and SIGTERM.
+//! Ctrl-C, SIGTERM and SIGXFSZ.
 
 use std::io;
 
@@ -17,5 +17,14 @@ impl Signals {
             _ = self.0.recv() => {}
             _ = self.1.recv() => {}
         }
+    }
+}
+
+/// From now on a write beyond `ulimit -f`, as of the log, fails and does not end the process.
+pub fn survive_file_size_limit() {
+    // Tokio's handlers outlive the runtime that has set them.
+    let kind = SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw());
+    if let Ok(runtime) = tokio::runtime::Builder::new_current_thread().enable_io().build() {
+        let _ = runtime.block_on(async { signal(kind) });
     }
 }

@@ -3,6 +3,7 @@
 //! The flags are the one definition. Each has a variable and a key of the same name.
 
 use std::ffi::OsString;
+use std::io::{Write, stderr};
 use std::path::{Path, PathBuf};
 
 use clap::error::{ContextKind, ErrorKind};
@@ -133,7 +134,7 @@ fn warn_of_typos(node: &Command) {
         if let Some(meant) =
             most_similar(rest, rests, MIN_VARIABLE_SIMILARITY).filter(|meant| meant != rest)
         {
-            eprintln!("warning: {name} is ignored: did you mean {PREFIX}{meant}?");
+            let _ = writeln!(stderr(), "warning: {name} is ignored: did you mean {PREFIX}{meant}?");
         }
     }
 }

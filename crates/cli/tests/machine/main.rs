@@ -11,6 +11,7 @@ mod old_formats;
 mod python_example;
 mod s3;
 mod storage;
+mod unwritable_log;
 
 use std::fs::File;
 use std::path::Path;
