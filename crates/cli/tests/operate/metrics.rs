@@ -84,6 +84,14 @@ async fn a_real_node_has_every_metric_that_a_rule_or_a_runbook_names() {
     run(&mut parse, "").await.expect(0, &format!(" {} ", series(&metrics).count()));
 }
 
+/// Without it `histogram_quantile` gives NaN.
+#[tokio::test]
+async fn the_last_bucket_of_the_read_times_is_infinite() {
+    let metrics = World::start(1, "").await.metrics("tidemark_read_seconds_bucket").await;
+    let last = series(&metrics).filter(|it| it.starts_with("tidemark_read_seconds_bucket")).last();
+    assert!(last.unwrap().contains("le=\"+Inf\""), "{last:?}");
+}
+
 #[tokio::test]
 async fn the_series_stop_growing_with_jobs_and_never_grow_with_stores() {
     let world = World::start(1, "").await;
