@@ -24,6 +24,13 @@ where
     (task.map(drop).boxed(), Spawned { result, abort })
 }
 
+impl<T> Spawned<T> {
+    /// Whether the task has yet to end. Once this is false, its result is gone.
+    pub fn is_running(&mut self) -> bool {
+        matches!(self.result.try_recv(), Ok(None))
+    }
+}
+
 impl<T> Future for Spawned<T> {
     type Output = T;
 

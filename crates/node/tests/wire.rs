@@ -411,6 +411,26 @@ async fn a_drop_fences_the_owner_and_its_late_copy_spares_the_next_store() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_dropped_partition_is_evicted_once_the_last_upload_of_an_earlier_primary_is_deleted() {
+    let rig = Rig::new().await;
+    let old = rig.open(1, 0).await;
+    rig.append(segment(old.epoch, 0, 2, &["a"], 1)).await;
+    let old = rig.open(2, 2).await;
+    let file = rig.storage.list("files").await.unwrap().remove(0).path;
+    let rig = rig.crash().await;
+    rig.drop_store(old.incarnation).await;
+    rig.env.sleep(Duration::from_secs(40)).await;
+    assert!(rig.storage.list("files").await.unwrap().is_empty());
+    rig.storage.put(&file, "a late upload".into()).await.unwrap();
+    rig.env.sleep(Duration::from_secs(60)).await;
+    assert!(rig.storage.list("files").await.unwrap().is_empty());
+    let status = rig.call(request::Body::Status(Default::default())).await;
+    assert!(matches!(status, Ok(reply::Body::Status(it)) if it.metrics["loaded_partitions"] == 0));
+    assert_eq!(rig.append(segment(old.epoch, 2, 4, &["x"], 1)).await, Some(Reason::Fenced));
+    assert!(rig.open(3, 0).await.epoch > old.epoch);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_corrupt_manifest_is_named_and_a_drop_replaces_it_without_reusing_an_epoch() {
     let rig = Rig::new().await;
     let old = rig.open(1, 0).await;

@@ -112,6 +112,11 @@ impl Writer {
             .ok_or(Error::Superseded)
     }
 
+    /// Whether it is still looking for files that earlier primaries have left behind.
+    pub fn is_scanning_for_orphans(&self) -> bool {
+        self.orphans.is_busy()
+    }
+
     /// Reads the manifest in storage. `Superseded` if this writer did not write it, as after a restore.
     pub async fn check_manifest(&self) -> Result<(), Error> {
         self.tree.refresh().await?;

@@ -39,6 +39,30 @@ async fn a_store_that_is_dropped_just_before_a_restart_loses_its_files() {
 }
 
 #[tokio::test]
+async fn a_dropped_store_leaves_the_memory_of_primary_and_standby_and_still_loses_its_files() {
+    let world = World::start(2, "--delete-grace 1s").await;
+    let (client, control) = (Client::new(world.config()), world.cluster.control());
+    let until_each_has = async |wanted: u64| {
+        for node in 0..2 {
+            eventually("the node has as many replicas as it should", async || {
+                let status = client.status(&world.address(node)).await.unwrap();
+                let loaded = status.metrics["loaded_partitions"];
+                if loaded == wanted { Ok(()) } else { Err(loaded) }
+            })
+            .await;
+        }
+    };
+    control.set_faults(&Faults { denies_deletes: true, ..Faults::default() }).await.unwrap();
+    drop(world.open(&client, JOB, 0, &["cards"]).await);
+    until_each_has(1).await;
+    world.fill_and_drop().await;
+    until_each_has(0).await;
+    assert!(world.file_count().await > 0);
+    control.set_faults(&Faults::default()).await.unwrap();
+    world.until_no_files().await;
+}
+
+#[tokio::test]
 async fn deletes_that_the_bucket_refuses_are_reported_until_it_allows_them() {
     let world = World::start(1, "--delete-grace 1s").await;
     let control = world.cluster.control();

@@ -153,7 +153,7 @@ impl Followers {
             self.counters.idle_partitions_not_prewarmed.add(1);
             let latest = self.primary.writer.manifest_update().borrow().clone();
             let loaded = Some((latest.incarnation, latest.offset));
-            let follower = Follower { caught_up: true, loaded };
+            let follower = Follower { caught_up: true, loaded, has_tombstone: latest.dropped };
             self.primary.state().followers.insert(address.to_owned(), follower);
             while (self.is_idle)() {
                 self.env.sleep(FOLLOW_POLL_INTERVAL).await;
@@ -167,8 +167,9 @@ impl Followers {
         let followers = self.member.followers(&self.primary.id.task);
         let Some(rank) = followers.iter().position(|follower| follower == address) else { return };
         let loaded = update.map(|update| (update.incarnation, update.offset));
+        let has_tombstone = update.is_some_and(|update| update.dropped);
         let mut state = self.primary.state();
-        state.followers.insert(address.to_owned(), Follower { caught_up, loaded });
+        state.followers.insert(address.to_owned(), Follower { caught_up, loaded, has_tombstone });
         if rank == 0 {
             // An offset from before a drop need not be the end of any segment since.
             match update.filter(|update| update.incarnation >= state.offsets.durable().incarnation)

@@ -65,6 +65,8 @@ pub(crate) struct Follower {
     pub caught_up: bool,
     /// The position of the last manifest that it loaded.
     pub loaded: Option<(Incarnation, Offset)>,
+    /// That manifest is a tombstone.
+    pub has_tombstone: bool,
 }
 
 impl State {
@@ -228,6 +230,19 @@ impl PrimaryPartition {
             Ok((late || state.offsets.durable().offset >= applied).then_some(()))
         };
         let _ = self.wait_for(MAX_WAIT, durable).await;
+    }
+
+    /// Whether the partition exists, or its drop is not yet durable.
+    pub fn exists(&self) -> bool {
+        let offsets = &self.state().offsets;
+        offsets.applied().exists() || offsets.durable().exists() || !offsets.is_settled()
+    }
+
+    /// Whether the partition is dropped, and a follower may not have heard so.
+    pub fn has_untold_followers(&self) -> bool {
+        let (followers, state) = (self.member.followers(&self.id.task), self.state());
+        let is_told = |address| state.followers.get(address).is_some_and(|it| it.has_tombstone);
+        state.offsets.durable().dropped && !followers.iter().all(is_told)
     }
 
     /// The followers that a move need not wait for. `None` once the term and its handover are over.

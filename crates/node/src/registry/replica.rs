@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_cluster::Member;
@@ -64,6 +65,11 @@ impl Replica {
             *self.last_used.lock() = now;
         }
         used
+    }
+
+    /// How long no request has named it.
+    pub fn unused_for(&self, now: Instant) -> Duration {
+        if self.used.load(Relaxed) { Duration::ZERO } else { now - *self.last_used.lock() }
     }
 
     pub fn is_idle(&self) -> bool {

@@ -23,7 +23,7 @@ pub struct OrphanScanner {
 struct Schedule {
     due: Instant,
     interval: Duration,
-    _after_claim: Option<Spawned<()>>,
+    after_claim: Option<Spawned<()>>,
     after_flush: Option<Spawned<()>>,
 }
 
@@ -32,15 +32,26 @@ impl OrphanScanner {
         let Resources { env, config, .. } = &*manifest.io.resources;
         let interval = (2 * config.delete_grace).max(MIN_ORPHAN_SCAN_INTERVAL);
         let has_manifest = manifest.version().number > 0;
-        let _after_claim =
+        let after_claim =
             has_manifest.then(|| env.spawn(scan_after_claim(manifest.clone(), interval)));
         let schedule =
-            Schedule { due: env.now() + interval, interval, _after_claim, after_flush: None };
+            Schedule { due: env.now() + interval, interval, after_claim, after_flush: None };
         Self { manifest: manifest.clone(), schedule: Some(schedule).into() }
     }
 
     pub fn stop(&self) {
         *self.schedule.lock() = None;
+    }
+
+    /// Whether a scan is under way, or is still to follow the claim.
+    pub fn is_busy(&self) -> bool {
+        self.schedule.lock().as_mut().is_some_and(|schedule| {
+            schedule
+                .after_claim
+                .iter_mut()
+                .chain(&mut schedule.after_flush)
+                .any(Spawned::is_running)
+        })
     }
 
     /// Call it after each flush.

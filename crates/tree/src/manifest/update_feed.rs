@@ -19,6 +19,8 @@ pub struct ManifestUpdate {
     pub incarnation: Incarnation,
     /// The durable offset of that manifest.
     pub offset: Offset,
+    /// Whether that manifest is a tombstone.
+    pub dropped: bool,
     /// For [`Tree::follow`](crate::Tree::follow). Empty while there is no manifest.
     pub bytes: Bytes,
 }
@@ -33,6 +35,7 @@ pub struct UpdateFeed {
 struct State {
     incarnation: Incarnation,
     offset: Offset,
+    dropped: bool,
     manifest: Bytes,
     /// By the number of their compaction.
     upcoming: BTreeMap<u64, Vec<SstMeta>>,
@@ -55,8 +58,8 @@ impl UpdateFeed {
 
     pub(super) fn announce_manifest(&self, meta: &PartitionMeta, manifest: Bytes) {
         let mut state = self.state.lock();
-        (state.incarnation, state.offset, state.manifest) =
-            (meta.incarnation, meta.offset, manifest);
+        (state.incarnation, state.offset, state.dropped, state.manifest) =
+            (meta.incarnation, meta.offset, meta.dropped, manifest);
         self.send(&state);
     }
 
@@ -75,11 +78,12 @@ impl UpdateFeed {
     }
 
     fn send(&self, state: &State) {
-        let State { incarnation, offset, .. } = *state;
+        let State { incarnation, offset, dropped, .. } = *state;
         let upcoming = state.upcoming.values().flatten().cloned().collect();
         let heat = self.io.stats.demand.measure_heat(self.io.resources.env.now());
         let update = StoredManifestUpdate { manifest: state.manifest.clone(), upcoming, heat };
-        self.updates.send_replace(ManifestUpdate { incarnation, offset, bytes: update.to_bytes() });
+        let bytes = update.to_bytes();
+        self.updates.send_replace(ManifestUpdate { incarnation, offset, dropped, bytes });
     }
 }
 
