@@ -9,9 +9,8 @@ pub(crate) const READ_TIMEOUT: Duration = Duration::from_millis(250);
 /// The queue depth: enough for a disk's full rate. More would fill the device's queue and starve
 /// its writes, and io_uring would start a kernel thread for each read that does not fit.
 pub(crate) const MAX_CONCURRENT_READS: usize = 96;
-/// The length of the queue of the thread pool, and of each ring. A read that finds it full is a
-/// miss.
-pub(crate) const MAX_QUEUED_READS: usize = 16_384;
+/// The length of the queue of the thread pool, and of each ring. Each read there has a permit.
+pub(crate) const MAX_QUEUED_READS: usize = MAX_CONCURRENT_READS;
 /// Threads for blocking reads: long ones, those that must open a file, and all without io_uring.
 pub(crate) const POOL_THREADS: usize = 32;
 /// Longer reads go to the thread pool, since submitting them would stall a serving thread.

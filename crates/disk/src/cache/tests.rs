@@ -279,3 +279,22 @@ async fn batches_read_back_in_every_way_and_a_hint_does_not_outlive_its_file() {
         }
     }
 }
+
+#[tokio::test]
+async fn reads_that_have_given_up_on_a_hung_disk_do_not_pile_up() {
+    let folder = tempdir().unwrap();
+    let cache = open(&folder, 1 << 20, ReadMethod::Pool);
+    insert(&cache, "file", 2 * PAGE).await;
+    // Opening a named pipe blocks until somebody writes to it.
+    let file = files(&folder).remove(0);
+    fs::remove_file(&file).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&file).status().unwrap().success());
+    let entry = cache.shared.index.read().get(Key::of("file")).unwrap().clone();
+    let before = Arc::strong_count(&entry);
+    let reads = join_all((0..2000).map(|_| cache.read("file", 0..PAGE))).await;
+    assert!(reads.iter().all(Option::is_none));
+    // Each read that is still queued holds the file's entry, as it does its buffer.
+    let left = Arc::strong_count(&entry) - before;
+    assert!(left <= crate::constants::MAX_CONCURRENT_READS, "{left} reads are still queued");
+    assert!(!cache.is_busy());
+}
