@@ -274,6 +274,14 @@ pub const LONG_PAGE_ROWS: usize = 256;
 pub const LONG_PAGE_MARGIN: f64 = 1.25;
 /// A request lets other reads run after its ranges have passed this many rows, live or dead.
 pub const ROWS_PER_YIELD: usize = 1024;
+/// A range has an iterator for each of up to this many unflushed batches, and merges more a window at a time.
+pub const MAX_BATCH_ITERS: usize = 4096;
+/// The rows of the first such window, and of the largest. Each takes a pass over all the batches.
+pub const MERGED_WINDOW_ROWS: [usize; 2] = [16, 1024];
+/// Roughly the table of one spilled run, which each wave of lookups makes for itself.
+pub const SPILL_TABLE_BYTES: usize = 1 << 10;
+/// Read-aheads, which outlive their requests, may take 1/n of the memory. Further ones are left out.
+pub const READ_AHEAD_MEMORY_PART: u64 = 32;
 /// A stretch of this many dead rows counts toward a read-triggered compaction.
 pub const REPORTED_DEAD_ROWS: u64 = 256;
 /// Each is in memory whole while it is verified.

@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 
 use tidemark_protocol::{Epoch, Offset, Reason, Refusal, Timestamp};
-use tidemark_tree::PartitionMeta;
+use tidemark_tree::{FrozenList, PartitionMeta, SharedList};
 
 use crate::refusals::unknown_store;
 
@@ -15,7 +15,7 @@ pub(crate) struct Offsets<B> {
     /// What the next one will say. An open or a drop changes this first.
     applied: PartitionMeta,
     /// The records between the two, oldest first.
-    unflushed: Vec<B>,
+    unflushed: SharedList<B>,
     /// How many of those each flush that is under way is writing, oldest first.
     flushing: VecDeque<usize>,
 }
@@ -23,7 +23,12 @@ pub(crate) struct Offsets<B> {
 impl<B: Clone> Offsets<B> {
     /// A partition with no manifest starts from the default.
     pub fn new(durable: PartitionMeta) -> Self {
-        Self { applied: durable.clone(), durable, unflushed: Vec::new(), flushing: VecDeque::new() }
+        Self {
+            applied: durable.clone(),
+            durable,
+            unflushed: SharedList::default(),
+            flushing: VecDeque::new(),
+        }
     }
 
     pub fn durable(&self) -> &PartitionMeta {
@@ -34,8 +39,14 @@ impl<B: Clone> Offsets<B> {
         &self.applied
     }
 
+    #[cfg(test)]
     pub fn unflushed(&self) -> &[B] {
         &self.unflushed
+    }
+
+    /// The unflushed batches, for a read.
+    pub fn freeze_unflushed(&mut self) -> FrozenList<B> {
+        self.unflushed.freeze()
     }
 
     /// The batches that no flush has taken yet.
@@ -157,7 +168,7 @@ impl<B: Clone> Offsets<B> {
     pub fn finish_flush(&mut self, meta: PartitionMeta) {
         let is_recreated = meta.dropped || meta.incarnation != self.durable.incarnation;
         assert!(is_recreated || meta.offset >= self.durable.offset, "the durable offset went back");
-        self.unflushed.drain(..self.flushing.pop_front().expect("a flush is under way"));
+        self.unflushed.remove_oldest(self.flushing.pop_front().expect("a flush is under way"));
         self.durable = meta;
     }
 }

@@ -113,12 +113,13 @@ async fn applied_state(
             return if late { Err(behind(applied.offset, needed)) } else { Ok(None) };
         }
         // The view may hold the oldest of these batches already, which changes no row.
-        let batches = state.offsets.unflushed().to_vec();
+        let (offset, stream_time, epoch) = (applied.offset, applied.stream_time, durable.epoch);
+        let batches = state.offsets.freeze_unflushed();
         Ok(Some(Source {
             holds_batches: !batches.is_empty(),
-            view: view.with_unflushed(batches, applied.stream_time),
-            offset: applied.offset,
-            epoch: durable.epoch,
+            view: view.with_all_unflushed(batches, stream_time),
+            offset,
+            epoch,
         }))
     };
     primary.wait_for(wait, fresh).await

@@ -1,6 +1,8 @@
 //! Reads that are large, many, or slow.
 
+mod allocations;
 mod backlog;
+mod memory;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -17,7 +19,7 @@ use tidemark_protocol::{
     Direction, KeyRangeRef, QueryRef, RangeRef, Reason, Record, RecordsBuilder, Refusal, Timestamp,
 };
 use tidemark_rpc::Service;
-use tidemark_storage::{Cloud, Storage};
+use tidemark_storage::{Bucket, Cloud, Condition, Error, Listed, Object, Storage, Tag};
 use tidemark_tree::{FileCache, FileRead};
 
 use crate::{Disk, NoNetwork, Rig, partition, reason};
@@ -80,33 +82,76 @@ impl FileCache for SlowDisk {
     }
 }
 
+/// Takes a while for a part of a file.
+struct SlowGets {
+    env: Env,
+    cloud: Cloud,
+    latency_ms: AtomicU64,
+}
+
+#[async_trait::async_trait]
+impl Bucket for SlowGets {
+    async fn get(&self, path: &str, unless: Option<&Tag>) -> Result<Object, Error> {
+        self.cloud.get(path, unless).await
+    }
+
+    async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes, Error> {
+        self.env.sleep(Duration::from_millis(self.latency_ms.load(Relaxed))).await;
+        self.cloud.get_range(path, range).await
+    }
+
+    async fn put(&self, path: &str, bytes: Bytes, condition: Condition<'_>) -> Result<Tag, Error> {
+        self.cloud.put(path, bytes, condition).await
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Vec<Listed>, Error> {
+        self.cloud.list(prefix).await
+    }
+
+    async fn delete(&self, paths: &[String]) -> Result<(), Error> {
+        self.cloud.delete(paths).await
+    }
+}
+
 /// The smallest node, with an open partition that it never compacts.
 struct Store {
     rig: Rig,
     disk: Arc<SlowDisk>,
+    bucket: Arc<SlowGets>,
     opened: wire::Description,
 }
 
 impl Store {
     async fn new() -> Self {
-        let env = Env::seeded(1);
-        let storage = Storage::new(env.clone(), Arc::new(Cloud::in_memory(env.clone())));
+        let (env, latency_ms) = (Env::seeded(1), AtomicU64::default());
+        let bucket = SlowGets { cloud: Cloud::in_memory(env.clone()), env, latency_ms };
+        Self::start(Arc::new(bucket), true, 1).await
+    }
+
+    /// A node that has no disk, and nothing in its memory, takes the partition over.
+    async fn cold(self) -> Self {
+        drop(self.rig);
+        Self::start(self.bucket, false, 2).await
+    }
+
+    async fn start(bucket: Arc<SlowGets>, has_disk: bool, log_epoch: u64) -> Self {
+        let env = bucket.env.clone();
+        let storage = Storage::new(env.clone(), bucket.clone());
         let (files, latency_ms, batches, side_by_side) = Default::default();
-        let disk =
-            Arc::new(SlowDisk { env: env.clone(), files, latency_ms, batches, side_by_side });
-        let mut config = Config::new("node".into());
+        let disk = SlowDisk { env: env.clone(), files, latency_ms, batches, side_by_side };
+        let (disk, mut config) = (Arc::new(disk), Config::new("node".into()));
         config.tree.memory_bytes = MEMORY_BYTES;
         let (ledger, network) = (config.tree.ledger.clone(), Arc::new(NoNetwork));
-        let node = Node::start(env.clone(), storage.clone(), Some(disk.clone()), network, config);
-        let node = node.await.unwrap();
+        let cache = has_disk.then(|| disk.clone() as Arc<dyn FileCache>);
+        let node = Node::start(env.clone(), storage.clone(), cache, network, config).await.unwrap();
         let rig = Rig { env, storage, session: node.session(), node, ledger };
+        let limit = wire::LimitCompactions { bytes_per_s: Some(0) };
+        rig.call(request::Body::LimitCompactions(limit)).await.unwrap();
         while reason(rig.describe().await) == Some(Reason::NotPrimary) {
             rig.env.sleep(Duration::from_millis(100)).await;
         }
-        let limit = wire::LimitCompactions { bytes_per_s: Some(0) };
-        rig.call(request::Body::LimitCompactions(limit)).await.unwrap();
-        let opened = rig.open(1, 0).await;
-        Self { rig, disk, opened }
+        let opened = rig.open(log_epoch, 0).await;
+        Self { rig, disk, bucket, opened }
     }
 
     /// Applies one segment. Values of `value_bytes` do not compress, and `None` deletes.

@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use tidemark_protocol::QueryRef;
+use tidemark_protocol::{Page, QueryRef};
 
 use super::filter_probe::{Probe, Probes, probe_filters};
 use super::get::{Get, RowSink};
@@ -14,10 +14,12 @@ use super::read_ahead::{follow_range, known_start};
 use super::run_iter::RunIter;
 use super::source::Source;
 use crate::constants::{ROWS_PER_YIELD, STAGED_LOOKUPS};
+use crate::resources::{Allowance, Loan, ReadMemory};
 
 pub struct Engine<'a> {
     sources: &'a [Source<'a>],
-    page_bytes: usize,
+    memory: &'a ReadMemory<'a>,
+    pub page_bytes: usize,
     /// See [`ReadLimits::cut_cold`](super::ReadLimits::cut_cold).
     pub cut_cold: bool,
     /// Those that the filters did not answer.
@@ -50,9 +52,19 @@ enum State<'a> {
 
 impl<'a> Engine<'a> {
     /// A range stops once it has `page_bytes`.
-    pub fn new(sources: &'a [Source<'a>], page_bytes: usize) -> Self {
+    pub fn new(sources: &'a [Source<'a>], memory: &'a ReadMemory<'a>, page_bytes: usize) -> Self {
         let (lookups, iters, ready, loads) = Default::default();
-        Self { sources, page_bytes, cut_cold: false, lookups, iters, ready, loads, unfinished: 0 }
+        Self {
+            sources,
+            memory,
+            page_bytes,
+            cut_cold: false,
+            lookups,
+            iters,
+            ready,
+            loads,
+            unfinished: 0,
+        }
     }
 
     /// Takes the next of `queries` through the filters, as many as one stage has room for. Says
@@ -66,7 +78,7 @@ impl<'a> Engine<'a> {
         probe_filters(self.sources, queries.take(STAGED_LOOKUPS), &mut probes);
         for &Probe { query, hash, runs } in &probes {
             let (source, number) = (&self.sources[query.store()], output.next_query());
-            let is_empty = runs.is_empty() && source.unflushed.is_empty();
+            let is_empty = runs.is_empty() && source.view.unflushed.is_empty();
             let state = match query {
                 QueryRef::Get(_, key) => {
                     source.version.rows.note_get();
@@ -134,10 +146,11 @@ impl<'a> Engine<'a> {
         match (&mut lookup.state, delivery) {
             (State::Finished, _) => return,
             (State::Get(get), Delivery::Block(block, loan)) => get.loaded = Some((block, loan)),
+            (State::Get(get), Delivery::Room(loan)) => (get.room, get.has_looked) = (loan, false),
             (State::Get(get), _) => get.has_looked = false,
             (State::Range(_, _, has_looked), Delivery::Nothing) => *has_looked = false,
             (State::Range(merge, iters, _), delivery) => {
-                merge.deliver(&mut self.iters[iters.start + waiter.iter as usize], delivery);
+                merge.deliver(&mut self.iters[iters.clone()], waiter.iter, delivery);
             }
         }
         lookup.awaited_loads -= 1;
@@ -160,7 +173,7 @@ impl<'a> Engine<'a> {
     fn advance(&mut self, index: u32, steps: &mut usize, output: &mut ReadOutput) -> bool {
         let Lookup { query, number, has_missed, awaited_loads, state } =
             &mut self.lookups[index as usize];
-        let earlier_loads = self.loads.len();
+        let (earlier_loads, allowance) = (self.loads.len(), self.memory.allowance(*number == 0));
         let mut park = |iter, load| {
             *awaited_loads += 1;
             self.loads.push((Waiter { lookup: index, iter }, load));
@@ -168,7 +181,8 @@ impl<'a> Engine<'a> {
         match (state, *query) {
             _ if !output.has_room_for(*number) => {}
             (State::Get(get), _) => {
-                let mut sink = RowSink { output, query: *number, has_missed: *has_missed };
+                let mut sink =
+                    RowSink { output, allowance, query: *number, has_missed: *has_missed };
                 if let Err(load) = get.advance(&mut sink) {
                     park(0, load);
                     return false;
@@ -179,7 +193,11 @@ impl<'a> Engine<'a> {
                 if !std::mem::replace(has_looked, true)
                     && let Some(page) = source.cached_page(range, self.page_bytes)
                 {
-                    output.put_page(*number, page.rows.bytes(), page.more);
+                    if !put_cached(&page, *number, (&mut merge.loan, allowance), output) {
+                        park(0, Load::Room(page.rows.bytes().len() as u64));
+                        *has_looked = false;
+                        return false;
+                    }
                 } else {
                     let more = match merge.advance(&mut self.iters[iters.clone()], steps, park) {
                         Stop::Done { more } => more,
@@ -187,10 +205,14 @@ impl<'a> Engine<'a> {
                             let may_cut = self.cut_cold && !*has_missed;
                             let start =
                                 may_cut.then(|| known_start(source, range, self.page_bytes));
-                            let Some(page) = start.flatten() else { return false };
-                            output.put_page(*number, page.rows.bytes(), page.more);
-                            self.loads.truncate(earlier_loads);
-                            self.finish(index);
+                            let memory = (&mut merge.loan, allowance);
+                            if start
+                                .flatten()
+                                .is_some_and(|it| put_cached(&it, *number, memory, output))
+                            {
+                                self.loads.truncate(earlier_loads);
+                                self.finish(index);
+                            }
                             return false;
                         }
                         Stop::Yielded => return true,
@@ -211,4 +233,20 @@ impl<'a> Engine<'a> {
         self.finish(index);
         false
     }
+}
+
+/// Copies a page of the row cache, unless it is larger than `loan`, and no larger one is to be had at once.
+/// The copy stays for as long as the request's other lookups wait.
+fn put_cached(
+    page: &Page,
+    query: usize,
+    (loan, allowance): (&mut Loan, Allowance<'_>),
+    output: &mut ReadOutput,
+) -> bool {
+    let size_bytes = page.rows.bytes().len() as u64;
+    let fitting = (size_bytes <= loan.bytes()).then(|| std::mem::take(loan));
+    let Some(loan) = fitting.or_else(|| allowance.try_borrow(size_bytes)) else { return false };
+    output.put_page(query, page.rows.bytes(), page.more);
+    output.keep(loan);
+    true
 }

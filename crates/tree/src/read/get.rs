@@ -5,18 +5,18 @@ use tidemark_protocol::Record;
 use super::buffer::HeldBlock;
 use super::load::Load;
 use super::multi_read::ReadOutput;
-use super::source::{Layer, RunSet, Source};
+use super::source::{Layer, Layers, RunSet, Source};
 use crate::constants::SMALL_READ_BYTES;
 use crate::format::{BlockHandle, Entry, abbreviated_key};
-use crate::resources::Loan;
+use crate::resources::{Allowance, Loan};
 use crate::sst::{LedKey, Loaded, TableFile, TableRun};
 
 pub struct Get<'a> {
     source: &'a Source<'a>,
     key: &'a [u8],
     hash: u64,
-    /// How many unflushed layers it has passed.
-    unflushed: usize,
+    /// The unflushed layers that it has yet to pass.
+    unflushed: Layers<'a>,
     /// The runs that it has yet to pass.
     runs: RunSet,
     /// How many SSTs of the current run it has passed.
@@ -25,41 +25,42 @@ pub struct Get<'a> {
     pub has_looked: bool,
     /// The block that it asked for.
     pub loaded: Option<(HeldBlock, Loan)>,
+    /// For the copy of a large row that is in no block.
+    pub room: Loan,
 }
 
 /// Where a get's result goes.
 pub struct RowSink<'o> {
     pub output: &'o mut ReadOutput,
     pub query: usize,
+    pub allowance: Allowance<'o>,
     /// The get has needed object storage.
     pub has_missed: bool,
 }
 
 impl<'a> Get<'a> {
     pub fn new(source: &'a Source<'a>, key: &'a [u8], hash: u64, runs: RunSet) -> Self {
-        Self { source, key, hash, unflushed: 0, runs, files: 0, has_looked: false, loaded: None }
+        let (unflushed, room) = (source.unflushed(), Loan::default());
+        Self { source, key, hash, unflushed, runs, files: 0, has_looked: false, loaded: None, room }
     }
 
     /// Goes on until it has its result, or needs a load.
     pub fn advance(&mut self, sink: &mut RowSink<'_>) -> Result<(), Load<'a>> {
         let Self { source, key, hash, .. } = *self;
-        while let Some(unflushed) = source.unflushed.get(self.unflushed) {
-            let is_found = match unflushed.layer() {
-                Layer::Batch(batch) => {
-                    batch.find(key).map(|it| sink.put(source, Some(it))).is_some()
+        while let Some(layer) = self.unflushed.clone().next() {
+            match layer {
+                Layer::Batch(batch) if let Some(entry) = batch.find(key) => {
+                    return self.copy(Some(entry), sink);
                 }
-                Layer::Run(run) => self.search(run, sink, |_| {})?,
-            };
-            if is_found {
-                return Ok(());
+                Layer::Run(run) if self.search(run, sink, |_| {})? => return Ok(()),
+                _ => _ = self.unflushed.next(),
             }
-            self.unflushed += 1;
         }
         if !self.runs.is_empty()
             && !std::mem::replace(&mut self.has_looked, true)
-            && source.cached_row(key, hash, |entry| sink.put(source, entry))
+            && let Some(copied) = source.cached_row(key, hash, |entry| self.copy(entry, sink))
         {
-            return Ok(());
+            return copied;
         }
         // An absent key is not offered, since the filters answer for it. Nor is an expired row, which
         // may not be the youngest: files that have expired are passed over.
@@ -76,6 +77,19 @@ impl<'a> Get<'a> {
             self.runs.next();
         }
         sink.put(source, None);
+        Ok(())
+    }
+
+    /// Gives `sink` a row of a batch or of the row cache. A large one needs a loan first, since the
+    /// copy stays for as long as the request's other lookups wait.
+    fn copy(&mut self, entry: Option<Entry<'_>>, sink: &mut RowSink<'_>) -> Result<(), Load<'a>> {
+        let value = entry.and_then(|it| self.source.live_value(it));
+        let size_bytes = value.map_or(0, <[u8]>::len) as u64;
+        if size_bytes > self.room.bytes() {
+            self.room = sink.allowance.try_borrow(size_bytes).ok_or(Load::Room(size_bytes))?;
+        }
+        sink.put(self.source, entry);
+        sink.output.keep(std::mem::take(&mut self.room));
         Ok(())
     }
 

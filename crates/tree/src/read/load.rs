@@ -17,7 +17,7 @@ pub enum Load<'a> {
     Cached(Block),
     /// A large block that was read ahead.
     Unpack(&'a TableFile, PackedBlock),
-    /// A loan for a page of this size.
+    /// A loan for a page, or for the copy of a row, of this size.
     Room(u64),
 }
 

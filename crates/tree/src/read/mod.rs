@@ -5,7 +5,7 @@
 //! its result or is parked for a load. The `loader` carries those out, and the lookup goes on.
 //!
 //! A lookup goes through the layers of its `source`, youngest first, and a range has a `run_iter` in
-//! each. Blocks from the disk cache are unpacked into a reused `buffer`. After a miss,
+//! each, or one for very many `merged_batches`. Blocks from the disk cache are unpacked into a reused `buffer`. After a miss,
 //! `read_ahead` gives the row cache what follows.
 
 mod buffer;
@@ -15,6 +15,7 @@ mod get;
 mod load;
 mod loader;
 mod merge_iter;
+mod merged_batches;
 mod multi_read;
 mod range_query;
 mod read_ahead;
@@ -25,4 +26,4 @@ mod view;
 
 pub use self::multi_read::{ReadLimits, ReadOutput, multi_read};
 pub(crate) use self::view::OutdatedCheck;
-pub use self::view::{SoundFiles, View};
+pub use self::view::{LookupBlocks, SoundFiles, View};

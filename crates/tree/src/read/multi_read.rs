@@ -55,12 +55,17 @@ pub struct ReadOutput {
 impl ReadOutput {
     /// It is full once it has `max_bytes`.
     pub fn new(max_bytes: usize) -> Self {
-        Self { results: Buffer::take_empty(), max_bytes, ..Self::default() }
+        Self { max_bytes, ..Self::default() }
     }
 
     /// The size of the results so far.
     pub fn len_bytes(&self) -> usize {
         self.results.0.len()
+    }
+
+    /// The memory that they take.
+    pub fn capacity_bytes(&self) -> usize {
+        self.results.0.capacity()
     }
 
     /// Whether no more queries should be given.
@@ -97,6 +102,10 @@ impl ReadOutput {
     /// Only the first query's result comes after it is full. If that is large too, it replaces the
     /// others, since two of the largest rows do not fit one message.
     fn make_room(&mut self, size_bytes: usize) {
+        // Not before, since very many requests may wait for their first lookup.
+        if self.results.0.capacity() == 0 {
+            self.results = Buffer::take_empty();
+        }
         if size_bytes >= self.max_bytes && self.results.0.len() >= self.max_bytes {
             self.results.0.clear();
         }
@@ -122,7 +131,7 @@ pub async fn multi_read<'a>(
     let Some(first) = sources.first() else { return Ok(()) };
     prefetch_tables(&sources);
     let (env, disk) = (&first.version.io.resources.env, first.version.io.resources.disk.as_deref());
-    let mut engine = Engine::new(&sources, limits.page_bytes);
+    let mut engine = Engine::new(&sources, limits.memory, limits.page_bytes);
     engine.cut_cold = limits.cut_cold && disk.is_none();
     let mut loader = Loader::new(disk, limits.memory, limits.skip_cold);
     let mut queries = queries.map(|query| match query {
@@ -131,6 +140,7 @@ pub async fn multi_read<'a>(
         }
         QueryRef::Get(store, key) => QueryRef::Get(store, key),
     });
+    let earlier_bytes = output.len_bytes();
     while engine.admit(&mut queries, output) {
         engine.run(output);
     }
@@ -140,11 +150,12 @@ pub async fn multi_read<'a>(
             return Ok(());
         }
         loader.start(&mut engine);
-        let note_wait = |engine: &Engine<'_>, loader: &Loader<'_>| {
-            limits.memory.note_wait(engine.most_blocks(), loader.waits_for_storage())
+        let note_wait = |engine: &Engine<'_>, loader: &Loader<'_>, output: &ReadOutput| {
+            let results = output.len_bytes().saturating_sub(earlier_bytes) / SPARE_BUFFER_BYTES;
+            limits.memory.note_wait(engine.most_blocks() + results, loader.waits_for_storage())
         };
         if engine.has_ready() {
-            note_wait(&engine, &loader);
+            note_wait(&engine, &loader, output);
             yield_now().await;
         } else if loader.is_idle() && output.len_bytes() > 0 {
             return Ok(());
@@ -155,7 +166,7 @@ pub async fn multi_read<'a>(
         let delivered = poll_fn(|cx| match loader.poll(cx, &mut engine, output) {
             Poll::Pending if engine.has_ready() => Poll::Ready(Ok(())),
             Poll::Pending => {
-                note_wait(&engine, &loader);
+                note_wait(&engine, &loader, output);
                 parked.get_or_insert_with(|| (env.now(), loader.waits_for_storage()));
                 Poll::Pending
             }

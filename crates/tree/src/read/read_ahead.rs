@@ -2,6 +2,7 @@
 //! in the background. The next read of those keys is likely to end higher, since its bounds move with
 //! time. The blocks are mostly the ones that have just come.
 
+use futures::FutureExt;
 use tidemark_protocol::{Direction, KeyRange, Page, RangeRef};
 
 use super::merge_iter::MergeIter;
@@ -34,7 +35,7 @@ pub fn follow_range(
     if has_missed && !resources.gets.is_scarce() && has_small_rows(version) {
         let beyond = KeyRange { start: end.to_vec().into(), ..KeyRange::prefix(prefix) };
         let rows = if streak < SEQUENTIAL_MISSES { ROWS_BEYOND_MISS } else { usize::MAX };
-        resources.env.detach(read_ahead(source.view.clone(), beyond, rows));
+        detach(source, |view| read_ahead(view, beyond, rows));
     }
 }
 
@@ -53,12 +54,29 @@ pub fn known_start(source: &Source<'_>, range: RangeRef<'_>, max_bytes: usize) -
         && has_small_rows(version)
     {
         let rest = KeyRange::from(range.keys).after(page.rows.iter().last()?.key, range.direction);
-        let mut view = source.view.clone();
-        view.is_reading_ahead = true;
         let (direction, max_bytes) = (range.direction, STORAGE_READ_AHEAD_BYTES as usize);
-        resources.env.detach(async move { _ = view.page(&rest, direction, rows, max_bytes).await });
+        detach(
+            source,
+            |view| async move { _ = view.page(&rest, direction, rows, max_bytes).await },
+        );
     }
     Some(page)
+}
+
+/// Starts a read-ahead on a view of `source`, unless too many are under way.
+fn detach<F>(source: &Source<'_>, read: impl FnOnce(View) -> F)
+where
+    F: Future<Output = ()> + Send + 'static,
+{
+    let resources = &source.version.io.resources;
+    let blocks = source.view.lookup_blocks().range as u64;
+    let size_bytes = blocks * SMALL_READ_BYTES + size_of::<F>() as u64;
+    let size_bytes = size_bytes.min(resources.read_aheads.capacity_bytes());
+    if let Some(permit) = resources.read_aheads.try_acquire(size_bytes) {
+        let mut view = source.view.clone();
+        view.is_reading_ahead = true;
+        resources.env.detach(read(view).map(|()| drop(permit)));
+    }
 }
 
 /// A large row that is read ahead would take a reader's place in memory.
@@ -66,8 +84,7 @@ fn has_small_rows(version: &Version) -> bool {
     version.runs.iter().all(|run| run.shape.bytes <= run.shape.rows * SMALL_READ_BYTES)
 }
 
-async fn read_ahead(mut view: View, keys: KeyRange, max_rows: usize) {
-    view.is_reading_ahead = true;
+async fn read_ahead(view: View, keys: KeyRange, max_rows: usize) {
     let max_bytes = STORAGE_READ_AHEAD_BYTES as usize;
     let Ok(page) = view.page(&keys, Direction::Forward, max_rows, max_bytes).await else { return };
     view.version.learn_page(&keys, &page);

@@ -6,6 +6,7 @@ use tidemark_protocol::Direction;
 
 use super::buffer::{HeldBlock, unpack};
 use super::load::{Delivery, Load};
+use super::merged_batches::MergedBatches;
 use super::range_query::RangeQuery;
 use crate::constants::{
     DISK_READ_AHEAD_BYTES, LONG_PAGE_MARGIN, MAX_OVERDRAWN_ROW_BYTES, MAX_READ_AHEAD_BYTES,
@@ -35,10 +36,17 @@ enum Value {
     Wanted,
 }
 
+/// What an iterator's rows are in.
+enum Rows<'a> {
+    Blocks,
+    Batch(&'a MemoryBatch),
+    Merged(Box<MergedBatches<'a>>),
+}
+
 pub struct RunIter<'a> {
-    /// What is left of the range in the batch, or in the current block.
+    /// What is left of the range in the batch, or in the current block or window.
     rows: Range<usize>,
-    batch: Option<&'a MemoryBatch>,
+    kind: Rows<'a>,
     /// Those not finished yet, in key order.
     files: &'a [TableFile],
     /// The next block of the current file, once the index has been searched.
@@ -69,11 +77,10 @@ pub struct RunIter<'a> {
 
 impl<'a> RunIter<'a> {
     fn empty() -> Self {
-        let (batch, next, block, unfinished, large, ahead, block_loan, ahead_loan) =
-            Default::default();
+        let (next, block, unfinished, large, ahead, block_loan, ahead_loan) = Default::default();
         Self {
             rows: 0..0,
-            batch,
+            kind: Rows::Blocks,
             files: &[],
             next,
             block,
@@ -94,7 +101,11 @@ impl<'a> RunIter<'a> {
 
     pub fn in_memory(batch: &'a MemoryBatch, query: &RangeQuery<'_>) -> Option<Self> {
         let rows = query.within(batch.sorted_refs().len(), |key| batch.keys_below(key));
-        (!rows.is_empty()).then(|| Self { rows, batch: Some(batch), ..Self::empty() })
+        (!rows.is_empty()).then(|| Self { rows, kind: Rows::Batch(batch), ..Self::empty() })
+    }
+
+    pub fn in_merged(batches: MergedBatches<'a>) -> Self {
+        Self { kind: Rows::Merged(batches.into()), ..Self::empty() }
     }
 
     /// The range is likely to have one in every `spacing` rows of the tree's `tree_rows`, and a long
@@ -138,17 +149,18 @@ impl<'a> RunIter<'a> {
     #[inline]
     pub fn entry(&self, query: &RangeQuery<'_>) -> Entry<'_> {
         let row = query.first_row(&self.rows);
-        match self.batch {
-            Some(batch) => batch.entry(batch.sorted_refs()[row]),
-            None => self.block().entry(row),
+        match &self.kind {
+            Rows::Blocks => self.block().entry(row),
+            Rows::Batch(batch) => batch.entry(batch.sorted_refs()[row]),
+            Rows::Merged(merged) => merged.window[row],
         }
     }
 
     #[inline]
     pub fn key(&self, query: &RangeQuery<'_>) -> &[u8] {
-        match self.batch {
-            Some(_) => self.entry(query).key,
-            None => self.block().key(query.first_row(&self.rows)),
+        match self.kind {
+            Rows::Blocks => self.block().key(query.first_row(&self.rows)),
+            _ => self.entry(query).key,
         }
     }
 
@@ -213,6 +225,12 @@ impl<'a> RunIter<'a> {
 
     /// Moves to its next row, as far as memory allows.
     pub fn seek(&mut self, query: &RangeQuery<'_>) -> IterState {
+        if let Rows::Merged(merged) = &mut self.kind
+            && self.rows.is_empty()
+            && merged.advance(query)
+        {
+            self.rows = 0..merged.window.len();
+        }
         while self.rows.is_empty() {
             match self.next_block(query) {
                 Ok(rows) => self.rows = rows,

@@ -25,6 +25,7 @@ mod weak_registry;
 use std::sync::{Arc, OnceLock};
 
 use tidemark_env::{Env, Spawned};
+use tidemark_limits::ByteSemaphore;
 use tidemark_storage::Storage;
 use tokio::sync::Semaphore;
 
@@ -51,7 +52,9 @@ pub(crate) use self::read_memory::{Allowance, Loan};
 use self::spill_space::SpillSpace;
 pub(crate) use self::weak_registry::WeakRegistry;
 use crate::config::Config;
-use crate::constants::{MEMORY_BYTES_PER_GET, MIN_CONCURRENT_GETS};
+use crate::constants::{
+    MEMORY_BYTES_PER_GET, MIN_CONCURRENT_GETS, READ_AHEAD_MEMORY_PART, SMALL_READ_BYTES,
+};
 
 /// One for each node. Every tree, SST and view keeps it alive.
 pub struct Resources {
@@ -70,6 +73,8 @@ pub struct Resources {
     /// The size of the GETs for missed blocks that are in flight.
     pub span_bytes: Gauge,
     pub reads: Arc<ReadPool>,
+    /// The tasks and small blocks of read-aheads, which no request's limits cover.
+    pub read_aheads: ByteSemaphore,
     pub compactions: CompactionLimiter,
     pub pacer: CompactionPacer,
     pub buffers: BufferLimits,
@@ -102,6 +107,10 @@ impl Resources {
             hedges: HedgePolicy::default(),
             span_bytes: Gauge::default(),
             reads: ReadPool::new(&memory),
+            read_aheads: ByteSemaphore::new(
+                config.memory_bytes / READ_AHEAD_MEMORY_PART,
+                SMALL_READ_BYTES,
+            ),
             compactions: CompactionLimiter::new(&config, &memory),
             pacer: CompactionPacer::new(env.clone()),
             buffers: BufferLimits::new(&memory),

@@ -78,7 +78,7 @@ impl<'a> ReadMemory<'a> {
         Self { pool, account, blocks, is_cold }
     }
 
-    /// The most small blocks that its waiting lookups can come to hold. Those take no loan.
+    /// The most small blocks that its waiting lookups can come to hold, with the results of the others. Those take no loan.
     pub fn blocks(&self) -> usize {
         self.blocks.load(Relaxed)
     }
@@ -117,24 +117,33 @@ impl Allowance<'_> {
         }
     }
 
-    async fn lend(self, bytes: u64) -> Result<Loan, Error> {
-        let (account, pool) = (self.request.account(), self.request.pool);
+    /// A loan out of the pool, if this request and the pool have room for it now.
+    pub(crate) fn try_borrow(self, bytes: u64) -> Option<Loan> {
+        let has_share = self.request.account().lent_bytes.load(Relaxed) >= MAX_REQUEST_BUFFER_BYTES;
+        let grant =
+            (self.is_first || !has_share).then(|| self.request.pool.bytes.try_acquire(bytes))??;
+        Some(self.enter(bytes, Some(grant)))
+    }
 
-        let _grant = if self.is_first {
-            tokio::select! {
-                biased;
-                grant = pool.bytes.acquire(bytes) => Some(grant),
-                _ = account.overdraft.get_or_init(|| pool.overdraft.clone().lock_owned()) => None,
-            }
-        } else if account.lent_bytes.load(Relaxed) < MAX_REQUEST_BUFFER_BYTES {
-            Some(pool.bytes.try_acquire(bytes).ok_or(Error::NoRoom)?)
-        } else {
-            return Err(Error::NoRoom);
+    async fn lend(self, bytes: u64) -> Result<Loan, Error> {
+        if !self.is_first {
+            return self.try_borrow(bytes).ok_or(Error::NoRoom);
+        }
+        let (account, pool) = (self.request.account(), self.request.pool);
+        let grant = tokio::select! {
+            biased;
+            grant = pool.bytes.acquire(bytes) => Some(grant),
+            _ = account.overdraft.get_or_init(|| pool.overdraft.clone().lock_owned()) => None,
         };
+        Ok(self.enter(bytes, grant))
+    }
+
+    fn enter(self, bytes: u64, _grant: Option<Grant>) -> Loan {
+        let (account, pool) = (self.request.account(), self.request.pool);
         account.lent_bytes.fetch_add(bytes, Relaxed);
         pool.lent_bytes.fetch_add(bytes, Relaxed);
         let overdraft = _grant.is_none().then(|| pool.memory.charge(Purpose::Buffers, bytes));
-        Ok(Loan(Some(Arc::new(Lent { account: account.clone(), bytes, _grant, overdraft }))))
+        Loan(Some(Arc::new(Lent { account: account.clone(), bytes, _grant, overdraft })))
     }
 }
 

@@ -40,10 +40,18 @@ impl ReadCoalescer {
         !miss.is_sent && !std::mem::replace(&mut self.is_queued, true)
     }
 
+    /// After a read has stopped waiting for the block with this `number`. While GETs queue, reads that
+    /// give up would otherwise leave an entry for every block of the file.
+    pub fn forget_unless_wanted(&mut self, number: u32) {
+        let is_unwanted = |it: &Miss| !it.is_sent && it.waiters.iter().all(Waiter::is_canceled);
+        if self.blocks.get(&number).is_some_and(is_unwanted) {
+            self.blocks.remove(&number);
+        }
+    }
+
     /// The blocks for one GET, in order, and whether the SST stays queued for more. If there are
     /// several, they span at most `span_bytes`.
     pub fn take_next_get(&mut self, span_bytes: u32) -> (Vec<BlockHandle>, bool) {
-        self.blocks.retain(|_, miss| miss.is_sent || !miss.waiters.iter().all(Waiter::is_canceled));
         if self.blocks.range(self.next..).all(|(_, miss)| miss.is_sent) {
             self.next = 0;
         }

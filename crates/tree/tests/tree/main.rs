@@ -1,5 +1,6 @@
 //! Trees on a bucket in memory, under a paused clock.
 
+mod cached_scans;
 mod caches;
 mod compactions;
 mod corruption;

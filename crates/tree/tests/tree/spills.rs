@@ -1,11 +1,17 @@
 //! Unflushed records that are spilled to the disk cache, and what happens when it loses them.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
-use tidemark_protocol::{Settings, Timestamp};
-use tidemark_tree::{Config, Error, UnflushedBatch, Writer};
+use bytes::Bytes;
+use tidemark_protocol::{Direction, KeyRange, Settings, Timestamp};
+use tidemark_storage::Storage;
+use tidemark_tree::{Config, Error, FileCache, Forest, UnflushedBatch, Writer};
 
-use crate::world::{Disk, Node, World, all_rows, head, key, numbered, put};
+use crate::world::{Disk, Node, World, all_rows, head, key, numbered, partition, put, records};
 
 async fn start(world: &World, disk: &Arc<Disk>) -> (Node, Writer) {
     let node = world.node(&Config { file_bytes: 4 << 10, ..Config::default() }, Some(disk.clone()));
@@ -64,4 +70,90 @@ async fn a_lost_spill_fails_its_readers_and_its_flush_and_the_next_goes_to_stora
     disk.files.lock().clear();
     writer.publish(spills, head(Settings::default())).await.unwrap();
     assert_eq!(all_rows(&writer.view().unwrap()).await.unwrap().len(), 200);
+}
+
+/// Its next read is a miss if it `times_out`, as one of the real cache is after 250 ms.
+struct Failing {
+    disk: Arc<Disk>,
+    times_out: AtomicBool,
+}
+
+#[async_trait::async_trait]
+impl FileCache for Failing {
+    async fn read(&self, path: &str, range: Range<u64>) -> Option<Bytes> {
+        if self.times_out.swap(false, Relaxed) { None } else { self.disk.read(path, range).await }
+    }
+
+    async fn insert(&self, path: &str, bytes: Bytes) {
+        self.disk.insert(path, bytes).await;
+    }
+
+    fn contains(&self, path: &str) -> bool {
+        self.disk.contains(path)
+    }
+
+    fn capacity_bytes(&self) -> u64 {
+        self.disk.capacity_bytes()
+    }
+
+    fn free_bytes(&self) -> u64 {
+        self.disk.free_bytes()
+    }
+
+    fn remove(&self, path: &str) {
+        self.disk.remove(path);
+    }
+}
+
+async fn a_read_of_a_spoiled_spill_finds_it_lost(times_out: bool) {
+    let (world, disk) = (World::new(1), Disk::new(1 << 30));
+    let failing = Arc::new(Failing { disk: disk.clone(), times_out: times_out.into() });
+    let storage = Storage::new(world.env.clone(), world.cloud.clone());
+    let forest = Forest::new(world.env.clone(), storage, Some(failing), Config::default());
+    let writer = forest.tree(partition()).claim(&|| true).await.unwrap();
+    put(&writer, 0..0).await.unwrap();
+    let spill = writer.spill(vec![writer.batch(numbered(0..100), Timestamp::ZERO)]).await.unwrap();
+    disk.files.lock().values_mut().for_each(|file| *file = vec![0; file.len()].into());
+    assert!(world.files().await.is_empty(), "storage has no file that could be corrupt");
+
+    let applied = writer.view().unwrap().with_unflushed(vec![spill], Timestamp::ZERO);
+    assert_eq!(applied.get(&key(5)).await, Err(Error::SpillLost));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_spoiled_spill_is_no_corrupt_object() {
+    a_read_of_a_spoiled_spill_finds_it_lost(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_spoiled_spill_is_no_corrupt_object_though_its_first_read_times_out() {
+    a_read_of_a_spoiled_spill_finds_it_lost(true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn very_many_batches_with_spills_between_them_read_as_a_map_does() {
+    let (world, disk) = (World::new(1), Disk::new(1 << 30));
+    let ((_node, writer), mut random) = (start(&world, &disk).await, fastrand::Rng::with_seed(1));
+    let (mut model, mut batches) = (BTreeMap::new(), Vec::new());
+    for number in 0..5000_u32 {
+        let count = if number % 1000 == 500 { 1500 } else { 2 };
+        let row = |_| {
+            let value = random.bool().then(|| number.to_be_bytes().to_vec());
+            (key(random.u64(..3000)).to_vec(), value, 0)
+        };
+        let rows = Vec::from_iter((0..count).map(row));
+        model.extend(rows.iter().map(|(key, value, _)| (key.clone(), value.clone())));
+        let batch = writer.batch(records(rows), Timestamp::ZERO);
+        let is_spilled = number % 2000 == 500 || number == 501;
+        batches.push(if is_spilled { writer.spill(vec![batch]).await.unwrap() } else { batch });
+    }
+    let view = writer.view().unwrap().with_unflushed(batches, Timestamp::ZERO);
+    for direction in [Direction::Forward, Direction::Reverse] {
+        for keys in [KeyRange::all(), KeyRange::between(&key(700), &key(900))] {
+            let page = view.page(&keys, direction, usize::MAX, usize::MAX).await.unwrap();
+            let live = model.iter().filter(|(key, value)| keys.contains(key) && value.is_some());
+            let live = direction.arrange(live).map(|(key, value)| (&key[..], value.as_deref()));
+            assert!(page.rows.iter().map(|row| (row.key, row.value)).eq(live));
+        }
+    }
 }

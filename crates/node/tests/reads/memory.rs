@@ -1,0 +1,154 @@
+//! What reads allocate on a node of 128 MiB, however many there are.
+
+use std::iter::once;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use futures::{FutureExt, StreamExt};
+use tidemark_protocol::{Reason, wire};
+
+use super::Store;
+use super::allocations::expect_within;
+use crate::reason;
+
+/// An external read, which waits for up to 10 s.
+fn external(stores: impl IntoIterator<Item = wire::StoreRead>) -> wire::Read {
+    let stores = stores.into_iter().map(|it| wire::StoreRead { store: "store".into(), ..it });
+    let stores = stores.collect();
+    wire::Read { job: "job".into(), stores, wait_ms: 10_000, ..Default::default() }
+}
+
+fn gets<const N: usize>(keys: [u32; N]) -> wire::StoreRead {
+    let keys = keys.map(|key| Bytes::copy_from_slice(&key.to_be_bytes())).to_vec();
+    wire::StoreRead { keys, ..Default::default() }
+}
+
+/// Each has one row. A read has sorted them all.
+async fn with_unflushed_segments(count: u32, key: impl Fn(u32) -> u32) -> Store {
+    let store = Store::new().await;
+    for number in 0..count {
+        store.write(once(key(number)), Some(1)).await;
+    }
+    store.read(external([gets([u32::MAX])])).await.unwrap();
+    assert_eq!(store.rig.describe().await.unwrap().durable, 0);
+    store
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_is_named_many_times_has_one_list_of_its_segments() {
+    let store = with_unflushed_segments(10_000, |number| number).await;
+    let read = external(vec![gets([9999]); 256]);
+    expect_within(2, store.read(read).map(Result::unwrap)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_that_wait_for_an_offset_hold_no_list_of_segments() {
+    let store = with_unflushed_segments(10_000, |number| number).await;
+    let never = wire::StoreRead { at_least: u64::MAX, ..gets([0]) };
+    let read = async |_| {
+        let stores = vec![gets([]); 15].into_iter().chain([never.clone()]);
+        store.write(once(0), Some(1)).await;
+        assert_eq!(reason(store.read(external(stores)).await), Some(Reason::Behind));
+    };
+    expect_within(4, join_all((0..100).map(read))).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn views_that_are_pinned_between_segments_share_the_list_of_those() {
+    let store = with_unflushed_segments(20_000, |_| 0).await;
+    store.write(1..3, Some(1 << 20)).await;
+    let pin = async {
+        for _ in 0..100 {
+            store.write(once(0), Some(1)).await;
+            let ranges = vec![wire::Range { start: vec![0, 0, 0, 1].into(), ..Default::default() }];
+            let read = external([wire::StoreRead { ranges, pin: true, ..Default::default() }]);
+            assert_ne!(store.read(read).await.unwrap().stores[0].view, 0);
+        }
+    };
+    expect_within(8, pin).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_range_has_no_iterator_for_each_of_very_many_segments() {
+    let store = with_unflushed_segments(30_000, |number| number * 7919 % 5000).await;
+    store.write((0..5000).filter(|key| key % 3 != 0), None).await;
+    for reverse in [false, true] {
+        let ranges = vec![wire::Range { reverse, ..Default::default() }];
+        let read = external([wire::StoreRead { ranges, ..Default::default() }]);
+        let check = async {
+            let answers = store.read(read).await.unwrap();
+            let keys = answers.stores[0].pages[0].rows.iter().map(|row| &row.key[..]);
+            let mut live = Vec::from_iter((0..5000).step_by(3).map(u32::to_be_bytes));
+            if reverse {
+                live.reverse();
+            }
+            assert!(keys.eq(&live));
+        };
+        expect_within(1, check).await;
+    }
+}
+
+/// Reads may hold an eighth of the memory in large rows, and one lookup more.
+#[tokio::test(start_paused = true)]
+async fn reads_that_wait_for_storage_count_the_unflushed_rows_that_they_have_copied() {
+    let store = Store::new().await;
+    store.write(1..20_000, Some(400)).await;
+    store.flush().await;
+    let store = store.cold().await;
+    store.write(once(0), Some(2 << 20)).await;
+    store.bucket.latency_ms.store(200, Relaxed);
+    let read = async |number: u32| {
+        let keys = if number.is_multiple_of(2) { [0, number * 100] } else { [number * 100, 0] };
+        assert!(!store.read(external([gets(keys)])).await.unwrap().stores[0].lookups.is_empty());
+    };
+    expect_within(40, join_all((1..100).map(read))).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_that_wait_for_storage_count_the_cached_rows_that_they_have_copied() {
+    let store = Store::new().await;
+    store.write(once(0), Some(512 << 10)).await;
+    store.write(1..20_000, Some(400)).await;
+    store.flush().await;
+    let store = store.cold().await;
+    store.read(store.ranges(once(0), 1)).await.unwrap();
+    store.bucket.latency_ms.store(200, Relaxed);
+    let read = |number: u32| match number % 2 {
+        0 => store.read(store.ranges([number * 50, 0].into_iter(), 1)).map(drop),
+        _ => store.read(external([gets([number * 50, 0])])).map(drop),
+    };
+    expect_within(40, join_all((1..300).map(read))).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_count_the_small_results_that_they_keep_between_waves() {
+    let store = Store::new().await;
+    store.write(0..20_000, Some(400)).await;
+    store.flush().await;
+    store.disk.latency_ms.store(1, Relaxed);
+    let read = async |task: u32| {
+        let starts = (0..100).map(|number| (task * 100 + number) * 7919 % 19_000);
+        assert!(!store.read(store.ranges(starts, 30)).await.unwrap().results.is_empty());
+    };
+    expect_within(32, futures::stream::iter(0..300).for_each_concurrent(None, read)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_aheads_that_outlive_their_requests_are_few() {
+    let store = Store::new().await;
+    // The tiny row is the last of its block.
+    for key in 0..900 {
+        store.write(once(key), Some([4200, 4070, 0][key as usize % 3])).await;
+    }
+    store.flush().await;
+    let store = store.cold().await;
+    store.read(store.ranges(once(200), 1)).await.unwrap();
+    store.bucket.latency_ms.store(60_000, Relaxed);
+    let reads = async {
+        store.read(store.ranges([200; 4096].into_iter(), 2)).await.unwrap();
+        store.rig.env.sleep(Duration::from_secs(1)).await;
+    };
+    expect_within(8, reads).await;
+}
