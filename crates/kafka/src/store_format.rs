@@ -34,13 +34,23 @@ pub(crate) struct Scratch {
 impl StoreFormat {
     pub(crate) const ALL: [Self; 4] = [Self::Plain, Self::KeyValue, Self::Window, Self::Session];
 
-    /// What the store's name in Tidemark has after its name in the job.
-    pub(crate) fn store_ending(self) -> &'static str {
-        match self {
+    /// The name in Tidemark of the store that has this name in the job. No two stores share one.
+    pub(crate) fn store_name(self, name: &str) -> String {
+        let stem = name.trim_end_matches(".kv");
+        let looks_timed = stem.ends_with(".window") || stem.ends_with(".session");
+        let ending = match self {
+            Self::KeyValue if looks_timed => ".kv",
             Self::Plain | Self::KeyValue => "",
             Self::Window => ".window",
             Self::Session => ".session",
-        }
+        };
+        format!("{name}{ending}")
+    }
+
+    /// The inverse of [`Self::store_name`], if a store of this format can have that name.
+    pub(crate) fn name_in_job(self, store: &str) -> Option<&str> {
+        let stem = store.rsplit_once('.').map(|(stem, _)| stem);
+        stem.into_iter().chain([store]).find(|name| self.store_name(name) == store)
     }
 
     pub(crate) fn topic_ending(self) -> &'static str {
@@ -180,6 +190,18 @@ mod tests {
             let timestamp = Timestamp(time.parse().unwrap());
             assert_eq!(row.unwrap(), Record { key, value: value.as_deref(), timestamp }, "{line}");
             assert_eq!(format.key_time().map_or(timestamp, |time| time(key)), timestamp);
+        }
+    }
+
+    #[test]
+    fn a_name_in_tidemark_stands_for_one_store_of_a_job() {
+        let formats = [StoreFormat::KeyValue, StoreFormat::Window, StoreFormat::Session];
+        for name in ["a", "a.kv", "a.window", "a.session", "a.window.kv", "a.session.kv.kv"] {
+            for format in formats {
+                let store = format.store_name(name);
+                let found = formats.map(|other| other.name_in_job(&store));
+                assert_eq!(found, formats.map(|other| (other == format).then_some(name)));
+            }
         }
     }
 

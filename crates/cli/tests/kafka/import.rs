@@ -21,6 +21,21 @@ async fn incarnation(world: &World, partition: &PartitionId) -> u64 {
     world.client.describe(partition).await.unwrap().incarnation
 }
 
+pub async fn it_skips_the_delete_of_a_key_that_is_too_long(world: &World) {
+    world.create("long-cards-changelog", &COMPACTED).await;
+    let (cards, long) = (&partition("long", "cards"), vec![7; 17_000]);
+    let mut writer = world.writer("long-cards-changelog");
+    writer.commit(&[(long.clone(), None), (b"a".to_vec(), Some("1"))]);
+    world.end(cards, &writer).await;
+    world.succeed("import long", "1 filled").await;
+    world.succeed("verify long", "long/cards/0 ok: 1 rows").await;
+
+    writer.commit(&[(long, Some("1"))]);
+    eventually(|| async { world.log.extent(cards).await.unwrap().end == Offset(5) }).await;
+    let (imported, said) = world.run("import long").await;
+    assert!(!imported && said.contains("at 3: a key of") && said.contains("on RocksDB"), "{said}");
+}
+
 pub async fn each_kind_is_found_filled_verified_and_rebuilt(world: &World) {
     let expiring = [("cleanup.policy", "compact,delete"), ("retention.ms", "3600000")];
     let (now, mut writers) = (now_ms(), Vec::new());

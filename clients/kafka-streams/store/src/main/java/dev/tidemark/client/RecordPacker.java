@@ -47,7 +47,7 @@ public final class RecordPacker {
     check("value", value == null ? 0 : value.length, MAX_VALUE_BYTES);
   }
 
-  static boolean fits(byte[] key) {
+  public static boolean fits(byte[] key) {
     return key.length <= MAX_KEY_BYTES;
   }
 

@@ -23,9 +23,12 @@ final class AckedOffsets {
   /** Why Kafka will never take one of the records, or null. */
   private Exception refusal;
 
+  /** Whether a send has failed, so that a write may be missing from the changelog. */
+  private boolean lacksRecord;
+
   /** A send has failed. */
   synchronized void fail(Exception error) {
-    broken = true;
+    lacksRecord = true;
     if (error instanceof RecordTooLargeException
         || error instanceof RecordBatchTooLargeException
         || error instanceof InvalidRecordException
@@ -35,7 +38,7 @@ final class AckedOffsets {
     }
   }
 
-  /** From the producer's thread, in the order of the sends. Below 0 if there is no offset. */
+  /** From the producer's thread, in the order of the sends. Below 0 if it cannot be used. */
   synchronized void add(long offset) {
     broken |= offset < until;
     if (count++ == 0 || offset != until) {
@@ -43,6 +46,17 @@ final class AckedOffsets {
       from = offset;
     }
     until = offset + 1;
+  }
+
+  /** Throws if a send has failed. */
+  synchronized void checkSends() {
+    // Opening again would only send the same record again, for ever.
+    if (refusal != null) {
+      throw new Failure(Failure.Kind.INVALID, "Kafka has refused a changelog record: " + refusal);
+    }
+    if (lacksRecord) {
+      throw new Failure(Failure.Kind.REOPEN, "a changelog record was not acknowledged");
+    }
   }
 
   private void endRun() {
@@ -54,12 +68,9 @@ final class AckedOffsets {
 
   /** Removes and returns all, which must be those of {@code sends} records. */
   synchronized List<Run> take(int sends) {
-    // Opening again would only send the same record again, for ever.
-    if (refusal != null) {
-      throw new Failure(Failure.Kind.INVALID, "Kafka has refused a changelog record: " + refusal);
-    }
+    checkSends();
     if (broken || count != sends) {
-      throw new Failure(Failure.Kind.REOPEN, "Kafka did not name the offset of every record");
+      throw new Failure(Failure.Kind.REOPEN, "Kafka did not confirm every record as it was sent");
     }
     endRun();
     var taken = List.copyOf(runs);

@@ -35,6 +35,9 @@ interface Changelogs extends AutoCloseable {
 
   Extent extent(TopicPartition changelog);
 
+  /** Throws if the topic's settings have become such that {@link #extent} would. */
+  default void checkSettings(String topic) {}
+
   /** The last stable offset: the start of the oldest open transaction, or else the log's end. */
   long decidedEnd(TopicPartition changelog);
 

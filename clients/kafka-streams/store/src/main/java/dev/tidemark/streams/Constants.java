@@ -48,6 +48,9 @@ final class Constants {
    */
   static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** How often an instance asks for the settings of each changelog topic that it writes. */
+  static final long CHECK_SETTINGS_MS = 10_000;
+
   /** How often a checkpoint is renewed within its validity. */
   static final int RENEWALS_PER_CHECKPOINT = 100;
 

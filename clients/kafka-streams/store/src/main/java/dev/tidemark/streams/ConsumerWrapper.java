@@ -49,6 +49,7 @@ final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte[]>> {
           throw new TimeoutException("The group has fenced this member", e);
         }
       }
+      case "commitSync" -> threadContext.checkSends();
       case "pause" -> pausedByUs.removeAll((Collection<?>) args[0]);
       case "close" -> {
         try {

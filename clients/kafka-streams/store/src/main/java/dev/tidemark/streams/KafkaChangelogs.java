@@ -87,7 +87,28 @@ final class KafkaChangelogs implements Changelogs {
     long end = decidedEnd(changelog);
     var id = await(description).topicId();
     checkElections(topic, await(config));
+    checkTimestamps(topic, await(config));
     return new Extent(id, await(start).offset(), end, keepsDeletesMs(await(config)), timeMs);
+  }
+
+  @Override
+  public void checkSettings(String topic) {
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    var config = await(admin.describeConfigs(List.of(resource)).values().get(resource));
+    checkElections(topic, config);
+    checkTimestamps(topic, config);
+  }
+
+  /** A task reads its row with the timestamp that it wrote, so the changelog must keep that one. */
+  private static void checkTimestamps(String topic, Config config) {
+    var setting = TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG;
+    var entry = config.get(setting);
+    if (entry != null && "LogAppendTime".equals(entry.value())) {
+      throw new Failure(
+          Kind.INVALID,
+          "the broker would replace the timestamps of the records of %s: set the topic's %s to CreateTime with kafka-configs, and remove topic.%<s from the job"
+              .formatted(topic, setting));
+    }
   }
 
   /** An unclean leader puts other records at offsets that the store has, and nothing shows it. */

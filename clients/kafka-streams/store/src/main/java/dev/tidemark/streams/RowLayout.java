@@ -21,7 +21,7 @@ enum RowLayout {
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
   /** The suffix of the store's name in Tidemark. */
-  final String ending;
+  private final String ending;
 
   /** How many bytes follow the user's key. They begin with a time. */
   final int suffixBytes;
@@ -29,6 +29,12 @@ enum RowLayout {
   RowLayout(String ending, int suffixBytes) {
     this.ending = ending;
     this.suffixBytes = suffixBytes;
+  }
+
+  /** The name in Tidemark of the store that has this name in the job. No two stores share one. */
+  String storeName(String name) {
+    boolean looksTimed = this == KEY_VALUE && name.matches(".*\\.(window|session)(\\.kv)*");
+    return name + (looksTimed ? ".kv" : ending);
   }
 
   /** The row's key for the key of a changelog's record. */

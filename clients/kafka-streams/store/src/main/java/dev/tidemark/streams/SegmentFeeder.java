@@ -47,10 +47,10 @@ final class SegmentFeeder {
   private static final long NO_LIMIT = Long.MAX_VALUE;
 
   final Partition partition;
+  final TopicPartition changelog;
   private final Changelogs log;
   private final RowLayout layout;
   private final FutureTimestampLimit timeLimit;
-  private final TopicPartition changelog;
   private final Extent opened;
   private final boolean transactional;
   private final boolean timestamped;
@@ -156,7 +156,9 @@ final class SegmentFeeder {
     sends++;
     return (metadata, error) -> {
       if (error == null) {
-        ackedOffsets.add(metadata.offset());
+        // If the broker has put its own timestamp on it, the record is not the row that we have.
+        boolean isAsSent = !metadata.hasTimestamp() || metadata.timestamp() == record.timestamp();
+        ackedOffsets.add(isAsSent ? metadata.offset() : -1);
       } else {
         ackedOffsets.fail(error);
       }
@@ -164,6 +166,11 @@ final class SegmentFeeder {
         callback.onCompletion(metadata, error);
       }
     };
+  }
+
+  /** Throws if a write may be missing from the changelog. */
+  void checkSends() {
+    ackedOffsets.checkSends();
   }
 
   /** The producer's commit has returned, or without transactions its flush. */
@@ -315,13 +322,15 @@ final class SegmentFeeder {
         }
         if (!transactional && !zombies.admits(record)) {
           holdIfOverwritten(start);
-        } else {
+        } else if (record.value() != null || RecordPacker.fits(layout.rowKey(record.key()))) {
+          // No row has a key that is too long, so its delete has nothing to do.
           var key = layout.rowKey(record.key());
           var value =
               stamped ? record.value() : RowLayout.stamp(record.timestamp(), record.value());
           long timestamp =
               partition.applyCeiling(record.offset(), layout.rowTimestamp(key, record.timestamp()));
           timeLimit.checkLogged(partition, record.offset(), timestamp);
+          checkSize(record.offset(), key, value);
           partition.put(key, value, timestamp);
           records.add(key, value, timestamp);
           partition.counters().replayedRecords.increment();
@@ -334,6 +343,17 @@ final class SegmentFeeder {
         releaseIfRelogged();
         noteActive();
       }
+    }
+  }
+
+  private void checkSize(long offset, byte[] key, byte[] value) {
+    try {
+      RecordPacker.check(key, value);
+    } catch (Failure failure) {
+      throw new Failure(
+          Kind.INVALID,
+          "in %s at offset %d, %s. Delete that key while the job runs on RocksDB, and switch once Kafka has removed the record: max.compaction.lag.ms makes that sooner"
+              .formatted(changelog, offset, failure.getMessage()));
     }
   }
 

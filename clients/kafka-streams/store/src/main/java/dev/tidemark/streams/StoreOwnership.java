@@ -70,7 +70,7 @@ final class StoreOwnership {
     this.spec = spec;
     this.context = context;
     this.changelog = changelog;
-    var name = spec.name() + spec.layout().ending;
+    var name = spec.layout().storeName(spec.name());
     var partition = Wire.Partition.newBuilder().setJob(context.applicationId()).setStore(name);
     id = partition.setTask(changelog.partition()).build();
     prefetcher = new Prefetcher(this, spec, false);

@@ -53,6 +53,11 @@ public final class StreamsProtocolConsumer
   }
 
   @Override
+  public void commitSync(Map<TopicPartition, OffsetAndMetadata> offsets) {
+    wrapped.commitSync(offsets);
+  }
+
+  @Override
   public void pause(Collection<TopicPartition> partitions) {
     wrapped.pause(partitions);
   }

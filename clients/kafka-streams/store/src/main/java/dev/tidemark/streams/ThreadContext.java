@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.Producer;
@@ -215,6 +216,21 @@ final class ThreadContext {
             ? new ProducerFencedException(why)
             : new TaskMigratedException(why);
       }
+    }
+  }
+
+  /**
+   * Without transactions, before the input's offsets are committed. The job's {@code
+   * ProductionExceptionHandler} may have told Streams to go on without a changelog record.
+   */
+  void checkSends() {
+    try {
+      feeders().forEach(SegmentFeeder::checkSends);
+    } catch (Failure failure) {
+      // Streams answers the second by giving its tasks up.
+      throw failure.isFatal()
+          ? new KafkaException(failure.getMessage())
+          : new CommitFailedException(failure.getMessage());
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.tidemark.streams;
 
+import static dev.tidemark.streams.Constants.CHECK_SETTINGS_MS;
 import static dev.tidemark.streams.Constants.VERIFY_EVERY_MS;
 
 import dev.tidemark.client.Client;
@@ -12,6 +13,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.apache.kafka.streams.Topology;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,6 +63,8 @@ final class WorkerContext implements AutoCloseable {
     rehearsed = (Topology) config.originals().get(TidemarkConfig.REHEARSED_TOPOLOGY);
     prefetchKeys = config.getConfiguredInstance(TidemarkConfig.PREFETCH_KEYS, PrefetchKeys.class);
     verifier.scheduleWithFixedDelay(this::verify, 0, VERIFY_EVERY_MS, TimeUnit.MILLISECONDS);
+    verifier.scheduleWithFixedDelay(
+        this::checkSettings, CHECK_SETTINGS_MS, CHECK_SETTINGS_MS, TimeUnit.MILLISECONDS);
   }
 
   private static Thread thread(Runnable task, String name) {
@@ -82,6 +86,22 @@ final class WorkerContext implements AutoCloseable {
             "Cannot compare {} with its changelog: {}", feeder.partition, failure.getMessage());
       } catch (RuntimeException e) {
         feeder.partition.fail(new Failure(Failure.Kind.REOPEN, "its audit failed: " + e));
+      }
+    }
+  }
+
+  /** Each open has checked them, but an operator can change them at any time. */
+  private void checkSettings() {
+    var byTopic = feeders.stream().collect(Collectors.groupingBy(it -> it.changelog.topic()));
+    for (var topic : byTopic.keySet()) {
+      try {
+        log.checkSettings(topic);
+      } catch (RuntimeException e) {
+        if (!(e instanceof Failure failure && failure.isFatal())) {
+          LOG.debug("Cannot check the settings of {}: {}", topic, e.toString());
+          return;
+        }
+        byTopic.get(topic).forEach(feeder -> feeder.partition.fail(failure));
       }
     }
   }

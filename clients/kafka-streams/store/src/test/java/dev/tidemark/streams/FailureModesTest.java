@@ -217,6 +217,20 @@ class FailureModesTest {
   }
 
   @Test
+  void theDeleteOfAKeyThatIsTooLongIsSkippedAndItsPutNamesItsOffset() {
+    store.close();
+    logElsewhere("k".repeat(17_000), null, true);
+    logElsewhere("k", "v", true);
+    assertEquals("v", another().start(newStore()).get("k"));
+
+    logElsewhere("k".repeat(17_000), "v", true);
+    var stopped = another();
+    stopped.start(newStore());
+    var reason = reason(stopped.threadContext::admitsInput);
+    assertTrue(reason.contains("at offset 4") && reason.contains("on RocksDB"), reason);
+  }
+
+  @Test
   void aTaskThatWasAStandbyInBetweenForgetsItsCache() {
     save("k", "mine");
     assertEquals("mine", store.get("k"));

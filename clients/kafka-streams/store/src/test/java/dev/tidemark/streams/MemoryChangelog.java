@@ -82,7 +82,8 @@ final class MemoryChangelog implements Changelogs {
                 Optional.empty());
         entries.add(new Entry(record, open));
         var metadata =
-            new RecordMetadata(new TopicPartition(sent.topic(), 0), record.offset(), 0, 0, 0, 0);
+            new RecordMetadata(
+                new TopicPartition(sent.topic(), 0), record.offset(), 0, sent.timestamp(), 0, 0);
         if (callback != null) {
           callback.onCompletion(metadata, null);
         }
