@@ -8,7 +8,9 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use tidemark_env::Instant;
 use tidemark_protocol::wire::{self, reply, request};
-use tidemark_protocol::{MAX_READS_PER_REQUEST, Name, Offset, PartitionId, Reason, check_key};
+use tidemark_protocol::{
+    MAX_READS_PER_REQUEST, Name, Offset, PartitionId, Reason, TARGET_MESSAGE_BYTES, check_key,
+};
 use tidemark_rpc::{CallError, Lane};
 
 use crate::client::Shared;
@@ -57,8 +59,7 @@ impl Reader {
                 format!("{} keys are over the limit of {MAX_READS_PER_REQUEST}", keys.len());
             return Err(Error::Invalid(message));
         }
-        let read = |keys: &[Bytes]| wire::StoreRead { keys: keys.to_vec(), ..Default::default() };
-        let (mut answer, view) = self.first(Lane::Quick, read(keys)).await?;
+        let (mut answer, view) = self.first(Lane::Quick, first_keys(keys)).await?;
         let mut values = Vec::with_capacity(keys.len());
         loop {
             let (found, left) = (answer.lookups.len(), keys.len() - values.len());
@@ -69,7 +70,7 @@ impl Reader {
             if found == left {
                 return Ok(At { offset: view.offset, value: values });
             }
-            answer = view.read(read(&keys[values.len()..])).await?;
+            answer = view.read(first_keys(&keys[values.len()..])).await?;
         }
     }
 
@@ -199,6 +200,17 @@ impl Drop for View {
         let unpin = async move { _ = nodes.call(&primary, lane, unpin, UNPIN_TIMEOUT).await };
         self.reader.router.env().detach(unpin);
     }
+}
+
+/// A read of the first of `keys`, as many as fit one request.
+fn first_keys(keys: &[Bytes]) -> wire::StoreRead {
+    let mut size_bytes = 0;
+    let fits = |key: &&Bytes| {
+        size_bytes += key.len();
+        size_bytes <= TARGET_MESSAGE_BYTES
+    };
+    let first: Vec<_> = keys.iter().take_while(fits).cloned().collect();
+    wire::StoreRead { more_keys: first.len() < keys.len(), keys: first, ..Default::default() }
 }
 
 fn only_answer(reply: reply::Body) -> Result<wire::Answer, Error> {

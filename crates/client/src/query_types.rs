@@ -1,7 +1,9 @@
 //! What can be asked, and what comes back.
 
 use bytes::Bytes;
-use tidemark_protocol::{Direction, Invalid, KeyRange, Page, QueryRef, RangeRef, check_key, wire};
+use tidemark_protocol::{
+    Direction, Invalid, KeyRange, Page, QueryRef, RangeRef, check_bound, wire,
+};
 
 use crate::Rows;
 
@@ -53,8 +55,8 @@ impl Range {
     }
 
     pub(crate) fn check(&self) -> Result<(), Invalid> {
-        check_key(&self.keys.start)?;
-        self.keys.end.as_deref().map_or(Ok(()), check_key)
+        check_bound(&self.keys.start)?;
+        self.keys.end.as_deref().map_or(Ok(()), check_bound)
     }
 
     /// What is left to read after `page`, of which `rows` rows counted toward the limit.

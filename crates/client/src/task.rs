@@ -8,7 +8,7 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use tidemark_env::Spawned;
 use tidemark_protocol::{
-    Epoch, Invalid, QueryRef, Record, TARGET_MESSAGE_BYTES, Timestamp, check_key,
+    Epoch, Invalid, QueryRef, Record, TARGET_MESSAGE_BYTES, Timestamp, check_bound, check_key,
 };
 use tokio::sync::{mpsc, oneshot};
 
@@ -221,9 +221,9 @@ impl Task {
 
     fn check(&self, query: QueryRef<'_>) -> Result<(), Invalid> {
         self.check_store(Store(query.store()))?;
-        check_key(query.key())?;
-        let QueryRef::Range(_, range) = query else { return Ok(()) };
-        range.keys.end.map_or(Ok(()), check_key)
+        let QueryRef::Range(_, range) = query else { return check_key(query.key()) };
+        check_bound(range.keys.start)?;
+        range.keys.end.map_or(Ok(()), check_bound)
     }
 
     fn check_store(&self, Store(store): Store) -> Result<(), Invalid> {

@@ -21,7 +21,7 @@ pub use crate::key_range::{Direction, KeyRange, KeyRangeRef, compare_keys};
 pub use crate::names::{ChangelogId, Name, PartitionId, TaskId};
 pub use crate::packed_read::{QueryRef, RangeRef, ResultRef};
 pub use crate::range_page::{Page, lay_over};
-pub use crate::records::{Record, Records, RecordsBuilder, Segment, check_key};
+pub use crate::records::{Record, Records, RecordsBuilder, Segment, check_bound, check_key};
 pub use crate::refusal::{Invalid, Reason, Refusal};
 pub use crate::store_settings::Settings;
 pub use crate::timestamp_ceiling::Ceiling;
@@ -48,3 +48,6 @@ pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 pub const MAX_ENTRIES_PER_MESSAGE: usize = 128 << 10;
 /// The most keys and ranges in one read, all its stores together.
 pub const MAX_READS_PER_REQUEST: usize = 4096;
+
+/// The most stores that one read may name, since each takes a view.
+pub const MAX_STORES_PER_READ: usize = 256;

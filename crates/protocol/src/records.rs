@@ -85,6 +85,12 @@ pub fn check_key(key: &[u8]) -> Result<(), Invalid> {
     check_length("key", key.len(), MAX_KEY_BYTES)
 }
 
+/// Refuses a range's bound that is too long. What comes right after a key is one byte longer than it.
+#[inline]
+pub fn check_bound(bound: &[u8]) -> Result<(), Invalid> {
+    check_length("bound", bound.len(), MAX_KEY_BYTES + 1)
+}
+
 #[inline]
 fn check_lengths(key: &[u8], value: &[u8]) -> Result<(), Invalid> {
     check_key(key)?;

@@ -240,3 +240,40 @@ async fn an_owner_that_reads_from_its_cache_after_a_drop_is_fenced_when_it_next_
     let mut task = world.open(&client, &[StoreSpec::new("store")]).await;
     assert_eq!(task.get(STORE, b"key").await, Ok(Some("later".into())));
 }
+
+#[tokio::test]
+async fn a_task_reads_from_more_stores_than_one_request_may_name() {
+    let world = World::start(1, "").await;
+    let client = Client::new(Config { cache_bytes: 0, ..world.config() });
+    let specs = Vec::from_iter((0..257).map(|store| StoreSpec::new(&format!("store-{store}"))));
+    let mut task = world.open(&client, &specs).await;
+    let queries = Vec::from_iter((0..specs.len()).map(|it| Query::Get(Store(it), "key".into())));
+    assert_eq!(task.read(&queries).await.unwrap(), vec![Answer::Get(None); specs.len()]);
+}
+
+#[tokio::test]
+async fn an_external_reader_gets_more_keys_than_fit_one_request_at_one_offset() {
+    let world = World::start(1, "").await;
+    let client = Client::new(world.config());
+    let mut task = world.open(&client, &[StoreSpec::new("long")]).await;
+    let keys = Vec::from_iter((0..MAX_READS_PER_REQUEST as u32).map(|seed| noise(seed, 4000)));
+    let mut write = async |number: u64| {
+        for key in [&keys[0], &keys[keys.len() - 1]] {
+            task.put(STORE, key, &number.to_be_bytes(), NOW).unwrap();
+        }
+        task.commit(number).await.unwrap();
+        task.offsets(STORE).committed
+    };
+    let reader = reader(&client, "long", write(0).await);
+    let writes = async {
+        for number in 1.. {
+            write(number).await;
+        }
+    };
+    let found = tokio::select! {
+        found = reader.multi_get(&keys) => found.unwrap().value,
+        () = writes => unreachable!("they have no end"),
+    };
+    assert_eq!((found.len(), found.iter().flatten().count()), (keys.len(), 2));
+    assert_eq!(found.first(), found.last());
+}

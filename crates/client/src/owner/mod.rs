@@ -13,6 +13,7 @@ mod sender;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
+use tidemark_env::Instant;
 use tidemark_protocol::{Ceiling, Epoch, Incarnation, Offset, PartitionId, Settings, wire};
 use tokio::sync::Notify;
 
@@ -56,6 +57,8 @@ pub(crate) struct State {
     /// The commits and aborts that the log has yet to answer.
     pub(crate) unanswered: usize,
     pub(crate) prefetched: Prefetched,
+    /// When the primary last refused a sender as busy.
+    busy_at: Instant,
     /// Once set, every call fails with it.
     failure: Option<Error>,
 }
@@ -75,7 +78,9 @@ impl Owner {
     ) -> Self {
         let (stores, partitions) = stores.into_iter().unzip();
         let prefetched = Prefetched::new(client.env.random());
-        let state = State { partitions, position, unanswered: 0, prefetched, failure: None };
+        let busy_at = Instant::default();
+        let state =
+            State { partitions, position, unanswered: 0, prefetched, busy_at, failure: None };
         Self {
             client,
             router,

@@ -15,6 +15,7 @@ mod round_trip;
 mod want;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidemark_protocol::QueryRef;
 
@@ -81,6 +82,8 @@ pub(crate) struct Read<'a> {
     done: Vec<Want<'a>>,
     /// These go along with the first request.
     ahead: Vec<ReadAhead>,
+    /// What prefetches that timed out have used up of the next round trip's timeout.
+    waited: Duration,
     /// How many queries it has begun to answer.
     pub(crate) queries: usize,
 }
@@ -137,7 +140,17 @@ impl<'a> Read<'a> {
         let prefetches =
             last_was_dropped || wants.len() >= LARGE_READ_QUERIES || !prefetched.is_empty();
         let has_announced = prefetched.has_announced();
-        Ok(Self { owner, answers, prefetches, has_announced, wants, done, ahead, queries: count })
+        Ok(Self {
+            owner,
+            answers,
+            prefetches,
+            has_announced,
+            wants,
+            done,
+            ahead,
+            waited: Duration::ZERO,
+            queries: count,
+        })
     }
 
     /// How many of the queries need a node.
@@ -202,7 +215,7 @@ impl<'a> Read<'a> {
         if self.page_needs_node() && self.owner.lock()?.prefetched.has(self.wants[0].packed()) {
             self.start_prefetches(&mut *self.owner.lock()?);
             let query = self.wants[0].packed();
-            self.owner.until(|state| !state.prefetched.is_on_its_way(query)).await?;
+            self.waited += self.wait(|state| !state.prefetched.is_on_its_way(query)).await?;
             self.take_arrived(&mut *self.owner.lock()?);
         }
         if self.page_needs_node() {
@@ -242,7 +255,9 @@ impl<'a> Read<'a> {
     async fn round_trip(&mut self) -> Result<(), Error> {
         let (ahead, count) = (std::mem::take(&mut self.ahead), self.wants.len());
         let asked = self.wants.iter().map(Want::query).chain(ahead.iter().map(ReadAhead::query));
-        let reply = Request::new(asked).send(self.owner, false).await?;
+        let timeout =
+            self.owner.client.config.timeout.saturating_sub(std::mem::take(&mut self.waited));
+        let reply = Request::new(asked).send(self.owner, false, timeout).await?;
         let partitions = &mut self.owner.lock()?.partitions;
         Partition::prepare_for_writes(partitions);
         let mut fetched = (0..).map(|number| reply.get(number));
@@ -269,13 +284,22 @@ impl<'a> Read<'a> {
                 0 => !wants.iter().any(|want| is_late(state, want)),
                 _ => !wants.iter().all(|want| is_late(state, want)),
             };
-            self.owner.until(has_come).await?;
+            self.waited += self.wait(has_come).await?;
             let state = &mut *self.owner.lock()?;
             if !wants.iter().all(|want| state.prefetched.has(want.packed())) {
                 self.take_arrived(state);
                 return Ok(());
             }
         }
+    }
+
+    /// Waits for prefetches. Gives how long that took if one has timed out, and otherwise zero.
+    async fn wait(&self, has_come: impl Fn(&State) -> bool) -> Result<Duration, Error> {
+        let env = &self.owner.client.env;
+        let (began, timeouts) = (env.now(), self.owner.lock()?.prefetched.timeouts);
+        self.owner.until(has_come).await?;
+        let has_timed_out = self.owner.lock()?.prefetched.timeouts > timeouts;
+        Ok(if has_timed_out { env.now() - began } else { Duration::ZERO })
     }
 
     fn start_prefetches(&mut self, state: &mut State) {

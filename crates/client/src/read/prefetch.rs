@@ -6,7 +6,6 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use smallvec::SmallVec;
@@ -18,6 +17,7 @@ use tidemark_protocol::{
 use super::announced::Announced;
 use super::round_trip::{Fetched, Reply, Request};
 use super::{ReadAhead, learn, packed_queries, unpack};
+use crate::Error;
 use crate::cache::{Cause, Miss};
 use crate::constants::{
     MAX_PREFETCHED_BYTES, MAX_PREFETCHED_QUERIES, MIN_REQUEST_RANGES, PREFETCH_EXPIRY,
@@ -39,6 +39,8 @@ pub(crate) struct Prefetched {
     announced: Announced,
     /// The most ranges in one request. A node would read for more, and then have no room for their pages.
     request_ranges: usize,
+    /// How many requests no node has answered within the timeout.
+    pub(super) timeouts: u64,
 }
 
 struct Entry {
@@ -64,10 +66,10 @@ pub(super) enum Purpose {
     Awaited,
 }
 
-/// A [`Fetched`] that shares its reply's bytes.
+/// A copy of a [`Fetched`]. A slice would keep all of its reply in memory, uncounted.
 struct Kept {
     offset: Offset,
-    rows: Bytes,
+    rows: Box<[u8]>,
     more: bool,
 }
 
@@ -88,6 +90,7 @@ impl Prefetched {
             next_expiry: Instant::default(),
             announced: Announced::default(),
             request_ranges: MAX_READS_PER_REQUEST,
+            timeouts: 0,
         }
     }
 
@@ -308,8 +311,10 @@ async fn fetch_all(owner: Arc<Owner>, mut queries: Vec<u8>, mut ahead: Vec<ReadA
         let ahead = Vec::from_iter(ahead.drain(..ahead.len().min(ranges)));
         let request =
             Request::new(QueryRef::all(&queries).chain(ahead.iter().map(ReadAhead::query)));
-        let reply = request.send(&owner, true).await.ok();
+        let reply = request.send(&owner, true, owner.client.config.timeout).await;
         queries = owner.update(|state| {
+            state.prefetched.timeouts += u64::from(matches!(reply, Err(Error::Retry(_))));
+            let reply = reply.ok();
             let mut again = deliver(state, &queries, &ahead, reply.as_ref());
             for (packed, _) in packed_queries(&later) {
                 state.prefetched.ask_again(packed, reply.is_some(), &mut again);
@@ -337,15 +342,15 @@ fn deliver(
 ) -> Vec<u8> {
     let (State { partitions, prefetched, .. }, mut again, mut count) = (state, Vec::new(), 0);
     for (packed, query) in packed_queries(queries) {
-        let fetched = reply.and_then(|reply| Some((reply, reply.get(count)?)));
+        let fetched = reply.and_then(|reply| reply.get(count));
         count += 1;
-        let Some((reply, fetched)) = fetched else {
+        let Some(fetched) = fetched else {
             prefetched.ask_again(packed, reply.is_some(), &mut again);
             continue;
         };
         learn(partitions, query, fetched, Cause::Read);
         let Fetched { offset, result: ResultRef { rows, more, .. } } = fetched;
-        let kept = Kept { offset, rows: reply.results.slice_ref(rows), more };
+        let kept = Kept { offset, rows: rows.into(), more };
         prefetched.deliver(packed, Some(kept));
     }
     if let Some(reply) = reply {

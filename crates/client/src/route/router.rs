@@ -1,6 +1,5 @@
 //! Finds one task's primary, and follows it when it moves.
 
-use std::pin::pin;
 use std::sync::Arc;
 
 use std::time::Duration;
@@ -82,13 +81,15 @@ impl Router {
         newer
     }
 
-    async fn refresh(&self) -> Result<(), CallError> {
-        let locate = async {
-            let primary = self.route().primary;
-            let route = self.nodes.locate(&self.task, primary.as_deref()).await;
-            route.map(|route| _ = self.learn(&route))
+    /// The search runs apart from its callers, since the first may not be polled while others wait.
+    async fn refresh(self: &Arc<Self>) -> Result<(), CallError> {
+        let router = self.clone();
+        let locate = async move {
+            let primary = router.route().primary;
+            let route = Box::pin(router.nodes.locate(&router.task, primary.as_deref())).await;
+            route.map(|route| _ = router.learn(&route))
         };
-        self.locating.run(pin!(locate)).await
+        self.locating.spawn(self.env(), locate).await.unwrap_or(Err(CallError::TimedOut))
     }
 
     /// Locates the task again without holding up the caller, unless that was done a moment ago.
@@ -111,7 +112,7 @@ impl Router {
     }
 
     /// Completes once the task's primary is no longer `primary`, looking from `quiet` on.
-    pub(crate) async fn moved(&self, primary: Option<&Arc<Node>>, quiet: Duration) {
+    pub(crate) async fn moved(self: &Arc<Self>, primary: Option<&Arc<Node>>, quiet: Duration) {
         self.env().sleep(quiet).await;
         loop {
             _ = self.refresh().await;
@@ -123,7 +124,7 @@ impl Router {
     }
 
     /// The primary, located first if none is known.
-    pub(crate) async fn primary(&self, limit: Duration) -> Result<Arc<Node>, CallError> {
+    pub(crate) async fn primary(self: &Arc<Self>, limit: Duration) -> Result<Arc<Node>, CallError> {
         if let Some(primary) = self.route().primary {
             return Ok(primary);
         }
@@ -134,7 +135,7 @@ impl Router {
 
     /// Sends one request to `primary`, once. Gives up after `limit`, or sooner if the task moves.
     pub(crate) async fn call(
-        &self,
+        self: &Arc<Self>,
         primary: &Arc<Node>,
         lane: Lane,
         body: request::Body,
@@ -152,7 +153,7 @@ impl Router {
     }
 
     /// Gets ready for another try after `error`: finds the primary if it may have moved, and waits.
-    pub(crate) async fn recover(&self, error: &CallError, backoff: &mut Backoff) {
+    pub(crate) async fn recover(self: &Arc<Self>, error: &CallError, backoff: &mut Backoff) {
         let may_have_moved = match error {
             CallError::Refused(refusal) if refusal.reason() == Reason::NotPrimary => {
                 if refusal.route.as_ref().is_some_and(|route| self.learn(route)) {
@@ -177,7 +178,7 @@ impl Router {
     /// Repeats `attempt`, which is told the time left, until it succeeds, is refused for good, or
     /// `timeout` runs out.
     pub(crate) async fn persist<T, F: Future<Output = Result<T, CallError>>>(
-        &self,
+        self: &Arc<Self>,
         timeout: Duration,
         if_busy: IfBusy,
         attempt: impl Fn(Duration) -> F,
@@ -207,7 +208,7 @@ impl Router {
 
     /// Sends a request to the primary until it is answered, is refused for good, or `timeout` runs out.
     pub(crate) async fn request(
-        &self,
+        self: &Arc<Self>,
         body: request::Body,
         timeout: Duration,
         if_busy: IfBusy,

@@ -1,8 +1,10 @@
 //! The owner's side of the protocol, against a log and nodes that misbehave on cue, in virtual time.
 
 mod counted_timers;
+mod limits;
 mod log;
 mod nodes;
+mod waits;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -166,6 +166,7 @@ impl NodeUnderTest {
                 limit: random.u32(..4),
             }],
             pin: random.bool(),
+            more_keys: false,
             view: if random.u32(..8) == 0 { self.view } else { 0 },
             stream_time_ms: random.u64(..) >> random.u32(..64),
         }

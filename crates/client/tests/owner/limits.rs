@@ -1,0 +1,55 @@
+//! The sizes of what a task asks for, and of what it keeps.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidemark_client::{Direction, Error, Query, Range};
+use tidemark_protocol::wire::{self, reply};
+use tidemark_protocol::{MAX_KEY_BYTES, ResultRef};
+
+use crate::nodes::{Cue, FIRST};
+use crate::{STORE, World, get, is_read, once, save};
+
+#[tokio::test(start_paused = true)]
+async fn a_range_goes_on_after_a_key_of_the_largest_size() {
+    let world = World::new(|config| config.cache_bytes = 1 << 20);
+    let (mut task, longest) = (world.open().await.unwrap(), "a".repeat(MAX_KEY_BYTES));
+    save(&mut task, &longest, "1").await;
+    save(&mut task, "b", "2").await;
+    task.flush().await.unwrap();
+    let mut task = world.open().await.unwrap();
+    let keys = Range::all().keys.after(longest.as_bytes(), Direction::Forward);
+    let rest = task.range(STORE, Range { keys: keys.clone(), ..Range::all() }).await.unwrap();
+    assert_eq!(Vec::from_iter(rest.iter().map(|row| &row.value)), ["2"]);
+    let too_long = task.get(STORE, &keys.start).await;
+    assert!(matches!(too_long, Err(Error::Invalid(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_prefetched_answer_does_not_keep_the_rest_of_its_reply() {
+    struct Buffer(Arc<[u8]>);
+    impl AsRef<[u8]> for Buffer {
+        fn as_ref(&self) -> &[u8] {
+            &self.0
+        }
+    }
+    let world = World::new(|_| {});
+    let (mut task, mut results) = (world.open().await.unwrap(), Vec::new());
+    for (query, key) in [&b"read"[..], b"unread"].into_iter().enumerate() {
+        let row =
+            tidemark_protocol::Record { key, value: Some(key), timestamp: Default::default() };
+        ResultRef::pack_row(query, row, &mut results);
+    }
+    let buffer = Arc::<[u8]>::from(results);
+    let answers = wire::Answers {
+        stores: vec![wire::Answer::default()],
+        results: Bytes::from_owner(Buffer(buffer.clone())),
+        ..Default::default()
+    };
+    world.nodes.script(once(is_read, Cue::Reply(reply::Body::Answers(answers))));
+    task.prefetch(&["read", "unread"].map(|key| Query::Get(STORE, key.into())));
+    assert_eq!(get(&mut task, "read").await.unwrap(), "read");
+    assert_eq!(Arc::strong_count(&buffer), 1);
+    assert_eq!(get(&mut task, "unread").await.unwrap(), "unread");
+    assert_eq!(world.nodes.reads(FIRST), 1);
+}

@@ -1,0 +1,72 @@
+//! How long calls wait: as `Config::timeout` says, and never for another call.
+
+use std::time::Duration;
+
+use tidemark_client::{Error, Query};
+use tidemark_protocol::wire::reply;
+use tidemark_protocol::wire::request::Body;
+use tidemark_protocol::{PartitionId, Reason, Refusal};
+
+use crate::nodes::{Cue, FIRST};
+use crate::{STORE, World, is_read, save};
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+/// As when a task's loop has the call in one branch of a `select!`, and is busy in another.
+#[tokio::test(start_paused = true)]
+async fn a_call_that_is_not_being_polled_keeps_no_task_from_its_new_primary() {
+    for polled_ms in (100..1000).step_by(10) {
+        let (world, partition) = (World::new(|_| {}), PartitionId::new("job", "store", 0).unwrap());
+        let mut task = world.open().await.unwrap();
+        let answer = || Cue::ReplyLate(Duration::from_millis(20));
+        world.nodes.script(move |node, _| if node == FIRST { Cue::Ignore } else { answer() });
+        world.nodes.take_over();
+        let mut call = Box::pin(world.client.describe(&partition));
+        _ = world.env.timeout(Duration::from_millis(polled_ms), &mut call).await;
+        save(&mut task, "key", "value").await;
+        assert_eq!(world.env.timeout(HOUR, task.flush()).await, Ok(Ok(())), "at {polled_ms} ms");
+    }
+}
+
+/// Opens an empty store on a log that is longer than the tail, whose segments are refused for an hour.
+async fn replay_through(reason: Reason) -> Result<(), Error> {
+    let world = World::new(|config| config.tail_bytes = 10_000);
+    let mut task = world.open().await.unwrap();
+    for number in 0..100 {
+        save(&mut task, &number.to_string(), &"v".repeat(1000)).await;
+    }
+    drop(task);
+    *world.nodes.state.lock() = Default::default();
+    let (env, until) = (world.env.clone(), world.env.now() + HOUR);
+    world.nodes.script(move |_, body| match body {
+        Body::Append(_) if env.now() < until => {
+            Cue::Reply(reply::Body::Refusal(Refusal::new(reason, "")))
+        }
+        _ => Cue::Serve,
+    });
+    world.open().await.map(drop)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replay_outwaits_its_timeout_only_while_the_node_says_that_it_is_busy() {
+    assert_eq!(replay_through(Reason::Busy).await, Ok(()));
+    assert!(matches!(replay_through(Reason::Unavailable).await, Err(Error::Retry(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_that_no_live_node_answers_gives_up_after_its_timeout() {
+    for (seconds, is_prefetched) in [(1, false), (7, false), (1, true), (30, true)] {
+        let timeout = Duration::from_secs(seconds);
+        let world = World::new(|config| config.timeout = timeout);
+        let mut task = world.open().await.unwrap();
+        world.nodes.script(|_, body| if is_read(body) { Cue::Ignore } else { Cue::Serve });
+        if is_prefetched {
+            task.prefetch(&[Query::Get(STORE, "key".into())]);
+            world.env.sleep(timeout / 4).await;
+        }
+        let began = world.env.now();
+        assert!(matches!(task.get(STORE, b"key").await, Err(Error::Retry(_))));
+        let late = (world.env.now() - began).abs_diff(timeout);
+        assert!(late < timeout / 20, "off {timeout:?} by {late:?}; prefetched: {is_prefetched}");
+    }
+}
