@@ -17,6 +17,7 @@ use crate::constants::{
     SAVES_PER_CHECKPOINT_LIFETIME,
 };
 use crate::import_checkpoint::ImportCheckpoint;
+use crate::store_format::settings_to_resume;
 
 /// How an import ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -209,6 +210,7 @@ impl Importer {
             if store.owned {
                 return Ok(None);
             }
+            let settings = settings_to_resume(settings, store.settings.map(Settings::from));
             let fits =
                 store.changelog_id == extent.id.bytes() && store.settings == Some(settings.into());
             let own_ceiling = store.ceiling.map(|own| Timestamp(own.max_timestamp_ms));

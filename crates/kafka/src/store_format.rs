@@ -9,7 +9,8 @@ use tidemark_protocol::{Invalid, Name, Prefix, Record, Settings, Timestamp};
 const TIME_BYTES: usize = 8;
 /// Milliseconds since 1970 stay below this for some thousand years.
 const MAX_LIKELY_TIME: i64 = 1 << 47;
-const MIN_SESSION_SLACK_MS: u64 = 60_000;
+/// Kafka's own stores drop expired rows in segments of half their retention, or this if it is more.
+const MIN_SEGMENT_MS: u64 = 60_000;
 
 /// What wrote a changelog.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,15 +65,11 @@ impl StoreFormat {
 
     /// What the Java client would give a new store with this retention. `None`: rows never expire.
     pub(crate) fn settings(self, retention: Option<Duration>) -> Settings {
-        let with_slack = |ms: u64| match self {
-            Self::Session => ms.saturating_add((ms / 2).max(MIN_SESSION_SLACK_MS)),
-            _ => ms.saturating_add(1),
-        };
         let retention_ms = retention.and_then(|time| time.as_millis().try_into().ok());
         match self.key_suffix_bytes() {
             0 => Settings::default(),
             _ => Settings {
-                retention_ms: retention_ms.map_or(0, with_slack),
+                retention_ms: retention_ms.map_or(0, with_segment),
                 prefix: Prefix::Escaped,
             },
         }
@@ -153,6 +150,20 @@ impl fmt::Display for StoreFormat {
     }
 }
 
+fn with_segment(retention_ms: u64) -> u64 {
+    retention_ms.saturating_add((retention_ms / 2).max(MIN_SEGMENT_MS))
+}
+
+/// The settings with which an import goes on in a store that has `found`. Earlier builds kept
+/// windows for only 1 ms beyond their retention, which is no reason to start over.
+pub(crate) fn settings_to_resume(wanted: Settings, found: Option<Settings>) -> Settings {
+    let today = |found: &Settings| {
+        let retention_ms = with_segment(found.retention_ms.checked_sub(1)?);
+        Some(Settings { retention_ms, ..*found })
+    };
+    found.filter(|found| today(found) == Some(wanted)).unwrap_or(wanted)
+}
+
 fn timestamp(time: i64) -> Timestamp {
     Timestamp(time.try_into().unwrap_or(0))
 }
@@ -219,5 +230,16 @@ mod tests {
             [StoreFormat::Window, StoreFormat::Session]
         );
         assert_eq!(StoreFormat::candidates_for(&[key(&[&now, &now]), key(&[])]), []);
+    }
+
+    #[test]
+    fn an_import_goes_on_in_a_window_store_of_an_earlier_build() {
+        let wanted = StoreFormat::Window.settings(Some(Duration::from_secs(600)));
+        let kept_for = |retention_ms| Settings { retention_ms, ..wanted };
+        assert_eq!(wanted, kept_for(900_000));
+        assert_eq!(settings_to_resume(wanted, Some(kept_for(600_001))), kept_for(600_001));
+        for other in [None, Some(kept_for(0)), Some(kept_for(500_001))] {
+            assert_eq!(settings_to_resume(wanted, other), wanted);
+        }
     }
 }

@@ -61,7 +61,7 @@ pub async fn each_kind_is_found_filled_verified_and_rebuilt(world: &World) {
     let tally = json!({"filled": 1, "owned": 0, "failed": 0});
     assert_eq!(world.json("import kinds --store cards").await, [filled, tally]);
     for (store, retention_ms, rows) in
-        [("seen.window", 3_600_001, 2), ("visits.session", 5_400_000, 3)]
+        [("seen.window", 5_400_000, 2), ("visits.session", 5_400_000, 3)]
     {
         let settings = world.client.describe(&partition("kinds", store)).await.unwrap().settings;
         assert_eq!(settings, Some(Settings { retention_ms, prefix: Prefix::Escaped }.into()));

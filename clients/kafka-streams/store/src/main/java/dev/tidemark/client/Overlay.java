@@ -30,7 +30,7 @@ final class Overlay {
   private static final int ARRAY_BYTES = 20;
 
   private final boolean escaped;
-  private final long retentionMs;
+  final long retentionMs;
 
   /** Hashed by prefix. */
   private final WriteLog log = new WriteLog();

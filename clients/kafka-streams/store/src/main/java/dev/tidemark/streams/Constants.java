@@ -132,6 +132,11 @@ final class Constants {
   /** Requests leave during a round, after this many records have missed something. */
   static final int REHEARSED_PER_PREFETCH = 256;
 
+  // Scans of many keys below a record cache
+
+  /** A scan keeps about this much of its rows to put them in order, and as much of one key's. */
+  static final long REORDERED_BYTES = 1 << 20;
+
   // Windows that are emitted as they close
 
   /** The indexes by time share 1/4 of the worker's memory. */

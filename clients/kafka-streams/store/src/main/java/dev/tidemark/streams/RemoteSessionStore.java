@@ -1,5 +1,6 @@
 package dev.tidemark.streams;
 
+import dev.tidemark.client.Failure;
 import dev.tidemark.client.RowIterator;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.utils.Bytes;
@@ -22,7 +23,7 @@ final class RemoteSessionStore extends RemoteTimedStore implements SessionStore<
 
   @Override
   public void remove(Windowed<Bytes> key) {
-    write(rowKey(key), null);
+    remove(rowKey(key), key.window().end());
   }
 
   private static byte[] rowKey(Windowed<Bytes> key) {
@@ -66,7 +67,16 @@ final class RemoteSessionStore extends RemoteTimedStore implements SessionStore<
   @Override
   public KeyValueIterator<Windowed<Bytes>, byte[]> findSessions(long earliestEnd, long latestEnd) {
     long kept = expired() / spec.segmentMs() * spec.segmentMs();
-    return entries(rowsByTime(Math.max(0, Math.max(earliestEnd, kept)), latestEnd), Long.MAX_VALUE);
+    long from = Math.max(0, Math.max(earliestEnd, kept));
+    if (!isTask()) {
+      return entries(rows(null, null, from, latestEnd, false), Long.MAX_VALUE);
+    }
+    // The open has checked this only if the DSL made the supplier.
+    if (!spec.keepsSegment(feeder().partition.retentionMs())) {
+      var why = "it was made for a shorter retention, and would lose sessions as they close";
+      throw ownership().readFailed(new Failure(Failure.Kind.CORRUPT, why));
+    }
+    return entries(rowsByTime(from, latestEnd), Long.MAX_VALUE);
   }
 
   @Override

@@ -1,12 +1,11 @@
 package dev.tidemark.streams;
 
 import dev.tidemark.client.Range;
-import dev.tidemark.client.Row;
 import dev.tidemark.client.RowIterator;
 import dev.tidemark.client.RowReader;
-import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import org.apache.kafka.common.metrics.Sensor;
 import org.apache.kafka.common.utils.Bytes;
 import org.apache.kafka.streams.processor.StateStore;
@@ -16,7 +15,11 @@ import org.apache.kafka.streams.processor.internals.metrics.TaskMetrics;
 
 /** What window and session stores have in common: rows by key and then time, which expire. */
 abstract class RemoteTimedStore extends RemoteStore {
+  private final DslCalls dslCalls = new DslCalls();
   private Sensor dropped;
+
+  /** The highest time that the task has written here since it was made. */
+  private long observed = -1;
 
   /** Null until the task reads rows by their times. */
   private TimeIndex index;
@@ -33,20 +36,37 @@ abstract class RemoteTimedStore extends RemoteStore {
     super.init(context, root);
   }
 
-  /** Kafka's stores show no row of this time or earlier. */
+  /** Whether the caller is the task, and the store is one of the DSL's operators'. */
+  final boolean isOperator() {
+    return isTask() && dslCalls.isSeen(context.currentNode());
+  }
+
+  /**
+   * Kafka's stores show no row of this time or earlier.
+   *
+   * <p>The DSL's operators forget their stream time at a restart, and then take records for windows
+   * that had closed. RocksDB forgets its own too, so that those are added to what the windows had.
+   */
   final long expired() {
-    return read(RowReader::streamTime) - spec.retentionMs();
+    return (isOperator() ? observed : read(RowReader::streamTime)) - spec.retentionMs();
   }
 
   /** A row that has expired already is logged, so it is written too. No read shows it. */
   final void write(byte[] rowKey, byte[] value, long time) {
     write(rowKey, value);
+    observed = Math.max(observed, time);
     if (index != null && value != null) {
       index.add(rowKey);
     }
     if (time < expired()) {
       dropped.record();
     }
+  }
+
+  /** Like a write of null, but never counted as a dropped record. */
+  final void remove(byte[] rowKey, long time) {
+    write(rowKey, null);
+    observed = Math.max(observed, time);
   }
 
   /**
@@ -87,25 +107,24 @@ abstract class RemoteTimedStore extends RemoteStore {
     var rows =
         scan(range, reverse)
             .filter(row -> layout.time(row.key) >= from && layout.time(row.key) <= to);
-    return cached
-        ? new ChangelogOrderIterator(
-            rows, layout, reverse, Math.min(to, read(RowReader::latestTimestamp)))
-        : rows;
-  }
-
-  /** All rows of these times, in the order of {@link RowLayout#timeOrder}. */
-  final RowIterator rowsByTime(long from, long to) {
-    if (!isTask() || cached) {
-      var order = Comparator.comparing((Row row) -> row.key, spec.layout().timeOrder());
-      return sorted(rows(null, null, from, to, false), order);
+    if (!cached) {
+      return rows;
     }
-    return read(rows -> index(from).rows(from, to));
+    Function<byte[], RowIterator> rowsOfKey =
+        key -> {
+          var ofKey = new Range(RowLayout.bound(key, from), RowLayout.bound(key, to + 1));
+          // It is a prefix of one in the range, so it can only lie before that.
+          return Arrays.compareUnsigned(ofKey.start(), range.start()) < 0
+              ? RowIterator.of(List.of())
+              : scan(ofKey, reverse);
+        };
+    long latest = Math.min(to, read(RowReader::latestTimestamp));
+    return new ChangelogOrderIterator(rows, rowsOfKey, layout, reverse, latest);
   }
 
-  /** The same below a record cache, in the order that it merges by. */
-  final RowIterator rowsByTimeForCache(long from, long to) {
-    var indexed = isTask() ? read(rows -> index(from).rowsInChangelogOrder(from, to)) : null;
-    return indexed != null ? indexed : rows(null, null, from, to, false);
+  /** For the task: all rows of these times, in the order of {@link RowLayout#timeOrder}. */
+  final RowIterator rowsByTime(long from, long to) {
+    return read(rows -> index(from).rows(from, to));
   }
 
   private TimeIndex index(long from) {
@@ -114,14 +133,5 @@ abstract class RemoteTimedStore extends RemoteStore {
       index = new TimeIndex(partition, spec, ownership().threadContext.worker, from);
     }
     return index;
-  }
-
-  final RowIterator sorted(RowIterator rows, Comparator<Row> order) {
-    var all = new ArrayList<Row>();
-    try (rows) {
-      read(partition -> all.addAll(rows.toList()));
-    }
-    all.sort(order);
-    return RowIterator.of(all);
   }
 }

@@ -10,6 +10,7 @@ import org.apache.kafka.streams.state.SessionStore;
 import org.apache.kafka.streams.state.Stores;
 import org.apache.kafka.streams.state.WindowBytesStoreSupplier;
 import org.apache.kafka.streams.state.WindowStore;
+import org.apache.kafka.streams.state.internals.RocksDbTimeOrderedSessionBytesStoreSupplier;
 
 /**
  * Suppliers of stores that live in Tidemark. Each takes the place of the method of the same name in
@@ -77,12 +78,13 @@ public final class TidemarkStores {
   static WindowBytesStoreSupplier windows(
       WindowBytesStoreSupplier stock, boolean timestamped, boolean emitsFinal) {
     var spec = spec(stock.name(), RowLayout.WINDOW, timestamped, stock.retentionPeriod());
-    return new WindowSupplier(spec, stock, emitsFinal);
+    return new WindowSupplier(spec.withEmitsFinal(emitsFinal), stock);
   }
 
   static SessionBytesStoreSupplier sessions(SessionBytesStoreSupplier stock) {
     var spec = spec(stock.name(), RowLayout.SESSION, false, stock.retentionPeriod());
-    return new SessionSupplier(spec, stock);
+    boolean emitsFinal = stock instanceof RocksDbTimeOrderedSessionBytesStoreSupplier;
+    return new SessionSupplier(spec.withEmitsFinal(emitsFinal), stock);
   }
 
   private static StoreSpec spec(
@@ -113,7 +115,7 @@ public final class TidemarkStores {
     }
   }
 
-  private record WindowSupplier(StoreSpec spec, WindowBytesStoreSupplier stock, boolean emitsFinal)
+  private record WindowSupplier(StoreSpec spec, WindowBytesStoreSupplier stock)
       implements WindowBytesStoreSupplier {
     @Override
     public String name() {
@@ -124,7 +126,7 @@ public final class TidemarkStores {
     public WindowStore<Bytes, byte[]> get() {
       return LocalFallbackStore.of(
           WindowStore.class,
-          () -> new RemoteWindowStore(spec, windowSize(), retainDuplicates(), emitsFinal),
+          () -> new RemoteWindowStore(spec, windowSize(), retainDuplicates()),
           stock);
     }
 

@@ -9,7 +9,6 @@ import dev.tidemark.client.Range;
 import dev.tidemark.client.Row;
 import dev.tidemark.client.RowIterator;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -107,32 +106,6 @@ final class TimeIndex {
     return RowIterator.concat(() -> nextRows(Math.min(latest, Long.MAX_VALUE - 1)));
   }
 
-  /**
-   * The same in the order of their changelog keys, which Streams' record cache needs. Null if those
-   * keys do not all fit the index.
-   */
-  RowIterator rowsInChangelogOrder(long earliest, long latest) {
-    long end = Math.min(latest, Long.MAX_VALUE - 1);
-    advance(earliest);
-    // One start is read as well by the caller's scan.
-    if (!hasKeys(end) && !due(end).isInKeyOrder()) {
-      fill();
-    }
-    if (!hasKeys(end)) {
-      advance(end + 1);
-      return null;
-    }
-    var keys = new TreeMap<byte[], byte[]>(Arrays::compareUnsigned);
-    takeKeys(end, Integer.MAX_VALUE).forEach(key -> keys.put(layout.loggedKey(key), key));
-    return partition.getAll(List.copyOf(keys.values()));
-  }
-
-  private boolean hasKeys(long latest) {
-    return buckets.values().stream()
-        .takeWhile(bucket -> Math.max(from, bucket.earliest) <= latest)
-        .allMatch(TimeBucket::hasKeys);
-  }
-
   private void advance(long time) {
     from = time;
     while (!buckets.isEmpty() && buckets.firstEntry().getValue().latest < time) {
@@ -153,7 +126,7 @@ final class TimeIndex {
       isReading = false;
       return null;
     } else if (bucket.hasKeys()) {
-      return partition.getAll(takeKeys(latest, KEYS_PER_LOOKUP));
+      return partition.getAll(takeKeys(latest));
     } else if (bucket.isInKeyOrder()) {
       advance(bucket.latest + 1);
       return RowIterator.concat(pagesOf(bucket.latest));
@@ -165,11 +138,11 @@ final class TimeIndex {
     return nextRows(latest);
   }
 
-  /** Of as many buckets as have {@code enough}. */
-  private List<byte[]> takeKeys(long latest, int enough) {
+  /** Of as many buckets as have enough for one lookup. */
+  private List<byte[]> takeKeys(long latest) {
     var keys = new ArrayList<byte[]>();
     for (var bucket = due(latest);
-        bucket != null && bucket.hasKeys() && keys.size() < enough;
+        bucket != null && bucket.hasKeys() && keys.size() < KEYS_PER_LOOKUP;
         bucket = due(latest)) {
       long end = Math.min(latest, bucket.latest);
       for (var key : bucket.sortedKeys()) {

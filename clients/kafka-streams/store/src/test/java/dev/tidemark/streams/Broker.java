@@ -85,6 +85,10 @@ final class Broker {
     var wanted = Arrays.stream(topics).map(topic -> new NewTopic(topic, partitions, (short) 1));
     var created = ADMIN.createTopics(wanted.toList()).all();
     DevCluster.await("the topics", () -> created.get() == null);
+    // The controller answers before the broker knows of them, and a job would die of that.
+    DevCluster.await(
+        "the broker's metadata",
+        () -> ADMIN.listTopics().names().get().containsAll(List.of(topics)));
   }
 
   /** Of a topic, or with the name "" of the broker. */

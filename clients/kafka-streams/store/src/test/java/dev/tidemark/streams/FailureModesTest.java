@@ -324,7 +324,7 @@ class FailureModesTest {
     threads.addAll(List.of(first, second, restored));
     var windows = first.start(builder.build());
     windows.put("k", "a", 5);
-    windows.put("k", null, 5);
+    windows.put("other", "x", 5);
     windows.put("k", "b", 5);
     first.commit();
     var moved = second.start(builder.build());

@@ -136,11 +136,7 @@ class TimeIndexTest {
         long from = random.nextInt(10) == 0 ? emitted / 2 : emitted;
         var rows = model.subMap(new Key(from, 0, ""), new Key(now - LAG_MS + 1, 0, ""));
         var expected =
-            rows.entrySet().stream()
-                // The cache goes by key. These sort as their changelog keys do.
-                .sorted(Comparator.comparing(it -> isCached ? it.getKey().name : ""))
-                .map(it -> it.getKey().name + "=" + it.getValue())
-                .toList();
+            rows.entrySet().stream().map(it -> it.getKey().name + "=" + it.getValue()).toList();
         assertEquals(expected, list(store.between(from, now - LAG_MS)), "at " + now);
         emitted = now - LAG_MS + 1;
       }

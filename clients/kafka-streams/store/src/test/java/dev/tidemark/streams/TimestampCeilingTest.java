@@ -110,7 +110,9 @@ class TimestampCeilingTest {
     assertEquals(0, new ProcessBuilder(drop).start().waitFor());
     try (var instance = onTidemark()) {
       assertEquals("a b bad c d", keysAfter(instance, "d", now + 60_000));
-      assertEquals("b c d e", keysAfter(instance, "e", now + 360_000));
+      // Its time is in the future, so it goes only when the nodes drop it, after 15 minutes.
+      assertEquals("b bad c d e", keysAfter(instance, "e", now + 599_999));
+      assertEquals("d e f", keysAfter(instance, "f", now + 600_000));
       run("verify " + job, 0, "1 agree with the log");
     }
   }
