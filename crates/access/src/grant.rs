@@ -76,7 +76,9 @@ fn need(request: &request::Body) -> Need<'_> {
         Body::Append(append) => over(Write, &append.partition),
         Body::Watch(watch) => over(Write, &watch.partition),
         // A token that may import into a partition may also restart that import.
-        Body::DropStore(drop) if drop.unless_owned => over(Write, &drop.partition),
+        Body::DropStore(drop) if drop.unless_owned && drop.owner_epoch.is_none() => {
+            over(Write, &drop.partition)
+        }
         Body::DropStore(drop) => over(Admin, &drop.partition),
         Body::Verify(verify) => over(Admin, &verify.partition),
         // It reaches only the views of the caller's own stream.

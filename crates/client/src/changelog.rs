@@ -1,9 +1,13 @@
 //! What a task needs from its log.
 
+use std::time::Duration;
+
 use async_trait::async_trait;
 use tidemark_protocol::{
     ChangelogId, LogEpoch, Name, Offset, PartitionId, Records, Segment, Settings, TaskId, Timestamp,
 };
+
+use crate::Checkpoint;
 
 /// A transactional log with Kafka's meaning. It is the store's write-ahead log.
 #[async_trait]
@@ -43,6 +47,25 @@ pub trait Changelog: Send + Sync + 'static {
         Ok(settings.retention_ms != 0 || self.key_time(partition).await?.is_some())
     }
 
+    /// For how long the log keeps a delete, if it has log compaction that does not show in its
+    /// [`Extent`]. Such a log must also keep a [`Checkpoint`] for each partition.
+    async fn delete_retention(
+        &self,
+        _partition: &PartitionId,
+    ) -> Result<Option<Duration>, LogError> {
+        Ok(None)
+    }
+
+    /// The last one that was saved, by whomever.
+    async fn checkpoint(&self, _partition: &PartitionId) -> Result<Option<Checkpoint>, LogError> {
+        Ok(None)
+    }
+
+    /// Replaces the partition's checkpoint.
+    async fn save_checkpoint(&self, _: &PartitionId, _: Checkpoint) -> Result<(), LogError> {
+        Ok(())
+    }
+
     /// The committed records from `from` on, up to about `max_bytes`. The segment starts at `from`,
     /// and ends no later than `until` or the oldest open transaction. It may end inside a committed
     /// transaction. If it could not go beyond `from`, there is nothing more to read yet.
@@ -78,8 +101,9 @@ pub struct Extent {
     /// Every record from here on that still matters is in the log, deletes included. State at a
     /// lower offset cannot be brought up to date.
     pub intact_from: Offset,
-    /// Where a replay into an empty store begins, if that still gives the whole state: 0 for a log
-    /// that has lost nothing, and its start for one that has only been compacted or expired.
+    /// Where a replay into an empty store begins, if it may: 0 for a log that has lost nothing, and
+    /// its start for one whose old records are meant to expire. A store may then have rows that the
+    /// log has lost: see [`Client::check_coverage`](crate::Client::check_coverage).
     pub replay_from: Option<Offset>,
     /// The end of what is decided: the start of the oldest open transaction, or else the log's end.
     pub end: Offset,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidemark_env::{Env, Spawned};
 use tidemark_protocol::wire::{self, reply, request};
-use tidemark_protocol::{Ceiling, Offset, PartitionId, TaskId};
+use tidemark_protocol::{Ceiling, Epoch, Offset, PartitionId, TaskId};
 use tidemark_rpc::{CallError, Frames, Lane, Network};
 
 use crate::cache::Budget;
@@ -74,11 +74,33 @@ impl Shared {
         ceiling: Option<Ceiling>,
     ) -> Result<(), Error> {
         let (id, ceiling) = (Some(partition.to_wire()), ceiling.map(Ceiling::into));
-        let drop = wire::DropStore { partition: id, incarnation, unless_owned, ceiling };
+        let drop = wire::DropStore {
+            partition: id,
+            incarnation,
+            unless_owned,
+            ceiling,
+            owner_epoch: None,
+        };
         let router = self.router(&partition.task);
         router
             .request(request::Body::DropStore(drop), self.config.timeout, IfBusy::TimeOut)
             .await?;
+        Ok(())
+    }
+
+    /// Drops a partition unless another owner has opened it since `epoch`.
+    pub(crate) async fn drop_as_owner(&self, id: &PartitionId, epoch: Epoch) -> Result<(), Error> {
+        let (partition, owner_epoch) = (Some(id.to_wire()), Some(epoch.0));
+        let drop = wire::DropStore { partition, owner_epoch, ..Default::default() };
+        let router = self.router(&id.task);
+        router
+            .request(request::Body::DropStore(drop), self.config.timeout, IfBusy::TimeOut)
+            .await?;
+        if self.describe(id).await?.epoch == epoch.0 {
+            return Err(Error::Invalid(
+                "its node is of a version that lets no owner drop it".into(),
+            ));
+        }
         Ok(())
     }
 
@@ -115,7 +137,7 @@ impl Client {
         log: Arc<dyn Changelog>,
         stores: &[StoreSpec],
     ) -> Result<Task, Error> {
-        open(&self.0, task, &*log, stores).await
+        open(&self.0, task, log, stores).await
     }
 
     /// Reads a partition from outside, at offset `at_least` or later, waiting up to `wait` for it.

@@ -35,6 +35,8 @@ pub struct Reader {
     router: Arc<Router>,
     store: Name,
     at_least: Offset,
+    /// 0, unless it reads as an owner does.
+    incarnation: u64,
     wait: Duration,
     timeout: Duration,
 }
@@ -42,7 +44,12 @@ pub struct Reader {
 impl Reader {
     pub(crate) fn new(client: &Shared, id: PartitionId, at_least: Offset, wait: Duration) -> Self {
         let (router, timeout) = (client.router(&id.task), client.config.timeout);
-        Self { router, store: id.store, at_least, wait, timeout }
+        Self { router, store: id.store, at_least, incarnation: 0, wait, timeout }
+    }
+
+    /// Reads durable state, as an owner does. So it also sees a store that is only half filled.
+    pub(crate) fn of_incarnation(self, incarnation: u64) -> Self {
+        Self { incarnation, ..self }
     }
 
     /// One value.
@@ -106,6 +113,7 @@ impl Reader {
 
     fn request(&self, read: wire::StoreRead, wait: Duration) -> request::Body {
         let (task, store) = (&self.router.task, self.store.as_str().into());
+        let read = wire::StoreRead { incarnation: self.incarnation, ..read };
         request::Body::Read(wire::Read {
             packed: true,
             queries: Bytes::new(),

@@ -8,13 +8,15 @@
 //! - `cache`: the ranges of keys that a task knows, and need not ask a node for. No I/O.
 //! - `route`: where tasks live, and which nodes answer.
 //! - `future_timestamps`: refuses those that are far ahead of the clock, in writes and in the log.
+//! - `checkpoint`: whether a store that is behind may lack a delete that its log has forgotten. No I/O.
 //! - `assignor`: which worker should run which task, so that it reads from few nodes. No I/O.
-//! - `admin`: importing, rebuilding and verifying a partition.
+//! - `admin`: importing, rebuilding and verifying a partition, and whether its log covers it.
 
 mod admin;
 mod assignor;
 mod cache;
 mod changelog;
+mod checkpoint;
 mod client;
 mod config;
 mod constants;
@@ -39,6 +41,7 @@ pub use tidemark_protocol::{
 pub use crate::admin::{Import, Verified};
 pub use crate::assignor::{TaskLoad, assign_by_primary};
 pub use crate::changelog::{Changelog, Extent, KeyTime, LogError, Ownership, Producer};
+pub use crate::checkpoint::{Checkpoint, StoreIdentity};
 pub use crate::client::Client;
 pub use crate::config::{Config, StoreSpec};
 pub use crate::error::Error;

@@ -1,22 +1,18 @@
 //! Fills partitions from their changelogs while the job still keeps its state elsewhere.
 
 use std::num::NonZeroUsize;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant, SystemTime};
 
-use rdkafka::consumer::BaseConsumer;
-use tidemark_client::{Changelog, Client, Error, Extent, Import, LogError};
+use tidemark_client::{Changelog, Checkpoint, Client, Error, Extent, Import, LogError};
 use tidemark_protocol::{Name, Offset, PartitionId, Settings, Timestamp};
 use tokio::sync::Semaphore;
 
 use crate::KafkaLog;
-use crate::blocking_calls::Disposable;
 use crate::constants::{
     FOLLOW_POLL_INTERVAL, IMPORT_RETRY_DELAY, MAX_IMPORT_FAILURES, PROGRESS_POLL_INTERVAL,
     SAVES_PER_CHECKPOINT_LIFETIME,
 };
-use crate::import_checkpoint::ImportCheckpoint;
 use crate::store_format::settings_to_resume;
 
 /// How an import ended.
@@ -61,8 +57,6 @@ impl Progress {
 pub struct Importer {
     client: Client,
     log: KafkaLog,
-    /// A consumer of the group whose offsets are the checkpoints.
-    checkpoints: Arc<Disposable<BaseConsumer>>,
     /// For partitions that are far behind. It bounds the consumers, and the tails that are full.
     backfill_permits: Semaphore,
     /// For those that have caught up, which must not wait for hours behind the others.
@@ -78,9 +72,9 @@ impl Importer {
         job: &Name,
         parallel: NonZeroUsize,
     ) -> Result<Self, LogError> {
-        let checkpoints = Arc::new(log.shared.config.consumer(&format!("{job}-tidemark-import"))?);
+        log.shared.checkpoint_group(job)?;
         let [backfill_permits, follow_permits] = [parallel.get(); 2].map(Semaphore::new);
-        Ok(Self { client, log, checkpoints, backfill_permits, follow_permits, ceiling: None })
+        Ok(Self { client, log, backfill_permits, follow_permits, ceiling: None })
     }
 
     /// Gives each partition a timestamp [ceiling](tidemark_client::Ceiling), for what its log has
@@ -91,7 +85,8 @@ impl Importer {
     }
 
     /// Fills a partition up to the end of its log, and if it `follows`, goes on until an owner
-    /// opens it. It resumes an earlier import if that is safe, and otherwise starts over.
+    /// opens it. It resumes an earlier import if that is safe, and otherwise starts over if the
+    /// log [covers](Client::check_coverage) it.
     pub async fn import(
         &self,
         partition: &PartitionId,
@@ -165,7 +160,7 @@ impl Importer {
         };
         open.catch_up(progress).await?;
         open.import.flush().await?;
-        self.save(partition, open.checkpoint).await?;
+        self.log.save_checkpoint(partition, open.checkpoint).await?;
         drop(permit);
         progress.applied.store(open.checkpoint.offset.0, Relaxed);
         progress.caught_up.store(true, Relaxed);
@@ -186,7 +181,7 @@ impl Importer {
                 let is_durable = open.checkpoint.offset <= open.import.durable()?;
                 saved = if is_durable { open.checkpoint } else { unsaved };
                 unsaved = open.checkpoint;
-                self.save(partition, saved).await?;
+                self.log.save_checkpoint(partition, saved).await?;
             }
         }
         Ok(Outcome::Yielded)
@@ -199,8 +194,7 @@ impl Importer {
         partition: &'a PartitionId,
         settings: Settings,
     ) -> Result<Option<OpenImport<'a>>, Error> {
-        let delete_retention =
-            self.log.policy(&self.log.topic(partition).await?.name).await?.delete_retention;
+        let delete_retention = self.log.delete_retention(partition).await?;
         // Timestamps decide nothing in a key-value store, so that need not start over.
         let is_timed = self.log.uses_stream_time(partition, settings).await?;
         let ceiling = self.ceiling.filter(|_| is_timed);
@@ -220,9 +214,9 @@ impl Importer {
                 "it was filled without this timestamp ceiling"
             } else {
                 let import = self.client.import(partition, settings, &extent, ceiling).await?;
-                let (incarnation, offset) = (import.incarnation().0, import.durable()?);
-                let fresh = ImportCheckpoint {
-                    incarnation,
+                let (store, offset) = (import.store(), import.durable()?);
+                let fresh = Checkpoint {
+                    store,
                     offset: offset.min(extent.end),
                     time: now,
                     delete_retention,
@@ -230,13 +224,15 @@ impl Importer {
                 let checkpoint = match delete_retention {
                     _ if offset == Offset::ZERO => Some(fresh),
                     _ if !(extent.intact_from..=extent.end).contains(&offset) => None,
-                    Some(delete_retention) if offset < extent.end => (self.load(partition).await?)
-                        .map(|checkpoint| checkpoint.limited_by(delete_retention))
-                        .filter(|checkpoint| checkpoint.covers((incarnation, offset), now)),
+                    Some(delete_retention) if offset < extent.end => {
+                        (self.log.checkpoint(partition).await?)
+                            .map(|checkpoint| checkpoint.limited_by(delete_retention))
+                            .filter(|checkpoint| checkpoint.allows_resuming(store, offset, now))
+                    }
                     _ => Some(fresh),
                 };
                 if let Some(checkpoint) = checkpoint {
-                    self.save(partition, checkpoint).await?;
+                    self.log.save_checkpoint(partition, checkpoint).await?;
                     return Ok(Some(OpenImport {
                         log: &self.log,
                         partition,
@@ -247,33 +243,24 @@ impl Importer {
                 }
                 "the log may have forgotten records that it lacks"
             };
-            tracing::info!(%partition, "the import starts over: {why}");
-            self.client.drop_import(partition).await?;
+            self.start_over(partition, why).await?;
         }
     }
 
-    async fn load(&self, partition: &PartitionId) -> Result<Option<ImportCheckpoint>, LogError> {
-        let (topic, checkpoints) =
-            (self.log.topic(partition).await?.name, self.checkpoints.clone());
-        let index = partition.task.index.cast_signed();
-        self.log
-            .call(move |log| {
-                ImportCheckpoint::load(&checkpoints, (&topic, index), log.config.timeout)
-            })
-            .await
-    }
-
-    async fn save(
-        &self,
-        partition: &PartitionId,
-        checkpoint: ImportCheckpoint,
-    ) -> Result<(), LogError> {
-        let (topic, checkpoints) =
-            (self.log.topic(partition).await?.name, self.checkpoints.clone());
-        let index = partition.task.index.cast_signed();
-        self.log
-            .call(move |log| checkpoint.save(&checkpoints, (&topic, index), log.config.timeout))
-            .await
+    /// Drops an import that cannot be resumed, unless it has rows that the log has lost.
+    async fn start_over(&self, partition: &PartitionId, why: &str) -> Result<(), Error> {
+        let refusal = match self.client.check_coverage(partition, &self.log).await {
+            Ok(()) => {
+                tracing::info!(%partition, "the import starts over: {why}");
+                return self.client.drop_import(partition).await;
+            }
+            Err(Error::Invalid(refusal)) => refusal,
+            Err(Error::Corrupt(problem)) => {
+                format!("{problem}. To give its rows up, run `tidemark drop {partition}` first")
+            }
+            Err(error) => return Err(error),
+        };
+        Err(Error::Invalid(format!("the import must start over, since {why}. But {refusal}")))
     }
 }
 
@@ -285,7 +272,7 @@ struct OpenImport<'a> {
     /// The topic's `delete.retention.ms`, if it has log compaction.
     delete_retention: Option<Duration>,
     /// Covers what has been read, durable or not.
-    checkpoint: ImportCheckpoint,
+    checkpoint: Checkpoint,
 }
 
 impl OpenImport<'_> {
@@ -304,7 +291,7 @@ impl OpenImport<'_> {
             replayed = self.import.replay(&log, &extent) => replayed?,
             () = report => {}
         }
-        self.checkpoint = ImportCheckpoint {
+        self.checkpoint = Checkpoint {
             offset: extent.end,
             time,
             delete_retention: self.delete_retention,

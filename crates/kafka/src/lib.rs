@@ -2,18 +2,18 @@
 //!
 //! A [`KafkaLog`] reads the changelogs of Kafka Streams jobs as rows (`store_format`), and reads
 //! and writes those of jobs that use the Rust client (`producer`), with their input
-//! `positions`. An [`Importer`] fills the store from them. Its `import_checkpoint` records when it
+//! `positions`. An [`Importer`] fills the store from them. `checkpoints` records when a store
 //! last caught up, since log compaction removes old tombstones.
 
 mod blocking_calls;
 mod changelog;
+mod checkpoints;
 mod config;
 mod constants;
 mod consumer_pool;
 mod elections;
 mod group_offsets;
 mod import;
-mod import_checkpoint;
 mod librdkafka_ffi;
 mod positions;
 mod producer;

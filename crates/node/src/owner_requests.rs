@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidemark_env::Env;
-use tidemark_protocol::{Incarnation, Reason, Refusal, wire};
+use tidemark_protocol::{Epoch, Incarnation, Reason, Refusal, wire};
 
 use crate::corruption_log::CorruptionLog;
 use crate::counters::Counters;
@@ -67,7 +67,12 @@ impl OwnerRequests {
     }
 
     pub async fn drop_store(&self, request: wire::DropStore) -> Result<(), Refusal> {
-        let wire::DropStore { partition, incarnation, unless_owned, ceiling } = request;
+        let wire::DropStore { partition, incarnation, unless_owned, ceiling, owner_epoch } =
+            request;
+        if let Some(epoch) = owner_epoch {
+            let primary = self.primary(partition.as_ref()).await?;
+            return open_and_drop::drop_as_owner(&primary, Epoch(epoch)).await;
+        }
         let replica = self.registry.named(partition.as_ref())?;
         // A corrupt manifest cannot show that the partition has no owner.
         let if_corrupt = if unless_owned { IfCorrupt::Refuse } else { IfCorrupt::Drop };

@@ -204,6 +204,7 @@ impl Rig {
             partition: partition(),
             incarnation,
             unless_owned: false,
+            owner_epoch: None,
         }))
         .await
         .unwrap();
@@ -428,6 +429,35 @@ async fn a_dropped_partition_is_evicted_once_the_last_upload_of_an_earlier_prima
     assert!(matches!(status, Ok(reply::Body::Status(it)) if it.metrics["loaded_partitions"] == 0));
     assert_eq!(rig.append(segment(old.epoch, 2, 4, &["x"], 1)).await, Some(Reason::Fenced));
     assert!(rig.open(3, 0).await.epoch > old.epoch);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_owner_drops_its_store_only_until_the_next_one_opens() {
+    let rig = Rig::new().await;
+    let drop_as = async |owner: &wire::Description| {
+        let owner_epoch = Some(owner.epoch);
+        let drop = wire::DropStore { partition: partition(), owner_epoch, ..Default::default() };
+        reason(rig.call(request::Body::DropStore(drop)).await)
+    };
+    let (zombie, owner) = (rig.open(1, 0).await, rig.open(2, 0).await);
+    rig.append(segment(owner.epoch, 0, 2, &["a"], 1)).await;
+    assert_eq!(drop_as(&zombie).await, Some(Reason::Fenced));
+    assert_eq!(keys(&rig.read_at(2).await.unwrap()), ["a"]);
+    // The second is the same request again, after a lost reply.
+    assert_eq!((drop_as(&owner).await, drop_as(&owner).await), (None, None));
+    assert_eq!(reason(rig.read_at(0).await), Some(Reason::UnknownStore));
+    rig.open(3, 0).await;
+    assert_eq!(drop_as(&owner).await, Some(Reason::Fenced));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_keeps_its_random_id_until_it_is_dropped() {
+    let rig = Rig::new().await;
+    let first = rig.open(1, 0).await;
+    let rig = rig.crash().await;
+    assert!(first.store_id != 0 && rig.open(2, 0).await.store_id == first.store_id);
+    rig.drop_store(first.incarnation).await;
+    assert_ne!(rig.open(3, 0).await.store_id, first.store_id);
 }
 
 #[tokio::test(start_paused = true)]

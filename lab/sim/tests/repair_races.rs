@@ -3,6 +3,8 @@
 
 #[expect(dead_code, reason = "these tests bring a log of their own")]
 mod fixture;
+#[path = "repair_races/forgotten_deletes.rs"]
+mod forgotten_deletes;
 
 use std::sync::Arc;
 use std::time::Duration;

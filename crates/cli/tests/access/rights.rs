@@ -66,6 +66,15 @@ fn requests(job: &str, store: &str) -> Vec<(request::Body, &'static str)> {
         (Verify(wire::Verify { partition: partition(), cache_only: false }), ADMINS),
         (drop_store(true), WRITERS),
         (drop_store(false), ADMINS),
+        (
+            DropStore(wire::DropStore {
+                partition: partition(),
+                unless_owned: true,
+                owner_epoch: Some(0),
+                ..none()
+            }),
+            ADMINS,
+        ),
         (Follow(wire::Follow { partition: partition(), ..none() }), "node-all"),
         (ScanForOrphans(wire::ScanForOrphans { partition: partition() }), "node-all"),
     ]

@@ -72,7 +72,7 @@ async fn a_revoked_token_stops_working_on_calls_that_are_open_already() {
     world.token_command(&["revoke", "doomed"]).await;
     world.until_known(&doomed, false).await;
     let (partition_id, partition) = (partition("job"), Some(partition("job").to_wire()));
-    let drop = wire::DropStore { partition, incarnation: 1, unless_owned: false, ceiling: None };
+    let drop = wire::DropStore { partition, incarnation: 1, ..Default::default() };
     let drop = request::Body::DropStore(drop);
     assert_eq!(stream.next::<Replies>().await, Err(Code::Unauthenticated));
     frames.send_all([drop.clone()]);

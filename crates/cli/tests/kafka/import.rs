@@ -122,7 +122,7 @@ pub async fn it_stops_at_a_window_in_microseconds_until_it_is_given_a_ceiling(wo
     }
 }
 
-async fn call(world: &World, body: request::Body) {
+pub async fn call(world: &World, body: request::Body) {
     let peers = Peers::new(tidemark_env::Env::system(), std::sync::Arc::new(Frames::default()));
     let address = world.cluster.nodes[0].address().to_string();
     peers.call(&address, Lane::Bulk, body, TIMEOUT).await.unwrap();

@@ -99,7 +99,11 @@ pub async fn lost_records_and_a_new_topic_are_noticed(world: &World) {
     assert_ne!(world.log.extent(partition).await.unwrap().id, old.id);
     let (agrees, said) = world.run("verify lost").await;
     assert!(!agrees && said.contains("another log"), "{said}");
-    world.succeed("import lost --store cards", "starts over").await;
+    let (succeeded, said) = world.run("import lost --store cards").await;
+    assert!(!succeeded && said.contains("tidemark drop lost/cards/0"), "{said}");
+    assert!(world.stored(partition).await.contains_key("c"));
+    world.client.drop_store(partition).await.unwrap();
+    world.succeed("import lost --store cards", "1 filled").await;
     assert_eq!(world.stored(partition).await, writer.rows);
 }
 

@@ -9,7 +9,7 @@ use tidemark_protocol::{
 };
 
 use crate::owner::{Owner, Target, replay, start_senders};
-use crate::{Changelog, Client, Error, Extent};
+use crate::{Changelog, Client, Error, Extent, StoreIdentity};
 
 /// A partition that is being filled. Once an owner opens it, calls fail with [`Error::Fenced`].
 pub struct Import {
@@ -88,6 +88,11 @@ impl Import {
     /// Of the partition that is being filled.
     pub fn incarnation(&self) -> Incarnation {
         self.owner.stores[0].incarnation
+    }
+
+    /// Whom its checkpoints are for.
+    pub fn store(&self) -> StoreIdentity {
+        self.owner.stores[0].identity()
     }
 
     pub(crate) fn epoch(&self) -> Epoch {

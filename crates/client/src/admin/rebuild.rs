@@ -72,10 +72,15 @@ impl Client {
             Error::Invalid(format!("{partition} cannot tell its settings, so they must be given"))
         })?;
         let ceiling = ceiling.map(|max| Ceiling { max, end: extent.end });
-        if log.uses_stream_time(partition, settings).await? {
+        let is_timed = log.uses_stream_time(partition, settings).await?;
+        if is_timed {
             let kept = found.filter(|found| found.changelog_id == extent.id.bytes());
             let next = ceiling.or(kept.and_then(|found| found.ceiling).map(Ceiling::from));
             self.check_timestamps(log, (partition, next), start, extent.end).await?;
+        }
+        // The log may have been trimmed while its timestamps were checked.
+        if start > Offset::ZERO || is_timed {
+            self.check_coverage(partition, log).await?;
         }
         self.drop_with_ceiling(partition, ceiling).await?;
         Ok(settings)

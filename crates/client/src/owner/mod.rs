@@ -2,8 +2,9 @@
 //!
 //! A task becomes the owner in `open`, and `replay` brings its stores up to the log's end. From then
 //! on the `committer` takes its writes to the log. Once the log confirms them they join the tail,
-//! and a `sender` takes them to the primary.
+//! and a `sender` takes them to the primary. `checkpoints` guards against deletes that the log forgets.
 
+mod checkpoints;
 mod committer;
 mod open;
 mod replay;
@@ -11,6 +12,7 @@ mod segment_parts;
 mod sender;
 
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use parking_lot::{Mutex, MutexGuard};
 use tidemark_env::Instant;
@@ -21,12 +23,12 @@ pub(crate) use self::committer::{Command, Ending};
 pub(crate) use self::open::{Target, open};
 pub(crate) use self::replay::{read_log, replay};
 pub(crate) use self::sender::start_senders;
-use crate::Error;
 use crate::client::Shared;
 use crate::constants::BLOCKED_TICK;
 use crate::partition::Partition;
 use crate::read::Prefetched;
 use crate::route::Router;
+use crate::{Error, StoreIdentity};
 
 pub(crate) struct Owner {
     pub(crate) client: Arc<Shared>,
@@ -44,10 +46,19 @@ pub(crate) struct Opened {
     pub(crate) id: PartitionId,
     pub(crate) epoch: Epoch,
     pub(crate) incarnation: Incarnation,
+    pub(crate) store_id: u64,
+    /// The log may have forgotten a delete among the records that are replayed after this.
+    pub(crate) replay_deadline: Option<SystemTime>,
     pub(crate) settings: Settings,
     pub(crate) ceiling: Option<Ceiling>,
     /// Wakes the store's sender.
     pub(crate) work: Notify,
+}
+
+impl Opened {
+    pub(crate) fn identity(&self) -> StoreIdentity {
+        StoreIdentity { incarnation: self.incarnation.0, store_id: self.store_id }
+    }
 }
 
 pub(crate) struct State {

@@ -25,7 +25,7 @@ pub(crate) struct PrimaryPartition {
     pub writer: Writer,
     /// The replica's work counter when the term began. The planner is told only of later work.
     pub work_before: u64,
-    env: Env,
+    pub(super) env: Env,
     member: Arc<Membership>,
     state: Mutex<State>,
     /// Wakes requests that wait for an offset.

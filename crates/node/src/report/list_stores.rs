@@ -53,6 +53,7 @@ impl StoreLister {
             exists: meta.exists(),
             epoch: meta.epoch.0,
             incarnation: meta.incarnation.0,
+            store_id: meta.store_id,
             applied: meta.offset.0,
             durable: meta.offset.0,
             stream_time_ms: meta.stream_time.0,

@@ -127,6 +127,8 @@ struct StoredMeta {
     escaped_prefix: bool,
     #[prost(message, optional, tag = 13)]
     ceiling: Option<wire::Ceiling>,
+    #[prost(fixed64, tag = 14)]
+    store_id: u64,
 }
 
 impl Manifest {
@@ -194,6 +196,7 @@ impl StoredMeta {
         let (prefix_bytes, escaped_prefix) = meta.settings.prefix.to_fields();
         Self {
             incarnation: meta.incarnation.0,
+            store_id: meta.store_id,
             dropped: meta.dropped,
             epoch: meta.epoch.0,
             log_epoch: meta.log_epoch.map(|epoch| epoch.0),
@@ -212,6 +215,7 @@ impl StoredMeta {
     fn parse(self) -> Result<PartitionMeta, Problem> {
         Ok(PartitionMeta {
             incarnation: Incarnation(self.incarnation),
+            store_id: self.store_id,
             dropped: self.dropped,
             epoch: Epoch(self.epoch),
             log_epoch: self.log_epoch.map(LogEpoch),

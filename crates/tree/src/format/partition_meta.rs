@@ -7,6 +7,9 @@ use tidemark_protocol::{
 pub struct PartitionMeta {
     /// Rises whenever the partition is made anew.
     pub incarnation: Incarnation,
+    /// Random: tells this incarnation from one of the same number in another bucket. 0 if an
+    /// earlier version made it, until it is next opened.
+    pub store_id: u64,
     /// The partition was dropped: this is its tombstone.
     pub dropped: bool,
     /// The owner's epoch.

@@ -13,6 +13,7 @@ use crate::world::{MANIFEST, World, all_rows, key};
 
 fn head() -> PartitionMeta {
     PartitionMeta {
+        store_id: 7,
         incarnation: Incarnation(2),
         dropped: false,
         epoch: Epoch(3),

@@ -122,6 +122,7 @@ impl NodeUnderTest {
                 incarnation,
                 unless_owned: false,
                 ceiling: None,
+                owner_epoch: None,
             }),
             31 => Body::Verify(wire::Verify { partition, cache_only: random.bool() }),
             32 => Body::Describe(wire::Describe { partition, refresh: true }),

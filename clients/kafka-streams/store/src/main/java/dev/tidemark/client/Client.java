@@ -1,5 +1,6 @@
 package dev.tidemark.client;
 
+import com.google.protobuf.ByteString;
 import dev.tidemark.client.Wire.Describe;
 import dev.tidemark.client.Wire.Description;
 import dev.tidemark.client.Wire.DropStore;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /** One worker's connections and memory. Calls wait for their answers, and throw {@link Failure}. */
 public final class Client implements AutoCloseable {
@@ -56,6 +58,39 @@ public final class Client implements AutoCloseable {
   public void drop(Wire.Partition id, long incarnation, boolean unlessOwned) {
     var drop = DropStore.newBuilder().setPartition(id).setIncarnation(incarnation);
     request(id, Request.newBuilder().setDropStore(drop.setUnlessOwned(unlessOwned)));
+  }
+
+  /** Deletes the partition's rows, unless another owner has opened it since {@code epoch}. */
+  public void dropAsOwner(Wire.Partition id, long epoch) {
+    var drop = DropStore.newBuilder().setPartition(id).setOwnerEpoch(epoch);
+    request(id, Request.newBuilder().setDropStore(drop));
+    if (describe(id).getEpoch() == epoch) {
+      throw new Failure(
+          Failure.Kind.INVALID, "its node is of a version that lets no owner drop it");
+    }
+  }
+
+  /** Whether {@code test} holds for the key of every durable row. It needs no open. */
+  public boolean allKeysMatch(Wire.Partition id, Description store, Predicate<byte[]> test) {
+    for (var start = ByteString.EMPTY; ; ) {
+      var rows = Wire.StoreRead.newBuilder().setStore(id.getStore());
+      rows.setIncarnation(store.getIncarnation()).setAtLeast(store.getDurable());
+      rows.addRanges(Wire.Range.newBuilder().setStart(start));
+      var read = Wire.Read.newBuilder().setJob(id.getJob()).setTask(id.getTask()).addStores(rows);
+      var answers = request(id, Request.newBuilder().setRead(read)).getAnswers();
+      if (answers.getStoresCount() != 1 || answers.getStores(0).getPagesCount() != 1) {
+        throw Failure.malformed("it does not answer what was asked");
+      }
+      var page = answers.getStores(0).getPages(0);
+      if (!page.getRowsList().stream().allMatch(row -> test.test(row.getKey().toByteArray()))) {
+        return false;
+      }
+      if (!page.getMore()) {
+        return true;
+      }
+      var last = page.getRows(page.getRowsCount() - 1).getKey().toByteArray();
+      start = ByteString.copyFrom(Range.after(last));
+    }
   }
 
   /** The address of each task's primary. Empty unless all are found within a short time. */

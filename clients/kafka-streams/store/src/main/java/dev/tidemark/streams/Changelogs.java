@@ -25,8 +25,8 @@ interface Changelogs extends AutoCloseable {
     }
 
     /** For a store that is empty at {@code offset} 0, or lacks no record below {@link #end}. */
-    RetentionCheckpoint checkpoint(long incarnation, long offset) {
-      return new RetentionCheckpoint(incarnation, offset, timeMs, keepsDeletesMs);
+    RetentionCheckpoint checkpoint(RetentionCheckpoint.Store store, long offset) {
+      return new RetentionCheckpoint(store, offset, timeMs, keepsDeletesMs);
     }
   }
 

@@ -51,6 +51,9 @@ final class Constants {
   /** How often an instance asks for the settings of each changelog topic that it writes. */
   static final long CHECK_SETTINGS_MS = 10_000;
 
+  /** To see whether a trimmed changelog covers a store takes this part of the memory, on top. */
+  static final int COVERAGE_MEMORY_DIVISOR = 4;
+
   /** How often a checkpoint is renewed within its validity. */
   static final int RENEWALS_PER_CHECKPOINT = 100;
 

@@ -191,8 +191,9 @@ final class KafkaChangelogs implements Changelogs {
     try {
       var numbers = Stream.of(offset.metadata().split(" ")).map(Long::valueOf).toList();
       long keepsDeletesMs = numbers.size() > 2 ? numbers.get(2) : Long.MAX_VALUE;
-      return new RetentionCheckpoint(
-          numbers.get(0), offset.offset(), numbers.get(1), keepsDeletesMs);
+      var store =
+          new RetentionCheckpoint.Store(numbers.get(0), numbers.size() > 3 ? numbers.get(3) : 0);
+      return new RetentionCheckpoint(store, offset.offset(), numbers.get(1), keepsDeletesMs);
     } catch (NumberFormatException | IndexOutOfBoundsException notACheckpoint) {
       return null;
     }
@@ -200,8 +201,15 @@ final class KafkaChangelogs implements Changelogs {
 
   @Override
   public void saveCheckpoint(TopicPartition changelog, RetentionCheckpoint checkpoint) {
+    var store = checkpoint.store();
     var text =
-        checkpoint.incarnation() + " " + checkpoint.timeMs() + " " + checkpoint.keepsDeletesMs();
+        store.incarnation()
+            + " "
+            + checkpoint.timeMs()
+            + " "
+            + checkpoint.keepsDeletesMs()
+            + " "
+            + store.id();
     var offsets = Map.of(changelog, new OffsetAndMetadata(checkpoint.offset(), text));
     awaitCheckpoints(admin.alterConsumerGroupOffsets(checkpointGroup, offsets).all());
   }

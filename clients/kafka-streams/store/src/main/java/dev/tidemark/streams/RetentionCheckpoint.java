@@ -13,11 +13,18 @@ import dev.tidemark.streams.Changelogs.Extent;
  * @param keepsDeletesMs the lowest {@code delete.retention.ms} that was seen since. Raising the
  *     setting brings no tombstone back.
  */
-record RetentionCheckpoint(long incarnation, long offset, long timeMs, long keepsDeletesMs) {
+record RetentionCheckpoint(Store store, long offset, long timeMs, long keepsDeletesMs) {
+  /**
+   * One incarnation of a partition, in one bucket.
+   *
+   * @param id random, or 0 if an earlier version, which knew no such id, has told it
+   */
+  record Store(long incarnation, long id) {}
+
   /** Under the topic's present setting, if that is lower. */
   RetentionCheckpoint limitedBy(Extent extent) {
     return new RetentionCheckpoint(
-        incarnation, offset, timeMs, Math.min(keepsDeletesMs, extent.keepsDeletesMs()));
+        store, offset, timeMs, Math.min(keepsDeletesMs, extent.keepsDeletesMs()));
   }
 
   /**
@@ -25,8 +32,11 @@ record RetentionCheckpoint(long incarnation, long offset, long timeMs, long keep
    * for the replay and for clock skew. A checkpoint from the future shows only that some clock is
    * wrong.
    */
-  boolean allowsResuming(long storeIncarnation, long applied, long nowMs) {
-    return incarnation == storeIncarnation
+  boolean allowsResuming(Store resumed, long applied, long nowMs) {
+    // Where the log ended is true for whoever has come that far. That a store was empty is not.
+    boolean isNamed = resumed.id != 0 && store.id == resumed.id;
+    return store.incarnation == resumed.incarnation
+        && (isNamed || offset > 0)
         && offset <= applied
         && Math.abs(nowMs - timeMs) < keepsDeletesMs / 2;
   }

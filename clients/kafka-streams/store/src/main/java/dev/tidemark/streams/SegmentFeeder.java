@@ -377,8 +377,7 @@ final class SegmentFeeder {
   private void checkPace(long start) {
     long now = System.currentTimeMillis();
     if (start == 0) {
-      checkpoint =
-          new RetentionCheckpoint(checkpoint.incarnation(), 0, now, opened.keepsDeletesMs());
+      checkpoint = new RetentionCheckpoint(checkpoint.store(), 0, now, opened.keepsDeletesMs());
     } else if (start < opened.end() && now - checkpoint.timeMs() > checkpoint.keepsDeletesMs()) {
       throw new Failure(
           Kind.CORRUPT,
@@ -487,7 +486,7 @@ final class SegmentFeeder {
     if (nextCheckpoint == null
         && Math.abs(System.currentTimeMillis() - checkpoint.timeMs()) >= everyMs) {
       var extent = log.extent(changelog);
-      nextCheckpoint = extent.checkpoint(checkpoint.incarnation(), extent.end());
+      nextCheckpoint = extent.checkpoint(checkpoint.store(), extent.end());
     }
     if (nextCheckpoint != null && nextCheckpoint.offset() <= partition.offsets().durable()) {
       log.saveCheckpoint(changelog, nextCheckpoint);

@@ -8,8 +8,10 @@ import dev.tidemark.client.Failure.Kind;
 import dev.tidemark.client.PartitionCounters;
 import dev.tidemark.client.Wire;
 import dev.tidemark.streams.Changelogs.Extent;
+import dev.tidemark.streams.RetentionCheckpoint.Store;
 import java.nio.ByteBuffer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,9 +63,7 @@ record StoreOpener(
     boolean imported =
         !found.getOwned() && found.getExists() && found.getChangelogId().equals(changelogId);
     // An import's rows are dropped before the open, while that needs no administrator's token.
-    if (imported
-        && findCheckpoint(found.getIncarnation(), found.getApplied(), extent, false) == null) {
-      drop(found.getIncarnation(), true);
+    if (imported && !canResumeImport(found, extent)) {
       return null;
     }
     boolean fits = found.getExists() && spec.accepts(found.getSettings());
@@ -76,20 +76,39 @@ record StoreOpener(
       if (!found.getOwned() || !lacksOnlyAMarker(applied, extent)) {
         check(applied, extent);
       }
-      var checkpoint = findCheckpoint(partition.incarnation(), applied, extent, found.getOwned());
+      var store = new Store(partition.incarnation(), partition.storeId());
+      var checkpoint =
+          findCheckpoint(
+              store, applied, extent, found.getOwned(), () -> worker.log.checkpoint(changelog));
       if (checkpoint != null) {
         if (extent.forgetsDeletes()) {
           worker.log.saveCheckpoint(changelog, checkpoint);
         }
         return new SegmentFeeder(this, partition, extent, checkpoint);
       }
-      drop(partition.incarnation(), false);
+      drop(partition.epoch(), () -> worker.client.dropAsOwner(id, partition.epoch()));
     } catch (RuntimeException e) {
       partition.close();
       throw e;
     }
     partition.close();
     return null;
+  }
+
+  /** If not, it is dropped, or has changed since it was {@code found}. */
+  private boolean canResumeImport(Wire.Description found, Extent extent) {
+    // In this order, since an import that is running may save a checkpoint above an earlier offset.
+    var saved = extent.forgetsDeletes() ? worker.log.checkpoint(changelog) : null;
+    var now = worker.client.describe(id);
+    if (now.getEpoch() != found.getEpoch()) {
+      return false;
+    }
+    var store = new Store(now.getIncarnation(), now.getStoreId());
+    if (findCheckpoint(store, now.getApplied(), extent, false, () -> saved) != null) {
+      return true;
+    }
+    drop(now.getEpoch(), () -> worker.client.drop(id, now.getIncarnation(), true));
+    return false;
   }
 
   /**
@@ -122,27 +141,42 @@ record StoreOpener(
    * compaction removes a tombstone without a trace, but not before {@code delete.retention.ms}.
    */
   private RetentionCheckpoint findCheckpoint(
-      long incarnation, long applied, Extent extent, boolean owned) {
+      Store store, long applied, Extent extent, boolean owned, Supplier<RetentionCheckpoint> load) {
     // An owner's last segment may end just before its transaction marker.
     boolean inStep = applied + (owned && worker.transactional ? 1 : 0) >= extent.end();
     if (applied == 0 || inStep || !extent.forgetsDeletes()) {
-      return extent.checkpoint(incarnation, applied);
+      return extent.checkpoint(store, applied);
     }
-    var saved = worker.log.checkpoint(changelog);
+    var saved = load.get();
     var checkpoint = saved == null ? null : saved.limitedBy(extent);
     return checkpoint != null
-            && checkpoint.allowsResuming(incarnation, applied, System.currentTimeMillis())
+            && checkpoint.allowsResuming(store, applied, System.currentTimeMillis())
         ? checkpoint
         : null;
   }
 
-  private void drop(long incarnation, boolean unlessOwned) {
+  /** Sends {@code request}, if the store is still at {@code epoch} and a replay gives it back. */
+  private void drop(long epoch, Runnable request) {
+    var store = worker.client.describe(id);
+    boolean covered =
+        store.getEpoch() == epoch
+            && new LogCoverage(worker, spec.layout(), id, changelog).covers(store);
+    // A newer owner's checkpoint would explain it all.
+    if (worker.client.describe(id).getEpoch() != epoch || !isOwner.getAsBoolean()) {
+      throw new Failure(Kind.FENCED, "another owner has taken it during this open");
+    }
+    if (!covered) {
+      throw new Failure(
+          Kind.CORRUPT,
+          "it has been behind for so long that it may lack deletes which %s has forgotten, and it has rows that the changelog no longer has. To keep it, with any row whose delete is gone, take compact out of the topic's cleanup.policy until the job has started. To give those rows up, drop the store"
+              .formatted(changelog));
+    }
     LOG.warn(
         "{} has been behind for so long that log compaction may have removed deletes that it needs."
             + " It is dropped, and replayed from the start of its changelog",
         this);
     try {
-      worker.client.drop(id, incarnation, unlessOwned);
+      request.run();
     } catch (Failure failure) {
       var why = "it may lack deletes that its changelog has forgotten, and cannot be dropped: ";
       throw new Failure(failure.kind(), why + failure.getMessage());

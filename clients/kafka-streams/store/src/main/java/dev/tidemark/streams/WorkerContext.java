@@ -39,6 +39,9 @@ final class WorkerContext implements AutoCloseable {
 
   final Set<SegmentFeeder> feeders = ConcurrentHashMap.newKeySet();
 
+  /** Held while a {@link LogCoverage} reads a changelog. */
+  final Object coverageLock = new Object();
+
   /** The stores that were left local, so that each is logged once. */
   final Set<String> localStores = ConcurrentHashMap.newKeySet();
 

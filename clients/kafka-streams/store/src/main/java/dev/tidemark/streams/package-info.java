@@ -14,7 +14,8 @@
  *       {@code LocalFallbackStore} leaves a store in RocksDB if it has no changelog of its own.
  *   <li>Ownership: a store's {@code StoreOwnership} follows its task's role. A {@code StoreOpener}
  *       makes it the owner, and returns the {@code SegmentFeeder}. Both ask Kafka through a {@code
- *       Changelogs}, and keep a {@code RetentionCheckpoint} there.
+ *       Changelogs}, and keep a {@code RetentionCheckpoint} there. {@code LogCoverage} says whether
+ *       a store may be dropped.
  *   <li>A thread: its {@code ThreadContext} links its stores with its {@code ConsumerWrapper} and
  *       its {@code ProducerWrapper}. All threads share a {@code WorkerContext}. {@code
  *       StreamsProtocolConsumer} and {@code RestoreConsumerWrapper} stand in for hooks that a group

@@ -452,7 +452,7 @@ class FailureModesTest {
     store.close();
     logElsewhere("deleted", null, true);
     log.compact();
-    log.checkpoint = log.extent(null).checkpoint(1, log.writtenEnd(null));
+    log.checkpoint = log.extent(null).checkpoint(log.checkpoint.store(), log.writtenEnd(null));
     var owner = another();
     var next = owner.start(newStore());
     DevCluster.flushAndEvict(owner.partition());

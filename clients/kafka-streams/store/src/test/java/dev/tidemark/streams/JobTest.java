@@ -417,11 +417,14 @@ class JobTest {
         new KafkaChangelogs(
             job, false, clients, Broker.config(), Broker.config(), DevCluster.LIMIT)) {
       assertNull(log.checkpoint(partition));
-      log.saveCheckpoint(partition, new RetentionCheckpoint(3, 4, 5, 6));
-      assertEquals(new RetentionCheckpoint(3, 4, 5, 6), log.checkpoint(partition));
+      var saved = new RetentionCheckpoint(new RetentionCheckpoint.Store(3, 7), 4, 5, 6);
+      log.saveCheckpoint(partition, saved);
+      assertEquals(saved, log.checkpoint(partition));
       var older = Map.of(partition, new OffsetAndMetadata(4, "3 5"));
       Broker.ADMIN.alterConsumerGroupOffsets(job + "-tidemark-import", older).all().get();
-      assertEquals(new RetentionCheckpoint(3, 4, 5, Long.MAX_VALUE), log.checkpoint(partition));
+      var nameless = new RetentionCheckpoint.Store(3, 0);
+      assertEquals(
+          new RetentionCheckpoint(nameless, 4, 5, Long.MAX_VALUE), log.checkpoint(partition));
     }
   }
 }

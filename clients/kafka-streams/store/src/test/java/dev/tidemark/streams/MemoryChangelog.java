@@ -133,7 +133,7 @@ final class MemoryChangelog implements Changelogs {
   void ageCheckpoint(long ms) {
     checkpoint =
         new RetentionCheckpoint(
-            checkpoint.incarnation(),
+            checkpoint.store(),
             checkpoint.offset(),
             checkpoint.timeMs() - ms,
             checkpoint.keepsDeletesMs());

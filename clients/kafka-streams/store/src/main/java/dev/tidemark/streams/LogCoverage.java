@@ -1,0 +1,142 @@
+package dev.tidemark.streams;
+
+import static dev.tidemark.streams.Constants.COVERAGE_MEMORY_DIVISOR;
+
+import dev.tidemark.client.Wire;
+import dev.tidemark.streams.Changelogs.Extent;
+import java.util.Arrays;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Whether a changelog covers a store, so that the store may be dropped and replayed.
+ *
+ * <p>It does if it starts at offset 0. If it was trimmed, it must still have a record for the key
+ * of every row that has not expired. Nothing short of reading both can tell: Kafka deletes records
+ * by its clock or on request, and rows expire by stream time. The Rust client has the same rule.
+ */
+record LogCoverage(
+    WorkerContext worker, RowLayout layout, Wire.Partition id, TopicPartition changelog) {
+
+  boolean covers(Wire.Description store) {
+    if (worker.log.extent(changelog).start() == 0) {
+      return true;
+    }
+    long memoryBytes = worker.client.config().memoryBytes() / COVERAGE_MEMORY_DIVISOR;
+    // One at a time, so that all of a worker's opens share that memory.
+    synchronized (worker.coverageLock) {
+      return covers(store, (int) Math.min(1 << 30, memoryBytes / Long.BYTES));
+    }
+  }
+
+  /**
+   * Reads both once for each share of the changelog's keys. A share has at most {@code maxKeys}.
+   */
+  boolean covers(Wire.Description store, int maxKeys) {
+    long retentionMs = layout == RowLayout.KEY_VALUE ? 0 : store.getSettings().getRetentionMs();
+    for (var logged = new KeyShare(Long.MIN_VALUE, maxKeys); logged != null; ) {
+      var share = logged;
+      long streamTime = readKeys(store, worker.log.extent(changelog), share);
+      if (!worker.client.allKeysMatch(
+          id,
+          store,
+          key ->
+              !share.lacks(key)
+                  || (retentionMs > 0
+                      && streamTime - layout.rowTimestamp(key, 0) >= retentionMs))) {
+        return false;
+      }
+      logged = share.next();
+    }
+    return true;
+  }
+
+  /** Returns stream time at the log's end. A record from the future must not expire every row. */
+  private long readKeys(Wire.Description store, Extent extent, KeyShare share) {
+    var ceiling = store.getCeiling();
+    long streamTime = Math.min(store.getStreamTimeMs(), extent.timeMs());
+    for (long from = extent.start(); from < extent.end(); ) {
+      var batch = worker.log.read(changelog, from, extent.end());
+      for (var record : batch.records()) {
+        if (record.key() != null) {
+          var key = layout.rowKey(record.key());
+          share.add(key);
+          long time = layout.rowTimestamp(key, record.timestamp());
+          boolean counts =
+              record.offset() >= ceiling.getEnd() || time <= ceiling.getMaxTimestampMs();
+          if (counts && time <= extent.timeMs()) {
+            streamTime = Math.max(streamTime, time);
+          }
+        }
+      }
+      from = batch.end();
+    }
+    share.sort();
+    return streamTime;
+  }
+
+  /** The hashes of those keys whose hashes are in a range, which narrows until they fit. */
+  private static final class KeyShare {
+    private final long lowest;
+    private final int maxKeys;
+    private long highest = Long.MAX_VALUE;
+    private long[] hashes = new long[2];
+    private int count;
+
+    KeyShare(long lowest, int maxKeys) {
+      this.lowest = lowest;
+      this.maxKeys = maxKeys;
+    }
+
+    void add(byte[] key) {
+      if (count == hashes.length) {
+        makeRoom();
+      }
+      long hash = hash(key);
+      if (lowest <= hash && hash <= highest) {
+        hashes[count++] = hash;
+      }
+    }
+
+    private void makeRoom() {
+      sort();
+      if (count > hashes.length / 2 && hashes.length <= maxKeys / 2) {
+        hashes = Arrays.copyOf(hashes, 2 * hashes.length);
+      } else if (count > hashes.length / 2) {
+        count = hashes.length / 2;
+        highest = hashes[count - 1];
+      }
+    }
+
+    /** Also removes duplicates. */
+    void sort() {
+      Arrays.sort(hashes, 0, count);
+      int distinct = 0;
+      for (int at = 0; at < count; at++) {
+        if (distinct == 0 || hashes[at] != hashes[distinct - 1]) {
+          hashes[distinct++] = hashes[at];
+        }
+      }
+      count = distinct;
+    }
+
+    /** False for a key of another share. It must be sorted. */
+    boolean lacks(byte[] key) {
+      long hash = hash(key);
+      return lowest <= hash && hash <= highest && Arrays.binarySearch(hashes, 0, count, hash) < 0;
+    }
+
+    /** Null after the last. */
+    KeyShare next() {
+      return highest == Long.MAX_VALUE ? null : new KeyShare(highest + 1, maxKeys);
+    }
+
+    /** FNV-1a. */
+    private static long hash(byte[] key) {
+      long hash = 0xcbf29ce484222325L;
+      for (byte part : key) {
+        hash = (hash ^ (part & 0xff)) * 0x100000001b3L;
+      }
+      return hash;
+    }
+  }
+}

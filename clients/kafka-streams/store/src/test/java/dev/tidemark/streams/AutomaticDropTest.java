@@ -1,0 +1,183 @@
+package dev.tidemark.streams;
+
+import static java.time.Duration.ofMillis;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.tidemark.client.DevCluster;
+import dev.tidemark.client.Failure;
+import dev.tidemark.client.PartitionCounters;
+import dev.tidemark.client.Wire;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.Serdes;
+import org.apache.kafka.streams.errors.StreamsException;
+import org.apache.kafka.streams.processor.StateStore;
+import org.apache.kafka.streams.state.KeyValueStore;
+import org.apache.kafka.streams.state.Stores;
+import org.apache.kafka.streams.state.WindowStore;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** When an open may drop a store that has been behind its changelog for too long. */
+class AutomaticDropTest {
+  private static final long DAY_MS = 86_400_000;
+  private static final TopicPartition CHANGELOG = new TopicPartition("t", 0);
+
+  private final FakeStreamThread first = new FakeStreamThread();
+  private final MemoryChangelog log = first.log;
+  private final List<FakeStreamThread> threads = new ArrayList<>(List.of(first));
+  private final Wire.Partition id =
+      Wire.Partition.newBuilder().setJob(first.job).setStore("s").build();
+
+  @AfterEach
+  void stop() {
+    threads.forEach(FakeStreamThread::close);
+  }
+
+  private static KeyValueStore<String, String> newStore() {
+    var supplier = TidemarkStores.persistentKeyValueStore("s");
+    return Stores.keyValueStoreBuilder(supplier, Serdes.String(), Serdes.String()).build();
+  }
+
+  private static WindowStore<String, String> newWindows() {
+    var supplier = TidemarkStores.persistentWindowStore("w", ofMillis(100), ofMillis(10), false);
+    return Stores.windowStoreBuilder(supplier, Serdes.String(), Serdes.String()).build();
+  }
+
+  private FakeStreamThread another() {
+    threads.add(first.next());
+    return threads.get(threads.size() - 1);
+  }
+
+  private Wire.Description described() {
+    return first.threadContext.worker.client.describe(id);
+  }
+
+  /** Returns the durable offset. */
+  private long save() {
+    first.commit();
+    DevCluster.flushAndEvict(first.partition());
+    return first.partition().offsets().durable();
+  }
+
+  /** The job crashes with a commit that it has not sent, and stays down for a day. */
+  private void crash(StateStore store, byte[] unsentKey) {
+    store.close();
+    var writer = log.new Writer();
+    writer.send(new ProducerRecord<>("t", 0, 1L, unsentKey, "unsent".getBytes()));
+    writer.commitTransaction();
+    log.ageCheckpoint(DAY_MS);
+  }
+
+  private void assertStops(StateStore store) {
+    var stopped = assertThrows(StreamsException.class, () -> another().start(store));
+    assertTrue(stopped.getMessage().contains("rows that the changelog no longer has"));
+  }
+
+  @Test
+  void aStoreWithRowsThatItsChangelogHasLostIsKeptUntilAnOperatorDecides() {
+    var store = first.start(newStore());
+    store.put("saved", "1");
+    log.start = save();
+    crash(store, "k".getBytes());
+    assertStops(newStore());
+
+    log.keepsDeletesMs = Long.MAX_VALUE;
+    var kept = another().start(newStore());
+    assertEquals("1 unsent", kept.get("saved") + " " + kept.get("k"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aJobWhoseTrimmedWindowsHaveAllExpiredStartsByItself(boolean haveExpired) {
+    var windows = first.start(newWindows());
+    windows.put("k", "trimmed", 1000);
+    log.start = save();
+    windows.put("k", "logged", 1050);
+    save();
+    crash(
+        windows,
+        RowLayout.WINDOW.loggedKey(RowLayout.windowKey(new byte[1], haveExpired ? 1110 : 1090, 0)));
+    if (haveExpired) {
+      assertEquals("logged", another().start(newWindows()).fetch("k", 1050));
+    } else {
+      assertStops(newWindows());
+    }
+  }
+
+  @Test
+  void aWindowFromTheFutureDoesNotMakeTrimmedOnesLookExpired() {
+    var windows = first.start(newWindows());
+    windows.put("k", "trimmed", 1000);
+    log.start = save();
+    long microseconds = System.currentTimeMillis() * 1000;
+    crash(windows, RowLayout.WINDOW.loggedKey(RowLayout.windowKey(new byte[1], microseconds, 0)));
+    assertStops(newWindows());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {8, 1000})
+  void oneRowWithoutARecordIsFoundHoweverLittleMemoryThereIs(int maxKeys) {
+    var store = first.start(newStore());
+    var coverage = new LogCoverage(first.threadContext.worker, RowLayout.KEY_VALUE, id, CHANGELOG);
+    for (int record = 0; record < 60; record++) {
+      store.put("key " + record % 30, "1");
+    }
+    save();
+    for (log.start = 29; log.start <= 30; log.start++) {
+      assertTrue(coverage.covers(described(), maxKeys));
+    }
+    assertFalse(coverage.covers(described(), maxKeys));
+  }
+
+  /** Its membership is confirmed, and then it is frozen just before it drops. */
+  @Test
+  void aZombieThatWakesInItsOpenLeavesTheNewOwnersStoreAlone() {
+    var store = first.start(newStore());
+    store.put("old", "1");
+    save();
+    crash(store, "k".getBytes());
+    var checks = new AtomicInteger();
+    BooleanSupplier isOwner =
+        () -> {
+          if (checks.incrementAndGet() == 2) {
+            log.ageCheckpoint(-DAY_MS);
+            another().start(newStore());
+          }
+          return checks.get() <= 2;
+        };
+    var spec = new StoreSpec("s", RowLayout.KEY_VALUE, false, 0);
+    var zombie =
+        new StoreOpener(
+            another().threadContext.worker, spec, id, CHANGELOG, isOwner, new PartitionCounters());
+    assertEquals(Failure.Kind.FENCED, assertThrows(Failure.class, zombie::run).kind());
+    assertTrue(described().getExists());
+    assertEquals(1, described().getIncarnation());
+  }
+
+  /** As an import into another cluster saves it when it begins, or one of an earlier version. */
+  @ParameterizedTest
+  @ValueSource(longs = {7, 0})
+  void aCheckpointThatAnotherStoreWasEmptyDoesNotVouchForThisOne(long otherId) {
+    var store = first.start(newStore());
+    store.put("deleted", "1");
+    save();
+    crash(store, "k".getBytes());
+    var writer = log.new Writer();
+    writer.send(new ProducerRecord<>("t", 0, 1L, "deleted".getBytes(), (byte[]) null));
+    writer.commitTransaction();
+    log.compact();
+    log.checkpoint = log.extent(CHANGELOG).checkpoint(new RetentionCheckpoint.Store(1, otherId), 0);
+    assertNull(another().start(newStore()).get("deleted"));
+  }
+}

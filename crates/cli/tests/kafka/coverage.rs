@@ -1,0 +1,183 @@
+//! Changelogs that have lost records, to trimming or to log compaction.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use rdkafka::TopicPartitionList;
+use rdkafka::admin::AdminOptions;
+use tidemark_client::{
+    Changelog, Checkpoint, Offset, PartitionId, Store, StoreIdentity, StoreSpec, Timestamp,
+};
+use tidemark_protocol::wire::{self, request};
+use tidemark_protocol::{Record, RecordsBuilder};
+
+use crate::fixture::{CLEANED_SOON, World, eventually, now_ms};
+use crate::import::call;
+
+const EXPIRING: [(&str, &str); 1] = [("cleanup.policy", "compact,delete")];
+const DAY: Duration = Duration::from_secs(86_400);
+
+fn partition(job: &str, store: &str) -> PartitionId {
+    PartitionId::new(job, store, 0).unwrap()
+}
+
+async fn trim(world: &World, topic: &str, start: Offset) {
+    let mut list = TopicPartitionList::new();
+    list.add_partition_offset(topic, 0, rdkafka::Offset::Offset(start.0.cast_signed())).unwrap();
+    world.admin.delete_records(&list, &AdminOptions::new()).await.unwrap();
+}
+
+/// As if a day had passed since it was saved.
+async fn age_checkpoint(world: &World, partition: &PartitionId) {
+    let saved = world.log.checkpoint(partition).await.unwrap().unwrap();
+    let aged = Checkpoint { time: saved.time - DAY, ..saved };
+    world.log.save_checkpoint(partition, aged).await.unwrap();
+}
+
+async fn fail(world: &World, args: &str, saying: &str) {
+    let (succeeded, said) = world.run(args).await;
+    assert!(!succeeded && said.contains(saying), "{args}: {said}");
+}
+
+/// Takes an imported store up to `end` with a row of `key` that the log never had.
+async fn forge(world: &World, partition: &PartitionId, key: &str, end: Offset) {
+    let (store, mut records) =
+        (world.client.describe(partition).await.unwrap(), RecordsBuilder::default());
+    let value = Some(&b"a value that is forged"[..]);
+    records.push(Record { key: key.as_bytes(), value, timestamp: Timestamp::ZERO }).unwrap();
+    let records = records.finish();
+    let append = wire::Append {
+        partition: Some(partition.to_wire()),
+        epoch: store.epoch,
+        start: store.applied,
+        end: end.0,
+        checksum: records.checksum(),
+        records: records.bytes().clone(),
+        ..Default::default()
+    };
+    call(world, request::Body::Append(append)).await;
+}
+
+pub async fn rows_that_a_trimmed_changelog_has_lost_are_dropped_only_by_an_operator(world: &World) {
+    let (cards, topic) = (&partition("trimmed", "cards"), "trimmed-cards-changelog");
+    world.create(topic, &EXPIRING).await;
+    let mut writer = world.writer(topic);
+    writer.commit(&[("a", Some("1")), ("b", Some("1"))]);
+    let first_end = world.end(cards, &writer).await;
+    writer.commit(&[("c", Some("1"))]);
+    world.end(cards, &writer).await;
+    world.succeed("import trimmed", "1 filled").await;
+    let imported = writer.rows.clone();
+    trim(world, topic, first_end).await;
+    world.succeed("verify trimmed", "0 agree with the log, 1 not compared").await;
+    fail(world, "rebuild trimmed/cards/0", "no longer covers").await;
+
+    writer.rows.retain(|key, _| key == "c");
+    writer.commit(&[("d", Some("1"))]);
+    let end = world.end(cards, &writer).await;
+    age_checkpoint(world, cards).await;
+    fail(world, "import trimmed", "no longer covers").await;
+    assert_eq!(world.stored(cards).await, imported);
+
+    // What the log still has is compared.
+    forge(world, cards, "d", end).await;
+    fail(world, "verify trimmed", "differ").await;
+    world.client.drop_store(cards).await.unwrap();
+    world.succeed("import trimmed", "1 filled").await;
+    world.succeed("rebuild trimmed/cards/0", "is rebuilt").await;
+    assert_eq!(world.stored(cards).await, writer.rows);
+}
+
+pub async fn trimmed_windows_matter_until_stream_time_has_passed_them(world: &World) {
+    let (topic, logged) = ("aged-seen-changelog", &partition("aged", "seen"));
+    let (import, rebuild) = ("import aged --store seen.window=10m", "rebuild aged/seen.window/0");
+    let then = now_ms() - 3_600_000;
+    let window = |minute: i64| {
+        ([&b"a"[..], &(then + minute * 60_000).to_be_bytes(), &[0; 4]].concat(), Some("1"))
+    };
+    world.create(topic, &EXPIRING).await;
+    let mut writer = world.writer(topic);
+    writer.commit(&[window(0)]);
+    let first_end = world.end(logged, &writer).await;
+    writer.rows.clear();
+    world.succeed(import, "1 filled").await;
+    trim(world, topic, first_end).await;
+    world.succeed("verify aged", "1 not compared").await;
+    for (minute, is_covered) in [(9, false), (11, true)] {
+        writer.commit(&[window(minute)]);
+        world.end(logged, &writer).await;
+        if is_covered {
+            world.succeed(rebuild, "is rebuilt").await;
+        } else {
+            fail(world, rebuild, "no longer covers").await;
+        }
+    }
+    world.succeed("verify aged", "aged/seen.window/0 ok: 2 rows").await;
+}
+
+pub async fn verify_tells_a_difference_from_what_log_compaction_has_removed(world: &World) {
+    let (cards, topic) = (&partition("behind", "cards"), "behind-cards-changelog");
+    world.create(topic, &CLEANED_SOON).await;
+    let mut writer = world.writer(topic);
+    writer.commit(&[("changed", Some("1")), ("kept", Some("1"))]);
+    world.end(cards, &writer).await;
+    world.succeed("import behind", "1 filled").await;
+    writer.commit(&[("other", Some("1"))]);
+    let second_end = world.end(cards, &writer).await;
+    writer.commit(&[("changed", Some("2"))]);
+    let replaced = ("changed".to_owned(), Some("1".to_owned()));
+    for round in 0.. {
+        if !world.records(cards, 1 << 20).await.contains(&replaced) {
+            break;
+        }
+        assert!(round < 600, "the cleaner never came");
+        writer.commit(&[("filler", Some("1"))]);
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    world.succeed("verify behind", "0 agree with the log, 1 not compared").await;
+    forge(world, cards, "other", second_end).await;
+    fail(world, "verify behind", "differ").await;
+}
+
+pub async fn an_import_goes_by_no_other_stores_checkpoint(world: &World) {
+    let (cards, topic) = (&partition("shared", "cards"), "shared-cards-changelog");
+    world.create(topic, &[("cleanup.policy", "compact")]).await;
+    let mut writer = world.writer(topic);
+    writer.commit(&[("a", Some("1"))]);
+    world.end(cards, &writer).await;
+    world.succeed("import shared", "1 filled").await;
+    writer.commit(&[("a", None), ("b", Some("1"))]);
+    world.end(cards, &writer).await;
+    // What an import into another cluster saves when it begins.
+    let saved = world.log.checkpoint(cards).await.unwrap().unwrap();
+    let store = StoreIdentity { store_id: saved.store.store_id ^ 1, ..saved.store };
+    let others = Checkpoint { store, offset: Offset::ZERO, time: SystemTime::now(), ..saved };
+    world.log.save_checkpoint(cards, others).await.unwrap();
+    world.succeed("import shared", "starts over").await;
+}
+
+/// The store is behind because another owner has written to the log alone.
+pub async fn a_task_whose_store_may_lack_a_forgotten_delete_starts_over(world: &World) {
+    let (cards, log) = (&partition("forgetful", "cards"), Arc::new(world.log.clone()));
+    world.create("forgetful-cards-tidemark", &[("cleanup.policy", "compact")]).await;
+    let specs = [StoreSpec::new("cards")];
+    let open = async || world.client.open(cards.task.clone(), log.clone(), &specs).await.unwrap();
+    for is_stale in [false, true] {
+        let mut task = open().await;
+        task.put(Store(0), b"gone", b"1", Timestamp(1)).unwrap();
+        task.commit(1).await.unwrap();
+        task.flush().await.unwrap();
+        drop(task);
+        let mut other = log.fence(&cards.task, std::slice::from_ref(&cards.store)).await.unwrap();
+        let mut delete = RecordsBuilder::default();
+        delete.push(Record { key: b"gone", value: None, timestamp: Timestamp(2) }).unwrap();
+        other.producer.send(0, delete.finish()).await.unwrap();
+        let end = other.producer.commit(2).await.unwrap()[0];
+        eventually(|| async { log.extent(cards).await.unwrap().end >= end }).await;
+        if is_stale {
+            age_checkpoint(world, cards).await;
+        }
+        assert_eq!(open().await.get(Store(0), b"gone").await.unwrap(), None);
+        assert_eq!(world.client.describe(cards).await.unwrap().incarnation > 1, is_stale);
+    }
+}

@@ -1,0 +1,112 @@
+//! Whether a log covers a store, so that the store may be dropped and replayed.
+//!
+//! It does if it starts at offset 0. If it was trimmed, it must still have a record for the key of
+//! every row that has not expired. Nothing short of reading both can tell: Kafka deletes records by
+//! its clock or on request, and rows expire by stream time. The Java client has the same rule.
+
+use futures::TryStreamExt;
+use tidemark_protocol::{Ceiling, Offset, PartitionId, Settings, Timestamp, wire};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::key_share::KeyShare;
+use super::verify::check_log;
+use crate::client::Shared;
+use crate::constants::COVERAGE_BYTES;
+use crate::owner::read_log;
+use crate::{Changelog, Client, Error, Extent, Range, Reader};
+
+impl Client {
+    /// Fails unless a replay of `log` would give back every row that the partition has. If the log
+    /// was trimmed, that reads all of both.
+    pub async fn check_coverage(
+        &self,
+        partition: &PartitionId,
+        log: &dyn Changelog,
+    ) -> Result<(), Error> {
+        let store = match self.refresh(partition).await {
+            Ok(store) if !store.exists || store.applied == 0 => return Ok(()),
+            Ok(store) => Some(store),
+            Err(Error::Corrupt(_)) => None,
+            Err(error) => return Err(error),
+        };
+        let applied = Offset(store.as_ref().map_or(0, |store| store.applied));
+        let extent = log.extent_with(partition, applied).await?;
+        let covered = match &store {
+            Some(store) => {
+                check_log(partition, store, applied, &extent)?;
+                is_covered(&self.0, log, partition, store, &extent).await?
+            }
+            None => extent.replay_from == Some(Offset::ZERO),
+        };
+        if covered {
+            return Ok(());
+        }
+        Err(Error::Invalid(format!(
+            "the log no longer covers {partition}: it starts at offset {}, and the store may have \
+             the only copy of older rows. To give those up, run `tidemark drop {partition}` first",
+            extent.intact_from
+        )))
+    }
+}
+
+/// The rule. A trimmed log does not cover a store that is too corrupt to be read.
+pub(crate) async fn is_covered(
+    client: &Shared,
+    log: &dyn Changelog,
+    partition: &PartitionId,
+    store: &wire::Description,
+    extent: &Extent,
+) -> Result<bool, Error> {
+    let start = match extent.replay_from {
+        Some(start) if start > Offset::ZERO => start,
+        start => return Ok(start.is_some()),
+    };
+    let key_time = log.key_time(partition).await?;
+    let settings = Settings::from(store.settings.unwrap_or_default());
+    let source = (partition, store.ceiling.map(Ceiling::from));
+    // A record from the future must not make every row look expired.
+    let now = Timestamp(client.env.wall_clock_ms());
+    let mut stream_time = Timestamp(store.stream_time_ms).min(now);
+    let reader =
+        Reader::new(client, partition.clone(), Offset(store.durable), client.config.timeout)
+            .of_incarnation(store.incarnation);
+    let mut next = Some(KeyShare::first(COVERAGE_BYTES));
+    while let Some(mut unlogged) = next {
+        let scan = async {
+            let mut rows = reader.scan(Range::all()).await?.value;
+            while let Some(row) = rows.try_next().await? {
+                unlogged.insert(xxh3_128(&row.key), key_time.map(|time| time(&row.key)));
+            }
+            Ok(())
+        };
+        match scan.await {
+            Err(Error::Corrupt(_)) => return Ok(false),
+            scanned => scanned?,
+        }
+        // An owner may have gone on since `extent`.
+        let (mut from, end) = (start, log.extent(partition).await?.end);
+        while from < end && !unlogged.keys.is_empty() {
+            let segment = read_log(client, log, source, from, end).await.map_err(trimmed_again)?;
+            for record in segment.records.iter() {
+                unlogged.keys.remove(&xxh3_128(record.key));
+                if record.timestamp <= now {
+                    stream_time = stream_time.max(record.timestamp);
+                }
+            }
+            from = segment.end;
+        }
+        let has_expired = |time| settings.expired(time, stream_time);
+        if !unlogged.keys.values().all(|time| time.is_some_and(has_expired)) {
+            return Ok(false);
+        }
+        next = unlogged.next();
+    }
+    Ok(true)
+}
+
+fn trimmed_again(error: Error) -> Error {
+    match error {
+        Error::Corrupt(why) => Error::Retry(why),
+        error => error,
+    }
+}

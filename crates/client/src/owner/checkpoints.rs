@@ -1,0 +1,124 @@
+//! Keeps an owner from taking up a store that may lack a delete which its log has forgotten.
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use tidemark_protocol::Offset;
+
+use super::{Opened, Owner, Target};
+use crate::admin::is_covered;
+use crate::checkpoint::wall_clock;
+use crate::client::Shared;
+use crate::constants::{RENEWALS_PER_CHECKPOINT, SHORTEST_RENEWAL};
+use crate::{Changelog, Checkpoint, Error, Producer};
+
+/// Whether a store may take up its log where it is.
+pub(super) enum Resumption {
+    /// The log's extent shows all that it forgets.
+    Safe,
+    Until(Checkpoint),
+    Unsafe,
+}
+
+/// Decides for a store at `applied`. The target's extent was read after `fenced_at`.
+pub(super) async fn resumption(
+    client: &Shared,
+    log: &dyn Changelog,
+    (target, opened): (&Target, &Opened),
+    applied: Offset,
+    fenced_at: SystemTime,
+) -> Result<Resumption, Error> {
+    let Some(retention) = log.delete_retention(&target.id).await? else {
+        return Ok(Resumption::Safe);
+    };
+    let (store, now) = (opened.identity(), wall_clock(&client.env));
+    if applied == Offset::ZERO || applied >= target.extent.end {
+        let time = if applied == Offset::ZERO { now } else { fenced_at };
+        let fresh = Checkpoint { store, offset: applied, time, delete_retention: Some(retention) };
+        log.save_checkpoint(&target.id, fresh).await?;
+        return Ok(Resumption::Until(fresh));
+    }
+    match log.checkpoint(&target.id).await?.map(|saved| saved.limited_by(retention)) {
+        Some(saved) if saved.allows_resuming(store, applied, now) => {
+            // It may now have a lower retention, which must outlast a raise.
+            log.save_checkpoint(&target.id, saved).await?;
+            Ok(Resumption::Until(saved))
+        }
+        _ => Ok(Resumption::Unsafe),
+    }
+}
+
+/// Drops a store that cannot be resumed, if a replay gives it back.
+pub(super) async fn start_over(
+    client: &Shared,
+    log: &dyn Changelog,
+    (target, opened): (&Target, &Opened),
+    producer: &mut dyn Producer,
+) -> Result<(), Error> {
+    let id = &target.id;
+    let (store, extent) = (client.describe(id).await?, log.extent(id).await?);
+    let covered = is_covered(client, log, id, &store, &extent).await?;
+    // A newer owner's checkpoint would explain it all.
+    producer.confirm().await?;
+    let problem = format!(
+        "{id} has been behind for so long that it may lack deletes which its log has forgotten"
+    );
+    if !covered {
+        return Err(Error::Corrupt(format!(
+            "{problem}, and the log no longer covers it. To go on with any such rows, turn the log's \
+             compaction off until the task has opened"
+        )));
+    }
+    tracing::warn!("{problem}: it is dropped and replayed");
+    client.drop_as_owner(id, opened.epoch).await.map_err(|error| match error {
+        Error::Denied(why) | Error::Invalid(why) => Error::Corrupt(format!(
+            "{problem}, and cannot be dropped: {why}. Run `tidemark rebuild {id}`"
+        )),
+        error => error,
+    })
+}
+
+/// If log compaction overtook a replay, a row that was read earlier could outlive its delete.
+pub(super) fn check_pace(client: &Shared, opened: &Opened) -> Result<(), Error> {
+    if opened.replay_deadline.is_some_and(|deadline| wall_clock(&client.env) > deadline) {
+        return Err(Error::Corrupt(format!(
+            "the replay of {} has taken longer than its log keeps deletes: raise the topic's \
+             delete.retention.ms",
+            opened.id
+        )));
+    }
+    Ok(())
+}
+
+/// After a crash a store is a little behind, and only a recent checkpoint spares it a full replay.
+pub(super) async fn renewal_loop(
+    owner: Arc<Owner>,
+    store: usize,
+    log: Arc<dyn Changelog>,
+    mut saved: Checkpoint,
+) {
+    let (env, id) = (&owner.client.env, &owner.stores[store].id);
+    while let Some(retention) = saved.delete_retention
+        && owner.lock().is_ok()
+    {
+        let age = wall_clock(env).duration_since(saved.time).unwrap_or_default();
+        let due_in = (retention / 2 / RENEWALS_PER_CHECKPOINT).saturating_sub(age);
+        env.sleep(due_in.max(SHORTEST_RENEWAL)).await;
+        match renew(&owner, store, &*log).await {
+            Ok(renewed) => saved = renewed,
+            Err(error) => {
+                tracing::debug!(partition = %id, %error, "the checkpoint was not renewed")
+            }
+        }
+    }
+}
+
+async fn renew(owner: &Owner, store: usize, log: &dyn Changelog) -> Result<Checkpoint, Error> {
+    let (opened, time) = (&owner.stores[store], wall_clock(&owner.client.env));
+    let offset = log.extent(&opened.id).await?.end;
+    let delete_retention = log.delete_retention(&opened.id).await?;
+    owner.until(|state| state.partitions[store].tail.durable() >= offset).await?;
+    let checkpoint = Checkpoint { store: opened.identity(), offset, time, delete_retention };
+    log.save_checkpoint(&opened.id, checkpoint).await?;
+    Ok(checkpoint)
+}

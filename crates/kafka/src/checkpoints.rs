@@ -1,0 +1,72 @@
+//! Keeps each partition's [`Checkpoint`] as a committed offset of the group `JOB-tidemark-import`,
+//! where any machine finds it. Imports, Rust owners and the Java client all share them.
+//!
+//! The offset's metadata is `INCARNATION TIME_MS DELETE_RETENTION_MS STORE_ID`. Earlier versions
+//! wrote only the first two or three numbers.
+
+use std::time::{Duration, SystemTime};
+
+use rdkafka::TopicPartitionList;
+use rdkafka::consumer::{BaseConsumer, CommitMode, Consumer};
+use tidemark_client::{Checkpoint, LogError, StoreIdentity};
+use tidemark_protocol::Offset;
+
+use crate::blocking_calls::{log_error, retry_for};
+use crate::group_offsets::{add_offset, committed};
+
+/// The retention of a topic that keeps its deletes. Java's numbers are signed.
+const FOR_EVER_MS: u64 = i64::MAX.cast_unsigned();
+
+pub(crate) fn load(
+    group: &BaseConsumer,
+    (topic, partition): (&str, i32),
+    timeout: Duration,
+) -> Result<Option<Checkpoint>, LogError> {
+    let found = committed(group, &[topic.into()], partition, timeout)?.pop();
+    Ok(found.and_then(|(offset, text)| parse(Offset(offset), &text)))
+}
+
+pub(crate) fn save(
+    group: &BaseConsumer,
+    partition: (&str, i32),
+    checkpoint: &Checkpoint,
+    timeout: Duration,
+) -> Result<(), LogError> {
+    let mut list = TopicPartitionList::new();
+    add_offset(&mut list, partition, checkpoint.offset.0, &text(checkpoint)).map_err(log_error)?;
+    retry_for(timeout, || group.commit(&list, CommitMode::Sync))
+}
+
+fn parse(offset: Offset, text: &str) -> Option<Checkpoint> {
+    let mut numbers = text.split(' ').map(|word| word.parse().ok());
+    let incarnation = numbers.next()??;
+    let time = SystemTime::UNIX_EPOCH.checked_add(Duration::from_millis(numbers.next()??))?;
+    let retention_ms = numbers.next().flatten().filter(|&ms| ms != FOR_EVER_MS);
+    let store = StoreIdentity { incarnation, store_id: numbers.next().flatten().unwrap_or(0) };
+    Some(Checkpoint {
+        store,
+        offset,
+        time,
+        delete_retention: retention_ms.map(Duration::from_millis),
+    })
+}
+
+fn text(Checkpoint { store, time, delete_retention, .. }: &Checkpoint) -> String {
+    let time_ms = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis();
+    let retention_ms = delete_retention.map_or(FOR_EVER_MS.into(), |it| it.as_millis());
+    format!("{} {time_ms} {retention_ms} {}", store.incarnation, store.store_id)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_checkpoint_is_read_back_and_so_is_one_of_an_earlier_version() {
+        let read_back = |written| text(&parse(Offset(4), written).unwrap());
+        assert_eq!(read_back("3 5 6 7"), "3 5 6 7");
+        assert_eq!(read_back("3 5 6"), "3 5 6 0");
+        assert_eq!(read_back("3 5"), "3 5 9223372036854775807 0");
+        assert_eq!(parse(Offset(4), &read_back("3 5")).unwrap().delete_retention, None);
+    }
+}

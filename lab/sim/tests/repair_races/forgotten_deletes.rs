@@ -1,0 +1,152 @@
+//! A log that is compacted as Kafka's is: by the clock, and without a trace in its extent.
+
+use tidemark_client::Checkpoint;
+
+use super::*;
+
+const RETENTION: Duration = Duration::from_secs(1000);
+
+#[derive(Clone)]
+struct SilentLog {
+    log: Log,
+    checkpoint: Arc<Mutex<Option<Checkpoint>>>,
+}
+
+#[async_trait]
+impl Changelog for SilentLog {
+    async fn fence(&self, task: &TaskId, stores: &[Name]) -> Result<Ownership, LogError> {
+        Ok(Ownership { epoch: None, ..self.log.fence(task, stores).await? })
+    }
+
+    async fn extent(&self, partition: &PartitionId) -> Result<Extent, LogError> {
+        self.log.extent(partition).await
+    }
+
+    async fn delete_retention(&self, _: &PartitionId) -> Result<Option<Duration>, LogError> {
+        Ok(Some(RETENTION))
+    }
+
+    async fn checkpoint(&self, _: &PartitionId) -> Result<Option<Checkpoint>, LogError> {
+        self.log.env.sleep(self.log.delay).await;
+        Ok(*self.checkpoint.lock())
+    }
+
+    async fn save_checkpoint(&self, _: &PartitionId, saved: Checkpoint) -> Result<(), LogError> {
+        *self.checkpoint.lock() = Some(saved);
+        Ok(())
+    }
+
+    async fn read(
+        &self,
+        partition: &PartitionId,
+        from: Offset,
+        until: Offset,
+        max_bytes: usize,
+    ) -> Result<Segment, LogError> {
+        self.log.read(partition, from, until, max_bytes).await
+    }
+}
+
+impl SilentLog {
+    fn with_delay(&self, delay: Duration) -> Self {
+        Self { log: Log { delay, ..self.log.clone() }, ..self.clone() }
+    }
+
+    async fn open(&self, world: &World) -> Result<Task, Error> {
+        let (task, log) = (world.partition.task.clone(), Arc::new(self.clone()));
+        world.client.open(task, log, &[StoreSpec::new("store")]).await
+    }
+
+    /// A record that no node sees.
+    fn append(&self, key: &[u8], value: Option<&[u8]>) {
+        let mut record = RecordsBuilder::default();
+        record.push(tidemark_protocol::Record { key, value, timestamp: Timestamp(1) }).unwrap();
+        self.log.state.lock().records.push(record.finish());
+    }
+
+    fn forget(&self, offsets: &[usize]) {
+        offsets.iter().for_each(|&at| self.log.state.lock().records[at] = Records::default());
+    }
+}
+
+/// The store has `gone` and `kept` from offsets 0 and 1. Its owner has run for `uptime`, and then
+/// crashed before it could send the delete of `gone` at offset 2.
+async fn crashed(uptime: Duration) -> (World, SilentLog) {
+    let world = World::new().await;
+    let log = SilentLog { log: world.log.clone(), checkpoint: Arc::default() };
+    let mut task = log.open(&world).await.unwrap();
+    for key in [b"gone", b"kept"] {
+        task.put(Store(0), key, b"value", Timestamp(1)).unwrap();
+    }
+    task.commit(0).await.unwrap();
+    task.flush().await.unwrap();
+    world.env.sleep(uptime).await;
+    log.append(b"gone", None);
+    (world, log)
+}
+
+async fn assert_right(task: &mut Task) {
+    assert_eq!(task.get(Store(0), b"gone").await, Ok(None));
+    assert!(task.get(Store(0), b"kept").await.unwrap().is_some());
+}
+
+async fn incarnation(world: &World) -> u64 {
+    world.client.describe(&world.partition).await.unwrap().incarnation
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_that_the_log_has_forgotten_brings_no_row_back() {
+    let (world, log) = crashed(Duration::ZERO).await;
+    world.env.sleep(RETENTION).await;
+    log.forget(&[0, 2]);
+    assert_right(&mut log.open(&world).await.unwrap()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_owner_renews_its_checkpoint_so_that_a_crash_costs_no_full_replay() {
+    let (world, log) = crashed(RETENTION).await;
+    assert_right(&mut log.open(&world).await.unwrap()).await;
+    assert_eq!(incarnation(&world).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_may_lack_a_delete_is_neither_opened_nor_dropped_if_its_log_was_trimmed() {
+    let (world, log) = crashed(Duration::ZERO).await;
+    world.env.sleep(RETENTION).await;
+    world.log.state.lock().is_trimmed = true;
+    world.log.state.lock().intact_from = Offset(2);
+    let opened = log.open(&world).await.err();
+    assert!(matches!(&opened, Some(Error::Corrupt(why)) if why.contains("no longer covers")));
+    assert_eq!(world.client.describe(&world.partition).await.unwrap().durable, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replay_that_outlasts_the_logs_deletes_stops() {
+    let (world, log) = crashed(Duration::ZERO).await;
+    let opened = log.with_delay(RETENTION * 2 / 5).open(&world).await.err();
+    assert!(matches!(&opened, Some(Error::Corrupt(why)) if why.contains("delete.retention.ms")));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_zombie_that_finds_the_new_owners_checkpoint_drops_nothing() {
+    let (world, log) = crashed(Duration::ZERO).await;
+    let take_over = async || {
+        log.open(&world).await.unwrap().flush().await.unwrap();
+        log.open(&world).await.unwrap();
+    };
+    let zombie = world.race(log.with_delay(60 * SLOW).open(&world), 5 * SLOW, take_over).await;
+    assert!(matches!(zombie, Err(Error::Fenced(_))));
+    assert_eq!(world.client.describe(&world.partition).await.unwrap().durable, 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn verify_calls_a_row_without_a_record_wrong_only_while_the_log_has_all_later_deletes() {
+    let (world, log) = crashed(Duration::ZERO).await;
+    let verify = async || world.client.verify(&world.partition, &log, 1).await;
+    log.forget(&[0]);
+    assert!(!verify().await.unwrap().compared, "the delete has replaced it");
+    log.forget(&[2]);
+    assert!(matches!(verify().await, Err(Error::Corrupt(_))), "it is too early for that");
+    world.env.sleep(RETENTION).await;
+    assert!(!verify().await.unwrap().compared);
+}
