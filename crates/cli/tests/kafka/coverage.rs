@@ -103,7 +103,8 @@ pub async fn trimmed_windows_matter_until_stream_time_has_passed_them(world: &Wo
     world.succeed(import, "1 filled").await;
     trim(world, topic, first_end).await;
     world.succeed("verify aged", "1 not compared").await;
-    for (minute, is_covered) in [(9, false), (11, true)] {
+    // The store keeps its rows for half of the retention more.
+    for (minute, is_covered) in [(14, false), (16, true)] {
         writer.commit(&[window(minute)]);
         world.end(logged, &writer).await;
         if is_covered {

@@ -15,7 +15,7 @@ import org.apache.kafka.common.TopicPartition;
  * by its clock or on request, and rows expire by stream time. The Rust client has the same rule.
  */
 record LogCoverage(
-    WorkerContext worker, RowLayout layout, Wire.Partition id, TopicPartition changelog) {
+    WorkerContext worker, StoreSpec spec, Wire.Partition id, TopicPartition changelog) {
 
   boolean covers(Wire.Description store) {
     if (worker.log.extent(changelog).start() == 0) {
@@ -32,17 +32,11 @@ record LogCoverage(
    * Reads both once for each share of the changelog's keys. A share has at most {@code maxKeys}.
    */
   boolean covers(Wire.Description store, int maxKeys) {
-    long retentionMs = layout == RowLayout.KEY_VALUE ? 0 : store.getSettings().getRetentionMs();
     for (var logged = new KeyShare(Long.MIN_VALUE, maxKeys); logged != null; ) {
       var share = logged;
       long streamTime = readKeys(store, worker.log.extent(changelog), share);
       if (!worker.client.allKeysMatch(
-          id,
-          store,
-          key ->
-              !share.lacks(key)
-                  || (retentionMs > 0
-                      && streamTime - layout.rowTimestamp(key, 0) >= retentionMs))) {
+          id, store, key -> !share.lacks(key) || hasExpired(key, streamTime))) {
         return false;
       }
       logged = share.next();
@@ -50,8 +44,19 @@ record LogCoverage(
     return true;
   }
 
+  /**
+   * By the job's own retention. The store may keep rows for much longer than its changelog, above
+   * all after an import. Streams still reads sessions for a segment more.
+   */
+  private boolean hasExpired(byte[] key, long streamTime) {
+    long ageMs = streamTime - spec.layout().rowTimestamp(key, 0);
+    long slackMs = spec.layout() == RowLayout.SESSION ? spec.segmentMs() : 0;
+    return spec.layout() != RowLayout.KEY_VALUE && ageMs - slackMs > spec.retentionMs();
+  }
+
   /** Returns stream time at the log's end. A record from the future must not expire every row. */
   private long readKeys(Wire.Description store, Extent extent, KeyShare share) {
+    var layout = spec.layout();
     var ceiling = store.getCeiling();
     long streamTime = Math.min(store.getStreamTimeMs(), extent.timeMs());
     for (long from = extent.start(); from < extent.end(); ) {

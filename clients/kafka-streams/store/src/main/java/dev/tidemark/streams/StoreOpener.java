@@ -159,8 +159,7 @@ record StoreOpener(
   private void drop(long epoch, Runnable request) {
     var store = worker.client.describe(id);
     boolean covered =
-        store.getEpoch() == epoch
-            && new LogCoverage(worker, spec.layout(), id, changelog).covers(store);
+        store.getEpoch() == epoch && new LogCoverage(worker, spec, id, changelog).covers(store);
     // A newer owner's checkpoint would explain it all.
     if (worker.client.describe(id).getEpoch() != epoch || !isOwner.getAsBoolean()) {
       throw new Failure(Kind.FENCED, "another owner has taken it during this open");

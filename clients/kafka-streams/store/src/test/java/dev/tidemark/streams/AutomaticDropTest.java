@@ -129,7 +129,8 @@ class AutomaticDropTest {
   @ValueSource(ints = {8, 1000})
   void oneRowWithoutARecordIsFoundHoweverLittleMemoryThereIs(int maxKeys) {
     var store = first.start(newStore());
-    var coverage = new LogCoverage(first.threadContext.worker, RowLayout.KEY_VALUE, id, CHANGELOG);
+    var spec = new StoreSpec("s", RowLayout.KEY_VALUE, false, 0);
+    var coverage = new LogCoverage(first.threadContext.worker, spec, id, CHANGELOG);
     for (int record = 0; record < 60; record++) {
       store.put("key " + record % 30, "1");
     }
