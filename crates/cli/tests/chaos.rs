@@ -55,6 +55,14 @@ fn the_promises_hold_when_the_planner_is_killed() {
 }
 
 #[test]
+fn no_task_gets_an_error_while_nodes_are_killed_and_drained() {
+    let dir = tempfile::tempdir().unwrap();
+    let kinds = "node_kill,node_drain_and_join";
+    let report = chaos(dir.path(), &["--seconds", "15", "--seed", "4", "--faults", kinds]);
+    assert!(faults(&report) > 0, "{report}");
+}
+
+#[test]
 fn the_promises_hold_when_the_planner_is_stopped() {
     only("planner_stop");
 }

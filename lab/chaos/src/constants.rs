@@ -20,6 +20,8 @@ pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(20);
 
 // Faults
 
+/// In a run with no others, every error that a task gets is a violation.
+pub(crate) const HIDDEN_FAULTS: [&str; 3] = ["node_kill", "planner_kill", "node_drain_and_join"];
 /// A fault whose target is locked, or that has no effect, is retried for this long.
 pub(crate) const FAULT_RETRY_FOR: Duration = Duration::from_secs(8);
 /// The pause between those attempts.

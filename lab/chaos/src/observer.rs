@@ -125,7 +125,7 @@ pub(crate) async fn read_externally(context: &RunContext, task: u32) {
         let committed = context.pool.task_state(task).ends[store];
         // Names no offset, or the last commit, or one that is yet to come.
         let at_least = [0, committed, committed, committed + rng.u64(..50)][rng.usize(..4)];
-        let sent = context.clock.now();
+        let (sent, is_open) = (context.clock.now(), context.pool.task_state(task).commits > 0);
         let result = match rng.u32(..1000) {
             0 if !matches!(context.options.workload, Workload::Large) || rng.u8(..32) == 0 => {
                 scan(context, task, store, at_least, EVERYTHING).await
@@ -134,7 +134,9 @@ pub(crate) async fn read_externally(context: &RunContext, task: u32) {
             100..500 => scan(context, task, store, at_least, random_range(context, &mut rng)).await,
             _ => get(context, task, store, at_least, &mut rng).await,
         };
-        expect_sound(context, task, store, sent, &result).await;
+        if is_open || !matches!(result, Err(Error::Invalid(_))) {
+            expect_sound(context, task, store, sent, &result).await;
+        }
     }
 }
 
@@ -177,12 +179,19 @@ async fn expect_sound(
     sent: Micros,
     result: &Result<(), Error>,
 ) {
-    if let Err(error @ Error::Corrupt(_)) = result {
-        let what = format!("an external read of task {task}: {error}");
-        match row_encoding::store_named_in(&what, &context.options.job, task) == Some(store) {
-            true => context.record_call(task, store, sent, NodeCall::Corrupt(what)).await,
-            false => context.broken(Promise::Recovers, what).await,
+    let Err(error) = result else { return };
+    let what = format!("an external read of task {task}: {error}");
+    let named = row_encoding::store_named_in(&what, &context.options.job, task);
+    let was_gone = context.gone_until.lock().get(&(task, store)).is_some_and(|&at| at >= sent);
+    match error {
+        Error::Corrupt(_) if named == Some(store) => {
+            context.record_call(task, store, sent, NodeCall::Corrupt(what)).await
         }
+        Error::Invalid(_) if was_gone => {}
+        Error::Corrupt(_) | Error::Invalid(_) | Error::Denied(_) => {
+            context.broken(Promise::Recovers, what).await
+        }
+        Error::Retry(_) | Error::Reopen(_) | Error::Fenced(_) => {}
     }
 }
 

@@ -21,7 +21,9 @@ use tidemark_s3::Control;
 use tokio::sync::mpsc;
 
 use crate::clock::{Clock, eventually, until};
-use crate::constants::{MAX_UNCHECKED_BATCHES, PROGRESS_EVERY_US, WHOLE_LARGE_LOG, WORKERS};
+use crate::constants::{
+    HIDDEN_FAULTS, MAX_UNCHECKED_BATCHES, PROGRESS_EVERY_US, WHOLE_LARGE_LOG, WORKERS,
+};
 use crate::convergence::converge;
 use crate::local_cluster::{LocalCluster, Node};
 use crate::observer::{self, Follower};
@@ -121,6 +123,12 @@ impl Options {
         task % 2 == 1 || matches!(self.workload, Workload::Large) && self.duration > WHOLE_LARGE_LOG
     }
 
+    /// Whether a task may get an error at all. A node's death or its drain must reach none.
+    fn may_fail_calls(&self) -> bool {
+        let is_hidden = |fault: &String| HIDDEN_FAULTS.contains(&fault.as_str());
+        self.remote.is_some() || self.faults.is_empty() || !self.faults.iter().all(is_hidden)
+    }
+
     pub(crate) fn long_stop(&self) -> Duration {
         (self.duration / 4).min(Duration::from_secs(30))
     }
@@ -211,6 +219,7 @@ async fn set_up(options: Options, record: mpsc::Sender<Vec<Entry>>) -> Result<Ru
             workload,
             tasks,
             task_operations_per_s,
+            expects_errors: options.may_fail_calls(),
             logs,
             nodes,
         };
@@ -231,6 +240,7 @@ async fn set_up(options: Options, record: mpsc::Sender<Vec<Entry>>) -> Result<Ru
         locks: Default::default(),
         coverage: Default::default(),
         dropped: Default::default(),
+        gone_until: Default::default(),
         record,
     })
 }

@@ -36,6 +36,8 @@ pub(crate) struct RunContext {
     pub coverage: Mutex<Coverage>,
     /// The stores of other jobs that were dropped for good.
     pub dropped: Mutex<Vec<PartitionId>>,
+    /// For each task and store that was dropped, when it was seen to exist again.
+    pub gone_until: Mutex<BTreeMap<(u32, usize), Micros>>,
     pub record: mpsc::Sender<Vec<Entry>>,
 }
 

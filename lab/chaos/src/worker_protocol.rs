@@ -21,6 +21,8 @@ pub(crate) struct WorkerConfig {
     pub workload: Workload,
     pub tasks: u32,
     pub task_operations_per_s: u64,
+    /// Whether the run has faults after which a call may fail.
+    pub expects_errors: bool,
     pub logs: Vec<String>,
     /// The address that each node advertises, and the one by which this worker reaches it.
     pub nodes: BTreeMap<String, String>,

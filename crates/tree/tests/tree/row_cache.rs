@@ -179,8 +179,9 @@ async fn a_row_that_a_compaction_had_not_reached_when_it_was_cut_short_stays_del
 
     let writer = world.node(&small(), None).claim().await;
     world.settle().await;
-    let (view, last) = (writer.view().unwrap(), KeyRange::prefix(&key(ROWS)));
-    assert!(view.page(&last, Direction::Forward, 1, usize::MAX).await.unwrap().rows.is_empty());
+    let (view, last) = (writer.view().unwrap(), KeyRange { start: key(ROWS - 1), end: None });
+    let page = view.page(&last, Direction::Forward, 9, usize::MAX).await.unwrap();
+    assert_eq!(page.rows.len(), 1, "the deleted row is back");
     assert_eq!(view.verify_cache().await, Ok(()));
 }
 

@@ -1,7 +1,7 @@
 //! Faults of workers and their tasks.
 
 use anyhow::{Context, Result, ensure};
-use tidemark_checker::NodeCall;
+use tidemark_checker::{Micros, NodeCall};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Injection;
@@ -122,9 +122,14 @@ impl Injection<'_> {
         let (context, store) = (self.context, self.rng.usize(..STORES.len()));
         let (partition, sent) = (context.partition(task, store), context.clock.now());
         self.note(format_args!("{partition} is dropped")).await;
+        // A drop that gets no answer may take effect at any time.
+        let before = context.gone_until.lock().insert((task, store), Micros::MAX);
         context.client.drop_store(&partition).await?;
         context.record_call(task, store, sent, NodeCall::Dropped).await;
-        eventually(FAULT_WAIT, || context.describe(task, store)).await.map(drop)
+        eventually(FAULT_WAIT, || context.describe(task, store)).await?;
+        let until = context.clock.now().max(before.unwrap_or(0));
+        context.gone_until.lock().insert((task, store), until);
+        Ok(())
     }
 }
 

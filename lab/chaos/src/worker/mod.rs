@@ -117,7 +117,10 @@ fn config(worker_config: &WorkerConfig) -> Config {
     config.cache_bytes = [16 << 10, 1 << 20, 32 << 20][rng.usize(..3)];
     config.tail_bytes = [256 << 10, 2 << 20, 16 << 20][rng.usize(..3)];
     config.send_bytes = [512, 4 << 10, 64 << 10][rng.usize(..3)];
-    config.timeout = Duration::from_secs(10);
+    // The promise that no error comes is made for the default timeout.
+    if worker_config.expects_errors {
+        config.timeout = Duration::from_secs(10);
+    }
     config
 }
 

@@ -95,13 +95,18 @@ async fn keep_reading(world: Arc<World>, operator: Process, client: Client) {
         let end = world.log.end(partition).0;
         let at_least = Offset(rng.pick(&[0, rng.within(0..end + 1), end, end, end + 1]));
         let never_opened = world.facts.of(partition).epochs.is_empty();
+        let before = world.facts.of(partition).incarnation();
         let outcome = if rng.one_in(20) {
             verify(&world, &operator, &client, partition).await
         } else {
             read(&world, &client, partition, at_least).await
         };
+        let was_gone = {
+            let facts = world.facts.of(partition);
+            facts.dropped && (before.is_none() || before != facts.incarnation())
+        };
         match outcome {
-            Err(Error::Invalid(_)) if never_opened || world.facts.of(partition).dropped => {}
+            Err(Error::Invalid(_)) if never_opened || was_gone => {}
             Err(error) => allowed_errors::check(&world, [partition], &error),
             Ok(()) => {}
         }

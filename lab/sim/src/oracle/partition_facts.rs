@@ -1,7 +1,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::{Mutex, MutexGuard};
-use tidemark_protocol::{Epoch, LogEpoch, Offset};
+use tidemark_protocol::{Epoch, Incarnation, LogEpoch, Offset};
 use tidemark_storage::Object;
 
 use crate::machine::Process;
@@ -36,9 +36,20 @@ pub(crate) struct PartitionFacts {
     pub(super) deleted: BTreeMap<String, Object>,
     /// Whether the operator has asked to drop it.
     pub(crate) dropped: bool,
+    /// The highest incarnation that a node has been asked to drop.
+    pub(super) last_dropped: Incarnation,
 }
 
 impl PartitionFacts {
+    /// By the manifest in the bucket, from when an owner has heard that it exists until a node is
+    /// asked to drop it.
+    pub(crate) fn incarnation(&self) -> Option<Incarnation> {
+        let head = self.manifest.as_ref().map(|manifest| &manifest.head);
+        let is_heard = |epoch| self.epochs.values().any(|other| *other == epoch);
+        let head = head.filter(|head| head.exists() && is_heard(head.epoch))?;
+        Some(head.incarnation).filter(|incarnation| *incarnation > self.last_dropped)
+    }
+
     /// The operator has put `saved` back.
     pub(crate) fn restore(&mut self, saved: Manifest) {
         self.restores.note(self.manifest.as_ref(), &saved, self.highest_epoch);

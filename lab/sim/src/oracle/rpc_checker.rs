@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tidemark_protocol::wire::{self, reply, request};
-use tidemark_protocol::{Epoch, Generation, Offset, Reason, Refusal};
+use tidemark_protocol::{Epoch, Generation, Incarnation, Offset, Reason, Refusal};
 use tidemark_rpc::Session;
 
 use crate::failpoints::Failpoint;
@@ -98,6 +98,13 @@ impl CheckedSession {
     }
 
     fn arrive(&self, request: &request::Body) -> Option<(Partition, Arrival)> {
+        if let request::Body::DropStore(drop) = request
+            && let Some(named) = &drop.partition
+        {
+            let mut facts =
+                self.world.facts.of(self.world.plan.partition(&named.store, named.task));
+            facts.last_dropped = facts.last_dropped.max(Incarnation(drop.incarnation));
+        }
         let named = match request {
             request::Body::Append(append) => append.partition.as_ref(),
             request::Body::Open(open) => open.partition.as_ref(),

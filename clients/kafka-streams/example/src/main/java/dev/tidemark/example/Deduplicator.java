@@ -10,6 +10,9 @@ final class Deduplicator implements FixedKeyProcessor<String, String, String> {
   static final String STORE = "seen";
   static final String READY = "ready at ";
 
+  /** For tests without transactions: repeats are looked up, and passed on all the same. */
+  static volatile boolean keepsRepeats;
+
   private FixedKeyProcessorContext<String, String> context;
   private WindowStore<String, Integer> seen;
   private boolean hasPassedOne;
@@ -23,7 +26,7 @@ final class Deduplicator implements FixedKeyProcessor<String, String, String> {
   @Override
   public void process(FixedKeyRecord<String, String> record) {
     Event event = Event.parse(record.value());
-    if (seen.fetch(event.id(), record.timestamp()) == null) {
+    if (seen.fetch(event.id(), record.timestamp()) == null || keepsRepeats) {
       seen.put(event.id(), event.cents(), record.timestamp());
       context.forward(record);
       if (!hasPassedOne) {

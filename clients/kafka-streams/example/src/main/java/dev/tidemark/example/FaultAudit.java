@@ -51,9 +51,6 @@ final class FaultAudit implements AutoCloseable {
       "tidemark.memory.bytes=3000000 tidemark.request.timeout.ms=4000"
           + " session.timeout.ms=3000 transaction.timeout.ms=6000";
 
-  /** The error that kills a stream thread when two commits in a row time out: Kafka's own bug. */
-  private static final String KAFKA_BUG = "to transaction while in state";
-
   /** Why the client gives a task up when it finds another's records in its changelog. */
   private static final String ZOMBIE_FOUND = "another producer has committed";
 
@@ -205,7 +202,7 @@ final class FaultAudit implements AutoCloseable {
         "all input to be committed; see " + cluster.dir,
         () -> {
           for (ChildProcess instance : instances) {
-            int died = instance.said(JobInstance.DIED).size();
+            int died = ThreadDeaths.of(instance).excused();
             if (died > deaths.getOrDefault(instance, 0)) {
               deaths.put(instance, died);
               instance.kill();
@@ -283,12 +280,9 @@ final class FaultAudit implements AutoCloseable {
       }
       var zombies = instance.output().lines().filter(line -> line.contains(ZOMBIE_FOUND));
       result.count("log lines about a zombie's records", zombies.count());
-      for (String why : instance.said(JobInstance.DIED)) {
-        result.count("threads that died", 1);
-        if (!why.contains(KAFKA_BUG)) {
-          result.violate(Promise.RECOVERS, "a thread has died of " + why);
-        }
-      }
+      var died = ThreadDeaths.of(instance);
+      result.count("threads that died of Kafka's bug", died.excused());
+      died.others().forEach(line -> result.violate(Promise.RECOVERS, line));
     }
     Nemesis.wipeNodes(cluster);
     for (int task = 0; task < tasks; task++) {

@@ -43,6 +43,7 @@ final class JobInstance {
             "nodes",
             "input",
             "sessions",
+            "repeats",
             "operator",
             "probe",
             "fail-one-commit-in",
@@ -61,6 +62,7 @@ final class JobInstance {
     // Before 4.2, only this makes an instance leave its group when it closes.
     props.put("internal.leave.group.on.close", true);
     props.putAll(options.properties());
+    Deduplicator.keepsRepeats = options.find("repeats").orElse("").equals("kept");
     FailingCommitProducer.oneIn = options.number("fail-one-commit-in", 0);
     FailingCommitProducer.lateOneIn = options.number("delay-one-commit-in", 0);
     FailingCommitProducer.rebalances = options.find("then").orElse("").equals("rebalance");

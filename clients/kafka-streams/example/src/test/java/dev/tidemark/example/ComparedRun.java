@@ -21,8 +21,11 @@ final class ComparedRun implements AutoCloseable {
   /** Overrides, as in {@code -Dtidemark.properties=num.standby.replicas=1}. */
   private static final String PROPERTIES = System.getProperty("tidemark.properties", "");
 
-  /** Otherwise a failure repeats input, and the output cannot be compared. */
+  /** Otherwise a failure repeats input, and a count may be too high. */
   static final boolean IS_TRANSACTIONAL = JobInstance.isTransactional(PROPERTIES);
+
+  /** Without transactions, a job that drops repeats drops input that it must process again. */
+  private static final String REPEATS = IS_TRANSACTIONAL ? " " : " --repeats kept ";
 
   private static final int EVENTS_PER_SECOND = 300;
 
@@ -66,7 +69,7 @@ final class ComparedRun implements AutoCloseable {
   }
 
   ChildProcess start(String name, boolean inTidemark, String more) throws Exception {
-    instances.add(cluster.instance(name, JOB, inTidemark, more + " " + PROPERTIES));
+    instances.add(cluster.instance(name, JOB, inTidemark, more + REPEATS + PROPERTIES));
     return instances.get(instances.size() - 1);
   }
 
@@ -92,12 +95,20 @@ final class ComparedRun implements AutoCloseable {
     return lines;
   }
 
+  List<String> unexcusedDeaths() throws Exception {
+    var lines = new ArrayList<String>();
+    for (ChildProcess instance : instances) {
+      lines.addAll(ThreadDeaths.of(instance).others());
+    }
+    return lines;
+  }
+
   /** Ends the input. Gives what RocksDB has committed, and what the job under test has. */
   List<JobOutput> finish() throws Exception {
     generator.close();
     long events = cluster.ends(JobInstance.INPUT).values().stream().mapToLong(end -> end).sum();
     ChildProcess reference =
-        cluster.instance(REFERENCE, REFERENCE, false, "statestore.cache.max.bytes=0");
+        cluster.instance(REFERENCE, REFERENCE, false, REPEATS + "statestore.cache.max.bytes=0");
     var scores =
         List.of(JobOutput.of(cluster, REFERENCE, events), JobOutput.of(cluster, JOB, events));
     reference.kill();

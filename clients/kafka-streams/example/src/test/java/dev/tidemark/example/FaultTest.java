@@ -75,10 +75,11 @@ class FaultTest {
       List<JobOutput> scores = run.finish();
       if (ComparedRun.IS_TRANSACTIONAL) {
         scores.get(1).assertSameAs(scores.get(0));
+      } else {
+        scores.get(1).assertCountsAtLeast(scores.get(0));
       }
       run.assertVerified();
-      var deaths = run.said(JobInstance.DIED).stream().filter(why -> why.contains("Tidemark"));
-      assertEquals(List.of(), deaths.toList());
+      assertEquals(List.of(), run.unexcusedDeaths());
       run.cluster.isKept = false;
     }
   }

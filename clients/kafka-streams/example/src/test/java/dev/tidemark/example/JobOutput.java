@@ -64,6 +64,23 @@ record JobOutput(Map<String, List<String>> byKey) {
     return new JobOutput(settled);
   }
 
+  /** Without transactions: each payment is counted for its card, though perhaps twice. */
+  void assertCountsAtLeast(JobOutput expected) {
+    var cards = expected.byKey.keySet().stream().filter(key -> key.startsWith("card ")).toList();
+    assertTrue(cards.size() > 20);
+    for (String card : cards) {
+      long due = expected.highestCount(card);
+      long counted = highestCount(card);
+      assertTrue(counted >= due, "%d payments of %s count as %d".formatted(due, card, counted));
+    }
+  }
+
+  /** A zombie's output may come last. */
+  private long highestCount(String key) {
+    var counts = byKey.getOrDefault(key, List.of()).stream().map(value -> value.split(" ")[0]);
+    return counts.mapToLong(Long::parseLong).max().orElse(0);
+  }
+
   void assertSameAs(JobOutput expected) {
     for (String kind : List.of("card ", "minute ", "spree ", "login ")) {
       assertTrue(
