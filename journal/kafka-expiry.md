@@ -14,10 +14,10 @@ out. A key-value store's retention is a sweep in the client, which writes ordina
 | **An index of the keys that close next (chosen)** | A scan is needed once for each index-full of keys, and not once a second. A key takes about 20 bytes. |
 
 The DSL puts a record cache above such a store, which merges in the order of the changelog's keys. The index was at first not used there, so by default each emission still scanned the store.
-The benchmark's tumbling windows hid that, since they close only every 18 s. Now the keys that are due are sorted in that order, and the store is scanned only if they do not fit the index.
+The benchmark's tumbling windows hid that, since they close only every 18 s. Now [a layer above the cache](bugs/closed-windows-come-by-key.md) merges its windows with those of the index, by time.
 
 It notes no deletes, since each key is looked up anyway. Windows of one start that do not fit are streamed from a scan, which has them in the right order.
-Before, they were all loaded and sorted, whatever their size. The scans still run on the stream thread, so a store of many gigabytes can outlast `transaction.timeout.ms`.
+Before, they were all loaded and sorted, whatever their size. The scans that fill the index run [in steps between polls](bugs/emit-on-close-never-commits-after-a-move.md), since one can outlast `transaction.timeout.ms`.
 
 ## Retention for key-value stores
 

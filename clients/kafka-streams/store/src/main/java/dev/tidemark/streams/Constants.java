@@ -145,6 +145,15 @@ final class Constants {
   /** The indexes by time share 1/4 of the worker's memory. */
   static final int INDEX_MEMORY_SHARE = 4;
 
+  /** An index is filled again once 1/4 of its keys is left. */
+  static final int INDEX_REFILL_SHARE = 4;
+
+  /** Between two polls, a thread fills its indexes for this long, and one page more. */
+  static final long INDEX_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** Or for this many pages of each. */
+  static final int PAGES_PER_INDEX_STEP = 16;
+
   /** An index has this many buckets for a store's retention. */
   static final int TIME_BUCKETS = 1024;
 

@@ -81,7 +81,7 @@ final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte[]>> {
       inner.pause(pausedByUs);
     }
     try {
-      var records = inner.poll(timeout);
+      var records = inner.poll(threadContext.isPreparing ? Duration.ZERO : timeout);
       threadContext.polled(records, inner.groupMetadata().memberId());
       return records;
     } catch (UnknownMemberIdException e) {

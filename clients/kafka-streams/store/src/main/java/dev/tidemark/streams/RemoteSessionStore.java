@@ -105,6 +105,11 @@ final class RemoteSessionStore extends RemoteTimedStore implements SessionStore<
     return this;
   }
 
+  @Override
+  long closesAfterMs() {
+    return 0;
+  }
+
   private long live(long earliestEnd) {
     return Math.max(earliestEnd, expired() + 1);
   }

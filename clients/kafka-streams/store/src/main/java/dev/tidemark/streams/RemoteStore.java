@@ -77,12 +77,21 @@ abstract class RemoteStore implements StateStore {
           new TopicPartition(context.changelogFor(name()), context.taskId().partition());
       ownership = new StoreOwnership(threadContext, spec, context, changelog);
       ownership.isCached = cached;
+      ownership.prepare = this::prepare;
       StoreMetrics.add(context.metrics(), context.taskId(), name(), ownership);
     }
     var bound = ownership;
     open = true;
     RecordBatchingStateRestoreCallback restore = records -> bound.restore(records);
     context.register(root, restore, CheckpointFiles.keepOffsetsOut(context, root, spec));
+  }
+
+  /**
+   * Called between polls, for a step of work that would outlast a transaction. It takes no step
+   * beyond {@code deadline}. Returns whether the task may have input.
+   */
+  boolean prepare(long deadline) {
+    return true;
   }
 
   /** Streams' record cache among the layers of {@code root}, or null. */

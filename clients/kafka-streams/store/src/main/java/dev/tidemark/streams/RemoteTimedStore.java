@@ -6,6 +6,7 @@ import dev.tidemark.client.RowReader;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.apache.kafka.common.metrics.Sensor;
 import org.apache.kafka.common.utils.Bytes;
 import org.apache.kafka.streams.processor.StateStore;
@@ -128,10 +129,49 @@ abstract class RemoteTimedStore extends RemoteStore {
   }
 
   private TimeIndex index(long from) {
-    var partition = feeder().partition;
-    if (index == null || index.partition != partition || !index.canRead(from)) {
-      index = new TimeIndex(partition, spec, ownership().threadContext.worker, from);
+    if (index == null || index.partition != feeder().partition || !index.canRead(from)) {
+      index = newIndex(from);
     }
     return index;
   }
+
+  /** If an emission has outrun the last index and not committed, this one keeps all its keys. */
+  private TimeIndex newIndex(long from) {
+    var changelog = ownership().changelog;
+    var worker = ownership().threadContext.worker;
+    long outrun = worker.outrunUntil.getOrDefault(changelog, -1L);
+    LongConsumer onOutrun =
+        latest -> {
+          if (isOperator()) {
+            worker.outrunUntil.put(changelog, latest);
+          }
+        };
+    long dueUntil = outrun > from ? outrun : -1;
+    return new TimeIndex(feeder().partition, spec, worker, from, dueUntil, onOutrun);
+  }
+
+  /** A store whose supplier the job has named is known to need an index once it has emitted. */
+  @Override
+  final boolean prepare(long deadline) {
+    var bound = ownership();
+    var outrun = bound.threadContext.worker.outrunUntil;
+    // Until the task runs it may replay, which the index would not see.
+    if (!(spec.emitsFinal() || outrun.containsKey(bound.changelog))
+        || bound.openFeeder() == null
+        || !isRunning()) {
+      return true;
+    }
+    return read(
+        rows -> {
+          if (index == null || index.partition != feeder().partition) {
+            // The DSL commits this with its input.
+            var closed = context.processorMetadataForKey(name());
+            index = newIndex(closed == null ? 0 : Math.max(0, closed - closesAfterMs()));
+          }
+          return index.prepare(deadline);
+        });
+  }
+
+  /** How long after a row's time its window ends. */
+  abstract long closesAfterMs();
 }

@@ -16,6 +16,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.streams.errors.InvalidStateStoreException;
@@ -45,6 +46,9 @@ final class StoreOwnership {
 
   /** Whether Streams' record cache is above the store. */
   boolean isCached;
+
+  /** {@link RemoteStore#prepare}. */
+  LongPredicate prepare = deadline -> true;
 
   /** Null while the task is a standby. */
   private volatile CompletableFuture<SegmentFeeder> opening;

@@ -1,6 +1,7 @@
 package dev.tidemark.streams;
 
 import static dev.tidemark.streams.Constants.FLUSH_EVERY_NANOS;
+import static dev.tidemark.streams.Constants.INDEX_STEP_NANOS;
 import static dev.tidemark.streams.Constants.WARN_EVERY_NANOS;
 
 import dev.tidemark.client.Backoff;
@@ -39,6 +40,9 @@ final class ThreadContext {
 
   /** The iterator that has last given a punctuator a row, since the last poll. May be null. */
   ScannedRows scanned;
+
+  /** A store has more to do before the thread takes input, so a poll should not wait. */
+  boolean isPreparing;
 
   /** How many records the thread has polled. */
   long polledRecords;
@@ -141,7 +145,9 @@ final class ThreadContext {
     if (memory.isExhausted()) {
       awaitMemory();
     }
-    return !full && !opening;
+    long stepEnd = System.nanoTime() + INDEX_STEP_NANOS;
+    isPreparing = !ownerships.stream().allMatch(ownership -> ownership.prepare.test(stepEnd));
+    return !full && !opening && !isPreparing;
   }
 
   private void noteBlocked(boolean full) {

@@ -1,16 +1,19 @@
 package dev.tidemark.streams;
 
 import static dev.tidemark.streams.Constants.INDEX_MEMORY_SHARE;
+import static dev.tidemark.streams.Constants.INDEX_REFILL_SHARE;
 import static dev.tidemark.streams.Constants.KEYS_PER_LOOKUP;
+import static dev.tidemark.streams.Constants.PAGES_PER_INDEX_STEP;
 import static dev.tidemark.streams.Constants.TIME_BUCKETS;
 
+import dev.tidemark.client.PageCursor;
 import dev.tidemark.client.Partition;
 import dev.tidemark.client.Range;
-import dev.tidemark.client.Row;
 import dev.tidemark.client.RowIterator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -20,6 +23,9 @@ import java.util.function.Supplier;
  * <p>One scan fills it, and writes keep it complete. When it is full it drops the keys of its
  * latest times, which another scan brings back when their turn comes. Deletes are not noted: each
  * key is looked up. Only the stream thread uses it.
+ *
+ * <p>A scan of a large store outlasts a transaction. So it is made in steps between polls, before
+ * its keys are needed. An emission scans for itself only if it outruns them.
  */
 final class TimeIndex {
   final Partition partition;
@@ -38,7 +44,27 @@ final class TimeIndex {
   /** A scan is under way for the keys of the first bucket. */
   private boolean needsFirst;
 
-  TimeIndex(Partition partition, StoreSpec spec, WorkerContext worker, long from) {
+  /** Null unless a scan is under way. */
+  private PageCursor scan;
+
+  /** The most that {@link #bytesAhead} has been since the last scan. */
+  private long peakBytes;
+
+  /** Keys up to this time may take more than its share of the memory. */
+  private final long dueUntil;
+
+  /** Is told the latest time of each emission that scans for itself. */
+  private final LongConsumer onOutrun;
+
+  TimeIndex(
+      Partition partition,
+      StoreSpec spec,
+      WorkerContext worker,
+      long from,
+      long dueUntil,
+      LongConsumer onOutrun) {
+    this.dueUntil = dueUntil;
+    this.onOutrun = onOutrun;
     this.partition = partition;
     this.worker = worker;
     this.from = from;
@@ -46,7 +72,7 @@ final class TimeIndex {
     bucketMs = Math.max(1, spec.retentionMs() / TIME_BUCKETS);
     worker.indexed.removeIf(other -> other.failure() != null);
     worker.indexed.add(partition);
-    fill();
+    startScan();
   }
 
   /** Reading moves it on, so it serves one iterator at a time. */
@@ -80,20 +106,77 @@ final class TimeIndex {
     for (var bucket : buckets.descendingMap().values()) {
       if (sizeBytes <= limitBytes) {
         break;
-      } else if (bucket != first || (bucket.isInKeyOrder() && !needsFirst)) {
+      } else if (bucket.earliest <= dueUntil && worker.client.memory().hasRoomForIndexes()) {
+        break;
+      } else if (bucket != first) {
         sizeBytes -= bucket.dropKeys();
+      } else if (bucket.isInKeyOrder() && !needsFirst) {
+        sizeBytes -= bucket.dropKeys();
+        // They would not fit after a scan either.
+        peakBytes = 0;
       }
     }
+    report();
+  }
+
+  private void report() {
     reportedBytes = sizeBytes;
     partition.setIndexBytes(sizeBytes);
   }
 
-  private void fill() {
+  /**
+   * Scans for a few pages, but not beyond {@code deadline}, if the keys are running out. Returns
+   * whether no scan is left to finish.
+   */
+  boolean prepare(long deadline) {
+    if (scan == null && !isReading && isRunningOut()) {
+      startScan();
+    }
+    for (int page = 0;
+        scan != null && page < PAGES_PER_INDEX_STEP && System.nanoTime() - deadline < 0;
+        page++) {
+      scanPage();
+    }
+    return scan == null;
+  }
+
+  private boolean isRunningOut() {
+    long bytes = bytesAhead();
+    peakBytes = Math.max(peakBytes, bytes);
+    return bytes < peakBytes / INDEX_REFILL_SHARE
+        && !buckets.values().stream().allMatch(TimeBucket::hasKeys);
+  }
+
+  /** The size of the keys that can be emitted before any that were dropped. */
+  private long bytesAhead() {
+    return buckets.values().stream()
+        .takeWhile(TimeBucket::hasKeys)
+        .mapToLong(TimeBucket::sizeBytes)
+        .sum();
+  }
+
+  private void startScan() {
     buckets.clear();
     sizeBytes = 0;
-    var pages = partition.pages(Range.ALL);
-    for (List<Row> page; (page = pages.next()) != null; ) {
+    report();
+    scan = partition.pages(Range.ALL);
+  }
+
+  private void scanPage() {
+    var page = scan.next();
+    if (page == null) {
+      scan = null;
+      peakBytes = bytesAhead();
+    } else {
       page.forEach(row -> add(row.key));
+    }
+  }
+
+  /** For an emission up to {@code latest}, which cannot wait for the next poll. */
+  private void finishScan(long latest) {
+    onOutrun.accept(latest);
+    while (scan != null) {
+      scanPage();
     }
   }
 
@@ -102,6 +185,9 @@ final class TimeIndex {
    */
   RowIterator rows(long earliest, long latest) {
     advance(earliest);
+    if (scan != null) {
+      finishScan(latest);
+    }
     isReading = true;
     return RowIterator.concat(() -> nextRows(Math.min(latest, Long.MAX_VALUE - 1)));
   }
@@ -124,15 +210,18 @@ final class TimeIndex {
     var bucket = due(latest);
     if (bucket == null) {
       isReading = false;
+      report();
       return null;
     } else if (bucket.hasKeys()) {
       return partition.getAll(takeKeys(latest));
     } else if (bucket.isInKeyOrder()) {
+      onOutrun.accept(latest);
       advance(bucket.latest + 1);
       return RowIterator.concat(pagesOf(bucket.latest));
     }
     needsFirst = true;
-    fill();
+    startScan();
+    finishScan(latest);
     needsFirst = false;
     // At once, or a write could drop the keys again.
     return nextRows(latest);

@@ -14,6 +14,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.streams.Topology;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +51,12 @@ final class WorkerContext implements AutoCloseable {
 
   /** The partitions that have a {@link TimeIndex}, which share its memory. */
   final Set<Partition> indexed = ConcurrentHashMap.newKeySet();
+
+  /**
+   * For each changelog, the latest time of the last emission that had to scan its store. It
+   * outlives the task, which that scan may have cost its transaction.
+   */
+  final Map<TopicPartition, Long> outrunUntil = new ConcurrentHashMap<>();
 
   /** When the log last said of each store that it waits on most records. */
   final Map<String, Long> warnedOfWaits = new ConcurrentHashMap<>();

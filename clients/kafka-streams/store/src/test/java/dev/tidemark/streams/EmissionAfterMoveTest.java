@@ -1,0 +1,197 @@
+package dev.tidemark.streams;
+
+import static java.time.Duration.ofHours;
+import static java.time.Duration.ofMinutes;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.tidemark.client.DevCluster;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.Serdes;
+import org.apache.kafka.common.utils.Bytes;
+import org.apache.kafka.streams.KeyValue;
+import org.apache.kafka.streams.StreamsBuilder;
+import org.apache.kafka.streams.Topology;
+import org.apache.kafka.streams.errors.TaskMigratedException;
+import org.apache.kafka.streams.kstream.EmitStrategy;
+import org.apache.kafka.streams.kstream.KTable;
+import org.apache.kafka.streams.kstream.Materialized;
+import org.apache.kafka.streams.kstream.SessionWindows;
+import org.apache.kafka.streams.kstream.SlidingWindows;
+import org.apache.kafka.streams.kstream.TimeWindows;
+import org.apache.kafka.streams.kstream.Windowed;
+import org.apache.kafka.streams.kstream.internals.SessionWindow;
+import org.apache.kafka.streams.state.Stores;
+import org.apache.kafka.streams.state.WindowStore;
+import org.apache.kafka.streams.state.internals.RocksDbTimeOrderedSessionBytesStoreSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * The scan that finds the windows which close next is made between polls. Within a transaction, a
+ * large store's would time out and start over for ever. These count the requests, not their time.
+ */
+class EmissionAfterMoveTest {
+  /** A scan needs about one request for each five of them. */
+  private static final int LARGE_ROWS = 200;
+
+  private static final String LARGE_VALUE = "v".repeat(200_000);
+  private static final int FEW_REQUESTS = 15;
+  private static final long HOUR_MS = ofHours(1).toMillis();
+
+  private final String job = DevCluster.newJob();
+  private final CompletableFuture<Instance> moved = new CompletableFuture<>();
+  private final AtomicBoolean losesTransaction = new AtomicBoolean();
+
+  /** How many requests each attempt at the record "closer" has waited for. */
+  private final List<Long> requests = new CopyOnWriteArrayList<>();
+
+  private long requestsBefore;
+
+  private Topology topology(String kind) {
+    var builder = new StreamsBuilder();
+    var input = builder.<String, String>stream(job + "-in");
+    input.filter((key, value) -> key.equals("closer")).foreach((key, value) -> begin());
+    var keys = input.groupByKey();
+    var onClose = EmitStrategy.onWindowClose();
+    var minutes = keys.windowedBy(TimeWindows.ofSizeAndGrace(ofMinutes(1), ofHours(1)));
+    var named =
+        TidemarkStores.persistentTimestampedWindowStore("s", ofHours(2), ofMinutes(1), false);
+    KTable<Windowed<String>, String> windows =
+        switch (kind) {
+          case "sessions" ->
+              keys.windowedBy(SessionWindows.ofInactivityGapAndGrace(ofMinutes(1), ofHours(1)))
+                  .emitStrategy(onClose)
+                  .reduce((old, value) -> value);
+          case "sliding" ->
+              keys.windowedBy(SlidingWindows.ofTimeDifferenceAndGrace(ofMinutes(1), ofHours(1)))
+                  .emitStrategy(onClose)
+                  .reduce((old, value) -> value);
+          case "named" ->
+              minutes.emitStrategy(onClose).reduce((old, value) -> value, Materialized.as(named));
+          default ->
+              minutes
+                  .emitStrategy(onClose)
+                  .reduce(
+                      (old, value) -> value,
+                      Materialized.<String, String, WindowStore<Bytes, byte[]>>as("s")
+                          .withRetention(ofHours(2)));
+        };
+    windows.toStream().map((window, value) -> KeyValue.pair(window.key(), "")).to(job + "-out");
+    input.filter((key, value) -> key.equals("closer")).foreach((key, value) -> end());
+    input.mapValues(value -> "").to(job + "-seen");
+    return builder.build();
+  }
+
+  private void begin() {
+    requestsBefore = moved.join().total("cache-miss-total");
+  }
+
+  private void end() {
+    requests.add(moved.join().total("cache-miss-total") - requestsBefore);
+    if (losesTransaction.getAndSet(false)) {
+      throw new TaskMigratedException("as if its scan had outlasted the transaction");
+    }
+  }
+
+  private Instance start(String kind) {
+    Map<String, Object> settings =
+        Map.of(
+            TidemarkConfig.MEMORY_BYTES,
+            4 << 20,
+            "__emit.interval.ms.kstreams.windowed.aggregation__",
+            0L);
+    return new Instance(topology(kind), Instance.onTidemark(job, settings));
+  }
+
+  private void send(long time, String key, String value) {
+    Broker.PRODUCER.send(new ProducerRecord<>(job + "-in", 0, time, key, value));
+  }
+
+  /** One record after the move closes the windows of {@code closing}, and of no large row. */
+  private void moveAndEmit(String kind, List<String> closing) {
+    Broker.create(1, job + "-in", job + "-seen", job + "-out");
+    closing.forEach(key -> send(2 * HOUR_MS, key, "v"));
+    for (int at = 0; at < LARGE_ROWS; at++) {
+      send(2 * HOUR_MS + HOUR_MS / 2, "k" + at, LARGE_VALUE);
+    }
+    int sent = closing.size() + LARGE_ROWS;
+    try (var instance = start(kind)) {
+      instance.await("the input", () -> Broker.committed(job + "-seen").size() == sent);
+    }
+    send(3 * HOUR_MS + 90_000, "closer", "v");
+    try (var instance = start(kind)) {
+      moved.complete(instance);
+      instance.await("the emission", () -> Broker.committed(job + "-seen").size() > sent);
+    }
+    assertEquals(
+        closing, Broker.committed(job + "-out").stream().map(ConsumerRecord::key).toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sessions", "tumbling", "sliding"})
+  void theFirstEmissionAfterAMoveDoesNotScanTheStore(String kind) {
+    moveAndEmit(kind, List.of("first"));
+    assertTrue(requests.get(0) < FEW_REQUESTS, "it waited for " + requests + " requests");
+  }
+
+  /** Nothing tells its store beforehand that it emits on close. */
+  @Test
+  void withASupplierOfTheJobsOwnTheSecondAttemptDoesNot() {
+    losesTransaction.set(true);
+    moveAndEmit("named", List.of("first"));
+    assertTrue(requests.get(1) < FEW_REQUESTS, "it waited for " + requests + " requests");
+  }
+
+  /** Their keys take 3/8 of the memory. */
+  @Test
+  void norDoesTheSecondAttemptAtMoreWindowsThanFitTheIndex() {
+    losesTransaction.set(true);
+    var keys = IntStream.range(1000, 1150).mapToObj(at -> at + "k".repeat(10_000)).toList();
+    moveAndEmit("tumbling", keys);
+    assertTrue(requests.get(0) > FEW_REQUESTS && requests.get(1) < FEW_REQUESTS, "" + requests);
+  }
+
+  @Test
+  void anIndexThatRunsOutIsFilledAgainInStepsWhileTheInputWaits() {
+    var stock = new RocksDbTimeOrderedSessionBytesStoreSupplier("s", HOUR_MS, true);
+    var builder =
+        Stores.sessionStoreBuilder(
+            TidemarkStores.sessions(stock), Serdes.String(), Serdes.String());
+    Map<String, Object> settings = Map.of(TidemarkConfig.MEMORY_BYTES, 1 << 20);
+    try (var thread = new FakeStreamThread(job, new MemoryChangelog(), settings)) {
+      var store = thread.start(builder.build());
+      // Their keys would fill the index four times.
+      int seconds = 1000;
+      for (long time = 0; time < 1000L * seconds; time += 1000) {
+        var key = time + "k".repeat(1000);
+        store.put(new Windowed<>(key, new SessionWindow(time, time)), "v".repeat(30_000));
+      }
+      thread.commit();
+      DevCluster.flushAndEvict(thread.partition());
+      assertFalse(thread.threadContext.admitsInput(), "the first step is not the whole scan");
+      var waits = thread.ownership().counters.misses;
+      for (long from = 0; from < 1000L * seconds; from += 10_000) {
+        DevCluster.await("the index", thread.threadContext::admitsInput);
+        long before = waits.sum();
+        int closed = 0;
+        try (var sessions = store.findSessions(from, from + 9999)) {
+          for (; sessions.hasNext(); sessions.next()) {
+            closed++;
+          }
+        }
+        assertEquals(10, closed);
+        assertTrue(waits.sum() - before < FEW_REQUESTS, "the emission from " + from + " scanned");
+      }
+    }
+  }
+}
