@@ -5,7 +5,7 @@ Bug `streams2-5`. Fixed.
 
 **Cause.** The DSL's operators forget their stream time when their task is made anew, and so does RocksDB if it keeps its files. Our store remembered it, and hid the row.
 
-**Fix.** For the DSL's windowed aggregations and joins, a row expires by the highest time that the task has written since it was made. `DslCalls` recognises them by the call stack, since the DSL takes any supplier. Queries and other processors still find an expired row hidden after a restart, as promised, and as on a RocksDB that has been restored. A new window store, and an imported one, keeps its rows for a segment beyond its retention, which is the longest that RocksDB does.
+**Fix.** For the DSL's windowed aggregations and joins, a row expires by the highest time that the task has written since it was made. `DslCalls` recognises them by the call stack, since the DSL takes any supplier. Queries and other processors still find an expired row hidden after a restart, as promised, and as on a RocksDB that has been restored. A new window store keeps its rows for a segment beyond its retention, which is the longest that RocksDB does. So does an import that is told the retention; otherwise it keeps its topic's day.
 
 **Test.** `DslDefaultsTest.aLateRecordAfterARestartIsAddedToItsWindow` and the two behind it; `an_import_goes_on_in_a_window_store_of_an_earlier_build`.
 

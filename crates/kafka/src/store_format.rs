@@ -75,6 +75,18 @@ impl StoreFormat {
         }
     }
 
+    /// The same for a changelog with this retention, which is a day more than its store's. Windows
+    /// need no further margin, and with one they would outlive the records to verify them by.
+    pub(crate) fn settings_by_topic(self, retention: Duration) -> Settings {
+        let settings = self.settings(Some(retention));
+        match u64::try_from(retention.as_millis()) {
+            Ok(ms) if self == Self::Window => {
+                Settings { retention_ms: ms.saturating_add(1), ..settings }
+            }
+            _ => settings,
+        }
+    }
+
     /// The length of the numbers with which a key ends. The first of them is the row's timestamp.
     const fn key_suffix_bytes(self) -> usize {
         match self {

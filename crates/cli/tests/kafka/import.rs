@@ -61,7 +61,7 @@ pub async fn each_kind_is_found_filled_verified_and_rebuilt(world: &World) {
     let tally = json!({"filled": 1, "owned": 0, "failed": 0});
     assert_eq!(world.json("import kinds --store cards").await, [filled, tally]);
     for (store, retention_ms, rows) in
-        [("seen.window", 5_400_000, 2), ("visits.session", 5_400_000, 3)]
+        [("seen.window", 3_600_001, 2), ("visits.session", 5_400_000, 3)]
     {
         let settings = world.client.describe(&partition("kinds", store)).await.unwrap().settings;
         assert_eq!(settings, Some(Settings { retention_ms, prefix: Prefix::Escaped }.into()));
@@ -112,7 +112,7 @@ pub async fn it_stops_at_a_window_in_microseconds_until_it_is_given_a_ceiling(wo
     assert_eq!((repaired.stream_time_ms, world.stored(seen).await.len()), (now as u64, 5));
     world.succeed("verify ahead", "ahead/seen.window/0 ok: 3 rows").await;
 
-    writer.commit(&[window(now + 660_000)]);
+    writer.commit(&[window(now + 960_000)]);
     world.end(&partition("ahead", "seen"), &writer).await;
     for args in [import, "rebuild ahead/seen.window/0"] {
         world.succeed(args, "up to offset 11").await;
