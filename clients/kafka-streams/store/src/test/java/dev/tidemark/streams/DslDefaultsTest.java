@@ -1,5 +1,6 @@
 package dev.tidemark.streams;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -7,9 +8,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import dev.tidemark.client.DevCluster;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -20,8 +25,11 @@ import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.Topology;
 import org.apache.kafka.streams.kstream.EmitStrategy;
 import org.apache.kafka.streams.kstream.Grouped;
+import org.apache.kafka.streams.kstream.JoinWindows;
 import org.apache.kafka.streams.kstream.KStream;
 import org.apache.kafka.streams.kstream.KTable;
+import org.apache.kafka.streams.kstream.SessionWindows;
+import org.apache.kafka.streams.kstream.SlidingWindows;
 import org.apache.kafka.streams.kstream.TimeWindows;
 import org.apache.kafka.streams.kstream.Windowed;
 import org.junit.jupiter.api.Test;
@@ -37,8 +45,15 @@ class DslDefaultsTest {
     }
   }
 
-  /** Records that are sent together. The pause before them lets the first one emit. */
-  private record Burst(boolean restarts, List<Input> records) {}
+  /** What comes before a burst. After a pause, its first record may emit. */
+  private enum Before {
+    NOTHING,
+    PAUSE,
+    RESTART
+  }
+
+  /** Records that are sent together, once all earlier ones are committed. */
+  private record Burst(Before before, List<Input> records) {}
 
   /** Adds operators to the input, and names the results that are to be compared. */
   private interface Operators {
@@ -68,10 +83,10 @@ class DslDefaultsTest {
     try {
       int sent = 0;
       for (var burst : bursts) {
-        if (burst.restarts) {
+        if (burst.before == Before.RESTART) {
           instance.close();
           instance = new Instance(topology(job, operators), props);
-        } else if (sent > 0) {
+        } else if (burst.before == Before.PAUSE) {
           Utils.sleep(1100);
         }
         for (var input : burst.records) {
@@ -87,6 +102,8 @@ class DslDefaultsTest {
     }
     var last = new TreeMap<String, String>();
     Broker.committed(job + "-out").forEach(record -> last.put(record.key(), record.value()));
+    // So does whether a session that was merged into another was ever sent.
+    last.values().removeIf("null"::equals);
     return last;
   }
 
@@ -112,13 +129,18 @@ class DslDefaultsTest {
     local.completeAsync(
         () -> run(false, settings, operators, bursts), task -> new Thread(task).start());
     var actual = run(true, settings, operators, bursts);
-    assertEquals(local.join(), actual);
+    var names = new TreeSet<>(local.join().keySet());
+    names.addAll(actual.keySet());
+    var differences =
+        names.stream()
+            .filter(name -> !Objects.equals(local.join().get(name), actual.get(name)))
+            .map(name -> name + " is " + actual.get(name) + ", not " + local.join().get(name));
+    assertEquals(List.of(), differences.toList());
     return actual;
   }
 
-  private static Burst burst(boolean restarts, long... times) {
-    return new Burst(
-        restarts, Arrays.stream(times).mapToObj(time -> new Input(time, "k")).toList());
+  private static Burst burst(Before before, long... times) {
+    return new Burst(before, Arrays.stream(times).mapToObj(time -> new Input(time, "k")).toList());
   }
 
   /** Counts each second's results, and drops those that come late. */
@@ -149,7 +171,7 @@ class DslDefaultsTest {
                   .count();
           return Map.of("keys", rolledUp(windows));
         };
-    var bursts = List.of(new Burst(false, records), burst(false, 20_000));
+    var bursts = List.of(new Burst(Before.NOTHING, records), burst(Before.PAUSE, 20_000));
     assertEquals(
         List.of("3", "3", "3", "3"), List.copyOf(compare(Map.of(), operators, bursts).values()));
   }
@@ -162,7 +184,9 @@ class DslDefaultsTest {
   /** The operator has forgotten that the window had closed. RocksDB has not dropped it yet. */
   @Test
   void aLateRecordAfterARestartIsAddedToItsWindow() {
-    var bursts = List.of(burst(false, 10_000, 20_000, 30_000, 121_000), burst(true, 59_000));
+    var bursts =
+        List.of(
+            burst(Before.NOTHING, 10_000, 20_000, 30_000, 121_000), burst(Before.RESTART, 59_000));
     assertEquals(
         "4", compare(Map.of(), DslDefaultsTest::minutes, bursts).get("count [k@0/120000]"));
   }
@@ -174,14 +198,83 @@ class DslDefaultsTest {
           var windows = input.groupByKey().windowedBy(TimeWindows.ofSizeWithNoGrace(ofSeconds(1)));
           return Map.of("count", windows.count().toStream());
         };
-    var bursts = List.of(burst(false, 100, 200, 300), burst(false, 30_000), burst(true, 400));
+    var bursts =
+        List.of(
+            burst(Before.NOTHING, 100, 200, 300),
+            burst(Before.NOTHING, 30_000),
+            burst(Before.RESTART, 400));
     assertEquals("4", compare(Map.of(), seconds, bursts).get("count [k@0/1000]"));
   }
 
   @Test
   void aRestartCuresAnOperatorOfARecordThatWasAhead() {
-    var bursts = List.of(burst(false, 1_800_000), burst(true, 61_000, 62_000, 63_000));
+    var bursts =
+        List.of(burst(Before.NOTHING, 1_800_000), burst(Before.RESTART, 61_000, 62_000, 63_000));
     var counts = compare(Map.of("statestore.cache.max.bytes", 0), DslDefaultsTest::minutes, bursts);
     assertEquals("3", counts.get("count [k@0/120000]"));
+  }
+
+  private static Map<String, KStream<?, ?>> everyOperator(KStream<String, String> input) {
+    var keys = input.groupByKey();
+    var onClose = EmitStrategy.onWindowClose();
+    var grace = ofSeconds(6);
+    var tumbling = TimeWindows.ofSizeAndGrace(ofSeconds(1), grace);
+    var hopping = TimeWindows.ofSizeAndGrace(ofSeconds(2), grace).advanceBy(ofSeconds(1));
+    var sliding = SlidingWindows.ofTimeDifferenceAndGrace(ofSeconds(1), grace);
+    var sessions = SessionWindows.ofInactivityGapAndGrace(ofMillis(300), grace);
+    var results = new HashMap<String, KStream<?, ?>>();
+    for (var emit : List.of(EmitStrategy.onWindowUpdate(), onClose)) {
+      var tables =
+          new TreeMap<>(
+              Map.of(
+                  "tumbling", keys.windowedBy(tumbling).emitStrategy(emit).count(),
+                  "hopping", keys.windowedBy(hopping).emitStrategy(emit).count(),
+                  "sliding", keys.windowedBy(sliding).emitStrategy(emit).count(),
+                  "sessions", keys.windowedBy(sessions).emitStrategy(emit).count()));
+      tables.forEach((name, table) -> results.put(name + "-" + emit.type(), table.toStream()));
+      if (emit == onClose) {
+        tables.forEach((name, table) -> results.put(name + "-rolled-up", rolledUp(table)));
+      }
+    }
+    // It is given each window's old count too, which the record cache reads from the store.
+    var totals =
+        keys.windowedBy(tumbling)
+            .count()
+            .groupBy(
+                (window, count) -> KeyValue.pair(window.key(), count),
+                Grouped.with(Serdes.String(), Serdes.Long()))
+            .reduce(Long::sum, (total, old) -> total - old);
+    results.put("totals", totals.toStream());
+    var left = input.filter((key, value) -> value.startsWith("l"));
+    var right = input.filter((key, value) -> value.startsWith("r"));
+    var near = JoinWindows.ofTimeDifferenceAndGrace(ofMillis(300), grace);
+    var pairs = left.outerJoin(right, (one, other) -> one + "+" + other, near);
+    results.put("outer", pairs.selectKey((key, pair) -> pair));
+    return results;
+  }
+
+  /**
+   * Stream time moves only by a record that is sent alone, so that neither the pacing nor the
+   * commits change a result. Each restart is followed by a record for a window that has closed.
+   */
+  @Test
+  void everyOperatorAndTheOneBehindItGiveRocksDbsResultsAcrossRestarts() {
+    var random = new Random(Long.getLong("tidemark.seed", 1));
+    var keys = List.of("a", "a\0", "a\0\1", "ab", "b");
+    var bursts = new ArrayList<Burst>();
+    for (long now = 10_000; now <= 34_000; now += 4000) {
+      if (now == 22_000 || now == 30_000) {
+        bursts.add(new Burst(Before.RESTART, List.of(new Input(now - 14_500, "b", "l" + now))));
+      }
+      bursts.add(new Burst(Before.PAUSE, List.of(new Input(now, "time", "l" + now))));
+      var records = new ArrayList<Input>();
+      for (int at = 0; at < 60; at++) {
+        var value = (random.nextBoolean() ? "l" : "r") + now + "." + at;
+        records.add(new Input(now - random.nextInt(5000), keys.get(random.nextInt(5)), value));
+      }
+      bursts.add(new Burst(Before.NOTHING, records));
+    }
+    var results = compare(Map.of(), DslDefaultsTest::everyOperator, bursts);
+    assertEquals(14, results.keySet().stream().map(key -> key.split(" ")[0]).distinct().count());
   }
 }
