@@ -151,7 +151,13 @@ async fn a_row_that_a_compaction_had_not_reached_when_it_was_cut_short_stays_del
     let puts = [(ROWS, 10), (301, 20)].map(|(it, time)| (key(it).into(), Some(value(it)), time));
     let deletes = (0..300).chain((302..ROWS).step_by(100)).map(|it| (key(it).into(), None, 20));
     publish(&writer, puts.into_iter().chain(deletes).collect()).await;
+    // Only a range that the hot set knows can show the row: a get would end at the filters.
+    let last_rows = async |writer: &Writer| {
+        let (view, last) = (writer.view().unwrap(), KeyRange { start: key(ROWS - 1), end: None });
+        view.page(&last, Direction::Forward, 9, usize::MAX).await.unwrap().rows.len()
+    };
     for _ in 0..2 {
+        assert_eq!(last_rows(&writer).await, 2);
         read(&node, (1..=ROWS).rev().step_by(75).take(250)).await;
     }
     world.settle().await;
@@ -179,10 +185,8 @@ async fn a_row_that_a_compaction_had_not_reached_when_it_was_cut_short_stays_del
 
     let writer = world.node(&small(), None).claim().await;
     world.settle().await;
-    let (view, last) = (writer.view().unwrap(), KeyRange { start: key(ROWS - 1), end: None });
-    let page = view.page(&last, Direction::Forward, 9, usize::MAX).await.unwrap();
-    assert_eq!(page.rows.len(), 1, "the deleted row is back");
-    assert_eq!(view.verify_cache().await, Ok(()));
+    assert_eq!(last_rows(&writer).await, 1, "the deleted row is back");
+    assert_eq!(writer.view().unwrap().verify_cache().await, Ok(()));
 }
 
 #[tokio::test(start_paused = true)]
