@@ -56,6 +56,8 @@ final class Broker {
       builder.setConfigProp("log.retention.ms", "-1");
       // The tests' records are of 1970, and window changelogs must not lose them.
       builder.setConfigProp("log.initial.task.delay.ms", "86400000");
+      // It is the log cleaner that trims the compacted ones.
+      builder.setConfigProp("log.cleaner.backoff.ms", "86400000");
       var cluster = builder.build();
       AutoCloseable closing = cluster;
       Runtime.getRuntime().addShutdownHook(new Thread(() -> Utils.closeQuietly(closing, "broker")));
