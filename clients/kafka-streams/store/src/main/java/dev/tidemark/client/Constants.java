@@ -12,6 +12,9 @@ final class Constants {
   /** For opening a connection. */
   static final int CONNECT_TIMEOUT_MS = 2000;
 
+  /** For that and the handshakes of TLS and HTTP/2: as long as keep-alives take to end one. */
+  static final long HANDSHAKE_TIMEOUT_MS = 15_000;
+
   /** The first pause of the exponential backoff. */
   static final long FIRST_BACKOFF_MS = 4;
 
