@@ -43,8 +43,8 @@ The client now guards against that: after a failed transaction, the thread gives
 
 **Two timeouts in a row can hang a thread.** In seed 13 the commit that Streams tried again timed out
 too. Streams then wrote outside a transaction, the thread died, and Kafka's producer never closed. The
-stack shows no wait of Tidemark's. The timeouts are made up, so a real producer may not do this. The
-audit restarts such an instance. A thread that dies of anything else is a violation.
+stack shows no wait of Tidemark's. For a while the audit excused that, and restarted the instance. A real producer
+does it too, and the client [now prevents it](bugs/thread-hangs-after-commit-timeouts.md). Any thread that dies is a violation.
 
 ## The runs
 

@@ -15,7 +15,7 @@ Bug `admitted-8`, and the other checks that the review found too lenient. Fixed.
 | external reads in chaos | `Denied` is never allowed, and `Invalid` only before the first commit or while the store is dropped. | drops were not excused: 23 |
 | external reads in the simulation | `Invalid` only from the request to drop an incarnation until an owner has heard of the next. | only a tombstone in the bucket excused it: over 20 seeds of 600 |
 | a hot set's deleted row | The range is one that the hot set knows, so the cache answers it. | under its mutant |
-| a stream thread's death, in `FaultTest` and the audit | Only Kafka's own bug, and only once for each two timeouts that were planted. Only then is the instance restarted. | `aThreadsDeathIsExcusedOnlyByTwoPlantedTimeouts` |
+| a stream thread's death, in `FaultTest` and the audit | Nothing excuses it, since [Kafka's own bug](thread-hangs-after-commit-timeouts.md) is now prevented. No instance is restarted for it. | `CommitTimeoutTest` |
 | `FaultTest` with `at_least_once` | Each payment must be counted. The job passes repeats on there, since it would drop input that it must process again. | not planted |
 
 **Test.** `no_task_gets_an_error_while_nodes_are_killed_and_drained` runs the second in CI. The others are part of the runs that were there.

@@ -20,9 +20,6 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 final class FailingCommitProducer extends KafkaProducer<byte[], byte[]> {
   static final String SAYS = "a commit fails: ";
 
-  /** Said when two commits of one transaction have timed out. */
-  static final String SAYS_TWICE = "a commit has timed out again";
-
   /** Without transactions, this many sends count as one commit. */
   private static final int SENDS_PER_COMMIT = 200;
 
@@ -53,8 +50,6 @@ final class FailingCommitProducer extends KafkaProducer<byte[], byte[]> {
 
   /** A real producer would finish a commit that has timed out if it were called again. */
   private boolean isAnswerDue;
-
-  private int timeouts;
 
   /** Null without transactions. */
   private final Duration timeout;
@@ -95,7 +90,6 @@ final class FailingCommitProducer extends KafkaProducer<byte[], byte[]> {
   @Override
   public void beginTransaction() {
     isAnswerDue = false;
-    timeouts = 0;
     super.beginTransaction();
   }
 
@@ -124,9 +118,6 @@ final class FailingCommitProducer extends KafkaProducer<byte[], byte[]> {
       abortTransaction();
     }
     System.out.println(SAYS + failure);
-    if ((failure == Failure.NEVER_SENT || failure == Failure.ANSWER_LOST) && ++timeouts == 2) {
-      System.out.println(SAYS_TWICE);
-    }
     FaultyClientSupplier.isRebalanceDue = rebalances;
     throw switch (failure) {
       case ABORTED, ABORTED_AT_CLOSE -> new ProducerFencedException("on purpose");

@@ -64,7 +64,6 @@ final class FaultAudit implements AutoCloseable {
   private final ExternalReader reader;
   private final SplittableRandom random;
   private final List<ChildProcess> instances = new ArrayList<>();
-  private final Map<ChildProcess, Integer> deaths = new HashMap<>();
   private final List<Read> reads = new ArrayList<>();
   private final Map<TopicPartition, Long> durables = new HashMap<>();
   private final List<Map<Store, RecordedChangelog>> logs = new ArrayList<>();
@@ -193,24 +192,10 @@ final class FaultAudit implements AutoCloseable {
     threads.shutdown();
   }
 
-  /**
-   * A thread that dies after two commit timeouts in a row never releases its tasks, since Kafka's
-   * producer does not close. So its instance is restarted, as an operator would.
-   */
   private void catchUp() throws Exception {
     Wait.until(
         "all input to be committed; see " + cluster.dir,
-        () -> {
-          for (ChildProcess instance : instances) {
-            int died = ThreadDeaths.of(instance).excused();
-            if (died > deaths.getOrDefault(instance, 0)) {
-              deaths.put(instance, died);
-              instance.kill();
-              instance.start();
-            }
-          }
-          return cluster.committed(RecordingProcessor.JOB) >= inputs.count();
-        });
+        () -> cluster.committed(RecordingProcessor.JOB) >= inputs.count());
   }
 
   private interface Step {
@@ -280,9 +265,10 @@ final class FaultAudit implements AutoCloseable {
       }
       var zombies = instance.output().lines().filter(line -> line.contains(ZOMBIE_FOUND));
       result.count("log lines about a zombie's records", zombies.count());
-      var died = ThreadDeaths.of(instance);
-      result.count("threads that died of Kafka's bug", died.excused());
-      died.others().forEach(line -> result.violate(Promise.RECOVERS, line));
+      for (String why : instance.said(JobInstance.DIED)) {
+        result.count("threads that died", 1);
+        result.violate(Promise.RECOVERS, "a thread has died of " + why);
+      }
     }
     Nemesis.wipeNodes(cluster);
     for (int task = 0; task < tasks; task++) {

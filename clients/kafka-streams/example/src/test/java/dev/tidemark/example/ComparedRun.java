@@ -95,14 +95,6 @@ final class ComparedRun implements AutoCloseable {
     return lines;
   }
 
-  List<String> unexcusedDeaths() throws Exception {
-    var lines = new ArrayList<String>();
-    for (ChildProcess instance : instances) {
-      lines.addAll(ThreadDeaths.of(instance).others());
-    }
-    return lines;
-  }
-
   /** Ends the input. Gives what RocksDB has committed, and what the job under test has. */
   List<JobOutput> finish() throws Exception {
     generator.close();

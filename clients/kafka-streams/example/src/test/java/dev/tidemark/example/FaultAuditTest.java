@@ -65,14 +65,6 @@ class FaultAuditTest {
   }
 
   @Test
-  void aThreadsDeathIsExcusedOnlyByTwoPlantedTimeouts() {
-    var death = JobInstance.DIED + "Cannot add partition to transaction while in state COMMITTING";
-    var other = JobInstance.DIED + "java.lang.OutOfMemoryError";
-    var output = List.of(death, FailingCommitProducer.SAYS_TWICE, other, death, death);
-    assertEquals(new ThreadDeaths(1, List.of(death, other, death)), ThreadDeaths.of(output));
-  }
-
-  @Test
   void aSoundHistoryPasses() {
     assertBroken();
   }

@@ -79,7 +79,7 @@ class FaultTest {
         scores.get(1).assertCountsAtLeast(scores.get(0));
       }
       run.assertVerified();
-      assertEquals(List.of(), run.unexcusedDeaths());
+      assertEquals(List.of(), run.said(JobInstance.DIED));
       run.cluster.isKept = false;
     }
   }

@@ -14,6 +14,12 @@ import org.apache.kafka.common.errors.ProducerFencedException;
  * that.
  */
 final class ProducerWrapper extends ForwardingProxy<Producer<byte[], byte[]>> {
+  /**
+   * A commit has failed, and may be under way still. Streams would try it again or write on, which
+   * Kafka's producer answers by ending the thread, and then by never closing.
+   */
+  private boolean isInDoubt;
+
   private ProducerWrapper(Producer<byte[], byte[]> inner) {
     super(inner);
   }
@@ -42,6 +48,10 @@ final class ProducerWrapper extends ForwardingProxy<Producer<byte[], byte[]>> {
       throws Throwable {
     switch (method.getName()) {
       case "send" -> {
+        if (isInDoubt) {
+          // As Kafka's producer reports it in a send.
+          throw new KafkaException(fenced());
+        }
         var record = (ProducerRecord<byte[], byte[]>) args[0];
         if (!threadContext.worker.transactional) {
           threadContext.unflushed = inner;
@@ -49,7 +59,11 @@ final class ProducerWrapper extends ForwardingProxy<Producer<byte[], byte[]>> {
         return threadContext.send(inner, record, args.length > 1 ? (Callback) args[1] : null);
       }
       case "flush" -> flush(threadContext);
-      case "commitTransaction" -> commit(threadContext);
+      case "sendOffsetsToTransaction" -> commitStep(threadContext, method, args);
+      case "commitTransaction" -> {
+        commitStep(threadContext, method, args);
+        threadContext.committed();
+      }
       case "abortTransaction", "close" -> {
         threadContext.lose("its transaction was aborted");
         // Streams closes a producer when it gives up all of the thread's tasks.
@@ -73,15 +87,23 @@ final class ProducerWrapper extends ForwardingProxy<Producer<byte[], byte[]>> {
     }
   }
 
-  private void commit(ThreadContext threadContext) {
+  private static ProducerFencedException fenced() {
+    return new ProducerFencedException("An earlier commit has failed, or its outcome is unknown");
+  }
+
+  private void commitStep(ThreadContext threadContext, Method method, Object[] args)
+      throws Throwable {
     try {
+      if (isInDoubt) {
+        throw fenced();
+      }
       threadContext.checkReads();
-      inner.commitTransaction();
+      forward(method, args);
     } catch (RuntimeException | Error e) {
+      isInDoubt = true;
       threadContext.lose("its commit failed, or its outcome is unknown");
       threadContext.mustRejoin = true;
       throw e;
     }
-    threadContext.committed();
   }
 }
