@@ -13,18 +13,29 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /** One worker's connections and memory. Calls wait for their answers, and throw {@link Failure}. */
 public final class Client implements AutoCloseable {
   final ClientConfig config;
   final MemoryBudget memory;
+
+  /** Asked on a caller's thread whenever its request has timed out: whether to go on trying. */
+  final BooleanSupplier retries;
+
   private final NodeDirectory nodes;
   private final Map<Locate, Router> routers = new ConcurrentHashMap<>();
 
   /** Connects to nothing yet. */
   public Client(ClientConfig config) {
+    this(config, () -> false);
+  }
+
+  /** The same, but a call goes on beyond its timeout while {@code retries} says so. */
+  public Client(ClientConfig config, BooleanSupplier retries) {
     this.config = config;
+    this.retries = retries;
     memory = new MemoryBudget(config.memoryBytes());
     nodes = new NodeDirectory(config);
   }
@@ -135,7 +146,7 @@ public final class Client implements AutoCloseable {
 
   private Reply request(Wire.Partition id, Request.Builder request) {
     var router = router(id);
-    return router.retryFor(config.timeout(), left -> router.call(request, left));
+    return router.retryFor(config.timeout(), retries, left -> router.call(request, left));
   }
 
   @Override

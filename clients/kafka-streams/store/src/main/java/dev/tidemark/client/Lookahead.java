@@ -6,6 +6,7 @@ import static dev.tidemark.client.Constants.PREFIX_PAGE_ROWS;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntConsumer;
 
 /**
  * Reads that ask no node, for finding out what real ones will need. What is not in memory looks
@@ -13,13 +14,16 @@ import java.util.Set;
  */
 public final class Lookahead implements RowReader {
   private final Partition owner;
+  private final IntConsumer meter;
   private final List<byte[]> starts = new ArrayList<>();
   private final List<CacheFill.Scan> scans = new ArrayList<>();
 
   /** The prefetches that a read waits for, if they have its key. */
   private Set<Prefetch> awaited = Set.of();
 
-  public Lookahead(Partition owner) {
+  /** {@code meter} is told of each read and of its rows. It may throw to end a caller's loop. */
+  public Lookahead(Partition owner, IntConsumer meter) {
+    this.meter = meter;
     this.owner = owner;
   }
 
@@ -55,6 +59,7 @@ public final class Lookahead implements RowReader {
 
   @Override
   public byte[] get(byte[] key) {
+    meter.accept(1);
     var row = owner.peek(key);
     if (row == null && !awaited.isEmpty()) {
       owner.reader.awaitPrefetch(key, awaited);
@@ -68,6 +73,7 @@ public final class Lookahead implements RowReader {
 
   @Override
   public RowIterator range(Range range, boolean reverse) {
+    meter.accept(1);
     if (range.isEmpty()) {
       return RowIterator.of(List.of());
     }
@@ -87,6 +93,7 @@ public final class Lookahead implements RowReader {
     } else if (rest != null && rows.size() < FIRST_SCAN_ROWS) {
       scans.add(new CacheFill.Scan(rest, reverse, FIRST_SCAN_ROWS, null, false));
     }
+    meter.accept(rows.size());
     return RowIterator.of(rows);
   }
 
@@ -97,6 +104,7 @@ public final class Lookahead implements RowReader {
 
   @Override
   public long estimateRows() {
+    meter.accept(1);
     return 0;
   }
 

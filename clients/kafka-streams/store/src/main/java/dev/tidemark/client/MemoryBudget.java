@@ -67,6 +67,11 @@ public final class MemoryBudget {
     await(() -> !isFull(), limit);
   }
 
+  /** Waits until it is not {@link #isExhausted}. Returns false on timeout. */
+  public synchronized boolean awaitNotExhausted(Duration limit) {
+    return await(() -> !isExhausted(), limit);
+  }
+
   private boolean await(BooleanSupplier ready, Duration limit) {
     long deadline = System.nanoTime() + limit.toNanos();
     while (!ready.getAsBoolean()) {

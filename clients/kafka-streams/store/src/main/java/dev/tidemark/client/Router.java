@@ -11,6 +11,7 @@ import dev.tidemark.client.Wire.Request;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /** Finds one task's primary, and follows it when it moves. */
 final class Router {
@@ -155,6 +156,11 @@ final class Router {
 
   /** Retries {@code attempt} until it succeeds, is refused for good, or times out. */
   Reply retryFor(Duration timeout, Attempt attempt) {
+    return retryFor(timeout, () -> false, attempt);
+  }
+
+  /** The same, but the timeout starts over while {@code retries} says so. */
+  Reply retryFor(Duration timeout, BooleanSupplier retries, Attempt attempt) {
     long deadline = System.nanoTime() + timeout.toNanos();
     var backoff = new Backoff();
     while (true) {
@@ -168,7 +174,11 @@ final class Router {
           recover(error, backoff);
         }
         if (System.nanoTime() - deadline >= 0) {
-          throw nodes.strandedFor(Duration.ZERO).map(CallError::new).orElse(error).failure();
+          var stranded = nodes.strandedFor(Duration.ZERO);
+          if (stranded.isPresent() || !retries.getAsBoolean()) {
+            throw stranded.map(CallError::new).orElse(error).failure();
+          }
+          deadline = System.nanoTime() + timeout.toNanos();
         }
       }
     }

@@ -26,6 +26,10 @@ public final class Row {
     this(row.getKey().toByteArray(), row.getValue().toByteArray(), row.getWrittenMs());
   }
 
+  public Row withValue(byte[] other) {
+    return new Row(key, other, written);
+  }
+
   /** Whether a read shows it, when rows written up to {@code expired} are gone. */
   boolean isLive(long expired) {
     return value != null && written > expired;

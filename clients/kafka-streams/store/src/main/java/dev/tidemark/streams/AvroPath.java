@@ -18,7 +18,7 @@ record AvroPath(List<Step> steps) implements FieldLocator {
 
   /** One field. */
   interface Step {
-    /** The position behind the field at {@code at}, or -1. */
+    /** The position behind the field at {@code at}, or the complement of where it failed. */
     int skip(byte[] bytes, int at);
 
     boolean hasText();
@@ -47,7 +47,7 @@ record AvroPath(List<Step> steps) implements FieldLocator {
       int end = Varints.endOfBytes(bytes, at, true);
       for (int next = Varints.end(bytes, at); next < end; next++) {
         if (bytes[next] >= 0 && bytes[next] < '\t') {
-          return -1;
+          return ~next;
         }
       }
       return end;
@@ -79,17 +79,19 @@ record AvroPath(List<Step> steps) implements FieldLocator {
   record Repeated(List<Plain> item) implements Step {
     @Override
     public int skip(byte[] bytes, int at) {
+      int reached = at;
       for (int start; (start = Varints.end(bytes, at)) >= 0; ) {
         long count = Varints.value(bytes, at, true);
         if (count <= 0 || count > bytes.length) {
-          return count == 0 ? start : -1;
+          return count == 0 ? start : ~start;
         }
         at = start;
         for (long field = 0; field < count * item.size() && at >= 0; field++) {
+          reached = at;
           at = item.get((int) (field % item.size())).skip(bytes, at);
         }
       }
-      return -1;
+      return Math.min(at, ~reached);
     }
 
     @Override
@@ -127,23 +129,24 @@ record AvroPath(List<Step> steps) implements FieldLocator {
   }
 
   /** A breadth-first search of the paths that fit all the examples. Those over text go first. */
-  static List<AvroPath> candidates(byte[][] examples) {
+  static List<AvroPath> candidates(byte[][] examples, WorkBudget budget) {
     record Reached(AvroPath path, int[] positions) {}
     var paths = new ArrayList<AvroPath>();
     var seen = new HashSet<List<Integer>>();
     var queue = new ArrayDeque<Reached>();
     queue.add(new Reached(new AvroPath(List.of()), new int[examples.length]));
-    while (!queue.isEmpty() && paths.size() < MAX_PATHS) {
+    while (!queue.isEmpty() && paths.size() < MAX_PATHS && !budget.isSpent()) {
       var from = queue.remove();
       if (!seen.add(Arrays.stream(from.positions).boxed().toList())) {
         continue;
       }
       paths.add(from.path);
       for (var step : STEPS) {
-        var positions = skipAll(step, examples, from.positions);
+        var positions = skipAll(step, examples, from.positions, budget);
         if (positions == null) {
           continue;
         }
+        budget.spend(from.path.steps.size());
         var steps = new ArrayList<>(from.path.steps);
         steps.add(step);
         var next = new Reached(new AvroPath(steps), positions);
@@ -162,11 +165,12 @@ record AvroPath(List<Step> steps) implements FieldLocator {
   }
 
   /** Null if it runs off an example. */
-  private static int[] skipAll(Step step, byte[][] examples, int[] from) {
+  private static int[] skipAll(Step step, byte[][] examples, int[] from, WorkBudget budget) {
     var positions = new int[from.length];
     for (int example = 0; example < from.length; example++) {
       var bytes = examples[example];
       positions[example] = from[example] < bytes.length ? step.skip(bytes, from[example]) : -1;
+      budget.spend(Math.max(0, Math.abs(positions[example]) - from[example]));
       if (positions[example] < 0 || positions[example] >= bytes.length) {
         return null;
       }

@@ -12,11 +12,25 @@ final class Constants {
    */
   static final Duration OPEN_WAIT = Duration.ofSeconds(5);
 
+  /** Between two polls, all opens and closes wait no longer, nor 1/4 of the poll interval. */
+  static final int OPTIONAL_WAITS_PER_POLL_INTERVAL = 4;
+
+  /** A long wait looks this often whether it is to go on. */
+  static final Duration WAIT_STEP = Duration.ofMillis(100);
+
   /** How long a close waits for the tail to be sent, which shortens the next owner's replay. */
   static final Duration DRAIN_WAIT = Duration.ofMillis(200);
 
-  /** A thread warns of full tails at most this often. */
+  /** A thread warns of full tails, and an open of its failures, at most this often. */
   static final long WARN_EVERY_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  // Memory
+
+  /** Uncommitted writes are committed early once they have 1/4 of the worker's memory. */
+  static final int OPEN_WRITES_SHARE = 4;
+
+  /** Those that cannot be may take this much, or the worker's memory if that is more. */
+  static final long OPEN_WRITES_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 3;
 
   // The changelog
 
@@ -86,6 +100,15 @@ final class Constants {
   /** A rule is looked for from this many misses. More would seldom all be of one kind. */
   static final int EXAMPLES_PER_SEARCH = 3;
 
+  /** A key is looked for this far into a record's key, its value or a row, and near their ends. */
+  static final int EXCERPT_BYTES = 16 << 10;
+
+  /** The {@link WorkBudget} of one search: about 0.1 s. One of small records takes a twentieth. */
+  static final long STEPS_PER_SEARCH = 64L << 20;
+
+  /** And that of all of a thread's searches between two polls. */
+  static final long SEARCH_STEPS_PER_POLL = 4 * STEPS_PER_SEARCH;
+
   /** While nothing helps, it is tried again after at most this many misses. */
   static final int MAX_MISSES_PER_SEARCH = 256;
 
@@ -134,6 +157,12 @@ final class Constants {
 
   /** Requests leave during a round, after this many records have missed something. */
   static final int REHEARSED_PER_PREFETCH = 256;
+
+  /** The copy may make this many calls and read this many rows, together, for one record. */
+  static final int MAX_REHEARSED_CALLS = 10_000;
+
+  /** After this many records that needed more, the rest of a poll is not rehearsed. */
+  static final int MAX_OVERRUNS_PER_POLL = 8;
 
   // Scans of many keys below a record cache
 

@@ -1,5 +1,7 @@
 package dev.tidemark.streams;
 
+import static dev.tidemark.streams.Constants.WAIT_STEP;
+
 import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.Collection;
@@ -42,6 +44,8 @@ final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte[]>> {
         return poll((Duration) args[0]);
       }
       case "committed" -> {
+        // Streams asks for a task's offsets just before it starts the task's processors.
+        threadContext.ownerships().forEach(ProcessorGuard::install);
         try {
           return forward(method, args);
         } catch (UnknownMemberIdException e) {
@@ -66,6 +70,19 @@ final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte[]>> {
   }
 
   private ConsumerRecords<byte[], byte[]> poll(Duration timeout) {
+    var records = pollOnce(timeout);
+    while (records.isEmpty()
+        && threadContext.writes.staysInPoll()
+        && !threadContext.deadline.isStopping()) {
+      records = pollOnce(WAIT_STEP);
+    }
+    // A rebalance within the poll may have lost a task or a transaction.
+    threadContext.checkRejoin();
+    threadContext.writes.review();
+    return records;
+  }
+
+  private ConsumerRecords<byte[], byte[]> pollOnce(Duration timeout) {
     threadContext.makeCurrent();
     boolean admitsInput = threadContext.admitsInput();
     var memory = threadContext.worker.client.memory();
@@ -82,6 +99,7 @@ final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte[]>> {
     }
     try {
       var records = inner.poll(threadContext.isPreparing ? Duration.ZERO : timeout);
+      threadContext.deadline.notePoll();
       threadContext.polled(records, inner.groupMetadata().memberId());
       return records;
     } catch (UnknownMemberIdException e) {

@@ -1,5 +1,7 @@
 package dev.tidemark.streams;
 
+import static dev.tidemark.streams.Constants.MAX_REHEARSED_CALLS;
+
 import dev.tidemark.client.Lookahead;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
@@ -37,6 +39,15 @@ final class CopyContext implements InvocationHandler {
   /** A store of the task, and how its copy reads. */
   record Rehearsed(StoreOwnership ownership, Lookahead rows) {}
 
+  /** Not an exception, which a loop of the job's might catch and go on. */
+  static final class Overrun extends Error {
+    private static final long serialVersionUID = 1;
+
+    Overrun() {
+      super("the copy has made over " + MAX_REHEARSED_CALLS + " calls", null, false, false);
+    }
+  }
+
   final InternalProcessorContext<Object, Object> proxy;
   final Map<String, StateStore> stores = new HashMap<>();
   final Map<String, Rehearsed> rehearsed = new HashMap<>();
@@ -46,6 +57,7 @@ final class CopyContext implements InvocationHandler {
 
   private final InternalProcessorContext<?, ?> real;
   private final TaskId taskId;
+  private int callsLeft = MAX_REHEARSED_CALLS;
 
   /** Nothing reports these. */
   private final StreamsMetricsImpl metrics;
@@ -91,6 +103,19 @@ final class CopyContext implements InvocationHandler {
     return type.cast(constructor.newInstance(arguments.toArray()));
   }
 
+  /** Before each record, and each processor's start and end. */
+  void resetCalls() {
+    callsLeft = MAX_REHEARSED_CALLS;
+  }
+
+  /** The copy does not see its own writes, so a loop that waits for them has no end of its own. */
+  void countCalls(int calls) {
+    callsLeft = Math.max(-1, callsLeft - calls);
+    if (callsLeft < 0) {
+      throw new Overrun();
+    }
+  }
+
   @Override
   public Object invoke(Object self, Method method, Object[] args) throws Throwable {
     return switch (method.getName()) {
@@ -128,7 +153,11 @@ final class CopyContext implements InvocationHandler {
 
   private void act(String name, Object[] args) {
     switch (name) {
-      case "forward" -> forward(args);
+      case "forward" -> {
+        countCalls(1);
+        forward(args);
+      }
+      case "logChange" -> countCalls(1);
       case "setRecordContext" -> record = (ProcessorRecordContext) args[0];
       case "setCurrentNode" -> node = (ProcessorNode<?, ?, ?, ?>) args[0];
       case "registerCacheFlushListener" ->

@@ -3,6 +3,7 @@ package dev.tidemark.streams;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 
 /** Finds where a field starts, with no schema. Any bytes may be passed. */
@@ -111,10 +112,10 @@ interface FieldLocator {
   /**
    * Candidates for the fields of these examples, those first that are likeliest to hold for more.
    */
-  static List<FieldLocator> candidates(byte[][] examples) {
+  static List<FieldLocator> candidates(byte[][] examples, WorkBudget budget) {
     var bytes = examples[0];
     var locators = new ArrayList<FieldLocator>(List.of(new Offset(0)));
-    addLabels(bytes, locators);
+    addLabels(bytes, locators, budget.half());
     for (int start : Tagged.STARTS) {
       locators.addAll(Tagged.within(bytes, start, bytes.length, null, 1));
     }
@@ -128,7 +129,7 @@ interface FieldLocator {
         locators.add(new Counted(next, counts[next]));
       }
     }
-    locators.addAll(AvroPath.candidates(examples));
+    locators.addAll(AvroPath.candidates(examples, budget));
     for (int offset = 1; offset < reach; offset++) {
       locators.add(new Offset(-offset));
     }
@@ -138,16 +139,21 @@ interface FieldLocator {
   /**
    * A label goes back to the field before, or for nested fields of one name to the one before that.
    */
-  private static void addLabels(byte[] bytes, List<FieldLocator> locators) {
-    for (int end = 2; end < bytes.length; end++) {
+  private static void addLabels(byte[] bytes, List<FieldLocator> locators, WorkBudget budget) {
+    var seen = new HashSet<FieldLocator>();
+    for (int end = 2; end < bytes.length && !budget.isSpent(); end++) {
       if ("\":=> ".indexOf(bytes[end - 1]) < 0) {
         continue;
       }
       int labels = 0;
+      budget.spend(2 * MAX_LABEL_BYTES);
       for (int start = end - 2; start >= Math.max(0, end - MAX_LABEL_BYTES); start--) {
         boolean isFirst = start == 0 || ",{&;<\n".indexOf(bytes[start - 1]) >= 0;
         if (isFirst && labels++ < 2) {
-          locators.add(new Labelled(ByteBuffer.wrap(Arrays.copyOfRange(bytes, start, end))));
+          var label = new Labelled(ByteBuffer.wrap(Arrays.copyOfRange(bytes, start, end)));
+          if (seen.add(label)) {
+            locators.add(label);
+          }
         }
       }
     }

@@ -5,6 +5,7 @@ import static dev.tidemark.streams.Constants.MAX_EXAMPLES;
 import static dev.tidemark.streams.Constants.MAX_MISSES_PER_SEARCH;
 import static dev.tidemark.streams.Constants.MAX_RULES;
 import static dev.tidemark.streams.Constants.MISSES_TO_ADOPT_RULE;
+import static dev.tidemark.streams.Constants.STEPS_PER_SEARCH;
 
 import dev.tidemark.client.Row;
 import dev.tidemark.streams.KeyRule.Input;
@@ -56,6 +57,7 @@ final class KeyRules<S> {
   final List<Adopted<S>> adopted = new ArrayList<>();
 
   private final boolean isPrefix;
+  private final WorkBudget allSearches;
   private final List<Miss<S>> misses = new ArrayList<>();
   private final Random random = new Random(0);
 
@@ -66,7 +68,13 @@ final class KeyRules<S> {
 
   /** {@code isPrefix} says that a key is what a range's ends share, and a rule gives its start. */
   KeyRules(boolean isPrefix) {
+    this(isPrefix, new WorkBudget(Long.MAX_VALUE));
+  }
+
+  /** The same, but it does not search while {@code allSearches} is spent. */
+  KeyRules(boolean isPrefix, WorkBudget allSearches) {
     this.isPrefix = isPrefix;
+    this.allSearches = allSearches;
   }
 
   /** For keys that are not likely to have a rule. */
@@ -89,8 +97,10 @@ final class KeyRules<S> {
     if (misses.size() == MAX_EXAMPLES) {
       misses.remove(0);
     }
-    misses.add(miss);
-    if (misses.size() < MISSES_TO_ADOPT_RULE || ++missesSinceSearch < missesPerSearch) {
+    misses.add(Excerpts.of(miss));
+    if (misses.size() < MISSES_TO_ADOPT_RULE
+        || allSearches.isSpent()
+        || ++missesSinceSearch < missesPerSearch) {
       return false;
     }
     missesSinceSearch = 0;
@@ -103,10 +113,11 @@ final class KeyRules<S> {
 
   /** A rule that holds only for some records is widened, since each further one costs fetches. */
   private boolean search(List<Miss<S>> sample) {
+    var budget = allSearches.part(STEPS_PER_SEARCH);
     for (var old : adopted) {
       var examples = examples(sample, old.origin);
       examples.addAll(old.examples);
-      var rule = old.examples.isEmpty() ? null : proven(examples, old.origin);
+      var rule = old.examples.isEmpty() ? null : proven(examples, old.origin, budget.half());
       if (rule != null) {
         old.rule = rule;
         old.examples.addAll(0, examples.subList(0, sample.size()));
@@ -120,7 +131,7 @@ final class KeyRules<S> {
     origins.add(0, null);
     for (var origin : origins) {
       var examples = examples(sample, origin);
-      var rule = proven(examples, origin);
+      var rule = proven(examples, origin, budget.half());
       if (rule != null) {
         adopt(new Adopted<>(rule, rule.isChained() ? origin : null, examples));
         return true;
@@ -147,8 +158,8 @@ final class KeyRules<S> {
   }
 
   /** A rule for these examples that covers enough of the misses, which it removes. Or else null. */
-  private KeyRule proven(List<Example> examples, S origin) {
-    var rule = RuleSearch.find(examples, isPrefix);
+  private KeyRule proven(List<Example> examples, S origin, WorkBudget budget) {
+    var rule = RuleSearch.find(examples, isPrefix, budget);
     if (rule == null) {
       return null;
     }

@@ -69,6 +69,14 @@ final class Prefetcher {
 
   /** The task has read {@code key}, from {@code time} on if it is a window's or a session's. */
   void read(byte[] key, long time, boolean waited) {
+    try {
+      noteRead(key, time, waited);
+    } catch (Throwable thrown) {
+      ownership.threadContext.hintFailed(thrown);
+    }
+  }
+
+  private void noteRead(byte[] key, long time, boolean waited) {
     earliest = Math.min(earliest, time);
     var input = ownership.input();
     if (input != null) {
@@ -125,7 +133,7 @@ final class Prefetcher {
   }
 
   private KeyRules<Prefetcher> newRules(TopicPartition source) {
-    var known = new KeyRules<Prefetcher>(scans);
+    var known = new KeyRules<Prefetcher>(scans, ownership.threadContext.searches);
     if (ownership.threadContext.worker.rehearsed != null) {
       // A search takes as long as a dozen misses.
       known.searchSeldom();
@@ -144,8 +152,13 @@ final class Prefetcher {
 
   /** The prefix of {@code shared} that was prefetched for the record in hand, or null. */
   byte[] prefetchedPrefix(byte[] shared) {
-    var records = rules.isEmpty() ? List.<ConsumerRecord<byte[], byte[]>>of() : inputFromNow();
-    return records.isEmpty() ? null : covering(records.get(0), shared);
+    try {
+      var records = rules.isEmpty() ? List.<ConsumerRecord<byte[], byte[]>>of() : inputFromNow();
+      return records.isEmpty() ? null : covering(records.get(0), shared);
+    } catch (Throwable thrown) {
+      ownership.threadContext.hintFailed(thrown);
+      return null;
+    }
   }
 
   /** The record that is being processed, and those that were polled behind it. Empty if unknown. */
@@ -237,7 +250,7 @@ final class Prefetcher {
       return named == null || record.partition() == ScannedRows.PARTITION
           ? List.of()
           : named.keys(spec.name(), record).stream().filter(Objects::nonNull).toList();
-    } catch (RuntimeException e) {
+    } catch (Throwable thrown) {
       // A record that cannot be parsed is for the job's own handler to deal with.
       return List.of();
     }

@@ -1,5 +1,6 @@
 package dev.tidemark.streams;
 
+import static dev.tidemark.streams.Constants.MAX_OVERRUNS_PER_POLL;
 import static dev.tidemark.streams.Constants.MAX_REHEARSAL_ROUNDS;
 import static dev.tidemark.streams.Constants.POLLS_PER_EXTRA_ROUND;
 import static dev.tidemark.streams.Constants.REHEARSAL_SAMPLE;
@@ -29,6 +30,9 @@ final class Rehearsal {
 
   private long polls;
 
+  /** The records of this poll for which the copy made too many calls. */
+  private int overruns;
+
   /** The task's own, up to the last poll. */
   private long waits;
 
@@ -42,6 +46,7 @@ final class Rehearsal {
   }
 
   void run(List<ConsumerRecord<byte[], byte[]>> records) {
+    overruns = 0;
     long waitsBefore = waits;
     waits = stores.stream().mapToLong(Lookahead::realMisses).sum();
     boolean probes =
@@ -73,8 +78,11 @@ final class Rehearsal {
       List<ConsumerRecord<byte[], byte[]>> records) {
     var missed = new ArrayList<ConsumerRecord<byte[], byte[]>>();
     for (var record : records) {
+      if (overruns == MAX_OVERRUNS_PER_POLL) {
+        break;
+      }
       int before = misses();
-      copy.process(record);
+      overruns += copy.process(record) ? 0 : 1;
       if (misses() > before) {
         missed.add(record);
         if (missed.size() % REHEARSED_PER_PREFETCH == 0) {

@@ -60,7 +60,7 @@ final class Rehearsals {
   private Optional<Rehearsal> start(List<Opened> stores) {
     try {
       return Optional.of(new Rehearsal(new TaskCopy(topology, stores)));
-    } catch (ReflectiveOperationException | RuntimeException e) {
+    } catch (Throwable e) {
       var task = stores.get(0).ownership.context.taskId();
       LOG.warn("Task {} is not rehearsed, since a copy of it could not be started", task, e);
       return Optional.empty();

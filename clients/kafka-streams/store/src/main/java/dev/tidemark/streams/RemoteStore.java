@@ -145,7 +145,7 @@ abstract class RemoteStore implements StateStore {
     var closing = ownership;
     ownership = null;
     open = false;
-    if (closing != null) {
+    if (closing != null && lookahead == null) {
       closing.close();
     }
   }
@@ -256,6 +256,7 @@ abstract class RemoteStore implements StateStore {
       return;
     }
     var bound = ownership();
+    bound.admitWrite();
     try {
       bound.feeder().put(rowKey, stamped, spec.layout().rowTimestamp(rowKey, 0));
     } catch (Failure failure) {

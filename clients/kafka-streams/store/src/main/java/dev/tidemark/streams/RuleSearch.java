@@ -16,7 +16,8 @@ import java.util.PriorityQueue;
 
 /**
  * Finds the simplest rule that gives the key of each of some examples. It is a search for a
- * shortest path, whose places are how much of each key has been explained.
+ * shortest path, whose places are how much of each key has been explained. It stops when its budget
+ * is spent. The examples are {@link Excerpts}.
  */
 final class RuleSearch {
   /** A constant costs 1 for each byte. */
@@ -27,8 +28,17 @@ final class RuleSearch {
 
   private static final int MAX_PLACES = 96;
 
-  /** Larger parts are searched only this far. */
-  private static final int MAX_PART_BYTES = 16 << 10;
+  /** What a path in the queue is charged, which also bounds their memory. */
+  private static final int PATH_STEPS = 256;
+
+  /** Parts above this size are searched last, since they may take all of the budget. */
+  private static final int LARGE_PART_BYTES = 2 << 10;
+
+  /** A field is at most this many times as long as what it gives, as in a change of case. */
+  private static final int MAX_SHRINKING = 3;
+
+  /** And this much longer, for a length or the digits of a number. */
+  private static final int FIELD_SLACK_BYTES = 32;
 
   record Example(Input input, byte[] key) {}
 
@@ -42,13 +52,15 @@ final class RuleSearch {
 
   private final List<Example> examples;
   private final boolean isPrefix;
+  private final WorkBudget budget;
   private final List<Start> starts = new ArrayList<>();
   private final List<Candidate> common = new ArrayList<>();
   private final PriorityQueue<Path> queue =
       new PriorityQueue<>(Comparator.comparingInt(Path::cost).thenComparingInt(Path::order));
   private int paths;
 
-  private RuleSearch(List<Example> examples, boolean isPrefix) {
+  private RuleSearch(List<Example> examples, boolean isPrefix, WorkBudget budget) {
+    this.budget = budget;
     this.examples = examples;
     this.isPrefix = isPrefix;
     var parts = new ArrayList<Part>(List.of(Own.values()));
@@ -59,12 +71,18 @@ final class RuleSearch {
       // The ends of a range of times share their first digits by chance.
       parts.remove(Own.TIMESTAMP);
     }
-    parts.forEach(this::addStarts);
+    parts.sort(Comparator.comparing(this::isLarge));
+    parts.forEach(part -> addStarts(part, budget.half()));
+  }
+
+  private boolean isLarge(Part part) {
+    var bytes = part.of(examples.get(0).input);
+    return bytes != null && bytes.length > LARGE_PART_BYTES;
   }
 
   /** Null if there is none. For {@code isPrefix}, it gives as much of the keys as fields can. */
-  static KeyRule find(List<Example> examples, boolean isPrefix) {
-    var path = new RuleSearch(examples, isPrefix).shortest();
+  static KeyRule find(List<Example> examples, boolean isPrefix, WorkBudget budget) {
+    var path = new RuleSearch(examples, isPrefix, budget).shortest();
     var pieces = new ArrayList<Piece>();
     for (; path != null && path.piece != null; path = path.before) {
       if (path.piece instanceof Constant head
@@ -82,48 +100,72 @@ final class RuleSearch {
     return new Constant(ByteBuffer.wrap(bytes));
   }
 
-  private void addStarts(Part part) {
+  private void addStarts(Part part, WorkBudget share) {
     var bytes = examples.stream().map(it -> part.of(it.input)).toArray(byte[][]::new);
-    if (Arrays.stream(bytes).anyMatch(it -> it == null || it.length == 0)) {
+    if (share.isSpent() || Arrays.stream(bytes).anyMatch(it -> it == null || it.length == 0)) {
       return;
     }
-    var heads =
-        Arrays.stream(bytes).map(it -> Arrays.copyOf(it, Math.min(it.length, MAX_PART_BYTES)));
     var seen = new HashSet<List<Integer>>();
-    for (var locator : FieldLocator.candidates(heads.toArray(byte[][]::new))) {
-      var positions = Arrays.stream(bytes).mapToInt(locator::find).toArray();
-      if (isWithin(bytes, positions) && seen.add(Arrays.stream(positions).boxed().toList())) {
-        var start = new Start(part, bytes, locator, positions);
-        starts.add(start);
-        FieldReader.COMMON.forEach(reader -> addCommon(start, reader));
-      }
-    }
-  }
-
-  private static boolean isWithin(byte[][] bytes, int[] positions) {
-    for (int example = 0; example < bytes.length; example++) {
-      if (positions[example] < 0 || positions[example] >= bytes[example].length) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private void addCommon(Start start, FieldReader reader) {
-    var key = examples.get(0).key;
-    var first = reader.read(start.bytes[0], start.positions[0]);
-    for (int at = 0; first != null && at + first.length <= key.length; at++) {
-      if (KeyRule.matches(key, at, first)) {
-        common.add(new Candidate(start, reader, first));
+    for (var locator : FieldLocator.candidates(bytes, share.half())) {
+      if (share.isSpent()) {
         return;
       }
+      var positions = locate(locator, bytes, share);
+      if (positions != null && seen.add(Arrays.stream(positions).boxed().toList())) {
+        var start = new Start(part, bytes, locator, positions);
+        starts.add(start);
+        addCommon(start, share);
+      }
     }
+  }
+
+  /** Null unless each example has the field. */
+  private static int[] locate(FieldLocator locator, byte[][] bytes, WorkBudget share) {
+    var positions = new int[bytes.length];
+    for (int example = 0; example < bytes.length; example++) {
+      int at = positions[example] = locator.find(bytes[example]);
+      boolean isWithin = at >= 0 && at < bytes[example].length;
+      share.spend(
+          locator instanceof FieldLocator.Offset ? 0 : isWithin ? at : bytes[example].length);
+      if (!isWithin) {
+        return null;
+      }
+    }
+    return positions;
+  }
+
+  private void addCommon(Start start, WorkBudget share) {
+    var key = examples.get(0).key;
+    // Some readers take all the rest. What is cut off here is too long for the key in any case.
+    int from = start.positions[0];
+    int until = from + MAX_SHRINKING * key.length + FIELD_SLACK_BYTES;
+    var field = Arrays.copyOfRange(start.bytes[0], from, Math.min(until, start.bytes[0].length));
+    for (var reader : FieldReader.COMMON) {
+      var first = reader.read(field, 0);
+      share.spend(first == null ? 0 : first.length + key.length);
+      if (first != null && contains(key, first, share)) {
+        common.add(new Candidate(start, reader, first));
+      }
+    }
+  }
+
+  private static boolean contains(byte[] key, byte[] field, WorkBudget share) {
+    for (int at = 0; at + field.length <= key.length && !share.isSpent(); at++) {
+      int same = Arrays.mismatch(key, at, at + field.length, field, 0, field.length);
+      if (same < 0) {
+        return true;
+      } else if (same > 0) {
+        share.spend(same);
+      }
+    }
+    return false;
   }
 
   private Path shortest() {
     var seen = new HashSet<List<Integer>>();
     Path longest = null;
     queue.add(new Path(null, null, new int[examples.size()], 0, paths++));
+    // What was found before the budget ran out is still looked at.
     while (!queue.isEmpty() && seen.size() < MAX_PLACES) {
       var path = queue.remove();
       if (!seen.add(Arrays.stream(path.explained).boxed().toList())) {
@@ -157,18 +199,22 @@ final class RuleSearch {
   private void extend(Path path) {
     var key = examples.get(0).key;
     int at = path.explained[0];
-    if (at == key.length) {
+    if (at == key.length || budget.isSpent()) {
       return;
     }
     for (var candidate : common) {
-      if (KeyRule.matches(key, at, candidate.first)) {
+      budget.spend(candidate.first.length);
+      if (budget.isSpent()) {
+        return;
+      } else if (KeyRule.matches(key, at, candidate.first)) {
         offer(path, candidate.start, candidate.reader);
       }
     }
     for (var start : starts) {
+      budget.spend(0);
       var bytes = start.bytes[0];
       int from = start.positions[0];
-      for (int length = matching(path, start); length > 0; length--) {
+      for (int length = matching(path, start); length > 0 && !budget.isSpent(); length--) {
         FieldReader.taking(bytes, from, length).forEach(reader -> offer(path, start, reader));
       }
       for (var reader : FieldReader.Deadline.between(bytes, from, key, at)) {
@@ -209,6 +255,7 @@ final class RuleSearch {
     boolean varies = false;
     for (int example = 0; example < examples.size(); example++) {
       var field = reader.read(start.bytes[example], start.positions[example]);
+      budget.spend(field == null ? 0 : field.length);
       if (field == null || !KeyRule.matches(examples.get(example).key, explained[example], field)) {
         return;
       }
@@ -218,6 +265,7 @@ final class RuleSearch {
     }
     // Records that were polled together often have the same time.
     if (varies || (start.part == Own.TIMESTAMP && last.length >= Long.BYTES)) {
+      budget.spend(PATH_STEPS);
       var piece = new Field(start.part, start.locator, reader);
       int cost = reader instanceof FieldReader.Deadline ? DEADLINE_COST : FIELD_COST;
       queue.add(new Path(path, piece, explained, path.cost + cost, paths++));

@@ -48,6 +48,10 @@ final class SegmentFeeder {
 
   final Partition partition;
   final TopicPartition changelog;
+
+  /** How long a replay waits for memory. The ownership puts its thread's here. */
+  volatile PollDeadline deadline;
+
   private final Changelogs log;
   private final RowLayout layout;
   private final FutureTimestampLimit timeLimit;
@@ -105,6 +109,7 @@ final class SegmentFeeder {
     this.partition = partition;
     this.opened = opened;
     this.checkpoint = checkpoint;
+    deadline = new PollDeadline(opening.worker());
     log = opening.worker().log;
     layout = opening.spec().layout();
     timeLimit =
@@ -127,6 +132,11 @@ final class SegmentFeeder {
     partition.put(key, value, timestamp);
     unsent += digest(key, value);
     written = true;
+  }
+
+  /** Whether each put of the open transaction has been sent to the changelog. */
+  boolean hasSentAll() {
+    return unsent == 0;
   }
 
   private static long digest(byte[] key, byte[] value) {
@@ -305,10 +315,10 @@ final class SegmentFeeder {
    * timestamp.
    */
   private void replay(Collection<ConsumerRecord<byte[], byte[]>> batch, boolean stamped) {
-    var client = partition.client();
-    if (!client.memory().awaitMemoryToReplay(partition, client.config().timeout())) {
-      throw new Failure(Kind.REOPEN, "Tidemark takes no more of its replay");
-    }
+    var memory = partition.client().memory();
+    deadline.await(
+        limit -> memory.awaitMemoryToReplay(partition, limit),
+        "Tidemark takes no more of its replay");
     if (!transactional && !zombies.hasBegunReplay()) {
       lookBack();
     }

@@ -2,7 +2,9 @@ package dev.tidemark.streams;
 
 import static dev.tidemark.streams.Constants.DRAIN_WAIT;
 import static dev.tidemark.streams.Constants.OPEN_WAIT;
+import static dev.tidemark.streams.Constants.WARN_EVERY_NANOS;
 
+import dev.tidemark.client.Backoff;
 import dev.tidemark.client.Client;
 import dev.tidemark.client.Failure;
 import dev.tidemark.client.Failure.Kind;
@@ -17,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.streams.errors.InvalidStateStoreException;
@@ -25,12 +28,16 @@ import org.apache.kafka.streams.errors.TaskMigratedException;
 import org.apache.kafka.streams.processor.api.RecordMetadata;
 import org.apache.kafka.streams.processor.internals.InternalProcessorContext;
 import org.apache.kafka.streams.processor.internals.Task.TaskType;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One store of one task, from {@code init} to {@code close}. It owns its partition only while the
  * task is active. Streams turns a standby into an active task and back without telling its stores.
  */
 final class StoreOwnership {
+  private static final Logger LOG = LoggerFactory.getLogger(StoreOwnership.class);
+  private static final String NOT_OPEN = "Tidemark or Kafka has not answered";
 
   final ThreadContext threadContext;
   final TopicPartition changelog;
@@ -52,6 +59,8 @@ final class StoreOwnership {
 
   /** Null while the task is a standby. */
   private volatile CompletableFuture<SegmentFeeder> opening;
+
+  private volatile long openingSince;
 
   /** The outcome of {@link #opening}, once it has been waited for. */
   private volatile SegmentFeeder feeder;
@@ -91,7 +100,7 @@ final class StoreOwnership {
     return input == null || input.topic() == null ? null : input;
   }
 
-  private boolean isActive() {
+  boolean isActive() {
     return context.taskType() == TaskType.ACTIVE;
   }
 
@@ -108,14 +117,15 @@ final class StoreOwnership {
                 && !attempt.isCompletedExceptionally()
                 && isActive();
     var plan = new StoreOpener(threadContext.worker, spec, id, changelog, isOwner, counters);
+    openingSince = System.nanoTime();
     opening = attempt;
     threadContext.worker.opener.execute(() -> run(plan, catchUpTo, attempt));
   }
 
-  private static void run(
-      StoreOpener plan, long catchUpTo, CompletableFuture<SegmentFeeder> attempt) {
+  private void run(StoreOpener plan, long catchUpTo, CompletableFuture<SegmentFeeder> attempt) {
     try {
-      var opened = plan.run();
+      var opened = retry(plan, attempt, plan::run);
+      opened.deadline = threadContext.deadline;
       // Cancelling the attempt also ends a replay that is under way.
       attempt.whenComplete(
           (feeder, thrown) -> {
@@ -124,7 +134,13 @@ final class StoreOwnership {
             }
           });
       if (catchUpTo >= 0) {
-        opened.catchUp(catchUpTo);
+        retry(
+            plan,
+            attempt,
+            () -> {
+              opened.catchUp(catchUpTo);
+              return opened;
+            });
       }
       attempt.complete(opened);
     } catch (Failure failure) {
@@ -135,10 +151,29 @@ final class StoreOwnership {
     }
   }
 
+  /** Repeats a step of an open through any outage, until the {@code attempt} is cancelled. */
+  private static <T> T retry(StoreOpener plan, CompletableFuture<?> attempt, Supplier<T> step) {
+    long quietUntil = System.nanoTime();
+    for (var backoff = new Backoff(); ; backoff.pause()) {
+      try {
+        return step.get();
+      } catch (Failure failure) {
+        if (failure.kind() != Kind.RETRY || attempt.isDone()) {
+          throw failure;
+        }
+        if (System.nanoTime() - quietUntil >= 0) {
+          quietUntil = System.nanoTime() + WARN_EVERY_NANOS;
+          LOG.warn("Cannot open {} yet, and will try again: {}", plan, failure.getMessage());
+        }
+      }
+    }
+  }
+
   /** The last offset that Streams need not restore. */
   long restoredOffset() {
     try {
-      return skipToStoredOffset(OPEN_WAIT) - 1;
+      var wanted = OPEN_WAIT.minusNanos(System.nanoTime() - openingSince);
+      return skipToStoredOffset(() -> threadContext.deadline.optional(wanted, this::await)) - 1;
     } catch (Failure failure) {
       if (failure.isFatal()) {
         throw forStreams(failure, this);
@@ -146,6 +181,7 @@ final class StoreOwnership {
       if (isActive() && opening.isCompletedExceptionally()) {
         open(false);
       }
+      TaskInternals.of(context).ifPresent(TaskInternals::clearTimeout);
       throw new org.apache.kafka.common.errors.TimeoutException(
           "Tidemark has not opened " + this + " yet: " + failure.getMessage());
     }
@@ -158,7 +194,7 @@ final class StoreOwnership {
   OptionalLong restoreStart() {
     holdsInput = true;
     try {
-      long start = skipToStoredOffset(threadContext.worker.client.config().timeout());
+      long start = skipToStoredOffset(this::awaitOpen);
       var open = feeder;
       if (open != null) {
         open.restoreBegins(start);
@@ -178,9 +214,9 @@ final class StoreOwnership {
     }
   }
 
-  private long skipToStoredOffset(Duration limit) {
+  private long skipToStoredOffset(Supplier<SegmentFeeder> open) {
     // A standby task keeps no state, so it reports itself as caught up.
-    restored = isActive() ? await(limit).next() : threadContext.worker.log.decidedEnd(changelog);
+    restored = isActive() ? open.get().next() : threadContext.worker.log.decidedEnd(changelog);
     return restored;
   }
 
@@ -192,7 +228,7 @@ final class StoreOwnership {
       return;
     }
     try {
-      await(threadContext.worker.client.config().timeout()).restore(records, spec.timestamped());
+      awaitOpen().restore(records, spec.timestamped());
     } catch (Failure failure) {
       fail(failure);
     }
@@ -240,6 +276,25 @@ final class StoreOwnership {
     return opening;
   }
 
+  /** For as long as the thread can keep its tasks. */
+  private SegmentFeeder awaitOpen() {
+    threadContext.deadline.await(this::hasOpenEnded, NOT_OPEN);
+    return await(Duration.ZERO);
+  }
+
+  private boolean hasOpenEnded(Duration limit) {
+    try {
+      promote().get(limit.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (ExecutionException e) {
+      // Its outcome is for the caller to read.
+    } catch (TimeoutException e) {
+      return false;
+    } catch (InterruptedException e) {
+      throw Failure.interrupted();
+    }
+    return true;
+  }
+
   private SegmentFeeder await(Duration limit) {
     try {
       var attempt = promote();
@@ -251,7 +306,7 @@ final class StoreOwnership {
     } catch (ExecutionException e) {
       throw (Failure) e.getCause();
     } catch (TimeoutException e) {
-      throw new Failure(Kind.RETRY, "Tidemark or Kafka has not answered");
+      throw new Failure(Kind.RETRY, NOT_OPEN);
     } catch (InterruptedException e) {
       throw Failure.interrupted();
     }
@@ -272,7 +327,19 @@ final class StoreOwnership {
     if (!isActive() || !threadContext.isCurrent()) {
       throw new InvalidStateStoreException(this + " can be read only where its task is running");
     }
-    return await(threadContext.worker.client.config().timeout()).complete();
+    return awaitOpen().complete();
+  }
+
+  /** Before each write: it may commit early, wait for memory, or give the task up. */
+  void admitWrite() {
+    try {
+      var partition = feeder().partition;
+      if (threadContext.isCurrent()) {
+        threadContext.writes.admit(this, partition);
+      }
+    } catch (Failure failure) {
+      throw readFailed(failure);
+    }
   }
 
   /** What to throw for a read that failed. On the task's own thread that gives the task up. */
@@ -282,6 +349,9 @@ final class StoreOwnership {
     }
     failedRead = failure;
     fail(failure);
+    if (failure.kind() == Kind.RETRY) {
+      threadContext.giveUp(failure);
+    }
     return forStreams(failure, this);
   }
 
@@ -301,7 +371,7 @@ final class StoreOwnership {
 
   private synchronized void release() {
     if (feeder != null) {
-      feeder.partition.drain(DRAIN_WAIT);
+      threadContext.deadline.optional(DRAIN_WAIT, feeder.partition::drain);
       restored = feeder.next();
     }
     fail(new Failure(Kind.REOPEN, "its task is no longer active here"));

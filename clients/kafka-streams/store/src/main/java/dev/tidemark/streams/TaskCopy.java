@@ -53,7 +53,7 @@ final class TaskCopy {
     topology.globalStateStores().forEach(store -> context.stores.put(store.name(), store));
     for (var store : stores) {
       var name = store.ownership().spec.name();
-      lookaheads.put(name, new Lookahead(store.feeder().partition));
+      lookaheads.put(name, new Lookahead(store.feeder().partition, context::countCalls));
       context.rehearsed.put(
           name, new CopyContext.Rehearsed(store.ownership(), lookaheads.get(name)));
     }
@@ -68,7 +68,7 @@ final class TaskCopy {
     }
     try {
       topology.processors().stream().filter(this::leadsToStore).forEach(this::start);
-    } catch (RuntimeException e) {
+    } catch (Throwable e) {
       close();
       throw e;
     }
@@ -114,6 +114,7 @@ final class TaskCopy {
 
   @SuppressWarnings("unchecked")
   private void start(ProcessorNode<?, ?, ?, ?> node) {
+    context.resetCalls();
     context.node = node;
     context.record = new ProcessorRecordContext(0, -1, -1, null, new RecordHeaders());
     ((ProcessorNode<?, ?, Object, Object>) node).init(context.proxy);
@@ -130,8 +131,12 @@ final class TaskCopy {
         && context.running.contains(topology.source(source.topic()));
   }
 
-  /** The job's code gets copies of the record's bytes, since it may change them. */
-  void process(ConsumerRecord<byte[], byte[]> polled) {
+  /**
+   * Returns false if it was cut short for its calls. The job's code gets copies of the record's
+   * bytes, since it may change them.
+   */
+  boolean process(ConsumerRecord<byte[], byte[]> polled) {
+    context.resetCalls();
     var source = topology.source(polled.topic());
     var headers = new RecordHeaders();
     polled.headers().forEach(header -> headers.add(header.key(), copy(header.value())));
@@ -156,9 +161,12 @@ final class TaskCopy {
           new ProcessorRecordContext(
               time, polled.offset(), polled.partition(), polled.topic(), headers);
       context.process(source, new Record<>(key, value, time, headers));
-    } catch (ReflectiveOperationException | RuntimeException e) {
+    } catch (CopyContext.Overrun e) {
+      return false;
+    } catch (Throwable e) {
       // A row that it counts on may look absent. The task itself deals with any real error.
     }
+    return true;
   }
 
   private static byte[] copy(byte[] bytes) {
@@ -168,9 +176,10 @@ final class TaskCopy {
   void close() {
     for (var node : started) {
       try {
+        context.resetCalls();
         context.node = node;
         node.close();
-      } catch (RuntimeException e) {
+      } catch (Throwable e) {
         LOG.debug("The copy of {} failed to close", node.name(), e);
       }
     }

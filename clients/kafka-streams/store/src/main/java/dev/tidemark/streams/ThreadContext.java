@@ -2,9 +2,9 @@ package dev.tidemark.streams;
 
 import static dev.tidemark.streams.Constants.FLUSH_EVERY_NANOS;
 import static dev.tidemark.streams.Constants.INDEX_STEP_NANOS;
+import static dev.tidemark.streams.Constants.SEARCH_STEPS_PER_POLL;
 import static dev.tidemark.streams.Constants.WARN_EVERY_NANOS;
 
-import dev.tidemark.client.Backoff;
 import dev.tidemark.client.Failure;
 import java.util.HashMap;
 import java.util.List;
@@ -36,7 +36,10 @@ final class ThreadContext {
 
   final WorkerContext worker;
   final RecentPolls polls = new RecentPolls();
+  final WorkBudget searches = new WorkBudget(SEARCH_STEPS_PER_POLL);
   final Rehearsals rehearsals;
+  final PollDeadline deadline;
+  final WriteLimiter writes;
 
   /** The iterator that has last given a punctuator a row, since the last poll. May be null. */
   ScannedRows scanned;
@@ -71,10 +74,13 @@ final class ThreadContext {
   private boolean blocked;
   private long quietUntil = System.nanoTime();
   private volatile long blockedNanos;
+  private long hintsQuietUntil = System.nanoTime();
 
   ThreadContext(WorkerContext worker) {
     this.worker = worker;
     rehearsals = new Rehearsals(worker.rehearsed);
+    deadline = new PollDeadline(worker);
+    writes = new WriteLimiter(this, worker);
   }
 
   /** Null on any but a stream thread of a job that was configured for Tidemark. */
@@ -82,9 +88,39 @@ final class ThreadContext {
     return CURRENT.get();
   }
 
+  /**
+   * Whether the caller is to repeat a request that has timed out. A stream thread gives its tasks
+   * up instead, so that the others can run, unless Streams would then erase their local stores.
+   */
+  static boolean retriesRequest() {
+    var current = CURRENT.get();
+    boolean retries =
+        current != null
+            && current.worker.transactional
+            && current.hasLocalStores()
+            && current.deadline.keepsWaiting();
+    if (retries) {
+      LOG.warn(
+          "No node has answered a read in time: this thread waits on, to keep its local stores");
+    }
+    return retries;
+  }
+
+  private boolean hasLocalStores() {
+    var remote = new HashMap<TaskInternals, Integer>();
+    TaskInternals.running().forEach(task -> remote.put(task, 0));
+    // These include a task that is starting.
+    for (var ownership : ownerships) {
+      TaskInternals.of(ownership.context).ifPresent(task -> remote.merge(task, 1, Integer::sum));
+    }
+    return remote.entrySet().stream().anyMatch(task -> task.getKey().stores() > task.getValue());
+  }
+
+  /** At the start of each poll. */
   void makeCurrent() {
     thread = Thread.currentThread();
     CURRENT.set(this);
+    deadline.notePoll();
   }
 
   /** The calling thread is no longer a stream thread. */
@@ -130,24 +166,24 @@ final class ThreadContext {
     if (!worker.transactional) {
       feeders().forEach(feeder -> feeder.relog(producer));
     }
-    if (mustRejoin) {
-      mustRejoin = false;
-      throw StoreOwnership.forStreams(
-          new Failure(Failure.Kind.REOPEN, "a commit has failed"), "the thread's tasks");
-    }
+    checkRejoin();
     boolean opening = false;
     for (var ownership : ownerships) {
       opening |= ownership.review();
     }
-    var memory = worker.client.memory();
-    boolean full = memory.isFull();
+    boolean full = worker.client.memory().isFull();
     noteBlocked(full);
-    if (memory.isExhausted()) {
-      awaitMemory();
-    }
     long stepEnd = System.nanoTime() + INDEX_STEP_NANOS;
     isPreparing = !ownerships.stream().allMatch(ownership -> ownership.prepare.test(stepEnd));
     return !full && !opening && !isPreparing;
+  }
+
+  void checkRejoin() {
+    if (mustRejoin) {
+      mustRejoin = false;
+      var why = "a commit has failed, or a task was lost as it started or stopped";
+      throw StoreOwnership.forStreams(new Failure(Failure.Kind.REOPEN, why), "the thread's tasks");
+    }
   }
 
   private void noteBlocked(boolean full) {
@@ -166,30 +202,36 @@ final class ThreadContext {
     return blockedNanos;
   }
 
-  /** Punctuators write without input. Only giving up the tasks bounds that, and loses nothing. */
-  private void awaitMemory() {
-    long deadline = System.nanoTime() + worker.client.config().timeout().toNanos();
-    for (var backoff = new Backoff(); worker.client.memory().isExhausted(); backoff.pause()) {
-      if (System.nanoTime() - deadline >= 0) {
-        var why = "the tails have outgrown " + TidemarkConfig.MEMORY_BYTES;
-        throw StoreOwnership.forStreams(new Failure(Failure.Kind.REOPEN, why), "the worker");
-      }
-    }
-  }
-
   void polled(ConsumerRecords<byte[], byte[]> records, String member) {
     this.member = member;
     scanned = null;
     polledRecords += records.count();
+    searches.refill();
     if (!records.isEmpty() && worker.prefetches) {
-      polls.add(records);
-      for (var ownership : ownerships) {
-        ownership.prefetcher.polled(records);
-        ownership.scanPrefetcher.polled(records);
+      try {
+        prefetch(records);
+      } catch (Throwable thrown) {
+        hintFailed(thrown);
       }
-      if (worker.rehearsed != null) {
-        rehearsals.polled(records, ownerships);
-      }
+    }
+  }
+
+  private void prefetch(ConsumerRecords<byte[], byte[]> records) {
+    polls.add(records);
+    for (var ownership : ownerships) {
+      ownership.prefetcher.polled(records);
+      ownership.scanPrefetcher.polled(records);
+    }
+    if (worker.rehearsed != null) {
+      rehearsals.polled(records, ownerships);
+    }
+  }
+
+  /** Prefetch only saves time, so no failure of it reaches the job. */
+  void hintFailed(Throwable thrown) {
+    if (System.nanoTime() - hintsQuietUntil >= 0) {
+      hintsQuietUntil = System.nanoTime() + WARN_EVERY_NANOS;
+      LOG.warn("A prefetch has failed: the reads will ask for themselves", thrown);
     }
   }
 
@@ -200,6 +242,7 @@ final class ThreadContext {
     var ownership =
         partition == null ? null : ownership(new TopicPartition(record.topic(), partition));
     var feeder = ownership == null ? null : ownership.openFeeder();
+    writes.noteSend(record, feeder != null);
     return feeder == null
         ? producer.send(record, callback)
         : producer.send(feeder.withWriter(record), feeder.sending(record, callback));
@@ -242,7 +285,26 @@ final class ThreadContext {
 
   void committed() {
     feeders().forEach(SegmentFeeder::committed);
+    writes.noteEnd();
     lastCommit = System.nanoTime();
+  }
+
+  /** Without transactions, flushes unless a put has yet to be sent, as within a {@code putAll}. */
+  void flushBetweenWrites() {
+    if (unflushed != null && feeders().allMatch(SegmentFeeder::hasSentAll)) {
+      flush(unflushed);
+      checkFeeders();
+    }
+  }
+
+  /** What is written to a failed store would never leave its memory. */
+  private void checkFeeders() {
+    for (var feeder : feeders().toList()) {
+      var failure = feeder.partition.failure();
+      if (failure != null) {
+        throw failure;
+      }
+    }
   }
 
   /** Without transactions, a record is committed once all in-sync replicas have acknowledged it. */
@@ -260,6 +322,12 @@ final class ThreadContext {
   /** The open transaction has not committed, or may not have. */
   void lose(String why) {
     feeders().forEach(feeder -> feeder.lose(why));
+    writes.noteEnd();
+  }
+
+  /** Ends every ownership, so that no task waits for a node again while Streams closes it. */
+  void giveUp(Failure why) {
+    feeders().forEach(feeder -> feeder.partition.fail(why));
   }
 
   private Stream<SegmentFeeder> feeders() {

@@ -124,12 +124,15 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
               config.client.timeout());
       worker = new WorkerContext(config, log);
     }
+    worker.threads = threads;
     return new ThreadContext(worker);
   }
 
   private synchronized void leave() {
     if (--threads == 0) {
       worker.close();
+    } else {
+      worker.threads = threads;
     }
   }
 

@@ -11,6 +11,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
@@ -145,6 +147,17 @@ public final class TidemarkConfig extends AbstractConfig {
   boolean isTransactional() {
     var guarantee = streams(StreamsConfig.PROCESSING_GUARANTEE_CONFIG);
     return guarantee != null && !guarantee.equals(StreamsConfig.AT_LEAST_ONCE);
+  }
+
+  /** That of a stream thread's consumer. */
+  Duration maxPollInterval() {
+    var name = ConsumerConfig.MAX_POLL_INTERVAL_MS_CONFIG;
+    var usual = ConsumerConfig.configDef().defaultValues().get(name).toString();
+    var values =
+        Stream.of(StreamsConfig.MAIN_CONSUMER_PREFIX, StreamsConfig.CONSUMER_PREFIX, "")
+            .map(prefix -> streams(prefix + name));
+    var value = values.filter(Objects::nonNull).findFirst().orElse(usual);
+    return Duration.ofMillis((Integer) ConfigDef.parseType(name, value, Type.INT));
   }
 
   static boolean usesStreamsProtocol(Map<?, ?> props) {

@@ -1,11 +1,13 @@
 package dev.tidemark.streams;
 
 import static dev.tidemark.streams.Constants.CHECK_SETTINGS_MS;
+import static dev.tidemark.streams.Constants.OPEN_WRITES_HEAP_BYTES;
 import static dev.tidemark.streams.Constants.VERIFY_EVERY_MS;
 
 import dev.tidemark.client.Client;
 import dev.tidemark.client.Failure;
 import dev.tidemark.client.Partition;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -13,6 +15,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.streams.Topology;
@@ -28,6 +31,17 @@ final class WorkerContext implements AutoCloseable {
 
   /** Exactly-once. Otherwise a record is committed once Kafka has acknowledged it. */
   final boolean transactional;
+
+  final Duration maxPollInterval;
+
+  /** How many stream threads share the memory. */
+  volatile int threads = 1;
+
+  /** Of the open transactions that have outgrown their share. See {@link WriteLimiter}. */
+  final AtomicLong openBytes = new AtomicLong();
+
+  /** Beyond this they fail. Tests lower it. */
+  long maxOpenBytes;
 
   final boolean prefetches;
   final FutureTimestampLimit timeLimit;
@@ -66,7 +80,9 @@ final class WorkerContext implements AutoCloseable {
 
   WorkerContext(TidemarkConfig config, Changelogs log) {
     this.log = log;
-    client = new Client(config.client);
+    client = new Client(config.client, ThreadContext::retriesRequest);
+    maxPollInterval = config.maxPollInterval();
+    maxOpenBytes = Math.max(config.client.memoryBytes(), OPEN_WRITES_HEAP_BYTES);
     transactional = config.isTransactional();
     prefetches = config.getBoolean(TidemarkConfig.PREFETCH);
     timeLimit = new FutureTimestampLimit(config.getLong(TidemarkConfig.MAX_TIMESTAMP_AHEAD_MS));

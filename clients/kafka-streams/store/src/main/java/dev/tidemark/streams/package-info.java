@@ -20,6 +20,9 @@
  *       its {@code ProducerWrapper}. All threads share a {@code WorkerContext}. {@code
  *       StreamsProtocolConsumer} and {@code RestoreConsumerWrapper} stand in for hooks that a group
  *       protocol or a {@code StreamsVersion} lacks.
+ *   <li>A thread's limits: {@code PollDeadline} says how long it waits, and {@code WriteLimiter}
+ *       how much it writes. {@code ProcessorGuard} lets it give a task up in {@code init}. They
+ *       reach into Streams' tasks through {@code TaskInternals}.
  *   <li>Assignment: {@code TidemarkAssignor} asks {@code TaskPlacement}.
  *   <li>Prefetch: a {@code Prefetcher} learns {@code KeyExtractionRule}s, and applies them to the
  *       {@code RecentPolls}.

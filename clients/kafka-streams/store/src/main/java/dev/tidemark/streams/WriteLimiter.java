@@ -1,0 +1,149 @@
+package dev.tidemark.streams;
+
+import static dev.tidemark.streams.Constants.OPEN_WRITES_SHARE;
+
+import dev.tidemark.client.Failure;
+import dev.tidemark.client.MemoryBudget;
+import dev.tidemark.client.Partition;
+import java.util.HashSet;
+import java.util.Set;
+import org.apache.kafka.clients.producer.ProducerRecord;
+
+/**
+ * Bounds what one stream thread writes between two polls, which pausing its input cannot.
+ *
+ * <p>Writes that outgrow the thread's share are committed early: at once without transactions, and
+ * with them after the record in hand. While tails have all of the memory, tasks take no further
+ * record, so that the thread comes to its poll and waits there, in its group and outside any
+ * transaction. What cannot be split, as one call of a punctuator, waits in the write if it has
+ * nothing uncommitted, and otherwise fails before the heap is gone.
+ */
+final class WriteLimiter {
+  /** What the overlay and the packer take for a write, beside two copies of its bytes. */
+  private static final int WRITE_BYTES = 96;
+
+  private final ThreadContext threadContext;
+  private final WorkerContext worker;
+  private final MemoryBudget memory;
+  private final Set<TaskInternals> held = new HashSet<>();
+
+  /** Whether the producer has sent anything, to any topic, in its present transaction. */
+  private boolean isInTransaction;
+
+  private long openBytes;
+
+  /** The part of that which {@link WorkerContext#openBytes} has. */
+  private long reportedBytes;
+
+  /** What has been written since a write last found room for the tails. */
+  private long excessBytes;
+
+  WriteLimiter(ThreadContext threadContext, WorkerContext worker) {
+    this.threadContext = threadContext;
+    this.worker = worker;
+    memory = worker.client.memory();
+  }
+
+  private long shareBytes() {
+    return worker.client.config().memoryBytes() / OPEN_WRITES_SHARE / worker.threads;
+  }
+
+  void noteSend(ProducerRecord<byte[], byte[]> record, boolean isOfStore) {
+    isInTransaction = worker.transactional;
+    if (isOfStore) {
+      var value = record.value();
+      long bytes = WRITE_BYTES + 2L * (record.key().length + (value == null ? 0 : value.length));
+      openBytes += bytes;
+      excessBytes += bytes;
+    }
+  }
+
+  /** What was sent has been committed, or is lost. */
+  void noteEnd() {
+    isInTransaction = false;
+    worker.openBytes.addAndGet(-reportedBytes);
+    openBytes = reportedBytes = 0;
+  }
+
+  /** Before each write to {@code store}, which has {@code partition}. Throws {@link Failure}. */
+  void admit(StoreOwnership store, Partition partition) {
+    long shareBytes = shareBytes();
+    if (openBytes >= shareBytes) {
+      commitEarly(store);
+    }
+    if (partition.preservedBytes() > worker.maxOpenBytes) {
+      throw tooLarge("an open iterator keeps the old rows of all that was written ahead of it");
+    }
+    if (!memory.isExhausted()) {
+      excessBytes = 0;
+      return;
+    }
+    hold(store);
+    if (excessBytes >= shareBytes && openBytes == 0) {
+      threadContext.deadline.await(
+          limit -> memory.awaitNotExhausted(limit) || partition.failure() != null,
+          "the tails have outgrown " + TidemarkConfig.MEMORY_BYTES);
+    }
+  }
+
+  private void commitEarly(StoreOwnership store) {
+    if (!worker.transactional) {
+      threadContext.flushBetweenWrites();
+      return;
+    }
+    hold(store);
+    if (!memory.isExhausted()) {
+      // Otherwise the next poll asks, since a commit would release the task.
+      store.context.commit();
+    }
+    long allBytes = worker.openBytes.addAndGet(openBytes - reportedBytes);
+    reportedBytes = openBytes;
+    if (allBytes > worker.maxOpenBytes && openBytes > worker.maxOpenBytes / worker.threads) {
+      throw tooLarge(
+          "one record, one call of a punctuator or one flush of the record cache writes more than"
+              + " a transaction can hold");
+    }
+  }
+
+  private Failure tooLarge(String what) {
+    return new Failure(
+        Failure.Kind.INVALID,
+        "%s, over %d MiB of heap. No committed write is lost. Split that work, or raise -Xmx"
+            .formatted(what, worker.maxOpenBytes >> 20));
+  }
+
+  private void hold(StoreOwnership store) {
+    TaskInternals.of(store.context)
+        .ifPresent(
+            task -> {
+              task.setHeld(true);
+              held.add(task);
+            });
+  }
+
+  /** After each poll: holds all tasks while there is no memory, and releases those that may run. */
+  void review() {
+    // Streams does not commit during a rebalance, nor ever for a task that has done nothing.
+    boolean isCommitDue = worker.transactional && openBytes >= shareBytes();
+    held.removeIf(
+        task -> {
+          boolean stays = isCommitDue && task.task().commitNeeded();
+          task.setHeld(stays);
+          return !stays;
+        });
+    boolean isExhausted = memory.isExhausted();
+    for (var store : threadContext.ownerships()) {
+      if (isExhausted) {
+        hold(store);
+      }
+      if ((isCommitDue || (isExhausted && isInTransaction)) && store.isActive()) {
+        store.context.commit();
+      }
+    }
+  }
+
+  /** Whether the thread is to poll on, and run nothing: punctuators write without any input. */
+  boolean staysInPoll() {
+    return memory.isExhausted() && !isInTransaction;
+  }
+}

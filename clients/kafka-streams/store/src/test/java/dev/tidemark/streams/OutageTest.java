@@ -1,0 +1,274 @@
+package dev.tidemark.streams;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.tidemark.client.DevCluster;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.Serdes;
+import org.apache.kafka.streams.KafkaStreams.State;
+import org.apache.kafka.streams.errors.TaskMigratedException;
+import org.apache.kafka.streams.state.KeyValueStore;
+import org.apache.kafka.streams.state.Stores;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An outage of the nodes or of storage ends no thread, wherever it meets a job. */
+class OutageTest {
+  private static final int TIMEOUT_MS = 1000;
+  private static final int OUTAGE_MS = 3 * TIMEOUT_MS;
+  private static final Executor AFTER_OUTAGE =
+      CompletableFuture.delayedExecutor(OUTAGE_MS, TimeUnit.MILLISECONDS);
+
+  private final String job = DevCluster.newJob();
+  private final String in = job + "-in";
+  private final String out = job + "-out";
+  private final DevCluster dev = new DevCluster("--nodes=1", "--", "--threads=2");
+  private final String node = dev.nodes().get(0);
+  private final Hooks hooks = new Hooks();
+  private final Map<String, Object> settings =
+      new HashMap<>(Map.of(TidemarkConfig.REQUEST_TIMEOUT_MS, TIMEOUT_MS));
+  private boolean hasLocalStore;
+  private int sent;
+
+  @AfterEach
+  void stop() {
+    dev.close();
+  }
+
+  private void createTopics(int tasks) {
+    Broker.create(tasks, in);
+    Broker.create(1, out);
+  }
+
+  private Instance start() {
+    var props = Tidemark.configure(Instance.onRocksDb(job, settings), node);
+    var topology = hooks.topology(in, out);
+    if (hasLocalStore) {
+      var supplier = Stores.inMemoryKeyValueStore("local");
+      topology.addStateStore(
+          Stores.keyValueStoreBuilder(supplier, Serdes.String(), Serdes.String()), "work");
+    }
+    return new Instance(topology, props);
+  }
+
+  private void send(int task, int valueBytes) {
+    Broker.PRODUCER.send(new ProducerRecord<>(in, task, "k" + sent++, "" + valueBytes));
+  }
+
+  private void awaitOutput(Instance instance) {
+    instance.await("the output", () -> Broker.committed(out).size() >= sent);
+  }
+
+  /**
+   * Runs a job of two tasks, one of which makes {@code read} once, in the place named. Their stores
+   * are not empty, so that a read needs the node.
+   */
+  private void runWithOneRead(String where, Consumer<KeyValueStore<String, byte[]>> read) {
+    createTopics(2);
+    List.of(0, 1).forEach(task -> send(task, 1));
+    try (var instance = start()) {
+      awaitOutput(instance);
+      instance.await(
+          "the primary",
+          () -> instance.total("applied-offset") == instance.total("committed-offset"));
+    }
+    var isDue = new AtomicBoolean(true);
+    var hasEnded = new AtomicBoolean();
+    Consumer<KeyValueStore<String, byte[]>> once =
+        store -> {
+          if (isDue.getAndSet(false)) {
+            try {
+              read.accept(store);
+            } finally {
+              hasEnded.set(true);
+            }
+          }
+        };
+    switch (where) {
+      case "init" -> hooks.init = once;
+      case "process" -> hooks.process = (store, record) -> once.accept(store);
+      case "punctuate" -> hooks.punctuate = once;
+      default -> hooks.close = once;
+    }
+    send(0, 1);
+    try (var instance = start()) {
+      awaitOutput(instance);
+      if (where.equals("close")) {
+        // It takes one of the tasks.
+        instance.streams.addStreamThread();
+      }
+      instance.await("the read", hasEnded::get);
+      List.of(0, 1).forEach(task -> send(task, 1));
+      awaitOutput(instance);
+      assertNull(instance.death);
+    }
+    assertEquals(sent, Broker.committed(out).size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"init", "process"})
+  void aThreadWithLocalStoresWaitsOnForARead(String where) {
+    hasLocalStore = true;
+    var isAnswered = new AtomicBoolean();
+    runWithOneRead(
+        where,
+        store -> {
+          dev.signalNode("STOP", node);
+          AFTER_OUTAGE.execute(() -> dev.signalNode("CONT", node));
+          isAnswered.set(store.get("absent") == null);
+        });
+    assertTrue(isAnswered.get());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"init", "process", "punctuate", "close"})
+  void aReadThatNoNodeAnswersGivesUpTheTasksButNotTheThread(String where) {
+    assertIsGivenUp(where);
+  }
+
+  @Test
+  void withLocalStoresItDoesSoOnceTheGroupHasTakenThem() {
+    hasLocalStore = true;
+    settings.put("max.poll.interval.ms", OUTAGE_MS);
+    assertIsGivenUp("init");
+  }
+
+  private void assertIsGivenUp(String where) {
+    var isGivenUp = new AtomicBoolean();
+    runWithOneRead(
+        where,
+        store -> {
+          dev.signalNode("STOP", node);
+          try {
+            store.get("absent");
+          } catch (TaskMigratedException e) {
+            isGivenUp.set(true);
+            throw e;
+          } finally {
+            dev.signalNode("CONT", node);
+          }
+        });
+    assertTrue(isGivenUp.get());
+  }
+
+  @Test
+  void anOpenOutlastsTheTaskTimeout() throws Exception {
+    createTopics(1);
+    settings.put("task.timeout.ms", 0);
+    dev.signalNode("STOP", node);
+    send(0, 1);
+    try (var instance = start()) {
+      instance.await("the open", () -> stores(instance) == 1);
+      // Streams asks again within 3 s.
+      Thread.sleep(Constants.OPEN_WAIT.toMillis() + 4000);
+      dev.signalNode("CONT", node);
+      awaitOutput(instance);
+    }
+  }
+
+  private static long stores(Instance instance) {
+    return instance.streams.metrics().keySet().stream()
+        .filter(metric -> metric.name().equals("tail-bytes"))
+        .count();
+  }
+
+  private List<String> members() throws Exception {
+    var group = Broker.ADMIN.describeConsumerGroups(List.of(job)).all().get().get(job);
+    return group.members().stream().map(member -> member.consumerId()).toList();
+  }
+
+  /** One after the other, the waits for their opens would take twice the poll interval. */
+  @Test
+  void aThreadStaysInItsGroupWhileManyTasksOpen() throws Exception {
+    int tasks = 16;
+    createTopics(tasks);
+    settings.put("max.poll.interval.ms", (int) Constants.OPEN_WAIT.toMillis() * tasks / 2);
+    settings.put(TidemarkConfig.REQUEST_TIMEOUT_MS, (int) DevCluster.LIMIT.toMillis());
+    dev.signalNode("STOP", node);
+    send(0, 1);
+    try (var instance = start()) {
+      instance.await("the first open", () -> stores(instance) > 0);
+      var members = members();
+      instance.await("all opens", () -> stores(instance) == tasks);
+      dev.signalNode("CONT", node);
+      awaitOutput(instance);
+      assertEquals(members, members());
+    }
+  }
+
+  /** One poll's records write eight times the memory, and a punctuator goes on without any. */
+  @ParameterizedTest
+  @ValueSource(strings = {"exactly_once_v2", "at_least_once"})
+  void whileStorageIsAwayAJobStopsWritingAndKeepsItsTasks(String guarantee) {
+    int memoryBytes = 1 << 20;
+    int valueBytes = 16 << 10;
+    createTopics(1);
+    settings.put("processing.guarantee", guarantee);
+    settings.put(TidemarkConfig.MEMORY_BYTES, memoryBytes);
+    var isWriting = new AtomicBoolean();
+    var punctuations = new AtomicInteger();
+    hooks.punctuate =
+        store -> {
+          if (isWriting.get()) {
+            store.put("p" + punctuations.incrementAndGet(), new byte[valueBytes]);
+          }
+        };
+    send(0, 1);
+    try (var instance = start()) {
+      awaitOutput(instance);
+      dev.signalStorage("STOP");
+      while (sent < 8 * memoryBytes / valueBytes) {
+        send(0, valueBytes);
+      }
+      isWriting.set(true);
+      instance.await("exhaustion", () -> instance.total("tail-bytes") >= memoryBytes);
+      // This rises only in a poll.
+      long blockedMs = instance.total("blocked-ms-total");
+      instance.await(
+          "more polls",
+          () ->
+              hooks.starts.get() > 1 || instance.total("blocked-ms-total") > blockedMs + OUTAGE_MS);
+      long tailBytes = instance.total("tail-bytes");
+      assertTrue(tailBytes < 2 * memoryBytes, tailBytes + " bytes");
+      assertEquals(State.RUNNING, instance.streams.state());
+      isWriting.set(false);
+      dev.signalStorage("CONT");
+      awaitOutput(instance);
+      assertEquals(1, hooks.starts.get());
+    }
+  }
+
+  @Test
+  void aReplayWaitsForStorage() {
+    var log = new MemoryChangelog();
+    var writer = log.new Writer();
+    for (int at = 0; at < 1000; at++) {
+      writer.send(new ProducerRecord<>("t", 0, 1L, ("k" + at).getBytes(), new byte[1000]));
+    }
+    writer.commitTransaction();
+    settings.putAll(Map.of(TidemarkConfig.NODES, node, TidemarkConfig.MEMORY_BYTES, 1 << 18));
+    try (var thread = new FakeStreamThread(job, log, settings)) {
+      var supplier = TidemarkStores.persistentKeyValueStore("s");
+      var store = Stores.keyValueStoreBuilder(supplier, Serdes.String(), Serdes.String()).build();
+      thread.init(store, FakeStreamThread.mockContext());
+      dev.signalStorage("STOP");
+      AFTER_OUTAGE.execute(() -> dev.signalStorage("CONT"));
+      thread.restore(Long.MAX_VALUE);
+      assertNull(thread.partition().failure());
+      assertEquals(1000, store.approximateNumEntries());
+    }
+  }
+}

@@ -1,0 +1,13 @@
+# The headers of polled records fill the heap
+
+Bug `javastore-5`. Fixed.
+
+**How it showed.** With headers of 16 KB, a thread kept 128 MB for each input partition.
+
+**Cause.** The polls that are kept for prefetching were measured by keys and values alone.
+
+**Fix.** Headers count. The misses that key rules are learned from kept whole records too, 32 for each store of each task: they now keep excerpts.
+
+**Test.** `LargeRecordsTest`: `headersCountTowardsThePolledRecordsThatAreKept`, `onlyAnExcerptOfAMissIsKept`.
+
+**Cost.** Each polled header is decoded, whether or not the job reads it.
