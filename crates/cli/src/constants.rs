@@ -15,6 +15,11 @@ pub(crate) const SELF_CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// A hot set is saved once in this many times `--flush-age`, so that it adds little to the PUTs of
 /// flushes and compactions.
 pub(crate) const FLUSHES_PER_HOT_SET: u32 = 6;
+/// A longer time in a setting is taken as this one, a century, so that no multiple of it overflows.
+pub(crate) const MAX_DURATION: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
+/// `--threads` is held to this, or to the number of cores if that is more. Further threads would serve
+/// no faster, and the system may refuse them.
+pub(crate) const MAX_THREADS_OF_FEW_CORES: usize = 64;
 /// An unknown key is taken for a typo of a known one from this normalized Damerau-Levenshtein
 /// similarity.
 pub(crate) const MIN_KEY_SIMILARITY: f64 = 0.6;

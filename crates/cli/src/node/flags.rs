@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use bytesize::ByteSize;
-use humantime::parse_duration;
 use tidemark_node::Config;
 use tidemark_rpc::Limits;
 use tidemark_tree::Warmth;
@@ -15,7 +14,7 @@ use tidemark_tree::Warmth;
 use super::auth_flags::AuthArgs;
 use super::cores;
 use super::memory::NodeMemory;
-use crate::constants::{FLUSHES_PER_HOT_SET, MIN_MEMORY};
+use crate::constants::{FLUSHES_PER_HOT_SET, MAX_DURATION, MAX_THREADS_OF_FEW_CORES, MIN_MEMORY};
 
 const DEFAULT_PORT: u16 = 7400;
 const DEFAULT_HTTP_PORT: u16 = 7480;
@@ -137,11 +136,12 @@ impl Args {
     }
 
     pub(super) fn limits(&self, memory: &NodeMemory) -> Limits {
+        let threads = self.threads.map_or(cores() - cores() / 4, NonZeroUsize::get);
         Limits {
             connections: self.max_connections.get(),
             memory_bytes: memory.request_bytes,
             ledger: memory.ledger.clone(),
-            threads: self.threads.or(NonZeroUsize::new(cores() - cores() / 4)),
+            threads: NonZeroUsize::new(threads.min(cores().max(MAX_THREADS_OF_FEW_CORES))),
         }
     }
 
@@ -168,6 +168,10 @@ impl Args {
         };
         config
     }
+}
+
+fn parse_duration(text: &str) -> Result<Duration, humantime::DurationError> {
+    Ok(humantime::parse_duration(text)?.min(MAX_DURATION))
 }
 
 /// Rejects a bad address early: the node would still be assigned slots, which no task could reach.

@@ -7,7 +7,7 @@ use tempfile::TempDir;
 use tidemark_harness::{Cluster, ClusterSpec, Process, ProcessSpec};
 use tokio::process::Command;
 
-use crate::{BINARY, job};
+use crate::{BINARY, eventually, job};
 
 /// What a node that does not start says.
 async fn complaint(file: &str, variables: &[(&str, &str)], flags: &[&str]) -> String {
@@ -70,6 +70,41 @@ async fn a_mistake_is_named_with_what_was_probably_meant() {
     let complaint = complaint("", &[("TIDEMARK_KEYRNG", "a"), ("TIDEMARK_PORT", "1")], &[]).await;
     assert!(complaint.contains("TIDEMARK_KEYRNG is ignored: did you mean TIDEMARK_KEYRING?"));
     assert!(!complaint.contains("PORT"), "{complaint}");
+}
+
+#[tokio::test]
+async fn a_node_serves_with_every_setting_at_either_extreme() {
+    let (forever, most) = ("584000000000years", u64::MAX);
+    let sizes = |size| format!("--flush-size {size} --cache-dir {{dir}} --cache-size {size}");
+    let times = |time| format!("--flush-age {time} --drain-timeout {time} --delete-grace {time}");
+    for settings in [
+        format!("{} --file-size {most} --storage-get-rate {}", sizes(most), u32::MAX),
+        format!("{} --file-size 4KiB --slots 1 --threads 1", sizes(1)),
+        format!("--threads {most} --max-connections {most} --slots 32768"),
+        "--memory 64TiB".into(),
+        times(forever),
+        times("0s"),
+        format!("--lease {forever}"),
+    ] {
+        let dir = TempDir::new().unwrap();
+        let node_args = settings.split(' ').map(String::from).collect();
+        let spec = ClusterSpec { node_count: 1, node_args, ..ClusterSpec::new(BINARY, dir.path()) };
+        let cluster = Cluster::start(spec).await.unwrap_or_else(|why| panic!("{settings}: {why}"));
+        let (node, log) = (&cluster.nodes[0], cluster.logs[0].address().to_string());
+        let serve = async {
+            for first in (0..50).step_by(10) {
+                let end = job::write(&node.address().to_string(), &log, first..first + 10).await;
+                job::check(&node.address().to_string(), end, first + 10).await;
+            }
+        };
+        let log = || std::fs::read_to_string(&node.spec().log).unwrap();
+        // A test's build goes on after a panic, without the task that had it.
+        tokio::select! {
+            () = serve => {}
+            () = eventually("a panic", async || log().contains("panicked")) => {}
+        }
+        assert!(!log().contains("panicked"), "{settings}: {}", log());
+    }
 }
 
 #[tokio::test]
