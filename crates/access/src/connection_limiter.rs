@@ -7,9 +7,10 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::net::{IpAddr, SocketAddr};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_env::Env;
 use tidemark_limits::MemoryLedger;
@@ -95,6 +96,7 @@ struct Entry {
     /// `None` once it is being closed, and no longer counts toward the limit.
     buffer_bytes: Mutex<Option<u64>>,
     anonymous_calls: Arc<Semaphore>,
+    is_closed: AtomicBool,
     closed: Notify,
 }
 
@@ -139,6 +141,7 @@ impl Shared {
             None => all.unauthenticated.remove(&Principal::Host(entry.host), entry.id),
         };
         self.buffer_bytes.fetch_sub(entry.buffer_bytes.lock().take().unwrap_or(0), Relaxed);
+        entry.is_closed.store(true, Relaxed);
         entry.closed.notify_one();
     }
 
@@ -218,11 +221,19 @@ impl ConnectionLimiter {
             self.0.evict(&mut all, &entry);
         }
         all.next_id += 1;
-        let (principal, login, closed) = Default::default();
+        let (principal, login, is_closed, closed) = Default::default();
         let (id, host, buffer_bytes) = (all.next_id, from.ip(), Mutex::new(Some(0)));
         let anonymous_calls = Arc::new(Semaphore::new(MAX_ANONYMOUS_CALLS));
-        let entry =
-            Arc::new(Entry { id, host, principal, login, buffer_bytes, anonymous_calls, closed });
+        let entry = Arc::new(Entry {
+            id,
+            host,
+            principal,
+            login,
+            buffer_bytes,
+            anonymous_calls,
+            is_closed,
+            closed,
+        });
         all.unauthenticated.insert(Principal::Host(host), entry.clone());
         ConnectionHandle { limiter: self.0.clone(), entry }
     }
@@ -232,6 +243,21 @@ impl ConnectionLimiter {
         let all = self.0.all.lock();
         self.0.capacity.buffer_bytes
             / (all.unauthenticated.len + all.authenticated.len).max(1) as u64
+    }
+
+    /// What each principal's connections have in buffers.
+    pub fn buffer_bytes(&self) -> BTreeMap<Principal, u64> {
+        let all = self.0.all.lock();
+        let held = |entry: &Arc<Entry>| entry.buffer_bytes.lock().unwrap_or(0);
+        let principals = all.authenticated.principals.iter();
+        principals.map(|(who, entries)| (who.clone(), entries.values().map(held).sum())).collect()
+    }
+
+    /// Evicts all connections of `principal`.
+    pub fn evict(&self, principal: &Principal) {
+        let mut all = self.0.all.lock();
+        let entries = all.authenticated.principals.get(principal).cloned().unwrap_or_default();
+        entries.values().for_each(|entry| self.0.evict(&mut all, entry));
     }
 
     /// Counters and gauges, each name ending in its unit.
@@ -278,13 +304,23 @@ impl ConnectionHandle {
 
     /// Closes the connection if it does not authenticate in time, or once its token is revoked.
     async fn expire(self, env: Env) {
-        let mut logins = self.entry.login.subscribe();
-        let first = async { logins.wait_for(Option::is_some).await.ok()?.clone() };
-        if let Ok(Some(login)) = env.timeout(AUTHENTICATION_TIMEOUT, first).await {
+        if let Ok(login) = env.timeout(AUTHENTICATION_TIMEOUT, self.admitted()).await {
             login.revoked().await;
             env.sleep(REVOCATION_GRACE).await;
         }
         self.limiter.close(&mut self.limiter.all.lock(), &self.entry);
+    }
+
+    /// Completes with its first login.
+    pub(crate) async fn admitted(&self) -> Login {
+        let mut logins = self.entry.login.subscribe();
+        let first = logins.wait_for(Option::is_some).await.ok().and_then(|login| login.clone());
+        first.expect("the handle keeps the sender")
+    }
+
+    /// The principal of its first valid token, if it has shown one.
+    pub fn owner(&self) -> Option<&Principal> {
+        self.entry.principal.get()
     }
 
     /// Checks one call's `authorization`, as [`Authenticator::check`] does. The first valid one
@@ -329,7 +365,7 @@ impl ConnectionHandle {
 
     /// Whether it has been closed or evicted. If so, its tasks should allocate no more.
     pub fn is_closed(&self) -> bool {
-        self.entry.buffer_bytes.lock().is_none()
+        self.entry.is_closed.load(Relaxed)
     }
 
     /// Counts memory that is held for this connection, which must have been admitted.
@@ -338,6 +374,25 @@ impl ConnectionHandle {
         buffer.resize(bytes);
         buffer
     }
+
+    /// The same `bytes`, which count as a [`Buffer`] until their last slice is dropped.
+    pub fn counted(&self, bytes: Bytes) -> Bytes {
+        let buffer = self.buffer(bytes.len() as u64);
+        keeping(bytes, buffer)
+    }
+}
+
+/// The same `bytes`, which keep `guard` until their last slice is dropped.
+pub fn keeping(bytes: Bytes, guard: impl Send + 'static) -> Bytes {
+    struct Keeping<T>(Bytes, T);
+
+    impl<T> AsRef<[u8]> for Keeping<T> {
+        fn as_ref(&self) -> &[u8] {
+            &self.0
+        }
+    }
+
+    Bytes::from_owner(Keeping(bytes, guard))
 }
 
 /// Memory that counts for a connection until this is dropped.

@@ -20,6 +20,24 @@ pub(crate) const MAX_UNSENT_BYTES: u32 = 128 << 10;
 /// TLS reads up to this much at once: two records of the largest size.
 pub(crate) const TLS_READ_BYTES: usize = 32 << 10;
 
+// HTTP on both ports: see `http_socket`
+
+/// No more is read from a connection that has sent this much and no valid token.
+pub(crate) const MAX_UNAUTHENTICATED_BYTES: u64 = 16 << 10;
+/// It is closed unless a token in what it has sent is found valid within this time.
+pub(crate) const LAST_TOKEN_TIMEOUT: Duration = Duration::from_secs(1);
+/// The largest frame that a node takes: the least that HTTP/2 allows, since one byte that is kept of
+/// a frame keeps the whole buffer that it was read into.
+pub const HTTP2_FRAME_BYTES: u32 = 16 << 10;
+/// The size that a node asks for of HPACK's dynamic table, whose entries keep such buffers too.
+pub const HTTP2_TABLE_BYTES: u32 = 0;
+/// HTTP/2 reads into buffers of this size, or of up to twice the largest frame so far.
+pub(crate) const MIN_HTTP2_BUFFER_BYTES: u64 = 8 << 10;
+/// What an idle HTTP connection takes, with TLS.
+pub(crate) const HTTP_CONNECTION_BYTES: u64 = 40 << 10;
+/// After reading this much, a connection lets its calls take what has come for them.
+pub(crate) const HTTP_READ_BURST_BYTES: u64 = 128 << 10;
+
 // Keyrings, certificates and tokens
 
 /// How often the files are polled. A change applies once two polls in a row agree, so a

@@ -1,6 +1,6 @@
 use std::sync::Arc;
-use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicI64, AtomicU64};
 
 /// How much more memory a process may take. Clones share the one figure.
 ///
@@ -11,6 +11,7 @@ pub struct MemoryLedger {
     free_bytes: Arc<AtomicI64>,
     /// Entered, and not known to be allocated yet.
     promised_bytes: Arc<AtomicI64>,
+    excess_bytes: Arc<AtomicU64>,
     limit_bytes: i64,
     reserve_bytes: u64,
 }
@@ -27,7 +28,8 @@ impl MemoryLedger {
     pub fn new(limit_bytes: u64, reserve_bytes: u64) -> Self {
         let limit_bytes = limit_bytes as i64;
         let free_bytes = Arc::new(limit_bytes.into());
-        Self { free_bytes, promised_bytes: Arc::default(), limit_bytes, reserve_bytes }
+        let (promised_bytes, excess_bytes) = Default::default();
+        Self { free_bytes, promised_bytes, excess_bytes, limit_bytes, reserve_bytes }
     }
 
     /// What work that can wait should leave free.
@@ -44,6 +46,17 @@ impl MemoryLedger {
     /// are estimates, and the rest is for what cannot be refused.
     pub fn urgent_bytes(&self) -> i64 {
         self.free_bytes() - self.reserve_bytes as i64 / 2
+    }
+
+    /// How far the process was last measured to be into the margin below its bound. Whatever is
+    /// counted stops short of that, so anything but zero is an emergency.
+    pub fn excess_bytes(&self) -> u64 {
+        self.excess_bytes.load(Relaxed)
+    }
+
+    /// For whoever measures.
+    pub fn set_excess(&self, bytes: u64) {
+        self.excess_bytes.store(bytes, Relaxed);
     }
 
     /// Enters `bytes`, unless less than `leave_bytes` would then be free.

@@ -38,7 +38,7 @@ pub(crate) const NAMES_SHOWN: usize = 3;
 
 /// Enough for scrapers, probes and a few browsers.
 pub(crate) const HTTP_LIMITS: ConnectionLimits =
-    ConnectionLimits { connections: 64, unauthenticated: 64, buffer_bytes: 64 << 20 };
+    ConnectionLimits { connections: 64, unauthenticated: 64, buffer_bytes: 16 << 20 };
 /// The largest request head.
 pub(crate) const MAX_HEADER_BYTES: usize = 16 << 10;
 /// Concurrent requests on one connection.
@@ -49,6 +49,8 @@ pub(crate) const HTTP_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 pub(crate) const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Viewers share one round of reports for this long, so many cost the cluster no more than one.
 pub(crate) const STATUS_CACHE_TTL: Duration = Duration::from_millis(500);
+/// That is kept for this many jobs, since a viewer can name any.
+pub(crate) const MAX_CACHED_STATUSES: usize = 16;
 /// The most partitions that the status page draws.
 pub(crate) const MAX_PARTITIONS_ON_PAGE: usize = 2048;
 /// Limits cardinality: only this many jobs get their own series on a node.

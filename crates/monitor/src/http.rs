@@ -10,30 +10,36 @@ use futures::future::{BoxFuture, Shared};
 use http_body_util::Full;
 use hyper::body::Incoming;
 use hyper::header::{self, HeaderValue};
+use hyper::http::request::Parts;
+use hyper::server::conn::{http1, http2};
 use hyper::service::service_fn;
 use hyper::{Method, Request, StatusCode};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
-use hyper_util::server::conn::auto;
 use parking_lot::Mutex;
 use serde::Serialize;
 use tidemark_access::{
-    Authenticator, ConnectionHandle, ConnectionLimiter, Jobs, Login, Rejected, Socket,
+    Authenticator, ConnectionHandle, ConnectionLimiter, HTTP2_FRAME_BYTES, HTTP2_TABLE_BYTES,
+    HttpSocket, Jobs, Login, Rejected, Socket, rewound,
 };
 use tidemark_env::{Env, Instant, Pool};
+use tidemark_limits::MemoryLedger;
 use tidemark_node::Node;
 use tidemark_protocol::{Name, wire};
 use tidemark_rpc::{Network, Service};
+use tokio::io::AsyncReadExt;
 use tokio::net::TcpListener;
 
 use crate::constants::{
-    HTTP_IDLE_TIMEOUT, HTTP_LIMITS, MAX_HEADER_BYTES, MAX_HTTP2_STREAMS, MAX_PARTITIONS_ON_PAGE,
-    REPORT_TIMEOUT, STATUS_CACHE_TTL,
+    HTTP_IDLE_TIMEOUT, HTTP_LIMITS, MAX_CACHED_STATUSES, MAX_HEADER_BYTES, MAX_HTTP2_STREAMS,
+    MAX_PARTITIONS_ON_PAGE, REPORT_TIMEOUT, STATUS_CACHE_TTL,
 };
 use crate::metrics::Labels;
 use crate::{AdminClient, Detail, Overview};
 
 /// The browser enforces that the page fetches nothing from elsewhere.
 const POLICY: &str = "default-src 'self'; frame-ancestors 'none'; base-uri 'none'";
+/// HTTP/2's preface begins with a method that HTTP/1 does not have.
+const HTTP2_START: [u8; 3] = *b"PRI";
 const TEXT: &str = "text/plain; charset=utf-8";
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
@@ -65,6 +71,25 @@ struct Inner {
     cached_status: Mutex<BTreeMap<Option<Name>, (Instant, Json)>>,
 }
 
+/// A copy of what matters in a request's head.
+struct Asked {
+    is_read: bool,
+    path: String,
+    query: Option<String>,
+    authorization: Option<Vec<u8>>,
+}
+
+impl Asked {
+    fn new(head: &Parts) -> Self {
+        Self {
+            is_read: [Method::GET, Method::HEAD].contains(&head.method),
+            path: head.uri.path().into(),
+            query: head.uri.query().map(String::from),
+            authorization: head.headers.get(header::AUTHORIZATION).map(|it| it.as_bytes().into()),
+        }
+    }
+}
+
 /// What the page polls.
 #[derive(Serialize)]
 struct Status {
@@ -86,30 +111,56 @@ impl HttpServer {
         assert!(self.0.node.set(node).is_ok(), "a port has one node");
     }
 
-    /// Serves on `listener` behind `auth`. Dropping the future stops new connections.
-    pub async fn serve(self, auth: Authenticator, listener: TcpListener) -> Infallible {
+    /// Serves on `listener` behind `auth`, with its buffers entered in `ledger`. Dropping the future
+    /// stops new connections.
+    pub async fn serve(
+        self,
+        auth: Authenticator,
+        ledger: MemoryLedger,
+        listener: TcpListener,
+    ) -> Infallible {
         let env = self.0.env.clone();
         let on_accept = move |socket, connection| self.clone().connection(socket, connection);
-        ConnectionLimiter::new(auth, HTTP_LIMITS, Default::default())
-            .run(env, listener, on_accept)
-            .await
+        ConnectionLimiter::new(auth, HTTP_LIMITS, ledger).run(env, listener, on_accept).await
     }
 
-    async fn connection(self, socket: Socket, connection: ConnectionHandle) {
-        let answer = service_fn(|request| {
-            let (server, connection) = (self.clone(), connection.clone());
-            async move { Ok::<_, Infallible>(response(server.answer(&connection, &request).await)) }
+    async fn connection(self, mut socket: Socket, connection: ConnectionHandle) {
+        let mut first = [0; HTTP2_START.len()];
+        let Ok(_) = socket.read_exact(&mut first).await else { return };
+        let socket = rewound(&first, socket);
+        let (socket, memory) = HttpSocket::wrap(self.0.env.clone(), socket, connection.clone());
+        let answer = service_fn(|request: Request<Incoming>| {
+            // Both are dropped at once: no page takes a body, and the rest of a head may be large.
+            let ((head, _), _body) = (request.into_parts(), memory.request_body());
+            let (server, connection, asked) = (self.clone(), connection.clone(), Asked::new(&head));
+            async move {
+                let answer = server.answer(&connection, &asked).await;
+                let count = |(kind, body)| match connection.owner() {
+                    Some(_) => (kind, connection.counted(body)),
+                    None => (kind, body),
+                };
+                Ok::<_, Infallible>(response(answer.map(count)))
+            }
         });
-        let mut http = auto::Builder::new(TokioExecutor::new());
-        http.http1()
-            .timer(TokioTimer::new())
-            .header_read_timeout(HTTP_IDLE_TIMEOUT)
-            .max_buf_size(MAX_HEADER_BYTES);
-        http.http2().timer(TokioTimer::new()).keep_alive_interval(HTTP_IDLE_TIMEOUT);
-        http.http2()
-            .max_concurrent_streams(MAX_HTTP2_STREAMS)
-            .max_header_list_size(MAX_HEADER_BYTES as u32);
-        if let Err(error) = http.serve_connection(TokioIo::new(socket), answer).await {
+        let served = if first == HTTP2_START {
+            http2::Builder::new(TokioExecutor::new())
+                .timer(TokioTimer::new())
+                .keep_alive_interval(HTTP_IDLE_TIMEOUT)
+                .max_frame_size(HTTP2_FRAME_BYTES)
+                .header_table_size(HTTP2_TABLE_BYTES)
+                .max_concurrent_streams(MAX_HTTP2_STREAMS)
+                .max_header_list_size(MAX_HEADER_BYTES as u32)
+                .serve_connection(TokioIo::new(socket), answer)
+                .await
+        } else {
+            http1::Builder::new()
+                .timer(TokioTimer::new())
+                .header_read_timeout(HTTP_IDLE_TIMEOUT)
+                .max_buf_size(MAX_HEADER_BYTES)
+                .serve_connection(TokioIo::new(socket), answer)
+                .await
+        };
+        if let Err(error) = served {
             tracing::debug!("an HTTP connection has ended: {error}");
         }
     }
@@ -117,11 +168,11 @@ impl HttpServer {
     async fn answer(
         &self,
         connection: &ConnectionHandle,
-        request: &Request<Incoming>,
+        asked: &Asked,
     ) -> Result<Content, Failure> {
-        let (path, node) = (request.uri().path(), self.0.node.get());
+        let (path, node) = (asked.path.as_str(), self.0.node.get());
         let unavailable = |why: &str| (StatusCode::SERVICE_UNAVAILABLE, why.into());
-        if ![Method::GET, Method::HEAD].contains(request.method()) {
+        if !asked.is_read {
             return Err((StatusCode::METHOD_NOT_ALLOWED, "this port is read-only".into()));
         }
         match path {
@@ -135,16 +186,10 @@ impl HttpServer {
             }
             _ => {}
         }
-        let authorization = request.headers().get(header::AUTHORIZATION);
-        let login =
-            connection.admit(authorization.map(HeaderValue::as_bytes)).map_err(
-                |why| match why {
-                    Rejected::TooManyConnections => {
-                        (StatusCode::TOO_MANY_REQUESTS, why.to_string())
-                    }
-                    Rejected::Unauthenticated(_) => (StatusCode::UNAUTHORIZED, why.to_string()),
-                },
-            )?;
+        let login = connection.admit(asked.authorization.as_deref()).map_err(|why| match why {
+            Rejected::TooManyConnections => (StatusCode::TOO_MANY_REQUESTS, why.to_string()),
+            Rejected::Unauthenticated(_) => (StatusCode::UNAUTHORIZED, why.to_string()),
+        })?;
         if let Some((_, kind, text)) = FILES.iter().find(|(name, ..)| *name == path) {
             return Ok((kind, Bytes::from_static(text.as_bytes())));
         }
@@ -154,7 +199,7 @@ impl HttpServer {
             "/metrics" if login.may_monitor() => Ok((OPEN_METRICS, self.metrics(node()?).await)),
             "/metrics" => Err((StatusCode::FORBIDDEN, "metrics need a token for all jobs".into())),
             "/status.json" => {
-                let status = self.status(node()?, job(&login, request.uri().query())?).await;
+                let status = self.status(node()?, job(&login, asked.query.as_deref())?).await;
                 Ok(("application/json", status.map_err(|why| unavailable(&why))?))
             }
             _ => Err((StatusCode::NOT_FOUND, "there is no such page".into())),
@@ -175,6 +220,9 @@ impl HttpServer {
         let detail = Detail { job: job.clone(), partitions: MAX_PARTITIONS_ON_PAGE, history: true };
         let mut cached_status = self.0.cached_status.lock();
         cached_status.retain(|_, (began, _)| now - *began < STATUS_CACHE_TTL);
+        if cached_status.len() >= MAX_CACHED_STATUSES && !cached_status.contains_key(&job) {
+            cached_status.pop_last();
+        }
         // Off the threads that answer reads, since a large cluster's overview takes milliseconds.
         let start =
             || self.0.env.spawn_on(Pool::Flush, inner.status(node, detail)).boxed().shared();

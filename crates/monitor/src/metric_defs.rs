@@ -108,6 +108,7 @@ const COUNTERS: &[(&str, &str)] = &[
     ("row_misses", "Rows and pages not found in the row cache."),
     ("corrupt_manifests_dropped", "Corrupt manifests replaced by a drop."),
     ("rejected_connections", "Connections refused at the connection limit."),
+    ("shed_callers", "Times that all connections of a token were closed, since the node was out of memory."),
     ("unauthenticated_calls", "Calls with no token, or an unknown one."),
 ];
 

@@ -9,26 +9,60 @@ use std::task::{Context, Poll, ready};
 use futures::FutureExt;
 use hyper::HeaderMap;
 use hyper::body::{Body, Bytes, Frame, Incoming};
-use tidemark_access::Buffer;
+use parking_lot::Mutex;
+use tidemark_access::{Buffer, ConnectionHandle, RequestBody, keeping};
 use tidemark_env::Spawned;
 use tidemark_protocol::MAX_MESSAGE_BYTES;
+use tokio::sync::OwnedSemaphorePermit;
 use tonic::Status;
 
+use crate::constants::SEND_BUFFER_BYTES;
 use crate::principal::{self, PrincipalStream};
+use crate::quota::Charge;
 
 /// A flag, and the length of the message that follows.
 const HEADER_BYTES: usize = 5;
 
+/// What HTTP/2 has queued for a call. It counts until it is taken.
+pub(crate) struct Queued {
+    body: Incoming,
+    counted: RequestBody,
+}
+
+impl Queued {
+    pub fn new(body: Incoming, counted: RequestBody) -> Self {
+        Self { body, counted }
+    }
+}
+
+impl Body for Queued {
+    type Data = Bytes;
+    type Error = hyper::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, hyper::Error>>> {
+        let frame = ready!(Pin::new(&mut self.body).poll_frame(cx)).transpose()?;
+        // Trailers mean nothing in a request, and the decoder would keep them.
+        let data = frame.and_then(|frame| frame.into_data().ok());
+        if data.as_ref().is_some_and(|data| !data.is_empty()) {
+            self.counted.note_frame();
+        }
+        Poll::Ready(data.map(|data| Ok(Frame::data(data))))
+    }
+}
+
 /// Requests. The decoder keeps the last message, and makes room for the next when it sees its length.
 pub(crate) struct Inbound {
-    body: Incoming,
+    body: Queued,
     caller: Arc<PrincipalStream>,
     buffer: Buffer,
     framing: Framing,
 }
 
 impl Inbound {
-    pub fn new(body: Incoming, caller: Arc<PrincipalStream>, buffer: Buffer) -> Self {
+    pub fn new(body: Queued, caller: Arc<PrincipalStream>, buffer: Buffer) -> Self {
         Self { body, caller, buffer, framing: Framing::default() }
     }
 }
@@ -89,13 +123,23 @@ impl Framing {
 pub(crate) struct Outbound {
     /// `None` once the token has been revoked.
     body: Option<tonic::body::Body>,
-    buffer: Buffer,
+    connection: ConnectionHandle,
+    /// Shared with what HTTP/2 has queued, which outlasts a call that has ended.
+    buffer: Arc<Mutex<Buffer>>,
+    /// Counts the one reply of a unary call, until it is encoded.
+    unencoded: Option<Arc<Charge>>,
     revoked: Spawned<()>,
 }
 
 impl Outbound {
-    pub fn new(body: tonic::body::Body, buffer: Buffer, revoked: Spawned<()>) -> Self {
-        Self { body: Some(body), buffer, revoked }
+    pub fn new(
+        body: tonic::body::Body,
+        connection: ConnectionHandle,
+        buffer: Buffer,
+        unencoded: Option<Arc<Charge>>,
+        revoked: Spawned<()>,
+    ) -> Self {
+        Self { body: Some(body), connection, buffer: Arc::new(buffer.into()), unencoded, revoked }
     }
 }
 
@@ -107,7 +151,7 @@ impl Body for Outbound {
         self: Pin<&mut Self>,
         cx: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, Status>>> {
-        let Self { body, buffer, revoked } = self.get_mut();
+        let Self { body, connection, buffer, unencoded, revoked } = self.get_mut();
         let Some(replies) = body else { return Poll::Ready(None) };
         // Requests are read only as replies are asked for, so none is carried out after this.
         if revoked.poll_unpin(cx).is_ready() {
@@ -119,14 +163,44 @@ impl Body for Outbound {
             ));
         }
         let frame = ready!(Pin::new(replies).poll_frame(cx));
-        if let Some(data) = frame.as_ref().and_then(|frame| frame.as_ref().ok()?.data_ref()) {
-            buffer.resize(buffer.bytes().max(data.len() as u64));
-        }
-        Poll::Ready(frame)
+        *unencoded = None;
+        let count = |data: Bytes| {
+            let mut largest = buffer.lock();
+            let largest_bytes = largest.bytes().max(data.len() as u64);
+            largest.resize(largest_bytes);
+            // HTTP/2 queues many small ones for a caller that does not read, but only one large one.
+            let is_small = data.len() < SEND_BUFFER_BYTES as usize;
+            let queued = is_small.then(|| connection.buffer(data.len() as u64));
+            keeping(data, (buffer.clone(), queued))
+        };
+        Poll::Ready(frame.map(|frame| frame.map(|frame| frame.map_data(count))))
     }
 
     fn is_end_stream(&self) -> bool {
         self.body.as_ref().is_none_or(Body::is_end_stream)
+    }
+}
+
+/// Replies to a call with no token, which keep its permit until they have been sent.
+pub(crate) struct Anonymous {
+    pub body: tonic::body::Body,
+    pub permit: Arc<OwnedSemaphorePermit>,
+}
+
+impl Body for Anonymous {
+    type Data = Bytes;
+    type Error = Status;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, Status>>> {
+        let frame = Pin::new(&mut self.body).poll_frame(cx);
+        frame.map_ok(|frame| frame.map_data(|data| keeping(data, self.permit.clone())))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
     }
 }
 

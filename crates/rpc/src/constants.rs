@@ -36,14 +36,14 @@ pub(crate) const NODE_SILENT_INTERVALS: u32 = 30;
 pub(crate) const MAX_HELLO_BYTES: usize = 1024;
 /// One read takes up to this much: a tick's reads or their replies, or a commit's segments.
 pub(crate) const READ_BUFFER_BYTES: usize = 64 << 10;
-/// The write buffer shrinks to this after a larger message.
+/// The write buffer shrinks to this after a larger message, and goes back to its thread.
 pub(crate) const KEPT_WRITE_BUFFER_BYTES: usize = 64 << 10;
 
 // HTTP/2 on both sides
 
 /// The flow-control window of a connection and of a stream: room for a few full messages.
 pub(crate) const WINDOW_BYTES: u32 = 4 << 20;
-/// The largest frame, so that a full message needs only one or two.
+/// The largest frame that a client takes, so that a full message needs only one or two.
 pub(crate) const FRAME_BYTES: u32 = 1 << 20;
 
 // The node's connections
@@ -58,6 +58,8 @@ pub(crate) const WINDOW_PART: u64 = 4;
 pub(crate) const MIN_WINDOW_BYTES: u32 = 128 << 10;
 /// The most unsent bytes that HTTP/2 buffers for one stream.
 pub(crate) const SEND_BUFFER_BYTES: u32 = 256 << 10;
+/// The largest headers of a call, as HTTP/2 counts them. It is gRPC's usual limit.
+pub(crate) const MAX_HEADER_BYTES: u32 = 8 << 10;
 /// HTTP/2's limit on concurrent streams.
 pub(crate) const MAX_CALLS_PER_CONNECTION: u32 = 128;
 /// How often a health watch checks whether readiness has changed.
@@ -67,8 +69,17 @@ pub(crate) const MAX_HEALTH_OR_REFLECTION_BYTES: usize = 1024;
 
 // Estimates for memory accounting
 
+/// An idle connection of frames, with TLS. It holds no buffer of ours.
+pub(crate) const IDLE_CONNECTION_BYTES: u64 = 24 << 10;
+/// What TLS may hold in both directions while a caller takes no replies.
+pub(crate) const STALLED_TLS_BYTES: u64 = 96 << 10;
+/// The most that a connection can take before it has shown a token. They are not charged, since they
+/// must evict no other, but there are no more of them than would fit the memory for buffers.
+pub(crate) const UNAUTHENTICATED_CONNECTION_BYTES: u64 = 128 << 10;
 /// The least that a gRPC call is charged: its buffers while they are small.
-pub(crate) const CALL_BYTES: u64 = 64 << 10;
+pub(crate) const CALL_BYTES: u64 = 32 << 10;
+/// What the allocator adds to a short string or list.
+pub(crate) const ALLOCATION_BYTES: usize = 16;
 /// The future and the state of a request that waits, without its message and its entries.
 pub(crate) const WAITING_REQUEST_BYTES: u64 = 4 << 10;
 /// A decoded request without its entries, at most.
@@ -78,6 +89,18 @@ pub(crate) const DECODED_REQUEST_BYTES: u64 = 512;
 pub(crate) const SMALL_MESSAGE_BYTES: u64 = 16 << 10;
 /// Each decoded store, key or range of a request, at most.
 pub(crate) const DECODED_ENTRY_BYTES: u64 = 256;
+
+// The backstop
+
+/// How long callers are not read from before the first is closed, and then the time between closes.
+/// Caches shrink well within it.
+pub(crate) const BACKSTOP_STEP: Duration = Duration::from_millis(250);
+/// If the process grows by this much while some callers are not read from, others are stopped too.
+pub(crate) const BACKSTOP_GROWTH_BYTES: u64 = 1 << 20;
+/// If it has grown by this part of the ledger's reserve, those that are stopped are closed at once.
+pub(crate) const BACKSTOP_URGENT_PART: u64 = 8;
+/// How often the backstop looks by itself, and a connection that it has stopped asks again.
+pub(crate) const BACKSTOP_POLL_INTERVAL: Duration = Duration::from_millis(25);
 
 // Assigning connections to threads: see journal/serving-threads.md
 

@@ -2,9 +2,10 @@
 
 use std::io;
 use std::pin::pin;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 
 use bytes::{Buf, BufMut, Bytes};
+use tidemark_access::SpareBuffer;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use crate::constants::READ_BUFFER_BYTES;
@@ -14,6 +15,10 @@ use crate::constants::READ_BUFFER_BYTES;
 pub(crate) const PREFACE: &[u8] = b"tidemark/1\r\n";
 /// The kind, and the length of the payload in four bytes, big-endian.
 pub(crate) const HEADER_BYTES: usize = 5;
+
+thread_local! {
+    static SPARE: SpareBuffer = SpareBuffer::default();
+}
 
 /// What a frame's payload is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,7 +53,8 @@ pub enum FrameError {
 /// Decodes frames, with one read for all that have arrived.
 ///
 /// Each payload is copied to an allocation of its own size, so a request that waits keeps only its
-/// own message in memory, and the read buffer is always reused.
+/// own message in memory, and the read buffer is always reused. While nothing arrives, the thread's
+/// other connections have it.
 #[derive(Default)]
 pub struct FrameReader {
     buffer: Vec<u8>,
@@ -85,12 +91,22 @@ impl FrameReader {
                     (payload, missing_bytes)
                 }
                 _ => {
+                    if self.buffer.capacity() < READ_BUFFER_BYTES {
+                        let header =
+                            std::mem::replace(&mut self.buffer, SPARE.with(SpareBuffer::take));
+                        self.buffer.extend(header);
+                    }
                     let room_bytes = READ_BUFFER_BYTES - self.buffer.len();
                     self.buffer.reserve_exact(room_bytes);
                     (&mut self.buffer, room_bytes)
                 }
             };
-            match ready!(pin!(socket.read_buf(&mut target.limit(room_bytes))).poll(cx))? {
+            let Poll::Ready(read) = pin!(socket.read_buf(&mut target.limit(room_bytes))).poll(cx)
+            else {
+                self.release_buffer();
+                return Poll::Pending;
+            };
+            match read? {
                 0 => return Poll::Ready(Err(FrameError::Closed)),
                 read_bytes => self.arrived_bytes += read_bytes as u64,
             }
@@ -105,6 +121,20 @@ impl FrameReader {
     /// The memory of the frame that has partly arrived.
     pub fn partial_bytes(&self) -> usize {
         self.partial.as_ref().map_or(0, |partial| partial.len)
+    }
+
+    /// The memory of its read buffer, which it has only while it has not read all that has arrived.
+    pub fn buffer_bytes(&self) -> usize {
+        self.buffer.capacity()
+    }
+
+    /// Keeps only what has come of a header.
+    fn release_buffer(&mut self) {
+        if self.buffer.capacity() >= READ_BUFFER_BYTES {
+            let header = self.buffer.clone();
+            SPARE.with(|spare| spare.put_back(&mut self.buffer));
+            self.buffer = header;
+        }
     }
 
     fn decode(&mut self, max_bytes: usize) -> Result<Option<(FrameKind, Bytes)>, FrameError> {

@@ -13,7 +13,7 @@ use tokio::io::AsyncReadExt;
 use tonic::Status;
 
 use crate::Service;
-use crate::constants::{NODE_SILENT_INTERVALS, READ_BUFFER_BYTES};
+use crate::constants::{IDLE_CONNECTION_BYTES, NODE_SILENT_INTERVALS, STALLED_TLS_BYTES};
 use crate::frame::{FrameError, FrameKind, PREFACE};
 use crate::frame_socket::FrameSocket;
 use crate::principal::{Admission, PrincipalStream, revoked};
@@ -78,7 +78,8 @@ impl OpenStream {
         let Inbound { socket, caller, .. } = &self.inbound;
         let message_bytes =
             if self.exchange.has_unread() { caller.message_bytes.load(Relaxed) } else { 0 };
-        self.buffer.resize(READ_BUFFER_BYTES as u64 + socket.held_bytes() + message_bytes);
+        let tls_bytes = if socket.has_output() { STALLED_TLS_BYTES } else { 0 };
+        self.buffer.resize(IDLE_CONNECTION_BYTES + tls_bytes + socket.held_bytes() + message_bytes);
         ended
     }
 

@@ -9,13 +9,17 @@ use bytes::{BufMut, Bytes};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use prost::Message;
-use tidemark_access::Socket;
+use tidemark_access::{Socket, SpareBuffer};
 use tidemark_env::Env;
 use tidemark_protocol::MAX_MESSAGE_BYTES;
 use tokio::io::AsyncWrite;
 
 use crate::constants::{HEARTBEAT_INTERVAL, KEPT_WRITE_BUFFER_BYTES, MAX_HELLO_BYTES};
 use crate::frame::{FrameError, FrameKind, FrameReader, HEADER_BYTES};
+
+thread_local! {
+    static SPARE: SpareBuffer = SpareBuffer::default();
+}
 
 /// One task drives it in both directions.
 pub(crate) struct FrameSocket {
@@ -54,9 +58,15 @@ impl FrameSocket {
         }
     }
 
-    /// The memory that it holds beside its read buffer.
+    /// The memory that it holds.
     pub fn held_bytes(&self) -> u64 {
-        (self.reader.partial_bytes() + self.output.capacity()) as u64 + self.unread_bytes
+        let input_bytes = self.reader.buffer_bytes() + self.reader.partial_bytes();
+        (input_bytes + self.output.capacity()) as u64 + self.unread_bytes
+    }
+
+    /// Whether something has yet to be written or flushed.
+    pub fn has_output(&self) -> bool {
+        !self.output.is_empty()
     }
 
     /// Queues a frame, for [`FrameSocket::poll_flush`] to write.
@@ -71,6 +81,9 @@ impl FrameSocket {
     /// Gives the buffer to put the payload in. It grows once and exactly: doubling would copy a
     /// large message, and take twice its size.
     fn start_frame(&mut self, kind: FrameKind, len: usize) -> &mut Vec<u8> {
+        if self.output.capacity() == 0 {
+            self.output = SPARE.with(SpareBuffer::take);
+        }
         self.output.reserve_exact(HEADER_BYTES + len);
         self.output.put_u8(kind as u8);
         self.output.put_u32(len.try_into().expect("a message is far below 4 GiB"));
@@ -94,11 +107,12 @@ impl FrameSocket {
         Poll::Ready(Ok(()))
     }
 
-    /// Gives back the memory of a large message that has been written. A node does so at once. A client
+    /// Gives back the write buffer once all has been written. A node does so at once. A client
     /// waits for the next heartbeat, since the system's allocator would map fresh pages for each segment.
     pub fn shrink(&mut self) {
         if self.output.is_empty() {
             self.output.shrink_to(KEPT_WRITE_BUFFER_BYTES);
+            SPARE.with(|spare| spare.put_back(&mut self.output));
         }
     }
 

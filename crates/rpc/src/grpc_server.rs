@@ -1,29 +1,35 @@
 //! Serves a connection of gRPC: HTTP/2 settings, and authentication of each call.
 
 use std::convert::Infallible;
+use std::future::ready;
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
+use futures::{FutureExt, TryFutureExt};
 use hyper::body::Incoming;
 use hyper::header::AUTHORIZATION;
+use hyper::http::request::Parts;
 use hyper::rt::Executor;
 use hyper::server::conn::http2;
 use hyper::service::service_fn;
 use hyper::{Request, Response};
 use hyper_util::rt::{TokioIo, TokioTimer};
+use tidemark_access::{HTTP2_FRAME_BYTES, HTTP2_TABLE_BYTES, HttpMemory, HttpSocket, Socket};
 use tidemark_env::Env;
 use tonic::Status;
 use tonic::body::Body;
 use tonic::service::Routes;
 use tower::ServiceExt;
 
-use crate::body_buffer_limit::{Inbound, Outbound};
+use crate::body_buffer_limit::{Anonymous, Inbound, Outbound, Queued};
 use crate::constants::{
-    CALL_BYTES, FRAME_BYTES, MAX_CALLS_PER_CONNECTION, MIN_WINDOW_BYTES, SEND_BUFFER_BYTES,
+    CALL_BYTES, MAX_CALLS_PER_CONNECTION, MAX_HEADER_BYTES, MIN_WINDOW_BYTES, SEND_BUFFER_BYTES,
     SERVER_KEEPALIVE, WINDOW_BYTES, WINDOW_PART,
 };
 use crate::grpc_services::HEALTH_PATH;
 use crate::principal::Admission;
-use crate::rewound::Rewound;
+
+const ENCODING: &str = "grpc-encoding";
 
 /// Keeps a connection's streams on its thread.
 #[derive(Clone)]
@@ -39,20 +45,24 @@ impl<F: Future<Output = ()> + Send + 'static> Executor<F> for SameThreadExecutor
 pub(crate) async fn serve(
     admission: Admission,
     routes: Routes,
-    socket: Rewound,
+    socket: Socket,
     share_bytes: u64,
 ) -> hyper::Result<()> {
     let window_bytes =
         (share_bytes / WINDOW_PART).clamp(MIN_WINDOW_BYTES.into(), WINDOW_BYTES.into()) as u32;
     let executor = SameThreadExecutor(admission.env.clone());
-    let call = move |request| call(admission.clone(), routes.clone(), request);
+    let (socket, memory) =
+        HttpSocket::wrap(admission.env.clone(), socket, admission.connection.clone());
+    let call = move |request| call(&admission, &memory, &routes, request);
     http2::Builder::new(executor)
         .timer(TokioTimer::new())
         .keep_alive_interval(SERVER_KEEPALIVE)
         .keep_alive_timeout(SERVER_KEEPALIVE)
         .initial_stream_window_size(window_bytes)
         .initial_connection_window_size(window_bytes)
-        .max_frame_size(FRAME_BYTES.min(window_bytes / 4))
+        .max_frame_size(HTTP2_FRAME_BYTES)
+        .header_table_size(HTTP2_TABLE_BYTES)
+        .max_header_list_size(MAX_HEADER_BYTES)
         .max_send_buf_size(SEND_BUFFER_BYTES.min(window_bytes / 2) as usize)
         .max_concurrent_streams(MAX_CALLS_PER_CONNECTION)
         .serve_connection(TokioIo::new(socket), service_fn(call))
@@ -60,28 +70,53 @@ pub(crate) async fn serve(
 }
 
 /// Authenticates every call of every service. Only a health check needs no token.
-async fn call(
-    admission: Admission,
-    routes: Routes,
-    mut call: Request<Incoming>,
-) -> Result<Response<Body>, Infallible> {
-    let Admission { env, connection, .. } = &admission;
-    let authorization = call.headers_mut().remove(AUTHORIZATION);
-    if authorization.is_none() && call.uri().path().starts_with(HEALTH_PATH) {
-        let Some(anonymous_call) = connection.anonymous_call() else {
-            return Ok(Status::resource_exhausted("too many health checks at once").into_http());
-        };
-        call.extensions_mut().insert(Arc::new(anonymous_call));
-        return routes.oneshot(call).await;
-    }
-    let caller = match admission.admit(authorization.as_ref().map(|value| value.as_bytes())) {
-        Ok(caller) => caller,
-        Err(why) => return Ok(why.into_http()),
+///
+/// All of that is done before the connection reads on, so a call that is refused holds nothing.
+fn call(
+    admission: &Admission,
+    memory: &HttpMemory,
+    routes: &Routes,
+    call: Request<Incoming>,
+) -> BoxFuture<'static, Result<Response<Body>, Infallible>> {
+    let Admission { env, connection, .. } = admission;
+    let refuse = |why: Status| ready(Ok(why.into_http())).boxed();
+    let (head, body) = call.into_parts();
+    let authorization = head.headers.get(AUTHORIZATION).map(|value| value.as_bytes());
+    let is_anonymous = authorization.is_none() && head.uri.path().starts_with(HEALTH_PATH);
+    let caller = (!is_anonymous).then(|| admission.admit(authorization)).transpose();
+    let mut call = without_headers(&head, Queued::new(body, memory.request_body()));
+    let caller = match caller {
+        Ok(Some(caller)) => caller,
+        Ok(None) => {
+            let Some(permit) = connection.anonymous_call().map(Arc::new) else {
+                return refuse(Status::resource_exhausted("too many health checks at once"));
+            };
+            let keep = |it: Response<_>| it.map(|body| Body::new(Anonymous { body, permit }));
+            return routes.clone().oneshot(call).map_ok(keep).boxed();
+        }
+        Err(why) => return refuse(why),
     };
     let (buffer, revoked) =
         (connection.buffer(CALL_BYTES), env.spawn(caller.login.clone().revoked()));
     call.extensions_mut().insert(caller.clone());
     let call = call.map(|body| Inbound::new(body, caller, connection.buffer(0)));
-    let response = routes.oneshot(call).await?;
-    Ok(response.map(|body| Body::new(Outbound::new(body, buffer, revoked))))
+    let (response, connection) = (routes.clone().oneshot(call), connection.clone());
+    Box::pin(async move {
+        let mut response = response.await?;
+        let unencoded = response.extensions_mut().remove();
+        Ok(response
+            .map(|body| Body::new(Outbound::new(body, connection, buffer, unencoded, revoked))))
+    })
+}
+
+/// Decoded headers take many times their size, and the path keeps the buffer that it was read into.
+/// The services need only a copy of that, and to know whether messages are compressed.
+fn without_headers<B>(head: &Parts, body: B) -> Request<B> {
+    let mut call = Request::new(body);
+    (*call.method_mut(), *call.version_mut()) = (head.method.clone(), head.version);
+    *call.uri_mut() = head.uri.path().parse().unwrap_or_default();
+    if let Some(encoding) = head.headers.get(ENCODING) {
+        call.headers_mut().insert(ENCODING, encoding.clone());
+    }
+    call
 }

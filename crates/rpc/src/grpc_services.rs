@@ -18,8 +18,8 @@ use tonic_health::pb::{HealthCheckRequest, HealthCheckResponse};
 
 use crate::Service;
 use crate::constants::{HEALTH_POLL_INTERVAL, MAX_HEALTH_OR_REFLECTION_BYTES};
-use crate::principal::{PrincipalStream, revoked};
-use crate::server_stream::{answer, exchange_with, reply};
+use crate::principal::{PrincipalStream, Waiting, revoked};
+use crate::server_stream::{answer, exchange_with};
 
 pub(crate) const HEALTH_PATH: &str = "/grpc.health.v1.Health/";
 
@@ -88,12 +88,17 @@ impl Tidemark for Adapter {
         if caller.login.clone().revoked().now_or_never().is_some() {
             return Err(revoked());
         }
-        let (id, entries, (finish, finished)) = (request.id, request.entries(), oneshot::channel());
+        let (waiting, (finish, finished)) = (Waiting::new(&request, false), oneshot::channel());
+        let charges = (caller.charge_message(), caller.charge_request(request.entries()));
         let answer = answer(self.service.session(), Some(&caller), request, false);
-        let charges = (caller.charge_message(), caller.charge_request(entries));
-        caller.env.detach(answer.map(|answer| drop((finish.send(answer), charges))));
-        let answer = finished.await.map_err(|_| Status::unavailable("the node is stopping"))?;
-        Ok(Response::new(reply(id, answer)))
+        caller.env.clone().detach(async move {
+            drop(finish.send(caller.finish(waiting, answer, charges).await));
+        });
+        let (reply, charge) =
+            finished.await.map_err(|_| Status::unavailable("the node is stopping"))?;
+        let mut response = Response::new(reply);
+        response.extensions_mut().insert(Arc::new(charge));
+        Ok(response)
     }
 }
 
@@ -127,14 +132,14 @@ impl Health for Adapter {
         &self,
         call: tonic::Request<HealthCheckRequest>,
     ) -> Result<Response<Self::WatchStream>, Status> {
-        // The whole call is kept, since it holds the permit for an anonymous call.
+        let name = call.into_inner().service;
         let changes =
-            stream::unfold((self.clone(), call, None), |(adapter, call, told)| async move {
+            stream::unfold((self.clone(), name, None), |(adapter, name, told)| async move {
                 loop {
-                    let health = adapter.health(&call.get_ref().service);
+                    let health = adapter.health(&name);
                     if told != Some(health.status) {
                         let told = Some(health.status);
-                        return Some((Ok(health), (adapter, call, told)));
+                        return Some((Ok(health), (adapter, name, told)));
                     }
                     adapter.env.sleep(HEALTH_POLL_INTERVAL).await;
                 }

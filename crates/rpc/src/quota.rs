@@ -7,6 +7,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use tidemark_access::Principal;
 use tidemark_limits::{FairShare, MemoryLedger};
+use tokio::sync::Notify;
 
 /// A principal may hold this many times what is left for all. So one alone gets three quarters, and
 /// however many are greedy, something is left for one that holds little.
@@ -26,6 +27,8 @@ pub(crate) struct Pool {
 pub(crate) struct Share {
     pool: Arc<Pool>,
     used_bytes: AtomicU64,
+    /// Wakes the waiting requests that may be dropped.
+    pub shed: Notify,
 }
 
 /// Memory that counts for a share until this is dropped.
@@ -49,7 +52,8 @@ impl Pool {
         let mut shares = self.shares.lock();
         shares.get(&principal).and_then(Weak::upgrade).unwrap_or_else(|| {
             shares.retain(|_, share| share.strong_count() > 0);
-            let share = Arc::new(Share { pool: self.clone(), used_bytes: AtomicU64::new(0) });
+            let (used_bytes, shed) = Default::default();
+            let share = Arc::new(Share { pool: self.clone(), used_bytes, shed });
             shares.insert(principal, Arc::downgrade(&share));
             share
         })
@@ -57,6 +61,18 @@ impl Pool {
 
     pub fn used_bytes(&self) -> u64 {
         self.used_bytes.load(Relaxed)
+    }
+
+    pub fn used_by_principal(&self) -> Vec<(Principal, u64)> {
+        let shares = self.shares.lock();
+        let used = |share: &Weak<Share>| Some(share.upgrade()?.used_bytes.load(Relaxed));
+        shares.iter().filter_map(|(who, share)| Some((who.clone(), used(share)?))).collect()
+    }
+
+    /// Drops those of the principal's waiting requests that change nothing.
+    pub fn shed(&self, principal: &Principal) {
+        let share = self.shares.lock().get(principal).and_then(Weak::upgrade);
+        share.inspect(|share| share.shed.notify_waiters());
     }
 
     fn left_bytes(&self) -> u64 {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use tidemark_access::{
-    Authenticator, ConnectionHandle, ConnectionLimiter, ConnectionLimits, Socket,
+    Authenticator, ConnectionHandle, ConnectionLimiter, ConnectionLimits, Socket, rewound,
 };
 use tidemark_env::Env;
 use tidemark_limits::MemoryLedger;
@@ -14,18 +14,20 @@ use tokio::io::AsyncReadExt;
 use tokio::net::TcpListener;
 use tonic::service::Routes;
 
+use crate::backstop::Backstop;
+use crate::constants::UNAUTHENTICATED_CONNECTION_BYTES;
 use crate::frame::PREFACE;
 use crate::grpc_services::routes;
 use crate::principal::{Admission, Refusals};
 use crate::quota::Pool;
-use crate::rewound::Rewound;
 use crate::serving_threads::Threads;
 use crate::{Service, frame_server, grpc_server};
 
 /// A node's limits, over all its callers.
 #[derive(Clone, Debug)]
 pub struct Limits {
-    /// Authenticated connections. A quarter as many unauthenticated ones are allowed on top.
+    /// Authenticated connections. A quarter as many unauthenticated ones are allowed on top, as far as
+    /// `memory_bytes` goes.
     pub connections: usize,
     /// Half is for the buffers of connections, and half for requests and replies that wait.
     pub memory_bytes: u64,
@@ -54,6 +56,7 @@ pub struct Server {
     auth: Authenticator,
     limiter: ConnectionLimiter,
     waiting: Arc<Pool>,
+    backstop: Arc<Backstop>,
     refusals: Arc<Refusals>,
     threads: Option<Arc<Threads>>,
 }
@@ -67,18 +70,21 @@ impl Server {
         let Limits { connections, memory_bytes, ledger, threads } = limits;
         let threads = threads.map(|count| Threads::start(&env, count).map(Arc::new));
         let threads = threads.transpose().expect("the system refused to start threads");
-        let unauthenticated = connections.div_ceil(4);
+        let fitting = (memory_bytes / 2).div_ceil(UNAUTHENTICATED_CONNECTION_BYTES);
+        let unauthenticated = connections.div_ceil(4).min(fitting as usize);
         let capacity =
             ConnectionLimits { connections, unauthenticated, buffer_bytes: memory_bytes / 2 };
         let limiter = ConnectionLimiter::new(auth.clone(), capacity, ledger.clone());
-        let waiting = Pool::new(memory_bytes / 2, ledger);
-        Self { env, auth, limiter, waiting, refusals: Arc::default(), threads }
+        let waiting = Pool::new(memory_bytes / 2, ledger.clone());
+        let backstop = Backstop::new(env.clone(), ledger, limiter.clone(), waiting.clone()).into();
+        Self { env, auth, limiter, waiting, backstop, refusals: Arc::default(), threads }
     }
 
     /// Serves `service` on `listener`. Dropping the future stops new connections.
     pub async fn serve(self, service: Arc<dyn Service>, listener: TcpListener) -> Infallible {
         let (env, limiter) = (self.env.clone(), self.limiter.clone());
         let routes = routes(&env, service.clone());
+        let _reviewing = env.spawn(self.backstop.clone().review_loop());
         let on_accept = move |socket, connection| {
             let (server, services) = (self.clone(), (service.clone(), routes.clone()));
             let serve = |env| Self { env, ..server }.serve_connection(services, socket, connection);
@@ -96,6 +102,7 @@ impl Server {
         let own = vec![
             ("denied_requests", self.refusals.denied.load(Relaxed)),
             ("rejected_requests.request_memory", self.refusals.over_quota.load(Relaxed)),
+            ("shed_callers", self.backstop.shed_callers()),
             ("busy_threads", self.threads.as_ref().map_or(0, |threads| threads.in_use())),
             ("waiting_request_bytes", self.waiting.used_bytes()),
         ];
@@ -109,12 +116,13 @@ impl Server {
         connection: ConnectionHandle,
     ) {
         let Ok(first) = socket.read_u8().await else { return };
-        let Self { env, limiter, waiting, refusals, .. } = self;
-        let admission = Admission { env, connection, waiting, refusals };
+        let Self { env, limiter, waiting, backstop, refusals, .. } = self;
+        let socket = backstop.guard(socket, connection.clone());
+        let admission = Admission { env, connection, waiting, backstop, refusals };
         let failure = if first == PREFACE[0] {
             frame_server::serve(admission, service, socket).await.err().map(|it| it.to_string())
         } else {
-            let socket = Rewound::new(first, socket);
+            let socket = rewound(&[first], socket);
             let served = grpc_server::serve(admission, routes, socket, limiter.even_share_bytes());
             served.await.err().map(|it| it.to_string())
         };

@@ -1,38 +1,55 @@
-//! A socket whose first byte has been read already, and is read once more.
+//! A socket whose reads pass through a filter, and whose writes go straight on.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
-use tidemark_access::Socket;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-pub(crate) struct Rewound {
-    first: Option<u8>,
-    socket: Socket,
+use crate::Duplex;
+
+/// Buffers, delays or watches what is read from a socket.
+pub trait ReadFilter: Send + Unpin {
+    /// As [`AsyncRead::poll_read`] on `socket`.
+    fn poll_read(
+        &mut self,
+        socket: Pin<&mut impl AsyncRead>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>>;
 }
 
-impl Rewound {
-    pub fn new(first: u8, socket: Socket) -> Self {
-        Self { first: Some(first), socket }
+/// A socket with a [`ReadFilter`].
+pub struct Filtered<S, F> {
+    socket: S,
+    filter: F,
+}
+
+impl<S, F> Filtered<S, F> {
+    /// All further reads of `socket` pass through `filter`.
+    pub fn new(socket: S, filter: F) -> Self {
+        Self { socket, filter }
     }
 }
 
-impl AsyncRead for Rewound {
+impl<S: Duplex, F: ReadFilter> Duplex for Filtered<S, F> {
+    fn unread_bytes(&self) -> u64 {
+        self.socket.unread_bytes()
+    }
+}
+
+impl<S: Duplex, F: ReadFilter> AsyncRead for Filtered<S, F> {
     fn poll_read(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         cx: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let Some(first) = self.first.take_if(|_| buffer.remaining() > 0) else {
-            return Pin::new(&mut self.socket).poll_read(cx, buffer);
-        };
-        buffer.put_slice(&[first]);
-        Poll::Ready(Ok(()))
+        let Self { socket, filter } = self.get_mut();
+        filter.poll_read(Pin::new(socket), cx, buffer)
     }
 }
 
-impl AsyncWrite for Rewound {
+impl<S: Duplex, F: ReadFilter> AsyncWrite for Filtered<S, F> {
     fn poll_write(
         mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,

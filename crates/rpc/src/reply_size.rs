@@ -1,0 +1,55 @@
+//! What a reply takes in memory, which may be many times its encoded size.
+
+use prost::Message;
+use tidemark_protocol::wire::{Activity, Answer, NodeReport, NodeStatus, Reply, Usage, reply};
+
+use crate::constants::ALLOCATION_BYTES;
+
+/// The encoded size stands for its keys, values and names. The rest is what its lists take.
+pub(crate) fn size_in_memory(reply: &Reply) -> u64 {
+    use reply::Body::*;
+    let list_bytes = match &reply.body {
+        Some(Answers(it)) => list(&it.stores, 2) + it.stores.iter().map(answer).sum::<usize>(),
+        Some(Report(it)) => size_of::<NodeReport>() + report(it),
+        Some(Status(it)) => status(it),
+        Some(Listing(it)) => {
+            list(&it.stores, 2) + it.stores.iter().map(|it| list(&it.tasks, 0)).sum::<usize>()
+        }
+        Some(Route(it)) => list(&it.members, 1),
+        Some(Refusal(it)) => it.route.iter().map(|route| list(&route.members, 1)).sum(),
+        Some(Progress(_) | Description(_) | Verified(_) | Done(_) | Followed(_)) | None => 0,
+    };
+    (size_of::<Reply>() + reply.encoded_len() + list_bytes) as u64
+}
+
+/// For a list of which each entry has that many `allocations` of its own.
+fn list<T>(entries: &Vec<T>, allocations: usize) -> usize {
+    entries.capacity() * size_of::<T>() + entries.len() * allocations * ALLOCATION_BYTES
+}
+
+fn answer(answer: &Answer) -> usize {
+    let row_bytes: usize = answer.pages.iter().map(|page| list(&page.rows, 0)).sum();
+    list(&answer.lookups, 1) + list(&answer.pages, 1) + row_bytes
+}
+
+fn status(status: &NodeStatus) -> usize {
+    // A map is at least half full.
+    let metric_bytes = 2 * size_of::<(String, u64)>() + ALLOCATION_BYTES;
+    list(&status.members, 1) + status.metrics.len() * metric_bytes
+}
+
+fn report(report: &NodeReport) -> usize {
+    let activity = |activity: &Activity| list(&activity.timed_reads, 0);
+    let usage = |usage: &Usage| -> usize {
+        [&usage.total, &usage.recent, &usage.kept].into_iter().flatten().map(activity).sum()
+    };
+    let usages = report.jobs.iter().flat_map(|job| &job.usage).chain(&report.usage);
+    report.status.as_ref().map_or(0, status)
+        + list(&report.corrupt, 1)
+        + list(&report.history, 0)
+        + list(&report.jobs, 3)
+        + list(&report.partitions, 3)
+        + list(&report.store_misses, 2)
+        + report.history.iter().map(activity).sum::<usize>()
+        + usages.map(usage).sum::<usize>()
+}
