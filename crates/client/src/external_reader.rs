@@ -14,7 +14,7 @@ use tidemark_protocol::{
 use tidemark_rpc::{CallError, Lane};
 
 use crate::client::Shared;
-use crate::constants::{RETRIES, UNPIN_TIMEOUT};
+use crate::constants::{MAX_DEAD_ROWS, RETRIES, UNPIN_TIMEOUT};
 use crate::error::reason;
 use crate::read::checked_page;
 use crate::route::{IfBusy, Node, Router};
@@ -103,7 +103,7 @@ impl Reader {
                 None => view.read(read(&range)).await?,
             };
             let page = checked_page(&range, only(answer.pages)?)?;
-            let next = range.after(&page, page.rows.len()).map(|rest| (view, rest, None));
+            let next = range.after(&page, page.live_rows()).map(|rest| (view, rest, None));
             let row = |row: wire::Row| Ok(Row { key: row.key, value: row.value });
             let rows: Vec<_> = page.unpacked().map(row).collect();
             Ok(Some((stream::iter(rows), next)))
@@ -118,6 +118,7 @@ impl Reader {
             packed: true,
             queries: Bytes::new(),
             skip_cold: false,
+            max_dead_rows: MAX_DEAD_ROWS,
             job: task.job.as_str().into(),
             task: task.index,
             stores: vec![wire::StoreRead { store, at_least: self.at_least.0, pin: true, ..read }],

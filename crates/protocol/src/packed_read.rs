@@ -155,7 +155,8 @@ fn take_array<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
 pub struct ResultRef<'a> {
     /// The query's number in its request.
     pub query: usize,
-    /// Packed records, none of them a delete, each with the stream time at which it was written.
+    /// Packed records, each with the stream time at which it was written. Only the last of a page that has
+    /// `more` may be a delete: see [`Page::rows`].
     pub rows: &'a [u8],
     /// A limit ended the page, so the range may have more. Never set on an empty page.
     pub more: bool,
@@ -206,9 +207,11 @@ impl<'a> ResultRef<'a> {
         };
         let (mut last, mut count) = (None, 0);
         while !rows.is_empty() {
-            let Some(row) = Record::take(&mut rows).filter(|&row| is_put(row)) else {
+            let Some(row) = Record::take(&mut rows) else { return false };
+            let is_last = self.more && rows.is_empty() && row.key.len() <= MAX_KEY_BYTES;
+            if !is_put(row) && !is_last {
                 return false;
-            };
+            }
             let follows = match last.replace(row.key) {
                 Some(last) => direction.order(last, row.key).is_lt(),
                 None => keys.contains(row.key),

@@ -7,7 +7,8 @@ use crate::{Direction, Invalid, Record, Records, RecordsBuilder, Timestamp, wire
 /// The first rows of a range.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Page {
-    /// In the order asked for. None is a delete, and each timestamp is the stream time of writing.
+    /// In the order asked for. Each timestamp is the stream time of writing. If the read has set
+    /// `max_dead_rows` and there is `more`, the last may be a delete: the dead row at which it stopped.
     pub rows: Records,
     /// A limit ended the page, so the range may have more. Never set on an empty page.
     pub more: bool,
@@ -26,6 +27,11 @@ impl Page {
         Ok(Self { rows: rows.finish(), more: page.more })
     }
 
+    /// How many of its records are rows, and so count toward a range's limit.
+    pub fn live_rows(&self) -> usize {
+        self.rows.iter().filter(|row| row.value.is_some()).count()
+    }
+
     /// As it is if `packed`, and otherwise with a message for each row.
     pub fn into_wire(self, packed: bool) -> wire::Page {
         if packed {
@@ -34,10 +40,10 @@ impl Page {
         wire::Page { rows: self.unpacked().collect(), more: self.more, ..Default::default() }
     }
 
-    /// Each row apart. They share the page's bytes.
+    /// Each live row apart. They share the page's bytes.
     pub fn unpacked(&self) -> impl Iterator<Item = wire::Row> {
         let part = |field| self.rows.bytes().slice_ref(field);
-        self.rows.iter().map(move |row| wire::Row {
+        self.rows.iter().filter(|row| row.value.is_some()).map(move |row| wire::Row {
             key: part(row.key),
             value: part(row.value.unwrap_or_default()),
             written_ms: row.timestamp.0,

@@ -282,6 +282,20 @@ pub const MERGED_WINDOW_ROWS: [usize; 2] = [16, 1024];
 pub const SPILL_TABLE_BYTES: usize = 1 << 10;
 /// Read-aheads, which outlive their requests, may take 1/n of the memory. Further ones are left out.
 pub const READ_AHEAD_MEMORY_PART: u64 = 32;
+/// A range that may end among dead rows does so once its wave of lookups has taken this long, and it has
+/// used what it has loaded. An owner gives a request up after 5 s.
+pub const SLOW_PAGE: Duration = Duration::from_secs(2);
+/// A tree remembers up to this many keys at which ranges have ended so.
+pub const REMEMBERED_STOPS: usize = 4;
+/// A range that goes on from one reads ahead as if it had passed this many blocks. If it began with single
+/// blocks again, a slow device would let each request pass only a few rows.
+pub const RESUMED_BLOCKS: u32 = 256;
+/// After this many dead rows in a row, a range reads further ahead in object storage.
+pub const FAR_AFTER_DEAD_ROWS: u64 = 64;
+/// That is this many times as many blocks as it has passed.
+pub const FAR_READ_AHEAD_RATIO: u32 = 16;
+/// But no more than this, and only as far as a loan is to be had at once.
+pub const MAX_FAR_READ_AHEAD_BYTES: u32 = 8 << 20;
 /// A stretch of this many dead rows counts toward a read-triggered compaction.
 pub const REPORTED_DEAD_ROWS: u64 = 256;
 /// Each is in memory whole while it is verified.

@@ -43,7 +43,9 @@ pub use crate::forest::Forest;
 pub use crate::format::{PartitionMeta, Row, job_of, partition_of};
 pub use crate::inspect::{FileSummary, ManifestSummary};
 pub use crate::manifest::ManifestUpdate;
-pub use crate::read::{LookupBlocks, ReadLimits, ReadOutput, SoundFiles, View, multi_read};
+pub use crate::read::{
+    DeadRows, LookupBlocks, ReadLimits, ReadOutput, SoundFiles, View, multi_read,
+};
 pub use crate::resources::{FileCache, FileHint, FileRead, Hits, ReadMemory};
 pub use crate::tree::Tree;
 pub use crate::version::{FrozenList, SharedList, UnflushedBatch};

@@ -61,3 +61,7 @@ pub(crate) const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(150);
 pub(crate) const ORPHAN_SCAN_TIMEOUT: Duration = Duration::from_secs(450);
 /// How long an idle cluster must stay silent.
 pub(crate) const SILENCE: Duration = Duration::from_secs(30);
+
+/// Seeds take turns with these: as the client has it, pages that end early, and as an older client has it.
+pub(crate) const MAX_DEAD_ROWS: [Option<u32>; 7] =
+    [None, Some(1), None, Some(2), None, Some(5), Some(0)];

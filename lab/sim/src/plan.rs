@@ -47,6 +47,8 @@ pub(crate) struct Plan {
     pub(crate) disk_bytes: Option<u64>,
     /// While faults last, something else in a node's process takes its memory now and then.
     pub(crate) squeezes_memory: bool,
+    /// In place of what a client's reads say. Theirs is more than any tree here has.
+    pub(crate) max_dead_rows: Option<u32>,
 
     /// How many different bytes may occur at each position of a key.
     pub(crate) key_letters: usize,
@@ -90,6 +92,7 @@ impl Plan {
             client: client_config(rng),
             disk_bytes: rng.pick(&[None, Some(4 << 10), Some(64 << 10), Some(1 << 30)]),
             squeezes_memory: false,
+            max_dead_rows: None,
             key_letters: rng.pick(&[2, 4, 7]),
             key_filler_bytes: rng.pick(&[0, 0, 0, 6, 14, 62, 100]),
             stream_keys: None,

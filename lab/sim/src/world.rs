@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use crate::actors::{Nodes, Operator, Workers};
 use crate::constants::FIRST_STREAM_SEED;
+use crate::constants::MAX_DEAD_ROWS;
 use crate::failpoints::Failpoints;
 use crate::faults::ActiveFaults;
 use crate::machine::{Clock, Executor, Host, Listeners, Log, Objects, Outages, Process};
@@ -40,6 +41,8 @@ impl World {
         let rng = SeededRng::new(seed);
         let plan = Plan::draw(&rng);
         let plan = if seed >= FIRST_STREAM_SEED { plan.for_streams(&rng) } else { plan };
+        let plan =
+            Plan { max_dead_rows: MAX_DEAD_ROWS[seed as usize % MAX_DEAD_ROWS.len()], ..plan };
         let executor = Executor::new(rng.bits(), plan.stall);
         Arc::new(Self {
             simulator: Process::start(&executor, Host::Simulator, Clock::TRUE),

@@ -632,6 +632,8 @@ async fn a_malformed_reply_is_an_error() {
         (1, page(1, &[], None, false)),
         (1, page(0, &[], None, true)),
         (1, page(0, &["c"], None, false)),
+        (1, page(0, &["b", "c"], None, true)),
+        (1, page(0, &["z"], None, true)),
         (1, rows(&[""])),
         (1, rows(&["c", "b"])),
         (1, rows(&["b", "b"])),

@@ -2,14 +2,17 @@
 //! lookups to the tree's read engine, one wave after another, until the reply is full.
 //!
 //! `miss_limiter` bounds the lookups that wait for object storage, `pinned_views` keeps the source of
-//! a long scan, and `standby_gate` decides when a standby answers for its primary.
+//! a long scan, and `standby_gate` decides when a standby answers for its primary. `dead_row_progress`
+//! serves callers that cannot take a page without rows.
 
+mod dead_row_progress;
 mod miss_limiter;
 mod pinned_views;
 mod reader;
 mod source;
 mod standby_gate;
 
+pub(crate) use self::dead_row_progress::DeadRowProgress;
 pub(crate) use self::miss_limiter::MissLimiter;
 pub(crate) use self::pinned_views::{StreamViews, ViewQuota};
 pub(crate) use self::reader::Reader;

@@ -2,6 +2,7 @@
 
 mod allocations;
 mod backlog;
+mod dead_rows;
 mod memory;
 
 use std::ops::Range;
@@ -87,6 +88,8 @@ struct SlowGets {
     env: Env,
     cloud: Cloud,
     latency_ms: AtomicU64,
+    /// The largest such part so far.
+    largest_bytes: AtomicU64,
 }
 
 #[async_trait::async_trait]
@@ -96,6 +99,7 @@ impl Bucket for SlowGets {
     }
 
     async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes, Error> {
+        self.largest_bytes.fetch_max(range.end - range.start, Relaxed);
         self.env.sleep(Duration::from_millis(self.latency_ms.load(Relaxed))).await;
         self.cloud.get_range(path, range).await
     }
@@ -123,15 +127,16 @@ struct Store {
 
 impl Store {
     async fn new() -> Self {
-        let (env, latency_ms) = (Env::seeded(1), AtomicU64::default());
-        let bucket = SlowGets { cloud: Cloud::in_memory(env.clone()), env, latency_ms };
+        let (env, (latency_ms, largest_bytes)) = (Env::seeded(1), Default::default());
+        let bucket =
+            SlowGets { cloud: Cloud::in_memory(env.clone()), env, latency_ms, largest_bytes };
         Self::start(Arc::new(bucket), true, 1).await
     }
 
     /// A node that has no disk, and nothing in its memory, takes the partition over.
     async fn cold(self) -> Self {
         drop(self.rig);
-        Self::start(self.bucket, false, 2).await
+        Self::start(self.bucket, false, self.opened.epoch + 1).await
     }
 
     async fn start(bucket: Arc<SlowGets>, has_disk: bool, log_epoch: u64) -> Self {

@@ -3,13 +3,13 @@
 
 use std::ops::Range;
 
-use tidemark_protocol::{Page, QueryRef};
+use tidemark_protocol::{Page, QueryRef, Record};
 
 use super::filter_probe::{Probe, Probes, probe_filters};
 use super::get::{Get, RowSink};
 use super::load::{Delivery, Load, Waiter};
-use super::merge_iter::{MergeIter, Stop};
-use super::multi_read::ReadOutput;
+use super::merge_iter::{MergeIter, Slice, Stop};
+use super::multi_read::{DeadRows, ReadOutput};
 use super::read_ahead::{follow_range, known_start};
 use super::run_iter::RunIter;
 use super::source::Source;
@@ -22,6 +22,9 @@ pub struct Engine<'a> {
     pub page_bytes: usize,
     /// See [`ReadLimits::cut_cold`](super::ReadLimits::cut_cold).
     pub cut_cold: bool,
+    pub dead_rows: DeadRows,
+    /// Its ranges should end as soon as they have come somewhere, and have used what is loaded.
+    pub is_slow: bool,
     /// Those that the filters did not answer.
     lookups: Vec<Lookup<'a>>,
     /// Those of all ranges.
@@ -59,6 +62,8 @@ impl<'a> Engine<'a> {
             memory,
             page_bytes,
             cut_cold: false,
+            dead_rows: DeadRows::Pass,
+            is_slow: false,
             lookups,
             iters,
             ready,
@@ -89,7 +94,10 @@ impl<'a> Engine<'a> {
                     (!is_empty && !range.is_empty()).then(|| {
                         self.iters.reserve(probes.len());
                         let (first, limits) = (self.iters.len(), (runs, self.page_bytes));
-                        let merge = MergeIter::new(source, range, limits, &mut self.iters);
+                        let mut merge = MergeIter::new(source, range, limits, &mut self.iters);
+                        if let DeadRows::EndInDelete(most) = self.dead_rows {
+                            merge.dead_rows_left = most;
+                        }
                         State::Range(merge, first..self.iters.len(), false)
                     })
                 }
@@ -199,7 +207,8 @@ impl<'a> Engine<'a> {
                         return false;
                     }
                 } else {
-                    let more = match merge.advance(&mut self.iters[iters.clone()], steps, park) {
+                    let slice = Slice { steps, is_last: self.is_slow, allowance };
+                    let more = match merge.advance(&mut self.iters[iters.clone()], slice, park) {
                         Stop::Done { more } => more,
                         Stop::Parked => {
                             let may_cut = self.cut_cold && !*has_missed;
@@ -224,8 +233,7 @@ impl<'a> Engine<'a> {
                     if source.version.io.resources.disk.is_none() && source.is_durable() {
                         follow_range(source, range, more.then_some(merge), *has_missed);
                     }
-                    output.put_page(*number, &merge.page.0, more);
-                    output.keep(std::mem::take(&mut merge.loan));
+                    put_merged(merge, (*number, more), self.dead_rows, output);
                 }
             }
             _ => {}
@@ -249,4 +257,20 @@ fn put_cached(
     output.put_page(query, page.rows.bytes(), page.more);
     output.keep(loan);
     true
+}
+
+/// Copies a finished page, without its final delete unless the caller knows of such.
+fn put_merged(
+    merge: &mut MergeIter<'_>,
+    (query, more): (usize, bool),
+    dead_rows: DeadRows,
+    output: &mut ReadOutput,
+) {
+    let page = &merge.page.0[..];
+    match merge.delete_at.filter(|_| dead_rows == DeadRows::LeaveOut) {
+        Some(0) if query == 0 => output.passed = Some(Record::first(page).key.to_vec().into()),
+        Some(0) => {}
+        end => output.put_page(query, &page[..end.unwrap_or(page.len())], more),
+    }
+    output.keep(std::mem::take(&mut merge.loan));
 }

@@ -13,6 +13,8 @@ pub enum Load<'a> {
     Block(&'a TableFile, BlockHandle),
     /// Adjacent blocks, for a scan.
     Blocks(&'a TableFile, Vec<BlockHandle>),
+    /// The same, with the loan that counts them.
+    LentBlocks(&'a TableFile, Vec<BlockHandle>, Loan),
     /// A loan for a large block that is in the block cache, which may evict it while it is in use.
     Cached(Block),
     /// A large block that was read ahead.

@@ -24,6 +24,6 @@ mod source;
 mod verify_cache;
 mod view;
 
-pub use self::multi_read::{ReadLimits, ReadOutput, multi_read};
+pub use self::multi_read::{DeadRows, ReadLimits, ReadOutput, multi_read};
 pub(crate) use self::view::OutdatedCheck;
 pub use self::view::{LookupBlocks, SoundFiles, View};

@@ -4,6 +4,7 @@ use std::future::poll_fn;
 use std::task::Poll;
 use std::time::Duration;
 
+use bytes::Bytes;
 use smallvec::SmallVec;
 use tidemark_env::yield_now;
 use tidemark_protocol::{QueryRef, RangeRef, Record, ResultRef};
@@ -14,7 +15,7 @@ use super::filter_probe::prefetch_tables;
 use super::loader::{Failure, Loader};
 use super::source::Source;
 use super::view::View;
-use crate::constants::SPARE_BUFFER_BYTES;
+use crate::constants::{SLOW_PAGE, SPARE_BUFFER_BYTES};
 use crate::error::Error;
 use crate::resources::{Loan, ReadMemory};
 
@@ -32,6 +33,19 @@ pub struct ReadLimits<'a> {
     /// Without a disk cache, a range ends where the row cache's knowledge does, if it has a row by then
     /// and the rest would need object storage. Owners ask for more rows than their reads need.
     pub cut_cold: bool,
+    /// Whether a range may stop before it has come to a live row.
+    pub dead_rows: DeadRows,
+}
+
+/// What a range does that has many deleted or expired rows to pass.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum DeadRows {
+    /// It goes on, however long that takes.
+    Pass,
+    /// It stops after this many, or once it is slow. Its page then ends in a delete of the last key passed.
+    EndInDelete(u64),
+    /// It stops once it is slow, and then has no result unless it has a row. See [`ReadOutput::passed`].
+    LeaveOut,
 }
 
 /// The results of one request, packed, and where its time went.
@@ -46,6 +60,9 @@ pub struct ReadOutput {
     loans: Vec<Loan>,
     /// A lookup has ended without a result, for lack of memory.
     pub is_short_of_memory: bool,
+    /// The first query is a range that was [left out](DeadRows::LeaveOut). It has no row up to and
+    /// including this key.
+    pub passed: Option<Bytes>,
     /// How long it has waited for the disk cache, or for memory.
     pub disk_wait: Duration,
     /// How long it has waited for object storage.
@@ -70,7 +87,7 @@ impl ReadOutput {
 
     /// Whether no more queries should be given.
     pub fn is_full(&self) -> bool {
-        self.results.0.len() >= self.max_bytes || self.is_short_of_memory
+        self.results.0.len() >= self.max_bytes || self.is_short_of_memory || self.passed.is_some()
     }
 
     /// The results, in the form of [`ResultRef`].
@@ -133,6 +150,7 @@ pub async fn multi_read<'a>(
     let (env, disk) = (&first.version.io.resources.env, first.version.io.resources.disk.as_deref());
     let mut engine = Engine::new(&sources, limits.memory, limits.page_bytes);
     engine.cut_cold = limits.cut_cold && disk.is_none();
+    engine.dead_rows = limits.dead_rows;
     let mut loader = Loader::new(disk, limits.memory, limits.skip_cold);
     let mut queries = queries.map(|query| match query {
         QueryRef::Range(store, range) => {
@@ -144,10 +162,15 @@ pub async fn multi_read<'a>(
     while engine.admit(&mut queries, output) {
         engine.run(output);
     }
+    let mut first_wait = None;
     loop {
+        engine.is_slow = first_wait.is_some_and(|since| env.now() - since >= SLOW_PAGE);
         engine.run(output);
         if engine.is_finished() {
             return Ok(());
+        }
+        if limits.dead_rows != DeadRows::Pass {
+            first_wait.get_or_insert_with(|| env.now());
         }
         loader.start(&mut engine);
         let note_wait = |engine: &Engine<'_>, loader: &Loader<'_>, output: &ReadOutput| {

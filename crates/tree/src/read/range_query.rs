@@ -36,6 +36,14 @@ impl<'a> RangeQuery<'a> {
         Self { source, keys, direction, prefix }
     }
 
+    /// The key at which an earlier page has ended, if this is what was left of its range.
+    pub fn begins_after(&self) -> Option<&'a [u8]> {
+        match self.direction {
+            Direction::Forward => self.keys.start.strip_suffix(&[0]),
+            Direction::Reverse => self.keys.end,
+        }
+    }
+
     pub fn bounds(&self) -> LedRange<'a> {
         LedRange::new(self.keys)
     }

@@ -25,7 +25,9 @@ pub fn follow_range(
     let prefix = source.prefix.of_range(range.keys).unwrap_or_default();
     let cut = cut.filter(|_| range.direction == Direction::Forward);
     let moves_on = source.settings.retention_ms > 0 && !prefix.is_empty();
-    if source.view.is_reading_ahead || cut.is_some() && !(moves_on && has_missed) {
+    // The reader itself goes on from a page that has stopped among dead rows.
+    let has_stopped = cut.is_some_and(|merge| merge.delete_at.is_some());
+    if source.view.is_reading_ahead || has_stopped || cut.is_some() && !(moves_on && has_missed) {
         return;
     }
     let page = cut.map(|merge| merge.to_page(true));

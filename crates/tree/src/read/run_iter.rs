@@ -9,12 +9,12 @@ use super::load::{Delivery, Load};
 use super::merged_batches::MergedBatches;
 use super::range_query::RangeQuery;
 use crate::constants::{
-    DISK_READ_AHEAD_BYTES, LONG_PAGE_MARGIN, MAX_OVERDRAWN_ROW_BYTES, MAX_READ_AHEAD_BYTES,
-    RANGE_CACHED_BLOCKS, READ_AHEAD_RATIO, SMALL_READ_BYTES, STORAGE_READ_AHEAD_BYTES,
-    STRADDLING_BYTES,
+    DISK_READ_AHEAD_BYTES, FAR_READ_AHEAD_RATIO, LONG_PAGE_MARGIN, MAX_FAR_READ_AHEAD_BYTES,
+    MAX_OVERDRAWN_ROW_BYTES, MAX_READ_AHEAD_BYTES, RANGE_CACHED_BLOCKS, READ_AHEAD_RATIO,
+    RESUMED_BLOCKS, SMALL_READ_BYTES, STORAGE_READ_AHEAD_BYTES, STRADDLING_BYTES,
 };
 use crate::format::{Block, BlockHandle, Entry, Index, PackedBlock};
-use crate::resources::Loan;
+use crate::resources::{Allowance, Loan};
 use crate::sst::{LedKey, TableFile, TableRun};
 use crate::version::MemoryBatch;
 
@@ -140,6 +140,11 @@ impl<'a> RunIter<'a> {
         })
     }
 
+    /// For a range that goes on where a slow one has stopped.
+    pub fn resume(&mut self) {
+        self.blocks_passed = self.blocks_passed.max(RESUMED_BLOCKS);
+    }
+
     /// Lets go of its blocks and loans.
     pub fn close(&mut self) {
         *self = Self::empty();
@@ -247,8 +252,8 @@ impl<'a> RunIter<'a> {
         file.is_some_and(|it| it.sst.is_likely_on_disk() || it.sst.io.resources.gets.is_scarce())
     }
 
-    /// What a stalled one lacks.
-    pub fn load(&mut self, query: &RangeQuery<'_>) -> Load<'a> {
+    /// What a stalled one lacks. Among many dead rows it reads `far` ahead, with a loan of that.
+    pub fn load(&mut self, query: &RangeQuery<'_>, far: Option<Allowance<'_>>) -> Load<'a> {
         let file = query.first(self.files).expect("a stalled iterator has a file");
         let Some(next) = self.next else { return Load::Indexes(vec![file]) };
         (self.block, self.block_loan) = (None, Loan::default());
@@ -260,6 +265,11 @@ impl<'a> RunIter<'a> {
         }
         if next.end - next.start > MAX_READ_AHEAD_BYTES {
             return Load::Block(file, next);
+        }
+        if let Some(allowance) = far.filter(|_| !file.sst.is_likely_on_disk())
+            && let Some(load) = self.read_far_ahead(file, next, allowance, query)
+        {
+            return load;
         }
         let likely = match file.sst.is_likely_on_disk() {
             true => self.likely_blocks_on_disk(file, next, query),
@@ -430,20 +440,58 @@ impl<'a> RunIter<'a> {
         let more =
             if likely > 0 { likely } else { self.blocks_passed.saturating_mul(READ_AHEAD_RATIO) };
         let more = more.min(left);
-        let forward = query.direction == Direction::Forward;
-        let first = if forward { next.number } else { next.number - more };
-        let is_near = |handle: &BlockHandle| {
-            let span_bytes = handle.end.max(next.end) - handle.start.min(next.start);
-            *handle == next || span_bytes <= MAX_READ_AHEAD_BYTES
-        };
-        let handles = index(file).handles(first).take(more as usize + 1);
-        let handles: Vec<_> = handles.filter(is_near).collect();
-        assert_eq!(query.first(&handles), Some(&next), "blocks are taken in turn from `next` on");
-        let read_bytes = handles[handles.len() - 1].end - handles[0].start;
+        let handles = blocks_from(file, next, (more, MAX_READ_AHEAD_BYTES), query);
         self.ahead_loan = Loan::default();
-        self.likely_bytes = self.likely_bytes.saturating_sub(read_bytes);
+        self.likely_bytes = self.likely_bytes.saturating_sub(span_bytes(&handles));
         Load::Blocks(file, handles)
     }
+
+    /// Many more blocks than it has passed, if that is more than a usual read-ahead and memory allows it.
+    #[cold]
+    fn read_far_ahead(
+        &mut self,
+        file: &'a TableFile,
+        next: BlockHandle,
+        allowance: Allowance<'_>,
+        query: &RangeQuery<'_>,
+    ) -> Option<Load<'a>> {
+        let left = self.blocks_left(file, next.number, query);
+        let more = self.blocks_passed.saturating_mul(FAR_READ_AHEAD_RATIO).min(left);
+        let mut max_bytes = MAX_FAR_READ_AHEAD_BYTES;
+        self.ahead_loan = Loan::default();
+        loop {
+            let handles = blocks_from(file, next, (more, max_bytes), query);
+            let size_bytes =
+                Some(span_bytes(&handles)).filter(|&it| it > STORAGE_READ_AHEAD_BYTES)?;
+            if let Some(loan) = allowance.try_borrow(size_bytes.into()) {
+                return Some(Load::LentBlocks(file, handles, loan));
+            }
+            max_bytes = Some(size_bytes / 2).filter(|&it| it > MAX_READ_AHEAD_BYTES)?;
+        }
+    }
+}
+
+/// The block at `next` and up to `more` that the range comes to after it, as far as they span `max_bytes`.
+fn blocks_from(
+    file: &TableFile,
+    next: BlockHandle,
+    (more, max_bytes): (u32, u32),
+    query: &RangeQuery<'_>,
+) -> Vec<BlockHandle> {
+    let forward = query.direction == Direction::Forward;
+    let first = if forward { next.number } else { next.number - more };
+    let is_near = |handle: &BlockHandle| {
+        let span_bytes = handle.end.max(next.end) - handle.start.min(next.start);
+        *handle == next || span_bytes <= max_bytes
+    };
+    let handles = index(file).handles(first).take(more as usize + 1);
+    let handles: Vec<_> = handles.filter(is_near).collect();
+    assert_eq!(query.first(&handles), Some(&next), "blocks are taken in turn from `next` on");
+    handles
+}
+
+fn span_bytes(handles: &[BlockHandle]) -> u32 {
+    handles[handles.len() - 1].end - handles[0].start
 }
 
 fn index(file: &TableFile) -> &Index {

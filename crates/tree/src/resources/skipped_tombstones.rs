@@ -5,17 +5,35 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use tokio::sync::Notify;
 
+use crate::constants::REMEMBERED_STOPS;
+use crate::format::abbreviated_key;
+
 /// Long stretches of deleted or expired rows that ranges have had to step over.
 #[derive(Default)]
 pub struct SkippedTombstones {
     rows: AtomicU64,
     pub has_grown: Notify,
+    /// Hashes of the keys at which slow ranges have lately stopped among them. Only a hint.
+    stops: [AtomicU64; REMEMBERED_STOPS],
 }
 
 impl SkippedTombstones {
     pub fn add(&self, rows: u64) {
         self.rows.fetch_add(rows, Relaxed);
         self.has_grown.notify_one();
+    }
+
+    pub fn note_stop(&self, key: &[u8]) {
+        let hash = abbreviated_key::hash(key);
+        self.stops[hash as usize % REMEMBERED_STOPS].store(hash, Relaxed);
+    }
+
+    pub fn has_stopped_at(&self, key: &[u8]) -> bool {
+        let is_stop = |stop: &AtomicU64| {
+            let hash = stop.load(Relaxed);
+            hash != 0 && hash == abbreviated_key::hash(key)
+        };
+        self.stops.iter().any(is_stop)
     }
 
     /// The rows since the last call.

@@ -97,6 +97,8 @@ impl SuperVersion {
             page.rows.iter().take(if is_long { 1 } else { usize::MAX }).collect();
         let last = rows.last().copied().filter(|_| page.more || is_long);
         let (start, end) = covered(range, direction, last);
+        // A page that has stopped among dead rows ends in a delete, and tells of the keys up to that.
+        rows.pop_if(|row| row.value.is_none());
         if direction == Direction::Reverse {
             rows.reverse();
         }

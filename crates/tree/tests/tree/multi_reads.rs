@@ -6,7 +6,7 @@ use fastrand::Rng;
 use tidemark_protocol::{
     Direction, KeyRange, Prefix, QueryRef, RangeRef, ResultRef, Settings, Timestamp,
 };
-use tidemark_tree::{Config, PartitionMeta, ReadLimits, ReadOutput, multi_read};
+use tidemark_tree::{Config, DeadRows, PartitionMeta, ReadLimits, ReadOutput, multi_read};
 
 use crate::world::{Disk, Node, World, head, key, put, records, value};
 
@@ -26,6 +26,7 @@ async fn read(
         memory,
         skip_cold,
         cut_cold: false,
+        dead_rows: DeadRows::Pass,
     };
     let mut output = ReadOutput::new(max_bytes);
     multi_read([&view].into_iter(), queries.iter().copied(), limits, &mut output).await.unwrap();
@@ -229,7 +230,14 @@ async fn a_range_that_may_be_cut_ends_with_its_known_rows_and_the_rest_is_read_a
     for rows in [5, 300] {
         let (memory, mut output) = (&node.forest.read_memory(), ReadOutput::new(usize::MAX));
         let (page_rows, page_bytes) = (usize::MAX, usize::MAX);
-        let limits = ReadLimits { page_rows, page_bytes, memory, skip_cold: false, cut_cold: true };
+        let limits = ReadLimits {
+            page_rows,
+            page_bytes,
+            memory,
+            skip_cold: false,
+            cut_cold: true,
+            dead_rows: DeadRows::Pass,
+        };
         let queries = [QueryRef::Range(0, range)].into_iter();
         multi_read([&view].into_iter(), queries, limits, &mut output).await.unwrap();
         assert!(output.storage_wait.is_zero());

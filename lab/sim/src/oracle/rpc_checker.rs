@@ -5,7 +5,9 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tidemark_protocol::wire::{self, reply, request};
-use tidemark_protocol::{Epoch, Generation, Incarnation, Offset, Reason, Refusal};
+use tidemark_protocol::{
+    Epoch, Generation, Incarnation, Offset, Reason, Record, Refusal, ResultRef,
+};
 use tidemark_rpc::Session;
 
 use crate::failpoints::Failpoint;
@@ -73,7 +75,12 @@ impl Session for CheckedSession {
         })
     }
 
-    fn answer(self: Arc<Self>, request: request::Body) -> BoxFuture<'static, Answer> {
+    fn answer(self: Arc<Self>, mut request: request::Body) -> BoxFuture<'static, Answer> {
+        if let (request::Body::Read(read), Some(most)) =
+            (&mut request, self.world.plan.max_dead_rows)
+        {
+            read.max_dead_rows = most;
+        }
         self.world.trace.count("call");
         self.world.note(format_args!(
             "{:?} asks {:?}: {}",
@@ -123,6 +130,25 @@ impl CheckedSession {
         Some((partition, Arrival { number: calls.arrivals, epoch, generation, durable, serving }))
     }
 
+    /// Only a caller that has asked for them may get pages that end in a delete.
+    fn note_final_deletes(&self, read: &wire::Read, answers: &wire::Answers) {
+        let is_delete = |row: Record<'_>| row.value.is_none();
+        let mut results = &answers.results[..];
+        let of_owner = std::iter::from_fn(|| ResultRef::take(&mut results))
+            .any(|result| result.records().any(is_delete));
+        let mut pages = answers.stores.iter().flat_map(|answer| &answer.pages);
+        let of_scan = pages.any(|page| {
+            ResultRef { query: 0, rows: &page.packed, more: page.more }.records().any(is_delete)
+        });
+        if (of_owner || of_scan) && read.max_dead_rows == 0 {
+            self.world.violate("page that its caller cannot read", format!("from {:?}", self.node));
+        } else if of_owner {
+            self.world.trace.count("owner's page ends among dead rows");
+        } else if of_scan {
+            self.world.trace.count("scan's page ends among dead rows");
+        }
+    }
+
     fn depart(
         &self,
         request: &request::Body,
@@ -131,6 +157,9 @@ impl CheckedSession {
     ) {
         let (world, node) = (&self.world, &self.node);
         world.note(format_args!("{node:?} answers {:?}: {}", self.caller, WithoutPayload(answer)));
+        if let (request::Body::Read(read), Ok(reply::Body::Answers(answers))) = (request, answer) {
+            self.note_final_deletes(read, answers);
+        }
         match answer {
             Err(refusal) => world.trace.count(refusal.reason().as_str_name()),
             Ok(reply::Body::Answers(answers)) if answers.stores.iter().any(|it| it.view != 0) => {

@@ -119,7 +119,7 @@ final class CacheFill {
     var spans = cache.learn(kept, scan.prefix, isPrefetch);
     if (scan.range.rest(kept.range(), scan.reverse) != null) {
       int rows = noteCut(spans, kept, stored.rows());
-      if (scan.continues && scan.prefix == null) {
+      if (rows > 0 && scan.continues && scan.prefix == null) {
         owner.reader.ahead.mark(kept, rows);
       }
     }

@@ -27,6 +27,9 @@ public final class Client implements AutoCloseable {
   private final NodeDirectory nodes;
   private final Map<Locate, Router> routers = new ConcurrentHashMap<>();
 
+  /** Tests lower it, since their stores are small. */
+  volatile int maxDeadRows = Constants.MAX_DEAD_ROWS;
+
   /** Connects to nothing yet. */
   public Client(ClientConfig config) {
     this(config, () -> false);

@@ -66,6 +66,9 @@ final class Constants {
 
   // Reads
 
+  /** A page ends once its node has passed this many dead rows, or has taken too long before. */
+  static final int MAX_DEAD_ROWS = 1 << 22;
+
   /** After this long a request is sent again, to the task's current nodes. */
   static final long READ_ATTEMPT_NANOS = TimeUnit.SECONDS.toNanos(5);
 

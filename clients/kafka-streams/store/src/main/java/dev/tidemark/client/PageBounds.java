@@ -30,8 +30,10 @@ final class PageBounds {
   synchronized void note(Range asked, Slice stored) {
     var rows = stored.rows();
     if (asked.rest(stored.range(), stored.reverse()) != null) {
-      add(rows.get(rows.size() / 2).key);
-      add(rows.get(rows.size() - 1).key);
+      if (!rows.isEmpty()) {
+        add(rows.get(rows.size() / 2).key);
+        add(rows.get(rows.size() - 1).key);
+      }
     } else if (rows.size() < MAX_PAGE_ROWS / 8
         && rows.stream().mapToLong(Row::sizeBytes).sum() < MAX_READ_AHEAD_BYTES) {
       var bound = stored.reverse() ? asked.start() : asked.end();

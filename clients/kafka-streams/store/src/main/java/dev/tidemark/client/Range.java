@@ -104,6 +104,8 @@ public record Range(byte[] start, byte[] end) {
     for (int at = 1; at < rows.size(); at++) {
       if ((reverse ? -1 : 1) * compare(rows.get(at - 1).key, rows.get(at).key) >= 0) {
         throw Failure.malformed("a page is out of order");
+      } else if (rows.get(at - 1).value == null) {
+        throw Failure.malformed("a page goes on after a delete");
       }
     }
     if (rows.isEmpty()
@@ -112,6 +114,12 @@ public record Range(byte[] start, byte[] end) {
       throw Failure.malformed("a page does not fit its range");
     }
     var all = new Slice(this, reverse, rows);
-    return page.getMore() ? all.first(rows.size()) : all;
+    if (rows.isEmpty() || rows.get(rows.size() - 1).value != null) {
+      return page.getMore() ? all.first(rows.size()) : all;
+    } else if (!page.getMore()) {
+      throw Failure.malformed("a range ends in a delete");
+    }
+    // The node has stopped among dead rows, and this is the last that it has passed.
+    return new Slice(through(rows.remove(rows.size() - 1).key, reverse), reverse, rows);
   }
 }

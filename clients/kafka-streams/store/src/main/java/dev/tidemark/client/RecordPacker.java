@@ -122,7 +122,8 @@ public final class RecordPacker {
         int keyBytes = input.readRawVarint32();
         int valueBytes = input.readRawVarint32() - 1;
         long written = input.readRawVarint64();
-        rows.add(new Row(input.readRawBytes(keyBytes), input.readRawBytes(valueBytes), written));
+        var key = input.readRawBytes(keyBytes);
+        rows.add(new Row(key, valueBytes == -1 ? null : input.readRawBytes(valueBytes), written));
       }
     } catch (IOException e) {
       throw Failure.malformed("a page is torn");

@@ -22,6 +22,7 @@ public final class DevCluster implements AutoCloseable {
   static final Credentials NO_CREDENTIALS = new Credentials(null, null, null, null, null);
 
   private static DevCluster shared;
+  private static DevCluster sharedWithDisk;
 
   public final Path folder;
   private final Process process;
@@ -54,6 +55,18 @@ public final class DevCluster implements AutoCloseable {
       shared = new DevCluster("--nodes=1", "--", "--threads=2");
     }
     return shared;
+  }
+
+  /**
+   * The same with a disk cache. Its ranges read files, since its row cache keeps next to nothing.
+   */
+  static synchronized DevCluster sharedWithDisk() {
+    if (sharedWithDisk == null) {
+      sharedWithDisk =
+          new DevCluster(
+              "--nodes=1", "--", "--threads=2", "--cache-dir={dir}", "--cache-size=256MiB");
+    }
+    return sharedWithDisk;
   }
 
   public static String binary() {

@@ -45,6 +45,15 @@ class RandomHistoryTest {
   private long time;
   private long serial;
   private int found;
+  private int maxDeadRows = Constants.MAX_DEAD_ROWS;
+
+  @ParameterizedTest
+  @CsvSource({"32768,true,300,40", "262144,false,0,15", "67108864,true,300,1"})
+  void readsAgreeWithAMapThoughPagesEndAmongDeadRows(
+      int memoryBytes, boolean escaped, long retentionMs, int maxDeadRows) {
+    this.maxDeadRows = maxDeadRows;
+    run(DevCluster.sharedWithDisk(), memoryBytes, escaped, retentionMs);
+  }
 
   @ParameterizedTest
   @CsvSource({
@@ -52,14 +61,18 @@ class RandomHistoryTest {
     "262144,true,0", "1048576,false,0", "67108864,true,300", "67108864,false,0"
   })
   void readsAgreeWithAMap(int memoryBytes, boolean escaped, long retentionMs) {
+    run(DevCluster.shared(), memoryBytes, escaped, retentionMs);
+  }
+
+  private void run(DevCluster cluster, int memoryBytes, boolean escaped, long retentionMs) {
     this.retentionMs = retentionMs;
     var job = DevCluster.newJob();
     var settings = Wire.Settings.newBuilder().setEscapedPrefix(escaped).setRetentionMs(retentionMs);
     for (int open = 0; open < OPENS; open++) {
       var isOver = new AtomicBoolean();
-      try (var opened =
-          new TestOwner(DevCluster.shared().config(memoryBytes), job, settings.build())) {
+      try (var opened = new TestOwner(cluster.config(memoryBytes), job, settings.build())) {
         owner = opened;
+        owner.client.maxDeadRows = maxDeadRows;
         model = new TreeMap<>(committed);
         time = owner.partition.streamTime();
         if (open == 0) {
