@@ -37,9 +37,9 @@ abstract class RemoteTimedStore extends RemoteStore {
     super.init(context, root);
   }
 
-  /** Whether the caller is the task, and the store is one of the DSL's operators'. */
+  /** Whether the caller is one of the DSL's operators, in the task itself. */
   final boolean isOperator() {
-    return isTask() && dslCalls.isSeen(context.currentNode());
+    return isTask() && dslCalls.isByOperator(context.currentNode());
   }
 
   /**

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -28,10 +29,14 @@ import org.apache.kafka.streams.kstream.Grouped;
 import org.apache.kafka.streams.kstream.JoinWindows;
 import org.apache.kafka.streams.kstream.KStream;
 import org.apache.kafka.streams.kstream.KTable;
+import org.apache.kafka.streams.kstream.Materialized;
 import org.apache.kafka.streams.kstream.SessionWindows;
 import org.apache.kafka.streams.kstream.SlidingWindows;
 import org.apache.kafka.streams.kstream.TimeWindows;
 import org.apache.kafka.streams.kstream.Windowed;
+import org.apache.kafka.streams.processor.api.ContextualProcessor;
+import org.apache.kafka.streams.processor.api.Record;
+import org.apache.kafka.streams.state.TimestampedWindowStore;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -212,6 +217,50 @@ class DslDefaultsTest {
         List.of(burst(Before.NOTHING, 1_800_000), burst(Before.RESTART, 61_000, 62_000, 63_000));
     var counts = compare(Map.of("statestore.cache.max.bytes", 0), DslDefaultsTest::minutes, bursts);
     assertEquals("3", counts.get("count [k@0/120000]"));
+  }
+
+  /** Lists the starts of all the windows in the store "counts". */
+  private static final class Lister extends ContextualProcessor<String, String, String, String> {
+    @Override
+    public void process(Record<String, String> record) {
+      TimestampedWindowStore<String, Long> counts = context().getStateStore("counts");
+      var starts = new ArrayList<Long>();
+      try (var all = counts.all()) {
+        all.forEachRemaining(row -> starts.add(row.key.window().start()));
+      }
+      context().forward(record.withValue(starts.toString()));
+    }
+  }
+
+  /** As on a RocksDB that has been restored. */
+  @Test
+  void forAProcessorOfTheJobsOwnAnExpiredWindowStaysHidden() {
+    Operators operators =
+        input -> {
+          input
+              .groupByKey()
+              .windowedBy(TimeWindows.ofSizeWithNoGrace(ofSeconds(1)))
+              .count(Materialized.as("counts"));
+          return Map.of("starts", input.process(Lister::new, "counts"));
+        };
+    var bursts = List.of(burst(Before.NOTHING, 100, 30_000), burst(Before.RESTART, 400));
+    var results = run(true, Map.of("statestore.cache.max.bytes", 0), operators, bursts);
+    assertEquals(Map.of("starts k", "[30000]"), results);
+  }
+
+  /** Both rely on Streams' internals. */
+  public record Story(List<String> args) implements Callable<String> {
+    @Override
+    public String call() {
+      new DslDefaultsTest().theNextOperatorTakesAllTheWindowsThatCloseTogether();
+      new DslDefaultsTest().aLateRecordAfterARestartIsAddedToItsWindow();
+      return "the same";
+    }
+  }
+
+  @Test
+  void theOrderAndTheLateRecordAreRightOnTheOldestVersionToo() throws Exception {
+    assertEquals("the same", OlderStreams.run("3.9.2", Story.class));
   }
 
   private static Map<String, KStream<?, ?>> everyOperator(KStream<String, String> input) {
