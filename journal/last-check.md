@@ -109,9 +109,9 @@ A release build of ce5bf28, whose code is that of 91217ad. Each seed ran once. *
 | 1000001200000 to 1000001217999 | the simulation, with stream jobs | 18,000 histories | | 0 |
 | 106000000 to 106011999 | the simulation | 12,000 histories | | **1** |
 
-**Seed 106011276 still fails,** with "the durable offset stays behind". A rebuild had fenced an owner, which then committed once more to its log. The simulation sent it to rest
-58 ms later, before the node had refused its segment, so it made no further call and nobody opened the task again. The commit is safe in the log. We take this for a fault of the
-simulation, which should wait for a new owner there, and left both it and the store unchanged.
+**Seed 106011276 failed,** with "the durable offset stays behind". A rebuild had fenced an owner, which then committed once more to its log. The simulation sent it to rest
+58 ms later, before the node had refused its segment, so it made no further call and nobody opened the task again. The commit is safe in the log. We took this for a fault of the
+simulation. It was one of the client, and [has been fixed](bugs/last-commit-misses-a-rebuilt-store.md).
 
 ### The runs before those
 

@@ -1,5 +1,5 @@
 //! Verifies, rebuilds and replays that race with an owner, with trimming and with log compaction.
-//! None may report corruption.
+//! None may report corruption, or leave the store behind its log.
 
 #[expect(dead_code, reason = "these tests bring a log of their own")]
 mod fixture;
@@ -48,6 +48,7 @@ struct State {
     intact_from: Offset,
     is_trimmed: bool,
     id: u8,
+    hides_epochs: bool,
     epoch: u64,
 }
 
@@ -79,7 +80,8 @@ impl Changelog for Log {
         let mut state = self.state.lock();
         state.epoch += 1;
         let producer = Box::new(Self { epoch: state.epoch, ..self.clone() });
-        let (epoch, extents) = (Some(LogEpoch(state.epoch)), vec![state.extent()]);
+        let (epoch, extents) =
+            ((!state.hides_epochs).then_some(LogEpoch(state.epoch)), vec![state.extent()]);
         Ok(Ownership { producer, epoch, position: None, extents })
     }
 
@@ -150,6 +152,7 @@ impl Network for SlowNetwork {
 struct World {
     env: Env,
     network: Arc<PerfectNetwork>,
+    storage: Storage,
     client: Client,
     log: Log,
     slow_log: Log,
@@ -160,14 +163,13 @@ impl World {
     async fn new() -> Self {
         let env = Env::seeded(1);
         let network = PerfectNetwork::new(&env, 1);
-        network
-            .start(NODE, &Storage::new(env.clone(), Arc::new(Cloud::in_memory(env.clone()))))
-            .await;
+        let storage = Storage::new(env.clone(), Arc::new(Cloud::in_memory(env.clone())));
+        network.start(NODE, &storage).await;
         let client = Client::on(env.clone(), network.clone(), Config::new([NODE]));
         let log = Log { env: env.clone(), delay: Duration::ZERO, state: Arc::default(), epoch: 0 };
         let slow_log = Log { delay: SLOW, ..log.clone() };
         let partition = PartitionId::new("job", "store", 0).unwrap();
-        Self { env, network, client, log, slow_log, partition }
+        Self { env, network, storage, client, log, slow_log, partition }
     }
 
     fn slow_client(&self) -> Client {
@@ -305,4 +307,79 @@ async fn a_rebuild_goes_by_the_log_as_it_is_after_the_drop() {
         world.log.state.lock().compact();
     };
     assert_eq!(world.race(world.rebuild(), SLOW / 2, go_on).await, Ok(Offset(12)));
+}
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+impl World {
+    /// With an owner that has made 100 rows durable.
+    async fn with_owner(hides_epochs: bool) -> (Self, Task) {
+        let world = Self::new().await;
+        world.log.state.lock().hides_epochs = hides_epochs;
+        let mut task = world.open(&world.log).await.unwrap();
+        (0..100).for_each(|key| task.put(Store(0), &[key], b"value", Timestamp(1)).unwrap());
+        task.commit(0).await.unwrap();
+        task.flush().await.unwrap();
+        (world, task)
+    }
+
+    async fn assert_catches_up(&self) {
+        self.env.sleep(HOUR).await;
+        let durable = Offset(self.client.describe(&self.partition).await.unwrap().durable);
+        assert_eq!(durable, self.log.state.lock().extent().end, "the store stays behind");
+        assert!(self.client.verify(&self.partition, &self.log, 1 << 20).await.unwrap().compared);
+    }
+}
+
+async fn commit_a_row(task: &mut Task) {
+    task.put(Store(0), b"last", b"value", Timestamp(1)).unwrap();
+    task.commit(1).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_last_commit_of_an_idle_owner_reaches_a_store_that_is_rebuilt() {
+    // Just after the drop, during the replay, and after it.
+    for (hides_epochs, step) in
+        [false, true].into_iter().flat_map(|it| [3, 9, 900].map(|step| (it, step)))
+    {
+        let (world, mut task) = World::with_owner(hides_epochs).await;
+        let commit = async || commit_a_row(&mut task).await;
+        let rebuilt = world.race(world.rebuild(), SLOW * step / 2, commit).await;
+        // An owner may take the replay over, as a second import may not.
+        assert!(rebuilt.is_ok() || hides_epochs && matches!(rebuilt, Err(Error::Fenced(_))));
+        world.assert_catches_up().await;
+        assert!(matches!(task.commit(2).await, Err(Error::Fenced(_))));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_last_commit_of_an_idle_owner_reaches_a_store_that_is_restored() {
+    for hides_epochs in [false, true] {
+        let ((world, mut task), path) =
+            (World::with_owner(hides_epochs).await, "manifests/job/store/0");
+        let backup = world.storage.get(path).await.unwrap().bytes;
+        commit_a_row(&mut task).await;
+        task.flush().await.unwrap();
+        world.storage.put(path, backup).await.unwrap();
+        commit_a_row(&mut task).await;
+        world.assert_catches_up().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_owner_undoes_no_drop_and_fences_no_newer_owner() {
+    for hides_epochs in [false, true] {
+        let (world, mut old) = World::with_owner(hides_epochs).await;
+        world.client.drop_store(&world.partition).await.unwrap();
+        commit_a_row(&mut old).await;
+        world.env.sleep(HOUR).await;
+        assert!(!world.client.describe(&world.partition).await.unwrap().exists);
+
+        let mut old = world.open(&world.log).await.unwrap();
+        commit_a_row(&mut old).await;
+        let mut new = world.open(&world.log).await.unwrap();
+        world.env.sleep(HOUR).await;
+        commit_a_row(&mut new).await;
+        new.flush().await.unwrap();
+    }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidemark_client::{Changelog, Error, PartitionId, Store, StoreSpec, TaskId, Timestamp};
 
-use crate::fixture::{TIMEOUT, World};
+use crate::fixture::{TIMEOUT, World, eventually};
 
 pub async fn a_task_commits_aborts_is_fenced_and_replays(world: &World) {
     let (cards, seen) = (Store(0), Store(1));
@@ -42,4 +42,21 @@ pub async fn a_task_commits_aborts_is_fenced_and_replays(world: &World) {
     assert_eq!(new.get(cards, b"a").await.unwrap().as_deref(), Some(&b"1"[..]));
     assert_eq!(new.get(seen, b"gone").await.unwrap(), None);
     world.succeed("verify rust", "2 agree with the log").await;
+}
+
+pub async fn an_idle_tasks_last_commit_reaches_a_rebuilt_store(world: &World) {
+    world.create("rebuilt-cards-tidemark", &[("cleanup.policy", "compact")]).await;
+    let (cards, log) =
+        (PartitionId::new("rebuilt", "cards", 0).unwrap(), Arc::new(world.log.clone()));
+    let mut task =
+        world.client.open(cards.task.clone(), log, &[StoreSpec::new("cards")]).await.unwrap();
+    task.put(Store(0), b"first", b"1", Timestamp(1)).unwrap();
+    task.commit(1).await.unwrap();
+    task.flush().await.unwrap();
+    world.succeed("rebuild rebuilt/cards/0", "is rebuilt").await;
+    task.put(Store(0), b"last", b"1", Timestamp(1)).unwrap();
+    task.commit(2).await.unwrap();
+    let end = task.offsets(Store(0)).committed;
+    eventually(|| async { world.client.describe(&cards).await.unwrap().durable == end.0 }).await;
+    world.succeed("verify rebuilt", "1 agree").await;
 }

@@ -32,7 +32,7 @@ impl Client {
         let target = Target { id: partition.clone(), settings, extent: extent.clone(), ceiling };
         let store = target.open(&self.0, Proof::Import(wire::Done {})).await?;
         let router = self.0.router(&partition.task);
-        let mut owner = Owner::new(self.0.clone(), router, vec![store], None);
+        let mut owner = Owner::new(self.0.clone(), router, vec![store]);
         owner.is_import = true;
         let owner = Arc::new(owner);
         Ok(Import { _senders: start_senders(&owner), changelog: extent.id.clone(), owner })

@@ -8,6 +8,7 @@ use tidemark_protocol::{Offset, Records};
 use tokio::sync::{mpsc, oneshot};
 
 use super::Owner;
+use super::catch_up::CatchUp;
 use crate::{Error, LogError, Producer};
 
 pub(crate) enum Command {
@@ -27,10 +28,12 @@ pub(crate) enum Ending {
 pub(super) fn start_committer(
     owner: &Arc<Owner>,
     producer: Box<dyn Producer>,
+    catch_up: CatchUp,
 ) -> mpsc::UnboundedSender<Command> {
     let (queue, commands) = mpsc::unbounded_channel();
     let sent = vec![Vec::new(); owner.stores.len()];
-    owner.client.env.detach(Committer { owner: owner.clone(), producer, sent }.run(commands));
+    let committer = Committer { owner: owner.clone(), producer, sent };
+    owner.client.env.detach(committer.run(commands, catch_up));
     queue
 }
 
@@ -42,18 +45,37 @@ struct Committer {
 }
 
 impl Committer {
-    async fn run(mut self, mut commands: mpsc::UnboundedReceiver<Command>) {
-        while let Some(command) = commands.recv().await {
-            match command {
-                Command::Send(store, records) => {
-                    if let Err(error) = self.send(store, records).await {
-                        self.owner.fail(error);
-                    }
+    async fn run(mut self, mut commands: mpsc::UnboundedReceiver<Command>, catch_up: CatchUp) {
+        loop {
+            let command = tokio::select! {
+                biased;
+                command = commands.recv() => command,
+                () = self.owner.failed.notified() => break,
+            };
+            let Some(command) = command else { return };
+            self.carry_out(command).await;
+        }
+        // A task that has failed adds no more.
+        while let Ok(command) = commands.try_recv() {
+            self.carry_out(command).await;
+        }
+        tokio::select! {
+            biased;
+            _dropped = commands.recv() => {}
+            () = Box::pin(catch_up.run(&mut *self.producer)) => {}
+        }
+    }
+
+    async fn carry_out(&mut self, command: Command) {
+        match command {
+            Command::Send(store, records) => {
+                if let Err(error) = self.send(store, records).await {
+                    self.owner.fail(error);
                 }
-                Command::End(ending, done) => {
-                    let outcome = self.end(ending).await;
-                    _ = done.send(outcome.map_err(|error| self.owner.fail(error)));
-                }
+            }
+            Command::End(ending, done) => {
+                let outcome = self.end(ending).await;
+                _ = done.send(outcome.map_err(|error| self.owner.fail(error)));
             }
         }
     }

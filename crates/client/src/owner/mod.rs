@@ -3,7 +3,9 @@
 //! A task becomes the owner in `open`, and `replay` brings its stores up to the log's end. From then
 //! on the `committer` takes its writes to the log. Once the log confirms them they join the tail,
 //! and a `sender` takes them to the primary. `checkpoints` guards against deletes that the log forgets.
+//! If a rebuild or a restore fences the owner, `catch_up` delivers its last commits.
 
+mod catch_up;
 mod checkpoints;
 mod committer;
 mod open;
@@ -39,6 +41,8 @@ pub(crate) struct Owner {
     pub(crate) is_import: bool,
     /// Wakes whoever waits in [`Owner::until`].
     changed: Notify,
+    /// Wakes the committer once the task has failed.
+    failed: Notify,
 }
 
 /// One store, as its open left it.
@@ -85,13 +89,12 @@ impl Owner {
         client: Arc<Shared>,
         router: Arc<Router>,
         stores: Vec<(Opened, Partition)>,
-        position: Option<u64>,
     ) -> Self {
         let (stores, partitions) = stores.into_iter().unzip();
         let prefetched = Prefetched::new(client.env.random());
         let busy_at = Instant::default();
         let state =
-            State { partitions, position, unanswered: 0, prefetched, busy_at, failure: None };
+            State { partitions, position: None, unanswered: 0, prefetched, busy_at, failure: None };
         Self {
             client,
             router,
@@ -99,6 +102,7 @@ impl Owner {
             state: Mutex::new(state),
             is_import: false,
             changed: Notify::new(),
+            failed: Notify::new(),
         }
     }
 
@@ -115,6 +119,7 @@ impl Owner {
     pub(crate) fn fail(&self, error: Error) -> Error {
         let failure = self.state.lock().failure.get_or_insert(error).clone();
         self.changed.notify_waiters();
+        self.failed.notify_one();
         self.stores.iter().for_each(|store| store.work.notify_one());
         failure
     }

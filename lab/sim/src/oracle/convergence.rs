@@ -23,14 +23,6 @@ pub(crate) async fn check(world: &Arc<World>) {
         ends.iter().find(|(partition, before)| world.log.end(*partition) == *before)
     })
     .await;
-    // A primary accepts segments until its next swap meets the restore. Only then is the owner fenced.
-    expect(world, "a restored partition is not flushed again", || {
-        ends.iter().find(|(partition, before)| {
-            let ledger = world.facts.of(*partition);
-            ledger.restores.count > 0 && ledger.durable() <= *before
-        })
-    })
-    .await;
     expect(world, "a drain does not finish", || world.nodes.draining()).await;
     let stays = || {
         orphans

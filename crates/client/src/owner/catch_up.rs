@@ -1,0 +1,89 @@
+//! Brings the stores up to the log for an owner that they have fenced and the log has not.
+//!
+//! A rebuild or a restore does that. The log goes on confirming the owner's commits until it hears of
+//! it, and its job hears only at its next call. If it makes none, nobody would replay those commits.
+
+use std::sync::Arc;
+
+use tidemark_protocol::LogEpoch;
+
+use super::open::take_up;
+use super::{Opened, Owner, Target};
+use crate::checkpoint::wall_clock;
+use crate::constants::{FENCED_CATCH_UP_DELAY, FENCED_CATCH_UP_RETRIES};
+use crate::partition::Partition;
+use crate::{Changelog, Client, Error, Producer};
+
+pub(super) struct CatchUp {
+    pub(super) owner: Arc<Owner>,
+    pub(super) log: Arc<dyn Changelog>,
+    pub(super) epoch: Option<LogEpoch>,
+}
+
+impl CatchUp {
+    /// For an owner that has failed, and whose last commit the log has answered. The task stays failed.
+    pub(super) async fn run(self, producer: &mut dyn Producer) {
+        let is_needed = {
+            let state = self.owner.state.lock();
+            let is_behind = |Partition { tail, .. }: &_| tail.durable() < tail.offsets().committed;
+            matches!(state.failure, Some(Error::Fenced(_)))
+                && state.partitions.iter().any(is_behind)
+        };
+        // Each with the number of times that it has fenced this too.
+        let mut stores = Vec::from_iter(self.owner.stores.iter().map(|store| (store, 0)));
+        while is_needed && !stores.is_empty() {
+            self.owner.client.env.sleep(FENCED_CATCH_UP_DELAY).await;
+            // A newer owner replays the log itself.
+            if producer.confirm().await.is_err() {
+                return;
+            }
+            for (store, fenced) in std::mem::take(&mut stores) {
+                match self.catch_up(store, producer).await {
+                    Ok(()) => {}
+                    Err(Error::Retry(_) | Error::Reopen(_)) => stores.push((store, fenced)),
+                    Err(Error::Fenced(_)) if fenced < FENCED_CATCH_UP_RETRIES => {
+                        stores.push((store, fenced + 1));
+                    }
+                    Err(error) => {
+                        let partition = &store.id;
+                        tracing::warn!(%partition, %error, "behind its log until the next open");
+                    }
+                }
+            }
+        }
+    }
+
+    async fn catch_up(&self, store: &Opened, producer: &mut dyn Producer) -> Result<(), Error> {
+        let (client, id) = (&Client(self.owner.client.clone()), &store.id);
+        let found = client.describe(id).await?;
+        // A drop is not undone. It may be the start of a rebuild, so this is worth another look.
+        if !found.exists {
+            return Err(Error::Fenced("it was dropped".into()));
+        }
+        if self.epoch.is_some() && !found.owned {
+            return self.import(client, store, found.applied).await;
+        }
+        let (now, extent) = (wall_clock(&client.0.env), self.log.extent(id).await?);
+        let target = Target { id: id.clone(), settings: store.settings, extent, ceiling: None };
+        let (owner, _senders) =
+            take_up(&client.0, &self.log, &[target], (self.epoch, now), producer).await?;
+        owner.flush().await
+    }
+
+    /// A rebuilt store refuses the log's epoch that it has fenced, but takes another import. Two at once
+    /// would fence each other, so this one waits until the store has stayed at `applied` for a while.
+    async fn import(&self, client: &Client, store: &Opened, applied: u64) -> Result<(), Error> {
+        client.0.env.sleep(FENCED_CATCH_UP_DELAY).await;
+        let found = client.describe(&store.id).await?;
+        if !found.exists || (found.applied, found.durable) != (applied, applied) {
+            return Err(Error::Retry("it is still being rebuilt".into()));
+        }
+        if self.log.delete_retention(&store.id).await?.is_some() {
+            return Err(Error::Invalid("its log may have forgotten deletes that it lacks".into()));
+        }
+        let extent = self.log.extent(&store.id).await?;
+        let import = client.import(&store.id, store.settings, &extent, None).await?;
+        import.replay(&*self.log, &extent).await?;
+        import.flush().await
+    }
+}
