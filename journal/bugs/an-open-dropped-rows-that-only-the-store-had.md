@@ -19,5 +19,5 @@ trimmed rows have all expired still starts by itself. An import also no longer d
 **Cost.** Before such a drop, the store and its trimmed changelog are read once for each few million keys, and a Streams instance takes
 up to a quarter of `tidemark.memory.bytes` more. A job whose store is not covered stops until an operator decides, even if no delete
 was forgotten: Kafka does not tell. A corrupt store with a trimmed changelog, as most window stores have, needs `tidemark drop` before
-`rebuild`. So does a window store that keeps rows for longer than its topic, as an imported one does by default, since only the
+`rebuild`. So does a store that keeps expired windows or sessions for longer than its topic, as an imported one may, since only the
 job knows its real retention; and so does such an import before it can start over. Records that Kafka deletes between the check and the replay are not noticed.
