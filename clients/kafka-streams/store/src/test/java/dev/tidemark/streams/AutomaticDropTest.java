@@ -132,7 +132,8 @@ class AutomaticDropTest {
     var spec = new StoreSpec("s", RowLayout.KEY_VALUE, false, 0);
     var coverage = new LogCoverage(first.threadContext.worker, spec, id, CHANGELOG);
     for (int record = 0; record < 60; record++) {
-      store.put("key " + record % 30, "1");
+      // The rows fill several pages.
+      store.put("key " + record % 30, "x".repeat(300_000));
     }
     save();
     for (log.start = 29; log.start <= 30; log.start++) {
