@@ -98,7 +98,7 @@ final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte[]>> {
       inner.pause(pausedByUs);
     }
     try {
-      var records = inner.poll(threadContext.isPreparing ? Duration.ZERO : timeout);
+      var records = inner.poll(threadContext.indexes.holdsInput() ? Duration.ZERO : timeout);
       threadContext.deadline.notePoll();
       threadContext.polled(records, inner.groupMetadata().memberId());
       return records;

@@ -18,9 +18,7 @@ import org.apache.kafka.streams.processor.StateStore;
 import org.apache.kafka.streams.processor.StateStoreContext;
 import org.apache.kafka.streams.processor.internals.InternalProcessorContext;
 import org.apache.kafka.streams.processor.internals.ProcessorContextImpl;
-import org.apache.kafka.streams.processor.internals.ProcessorStateManager;
 import org.apache.kafka.streams.processor.internals.RecordBatchingStateRestoreCallback;
-import org.apache.kafka.streams.processor.internals.Task;
 import org.apache.kafka.streams.query.FailureReason;
 import org.apache.kafka.streams.query.Position;
 import org.apache.kafka.streams.query.PositionBound;
@@ -190,18 +188,9 @@ abstract class RemoteStore implements StateStore {
     return lookahead == null && ownership().threadContext.isCurrent();
   }
 
-  /** Whether the task has restored its stores, and each processor's {@code init} has returned. */
+  /** See {@link TaskInternals#isRunning}. A test's context has no task, and counts as running. */
   final boolean isRunning() {
-    if (!(context instanceof ProcessorContextImpl real)) {
-      return true;
-    }
-    try {
-      var state = ProcessorStateManager.class.getDeclaredMethod("taskState");
-      state.setAccessible(true);
-      return state.invoke(real.stateManager()) == Task.State.RUNNING;
-    } catch (ReflectiveOperationException e) {
-      throw new StreamsException("Cannot tell the state of the task of " + name(), e);
-    }
+    return TaskInternals.of(context).map(TaskInternals::isRunning).orElse(true);
   }
 
   /** For the task itself. */

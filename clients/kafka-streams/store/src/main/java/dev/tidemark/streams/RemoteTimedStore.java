@@ -150,15 +150,10 @@ abstract class RemoteTimedStore extends RemoteStore {
     return new TimeIndex(feeder().partition, spec, worker, from, dueUntil, onOutrun);
   }
 
-  /** A store whose supplier the job has named is known to need an index once it has emitted. */
   @Override
   final boolean prepare(long deadline) {
-    var bound = ownership();
-    var outrun = bound.threadContext.worker.outrunUntil;
     // Until the task runs it may replay, which the index would not see.
-    if (!(spec.emitsFinal() || outrun.containsKey(bound.changelog))
-        || bound.openFeeder() == null
-        || !isRunning()) {
+    if (!ownership().needsIndex() || ownership().openFeeder() == null || !isRunning()) {
       return true;
     }
     return read(

@@ -312,6 +312,11 @@ final class StoreOwnership {
     }
   }
 
+  /** Of a store whose supplier the job has named, that is known only once it has emitted. */
+  boolean needsIndex() {
+    return spec.emitsFinal() || threadContext.worker.outrunUntil.containsKey(changelog);
+  }
+
   /** Null unless the partition is open. */
   SegmentFeeder openFeeder() {
     return feeder;

@@ -1,7 +1,6 @@
 package dev.tidemark.streams;
 
 import static dev.tidemark.streams.Constants.FLUSH_EVERY_NANOS;
-import static dev.tidemark.streams.Constants.INDEX_STEP_NANOS;
 import static dev.tidemark.streams.Constants.SEARCH_STEPS_PER_POLL;
 import static dev.tidemark.streams.Constants.WARN_EVERY_NANOS;
 
@@ -44,9 +43,6 @@ final class ThreadContext {
   /** The iterator that has last given a punctuator a row, since the last poll. May be null. */
   ScannedRows scanned;
 
-  /** A store has more to do before the thread takes input, so a poll should not wait. */
-  boolean isPreparing;
-
   /** How many records the thread has polled. */
   long polledRecords;
 
@@ -68,6 +64,7 @@ final class ThreadContext {
 
   private long lastCommit = System.nanoTime();
   private final List<StoreOwnership> ownerships = new CopyOnWriteArrayList<>();
+  final IndexFiller indexes = new IndexFiller(ownerships);
   private volatile Map<TopicPartition, StoreOwnership> byChangelog = Map.of();
   private volatile Thread thread;
   private long blockedSince;
@@ -173,9 +170,8 @@ final class ThreadContext {
     }
     boolean full = worker.client.memory().isFull();
     noteBlocked(full);
-    long stepEnd = System.nanoTime() + INDEX_STEP_NANOS;
-    isPreparing = !ownerships.stream().allMatch(ownership -> ownership.prepare.test(stepEnd));
-    return !full && !opening && !isPreparing;
+    indexes.step();
+    return !full && !opening && !indexes.holdsInput();
   }
 
   void checkRejoin() {

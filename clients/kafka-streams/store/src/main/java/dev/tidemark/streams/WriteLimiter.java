@@ -121,7 +121,10 @@ final class WriteLimiter {
             });
   }
 
-  /** After each poll: holds all tasks while there is no memory, and releases those that may run. */
+  /**
+   * After each poll: holds all tasks while there is no memory or an index is being filled, and
+   * releases those that may run.
+   */
   void review() {
     // Streams does not commit during a rebalance, nor ever for a task that has done nothing.
     boolean isCommitDue = worker.transactional && openBytes >= shareBytes();
@@ -133,7 +136,8 @@ final class WriteLimiter {
         });
     boolean isExhausted = memory.isExhausted();
     for (var store : threadContext.ownerships()) {
-      if (isExhausted) {
+      // A record that Streams has buffered could emit, and finish an index's scan in a transaction.
+      if (isExhausted || threadContext.indexes.holdsInput()) {
         hold(store);
       }
       if ((isCommitDue || (isExhausted && isInTransaction)) && store.isActive()) {

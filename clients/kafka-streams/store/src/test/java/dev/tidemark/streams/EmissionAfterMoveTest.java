@@ -29,6 +29,12 @@ import org.apache.kafka.streams.kstream.SlidingWindows;
 import org.apache.kafka.streams.kstream.TimeWindows;
 import org.apache.kafka.streams.kstream.Windowed;
 import org.apache.kafka.streams.kstream.internals.SessionWindow;
+import org.apache.kafka.streams.processor.PunctuationType;
+import org.apache.kafka.streams.processor.api.ContextualFixedKeyProcessor;
+import org.apache.kafka.streams.processor.api.FixedKeyProcessorContext;
+import org.apache.kafka.streams.processor.api.FixedKeyRecord;
+import org.apache.kafka.streams.processor.api.InternalFixedKeyRecordFactory;
+import org.apache.kafka.streams.processor.api.Record;
 import org.apache.kafka.streams.state.Stores;
 import org.apache.kafka.streams.state.WindowStore;
 import org.apache.kafka.streams.state.internals.RocksDbTimeOrderedSessionBytesStoreSupplier;
@@ -47,6 +53,7 @@ class EmissionAfterMoveTest {
   private static final String LARGE_VALUE = "v".repeat(200_000);
   private static final int FEW_REQUESTS = 15;
   private static final long HOUR_MS = ofHours(1).toMillis();
+  private static final long CLOSING_TIME = 3 * HOUR_MS + 90_000;
 
   private final String job = DevCluster.newJob();
   private final CompletableFuture<Instance> moved = new CompletableFuture<>();
@@ -55,11 +62,35 @@ class EmissionAfterMoveTest {
   /** How many requests each attempt at the record "closer" has waited for. */
   private final List<Long> requests = new CopyOnWriteArrayList<>();
 
+  private final AtomicBoolean isHeartbeatDue = new AtomicBoolean();
+  private boolean closesByHeartbeat;
   private long requestsBefore;
+
+  /** Passes records on. If it is told to, it makes the record "closer" itself, in a punctuator. */
+  private final class Heartbeat extends ContextualFixedKeyProcessor<String, String, String> {
+    @Override
+    public void init(FixedKeyProcessorContext<String, String> context) {
+      super.init(context);
+      context.schedule(
+          ofHours(1),
+          PunctuationType.STREAM_TIME,
+          now -> {
+            if (isHeartbeatDue.getAndSet(false)) {
+              var closer = new Record<>("closer", "v", CLOSING_TIME);
+              context.forward(InternalFixedKeyRecordFactory.create(closer));
+            }
+          });
+    }
+
+    @Override
+    public void process(FixedKeyRecord<String, String> record) {
+      context().forward(record);
+    }
+  }
 
   private Topology topology(String kind) {
     var builder = new StreamsBuilder();
-    var input = builder.<String, String>stream(job + "-in");
+    var input = builder.<String, String>stream(job + "-in").processValues(Heartbeat::new);
     input.filter((key, value) -> key.equals("closer")).foreach((key, value) -> begin());
     var keys = input.groupByKey();
     var onClose = EmitStrategy.onWindowClose();
@@ -128,7 +159,10 @@ class EmissionAfterMoveTest {
     try (var instance = start(kind)) {
       instance.await("the input", () -> Broker.committed(job + "-seen").size() == sent);
     }
-    send(3 * HOUR_MS + 90_000, "closer", "v");
+    isHeartbeatDue.set(closesByHeartbeat);
+    if (!closesByHeartbeat) {
+      send(CLOSING_TIME, "closer", "v");
+    }
     try (var instance = start(kind)) {
       moved.complete(instance);
       instance.await("the emission", () -> Broker.committed(job + "-seen").size() > sent);
@@ -141,6 +175,14 @@ class EmissionAfterMoveTest {
   @ValueSource(strings = {"sessions", "tumbling", "sliding"})
   void theFirstEmissionAfterAMoveDoesNotScanTheStore(String kind) {
     moveAndEmit(kind, List.of("first"));
+    assertTrue(requests.get(0) < FEW_REQUESTS, "it waited for " + requests + " requests");
+  }
+
+  /** Streams runs the punctuator as soon as the task has started, before the next poll. */
+  @Test
+  void norDoesOneThatAPunctuatorCauses() {
+    closesByHeartbeat = true;
+    moveAndEmit("sessions", List.of("first"));
     assertTrue(requests.get(0) < FEW_REQUESTS, "it waited for " + requests + " requests");
   }
 
