@@ -64,15 +64,14 @@ fn versions() -> impl Iterator<Item = PathBuf> {
 }
 
 #[tokio::test]
-async fn a_node_takes_over_the_bucket_of_each_earlier_version_and_loads_its_hot_set() {
+async fn a_node_takes_over_the_bucket_of_each_earlier_version_and_ignores_its_hot_set() {
     for fixture in versions() {
         let dir = TempDir::new().unwrap();
         let mut cluster = restore(&fixture, &dir).await;
         let node = cluster.add_node().await.unwrap();
         job::check(&node.address().to_string(), Offset(0), ROWS).await;
-        eventually("it is loaded", async || metrics(&node).await["hot_sets_loaded"] > 0).await;
         get_all(&node).await;
-        assert!(metrics(&node).await["row_hits"] > ROWS / 2, "a hot set has most of the rows");
+        assert_eq!(metrics(&node).await["hot_sets_loaded"], 0);
         assert!(!logged(&node.spec().log, "corrupt"));
     }
 }

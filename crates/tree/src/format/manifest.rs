@@ -16,6 +16,9 @@ use crate::error::Problem;
 /// No manifest has more runs, whatever the compaction debt.
 pub const MAX_RUNS: usize = 12;
 const MANIFEST_FORMAT: u32 = 1;
+/// A hot set of any other revision is ignored. Raise it with each fix of a wrong cached row: hot sets
+/// pass such a row from node to node, for as long as it is read.
+pub const HOT_SET_REVISION: u32 = 1;
 pub const MANIFEST_SEED: u32 = u32::from_le_bytes(*b"mani");
 const UPDATE_SEED: u32 = u32::from_le_bytes(*b"news");
 const MALFORMED: Problem = "it is malformed";
@@ -55,9 +58,13 @@ pub struct RunInfo {
     /// The last flush whose changes it contains.
     #[prost(uint64, tag = 3)]
     pub flush_id: u64,
-    /// If a compaction has left it half done, the stream time from which it has only some rows.
+    /// Written only for earlier builds, which lack `whole_before`.
     #[prost(uint64, optional, tag = 4)]
     pub partial_from: Option<u64>,
+    /// If a compaction has left it half done, the stream time from which it has only some rows. Or else
+    /// `u64::MAX`. Earlier builds could lose track of that. They drop this field, which then reads as 0.
+    #[prost(uint64, tag = 5)]
+    pub whole_before: u64,
 }
 
 #[derive(Message)]
@@ -69,6 +76,9 @@ pub struct HotSetInfo {
     /// These have no index, no filters and no key bounds.
     #[prost(message, repeated, tag = 2)]
     pub parts: Vec<SstMeta>,
+    /// [`HOT_SET_REVISION`] of the build that wrote the manifest.
+    #[prost(uint32, tag = 3)]
+    pub revision: u32,
 }
 
 #[derive(Message)]

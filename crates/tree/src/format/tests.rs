@@ -83,7 +83,7 @@ fn a_forged_manifest_is_refused_or_can_be_written_again() {
             files: vec![file().meta],
             replaced_rows: 1,
             flush_id: 1,
-            partial_from: None,
+            ..RunInfo::default()
         })
         .collect();
     let manifest = Manifest {

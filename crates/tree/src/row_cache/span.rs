@@ -191,7 +191,7 @@ impl KnownRange {
     pub fn parse(stored: &StoredEntry) -> Result<Self, Problem> {
         let records = Records::parse(stored.unpacked_records()?).or(Err(MALFORMED))?;
         let first = records.iter().next().ok_or(MALFORMED)?;
-        let (mut start, mut end) = (Key::from_slice(first.key), first.value.map(Key::from_slice));
+        let (start, mut end) = (Key::from_slice(first.key), first.value.map(Key::from_slice));
         let mut rows: Vec<_> = records.iter().skip(1).collect();
         if stored.limit == 0 {
             end = Some(just_after(first.key));
@@ -204,11 +204,6 @@ impl KnownRange {
             || !rows.is_sorted_by(|lower, upper| lower.key < upper.key)
         {
             return Err(MALFORMED);
-        }
-        match (stored.more, stored.reverse) {
-            (true, false) => end = Some(just_after(rows.last().ok_or(MALFORMED)?.key)),
-            (true, true) => start = Key::from_slice(rows.first().ok_or(MALFORMED)?.key),
-            (false, _) => {}
         }
         let newest_rows = if stored.reverse { stored.limit.min(u8::MAX.into()) as u8 } else { 0 };
         Ok(Self { start, span: Span::new(end.as_deref(), &rows), newest_rows })

@@ -14,7 +14,7 @@ pub struct Run {
     /// The last flush whose changes it contains. It is set as the run enters a manifest.
     pub flush_id: FlushId,
     /// Set while a compaction has left it half done: of the rows written from this time on it has only
-    /// some, and younger runs have the others.
+    /// some, and younger runs have the others. It is 0 if an earlier build wrote the run.
     pub partial_from: Option<Timestamp>,
 }
 
