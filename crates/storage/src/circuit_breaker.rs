@@ -1,7 +1,7 @@
 //! A circuit breaker, and a limit on concurrent writes, so that an outage causes no storm of
 //! connections.
 
-use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 
@@ -9,6 +9,7 @@ use crate::constants::{MAX_CONCURRENT_WRITES, MAX_PROBES, TRIP_AFTER_FAILURES};
 
 pub(crate) struct CircuitBreaker {
     failures: AtomicU32,
+    answers: AtomicU64,
     /// Wakes in order. A `watch` would wake at random, and the simulation could not replay that.
     recovered: Notify,
     probes: Semaphore,
@@ -19,6 +20,7 @@ impl CircuitBreaker {
     pub fn new() -> Self {
         Self {
             failures: AtomicU32::new(0),
+            answers: AtomicU64::new(0),
             recovered: Notify::new(),
             probes: Semaphore::new(MAX_PROBES),
             writes: Semaphore::new(MAX_CONCURRENT_WRITES),
@@ -45,6 +47,7 @@ impl CircuitBreaker {
 
     /// Any answer resets the breaker, even one to a request that bypassed it.
     pub fn record(&self, answered: bool) {
+        self.answers.fetch_add(answered.into(), SeqCst);
         if !answered {
             let _ = self.failures.fetch_update(SeqCst, SeqCst, |failures| failures.checked_add(1));
         } else if self.failures.load(SeqCst) > 0
@@ -52,6 +55,11 @@ impl CircuitBreaker {
         {
             self.recovered.notify_waiters();
         }
+    }
+
+    /// How many requests have had an answer.
+    pub fn answers(&self) -> u64 {
+        self.answers.load(SeqCst)
     }
 
     fn is_tripped(&self) -> bool {

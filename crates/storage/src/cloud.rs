@@ -13,14 +13,16 @@ use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{
-    ClientConfigKey, GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion,
+    ClientConfigKey, GetOptions, ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig,
+    UpdateVersion,
 };
 use tidemark_env::{Env, Pool};
 use url::Url;
 
 use crate::aws_profile::{self, variable};
 use crate::constants::{
-    IDLE_LONG_CONNECTIONS, IDLE_SHORT_CONNECTIONS, LONG_CONNECTION_BYTES, LONG_RANGE_BYTES,
+    BODY_PIECE_BYTES, CLIENT_TIMEOUT, IDLE_LONG_CONNECTIONS, IDLE_SHORT_CONNECTIONS,
+    LONG_CONNECTION_BYTES, LONG_RANGE_BYTES,
 };
 use crate::credential_refresh::Refreshing;
 use crate::{Bucket, Condition, Error, Listed, Object, Tag};
@@ -120,6 +122,7 @@ type AnyError = Box<dyn std::error::Error>;
 type Connector = Box<dyn Fn(String) -> object_store::Result<Box<dyn ObjectStore>>>;
 
 const POOL: ClientConfigKey = ClientConfigKey::PoolMaxIdlePerHost;
+const TIMEOUT: ClientConfigKey = ClientConfigKey::Timeout;
 
 /// How to reach the store, and the folder in it. `object_store` chooses the source of credentials as
 /// it builds a store, so one is built first for only that.
@@ -138,12 +141,14 @@ fn connector<'a>(url: &'a Url, io: &Env) -> Result<(Connector, &'a str), AnyErro
             let builder =
                 GoogleCloudStorageBuilder::from_env().with_retry(once).with_url(url.as_str());
             let keys = Refreshing::around(io, builder.clone().build()?.credentials());
+            let builder = builder.with_config(GoogleConfigKey::Client(TIMEOUT), CLIENT_TIMEOUT);
             let (builder, pool) = (builder.with_credentials(keys), GoogleConfigKey::Client(POOL));
             Box::new(move |idle| Ok(Box::new(builder.clone().with_config(pool, idle).build()?)))
         }
         "az" => {
             let builder = MicrosoftAzureBuilder::from_env().with_retry(once).with_url(url.as_str());
             let keys = Refreshing::around(io, builder.clone().build()?.credentials());
+            let builder = builder.with_config(AzureConfigKey::Client(TIMEOUT), CLIENT_TIMEOUT);
             let (builder, pool) = (builder.with_credentials(keys), AzureConfigKey::Client(POOL));
             Box::new(move |idle| Ok(Box::new(builder.clone().with_config(pool, idle).build()?)))
         }
@@ -181,6 +186,7 @@ fn s3_connector(
         Some(keys) => keys,
         None => Refreshing::around(io, builder.clone().build()?.credentials()),
     };
+    let builder = builder.with_config(AmazonS3ConfigKey::Client(TIMEOUT), CLIENT_TIMEOUT);
     let (builder, pool) = (builder.with_credentials(keys), AmazonS3ConfigKey::Client(POOL));
     Ok(Box::new(move |idle| Ok(Box::new(builder.clone().with_config(pool, idle).build()?))))
 }
@@ -242,8 +248,10 @@ impl Bucket for Cloud {
                 version: tag.version.clone(),
             }),
         };
-        let put = self
-            .request(|store| async move { store.put_opts(&path, bytes.into(), mode.into()).await });
+        let pieces = bytes.chunks(BODY_PIECE_BYTES).map(|piece| bytes.slice_ref(piece));
+        let body = PutPayload::from_iter(pieces);
+        let put =
+            self.request(|store| async move { store.put_opts(&path, body, mode.into()).await });
         put.await.map(|result| Tag { etag: result.e_tag, version: result.version })
     }
 

@@ -6,13 +6,29 @@ use std::time::Duration;
 
 /// The timeout of one attempt, to which its size at [`SLOWEST_BYTES_PER_S`] is added.
 pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
-/// A transfer that is slower than this is taken to have hung.
+/// A transfer that is slower than this has hung, or is on a slow link.
 pub(crate) const SLOWEST_BYTES_PER_S: f64 = 2e6;
 /// The size assumed, for the timeout, of a whole object or a delete. A listing gets eight times
 /// this.
 pub(crate) const UNKNOWN_SIZE_BYTES: u64 = 4 << 20;
 /// Attempts at a request before it fails as unavailable.
 pub(crate) const MAX_ATTEMPTS: u32 = 4;
+
+// Slow links
+
+/// From this size on a PUT counts as an upload, and a ranged GET as a download.
+pub(crate) const LARGE_TRANSFER_BYTES: u64 = 2 << 20;
+/// The transfers of one kind that may run at once, until some time out.
+pub(crate) const MAX_WINDOW: usize = MAX_CONCURRENT_WRITES;
+/// Over one, so that a transfer that hangs does not stop the others.
+pub(crate) const MIN_WINDOW: usize = 4;
+/// A transfer may be this many times slower than the last one.
+pub(crate) const TIMEOUT_MARGIN: f64 = 3.0;
+/// A PUT's body goes to its connection in pieces of this size. One that is abandoned still sends the
+/// pieces that its connection has taken, which are two at most.
+pub(crate) const BODY_PIECE_BYTES: usize = 256 << 10;
+/// In place of `object_store`'s limit of 30 s for a request, which no slow transfer would get past.
+pub(crate) const CLIENT_TIMEOUT: &str = "30days";
 
 // The circuit breaker
 
@@ -62,3 +78,7 @@ pub(crate) const MIN_CREDENTIAL_PROCESS_INTERVAL: Duration = Duration::from_secs
 
 /// Concurrent writers that race for one object. Exactly one must win.
 pub(crate) const PROBE_WRITERS: usize = 8;
+/// A writer that was refused tries again after this long.
+pub(crate) const PROBE_PAUSE: Duration = Duration::from_secs(1);
+/// It does so for this long. A loser may be refused for the last round's write, and then for the winner's.
+pub(crate) const PROBE_PATIENCE: Duration = Duration::from_secs(5);

@@ -3,10 +3,12 @@
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use tidemark_env::Env;
+use parking_lot::Mutex;
+use tidemark_env::{Env, Instant};
 use tidemark_storage::{
     Bucket, Cloud, Condition, Error, Listed, Object, ProbeError, Storage, Swap, Tag,
 };
@@ -16,6 +18,10 @@ enum Flaw {
     LosesFirstAnswer(AtomicBool),
     IgnoresIfMatch,
     IgnoresIfNoneMatch,
+    /// Each PUT and GET takes 2 s.
+    IsSlow(Env),
+    /// As GCS does for each object. It has the time from which the next write is taken.
+    TakesOneWriteASecond(Env, Mutex<Instant>),
 }
 
 struct Flawed(Cloud, Flaw);
@@ -28,8 +34,19 @@ impl Bucket for Flawed {
             (Flaw::IgnoresIfNoneMatch, Condition::Absent) => Condition::None,
             _ => condition,
         };
+        match &self.1 {
+            Flaw::IsSlow(env) => env.sleep(Duration::from_secs(2)).await,
+            Flaw::TakesOneWriteASecond(env, next) if env.now() < *next.lock() => {
+                return Err(Error::Unavailable("429 Too Many Requests".into()));
+            }
+            _ => {}
+        }
         let answer = self.0.put(path, bytes, condition).await;
         match &self.1 {
+            Flaw::TakesOneWriteASecond(env, next) if answer.is_ok() => {
+                *next.lock() = env.now() + Duration::from_secs(1);
+                answer
+            }
             Flaw::LosesFirstAnswer(lost) if !lost.swap(true, Ordering::SeqCst) => {
                 Err(Error::Unavailable("lost".into()))
             }
@@ -38,6 +55,9 @@ impl Bucket for Flawed {
     }
 
     async fn get(&self, path: &str, unless: Option<&Tag>) -> Result<Object, Error> {
+        if let Flaw::IsSlow(env) = &self.1 {
+            env.sleep(Duration::from_secs(2)).await;
+        }
         self.0.get(path, unless).await
     }
 
@@ -90,4 +110,19 @@ async fn the_probe_accepts_only_storage_that_honours_both_conditions() {
     for flaw in [Flaw::IgnoresIfMatch, Flaw::IgnoresIfNoneMatch] {
         assert!(matches!(storage(flaw).probe().await, Err(ProbeError::Unsafe(_))));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_conflict_is_read_back_and_the_probe_passes_when_each_request_takes_2_s() {
+    let storage = storage(Flaw::IsSlow(Env::seeded(1)));
+    for _ in 0..2 {
+        assert!(matches!(storage.swap("object", None, "bytes".into()).await, Ok(Swap::Won(_))));
+    }
+    assert_eq!(storage.probe().await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_probe_passes_on_a_bucket_that_takes_one_write_a_second() {
+    let flaw = Flaw::TakesOneWriteASecond(Env::seeded(1), Mutex::default());
+    assert_eq!(storage(flaw).probe().await, Ok(()));
 }

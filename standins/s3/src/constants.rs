@@ -46,3 +46,8 @@ pub(crate) const MD5_MAX_BYTES: u64 = 64 << 10;
 pub(crate) const DELAY_MAX: Duration = Duration::from_secs(24 * 60 * 60);
 /// For a call to `/_control`. A stopped server accepts connections, and never answers.
 pub(crate) const CONTROL_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// What a request sends in one turn at a link of limited bandwidth.
+pub const LINK_PIECE_BYTES: u64 = 16 << 10;
+/// A link makes up for a timer that fired up to this late.
+pub const LINK_BURST: Duration = Duration::from_millis(20);

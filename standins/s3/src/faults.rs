@@ -18,6 +18,8 @@ pub struct Faults {
     pub latency: Latency,
     /// How fast each request's bytes travel.
     pub bytes_per_s: Option<u64>,
+    /// How fast the bytes of all requests together travel, in each direction.
+    pub total_bytes_per_s: Option<u64>,
     /// Requests that fail with 500 and change nothing.
     pub error_rate: f64,
     /// No request is served.
@@ -72,7 +74,10 @@ impl Faults {
     pub(crate) fn check(&self) -> anyhow::Result<()> {
         let rates = [self.error_rate, self.lost_answer_rate, self.late_put_rate];
         ensure!(rates.iter().all(|rate| (0.0..=1.0).contains(rate)), "a rate is from 0 to 1");
-        ensure!(self.bytes_per_s != Some(0), "the bandwidth cannot be 0");
+        ensure!(
+            ![self.bytes_per_s, self.total_bytes_per_s].contains(&Some(0)),
+            "the bandwidth cannot be 0"
+        );
         ensure!(self.latency.max.max(self.late_put_delay) <= DELAY_MAX, "a delay is at most a day");
         Ok(())
     }

@@ -14,6 +14,7 @@ mod control;
 mod counts;
 mod error;
 mod faults;
+mod link;
 mod listing;
 mod object;
 mod operation;

@@ -14,6 +14,7 @@ use crate::api::{Api, Received};
 use crate::counts::Kind;
 use crate::error::{Code, Result};
 use crate::faults::DrawnFault;
+use crate::link::Link;
 use crate::operation::Operation;
 use crate::payload::Payload;
 use crate::reply::Reply;
@@ -25,6 +26,8 @@ pub struct Service {
     api: Api,
     faults: watch::Sender<Faults>,
     throttle: Mutex<Throttle>,
+    uplink: Link,
+    downlink: Link,
     counts: Mutex<Counts>,
 }
 
@@ -34,6 +37,8 @@ impl Service {
             api: Api::new(store),
             faults: watch::Sender::new(faults),
             throttle: Mutex::new(Throttle::new(Instant::now())),
+            uplink: Link::default(),
+            downlink: Link::default(),
             counts: Mutex::default(),
         }
     }
@@ -68,6 +73,11 @@ impl Service {
             (faults, arrived) = (self.wait_out_outage().await?, Instant::now());
         }
 
+        let total_bytes_per_s = || self.faults.borrow().total_bytes_per_s;
+        if total_bytes_per_s().is_some() {
+            self.uplink.carry(payload.received_bytes, total_bytes_per_s).await;
+            arrived = Instant::now();
+        }
         let sent = arrived + faults.travel_time(payload.received_bytes);
         if let DrawnFault::Late(delay) = drawn_fault {
             tokio::spawn(self.carry_out_at(sent + delay, received));
@@ -78,6 +88,7 @@ impl Service {
         let effect = sent + latency.mul_f64(fastrand::f64());
         let reply = self.clone().carry_out_at(effect, received).await;
         sleep_until(sent + latency + faults.travel_time(reply.size_bytes())).await;
+        self.downlink.carry(reply.size_bytes(), total_bytes_per_s).await;
         if drawn_fault == DrawnFault::AnswerLost {
             return Err(hang_up());
         }

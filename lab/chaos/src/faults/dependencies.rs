@@ -23,14 +23,23 @@ impl<'a> Injection<'a> {
     }
 
     /// Sets storage faults for a while. `victims` counts the requests that they affected.
-    async fn misbehave(mut self, faults: Faults, victims: fn(Counts) -> u64) -> Result<()> {
+    async fn misbehave(self, faults: Faults, victims: fn(Counts) -> u64) -> Result<()> {
+        self.misbehave_for(8, faults, victims).await
+    }
+
+    async fn misbehave_for(
+        mut self,
+        most_s: u64,
+        faults: Faults,
+        victims: fn(Counts) -> u64,
+    ) -> Result<()> {
         let _lock = self.context.locks.take([Target::Storage])?;
         let (control, healthy) =
             (self.context.cluster()?.control(), LocalCluster::healthy_storage());
         let before = control.counts().await?;
         self.note("now").await;
         let set = control.set_faults(&faults).await;
-        self.wait_a_while(8).await;
+        self.wait_a_while(most_s).await;
         eventually(self.context.options.timeout, || control.set_faults(&healthy)).await?;
         set?;
         ensure!(victims(control.counts().await?.since(&before)) > 0, "no request was affected");
@@ -58,6 +67,14 @@ pub(super) async fn slow(mut injection: Injection<'_>) -> Result<()> {
     let latency = Latency { min: Duration::from_millis(20), max };
     let faults = Faults { latency, bytes_per_s: Some(2 << 20), ..Faults::default() };
     injection.misbehave(faults, |counts| counts.put.requests).await
+}
+
+/// All nodes share a link that is far too slow for their flushes. It lasts for several timeouts, if the
+/// run is that long.
+pub(super) async fn share_a_slow_link(mut injection: Injection<'_>) -> Result<()> {
+    let total_bytes_per_s = Some([32 << 10, 128 << 10, 1 << 20][injection.rng.usize(..3)]);
+    let faults = Faults { total_bytes_per_s, ..LocalCluster::healthy_storage() };
+    injection.misbehave_for(40, faults, |counts| counts.put.requests).await
 }
 
 pub(super) async fn down(mut injection: Injection<'_>) -> Result<()> {

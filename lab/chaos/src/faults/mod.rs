@@ -42,12 +42,15 @@ enum Needs {
     /// It cannot be injected into a cluster that was started by hand.
     LocalCluster,
     SecureLocalCluster,
+    /// A local cluster, and to be asked for by name. So it leaves each seed's order of faults as it was.
+    Naming,
 }
 
 impl Fault {
     pub fn is_possible(&self, context: &RunContext) -> bool {
         match self.needs {
             Needs::Nothing => true,
+            Needs::Naming => false,
             Needs::LocalCluster => context.cluster.is_some(),
             Needs::SecureLocalCluster => {
                 context.cluster.as_ref().is_some_and(|cluster| cluster.secrets.is_some())
@@ -68,6 +71,10 @@ const fn on_local_cluster(name: &'static str, inject: Injector) -> Fault {
 
 const fn if_secure(name: &'static str, inject: Injector) -> Fault {
     Fault { name, needs: Needs::SecureLocalCluster, inject }
+}
+
+const fn if_named(name: &'static str, inject: Injector) -> Fault {
+    Fault { name, needs: Needs::Naming, inject }
 }
 
 pub(crate) static FAULTS: &[Fault] = &[
@@ -140,6 +147,7 @@ pub(crate) static FAULTS: &[Fault] = &[
     on_local_cluster("storage_applies_puts_late", |s| Box::pin(dependencies::apply_late(s))),
     on_local_cluster("wall_clocks_jump", |s| Box::pin(dependencies::jump_clocks(s))),
     if_secure("token_replaced", |s| Box::pin(tokens::replace(s))),
+    if_named("storage_link_is_slow", |s| Box::pin(dependencies::share_a_slow_link(s))),
 ];
 
 /// The name of every kind of fault.
