@@ -6,6 +6,7 @@ mod compactions;
 mod corruption;
 mod fixture;
 mod known_ranges;
+mod late_filters;
 mod late_uploads;
 mod memory;
 mod model;
