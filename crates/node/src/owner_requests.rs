@@ -23,6 +23,7 @@ impl OwnerRequests {
     pub async fn open(&self, request: wire::Open) -> Result<wire::Description, Refusal> {
         let open = CheckedOpen::from_wire(&request)?;
         let primary = self.primary(request.partition.as_ref()).await?;
+        self.check_files(&primary).await?;
         open_and_drop::open(&primary, &self.counters, &open).await
     }
 
@@ -32,6 +33,7 @@ impl OwnerRequests {
         let (end, backlog, record_count) = (request.end, request.backlog, append.records.len());
         drop(request);
         let primary = self.claimer.primary(&replica, IfCorrupt::Refuse).await?;
+        self.check_files(&primary).await?;
         let progress = self.ingest.append(&primary, append).await;
         replica.health.note_owner(&self.env, end, backlog, &progress);
         match progress.as_ref().map_err(Refusal::reason) {
@@ -81,6 +83,12 @@ impl OwnerRequests {
         open_and_drop::drop_store(&primary, incarnation, unless_owned, ceiling).await?;
         self.corruption.forget(&replica.id);
         Ok(())
+    }
+
+    /// An owner's log may be trimmed up to the durable offset that it is told. So it is told none while
+    /// a file is missing.
+    async fn check_files(&self, primary: &PrimaryPartition) -> Result<(), Refusal> {
+        primary.writer.check_files().await.map_err(|error| self.corruption.refuse(error))
     }
 
     async fn primary(

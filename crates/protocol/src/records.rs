@@ -197,6 +197,20 @@ impl Records {
         }
         front
     }
+
+    /// Consecutive pieces of `count` records each, or fewer for the last. They share these bytes.
+    pub fn chunks(&self, count: usize) -> impl Iterator<Item = Self> {
+        let is_one = self.count <= count;
+        let mut starts = self.positioned().map(|(position, _)| position).step_by(count).peekable();
+        let mut whole = Some(self).filter(|it| !it.is_empty());
+        std::iter::from_fn(move || {
+            if is_one {
+                return whole.take().cloned();
+            }
+            let (start, end) = (starts.next()?, starts.peek().copied().unwrap_or(self.bytes.len()));
+            Some(Self::parse(self.bytes.slice(start..end)).expect("cut between two records"))
+        })
+    }
 }
 
 impl From<Records> for Bytes {

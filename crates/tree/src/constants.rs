@@ -314,6 +314,8 @@ pub const DELETE_LINGER_PART: u32 = 8;
 /// A retry is split into this many requests or more. A failed request does not say which of its
 /// files failed, so each retry narrows them down.
 pub const DELETE_RETRY_BATCHES: usize = 4;
+/// A retry that fails after this long halves the next batch, and a quicker one doubles it.
+pub const SLOW_DELETE: Duration = Duration::from_secs(2);
 /// The first and the longest pause between retries.
 pub const DELETE_BACKOFF: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(10)];
 /// How many manifests are read at once, for the check before a delete.
@@ -457,6 +459,8 @@ pub const MAX_SUBFLUSHES: u64 = 8;
 pub const MIN_SUBFLUSH_SORT_BYTES: u64 = 8 << 20;
 /// The memory that a flush takes to sort each record, and to build its filters.
 pub const SORT_BYTES_PER_RECORD: usize = 80;
+/// An external read sorts one unflushed batch at a time, with no grant. This holds that to about 1 MB.
+pub const MAX_BATCH_RECORDS: usize = 16 << 10;
 /// A flush prefetches the record this far ahead in key order. They lie in log order.
 pub const FLUSH_PREFETCH_RECORDS: usize = 8;
 /// It prefetches this much of a value. The processor sees the rest coming.

@@ -3,6 +3,7 @@
 //! If that run would at once be compacted with a few small ones, the flush merges into those instead.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use futures::future::{ready, try_join_all};
@@ -42,9 +43,15 @@ pub async fn write_pipelined(
     batches: Vec<UnflushedBatch>,
 ) -> Result<UnflushedBatch, Error> {
     let (generation, rules) = (manifest.generation, keep_all(&manifest));
-    let runs = Vec::from_iter(flush(manifest, Vec::new(), batches.clone(), rules).await?);
+    let run = flush(manifest.clone(), Vec::new(), batches.clone(), rules).await;
+    let runs = Vec::from_iter(run.inspect_err(|_| blame_spills(&manifest, &batches))?);
     let (size_bytes, kept) = (size_bytes(&batches), Some(batches));
     Ok(UnflushedBatch(Arc::new(Contents::Spilled { runs, generation, size_bytes, kept })))
+}
+
+/// Call it when the flush of `batches` has failed.
+fn blame_spills(manifest: &ManifestWriter, batches: &[UnflushedBatch]) {
+    manifest.io.has_lost_spill.fetch_or(batches.iter().any(UnflushedBatch::is_local), Relaxed);
 }
 
 /// For a run that will be published at a stream time that is not known, so no row can be dropped.
@@ -64,12 +71,19 @@ pub async fn publish(
     meta: PartitionMeta,
 ) -> Result<(), Error> {
     let (old, before) = (manifest.version().meta.clone(), FlushBase::of(&manifest.version()));
-    let starts_empty = meta.dropped || old.is_none_or(|old| old.incarnation != meta.incarnation);
+    let old = old.filter(|old| !meta.dropped && old.incarnation == meta.incarnation);
+    let starts_empty = old.is_none();
+    if old.is_some_and(|old| old.offset < meta.offset) {
+        manifest.io.retry_until_available(|| manifest.check_files()).await?;
+    }
     let (mut absorbed, mut run) = (Vec::new(), None);
     if !meta.dropped && size_bytes(&batches) > 0 {
         (absorbed, run) = match write(manifest, compactions, &batches, &meta, starts_empty).await {
             Ok(written) => written,
-            Err(error) => return Err(manifest.explain(error).await),
+            Err(error) => {
+                blame_spills(manifest, &batches);
+                return Err(manifest.explain(error).await);
+            }
         };
         assert!(!run.as_ref().is_some_and(|run| run.is_local()), "a flush is not in storage");
     }
@@ -93,6 +107,9 @@ pub async fn publish(
     let committed = manifest.commit(change).await;
     compactions.release_reserved();
     committed?;
+    if size_bytes(&batches) > 0 {
+        manifest.io.has_lost_spill.store(false, Relaxed);
+    }
     let batches = batches.iter().flat_map(UnflushedBatch::nearest).cloned().collect();
     if starts_empty || !apply_flush(manifest.version(), before, batches).await {
         manifest.versions.start_row_catch_up(Priority::Warming);

@@ -6,6 +6,7 @@ use tidemark_protocol::{Generation, Records, Timestamp};
 use tokio::sync::watch;
 
 use crate::compaction::{CompactionScheduler, write_stall};
+use crate::constants::MAX_BATCH_RECORDS;
 use crate::error::Error;
 use crate::flush;
 use crate::format::{MAX_RUNS, PartitionMeta};
@@ -51,18 +52,27 @@ impl Writer {
 
     /// Wraps records that follow stream time `before`, and charges them to the memory budget.
     pub fn batch(&self, records: Records, before: Timestamp) -> UnflushedBatch {
-        let size_bytes = (size_of::<Contents>() + records.bytes().len()) as u64;
+        let size_bytes = MemoryBatch::most_bytes(&records);
         let charge = self.manifest.io.resources.memory.charge(Purpose::Unflushed, size_bytes);
         UnflushedBatch(Arc::new(Contents::InMemory(MemoryBatch::new(records, before, charge))))
+    }
+
+    /// As [`Writer::batch`], cut into batches that each take little memory to sort.
+    pub fn batches(&self, records: &Records, mut before: Timestamp) -> Vec<UnflushedBatch> {
+        let wrap = |records: Records| {
+            let after = before.max(records.latest());
+            self.batch(records, std::mem::replace(&mut before, after))
+        };
+        records.chunks(MAX_BATCH_RECORDS).map(wrap).collect()
     }
 
     /// Moves consecutive batches, oldest first, out of memory into files that no manifest names
     /// yet, so that a segment or a flush may be larger than memory. If the result is dropped
     /// unpublished, its files are deleted. They go to the disk cache alone if it has room, and
     /// whatever reads them may then fail with [`Error::SpillLost`].
-    pub async fn spill(&self, batches: Vec<UnflushedBatch>) -> Result<UnflushedBatch, Error> {
+    pub fn spill(&self, batches: Vec<UnflushedBatch>) -> Spawned<Result<UnflushedBatch, Error>> {
         let spill = flush::spill(self.manifest.clone(), batches);
-        self.manifest.io.resources.env.spawn_on(Pool::Flush, spill).await
+        self.manifest.io.resources.env.spawn_on(Pool::Flush, spill)
     }
 
     /// Whether a [`Writer::spill`] of `size_bytes` would go to the disk cache, and so be quick.
@@ -125,6 +135,12 @@ impl Writer {
         let is_own =
             stored.is_none_or(|it| it.generation == own.generation && it.descends_from(&own));
         is_own.then_some(()).ok_or(Error::Superseded)
+    }
+
+    /// `Corrupt` while one of its SSTs is known to be missing from storage. Until that is put back, or the
+    /// partition is dropped, no [`Writer::publish`] raises the durable offset.
+    pub async fn check_files(&self) -> Result<(), Error> {
+        self.manifest.check_files().await
     }
 
     /// Before a planned move. Without a disk cache, the move target will be only as warm as the hot

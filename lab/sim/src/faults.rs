@@ -291,8 +291,11 @@ async fn forget(world: &World, partition: Partition, fault: Fault) -> Option<()>
     }
     let (end, mut forgotten) = (world.executor.now() + a_while(&world.rng), Offset::ZERO);
     while world.executor.now() < end {
-        let durable = world.facts.of(partition).durable();
-        if std::mem::replace(&mut forgotten, durable) < durable {
+        let (durable, may_forget) = {
+            let facts = world.facts.of(partition);
+            (facts.durable(), facts.log_may_forget())
+        };
+        if may_forget && std::mem::replace(&mut forgotten, durable) < durable {
             world.note(format_args!("{fault:?} of {} below {durable}", partition.id()));
             let log = &mut world.log.task(partition.task).stores[partition.store];
             if fault == TrimLog { log.trim(durable) } else { log.compact(durable) }
@@ -334,7 +337,7 @@ async fn corrupt(world: &Arc<World>, partition: Partition) -> Option<()> {
     Some(())
 }
 
-async fn armed(world: &World, point: Failpoint, task: Option<usize>) -> Option<Paused> {
+pub(crate) async fn armed(world: &World, point: Failpoint, task: Option<usize>) -> Option<Paused> {
     let paused = world.failpoints.arm(point, task);
     let paused = world.simulator.env().timeout(FAILPOINT_TIMEOUT, paused).await.ok()?.ok()?;
     world.note(format_args!("{:?} is paused at {point:?} of task {}", paused.process, paused.task));

@@ -57,6 +57,7 @@ const SITUATIONS: &[&str] = &[
     "hot set saved",
     "idle owner lost its primary",
     "idle store's orphan left by a restart",
+    "late write undone",
     "manifest corrupt through a restart",
     "manifest restored to an earlier epoch",
     "compaction",

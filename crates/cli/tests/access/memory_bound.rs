@@ -332,3 +332,36 @@ async fn a_node_refuses_more_partitions_before_they_pass_its_memory() {
         }
     }
 }
+
+/// Such a record takes 3 bytes as it comes, and 80 while it is sorted.
+#[tokio::test]
+async fn one_segment_of_millions_of_records_and_a_get_keep_a_node_within_its_memory() {
+    const COUNT: usize = 3_000_000;
+    let siege = Siege::start(Transport::Frames, LEAST_MEMORY_BYTES, "").await;
+    let writer = siege.writers(1).await.remove(0);
+    let mut segment = writer.segment(&records(repeat_n((&[][..], &[][..]), COUNT)), None);
+    if let request::Body::Append(append) = &mut segment {
+        append.end = COUNT as u64;
+    }
+    writer.persist(segment).await;
+    writer.persist(gets([0], COUNT as u64)).await;
+    siege.expect_within_memory("a dense segment");
+}
+
+#[tokio::test]
+async fn flushes_of_tiny_records_keep_a_node_without_a_disk_within_its_memory() {
+    let siege = Siege::start(Transport::Frames, LEAST_MEMORY_BYTES, "--cache-dir none").await;
+    let mut writer = siege.writers(1).await.remove(0);
+    let keys = Vec::from_iter((0..=u8::MAX).map(|key| [key]));
+    let tiny = records(keys.iter().cycle().take(1_000_000).map(|key| (&key[..], &[][..])));
+    writer.flush(&tiny).await;
+    writer.persist(gets([0], 0)).await;
+    for _ in 0..2 {
+        for _ in 0..2 {
+            writer.persist(writer.segment(&tiny, None)).await;
+            writer.applied += SEGMENT_OFFSETS;
+        }
+        writer.flush(&tiny).await;
+    }
+    siege.expect_within_memory("flushes of tiny records");
+}

@@ -16,8 +16,10 @@ pub(crate) struct FlushSchedule {
     pub(super) due: Option<Instant>,
     /// Applied, and waiting for the next flush.
     pub(super) waiting_bytes: u64,
-    /// The part of that which has not been spilled.
+    /// What the part of that which has not been spilled counts for in memory.
     pub waiting_memory_bytes: u64,
+    /// Whether some of it has been spilled.
+    has_spills: bool,
     /// What the flushes that are under way hold in memory.
     pub(super) flushing_memory_bytes: u64,
     /// The size of the flushes that are under way.
@@ -40,12 +42,19 @@ impl FlushSchedule {
     }
 
     /// Notes an applied segment. Returns whether the flush loop must look at the schedule again.
-    pub(super) fn add(&mut self, env: &Env, size_bytes: u64, memory_bytes: u64) -> bool {
+    pub(super) fn add(
+        &mut self,
+        env: &Env,
+        size_bytes: u64,
+        memory_bytes: u64,
+        has_spills: bool,
+    ) -> bool {
         self.waiting_bytes += size_bytes;
         self.waiting_memory_bytes += memory_bytes;
+        self.has_spills |= has_spills;
         if self.waiting_bytes >= self.flush_bytes.max(self.replay_flush_bytes) {
             self.make_due();
-        } else if memory_bytes < size_bytes {
+        } else if has_spills {
             self.note_spill(env.now(), 0);
         } else if self.due.is_none() {
             self.due = Some(self.deadline(env.now(), env.jitter(self.flush_age)));
@@ -58,13 +67,14 @@ impl FlushSchedule {
     /// Notes that waiting batches have been spilled, which freed `memory_bytes`.
     pub(super) fn note_spill(&mut self, now: Instant, memory_bytes: u64) {
         self.waiting_memory_bytes -= memory_bytes;
+        self.has_spills = true;
         let latest = now + MAX_SPILL_AGE.min(self.flush_age);
         self.due = Some(self.due.map_or(latest, |due| due.min(latest)));
     }
 
     /// Whether it writes so fast that to flush whenever memory is short would make many tiny runs.
     pub(super) fn is_fast(&self, now: Instant) -> bool {
-        self.waiting_memory_bytes < self.waiting_bytes || self.came_fast && self.began_lately(now)
+        self.has_spills || self.came_fast && self.began_lately(now)
     }
 
     fn began_lately(&self, now: Instant) -> bool {
@@ -73,7 +83,7 @@ impl FlushSchedule {
 
     pub(super) fn note_start(&mut self, now: Instant) {
         self.came_fast = self.began_lately(now);
-        (self.due, self.began) = (None, Some(now));
+        (self.due, self.began, self.has_spills) = (None, Some(now), false);
     }
 
     pub(super) fn make_due(&mut self) {

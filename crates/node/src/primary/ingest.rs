@@ -1,21 +1,24 @@
 //! A segment's way into a primary: back-pressure, multipart uploads, and applying it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::MutexGuard;
-use tidemark_env::{Env, Instant};
-use tidemark_protocol::{Epoch, Invalid, Offset, Reason, Records, Refusal, Timestamp, wire};
+use tidemark_env::Env;
+use tidemark_protocol::{Epoch, Invalid, Offset, Reason, Records, Refusal, wire};
 use tidemark_tree::{Forest, UnflushedBatch};
 use tokio::sync::Notify;
 
+use super::upload::{Upload, add_part, take_spilled};
 use super::{PrimaryPartition, State};
 use crate::constants::{
     DISK_SPILL_TIMEOUT, MAX_REPLAY_FLUSHES, MAX_WRITE_STALL, MEMORY_PRESSURE_FRACTION,
     MIN_DISK_SPILL, MIN_SPILL_BYTES, REPLAY_FLUSH_PART, UNFLUSHED_FAIR_SHARE, UPLOAD_TIMEOUT,
 };
 use crate::counters::Counters;
-use crate::refusals::{refusal, with_storage_timeout};
+use crate::refusals::with_storage_timeout;
 
 /// Signals that unflushed segments are running out of memory, for the parts that can free some.
 #[derive(Default)]
@@ -28,11 +31,12 @@ pub(crate) struct MemoryPressure {
 
 /// A checked `wire::Append`: a whole segment, or one part of a large one.
 pub(crate) struct CheckedAppend {
-    epoch: Epoch,
-    start: Offset,
-    end: Offset,
+    pub(super) epoch: Epoch,
+    pub(super) start: Offset,
+    pub(super) end: Offset,
     pub records: Records,
-    part: wire::Part,
+    pub(super) checksum: u32,
+    pub(super) part: wire::Part,
     flush: bool,
     flush_next: bool,
 }
@@ -52,28 +56,11 @@ impl CheckedAppend {
             start: Offset(append.start),
             end: Offset(append.end),
             records,
+            checksum: append.checksum,
             part: append.part.unwrap_or(wire::Part { upload: 0, index: 0, last: true }),
             flush: append.flush,
             flush_next: append.flush_next,
         })
-    }
-}
-
-/// The parts of one segment so far. Nothing reads them until the last has come.
-pub(super) struct Upload {
-    /// The upload's id, and the segment's epoch and offsets.
-    key: (u64, Epoch, Offset, Offset),
-    next_index: u32,
-    record_count: u64,
-    stream_time: Timestamp,
-    spilled: Vec<UnflushedBatch>,
-    in_memory: Vec<UnflushedBatch>,
-    pub expires: Instant,
-}
-
-impl Upload {
-    fn memory_bytes(&self) -> u64 {
-        self.in_memory.iter().map(UnflushedBatch::size_bytes).sum()
     }
 }
 
@@ -93,31 +80,56 @@ impl Ingest {
         primary: &PrimaryPartition,
         append: CheckedAppend,
     ) -> Result<wire::Progress, Refusal> {
-        if append.part.index == 0 && !(append.part.last && append.records.is_empty()) {
+        let wire::Part { index, last, .. } = append.part;
+        let resumes =
+            || primary.state().upload.as_ref().is_some_and(|it| it.is_resumed_by(&append));
+        if index == 0 && if last { !append.records.is_empty() } else { !resumes() } {
             self.admit(primary, &append).await?;
         }
-        let mut upload = {
+        let spill = {
             let mut state = state_for(primary, &append)?;
-            let upload = add_part(primary, &mut state, &append)?;
-            if append.part.last && append.part.index == 0 {
-                self.apply(primary, &mut state, upload, &append);
-                return Ok(primary.progress(&mut state));
+            let mut upload = add_part(primary, &mut state, &append)?;
+            if !(last && index == 0 || upload.is_repeating() || upload.spilling.is_some()) {
+                self.spill_if_due(primary, &mut upload, last)?;
             }
-            upload
+            let Some(spill) = upload.spilling.clone().filter(|_| !upload.is_repeating()) else {
+                return Ok(self.accept(primary, &mut state, upload, &append));
+            };
+            // The spill goes on if this request gives up, since the owner's next attempt needs it.
+            self.keep(primary, &mut state, upload, 2 * UPLOAD_TIMEOUT);
+            spill
         };
-        if self.should_spill(primary, &upload, append.part.last) {
-            self.spill(primary, &mut upload).await?;
-        }
+        with_storage_timeout(&self.env, UPLOAD_TIMEOUT, spill.map(|_| Ok(()))).await?;
         let mut state = state_for(primary, &append)?;
-        if append.part.last {
-            self.apply(primary, &mut state, upload, &append);
-        } else {
-            upload.expires = self.env.now() + UPLOAD_TIMEOUT;
-            // If the owner has started over meanwhile, its newer upload stays.
-            state.upload.get_or_insert(upload);
-            primary.flush_wanted.notify_one();
+        let upload = take_spilled(&mut state, &append)?;
+        Ok(self.accept(primary, &mut state, upload, &append))
+    }
+
+    /// Applies `upload` if `append` is its last part, or else keeps it for the next.
+    fn accept(
+        &self,
+        primary: &PrimaryPartition,
+        state: &mut State,
+        upload: Upload,
+        append: &CheckedAppend,
+    ) -> wire::Progress {
+        match append.part.last {
+            true => self.apply(primary, state, upload, append),
+            false => self.keep(primary, state, upload, UPLOAD_TIMEOUT),
         }
-        Ok(primary.progress(&mut state))
+        primary.progress(state)
+    }
+
+    fn keep(
+        &self,
+        primary: &PrimaryPartition,
+        state: &mut State,
+        mut upload: Upload,
+        time: Duration,
+    ) {
+        upload.expires = self.env.now() + time;
+        state.upload = Some(upload);
+        primary.flush_wanted.notify_one();
     }
 
     /// How much a partition may have in memory before it gets no more.
@@ -184,7 +196,7 @@ impl Ingest {
         if batches.is_empty() {
             return Ok(());
         }
-        let spill = Box::pin(primary.writer.spill(batches.clone()));
+        let spill = primary.writer.spill(batches.clone());
         // If it fails the batches stay in memory, and if a flush has taken them it was in vain.
         if let Ok(Ok(spilled)) = self.env.timeout(DISK_SPILL_TIMEOUT, spill).await
             && let mut state = primary.state()
@@ -210,14 +222,21 @@ impl Ingest {
         size_bytes > self.fair_share_bytes() || !is_whole && is_large()
     }
 
-    async fn spill(&self, primary: &PrimaryPartition, upload: &mut Upload) -> Result<(), Refusal> {
+    fn spill_if_due(
+        &self,
+        primary: &PrimaryPartition,
+        upload: &mut Upload,
+        is_whole: bool,
+    ) -> Result<(), Refusal> {
+        if !self.should_spill(primary, upload, is_whole) {
+            return Ok(());
+        }
         // Each spill leaves the description of a run, which nothing can evict.
         if !upload.spilled.is_empty() && !self.forest.can_cede_memory(0, false) {
             return Err(Refusal::new(Reason::Busy, "the node has no memory for this segment"));
         }
-        let spill = primary.writer.spill(std::mem::take(&mut upload.in_memory));
-        let spill = async { spill.await.map_err(refusal) };
-        upload.spilled.push(with_storage_timeout(&self.env, UPLOAD_TIMEOUT, spill).await?);
+        upload.spilling =
+            Some(primary.writer.spill(std::mem::take(&mut upload.in_memory)).shared());
         Ok(())
     }
 
@@ -240,7 +259,12 @@ impl Ingest {
         {
             state.stalled_until = self.env.now() + primary.writer.delay(size_bytes);
         }
-        if state.schedule.add(&self.env, size_bytes, upload.memory_bytes()) {
+        if state.schedule.add(
+            &self.env,
+            size_bytes,
+            upload.memory_bytes(),
+            !upload.spilled.is_empty(),
+        ) {
             primary.flush_wanted.notify_one();
         }
         if append.flush_next {
@@ -262,47 +286,4 @@ fn state_for<'a>(
     let state = primary.leased_state()?;
     state.offsets.check_segment(append.epoch, append.start)?;
     Ok(state)
-}
-
-/// Takes the upload out of `state`, or starts one, and adds `append` to it.
-fn add_part(
-    primary: &PrimaryPartition,
-    state: &mut State,
-    append: &CheckedAppend,
-) -> Result<Upload, Refusal> {
-    let (records, index) = (&append.records, append.part.index);
-    let key = (append.part.upload, append.epoch, append.start, append.end);
-    let mut upload = if index == 0 {
-        state.upload = None;
-        let (stream_time, expires) = (state.offsets.applied().stream_time, Instant::default());
-        Upload {
-            key,
-            next_index: 0,
-            record_count: 0,
-            stream_time,
-            spilled: vec![],
-            in_memory: vec![],
-            expires,
-        }
-    } else {
-        let earlier =
-            state.upload.take_if(|upload| (upload.key, upload.next_index) == (key, index));
-        earlier.ok_or_else(|| Refusal {
-            applied: append.start.0,
-            ..Refusal::new(
-                Reason::WrongOffset,
-                format!("the parts before part {index} are missing"),
-            )
-        })?
-    };
-    upload.next_index = index.saturating_add(1);
-    upload.record_count += records.len() as u64;
-    if upload.record_count > append.end.0 - append.start.0 {
-        return Err(Invalid::new("the segment holds more records than offsets").into());
-    }
-    if !records.is_empty() {
-        upload.in_memory.push(primary.writer.batch(records.clone(), upload.stream_time));
-        upload.stream_time = upload.stream_time.max(records.latest());
-    }
-    Ok(upload)
 }

@@ -1,7 +1,7 @@
 //! A partition for as long as this node is its primary, under one generation.
 //!
-//! `term` starts a `partition` and runs its loops. A segment comes in through `ingest`, is checked
-//! against the `offsets`, and goes to the tree through `flush` when the `flush_schedule` says so. Then
+//! `term` starts a `partition` and runs its loops. A segment comes in through `ingest`, perhaps as an
+//! `upload` of several parts, is checked against the `offsets`, and goes to the tree through `flush` when the `flush_schedule` says so. Then
 //! `followers` tells the standby, and the `tail_floor` rises. `open_and_drop` follows the
 //! `open_rules`. After a release, `handover` brings the next primary up to date.
 
@@ -16,6 +16,7 @@ mod open_rules;
 mod partition;
 mod tail_floor;
 mod term;
+mod upload;
 
 pub(crate) use self::ingest::{CheckedAppend, Ingest, MemoryPressure};
 pub(crate) use self::open_rules::CheckedOpen;

@@ -12,9 +12,9 @@ use tidemark_tree::{PartitionMeta, UnflushedBatch, Writer};
 use tokio::sync::Notify;
 
 use super::flush_schedule::FlushSchedule;
-use super::ingest::Upload;
 use super::offsets::Offsets;
 use super::tail_floor::Floor;
+use super::upload::Upload;
 use crate::Config;
 use crate::constants::MAX_WAIT;
 use crate::membership::Membership;

@@ -1,5 +1,7 @@
 //! The manifest: a checksummed protocol buffer that lists a partition's runs, offsets and epochs.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use bytes::Bytes;
 use prost::Message;
 use tidemark_protocol::{
@@ -44,6 +46,23 @@ pub struct Manifest {
     /// The last flush whose tombstones a compaction may have dropped, along with the rows they hid.
     pub purged: FlushId,
     pub hot_set: Option<HotSetInfo>,
+    /// Set by a flush. A compaction's would double the manifest, and it lets no log be trimmed.
+    pub undo: Option<Undo>,
+}
+
+/// What the manifest before this one said. See [`Manifest::undone`].
+#[derive(Message)]
+#[prost(skip_debug)]
+pub struct Undo {
+    #[prost(message, optional, tag = 1)]
+    meta: Option<StoredMeta>,
+    /// A file that this manifest names too has only its id.
+    #[prost(message, repeated, tag = 2)]
+    runs: Vec<RunInfo>,
+    #[prost(uint64, tag = 3)]
+    flush_id: u64,
+    #[prost(uint64, tag = 4)]
+    purged: u64,
 }
 
 #[derive(Message)]
@@ -107,6 +126,8 @@ struct StoredManifest {
     purged: u64,
     #[prost(message, repeated, tag = 11)]
     claims: Vec<Claim>,
+    #[prost(message, optional, tag = 12)]
+    undo: Option<Undo>,
 }
 
 #[derive(Message)]
@@ -145,7 +166,47 @@ impl Manifest {
     /// The files of its runs, and then the parts of its hot set.
     pub fn files(&self) -> impl Iterator<Item = &SstMeta> {
         let parts = self.hot_set.iter().flat_map(|hot_set| &hot_set.parts);
-        self.runs.iter().flat_map(|run| &run.files).chain(parts)
+        self.ssts().chain(parts)
+    }
+
+    /// The files of its runs.
+    pub fn ssts(&self) -> impl Iterator<Item = &SstMeta> {
+        self.runs.iter().flat_map(|run| &run.files)
+    }
+
+    /// With what it takes to get back to `base`, the manifest before it.
+    pub fn undoable_to(self, mut base: Self) -> Self {
+        let kept: BTreeSet<_> = self.ssts().map(SstMeta::id).collect();
+        let files = base.runs.iter_mut().flat_map(|run| &mut run.files);
+        for file in files.filter(|file| kept.contains(&file.id())) {
+            *file =
+                SstMeta { generation: file.generation, nonce: file.nonce, ..SstMeta::default() };
+        }
+        let (meta, flush_id) = (base.meta.map(StoredMeta::new), base.flush_id.0);
+        Self { undo: Some(Undo { meta, runs: base.runs, flush_id, purged: base.purged.0 }), ..self }
+    }
+
+    /// The manifest before it, with no hot set. `None` if it does not say, or that is malformed. It tells only once.
+    pub fn undone(&mut self) -> Option<Self> {
+        let Undo { meta, mut runs, flush_id, purged } = self.undo.take()?;
+        let kept: BTreeMap<_, _> = self.ssts().map(|file| (file.id(), file)).collect();
+        for file in runs.iter_mut().flat_map(|run| &mut run.files) {
+            if let Some(&whole) = kept.get(&file.id()) {
+                *file = whole.clone();
+            }
+        }
+        check(&runs).ok()?;
+        Some(Self {
+            generation: self.generation,
+            version: self.version.checked_sub(1)?,
+            lineage: self.lineage.clone(),
+            meta: meta.map(StoredMeta::parse).transpose().ok()?,
+            runs,
+            flush_id: FlushId(flush_id),
+            purged: FlushId(purged),
+            hot_set: None,
+            undo: None,
+        })
     }
 
     pub fn check(&self) -> Result<(), Problem> {
@@ -166,6 +227,7 @@ impl Manifest {
             purged: self.purged.0,
             hot_set: self.hot_set,
             claims: self.lineage.into_claims(),
+            undo: self.undo,
         };
         encode_with_checksum(&stored, MANIFEST_SEED)
     }
@@ -189,6 +251,7 @@ impl Manifest {
             flush_id: FlushId(stored.flush_id),
             purged: FlushId(stored.purged),
             hot_set: stored.hot_set,
+            undo: stored.undo,
         })
     }
 }

@@ -10,10 +10,10 @@ use tidemark_protocol::Generation;
 const MAX_CLAIMS: usize = 8;
 
 /// The last claims that led to a manifest, oldest first.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Lineage(Vec<Claim>);
 
-#[derive(Clone, Copy, prost::Message)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, prost::Message)]
 pub struct Claim {
     /// Random.
     #[prost(fixed64, tag = 1)]
@@ -48,6 +48,13 @@ impl Lineage {
             Some(next) => other_version < next.first_version,
             None => other_version <= version,
         })
+    }
+
+    /// Whether one of its claims replaced the very manifest that the one of lineage `other` at
+    /// `other_version` was to replace.
+    pub fn has_overtaken(&self, other: &Self, other_version: u64) -> bool {
+        let has = |version| self.contains(u64::MAX, other, version);
+        other_version.checked_sub(1).is_some_and(has) && !has(other_version)
     }
 }
 

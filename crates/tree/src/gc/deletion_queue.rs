@@ -10,7 +10,7 @@ use tokio::sync::{Notify, mpsc};
 
 use crate::constants::{
     DELETE_BACKOFF, DELETE_BATCH_FILES, DELETE_LINGER_PART, DELETE_MANIFESTS_AT_ONCE,
-    DELETE_RETRY_BATCHES, DELETE_WARNING_INTERVAL, DELETION_QUEUE_FILES,
+    DELETE_RETRY_BATCHES, DELETE_WARNING_INTERVAL, DELETION_QUEUE_FILES, SLOW_DELETE,
 };
 use crate::error::Error;
 use crate::format::{Manifest, Paths, partition_of};
@@ -111,14 +111,23 @@ async fn retry_loop(queue: Arc<DeletionQueue>, resources: Weak<Resources>) {
     loop {
         queue.added.notified().await;
         let mut backoff = Backoff::new(DELETE_BACKOFF[0], DELETE_BACKOFF[1]);
-        let mut warned_at = None;
+        let (mut warned_at, mut most_files) = (None, DELETE_BATCH_FILES);
         while queue.retries.lock().since.is_some() {
             backoff.wait(env).await;
             let paths = Vec::from_iter(queue.retries.lock().paths.iter().cloned());
-            for batch in paths
-                .chunks(paths.len().div_ceil(DELETE_RETRY_BATCHES).clamp(1, DELETE_BATCH_FILES))
-            {
-                let Err((failed, error)) = delete(&resources, batch).await else {
+            let (mut rest, batch_files) = (&paths[..], paths.len().div_ceil(DELETE_RETRY_BATCHES));
+            while !rest.is_empty() {
+                let (batch, later) = rest.split_at(rest.len().min(batch_files).min(most_files));
+                let began = env.now();
+                rest = later;
+                let deleted = delete(&resources, batch).await;
+                // Without bulk deletes each file takes its time, and a large batch always times out.
+                most_files = match (env.now() - began < SLOW_DELETE, &deleted) {
+                    (true, _) => (2 * most_files).min(DELETE_BATCH_FILES),
+                    (false, Ok(())) => most_files,
+                    (false, Err(_)) => batch.len().div_ceil(2),
+                };
+                let Err((failed, error)) = deleted else {
                     queue.remove_retries(batch);
                     continue;
                 };

@@ -8,9 +8,9 @@ use tidemark_env::{Instant, Spawned};
 
 use crate::constants::{LATE_PUT_WINDOW, MAX_ORPHAN_SCAN_INTERVAL, MIN_ORPHAN_SCAN_INTERVAL};
 use crate::format::SstId;
-use crate::manifest::{ManifestWriter, list_files};
+use crate::manifest::{ManifestWriter, list_files, unlisted};
 use crate::resources::Resources;
-use crate::version::{HotSet, Version};
+use crate::version::Version;
 
 /// An old primary may wake and upload at any time, though that gets less likely. So scans repeat at
 /// doubling intervals: for [`LATE_PUT_WINDOW`] after a claim, and then while the tree is written.
@@ -81,9 +81,10 @@ async fn scan_after_claim(manifest: Arc<ManifestWriter>, mut interval: Duration)
 pub async fn scan_for_orphans(manifest: &ManifestWriter) -> bool {
     let (io, mut is_done) = (&manifest.io, false);
     // Taken before the listing, so that all of them had been uploaded by then.
-    let hot_set = manifest.version().hot_set.as_ref().map(HotSet::to_info).unwrap_or_default();
+    let before = manifest.version().to_manifest();
     if let Ok(listed) = io.retry_until_available(|| list_files(&io.resources, &io.paths)).await {
-        let mut hot_parts = hot_set.parts.iter().map(|part| part.id());
+        manifest.missing.add(unlisted(before.ssts(), &listed)).await;
+        let mut hot_parts = before.hot_set.iter().flat_map(|it| &it.parts).map(|part| part.id());
         if let Some(missing) = hot_parts.find(|id| !listed.contains(id)) {
             io.stats.lost_hot_part.send_replace(Some(missing));
         }

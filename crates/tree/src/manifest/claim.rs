@@ -5,9 +5,12 @@ use tidemark_protocol::{Epoch, Generation, Incarnation};
 use tidemark_storage::{Error as StorageError, Object, Swap};
 
 use super::fence_writer::FenceWriter;
+use super::fetch::list_files;
+use super::missing_files::{MissingFiles, unlisted};
 use super::version_set::VersionSet;
 use crate::error::Error;
 use crate::format::{FlushId, Manifest, PartitionMeta};
+use crate::sst::PartitionIo;
 use crate::version::Version;
 
 type MayClaim<'a> = &'a (dyn Fn() -> bool + Sync);
@@ -18,6 +21,7 @@ pub struct Claimed {
     /// `None` for a new partition, whose first manifest is written by its first commit.
     pub(super) object: Option<Object>,
     pub(super) fence: FenceWriter,
+    pub(super) missing: MissingFiles,
 }
 
 /// Before the compare-and-swap it awaits `warm`, with the manifest that it has found.
@@ -34,7 +38,12 @@ pub async fn claim<F: Future<Output = ()>>(
             return Err(Error::Superseded);
         }
         let blank = Version::load(io, claimed(versions, Manifest::default(), &fence, 0));
-        return Ok(Claimed { version: blank, object: None, fence });
+        return Ok(Claimed {
+            version: blank,
+            object: None,
+            fence,
+            missing: MissingFiles::default(),
+        });
     }
     // Keeps its SSTs open, with what is loaded for them, until the claim has them.
     let last = found.as_ref().map(|found| io.paths.parse_manifest(&found.bytes)).transpose()?;
@@ -102,6 +111,33 @@ fn claimed(versions: &VersionSet, old: Manifest, fence: &FenceWriter, version: u
     }
 }
 
+/// The manifest to claim, which is usually the one that was `found`, and the SSTs that it lacks.
+///
+/// A restored manifest has its old ETag again, so a write that had lost to a claim can still land on
+/// it. That write's own files have been deleted as orphans, and no backup has them. So it is undone.
+async fn check_files(
+    io: &PartitionIo,
+    mut found: Manifest,
+    fence: &FenceWriter,
+) -> Result<(Manifest, MissingFiles), Error> {
+    if found.runs.is_empty() {
+        return Ok((found, MissingFiles::default()));
+    }
+    let listed = list_files(&io.resources, &io.paths).await?;
+    let missing = unlisted(found.ssts(), &listed);
+    if !missing.is_empty()
+        && fence.stored.lineage.has_overtaken(&found.lineage, found.version)
+        && let Some(restored) = found.undone()
+        && let still_missing = unlisted(restored.ssts(), &listed)
+        && !missing.is_subset(&still_missing)
+    {
+        let partition = &io.paths.partition;
+        tracing::warn!(%partition, "undoing a late write that has landed on a restored manifest");
+        return Ok((restored, MissingFiles::new(still_missing)));
+    }
+    Ok((found, MissingFiles::new(missing)))
+}
+
 /// Claims the manifest that `read` makes of the stored object, until a compare-and-swap wins.
 ///
 /// One whose outcome is unknown is not retried. Should it land later, it is a claim that nobody
@@ -115,7 +151,7 @@ async fn take_over(
 ) -> Result<Claimed, Error> {
     let (io, resources) = (&versions.io, &versions.io.resources);
     loop {
-        let old = read(found.as_ref())?;
+        let (old, missing) = check_files(io, read(found.as_ref())?, &fence).await?;
         let number = old.version.saturating_add(1);
         let version = Version::load(io, claimed(versions, old, &fence, number));
         // A file that is open already keeps its bounds, whatever a forged manifest says of it.
@@ -134,7 +170,7 @@ async fn take_over(
                     fence.save(&version).await?;
                 }
                 let object = Some(Object { bytes, tag });
-                return Ok(Claimed { version, object, fence });
+                return Ok(Claimed { version, object, fence, missing });
             }
             Swap::Lost(other) => found = other,
         }

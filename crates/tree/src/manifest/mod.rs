@@ -6,6 +6,7 @@
 mod claim;
 mod fence_writer;
 mod fetch;
+mod missing_files;
 mod pending_files;
 mod update_feed;
 mod version_set;
@@ -13,6 +14,7 @@ mod writer;
 
 pub(crate) use self::claim::{Claimed, claim, drop_corrupt};
 pub(crate) use self::fetch::{list_files, read_manifest};
+pub(crate) use self::missing_files::unlisted;
 pub use self::update_feed::ManifestUpdate;
 pub(crate) use self::update_feed::Upcoming;
 pub(crate) use self::version_set::{VersionSet, VersionSets};

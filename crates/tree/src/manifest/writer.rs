@@ -17,10 +17,12 @@ use tokio::sync::watch;
 use super::claim::Claimed;
 use super::fence_writer::FenceWriter;
 use super::fetch::read_manifest_with_retries;
+use super::missing_files::MissingFiles;
 use super::pending_files::PendingFiles;
 use super::update_feed::UpdateFeed;
 use super::version_set::VersionSet;
 use crate::error::Error;
+use crate::format::Manifest;
 use crate::row_cache::SuperVersion;
 use crate::sst::PartitionIo;
 use crate::version::Version;
@@ -37,6 +39,7 @@ pub struct ManifestWriter {
     etag: tokio::sync::Mutex<EtagState>,
     /// Locked after `etag`.
     fence: tokio::sync::Mutex<FenceWriter>,
+    pub missing: MissingFiles,
     pub updates: Arc<UpdateFeed>,
     superseded: watch::Sender<bool>,
     on_commit: OnCommit,
@@ -55,7 +58,7 @@ enum EtagState {
 impl ManifestWriter {
     /// `on_commit` is called after each commit, before the next commit can start.
     pub fn new(versions: &Arc<VersionSet>, claimed: Claimed, on_commit: OnCommit) -> Arc<Self> {
-        let Claimed { version, object, fence } = claimed;
+        let Claimed { version, object, fence, missing } = claimed;
         let etag = object.as_ref().map_or(EtagState::Empty, |it| EtagState::Ours(it.tag.clone()));
         let current = SuperVersion::new(version.clone(), versions.rows());
         let writer = Arc::new(Self {
@@ -65,6 +68,7 @@ impl ManifestWriter {
             current: Arc::new(current).into(),
             etag: etag.into(),
             fence: fence.into(),
+            missing,
             updates: UpdateFeed::new(versions.io.clone()),
             superseded: watch::Sender::default(),
             on_commit,
@@ -102,12 +106,17 @@ impl ManifestWriter {
         };
         let base = self.version();
         let Some(next) = change(&base) else { return Ok(()) };
-        let bytes = next.to_manifest().encode(&io.paths.partition, io.resources.env.random());
+        let (added, mut manifest) = (next.files_not_in(&base), next.to_manifest());
+        let offset = |version: &Version| version.meta.as_ref().map(|meta| meta.offset);
+        if !added.is_empty() && offset(&next) != offset(&base) {
+            manifest = manifest.undoable_to(base.to_manifest());
+        }
+        let bytes = manifest.encode(&io.paths.partition, io.resources.env.random());
         *etag = EtagState::InDoubt;
         let pending = PendingFiles::new(&base, &next);
         // A generation is in the fence before it publishes a file, so no restore brings it back. Only a
         // claim's first flush waits for that.
-        if !next.files_not_in(&base).is_empty() {
+        if !added.is_empty() {
             let mut fence = self.fence.lock().await;
             if fence.stored.generation < self.generation {
                 fence.save(&next).await?;
@@ -149,11 +158,29 @@ impl ManifestWriter {
         }
     }
 
-    /// Turns `Corrupt` into `Superseded` if there is a later primary, which may have deleted the file.
+    /// Fails if a claim or an orphan scan has found an SST missing, and it still is.
+    pub async fn check_files(&self) -> Result<(), Error> {
+        if !self.missing.has_any() {
+            return Ok(());
+        }
+        // Boxed, to keep this rare path out of the future of every segment.
+        let check = async {
+            let Err(error) = self.missing.check(&self.version()).await else { return Ok(()) };
+            Err(self.explain(error).await)
+        };
+        Box::pin(check).await
+    }
+
+    /// Turns `Corrupt` into `Superseded` if a later primary or a restore has replaced its manifest.
+    /// The file may have been deleted for that reason.
     pub async fn explain(&self, error: Error) -> Error {
         let Error::Corrupt { .. } = error else { return error };
-        let found = read_manifest_with_retries(&self.io).await;
-        if found.is_some_and(|found| found.generation > self.generation) {
+        let own = self.version();
+        let is_replaced = |found: Manifest| {
+            found.generation > self.generation
+                || !found.lineage.contains(found.version, &own.lineage, own.number)
+        };
+        if read_manifest_with_retries(&self.io).await.is_some_and(is_replaced) {
             return self.give_up();
         }
         error

@@ -64,6 +64,8 @@ pub struct BufferLimits {
     pub verifications: BufferLimit,
     /// Hot sets, the SSTs that bring them up to date, and prefills.
     pub row_cache_loads: BufferLimit,
+    /// Flushed records, while they are sorted and applied to the row cache.
+    pub row_cache_updates: BufferLimit,
     /// They rank with flushes, since a successor needs them most when memory is short.
     pub hot_set_uploads: BufferLimit,
 }
@@ -79,6 +81,7 @@ impl BufferLimits {
             reloads: limit(Class::Background),
             verifications: limit(Class::Background),
             row_cache_loads: limit(Class::Read),
+            row_cache_updates: limit(Class::CacheUpdate),
             hot_set_uploads: limit(Class::Flush),
         }
     }

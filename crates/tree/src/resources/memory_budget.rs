@@ -48,6 +48,8 @@ pub enum Class {
     Read,
     /// Frees more than it takes.
     Flush,
+    /// Sorts a flush's records for the row cache. It waits for no request, so it must not wait for those that do.
+    CacheUpdate,
     /// Compactions and warming.
     Background,
 }
@@ -87,7 +89,7 @@ pub struct MemoryBudget {
     evictable_bytes: AtomicU64,
     used_bytes: [AtomicU64; 6],
     /// For each [`Class`].
-    granted_bytes: Mutex<[u64; 4]>,
+    granted_bytes: Mutex<[u64; 5]>,
     cache_bytes: AtomicU64,
     resizing: Mutex<()>,
     serials: AtomicU64,
@@ -158,7 +160,9 @@ impl MemoryBudget {
         let mut granted_bytes = self.granted_bytes.lock();
         let (held, reserve_bytes) = (held_bytes.load(Relaxed), self.ledger.reserve_bytes());
         let (share_bytes, leave_bytes) = match class {
-            Class::Loan | Class::Read | Class::Flush => (u64::MAX, reserve_bytes / 2),
+            Class::Loan | Class::Read | Class::Flush | Class::CacheUpdate => {
+                (u64::MAX, reserve_bytes / 2)
+            }
             // Or fast writers would keep all but one compaction waiting, and stall behind that.
             Class::Background if held == 0 => (u64::MAX, reserve_bytes / 2),
             Class::Background => (BUFFERS_FAIR_SHARE.limit(self.spare_bytes()), reserve_bytes),
@@ -392,11 +396,6 @@ pub struct Charge {
 }
 
 impl Charge {
-    /// Another charge for the same purpose.
-    pub fn more(&self, bytes: u64) -> Self {
-        self.memory.charge(self.purpose, bytes)
-    }
-
     fn release(&mut self) {
         let bytes = std::mem::take(&mut self.bytes);
         self.memory.ledger.give_back(bytes);

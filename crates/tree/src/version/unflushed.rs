@@ -38,10 +38,13 @@ impl UnflushedBatch {
         }
     }
 
-    /// How much of that is in memory.
+    /// What those of its records that are in memory count for there.
     pub fn memory_bytes(&self) -> u64 {
-        let in_memory = self.nearest().iter().filter(|it| matches!(*it.0, Contents::InMemory(_)));
-        in_memory.map(Self::size_bytes).sum()
+        let charged = |batch: &Self| match &*batch.0 {
+            Contents::InMemory(batch) => MemoryBatch::most_bytes(&batch.records),
+            Contents::Spilled { .. } => 0,
+        };
+        self.nearest().iter().map(charged).sum()
     }
 
     /// If it has been written to runs, the same without the records that it was written from.
@@ -79,8 +82,9 @@ impl PartialEq for UnflushedBatch {
 pub(crate) struct MemoryBatch {
     records: Records,
     before: Timestamp,
-    charge: Charge,
-    sorted: OnceLock<(Box<[RecordRef]>, Charge)>,
+    /// For [`MemoryBatch::most_bytes`].
+    _charge: Charge,
+    sorted: OnceLock<Box<[RecordRef]>>,
 }
 
 /// A key's last record.
@@ -92,7 +96,13 @@ pub(crate) struct RecordRef {
 
 impl MemoryBatch {
     pub fn new(records: Records, before: Timestamp, charge: Charge) -> Self {
-        Self { records, before, charge, sorted: OnceLock::new() }
+        Self { records, before, _charge: charge, sorted: OnceLock::new() }
+    }
+
+    /// The memory of a batch of `records` once it has been sorted. Nothing can refuse that by then.
+    pub fn most_bytes(records: &Records) -> u64 {
+        let sorted_bytes = records.len() * size_of::<RecordRef>();
+        (size_of::<Contents>() + records.bytes().len() + sorted_bytes) as u64
     }
 
     /// What its keys and values are slices of.
@@ -132,11 +142,9 @@ impl MemoryBatch {
                 position: positions[index],
                 written: entries[index].written,
             };
-            let sorted_refs: Box<[RecordRef]> = latest_by_key(&entries).map(record_ref).collect();
-            let charge = self.charge.more(size_of_val(&*sorted_refs) as u64);
-            (sorted_refs, charge)
+            latest_by_key(&entries).map(record_ref).collect()
         };
-        &self.sorted.get_or_init(sort).0
+        self.sorted.get_or_init(sort)
     }
 
     /// How many of its keys are lower.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_storage::Bucket;
-use tidemark_tree::{Config, Writer};
+use tidemark_tree::{Config, PartitionMeta, Writer};
 
 use crate::world::{LATENCY, World, put};
 
@@ -60,4 +60,19 @@ async fn an_idle_primary_finds_a_dead_primarys_upload_that_lands_after_its_first
     world.write(&path, bytes).await;
     world.settle().await;
     assert_eq!(world.files().await.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backlog_of_deletes_drains_although_each_file_takes_its_time() {
+    let world = World::new(1);
+    let node =
+        world.node(&Config { file_bytes: 1 << 10, block_bytes: 256, ..Config::default() }, None);
+    let writer = node.claim().await;
+    put(&writer, 0..3000).await.unwrap();
+    assert!(world.files().await.len() > 200);
+    node.link.state.lock().delete_time = Duration::from_millis(200);
+    let meta = writer.view().unwrap().meta().clone();
+    writer.publish(Vec::new(), PartitionMeta { dropped: true, ..meta }).await.unwrap();
+    world.env.sleep(Duration::from_secs(600)).await;
+    assert_eq!(world.files().await.len(), 0);
 }

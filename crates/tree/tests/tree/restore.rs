@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_protocol::{Direction, Epoch, KeyRange, LogEpoch, Prefix, Settings, Timestamp};
+use tidemark_protocol::{
+    Direction, Epoch, KeyRange, LogEpoch, Offset, Prefix, Settings, Timestamp,
+};
 use tidemark_storage::Bucket;
 use tidemark_tree::{Config, Error, PartitionMeta, View, Writer};
 
-use crate::world::{MANIFEST, Node, World, all_rows, head, put, records};
+use crate::world::{MANIFEST, Node, World, all_rows, head, numbered, put, records};
 
 const FENCE: &str = "fences/job/store/1";
 
@@ -165,4 +167,105 @@ async fn a_generation_that_has_published_a_file_does_not_come_again() {
     let has_published = node(&world).refresh().await.runs() > 1;
     world.write(MANIFEST, saved).await;
     assert!(!has_published || node(&world).claim().await.generation() > old.generation());
+}
+
+fn at(offset: u64) -> PartitionMeta {
+    PartitionMeta { offset: Offset(offset), ..head(Settings::default()) }
+}
+
+/// Row `n` is at offset `n`.
+async fn flush(writer: &Writer, offset: u64) -> Result<(), Error> {
+    let rows = writer.view().map_or(0, |view| view.meta().offset.0)..offset;
+    writer.publish(vec![writer.batch(numbered(rows), Timestamp::ZERO)], at(offset)).await
+}
+
+/// The manifest and its files.
+async fn back_up(world: &World, writer: &Writer) -> Vec<(String, Bytes)> {
+    let (view, mut backup) = (writer.view().unwrap(), Vec::new());
+    for path in view.files().chain([MANIFEST]) {
+        backup.push((path.to_owned(), world.read(path).await));
+    }
+    backup
+}
+
+async fn put_back(world: &World, backup: &[(String, Bytes)]) {
+    for (path, bytes) in backup {
+        world.write(path, bytes.clone()).await;
+    }
+}
+
+/// With 8 runs, the late flush has merged some of the backup's.
+#[tokio::test(start_paused = true)]
+async fn a_write_that_lands_on_a_restored_manifest_is_undone_if_its_files_are_gone() {
+    for runs in [1, 8] {
+        let world = World::new(1);
+        let dying = world.node(&Config::default(), None).claim().await;
+        for offset in 1..=runs {
+            flush(&dying, offset).await.unwrap();
+        }
+        let backup = back_up(&world, &dying).await;
+        flush(&dying, 20).await.unwrap();
+        let late = world.read(MANIFEST).await;
+        drop(dying);
+        // As if that write were still on its way. The next primary deletes its file as an orphan.
+        put_back(&world, &backup).await;
+        let node = world.node(&Config::default(), None);
+        let next = node.claim().await;
+        flush(&next, 30).await.unwrap();
+        world.settle().await;
+        drop(next);
+
+        put_back(&world, &backup).await;
+        world.write(MANIFEST, late).await;
+        node.refresh().await;
+        let writer = node.claim().await;
+        assert_eq!(writer.view().unwrap().meta().offset, Offset(runs));
+        flush(&writer, 40).await.unwrap();
+        world.settle().await;
+        for view in [writer.view().unwrap(), world.node(&Config::default(), None).refresh().await] {
+            assert_eq!(all_rows(&view).await.map(|rows| rows.len()), Ok(40));
+        }
+    }
+}
+
+/// The file is lost before the claim, or just after it, as to a delete that was on its way.
+#[tokio::test(start_paused = true)]
+async fn the_durable_offset_stands_still_while_a_file_is_missing() {
+    for is_lost_before in [true, false] {
+        let world = World::new(1);
+        let old = node(&world).claim().await;
+        flush(&old, 1).await.unwrap();
+        flush(&old, 2).await.unwrap();
+        let backup = back_up(&world, &old).await;
+        let (newest, mut writer) = (backup[0].0.clone(), node(&world).claim().await);
+        world.cloud.delete(std::slice::from_ref(&newest)).await.unwrap();
+        if is_lost_before {
+            world.write(MANIFEST, backup[2].1.clone()).await;
+            writer = node(&world).claim().await;
+        } else {
+            world.settle().await;
+        }
+        let error = flush(&writer, 3).await.unwrap_err();
+        assert!(matches!(error, Error::Corrupt { object, .. } if object == newest));
+
+        let writer = node(&world).claim().await;
+        assert_eq!(writer.view().unwrap().meta().offset, Offset(2));
+        put_back(&world, &backup[..1]).await;
+        world.env.sleep(Duration::from_secs(1)).await;
+        flush(&writer, 3).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_primary_that_has_yet_to_meet_a_restore_reports_no_file_of_its_own_as_missing() {
+    let world = World::new(1);
+    let old = node(&world).claim().await;
+    flush(&old, 1).await.unwrap();
+    let backup = back_up(&world, &old).await;
+    flush(&old, 2).await.unwrap();
+    let writer = node(&world).claim().await;
+    put_back(&world, &backup).await;
+    world.cloud.delete(&[old.view().unwrap().files().next().unwrap().into()]).await.unwrap();
+    world.settle().await;
+    assert_eq!(writer.check_files().await, Err(Error::Superseded));
 }

@@ -112,6 +112,8 @@ pub struct LinkState {
     pub hanging: u64,
     /// Objects that cannot be written or deleted.
     pub locked: BTreeSet<String>,
+    /// How long a delete takes for each of its files, as where there are no bulk deletes.
+    pub delete_time: Duration,
 }
 
 impl Link {
@@ -159,6 +161,10 @@ impl Bucket for Link {
 
     async fn delete(&self, paths: &[String]) -> Result<(), Error> {
         self.send().await?;
+        let time = self.state.lock().delete_time * paths.len() as u32;
+        if !time.is_zero() {
+            self.env.sleep(time).await;
+        }
         let locked = self.state.lock().locked.clone();
         let (refused, allowed): (Vec<_>, Vec<_>) =
             paths.iter().cloned().partition(|path| locked.contains(path));

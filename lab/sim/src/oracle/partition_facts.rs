@@ -2,9 +2,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::{Mutex, MutexGuard};
 use tidemark_protocol::{Epoch, Incarnation, LogEpoch, Offset};
-use tidemark_storage::Object;
 
 use crate::machine::Process;
+use crate::manifest_restore::Backup;
 use crate::oracle::manifests::Manifest;
 use crate::oracle::restores::Restores;
 use crate::oracle::rpc_checker::NodeCalls;
@@ -32,8 +32,13 @@ pub(crate) struct PartitionFacts {
     /// The manifest in the bucket was restored from a backup.
     pub(super) is_restored: bool,
     pub(super) restores: Restores,
-    /// The files that nodes have deleted, as a bucket with versions keeps them.
-    pub(super) deleted: BTreeMap<String, Object>,
+    /// The last one that was restored.
+    pub(crate) backup: Option<Backup>,
+    /// How many have been taken, and are yet to be restored.
+    pub(crate) waiting_backups: usize,
+    /// The files that a late write has named, that are gone, and that no backup has. Each with whether it
+    /// was gone when that write landed, so that every later claim can know.
+    pub(super) lost: BTreeMap<String, bool>,
     /// Whether the operator has asked to drop it.
     pub(crate) dropped: bool,
     /// The highest incarnation that a node has been asked to drop.
@@ -54,6 +59,24 @@ impl PartitionFacts {
     pub(crate) fn restore(&mut self, saved: Manifest) {
         self.restores.note(self.manifest.as_ref(), &saved, self.highest_epoch);
         (self.manifest, self.is_restored) = (Some(saved), true);
+    }
+
+    /// A part of a hot set may be reported too, but no row depends on it.
+    pub(super) fn lose(&mut self, file: &str, named_by: &Manifest, is_at_landing: bool) {
+        if named_by.ssts().any(|sst| sst == file) {
+            self.lost.insert(file.to_owned(), is_at_landing);
+        }
+        self.corrupt.push(file.to_owned());
+    }
+
+    pub(crate) fn names_lost_file(&self) -> bool {
+        self.manifest.iter().flat_map(Manifest::paths).any(|path| self.lost.contains_key(path))
+    }
+
+    /// Whether the log may be trimmed up to the durable offset. Not while a backup needs it, nor to an
+    /// offset that no open is answered with.
+    pub(crate) fn log_may_forget(&self) -> bool {
+        self.waiting_backups == 0 && !self.names_lost_file()
     }
 
     /// Whether a drop or a restore may have ended its owner.

@@ -1,0 +1,139 @@
+//! The parts of one segment so far. Nothing reads them until the last has come.
+//!
+//! An owner starts over with the first part if one takes too long, as a spill over a slow link does.
+//! The parts that have come are then kept, so that each attempt gets further than the last.
+
+use futures::future::Shared;
+use tidemark_env::{Instant, Spawned};
+use tidemark_protocol::{Epoch, Invalid, Offset, Reason, Refusal, Timestamp};
+use tidemark_tree::{Error, UnflushedBatch};
+
+use super::ingest::CheckedAppend;
+use super::{PrimaryPartition, State};
+use crate::refusals::refusal;
+
+/// The 64-bit prime of FNV.
+const DIGEST_FACTOR: u64 = 0x100_0000_01b3;
+
+pub(super) struct Upload {
+    /// The id of the owner's latest attempt.
+    id: u64,
+    segment: (Epoch, Offset, Offset),
+    first_checksum: u32,
+    /// The parts that it has, and those that the latest attempt has sent.
+    held: Parts,
+    sent: Parts,
+    pub record_count: u64,
+    pub stream_time: Timestamp,
+    /// Its records are in these three, oldest first.
+    pub spilled: Vec<UnflushedBatch>,
+    pub spilling: Option<Shared<Spawned<Result<UnflushedBatch, Error>>>>,
+    pub in_memory: Vec<UnflushedBatch>,
+    pub expires: Instant,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Parts {
+    count: u32,
+    /// Of their checksums.
+    digest: u64,
+}
+
+impl Upload {
+    fn new(first: &CheckedAppend, stream_time: Timestamp) -> Self {
+        Self {
+            id: first.part.upload,
+            segment: segment_of(first),
+            first_checksum: first.checksum,
+            held: Parts::default(),
+            sent: Parts::default(),
+            record_count: 0,
+            stream_time,
+            spilled: Vec::new(),
+            spilling: None,
+            in_memory: Vec::new(),
+            expires: Instant::default(),
+        }
+    }
+
+    pub fn memory_bytes(&self) -> u64 {
+        self.in_memory.iter().map(UnflushedBatch::memory_bytes).sum()
+    }
+
+    /// Whether `first` begins another attempt at the same parts, and there is a spill to be saved.
+    pub fn is_resumed_by(&self, first: &CheckedAppend) -> bool {
+        (self.segment, self.first_checksum) == (segment_of(first), first.checksum)
+            && !first.part.last
+            && (self.spilling.is_some() || !self.spilled.is_empty())
+    }
+
+    /// Whether the latest attempt has yet to come as far as an earlier one.
+    pub fn is_repeating(&self) -> bool {
+        self.sent.count < self.held.count
+    }
+
+    /// Whether the attempt of `append` is the latest, and has sent `count` parts.
+    fn is_at(&self, append: &CheckedAppend, count: u32) -> bool {
+        (self.id, self.segment, self.sent.count) == (append.part.upload, segment_of(append), count)
+    }
+}
+
+fn segment_of(append: &CheckedAppend) -> (Epoch, Offset, Offset) {
+    (append.epoch, append.start, append.end)
+}
+
+/// Makes the owner start over.
+fn parts_are_missing(append: &CheckedAppend) -> Refusal {
+    let message = format!("the parts before part {} are missing", append.part.index);
+    Refusal { applied: append.start.0, ..Refusal::new(Reason::WrongOffset, message) }
+}
+
+/// Takes the upload out of `state`, or starts one, and adds `append` to it unless it has that already.
+pub(super) fn add_part(
+    primary: &PrimaryPartition,
+    state: &mut State,
+    append: &CheckedAppend,
+) -> Result<Upload, Refusal> {
+    let (records, index) = (&append.records, append.part.index);
+    let mut upload = if index == 0 {
+        match state.upload.take().filter(|earlier| earlier.is_resumed_by(append)) {
+            Some(earlier) => Upload { id: append.part.upload, sent: Parts::default(), ..earlier },
+            None => Upload::new(append, state.offsets.applied().stream_time),
+        }
+    } else {
+        let is_next = |upload: &mut Upload| {
+            upload.is_at(append, index) && (upload.is_repeating() || upload.spilling.is_none())
+        };
+        state.upload.take_if(is_next).ok_or_else(|| parts_are_missing(append))?
+    };
+    let is_repeated = upload.is_repeating();
+    let digest = (upload.sent.digest ^ u64::from(append.checksum)).wrapping_mul(DIGEST_FACTOR);
+    upload.sent = Parts { count: index.saturating_add(1), digest };
+    if is_repeated {
+        let may_be_same = upload.sent == upload.held || upload.is_repeating() && !append.part.last;
+        return if may_be_same { Ok(upload) } else { Err(parts_are_missing(append)) };
+    }
+    upload.held = upload.sent;
+    upload.record_count += records.len() as u64;
+    if upload.record_count > append.end.0 - append.start.0 {
+        return Err(Invalid::new("the segment holds more records than offsets").into());
+    }
+    upload.in_memory.extend(primary.writer.batches(records, upload.stream_time));
+    upload.stream_time = upload.stream_time.max(records.latest());
+    Ok(upload)
+}
+
+/// Takes the upload out of `state`, once the spill that `append` has waited for has ended. If the owner
+/// has started over meanwhile, it stays for that attempt.
+pub(super) fn take_spilled(state: &mut State, append: &CheckedAppend) -> Result<Upload, Refusal> {
+    let spilled = |upload: &Upload| upload.spilling.as_ref()?.peek().cloned();
+    let is_own = |upload: &mut Upload| {
+        upload.is_at(append, append.part.index.saturating_add(1))
+            && !upload.is_repeating()
+            && spilled(upload).is_some()
+    };
+    let mut upload = state.upload.take_if(is_own).ok_or_else(|| parts_are_missing(append))?;
+    upload.spilled.extend(spilled(&upload).transpose().map_err(refusal)?);
+    upload.spilling = None;
+    Ok(upload)
+}

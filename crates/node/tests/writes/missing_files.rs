@@ -1,0 +1,37 @@
+//! A partition whose manifest names a file that storage does not have.
+
+use tidemark_protocol::Reason;
+use tidemark_protocol::wire::{self, request};
+
+use crate::{Rig, partition, segment};
+
+#[tokio::test(start_paused = true)]
+async fn opens_and_segments_are_refused_until_a_missing_file_is_put_back_or_the_store_is_dropped() {
+    for is_put_back in [true, false] {
+        let rig = Rig::new().await;
+        rig.open(1, 0).await;
+        rig.append(segment(1, 0, 1, &["a"], 1)).await;
+        rig.open(2, 1).await;
+        let path = rig.storage.list("files").await.unwrap().remove(0).path;
+        let bytes = rig.storage.get(&path).await.unwrap().bytes;
+        rig.storage.delete(std::slice::from_ref(&path)).await.unwrap();
+        let rig = rig.crash().await;
+
+        let opened = rig.describe().await.unwrap();
+        let mut next = segment(opened.epoch, 1, 2, &["b"], 1);
+        let proof = Some(wire::open::Proof::LogEpoch(3));
+        let open = wire::Open { partition: partition(), proof, log_end: 1, ..Default::default() };
+        for body in [request::Body::Open(open), request::Body::Append(next.clone())] {
+            let refusal = rig.call(body).await.unwrap_err();
+            assert!(refusal.reason() == Reason::Corrupt && refusal.message.contains(&path));
+        }
+        if is_put_back {
+            rig.storage.put(&path, bytes).await.unwrap();
+        } else {
+            rig.drop_store(opened.incarnation).await;
+            next = segment(rig.open(4, 2).await.epoch, 0, 2, &["a", "b"], 1);
+        }
+        assert_eq!(rig.append(next).await, None);
+        assert_eq!(rig.open(5, 2).await.durable, 2);
+    }
+}

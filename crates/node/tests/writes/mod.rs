@@ -1,0 +1,6 @@
+//! Opens, segments and flushes, while nodes, disks and storage fail.
+
+mod ceiling;
+mod large_segments;
+mod missing_files;
+mod shared_link;

@@ -1,0 +1,150 @@
+//! A node whose requests share one slow link to object storage.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use tidemark_env::Env;
+use tidemark_protocol::wire::{self, request};
+use tidemark_protocol::{PartitionId, Record, RecordsBuilder, Timestamp};
+use tidemark_storage::{Bucket, Cloud, Condition, Error, Listed, Object, Storage, Tag};
+
+use crate::{Rig, segment};
+
+const TICK: Duration = Duration::from_millis(20);
+
+/// The transfers that are under way get equal shares of it, as TCP connections do.
+pub struct SharedLink {
+    env: Env,
+    cloud: Cloud,
+    pub bytes_per_s: AtomicU64,
+    is_down: AtomicBool,
+    transfers: AtomicU64,
+}
+
+struct Transfer<'a>(&'a AtomicU64);
+
+impl Drop for Transfer<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
+    }
+}
+
+impl SharedLink {
+    pub fn new(env: &Env, bytes_per_s: u64) -> Arc<Self> {
+        let (cloud, (is_down, transfers)) = (Cloud::in_memory(env.clone()), Default::default());
+        Arc::new(Self {
+            env: env.clone(),
+            cloud,
+            bytes_per_s: bytes_per_s.into(),
+            is_down,
+            transfers,
+        })
+    }
+
+    async fn carry(&self, mut left_bytes: u64) -> Result<(), Error> {
+        self.transfers.fetch_add(1, Relaxed);
+        let _transfer = Transfer(&self.transfers);
+        loop {
+            self.env.sleep(TICK).await;
+            if self.is_down.load(Relaxed) {
+                return Err(Error::Unavailable("down".into()));
+            }
+            let tick_bytes = self.bytes_per_s.load(Relaxed) * TICK.as_millis() as u64 / 1000;
+            left_bytes = left_bytes.saturating_sub(tick_bytes / self.transfers.load(Relaxed));
+            if left_bytes == 0 {
+                return Ok(());
+            }
+        }
+    }
+}
+
+#[async_trait::async_trait]
+impl Bucket for SharedLink {
+    async fn get(&self, path: &str, unless: Option<&Tag>) -> Result<Object, Error> {
+        self.carry(0).await?;
+        self.cloud.get(path, unless).await
+    }
+
+    async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes, Error> {
+        self.carry(range.end - range.start).await?;
+        self.cloud.get_range(path, range).await
+    }
+
+    async fn put(&self, path: &str, bytes: Bytes, condition: Condition<'_>) -> Result<Tag, Error> {
+        self.carry(bytes.len() as u64).await?;
+        self.cloud.put(path, bytes, condition).await
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Vec<Listed>, Error> {
+        self.carry(0).await?;
+        self.cloud.list(prefix).await
+    }
+
+    async fn delete(&self, paths: &[String]) -> Result<(), Error> {
+        self.carry(0).await?;
+        self.cloud.delete(paths).await
+    }
+}
+
+/// A segment of one row that does not compress.
+pub fn random_row(env: &Env, key: u32, offsets: Range<u64>, size_bytes: usize) -> wire::Append {
+    let value: Vec<_> = (0..size_bytes / 8).flat_map(|_| env.random().to_le_bytes()).collect();
+    let (mut records, key) = (RecordsBuilder::default(), key.to_be_bytes());
+    records.push(Record { key: &key, value: Some(&value), timestamp: Timestamp(1) }).unwrap();
+    let records = records.finish();
+    let (checksum, records) = (records.checksum(), records.bytes().clone());
+    wire::Append { records, checksum, ..segment(1, offsets.start, offsets.end, &[], 0) }
+}
+
+/// They have 6 MB between them, which takes the link a minute.
+#[tokio::test(start_paused = true)]
+async fn flushes_that_share_a_link_end_after_an_outage_has_lined_them_up() {
+    const TASKS: u32 = 24;
+    let env = Env::seeded(1);
+    let link = SharedLink::new(&env, 100_000);
+    let rig = Rig::start(env.clone(), Storage::new(env.clone(), link.clone())).await;
+    let partition = |task| Some(PartitionId::new("job", "store", task).unwrap().to_wire());
+    for task in 0..TASKS {
+        let proof = Some(wire::open::Proof::LogEpoch(1));
+        let open = wire::Open { partition: partition(task), proof, ..Default::default() };
+        rig.description(request::Body::Open(open)).await.unwrap();
+        let row = wire::Append { partition: partition(task), ..random_row(&env, 0, 0..1, 250_000) };
+        assert_eq!(rig.append(row).await, None);
+    }
+    link.is_down.store(true, Relaxed);
+    env.sleep(Duration::from_secs(60)).await;
+    link.is_down.store(false, Relaxed);
+    env.sleep(Duration::from_secs(600)).await;
+    for task in 0..TASKS {
+        let describe = wire::Describe { partition: partition(task), refresh: false };
+        assert_eq!(rig.description(request::Body::Describe(describe)).await.unwrap().durable, 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn uploads_and_downloads_end_however_many_they_are_and_however_slow_the_link_is() {
+    for (count, size_bytes, bytes_per_s) in
+        [(170, 12_000_000, 125_000_000), (600, 50_000, 100_000), (1, 16_000_000, 50_000)]
+    {
+        let env = Env::seeded(1);
+        let storage = Storage::new(env.clone(), SharedLink::new(&env, bytes_per_s));
+        // Its lease's renewals show that storage is up.
+        let _node = Rig::start(env.clone(), storage.clone()).await;
+        let (storage, bytes) = (storage.with_circuit_breaker(), Bytes::from(vec![0; size_bytes]));
+        let (size_bytes, permit) = (size_bytes as u64, || async { true });
+        let limit = Duration::from_secs(8 * count * size_bytes / bytes_per_s);
+        let upload = async |_| while storage.put("file", bytes.clone()).await.is_err() {};
+        let uploads = env.timeout(limit, join_all((0..count).map(upload))).await;
+        assert!(uploads.is_ok(), "{count} uploads");
+        let download = async |_| {
+            while storage.get_range("file", 0..size_bytes, permit).await.is_err() {}
+        };
+        let downloads = env.timeout(limit, join_all((0..count).map(download))).await;
+        assert!(downloads.is_ok(), "{count} downloads");
+    }
+}

@@ -1,0 +1,55 @@
+//! The SSTs that a primary's manifest names, and that storage does not have.
+//!
+//! While there are any, the durable offset stands still. The log may be trimmed up to it, and may have
+//! the only copy of their rows.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use tokio::sync::Mutex;
+
+use super::fetch::list_files;
+use crate::error::Error;
+use crate::format::{SstId, SstMeta};
+use crate::version::Version;
+
+#[derive(Default)]
+pub struct MissingFiles {
+    /// Changes only under `ids`.
+    has_any: AtomicBool,
+    ids: Mutex<BTreeSet<SstId>>,
+}
+
+impl MissingFiles {
+    pub fn new(ids: BTreeSet<SstId>) -> Self {
+        Self { has_any: (!ids.is_empty()).into(), ids: ids.into() }
+    }
+
+    pub fn has_any(&self) -> bool {
+        self.has_any.load(SeqCst)
+    }
+
+    pub async fn add(&self, more: BTreeSet<SstId>) {
+        let mut ids = self.ids.lock().await;
+        ids.extend(more);
+        self.has_any.store(!ids.is_empty(), SeqCst);
+    }
+
+    /// Lists the folder again, and fails if `version` still names one.
+    pub async fn check(&self, version: &Version) -> Result<(), Error> {
+        let (io, mut ids) = (&version.io, self.ids.lock().await);
+        *ids = &*ids & &version.file_ids();
+        if !ids.is_empty() {
+            list_files(&io.resources, &io.paths).await?.iter().for_each(|id| _ = ids.remove(id));
+        }
+        self.has_any.store(!ids.is_empty(), SeqCst);
+        ids.first().map_or(Ok(()), |&id| Err(Error::missing(&io.paths.file(id))))
+    }
+}
+
+/// Those of `files` that are not `listed`.
+pub fn unlisted<'a>(files: impl Iterator<Item = &'a SstMeta>, listed: &[SstId]) -> BTreeSet<SstId> {
+    let mut ids: BTreeSet<_> = files.map(SstMeta::id).collect();
+    listed.iter().for_each(|id| _ = ids.remove(id));
+    ids
+}
