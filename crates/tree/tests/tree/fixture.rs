@@ -14,7 +14,7 @@ use crate::world::{self, MANIFEST, World, all_rows, key, put, records};
 
 fn head() -> PartitionMeta {
     PartitionMeta {
-        store_id: 7,
+        store_id: 0,
         incarnation: Incarnation(2),
         dropped: false,
         epoch: Epoch(3),
