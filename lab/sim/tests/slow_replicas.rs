@@ -231,8 +231,8 @@ async fn a_task_goes_on_with_its_warm_reads_while_a_cold_one_waits_for_storage()
 
 #[tokio::test(start_paused = true)]
 async fn a_node_that_joins_has_warmed_up_only_once_its_standbys_have() {
-    // With the longer delay, every GET of a file times out.
-    for (delay_s, expected) in [(1, true), (8, false)] {
+    // With the longer delay, no GET of a file is answered, however long it is given.
+    for (delay_s, expected) in [(1, true), (3600, false)] {
         let env = Env::seeded(1);
         let cloud = Arc::new(Cloud::in_memory(env.clone()));
         // With one slot there is nothing to move, and the second node is named its standby at once.
