@@ -6,10 +6,10 @@ import java.io.File;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.streams.errors.ProcessorStateException;
@@ -30,31 +30,14 @@ import org.apache.kafka.streams.state.internals.OffsetCheckpoint;
 final class CheckpointFiles {
   private static final String NAME = ".checkpoint";
 
-  /**
-   * The stores that this thread has built and not started. Streams builds all of a job's stores
-   * before it makes any client, and that is all that an instance without tasks learns of them.
-   */
-  private static final ThreadLocal<Set<String>> BUILT = ThreadLocal.withInitial(HashSet::new);
-
   private CheckpointFiles() {}
-
-  static void noteBuilt(String store) {
-    BUILT.get().add(store);
-  }
-
-  static void noteStarted(String store) {
-    BUILT.get().remove(store);
-  }
 
   /**
    * At an instance's start, resets the offsets that RocksDB has left, also for tasks that will not
    * run here again. They would outlive the stores' folders, which the guide says to delete.
    */
-  static void resetAll(TidemarkConfig config) {
-    var job = TidemarkConfig.job(config.originals());
-    var topics = new HashSet<String>();
-    BUILT.get().forEach(store -> topics.add(job + "-" + store + "-changelog"));
-    BUILT.remove();
+  static void resetAll(TidemarkConfig config, Set<String> stores) {
+    var topics = stores.stream().map(config::changelog).collect(Collectors.toSet());
     for (var task : list(config.stateFolder().toFile(), "\\d+_\\d+")) {
       for (var file : list(task, "\\.checkpoint(_.*)?")) {
         var checkpoint = new OffsetCheckpoint(file);
@@ -115,14 +98,19 @@ final class CheckpointFiles {
     var before = offsets.put(changelog, OFFSET_UNKNOWN);
     if (before == null) {
       // RocksDB did not close cleanly. The new line must not vouch for its uncommitted rows.
-      var parent = spec.layout() == RowLayout.KEY_VALUE ? "rocksdb" : spec.name();
-      var name = Pattern.quote(spec.name()) + (spec.layout() == RowLayout.KEY_VALUE ? "" : ".\\d+");
-      for (var folder : list(new File(file.getParentFile(), parent), name)) {
-        Utils.delete(folder);
-      }
+      deleteRocksDb(file.getParentFile(), spec);
     }
     if (before == null || before != OFFSET_UNKNOWN) {
       checkpoint.write(offsets);
+    }
+  }
+
+  /** Deletes the files that the store had in this task's folder before it moved. */
+  static void deleteRocksDb(File task, StoreSpec spec) throws IOException {
+    boolean hasSegments = spec.layout() != RowLayout.KEY_VALUE;
+    var parent = new File(task, hasSegments ? spec.name() : "rocksdb");
+    for (var folder : list(parent, Pattern.quote(spec.name()) + (hasSegments ? ".\\d+" : ""))) {
+      Utils.delete(folder);
     }
   }
 

@@ -68,6 +68,9 @@ final class Constants {
   /** To see whether a trimmed changelog covers a store takes this part of the memory, on top. */
   static final int COVERAGE_MEMORY_DIVISOR = 4;
 
+  /** How often an instance looks for {@link KeptFolders} whose tasks have not come back. */
+  static final long CHECK_FOLDERS_MS = 60_000;
+
   /** How often a checkpoint is renewed within its validity. */
   static final int RENEWALS_PER_CHECKPOINT = 100;
 

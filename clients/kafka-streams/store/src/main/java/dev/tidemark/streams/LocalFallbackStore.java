@@ -3,12 +3,15 @@ package dev.tidemark.streams;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.function.Supplier;
+import org.apache.kafka.common.utils.Bytes;
 import org.apache.kafka.streams.errors.StreamsException;
 import org.apache.kafka.streams.processor.StateStore;
 import org.apache.kafka.streams.processor.StateStoreContext;
 import org.apache.kafka.streams.processor.internals.InternalProcessorContext;
+import org.apache.kafka.streams.processor.internals.ProcessorContextImpl;
 import org.apache.kafka.streams.processor.internals.ProcessorContextUtils;
 import org.apache.kafka.streams.processor.internals.Task.TaskType;
+import org.apache.kafka.streams.state.KeyValueStore;
 import org.apache.kafka.streams.state.StoreSupplier;
 import org.apache.kafka.streams.state.TimestampedBytesStore;
 import org.apache.kafka.streams.state.WindowBytesStoreSupplier;
@@ -43,7 +46,7 @@ final class LocalFallbackStore extends ForwardingProxy<StateStore> {
       return stock.get();
     }
     var store = new LocalFallbackStore(remote.get(), stock);
-    CheckpointFiles.noteBuilt(store.spec.name());
+    BuiltStores.add(store.spec);
     // Without the marker interface Streams strips the timestamps.
     return (S)
         (store.spec.timestamped() ? store.as(type, TimestampedBytesStore.class) : store.as(type));
@@ -62,13 +65,42 @@ final class LocalFallbackStore extends ForwardingProxy<StateStore> {
   @Override
   public Object invoke(Object proxy, Method method, Object[] args) throws Throwable {
     if (method.getName().equals("init") && inner instanceof RemoteStore) {
-      CheckpointFiles.noteStarted(spec.name());
+      BuiltStores.remove(spec);
       var why = whyLocal((StateStoreContext) args[0]);
       if (why != null) {
         fallBack((StateStore) args[1], why);
       }
+      if (args[0] instanceof ProcessorContextImpl context) {
+        guardUnloggedStores(context);
+      }
     }
     return forward(method, args);
+  }
+
+  /** See {@link UnloggedStores}. */
+  @SuppressWarnings("unchecked")
+  private void guardUnloggedStores(ProcessorContextImpl context) {
+    var threadContext = ThreadContext.current();
+    if (threadContext == null
+        || CopyContext.rehearsed(context, spec.name()) != null
+        || !threadContext.worker.unloggedSubtopologies.contains(context.taskId().subtopology())) {
+      return;
+    }
+    if (inner instanceof RemoteStore) {
+      if (StreamsVersion.asksForOffsets()) {
+        PlaceholderStore.leave(stock.get(), spec, context);
+        if (threadContext.worker.localStores.add(spec.name())) {
+          LOG.warn(
+              "The store {} has an empty RocksDB under state.dir. Do not delete that: after a switch"
+                  + " back, Streams would erase its task's stores that have logging off",
+              spec.name());
+        }
+      }
+    } else if (spec.layout() == RowLayout.KEY_VALUE && context.changelogFor(spec.name()) == null) {
+      KeptFolders.putBack(context.stateDir().toPath(), spec.name());
+      var store = (KeyValueStore<Bytes, byte[]>) inner;
+      inner = new UndoableStore(store, threadContext, context).as(KeyValueStore.class);
+    }
   }
 
   /** Null if it can live in Tidemark. */

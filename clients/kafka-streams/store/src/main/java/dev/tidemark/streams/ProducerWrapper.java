@@ -98,6 +98,9 @@ final class ProducerWrapper extends ForwardingProxy<Producer<byte[], byte[]>> {
         throw fenced();
       }
       threadContext.checkReads();
+      if (method.getName().equals("commitTransaction")) {
+        threadContext.undoables.forEach(UndoableStore::committing);
+      }
       forward(method, args);
     } catch (RuntimeException | Error e) {
       isInDoubt = true;

@@ -28,7 +28,7 @@ public final class StreamsProtocolConsumer
       Map<String, Object> config,
       Optional<StreamsRebalanceData> rebalances) {
     super.wrapConsumer(consumer, config, rebalances);
-    wrapped = TidemarkClientSupplier.wrapMainConsumer(consumer);
+    wrapped = TidemarkClientSupplier.wrapMainConsumer(consumer, config);
   }
 
   @Override

@@ -54,6 +54,11 @@ final class StreamsVersion {
     return isAtLeast("4.4");
   }
 
+  /** KIP-892: {@code enable.transactional.statestores}. */
+  static boolean hasTransactionalStores() {
+    return isAtLeast("4.4");
+  }
+
   private static boolean isAtLeast(String version) {
     return INDEX >= SUPPORTED.indexOf(version);
   }

@@ -39,6 +39,7 @@ final class ThreadContext {
   final Rehearsals rehearsals;
   final PollDeadline deadline;
   final WriteLimiter writes;
+  final List<UndoableStore> undoables = new CopyOnWriteArrayList<>();
 
   /** The iterator that has last given a punctuator a row, since the last poll. May be null. */
   ScannedRows scanned;
@@ -282,6 +283,7 @@ final class ThreadContext {
   void committed() {
     feeders().forEach(SegmentFeeder::committed);
     writes.noteEnd();
+    undoables.forEach(UndoableStore::committed);
     lastCommit = System.nanoTime();
   }
 

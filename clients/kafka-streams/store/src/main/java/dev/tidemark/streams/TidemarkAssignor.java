@@ -25,7 +25,7 @@ import org.apache.kafka.streams.processor.assignment.TaskInfo;
 /**
  * The value of {@code task.assignor.class}. It keeps tasks with the same primary on the same
  * instances, and otherwise moves as few as it can. It warms none up, since any instance can take
- * any task at once.
+ * any task at once. A job that has a store with logging off gets {@link StockAssignment} instead.
  */
 public final class TidemarkAssignor implements TaskAssignor {
   private static final Primary ANY = new Primary("", null);
@@ -47,6 +47,9 @@ public final class TidemarkAssignor implements TaskAssignor {
 
   @Override
   public TaskAssignment assign(ApplicationState application) {
+    if (StockAssignment.isNeeded(application)) {
+      return StockAssignment.of(application);
+    }
     var assignments = new HashMap<ProcessId, KafkaStreamsAssignment>();
     for (var id : application.kafkaStreamsStates(false).keySet()) {
       assignments.put(id, KafkaStreamsAssignment.of(id, new HashSet<>()));

@@ -3,6 +3,7 @@ package dev.tidemark.streams;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Properties;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -37,6 +38,11 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
   private KafkaClientSupplier clients;
   private Map<String, Object> adminConfig;
   private Map<String, Object> restoreConfig;
+  private Map<String, StoreSpec> stores = Map.of();
+
+  /** Null until the instance's first thread is made. */
+  private Set<Integer> unloggedSubtopologies;
+
   private WorkerContext worker;
   private int threads;
 
@@ -66,7 +72,8 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
   /** The first client of an instance. Streams has built its topology, and locked its folder. */
   @Override
   public synchronized Admin getAdmin(Map<String, Object> props) {
-    CheckpointFiles.resetAll(config);
+    stores = BuiltStores.take();
+    CheckpointFiles.resetAll(config, stores.keySet());
     adminConfig = props;
     return clients.getAdmin(props);
   }
@@ -97,21 +104,30 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
 
   @Override
   public Consumer<byte[], byte[]> getConsumer(Map<String, Object> props) {
-    return wrapMainConsumer(clients.getConsumer(props));
+    return wrapMainConsumer(clients.getConsumer(props), props);
   }
 
   /** The last client that Streams makes for a new thread. */
-  static Consumer<byte[], byte[]> wrapMainConsumer(Consumer<byte[], byte[]> consumer) {
+  static Consumer<byte[], byte[]> wrapMainConsumer(
+      Consumer<byte[], byte[]> consumer, Map<String, Object> props) {
     var thread = NEW_THREAD.get();
     if (thread == null) {
       throw new StreamsException("Tidemark cannot see the job's producer. " + HOW_TO_CONFIGURE);
     }
     NEW_THREAD.remove();
-    thread.context.complete(thread.supplier.join());
+    try {
+      thread.context.complete(thread.supplier.join(props));
+    } catch (RuntimeException e) {
+      Utils.closeQuietly(consumer, "the consumer");
+      throw e;
+    }
     return ConsumerWrapper.around(consumer, thread.context.join(), thread.supplier::leave);
   }
 
-  private synchronized ThreadContext join() {
+  private synchronized ThreadContext join(Map<String, Object> consumerConfig) {
+    if (unloggedSubtopologies == null) {
+      unloggedSubtopologies = UnloggedStores.find(config, consumerConfig, stores);
+    }
     if (threads++ == 0) {
       var originals = config.originals();
       var log =
@@ -123,6 +139,7 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
               restoreConfig,
               config.client.timeout());
       worker = new WorkerContext(config, log);
+      worker.unloggedSubtopologies = unloggedSubtopologies;
     }
     worker.threads = threads;
     return new ThreadContext(worker);

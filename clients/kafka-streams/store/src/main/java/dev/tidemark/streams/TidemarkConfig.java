@@ -35,6 +35,7 @@ public final class TidemarkConfig extends AbstractConfig {
   public static final String HEDGE_AFTER_MS = "tidemark.hedge.after.ms";
   public static final String REQUEST_TIMEOUT_MS = "tidemark.request.timeout.ms";
   public static final String MAX_TIMESTAMP_AHEAD_MS = "tidemark.max.timestamp.ahead.ms";
+  public static final String ALLOW_UNLOGGED_LOSS = "tidemark.allow.unlogged.loss";
   public static final String CLIENT_SUPPLIER = "tidemark.client.supplier";
   public static final String TLS_CA_FILE = "tidemark.tls.ca.file";
   public static final String TLS_SERVER_NAME = "tidemark.tls.server.name";
@@ -77,6 +78,12 @@ public final class TidemarkConfig extends AbstractConfig {
               atLeast(0),
               LOW,
               "How far ahead of the clock a window may start or a session end.")
+          .define(
+              ALLOW_UNLOGGED_LOSS,
+              Type.BOOLEAN,
+              false,
+              LOW,
+              "Start although an outage could erase a store that has logging off.")
           .define(
               CLIENT_SUPPLIER,
               Type.CLASS,
@@ -139,9 +146,23 @@ public final class TidemarkConfig extends AbstractConfig {
 
   /** The folder that has a folder for each task. */
   Path stateFolder() {
-    var name = StreamsConfig.STATE_DIR_CONFIG;
-    var standard = StreamsConfig.configDef().defaultValues().get(name).toString();
-    return Path.of(Objects.requireNonNullElse(streams(name), standard), job(originals()));
+    return Path.of(streamsOrDefault(StreamsConfig.STATE_DIR_CONFIG), job(originals()));
+  }
+
+  long cleanupDelayMs() {
+    return Long.parseLong(streamsOrDefault(StreamsConfig.STATE_CLEANUP_DELAY_MS_CONFIG));
+  }
+
+  /** The topic that Streams makes for a store. */
+  String changelog(String store) {
+    return job(originals()) + "-" + store + "-changelog";
+  }
+
+  /** Whether Streams deletes a task's folder when it cannot tell that all in it is committed. */
+  boolean wipesFolders() {
+    var rollsBack = streams(StreamsConfig.TRANSACTIONAL_STATE_STORES_CONFIG);
+    return isTransactional()
+        && !(StreamsVersion.hasTransactionalStores() && Boolean.parseBoolean(rollsBack));
   }
 
   boolean isTransactional() {
@@ -215,6 +236,11 @@ public final class TidemarkConfig extends AbstractConfig {
   private String streams(String name) {
     var value = originals().get(name);
     return value == null ? null : value.toString().strip();
+  }
+
+  private String streamsOrDefault(String name) {
+    var standard = StreamsConfig.configDef().defaultValues().get(name);
+    return Objects.requireNonNullElse(streams(name), standard.toString());
   }
 
   private void refuse(String name, String why) {

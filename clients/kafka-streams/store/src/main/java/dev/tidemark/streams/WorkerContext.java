@@ -1,5 +1,6 @@
 package dev.tidemark.streams;
 
+import static dev.tidemark.streams.Constants.CHECK_FOLDERS_MS;
 import static dev.tidemark.streams.Constants.CHECK_SETTINGS_MS;
 import static dev.tidemark.streams.Constants.OPEN_WRITES_HEAP_BYTES;
 import static dev.tidemark.streams.Constants.VERIFY_EVERY_MS;
@@ -57,8 +58,11 @@ final class WorkerContext implements AutoCloseable {
   /** Held while a {@link LogCoverage} reads a changelog. */
   final Object coverageLock = new Object();
 
-  /** The stores that were left local, so that each is logged once. */
+  /** The stores that were left local or have a placeholder, so that each is logged once. */
   final Set<String> localStores = ConcurrentHashMap.newKeySet();
+
+  /** See {@link UnloggedStores#find}. */
+  volatile Set<Integer> unloggedSubtopologies = Set.of();
 
   /** Null unless the job has opted in to rehearsals. */
   final Topology rehearsed;
@@ -91,6 +95,8 @@ final class WorkerContext implements AutoCloseable {
     verifier.scheduleWithFixedDelay(this::verify, 0, VERIFY_EVERY_MS, TimeUnit.MILLISECONDS);
     verifier.scheduleWithFixedDelay(
         this::checkSettings, CHECK_SETTINGS_MS, CHECK_SETTINGS_MS, TimeUnit.MILLISECONDS);
+    verifier.scheduleWithFixedDelay(
+        () -> KeptFolders.deleteStale(config), 0, CHECK_FOLDERS_MS, TimeUnit.MILLISECONDS);
   }
 
   private static Thread thread(Runnable task, String name) {
