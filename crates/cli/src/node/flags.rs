@@ -170,8 +170,18 @@ impl Args {
     }
 }
 
-fn parse_duration(text: &str) -> Result<Duration, humantime::DurationError> {
-    Ok(humantime::parse_duration(text)?.min(MAX_DURATION))
+/// Takes `1h 30m` term by term, since the library can panic when their sum overflows.
+fn parse_duration(mut text: &str) -> Result<Duration, humantime::DurationError> {
+    let mut sum = Duration::ZERO;
+    loop {
+        let unit = text.find(char::is_alphabetic).unwrap_or(text.len());
+        let digit = text[unit..].find(|it: char| it.is_ascii_digit());
+        let (term, rest) = text.split_at(digit.map_or(text.len(), |at| unit + at));
+        (sum, text) = (sum.saturating_add(humantime::parse_duration(term)?), rest);
+        if text.is_empty() {
+            return Ok(sum.min(MAX_DURATION));
+        }
+    }
 }
 
 /// Rejects a bad address early: the node would still be assigned slots, which no task could reach.

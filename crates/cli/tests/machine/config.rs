@@ -83,6 +83,7 @@ async fn a_node_serves_with_every_setting_at_either_extreme() {
         format!("--threads {most} --max-connections {most} --slots 32768"),
         "--memory 64TiB".into(),
         times(forever),
+        times("18446744073709551615s999999999ns1ns"),
         times("0s"),
         format!("--lease {forever}"),
     ] {
