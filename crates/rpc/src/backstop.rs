@@ -118,7 +118,8 @@ struct Emergency {
     urgent_bytes: u64,
     /// More principals are stopped once the excess is above this.
     tolerated_bytes: u64,
-    next_step: Instant,
+    /// When it began, or last closed anyone.
+    last_step: Instant,
     /// Heaviest first.
     stopped: Vec<Principal>,
     closed: BTreeSet<Principal>,
@@ -127,7 +128,7 @@ struct Emergency {
 impl Emergency {
     fn new(now: Instant, urgent_bytes: u64) -> Self {
         let (stopped, closed) = Default::default();
-        Self { urgent_bytes, tolerated_bytes: 0, next_step: now + BACKSTOP_STEP, stopped, closed }
+        Self { urgent_bytes, tolerated_bytes: 0, last_step: now, stopped, closed }
     }
 
     /// Returns those to close now. Each round takes as many as all before, so that many principals
@@ -139,16 +140,20 @@ impl Emergency {
         heaviest_first: impl FnOnce() -> Vec<Principal>,
     ) -> Vec<Principal> {
         let has_grown = excess_bytes > self.tolerated_bytes;
-        if !has_grown && now < self.next_step {
+        let waited = now - self.last_step;
+        let is_urgent = excess_bytes > self.urgent_bytes
+            && has_grown
+            && (self.closed.is_empty() || waited >= BACKSTOP_POLL_INTERVAL);
+        let is_due = is_urgent || waited >= BACKSTOP_STEP;
+        if !has_grown && !is_due {
             return Vec::new();
         }
-        let is_urgent = has_grown && self.tolerated_bytes > 0 && excess_bytes > self.urgent_bytes;
         let mut closing = Vec::new();
-        if is_urgent || now >= self.next_step {
-            let count = if is_urgent { usize::MAX } else { self.closed.len().max(1) };
-            closing.extend(self.stopped.drain(..count.min(self.stopped.len())));
+        if is_due {
+            let count = self.closed.len().max(1).min(self.stopped.len());
+            closing.extend(self.stopped.drain(..count));
             self.closed.extend(closing.iter().cloned());
-            self.next_step = now + BACKSTOP_STEP;
+            self.last_step = now;
         }
         // What they hold is freed only a moment later.
         if !has_grown && !closing.is_empty() {
@@ -202,14 +207,17 @@ mod tests {
     }
 
     #[test]
-    fn growth_stops_more_callers_and_much_growth_closes_them_at_once() {
+    fn growth_stops_more_callers_and_much_growth_closes_the_first_at_once() {
         let now = Instant::default();
         let mut emergency = Emergency::new(now, 6 * MIB);
         for (excess_bytes, stopped) in [(1, 1), (MIB, 1), (2 * MIB, 2), (4 * MIB, 4)] {
             assert_eq!(emergency.review(now, excess_bytes, || hosts(0..20)), []);
             assert_eq!(emergency.stopped, hosts(0..stopped));
         }
-        assert_eq!(emergency.review(now, 7 * MIB, || hosts(0..20)), hosts(0..4));
+        assert_eq!(emergency.review(now, 7 * MIB, || hosts(0..20)), hosts(0..1));
+        assert_eq!(emergency.review(now, 9 * MIB, || hosts(1..20)), []);
+        let later = now + BACKSTOP_POLL_INTERVAL;
+        assert_eq!(emergency.review(later, 11 * MIB, || hosts(1..20)), hosts(1..2));
     }
 
     #[test]

@@ -97,7 +97,8 @@ pub(crate) const DECODED_ENTRY_BYTES: u64 = 256;
 pub(crate) const BACKSTOP_STEP: Duration = Duration::from_millis(250);
 /// If the process grows by this much while some callers are not read from, others are stopped too.
 pub(crate) const BACKSTOP_GROWTH_BYTES: u64 = 1 << 20;
-/// If it has grown by this part of the ledger's reserve, those that are stopped are closed at once.
+/// If it has grown by this part of the ledger's reserve, closes follow each other by
+/// [`BACKSTOP_POLL_INTERVAL`], in which a closed connection frees what it holds.
 pub(crate) const BACKSTOP_URGENT_PART: u64 = 8;
 /// How often the backstop looks by itself, and a connection that it has stopped asks again.
 pub(crate) const BACKSTOP_POLL_INTERVAL: Duration = Duration::from_millis(25);
