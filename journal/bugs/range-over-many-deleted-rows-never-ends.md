@@ -12,6 +12,7 @@ both clients already lay deletes over a page and know a range as far as the last
 A caller that does not set the field never sees that form. The node goes on by itself, and notes in `node/read/dead_row_progress` how far the range has come in that exact state of the partition, so a retry goes on from there.
 
 Our first version was right and useless on a slow disk: each request began with single blocks again, and passed three rows in its 2 s. So a tree remembers where slow ranges have stopped, and one that goes on from there reads far ahead at once.
+On a slow link such a read can outlast the owner's 5 s. So after 3 s a page does not wait for it, and the retry of a request that had passed nothing by then begins with single blocks, which are cached.
 
 **Test.** `crates/node/tests/reads/dead_rows.rs`, in both directions: for owners, pinned scans and older callers. Three seeds in seven of the simulation lower `max_dead_rows` to between 1 and 5, and one in seven sets it to 0.
 `DeadRowsTest` and `RandomHistoryTest` lower it for the Java client.

@@ -285,7 +285,9 @@ pub const READ_AHEAD_MEMORY_PART: u64 = 32;
 /// A range that may end among dead rows does so once its wave of lookups has taken this long, and it has
 /// used what it has loaded. An owner gives a request up after 5 s.
 pub const SLOW_PAGE: Duration = Duration::from_secs(2);
-/// A tree remembers up to this many keys at which ranges have ended so.
+/// After this long it does not wait for a load that is under way either. A large one may take very long.
+pub const OVERDUE_PAGE: Duration = Duration::from_secs(3);
+/// A tree remembers up to this many keys at which ranges have ended that were slow, but not overdue.
 pub const REMEMBERED_STOPS: usize = 4;
 /// A range that goes on from one reads ahead as if it had passed this many blocks. If it began with single
 /// blocks again, a slow device would let each request pass only a few rows.

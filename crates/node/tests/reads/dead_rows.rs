@@ -164,3 +164,24 @@ async fn without_a_disk_dead_rows_are_read_in_large_gets_and_passed_once() {
         assert_eq!(first_key(&store, direction, DEAD / 3).await, (first, 1));
     }
 }
+
+/// One large read-ahead then takes longer than an attempt.
+#[tokio::test(start_paused = true)]
+async fn on_a_slow_link_a_page_does_not_wait_for_its_read_ahead() {
+    for (latency_ms, ms_per_mib) in [(20, 3000), (900, 3000), (2500, 0)] {
+        let store = queue().await.cold().await;
+        store.bucket.latency_ms.store(latency_ms, Relaxed);
+        store.bucket.ms_per_mib.store(ms_per_mib, Relaxed);
+        for (direction, first) in DIRECTIONS {
+            let mut keys = KeyRange::all();
+            let found = loop {
+                let read = packed(&store, &keys, direction, u32::MAX);
+                match only_record(&ask_until_answered(&store, read).await.results) {
+                    (key, true) => break number(&key),
+                    (key, false) => keys = keys.after(&key, direction),
+                }
+            };
+            assert_eq!(found, first);
+        }
+    }
+}

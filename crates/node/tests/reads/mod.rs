@@ -88,6 +88,8 @@ struct SlowGets {
     env: Env,
     cloud: Cloud,
     latency_ms: AtomicU64,
+    /// On top of that.
+    ms_per_mib: AtomicU64,
     /// The largest such part so far.
     largest_bytes: AtomicU64,
 }
@@ -100,7 +102,8 @@ impl Bucket for SlowGets {
 
     async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes, Error> {
         self.largest_bytes.fetch_max(range.end - range.start, Relaxed);
-        self.env.sleep(Duration::from_millis(self.latency_ms.load(Relaxed))).await;
+        let transfer_ms = ((range.end - range.start) * self.ms_per_mib.load(Relaxed)) >> 20;
+        self.env.sleep(Duration::from_millis(self.latency_ms.load(Relaxed) + transfer_ms)).await;
         self.cloud.get_range(path, range).await
     }
 
@@ -127,9 +130,14 @@ struct Store {
 
 impl Store {
     async fn new() -> Self {
-        let (env, (latency_ms, largest_bytes)) = (Env::seeded(1), Default::default());
-        let bucket =
-            SlowGets { cloud: Cloud::in_memory(env.clone()), env, latency_ms, largest_bytes };
+        let (env, (latency_ms, ms_per_mib, largest_bytes)) = (Env::seeded(1), Default::default());
+        let bucket = SlowGets {
+            cloud: Cloud::in_memory(env.clone()),
+            env,
+            latency_ms,
+            ms_per_mib,
+            largest_bytes,
+        };
         Self::start(Arc::new(bucket), true, 1).await
     }
 

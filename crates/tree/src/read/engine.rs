@@ -25,6 +25,7 @@ pub struct Engine<'a> {
     pub dead_rows: DeadRows,
     /// Its ranges should end as soon as they have come somewhere, and have used what is loaded.
     pub is_slow: bool,
+    has_waited_among_dead_rows: bool,
     /// Those that the filters did not answer.
     lookups: Vec<Lookup<'a>>,
     /// Those of all ranges.
@@ -64,6 +65,7 @@ impl<'a> Engine<'a> {
             cut_cold: false,
             dead_rows: DeadRows::Pass,
             is_slow: false,
+            has_waited_among_dead_rows: false,
             lookups,
             iters,
             ready,
@@ -124,6 +126,24 @@ impl<'a> Engine<'a> {
         let (mut ready, mut steps) = (std::mem::take(&mut self.ready), ROWS_PER_YIELD);
         ready.retain(|&lookup| self.advance(lookup, &mut steps, output));
         self.ready = ready;
+    }
+
+    /// Whether a range has had to wait among dead rows, since the last [`Engine::end_among_dead_rows`].
+    pub fn has_waited_among_dead_rows(&self) -> bool {
+        self.has_waited_among_dead_rows
+    }
+
+    /// Makes the ranges that wait among dead rows ready, to end where they are.
+    pub fn end_among_dead_rows(&mut self) {
+        self.has_waited_among_dead_rows = false;
+        for (index, lookup) in (0..).zip(&mut self.lookups) {
+            if let State::Range(merge, ..) = &mut lookup.state
+                && lookup.awaited_loads > 0
+                && merge.give_up_loads()
+            {
+                self.ready.push(index);
+            }
+        }
     }
 
     pub fn has_ready(&self) -> bool {
@@ -211,6 +231,7 @@ impl<'a> Engine<'a> {
                     let more = match merge.advance(&mut self.iters[iters.clone()], slice, park) {
                         Stop::Done { more } => more,
                         Stop::Parked => {
+                            self.has_waited_among_dead_rows |= merge.is_among_dead_rows();
                             let may_cut = self.cut_cold && !*has_missed;
                             let start =
                                 may_cut.then(|| known_start(source, range, self.page_bytes));

@@ -15,7 +15,7 @@ use super::filter_probe::prefetch_tables;
 use super::loader::{Failure, Loader};
 use super::source::Source;
 use super::view::View;
-use crate::constants::{SLOW_PAGE, SPARE_BUFFER_BYTES};
+use crate::constants::{OVERDUE_PAGE, SLOW_PAGE, SPARE_BUFFER_BYTES};
 use crate::error::Error;
 use crate::resources::{Loan, ReadMemory};
 
@@ -152,12 +152,7 @@ pub async fn multi_read<'a>(
     engine.cut_cold = limits.cut_cold && disk.is_none();
     engine.dead_rows = limits.dead_rows;
     let mut loader = Loader::new(disk, limits.memory, limits.skip_cold);
-    let mut queries = queries.map(|query| match query {
-        QueryRef::Range(store, range) => {
-            QueryRef::Range(store, RangeRef { limit: range.limit.min(limits.page_rows), ..range })
-        }
-        QueryRef::Get(store, key) => QueryRef::Get(store, key),
-    });
+    let mut queries = queries.map(|query| at_most(query, limits.page_rows));
     let earlier_bytes = output.len_bytes();
     while engine.admit(&mut queries, output) {
         engine.run(output);
@@ -185,6 +180,9 @@ pub async fn multi_read<'a>(
         } else if loader.is_idle() {
             loader.stop_skipping(&mut engine);
         }
+        let overdue_at = first_wait
+            .filter(|_| engine.has_waited_among_dead_rows())
+            .map(|since| since + OVERDUE_PAGE);
         let mut parked = None;
         let delivered = poll_fn(|cx| match loader.poll(cx, &mut engine, output) {
             Poll::Pending if engine.has_ready() => Poll::Ready(Ok(())),
@@ -195,8 +193,16 @@ pub async fn multi_read<'a>(
             }
             delivered => delivered,
         });
-        if let Err(Failure(waiter, error)) = delivered.await {
-            return Err(Box::pin(engine.source(waiter).view.explain(error)).await);
+        let delivered = match overdue_at {
+            Some(at) => Box::pin(env.timeout(at - env.now(), delivered)).await,
+            None => Ok(delivered.await),
+        };
+        match delivered {
+            Ok(Ok(())) => {}
+            Ok(Err(Failure(waiter, error))) => {
+                return Err(Box::pin(engine.source(waiter).view.explain(error)).await);
+            }
+            Err(_) => engine.end_among_dead_rows(),
         }
         match parked {
             Some((since, true)) => output.storage_wait += env.now() - since,
@@ -204,4 +210,9 @@ pub async fn multi_read<'a>(
             None => {}
         }
     }
+}
+
+fn at_most(query: QueryRef<'_>, rows: usize) -> QueryRef<'_> {
+    let QueryRef::Range(store, range) = query else { return query };
+    QueryRef::Range(store, RangeRef { limit: range.limit.min(rows), ..range })
 }

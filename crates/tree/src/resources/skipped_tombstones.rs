@@ -28,12 +28,14 @@ impl SkippedTombstones {
         self.stops[hash as usize % REMEMBERED_STOPS].store(hash, Relaxed);
     }
 
-    pub fn has_stopped_at(&self, key: &[u8]) -> bool {
-        let is_stop = |stop: &AtomicU64| {
+    /// Whether one has stopped at `key`. It says so once, since a second request for what follows may be
+    /// a retry, after the first has read so far ahead that its caller gave up.
+    pub fn take_stop(&self, key: &[u8]) -> bool {
+        let is_stop = |stop: &&AtomicU64| {
             let hash = stop.load(Relaxed);
             hash != 0 && hash == abbreviated_key::hash(key)
         };
-        self.stops.iter().any(is_stop)
+        self.stops.iter().find(is_stop).inspect(|stop| stop.store(0, Relaxed)).is_some()
     }
 
     /// The rows since the last call.
