@@ -97,6 +97,11 @@ public final class DevCluster implements AutoCloseable {
   private static void signal(String signal, JsonNode entry) {
     var kill = new ProcessBuilder("sh", "-c", "kill -" + signal + " " + entry.get("pid"));
     await("a signal", () -> kill.start().waitFor() == 0);
+    // A process stops only once one of its threads has run, and another may answer a read first.
+    var stat = Path.of("/proc", entry.get("pid").asText(), "stat");
+    if (signal.equals("STOP") && Files.exists(stat)) {
+      await("the stop", () -> Files.readString(stat).contains(") T "));
+    }
   }
 
   public static void await(String what, Callable<Boolean> ready) {
