@@ -1,5 +1,5 @@
 # After a move, a large task that emits on close never commits again
-Bug `javastore-2`. Fixed.
+Bug `javastore-2`. Fixed, but for one emission of more windows than half of the memory has room for.
 
 **How it showed.** The first record's emission scanned the whole store, inside its transaction. The broker aborted that after 10 s, the task was closed, and the same record started the same scan.
 
@@ -9,4 +9,4 @@ Bug `javastore-2`. Fixed.
 
 **Test.** `EmissionAfterMoveTest`.
 
-**Cost.** After each open such a task holds up its thread's input, and its own punctuators, for one scan of its store, which is minutes for tens of gigabytes. Scans come a third more often. An emission whose keys exceed half of `tidemark.memory.bytes`, at about 20 bytes each, still scans within its transaction.
+**Cost.** After each open such a task holds up its thread's input, and its own punctuators, for one scan of its store, which is minutes for tens of gigabytes. Scans come a third more often. An emission whose keys exceed half of `tidemark.memory.bytes`, at about 20 bytes each, still scans within its transaction, and starts over for ever if that times out: `anEmissionThatNoIndexCanHoldStillScansAtEachAttempt` is expected to fail. Streams emits in one call, so a cure needs unbounded memory, a local disk, or a second row for each window in the order of time. More memory, or a longer `transaction.timeout.ms`, gets such a job going.

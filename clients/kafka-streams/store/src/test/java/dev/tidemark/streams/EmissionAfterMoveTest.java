@@ -4,6 +4,7 @@ import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMinutes;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.DevCluster;
@@ -201,6 +202,18 @@ class EmissionAfterMoveTest {
     var keys = IntStream.range(1000, 1150).mapToObj(at -> at + "k".repeat(10_000)).toList();
     moveAndEmit("tumbling", keys);
     assertTrue(requests.get(0) > FEW_REQUESTS && requests.get(1) < FEW_REQUESTS, "" + requests);
+  }
+
+  /** Expected to fail: their keys would take 3/4 of the memory, and an index gets at most half. */
+  @Test
+  void anEmissionThatNoIndexCanHoldStillScansAtEachAttempt() {
+    losesTransaction.set(true);
+    moveAndEmit(
+        "tumbling", IntStream.range(1000, 1300).mapToObj(at -> at + "k".repeat(10_000)).toList());
+    var failure =
+        assertThrows(
+            AssertionError.class, () -> assertTrue(requests.get(1) < FEW_REQUESTS, "it scanned"));
+    assertTrue(failure.getMessage().startsWith("it scanned"));
   }
 
   @Test
