@@ -9,6 +9,7 @@ use futures::future::{join, join_all};
 use tidemark_checker::{Event, Key, Micros, NodeCall, Promise, Query};
 use tidemark_client::{Error, LogError, Offset};
 use tidemark_log::Span;
+use tidemark_protocol::MAX_READS_PER_REQUEST;
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 
@@ -208,7 +209,11 @@ async fn get(
     let bytes: Vec<_> = keys.iter().map(|&key| row_encoding::key_bytes(key)).collect();
     let reader = context.client.reader(context.partition(task, store), Offset(at_least), READ_WAIT);
     let sent = context.clock.now();
-    let answer = reader.multi_get(&bytes).await?;
+    let answer = match reader.multi_get(&bytes).await {
+        // The client refuses more than one request may ask for, as it documents.
+        Err(Error::Invalid(_)) if keys.len() > MAX_READS_PER_REQUEST => return Ok(()),
+        other => other?,
+    };
     assert_eq!(answer.value.len(), keys.len(), "each key has one answer");
     if is_large {
         context.reach("large_external_read");
