@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::{OptionFuture, join};
 use tidemark_env::Instant;
 use tidemark_storage::{Swap, Tag};
 
@@ -40,14 +41,21 @@ struct Renewer<'a> {
 impl Renewer<'_> {
     async fn run(mut self) {
         let Shared { env, state, renew_now, .. } = self.shared;
+        let mut extending = None;
         while !self.is_over(&state.read()) {
             let lease = self.next_lease();
             let sent = env.now();
-            if !self.write(&lease).await {
+            if !join(self.write(&lease), OptionFuture::from(extending.take())).await.0 {
                 tracing::warn!(member = %self.id, "the lease was revoked; joining again");
                 return self.step_down();
             }
-            self.extend(sent).await;
+            // After a lapse this takes a request. If that delayed the next renewal, then on slow
+            // storage the lease would have lapsed again each time.
+            let mut extend = Box::pin(Self::extend(self.shared, self.id, sent));
+            if env.timeout(sent + self.period() - env.now(), &mut extend).await.is_err() {
+                extending = Some(extend);
+                continue;
+            }
             let _ = env.timeout(sent + self.period() - env.now(), renew_now.notified()).await;
         }
         self.step_down();
@@ -111,8 +119,8 @@ impl Renewer<'_> {
     }
 
     /// Lets the lease run from `sent`, when the renewal that has just won was first sent.
-    async fn extend(&self, sent: Instant) {
-        let Shared { env, config, state, .. } = self.shared;
+    async fn extend(shared: &Shared, id: MemberId, sent: Instant) {
+        let Shared { env, config, state, .. } = shared;
         let ends = sent + config.lease.mul_f64(LEASE_VALID_SHARE);
         {
             let mut state = state.write();
@@ -123,8 +131,8 @@ impl Renewer<'_> {
         }
         // During a lapse the lease may have been revoked and deleted, and then written again by
         // delayed duplicates of our own requests. It is deleted only after the placement has dropped us.
-        if self.shared.refresh().await {
-            self.shared.update(|state| (state.id, state.lease_ends) = (Some(self.id), ends));
+        if shared.refresh().await {
+            shared.update(|state| (state.id, state.lease_ends) = (Some(id), ends));
         }
     }
 

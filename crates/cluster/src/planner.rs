@@ -80,8 +80,10 @@ impl<'a> Planner<'a> {
     /// Returns how long after its start the next round is due.
     async fn round(&mut self, me: MemberId) -> Duration {
         let Shared { env, storage, config, state, .. } = self.shared;
+        let began = env.now();
         let listing =
             retry_until_available(env, config.lease, || storage.list(lease::FOLDER)).await;
+        let latency = env.now() - began;
         let (placement, tag, is_own) = {
             let state = state.read();
             (state.placement.clone(), state.tag.clone(), state.own_placement().is_some())
@@ -96,7 +98,7 @@ impl<'a> Planner<'a> {
         if duty == Duty::None {
             return config.lease / 4;
         }
-        self.read_leases(&placement, duty).await;
+        self.read_leases(&placement, duty, latency).await;
         if duty == Duty::Watcher {
             return config.lease / 16;
         }
@@ -165,7 +167,8 @@ impl<'a> Planner<'a> {
     }
 
     /// A watcher reads only the leases that tell it when to take over, and that it would then revoke.
-    async fn read_leases(&mut self, placement: &Placement, duty: Duty) {
+    /// It allows twice the listing's `latency` at least, or on slow storage it would never read one.
+    async fn read_leases(&mut self, placement: &Placement, duty: Duty, latency: Duration) {
         let is_senior = |id| placement.members.iter().take(WATCHERS).any(|member| member.id == id);
         let wanted = self.detector.entries.iter().filter(|&(&id, entry)| {
             let is_new_or_late = entry.lease.is_none() || entry.is_late();
@@ -174,7 +177,8 @@ impl<'a> Planner<'a> {
         });
         let wanted: Vec<_> = wanted.map(|(&id, _)| id).collect();
         let this = &*self;
-        let limit = (self.shared.config.lease / 4).max(MIN_STEP_TIMEOUT);
+        let lease = self.shared.config.lease;
+        let limit = (2 * latency).clamp(lease / 4, lease).max(MIN_STEP_TIMEOUT);
         let readings: Vec<_> = stream::iter(wanted)
             .map(|id| async move { (id, this.get(id).await) })
             .buffer_unordered(MAX_LEASE_READS_IN_FLIGHT)

@@ -22,6 +22,8 @@ pub struct SharedLink {
     env: Env,
     cloud: Cloud,
     pub bytes_per_s: AtomicU64,
+    /// Beside the time that its bytes take.
+    latency_ms: AtomicU64,
     is_down: AtomicBool,
     transfers: AtomicU64,
 }
@@ -36,17 +38,20 @@ impl Drop for Transfer<'_> {
 
 impl SharedLink {
     pub fn new(env: &Env, bytes_per_s: u64) -> Arc<Self> {
-        let (cloud, (is_down, transfers)) = (Cloud::in_memory(env.clone()), Default::default());
+        let (cloud, (latency_ms, is_down, transfers)) =
+            (Cloud::in_memory(env.clone()), Default::default());
         Arc::new(Self {
             env: env.clone(),
             cloud,
             bytes_per_s: bytes_per_s.into(),
+            latency_ms,
             is_down,
             transfers,
         })
     }
 
     async fn carry(&self, mut left_bytes: u64) -> Result<(), Error> {
+        self.env.sleep(Duration::from_millis(self.latency_ms.load(Relaxed))).await;
         self.transfers.fetch_add(1, Relaxed);
         let _transfer = Transfer(&self.transfers);
         loop {
@@ -147,4 +152,14 @@ async fn uploads_and_downloads_end_however_many_they_are_and_however_slow_the_li
         let downloads = env.timeout(limit, join_all((0..count).map(download))).await;
         assert!(downloads.is_ok(), "{count} downloads");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_founds_a_cluster_and_serves_when_each_request_takes_a_second_and_a_half() {
+    let env = Env::seeded(1);
+    let link = SharedLink::new(&env, 1 << 30);
+    link.latency_ms.store(1500, Relaxed);
+    let start = Rig::start(env.clone(), Storage::new(env.clone(), link));
+    let rig = env.timeout(Duration::from_secs(120), start).await.expect("it never joins");
+    assert!(rig.open(1, 0).await.exists);
 }
