@@ -137,6 +137,11 @@ impl ManifestWriter {
                 base.files_not_in(&next).iter().for_each(|file| file.set_obsolete(true));
                 self.adopt(next, bytes);
                 (self.on_commit)();
+                // After a restore, a commit can win although there has been a later primary. The fence
+                // would not keep the epochs that this one issues.
+                if self.fence.lock().await.stored.generation > self.generation {
+                    return Err(self.give_up());
+                }
                 *etag = EtagState::Ours(tag);
                 Ok(())
             }

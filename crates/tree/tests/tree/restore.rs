@@ -269,3 +269,18 @@ async fn a_primary_that_has_yet_to_meet_a_restore_reports_no_file_of_its_own_as_
     world.settle().await;
     assert_eq!(writer.check_files().await, Err(Error::Superseded));
 }
+
+/// Its epochs would be in no fence, so after another restore they could be issued again.
+#[tokio::test(start_paused = true)]
+async fn a_primary_whose_manifest_is_restored_under_a_later_fence_issues_no_epoch() {
+    let world = World::new(1);
+    let old = node(&world).claim().await;
+    open(&old, 1).await;
+    // On S3 a restored manifest has its old ETag. Here the later primary must work on a copy for that.
+    let (copy, meta) = (World::new(2), old.view().unwrap().meta().clone());
+    copy.write(MANIFEST, world.read(MANIFEST).await).await;
+    open(&node(&copy).claim().await, 2).await;
+    world.write(FENCE, copy.read(FENCE).await).await;
+    let opened = old.publish(Vec::new(), PartitionMeta { epoch: Epoch(3), ..meta }).await;
+    assert_eq!(opened, Err(Error::Superseded));
+}
