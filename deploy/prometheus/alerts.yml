@@ -48,7 +48,7 @@ groups:
           summary: "Over 1% of the reads of job {{ $labels.stream_job }} wait for object storage."
 
       - alert: TidemarkNoRoom
-        expr: tidemark_standbys_without_disk_cache > 0 or tidemark_evicted_filter_bytes > 0
+        expr: tidemark_standbys_without_disk_cache > 0 or tidemark_evicted_filter_bytes > 0 or tidemark_tasks_without_memory > 0
         for: 15m
         labels: { severity: warning }
         annotations:

@@ -38,11 +38,25 @@ pub struct TaskReport {
     pub warm_on: Vec<String>,
 }
 
+/// Whether the node has memory for more replicas.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Room {
+    /// It has refused one, and has had no room since.
+    pub is_full: bool,
+    /// Tasks that wait because it cannot load them as their primary.
+    pub refused: Vec<TaskId>,
+}
+
 /// The node, as the cluster sees it.
 pub trait Host: Send + Sync + 'static {
     /// Every loaded task that it is the primary of, or is handing over. Called at each renewal, with
     /// no lock held.
     fn report(&self) -> Vec<TaskReport>;
+
+    /// Called at each renewal too.
+    fn room(&self) -> Room {
+        Room::default()
+    }
 
     /// Its backlog: how many files it has yet to load, to warm its replicas. A node that drains waits
     /// for as long as that shrinks on its targets.

@@ -79,6 +79,12 @@ pub(crate) struct Lease {
     /// See [`Host::pending_loads`](crate::Host::pending_loads).
     #[prost(uint64, tag = "16")]
     pub pending_loads: u64,
+    /// It has no memory for more replicas, so nothing is moved to it without need.
+    #[prost(bool, tag = "17")]
+    pub full: bool,
+    /// Its slots with a task that it has no memory for, in order.
+    #[prost(uint32, repeated, tag = "18")]
+    pub refused: Vec<u32>,
 }
 
 impl Lease {

@@ -1,5 +1,6 @@
 //! Creates and renews a node's lease, until it is revoked or the node has drained.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::{OptionFuture, join};
@@ -89,7 +90,11 @@ impl Renewer<'_> {
         if let Some(member) = placement.index_of(self.id) {
             self.tracker.measure(env.now(), &placement, member, self.host.report());
         }
+        let room = self.host.room();
+        let refused = room.refused.iter().filter_map(|task| placement.slot_number(task));
         Lease {
+            full: room.is_full,
+            refused: BTreeSet::from_iter(refused).into_iter().collect(),
             nonce: env.random(),
             address: config.address.clone(),
             duration_ms: whole_ms(config.lease),

@@ -33,6 +33,6 @@ mod planner;
 mod windowed_mean;
 
 pub use crate::cluster_state::ClusterId;
-pub use crate::host::{Host, NODE_CAPACITY, Role, TaskReport, Term};
+pub use crate::host::{Host, NODE_CAPACITY, Role, Room, TaskReport, Term};
 pub use crate::member::{Config, Member};
 pub use crate::placement_reset::{Loss, Stored, examine_placement};

@@ -7,7 +7,7 @@ use serde::Serialize;
 use tidemark_protocol::wire::{Activity, Health, JobReport, NodeReport};
 
 use crate::NodeState;
-use crate::collect_reports::ClusterReports;
+use crate::collect_reports::{ClusterReports, members};
 use crate::constants::{
     AHEAD_MS, COLD_MS, DEBT_RUNS, FAILING_DELETES_MS, FAILURE_SHARE, MAX_FINDINGS, MIN_FAILURES,
     MIN_MISSES, MISS_SHARE, NAMED_STORE_SHARE, SLOW_FLUSH_MS, STALL_MS,
@@ -193,6 +193,11 @@ impl<'a> List<'a> {
                 format!("{nodes} {verb} not answer: {effect} until others take over"),
             );
         }
+        if let Some(nodes) = Names::of("node", self.restarted()) {
+            let (verb, its) = (nodes.pick("was", "were"), nodes.pick("its", "their"));
+            let effect = "tasks read from standbys until others take over";
+            self.say(Warning, format!("{nodes} {verb} restarted: {its} earlier {effect}"));
+        }
         let is = |state| move |node: &NodeReport| NodeState::of(node) == state;
         let unexplained =
             |node: &_| is(NodeState::Lapsed)(node) && node.storage_silence_ms < STALL_MS;
@@ -215,19 +220,38 @@ impl<'a> List<'a> {
         }
     }
 
+    /// The addresses that two members have. The earlier has died, and the later answers in its place.
+    fn restarted(&self) -> BTreeSet<&'a str> {
+        let version = |node: &&NodeReport| node.status.as_ref().map(|it| it.placement_version);
+        let newest = self.collected.reports.values().max_by_key(version);
+        let mut seen = BTreeSet::new();
+        let again = newest.into_iter().flat_map(members).filter(|&address| !seen.insert(address));
+        again.map(String::as_str).collect()
+    }
+
     /// A standby counts as warm once it has cached all that fits, so too small a cache shows only
     /// here.
     fn capacity(&mut self) {
-        for (metric, lack) in [
-            ("evicted_filter_bytes", "memory for all indexes and filters, so reads are slow"),
-            ("standbys_without_disk_cache", "disk for all standbys, so a failover would be slow"),
+        use Severity::{Critical, Warning};
+        for (severity, metric, lack) in [
+            (Critical, "tasks_without_memory", "memory for more partitions, so their tasks wait"),
+            (
+                Warning,
+                "evicted_filter_bytes",
+                "memory for all indexes and filters, so reads are slow",
+            ),
+            (
+                Warning,
+                "standbys_without_disk_cache",
+                "disk for all standbys, so a failover would be slow",
+            ),
         ] {
             let lacks = |node: &NodeReport| {
                 node.status.as_ref().and_then(|it| it.metrics.get(metric)) > Some(&0)
             };
             if let Some(nodes) = self.nodes_where(lacks) {
                 let verb = nodes.pick("has", "have");
-                self.say(Severity::Warning, format!("{nodes} {verb} too little {lack}"));
+                self.say(severity, format!("{nodes} {verb} too little {lack}"));
             }
         }
     }
@@ -332,6 +356,16 @@ mod tests {
         let health =
             Health { write_stall_ms: 900, blocked_ms: 900, cold_ms: 900, ..Health::default() };
         assert_eq!(sentences([node("a", 1, health), node("b", 1, health)]), [""; 0]);
+    }
+
+    #[test]
+    fn a_node_that_has_no_memory_for_a_task_is_named() {
+        let mut full = node("a", 1, Health::default());
+        full.status.as_mut().unwrap().metrics.insert("tasks_without_memory".into(), 3);
+        assert_eq!(
+            sentences([full, node("b", 1, Health::default())]),
+            ["node a has too little memory for more partitions, so their tasks wait"]
+        );
     }
 
     #[test]

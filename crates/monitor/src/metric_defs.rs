@@ -140,6 +140,7 @@ const GAUGES: &[(&str, &str)] = &[
     ("running_compactions", "Compactions under way."),
     ("runs", "Sorted runs in all replicas."),
     ("stored_bytes", "The size of the SSTs of all replicas."),
+    ("tasks_without_memory", "Tasks that wait because the node has no memory for their partitions. Up to 64 of each job."),
     ("tree_budget_bytes", "What --memory leaves for unflushed segments, indexes, filters, buffers and caches."),
     ("unauthenticated_connections", "Connections that have not sent a valid token yet."),
     ("undeleted_files", "Obsolete files whose delete has failed, and is being retried."),

@@ -23,7 +23,13 @@ impl CorruptionLog {
 
     /// As [`refusal`], and records the object if it is corrupt.
     pub fn refuse(&self, error: Error) -> Refusal {
-        if let Error::Corrupt { object, problem } = &error
+        self.note(&error);
+        refusal(error)
+    }
+
+    /// Records the object if it is corrupt.
+    pub fn note(&self, error: &Error) {
+        if let Error::Corrupt { object, problem } = error
             && let Some(partition) = tidemark_tree::partition_of(object)
         {
             let (now, mut latest) = (self.env.now(), self.latest.lock());
@@ -34,7 +40,6 @@ impl CorruptionLog {
                 tracing::error!(object, problem, "an object is corrupt");
             }
         }
-        refusal(error)
     }
 
     pub fn forget(&self, partition: &PartitionId) {

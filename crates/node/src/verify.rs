@@ -54,7 +54,7 @@ impl Verifier {
             return view.verify_cache().await.map(|()| Default::default()).map_err(refusal);
         }
         self.claimer.primary(replica, IfCorrupt::Refuse).await?;
-        let view = replica.tree.refresh().await.map_err(refusal)?;
+        let view = replica.tree.refresh().await.map_err(|error| self.corruption.refuse(error))?;
         let view = view
             .ok_or_else(|| Refusal::new(Reason::UnknownStore, "the partition was never opened"))?;
         let checked = view.verify().await.map_err(|error| self.corruption.refuse(error))?;

@@ -1,6 +1,7 @@
 //! One node, spoken to in the wire's own words, in virtual time.
 
 mod reads;
+mod shortage;
 mod writes;
 
 use std::collections::BTreeMap;

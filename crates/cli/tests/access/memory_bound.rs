@@ -2,6 +2,7 @@
 
 use std::iter::repeat_n;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -331,6 +332,37 @@ async fn a_node_refuses_more_partitions_before_they_pass_its_memory() {
             break;
         }
     }
+    another_job_gets_its_share(&siege).await;
+}
+
+/// Of a node that is full of the hostile job's partitions, while that job goes on opening more.
+async fn another_job_gets_its_share(siege: &Siege) {
+    let (hostile, address) = (peers(&siege.hostile), siege.world.address());
+    let flood = async {
+        for first in (1_000_000..).step_by(100) {
+            let open = |task| hostile.call(&address, Lane::Bulk, open(task), TIMEOUT);
+            join_all((first..first + 100).map(open)).await;
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    let peers = Arc::new(peers(&siege.honest));
+    let open_honestly = async |task| {
+        let partition = wire::Partition { job: "honest".into(), ..rows_of(task) };
+        let (peers, address) = (peers.clone(), address.clone());
+        let writer = Writer { peers, address, partition: partition.clone(), epoch: 0, applied: 0 };
+        let request::Body::Open(open) = open(task) else { unreachable!() };
+        writer.persist(request::Body::Open(wire::Open { partition: Some(partition), ..open })).await
+    };
+    let honest = async {
+        for first in (0..400).step_by(100) {
+            join_all((first..first + 100).map(open_honestly)).await;
+        }
+    };
+    tokio::select! {
+        () = flood => {}
+        () = honest => {}
+    }
+    siege.expect_within_memory("the partitions of two jobs");
 }
 
 /// Such a record takes 3 bytes as it comes, and 80 while it is sorted.

@@ -108,6 +108,39 @@ async fn a_frozen_node_is_named_and_leaves_its_partitions_with_a_cold_standby() 
     load.stop().await;
 }
 
+/// The lease is long, so that the dead member stays one for as long as it takes to look.
+#[tokio::test]
+async fn a_node_that_is_restarted_at_once_is_named_until_its_tasks_are_taken_over() {
+    let world = World::start(2, "--lease 60s").await;
+    // Nobody would admit the planner's next process before its lease has run out.
+    let node = eventually("both nodes serve", async || {
+        let status = world.json("status").await;
+        let nodes = status["nodes"].as_array().cloned().unwrap_or_default();
+        let serving = nodes.iter().filter(|node| node["state"] == "serving");
+        let (planners, others): (Vec<_>, Vec<_>) = serving.partition(|it| it["planner"] == true);
+        let other = others.first().filter(|_| planners.len() == 1);
+        (0..2).find(|&at| other.is_some_and(|it| it["address"] == world.address(at))).ok_or(status)
+    })
+    .await;
+    world.cluster.nodes[node].kill().await;
+    world.cluster.nodes[node].restart().await.unwrap();
+    let effect = "its earlier tasks read from standbys until others take over";
+    let warning = format!("warning: node {} was restarted: {effect}", world.address(node));
+    world.until_status(&warning).await;
+}
+
+#[tokio::test]
+async fn a_loaded_manifest_that_verify_has_found_corrupt_is_named() {
+    let world = World::start(1, "").await;
+    let _task = world.open(&Client::new(world.config()), JOB, 0, &["cards"]).await;
+    let path = "manifests/fraud/cards/0";
+    world.cluster.storage().put(path, "noise noise noise".into()).await.unwrap();
+    let log = world.cluster.logs[0].address();
+    world.run(&format!("verify fraud --logs {log}")).await.expect(5, path);
+    let status = world.run("status").await;
+    status.expect(7, &format!("object {path} is corrupt or missing"));
+}
+
 #[tokio::test]
 async fn compactions_that_are_held_are_told_as_debt() {
     let world = World::start(1, "").await;

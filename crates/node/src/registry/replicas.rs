@@ -1,14 +1,17 @@
 //! The map from a partition's name to the node's replica of it.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::{Mutex, RwLock};
+use tidemark_cluster::Role;
 use tidemark_protocol::{Invalid, Name, PartitionId, Reason, Refusal, TaskId, wire};
 use tidemark_tree::Forest;
 
+use super::shortage::Shortage;
 use super::{Replica, UnknownPartitions};
-use crate::constants::{FEW_REPLICAS, NEW_REPLICA_BYTES};
+use crate::constants::{FEW_REPLICAS, NEW_REPLICA_BYTES, RECLAIMED_REPLICAS};
+use crate::membership::Membership;
 use crate::primary::PrimaryPartition;
 
 type Tasks = BTreeMap<u32, Vec<Arc<Replica>>>;
@@ -17,11 +20,15 @@ pub(crate) struct Registry {
     forest: Forest,
     jobs: RwLock<BTreeMap<Name, Tasks>>,
     pub unknown: Mutex<UnknownPartitions>,
+    pub(super) shortage: Mutex<Shortage>,
+    /// Set once the node has one. It is weak, since the member reports on this.
+    pub member: OnceLock<Weak<Membership>>,
 }
 
 impl Registry {
     pub fn new(forest: Forest) -> Self {
-        Self { forest, jobs: RwLock::default(), unknown: Mutex::default() }
+        let (jobs, unknown, shortage, member) = Default::default();
+        Self { forest, jobs, unknown, shortage, member }
     }
 
     /// The node's replica, which may be a new one with nothing loaded. This counts as a use.
@@ -35,17 +42,7 @@ impl Registry {
             None => {
                 let id = PartitionId::new(job, store, task)?;
                 let mut unknown = self.unknown.lock();
-                // What a replica holds beside its rows and filters can be neither evicted nor flushed.
-                // The job's other new ones may have yet to take theirs.
-                let new_replicas = unknown.of_job(&id.task.job) as u64 + 1;
-                let replicas = |tasks: &BTreeMap<_, Vec<_>>| {
-                    tasks.values().take(FEW_REPLICAS).map(Vec::len).sum::<usize>()
-                };
-                let has_few = self.jobs.read().get(job).map_or(0, replicas) < FEW_REPLICAS;
-                if !self.forest.can_cede_memory(new_replicas * NEW_REPLICA_BYTES, has_few) {
-                    let message = "the node has no memory for another partition";
-                    return Err(Refusal::new(Reason::Busy, message));
-                }
+                self.admit(&id.task, &unknown)?;
                 unknown.check_limit(&id.task.job)?;
                 let mut jobs = self.jobs.write();
                 let stores = jobs.entry(id.task.job.clone()).or_default().entry(task).or_default();
@@ -58,6 +55,74 @@ impl Registry {
         };
         replica.note_use();
         Ok(replica)
+    }
+
+    /// Whether the task may have another replica. What one holds beside its rows and filters can be
+    /// neither evicted nor flushed.
+    fn admit(&self, task: &TaskId, unknown: &UnknownPartitions) -> Result<(), Refusal> {
+        let member = self.member.get().and_then(Weak::upgrade);
+        let role = member.as_ref().map_or(Role::None, |member| member.role(task));
+        let is_primary = matches!(role, Role::Primary(_));
+        // The job's other new ones may have yet to take theirs.
+        let has_room = self.has_room(&task.job, unknown.of_job(&task.job) + 1);
+        let mut shortage = self.shortage.lock();
+        if has_room && !shortage.yields(&task.job, is_primary) {
+            return Ok(());
+        }
+        if role != Role::None {
+            shortage.note_refused(task, is_primary);
+        }
+        // An owner that is told to wait would never look for the node that has room.
+        Err(match member.filter(|_| !is_primary) {
+            Some(member) => member.not_primary(task),
+            None => Refusal::new(Reason::Busy, "the node has no memory for another partition"),
+        })
+    }
+
+    fn has_room(&self, job: &Name, new_replicas: usize) -> bool {
+        let replicas = |tasks: &Tasks| tasks.values().take(FEW_REPLICAS).map(Vec::len).sum();
+        let has_few = self.jobs.read().get(job).map_or(0, replicas) < FEW_REPLICAS;
+        self.forest.can_cede_memory(new_replicas as u64 * NEW_REPLICA_BYTES, has_few)
+    }
+
+    /// Evicts replicas for the sake of the primaries that were refused since the last call.
+    pub fn reclaim(&self) {
+        let count =
+            |(job, tasks): (&Name, &Tasks)| (job.clone(), tasks.values().map(Vec::len).sum());
+        let counts: BTreeMap<_, usize> = self.jobs.read().iter().map(count).collect();
+        let neediest = self.shortage.lock().neediest(&counts);
+        let lacks_room = neediest.is_some_and(|job| {
+            let unknown = self.unknown.lock().of_job(&job);
+            !self.has_room(&job, unknown + FEW_REPLICAS)
+        });
+        let refused = self.shortage.lock().review(&counts, lacks_room);
+        let evicted = if lacks_room { self.evict_yielding() } else { 0 };
+        // Names of partitions that do not exist only reserve memory, and must move no slot.
+        let is_full = !self.forest.can_cede_memory(FEW_REPLICAS as u64 * NEW_REPLICA_BYTES, false);
+        let mut shortage = self.shortage.lock();
+        shortage.is_full &= is_full || evicted > 0;
+        shortage.unserved = if is_full && evicted == 0 { refused } else { Vec::new() };
+    }
+
+    /// Standbys go first, and of either kind the least recently used. The owner of an evicted primary
+    /// sends its tail again.
+    fn evict_yielding(&self) -> usize {
+        let Some(member) = self.member.get().and_then(Weak::upgrade) else { return 0 };
+        let with_role = |replica: Arc<Replica>| {
+            (matches!(member.role(&replica.id.task), Role::Primary(_)), replica)
+        };
+        let mut replicas: Vec<_> = self.all().into_iter().map(with_role).collect();
+        {
+            let shortage = self.shortage.lock();
+            replicas.retain(|(is_primary, it)| shortage.yields(&it.id.task.job, *is_primary));
+        }
+        replicas.sort_by_cached_key(|(is_primary, it)| (*is_primary, *it.last_used.lock()));
+        replicas.iter().filter(|(_, replica)| self.evict(replica)).take(RECLAIMED_REPLICAS).count()
+    }
+
+    /// How many tasks wait for memory that the node cannot give them.
+    pub fn unserved_tasks(&self) -> usize {
+        self.shortage.lock().unserved.len()
     }
 
     /// Applies `work` to the replicas that the node has of a task, with the map locked.

@@ -39,6 +39,7 @@ impl Metrics {
             ("loaded_partitions", replicas.len() as u64),
             ("primary_partitions", primaries.len() as u64),
             ("cold_standby_partitions", cold.count() as u64),
+            ("tasks_without_memory", self.registry.unserved_tasks() as u64),
             ("pinned_views", self.view_quota.count() as u64),
             ("applied_segments", counters.applied_segments.get()),
             ("applied_records", counters.applied_records.get()),

@@ -1,0 +1,70 @@
+//! Decides who gives way when the node has no memory for another replica. No I/O.
+//!
+//! Primaries come before standbys, and a job with few replicas before one with many. Tasks for which
+//! nobody can give way are for the planner to move.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidemark_protocol::{Name, TaskId};
+
+use crate::constants::{FEW_REPLICAS, MAX_REFUSED_JOBS, MAX_REFUSED_TASKS, SHORTAGE_REVIEWS};
+
+#[derive(Default)]
+pub(crate) struct Shortage {
+    /// The tasks of each job that were refused a primary since the last review.
+    refused: BTreeMap<Name, BTreeSet<u32>>,
+    /// The jobs that get no new standbys, and whether they get no new primaries either.
+    yielding: BTreeMap<Name, bool>,
+    /// For how many more reviews they yield, if nobody is refused again.
+    reviews_left: u32,
+    /// A replica of either kind was refused, and there has been no room since.
+    pub is_full: bool,
+    /// The refused tasks for which the last review could make no room.
+    pub unserved: Vec<TaskId>,
+}
+
+impl Shortage {
+    /// Whether such a replica is to be refused, even if there is room for it.
+    pub fn yields(&self, job: &Name, is_primary: bool) -> bool {
+        self.yielding.get(job).is_some_and(|&primaries_too| primaries_too || !is_primary)
+    }
+
+    pub fn note_refused(&mut self, task: &TaskId, is_primary: bool) {
+        self.is_full = true;
+        let has_entry =
+            self.refused.len() < MAX_REFUSED_JOBS || self.refused.contains_key(&task.job);
+        if is_primary && has_entry {
+            let tasks = self.refused.entry(task.job.clone()).or_default();
+            if tasks.len() < MAX_REFUSED_TASKS {
+                tasks.insert(task.index);
+            }
+        }
+    }
+
+    /// The refused job that has the fewest replicas, by their `counts`.
+    pub fn neediest(&self, counts: &BTreeMap<Name, usize>) -> Option<Name> {
+        self.refused.keys().min_by_key(|&job| counts.get(job)).cloned()
+    }
+
+    /// Decides who yields from now on, and returns the tasks that were refused. `lacks_room` is about the
+    /// neediest job: a burst of opens is refused for a moment though all of it fits.
+    pub fn review(&mut self, counts: &BTreeMap<Name, usize>, lacks_room: bool) -> Vec<TaskId> {
+        match self.neediest(counts).filter(|_| lacks_room || self.reviews_left > 0) {
+            Some(neediest) => {
+                let least = counts.get(&neediest).copied().unwrap_or(0);
+                let larger = counts.iter().filter(|(_, count)| **count >= least);
+                let entry =
+                    |(job, &count): (&Name, _)| (job.clone(), count > 2 * least + FEW_REPLICAS);
+                (self.yielding, self.reviews_left) =
+                    (larger.map(entry).collect(), SHORTAGE_REVIEWS);
+                self.yielding.insert(neediest, false);
+            }
+            None if self.reviews_left > 1 => self.reviews_left -= 1,
+            None => (self.yielding, self.reviews_left) = Default::default(),
+        }
+        let tasks = |(job, indexes): (Name, BTreeSet<u32>)| {
+            indexes.into_iter().map(move |index| TaskId { job: job.clone(), index })
+        };
+        std::mem::take(&mut self.refused).into_iter().flat_map(tasks).collect()
+    }
+}
