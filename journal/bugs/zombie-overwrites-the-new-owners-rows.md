@@ -21,11 +21,11 @@ each send cannot mend that, since the pause can come between the two.
 
 **Test.** `ZombieTest`, with a real job that is judged by its input. The audit's `ZombieChecker` tells late writes by the lives that made them.
 
-**Cost.** About 20 bytes for each changelog record without transactions, before compression, and a copy of its `ProducerRecord`. One more read of the changelog for a replay.
+**Cost.** About 20 bytes for each changelog record without transactions, before compression, and a copy of its `ProducerRecord`. One or two more reads of the changelog for a replay.
 After a zombie, a read and a record for each of its keys, while the store's offset waits. That replaces giving up all the thread's tasks.
 
-**What is left.** Until an owner with `at_least_once` has logged the keys again, the changelog's last word is the zombie's. Whoever reads only that
-takes it, as RocksDB's restore does: `rebuild`, an import, RocksDB, and an owner with transactions, whose records name nobody. So does a replay
-that has met log compaction, which may have removed the rightful value: skipping there would lose the row altogether.
-A zombie on RocksDB names nobody either, and only a running owner can tell its records. `aStoreThatIsMadeAnewAfterLogCompactionHasTheZombiesRow`
-is the expected failure. That case has no fix, since the value is nowhere. `rebuild` and the import could stop before a late record, and do not yet.
+**What is left.** Until an owner has logged the keys again, the changelog's last word is the zombie's, and RocksDB's restore takes it.
+[`rebuild`, an import and an owner with transactions](zombie-had-the-last-word.md) do not. A replay does if the key has no row, and it has passed an aborted
+transaction or met log compaction, which may have removed the rightful value: skipping there would lose the row altogether. So a row that was rightly deleted can come back.
+A zombie on RocksDB names nobody, and only a running owner without transactions can tell its records. `aStoreThatIsMadeAnewAfterLogCompactionHasTheZombiesRow`
+is the expected failure. That case has no fix, since the value is nowhere.

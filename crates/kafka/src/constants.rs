@@ -37,6 +37,10 @@ pub(crate) const POSITIONS_SEGMENT_BYTES: u64 = 16 << 20;
 
 // Imports
 
+/// How many offsets are searched for the owner that has written them. The Java client has the same.
+pub(crate) const LOOK_BACK_OFFSETS: u64 = 100;
+/// The search for a zombie's records reads about this much of their keys at a time.
+pub(crate) const SEARCHED_BYTES: usize = 1 << 20;
 /// How often `--follow` checks for more records, and for an owner.
 pub(crate) const FOLLOW_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Delay before a failed import is tried again.

@@ -18,7 +18,8 @@ use crate::store_format::settings_to_resume;
 /// How an import ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
-    /// All that the log had committed, up to this offset, is durable.
+    /// All that the log had committed, up to this offset, is durable. It is the log's end, unless
+    /// a zombie's record is there.
     Filled(Offset),
     /// The job owns the partition, and replays the rest itself.
     Yielded,
@@ -162,10 +163,10 @@ impl Importer {
         open.import.flush().await?;
         self.log.save_checkpoint(partition, open.checkpoint).await?;
         drop(permit);
-        progress.applied.store(open.checkpoint.offset.0, Relaxed);
+        progress.applied.store(open.end.0, Relaxed);
         progress.caught_up.store(true, Relaxed);
         if !follows {
-            return Ok(Outcome::Filled(open.checkpoint.offset));
+            return Ok(Outcome::Filled(open.end));
         }
         let (mut saved, mut unsaved) = (open.checkpoint, open.checkpoint);
         while !self.client.describe(partition).await?.owned {
@@ -238,6 +239,8 @@ impl Importer {
                         partition,
                         import,
                         delete_retention,
+                        end: offset,
+                        is_held: false,
                         checkpoint,
                     }));
                 }
@@ -271,6 +274,10 @@ struct OpenImport<'a> {
     import: Import,
     /// The topic's `delete.retention.ms`, if it has log compaction.
     delete_retention: Option<Duration>,
+    /// How far the log has been read.
+    end: Offset,
+    /// A zombie's record is there, and no owner has replaced it yet.
+    is_held: bool,
     /// Covers what has been read, durable or not.
     checkpoint: Checkpoint,
 }
@@ -278,6 +285,15 @@ struct OpenImport<'a> {
 impl OpenImport<'_> {
     async fn catch_up(&mut self, progress: &Progress) -> Result<(), Error> {
         let (time, extent) = (SystemTime::now(), self.log.extent(self.partition).await?);
+        let end = self.log.end_before_zombie(self.partition, self.end, &extent).await?;
+        let was_held = std::mem::replace(&mut self.is_held, end < extent.end);
+        if self.is_held && !was_held {
+            tracing::warn!(
+                partition = %self.partition,
+                "the import stops before a zombie's record at offset {end}: the job replays the rest"
+            );
+        }
+        let extent = Extent { end, ..extent };
         progress.set_extent(&extent);
         let log = self.log.until(self.checkpoint.deadline());
         let report = async {
@@ -291,12 +307,11 @@ impl OpenImport<'_> {
             replayed = self.import.replay(&log, &extent) => replayed?,
             () = report => {}
         }
-        self.checkpoint = Checkpoint {
-            offset: extent.end,
-            time,
-            delete_retention: self.delete_retention,
-            ..self.checkpoint
-        };
+        self.end = self.end.max(end);
+        if !self.is_held {
+            let delete_retention = self.delete_retention;
+            self.checkpoint = Checkpoint { offset: end, time, delete_retention, ..self.checkpoint };
+        }
         Ok(())
     }
 }

@@ -19,6 +19,7 @@ mod positions;
 mod producer;
 mod store_format;
 mod topic_discovery;
+mod zombie_records;
 
 pub use crate::changelog::KafkaLog;
 pub use crate::config::KafkaConfig;

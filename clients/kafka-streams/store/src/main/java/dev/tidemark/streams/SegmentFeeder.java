@@ -119,7 +119,7 @@ final class SegmentFeeder {
     timestamped = opening.spec().timestamped();
     isOwner = opening.isOwner();
     var own = new WriterHeader(opened.id().hashCode(), opened.end(), partition.epoch(), 0);
-    zombies = new ZombieRecords(own);
+    zombies = new ZombieRecords(own, partition.offsets().committed());
   }
 
   /** The offset at which a replay resumes. */
@@ -145,11 +145,23 @@ final class SegmentFeeder {
 
   /** The next record as it is to be sent. */
   ProducerRecord<byte[], byte[]> withWriter(ProducerRecord<byte[], byte[]> record) {
-    if (transactional) {
-      return record;
+    if (!transactional) {
+      return withWriter(record, WriterHeader.UNFENCED);
     }
-    sendsFrom = sends == 0 ? next() : sendsFrom;
-    return zombies.own.expecting(sendsFrom + sends).addTo(record);
+    // One record is enough to show that the owners before this one are superseded.
+    return hasLogged || sends > 0 ? record : withWriter(record, WriterHeader.FENCED);
+  }
+
+  private ProducerRecord<byte[], byte[]> withWriter(
+      ProducerRecord<byte[], byte[]> record, String header) {
+    if (sends == 0) {
+      // From here on, the verifier skips no offsets.
+      synchronized (this) {
+        written = true;
+        sendsFrom = Math.max(next(), opened.end());
+      }
+    }
+    return zombies.own.expecting(sendsFrom + sends).addTo(record, header);
   }
 
   Callback sending(ProducerRecord<byte[], byte[]> record, Callback callback) {
@@ -214,7 +226,10 @@ final class SegmentFeeder {
     noteActive();
   }
 
-  /** Logs some of the rows that a zombie has overwritten in the changelog. Between two records. */
+  /**
+   * Logs some of the rows that a zombie has overwritten in the changelog. Between two records, and
+   * outside of Streams' transactions.
+   */
   void relog(Producer<byte[], byte[]> producer) {
     List<ZombieRecords.Overwritten> due;
     long start;
@@ -230,8 +245,14 @@ final class SegmentFeeder {
       synchronized (this) {
         // Streams may still be restoring, on another thread.
         if (partition.offsets().committed() == start) {
+          if (transactional) {
+            producer.beginTransaction();
+          }
           records.forEach(record -> relog(record, producer));
           producer.flush();
+          if (transactional) {
+            producer.commitTransaction();
+          }
           committed();
           lastRelog = System.nanoTime();
           releaseIfRelogged();
@@ -239,9 +260,13 @@ final class SegmentFeeder {
       }
     } catch (Failure failure) {
       partition.fail(failure);
-    } catch (KafkaException e) {
+    } catch (KafkaException | IllegalStateException e) {
       partition.fail(new Failure(Kind.REOPEN, "its rows cannot be logged again: " + e));
     }
+  }
+
+  synchronized boolean hasRowsToRelog() {
+    return !zombies.isEmpty();
   }
 
   /** Records that give the first of these keys the rows that they have here. */
@@ -274,7 +299,9 @@ final class SegmentFeeder {
     }
     partition.put(key, value, timestamp);
     unsent += digest(key, value);
-    producer.send(withWriter(record), sending(record, key, timestamp, null));
+    // Even a transaction is fenced by the group only if it commits input.
+    var named = withWriter(record, WriterHeader.UNFENCED);
+    producer.send(named, sending(record, key, timestamp, null));
     zombies.remove(record.key());
   }
 
@@ -319,9 +346,7 @@ final class SegmentFeeder {
     deadline.await(
         limit -> memory.awaitMemoryToReplay(partition, limit),
         "Tidemark takes no more of its replay");
-    if (!transactional && !zombies.hasBegunReplay()) {
-      lookBack();
-    }
+    batch.stream().filter(zombies::needsHistory).findFirst().ifPresent(this::lookBack);
     synchronized (this) {
       long start = partition.offsets().committed();
       long end = start;
@@ -330,7 +355,7 @@ final class SegmentFeeder {
         if (record.offset() < start || record.key() == null) {
           continue;
         }
-        if (!transactional && !zombies.admits(record)) {
+        if (!zombies.admits(record, this::hasRow)) {
           holdIfOverwritten(start);
         } else if (record.value() != null || RecordPacker.fits(layout.rowKey(record.key()))) {
           // No row has a key that is too long, so its delete has nothing to do.
@@ -356,6 +381,18 @@ final class SegmentFeeder {
     }
   }
 
+  /**
+   * A batch that is replayed in part cannot be tried again, so a failure is never to be retried.
+   */
+  private boolean hasRow(byte[] loggedKey) {
+    try {
+      var key = layout.rowKey(loggedKey);
+      return RecordPacker.fits(key) && partition.get(key) != null;
+    } catch (Failure failure) {
+      throw failure.kind() == Kind.RETRY ? new Failure(Kind.REOPEN, failure.getMessage()) : failure;
+    }
+  }
+
   private void checkSize(long offset, byte[] key, byte[] value) {
     try {
       RecordPacker.check(key, value);
@@ -367,18 +404,26 @@ final class SegmentFeeder {
     }
   }
 
-  /** The last records that the store has tell which owners have written. */
-  private void lookBack() {
+  /** Finds out from records that the store has whether a later owner wrote before {@code first}. */
+  private void lookBack(ConsumerRecord<byte[], byte[]> first) {
     long offset = partition.offsets().committed();
-    var before = new ArrayList<WriterHeader>();
-    for (long from = Math.max(opened.start(), offset - LOOK_BACK_OFFSETS); from < offset; ) {
-      var batch = log.read(changelog, from, offset);
-      batch.records().stream().map(zombies::writer).filter(Objects::nonNull).forEach(before::add);
+    long last = offset - LOOK_BACK_OFFSETS;
+    long expected = Math.max(zombies.writer(first).expected(), opened.start());
+    var history = readAll(expected, Math.min(expected + LOOK_BACK_OFFSETS, last));
+    history.addAll(readAll(Math.max(last, opened.start()), offset));
+    synchronized (this) {
+      zombies.noteHistory(first, history);
+    }
+  }
+
+  private List<ConsumerRecord<byte[], byte[]>> readAll(long from, long until) {
+    var records = new ArrayList<ConsumerRecord<byte[], byte[]>>();
+    while (from < until) {
+      var batch = log.read(changelog, from, until);
+      records.addAll(batch.records());
       from = batch.end();
     }
-    synchronized (this) {
-      zombies.beginReplay(offset, before);
-    }
+    return records;
   }
 
   /**
@@ -530,12 +575,16 @@ final class SegmentFeeder {
       return;
     }
     var writers = records.stream().map(zombies::writer).filter(Objects::nonNull);
-    if (transactional
+    if ((transactional && !areUnfenced(records))
         || records.get(0).offset() < opened.end()
         || writers.anyMatch(zombies.own::isBefore)
         || !isOwner.getAsBoolean()) {
       throw foreignRecords();
     }
+  }
+
+  private boolean areUnfenced(List<ConsumerRecord<byte[], byte[]>> records) {
+    return records.stream().map(zombies::writer).allMatch(Objects::nonNull);
   }
 
   /**
@@ -547,12 +596,16 @@ final class SegmentFeeder {
     long decided = log.decidedEnd(changelog);
     long end = emptyUntil(Math.max(start, opened.start()), decided);
     if (end < decided && isForeign(start, decided)) {
-      passZombie(start, log.read(changelog, end, decided));
-      return;
+      var batch = log.read(changelog, end, decided);
+      if (!transactional || areUnfenced(batch.records())) {
+        passZombie(start, batch);
+        return;
+      }
     }
     synchronized (this) {
       if (partition.offsets().committed() == start) {
-        if (end > start) {
+        // A store that stops just before a record would suggest that it has another owner's.
+        if (end > start && end >= decided && (transactional || !written)) {
           partition.skip(end);
           markerDue = false;
         }
@@ -565,10 +618,7 @@ final class SegmentFeeder {
   /** Whether records between these offsets are neither this owner's nor for Streams to restore. */
   private synchronized boolean isForeign(long start, long decided) {
     boolean streamsWillRestore = !restoreEnded && decided <= opened.end();
-    return !transactional
-        && !written
-        && !streamsWillRestore
-        && partition.offsets().committed() == start;
+    return !written && !streamsWillRestore && partition.offsets().committed() == start;
   }
 
   private void passZombie(long start, Changelogs.Batch batch) {
@@ -582,6 +632,7 @@ final class SegmentFeeder {
         batch.records().forEach(zombies::add);
         holdIfOverwritten(start);
         partition.skip(batch.end());
+        markerDue = false;
         atLogEnd = false;
       }
     }

@@ -60,7 +60,7 @@ final class ThreadContext {
   /** Without transactions: the producer, if it has sent anything since it was last flushed. */
   Producer<byte[], byte[]> unflushed;
 
-  /** Without transactions, the thread's one producer. */
+  /** The thread's producer. With transactions, Streams replaces it when it gives up all tasks. */
   volatile Producer<byte[], byte[]> producer;
 
   private long lastCommit = System.nanoTime();
@@ -161,10 +161,13 @@ final class ThreadContext {
     if (unflushed != null && System.nanoTime() - lastCommit >= FLUSH_EVERY_NANOS) {
       flush(unflushed);
     }
-    if (!worker.transactional) {
+    checkRejoin();
+    if (!writes.isInTransaction()) {
       feeders().forEach(feeder -> feeder.relog(producer));
     }
-    checkRejoin();
+    // With steady input, a transaction would be open at every poll.
+    boolean awaitsCommit =
+        writes.isInTransaction() && feeders().anyMatch(SegmentFeeder::hasRowsToRelog);
     boolean opening = false;
     for (var ownership : ownerships) {
       opening |= ownership.review();
@@ -172,7 +175,7 @@ final class ThreadContext {
     boolean full = worker.client.memory().isFull();
     noteBlocked(full);
     indexes.step();
-    return !full && !opening && !indexes.holdsInput();
+    return !full && !opening && !awaitsCommit && !indexes.holdsInput();
   }
 
   void checkRejoin() {

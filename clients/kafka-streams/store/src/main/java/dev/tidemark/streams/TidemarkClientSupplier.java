@@ -85,6 +85,8 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
     var thread = NEW_THREAD.get();
     if (thread != null) {
       thread.context.thenAccept(context -> context.producer = producer);
+    } else if (ThreadContext.current() != null) {
+      ThreadContext.current().producer = producer;
     }
     return ProducerWrapper.around(producer);
   }

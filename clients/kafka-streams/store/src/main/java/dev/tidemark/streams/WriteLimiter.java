@@ -58,6 +58,10 @@ final class WriteLimiter {
     }
   }
 
+  boolean isInTransaction() {
+    return isInTransaction;
+  }
+
   /** What was sent has been committed, or is lost. */
   void noteEnd() {
     isInTransaction = false;

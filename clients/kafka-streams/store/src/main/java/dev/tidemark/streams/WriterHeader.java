@@ -7,8 +7,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
 /**
- * The header that names the owner who wrote a changelog record without a transaction:
- * docs/kafka-rows.md.
+ * The header that names the owner who wrote a changelog record: docs/kafka-rows.md.
  *
  * @param log tells the topic from others, whose offsets mean nothing here. Mirrors keep headers.
  * @param since the changelog's end at the owner's open. Unlike the epoch, it rises from one owner
@@ -16,7 +15,12 @@ import org.apache.kafka.clients.producer.ProducerRecord;
  * @param expected the record's offset, unless another writer's records have just come before it
  */
 record WriterHeader(int log, long since, long epoch, long expected) {
-  private static final String NAME = "tidemark";
+  /** Of a record that counts for nothing if it comes after one of a later owner. */
+  static final String UNFENCED = "tidemark";
+
+  /** Of a record that always counts, since its transaction may have committed input. */
+  static final String FENCED = "tidemark-fenced";
+
   private static final Comparator<WriterHeader> OWNER_ORDER =
       Comparator.comparingLong(WriterHeader::since).thenComparingLong(WriterHeader::epoch);
 
@@ -29,7 +33,7 @@ record WriterHeader(int log, long since, long epoch, long expected) {
   }
 
   /** A copy of {@code record} with this header, since Streams may share the record's own. */
-  ProducerRecord<byte[], byte[]> addTo(ProducerRecord<byte[], byte[]> record) {
+  ProducerRecord<byte[], byte[]> addTo(ProducerRecord<byte[], byte[]> record, String name) {
     var copy =
         new ProducerRecord<>(
             record.topic(),
@@ -42,13 +46,13 @@ record WriterHeader(int log, long since, long epoch, long expected) {
     var second = Varints.encode(epoch, false);
     var third = Varints.encode(expected - since, true);
     var value = ByteBuffer.allocate(Integer.BYTES + first.length + second.length + third.length);
-    copy.headers().add(NAME, value.putInt(log).put(first).put(second).put(third).array());
+    copy.headers().add(name, value.putInt(log).put(first).put(second).put(third).array());
     return copy;
   }
 
   /** Null if {@code record} has none that was written to the topic {@code log}. */
-  static WriterHeader of(ConsumerRecord<byte[], byte[]> record, int log) {
-    var header = record.headers().lastHeader(NAME);
+  static WriterHeader of(ConsumerRecord<byte[], byte[]> record, String name, int log) {
+    var header = record.headers().lastHeader(name);
     var value = header == null ? null : header.value();
     if (value == null) {
       return null;

@@ -3,6 +3,7 @@ package dev.tidemark.streams;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.utils.Bytes;
 
@@ -24,31 +25,49 @@ final class ZombieRecords {
   private WriterHeader latest;
 
   /** Where the replay goes on, if the changelog has no holes. */
-  private long next = -1;
+  private long next;
 
   private boolean hasHoles;
 
-  /** The records before the store's offset are gone, and the replay has yet to see one. */
-  private boolean lacksHistory;
+  /** The last record that was replayed may be one of a transaction, and a marker may follow it. */
+  private boolean isMarkerDue;
 
-  ZombieRecords(WriterHeader own) {
+  private boolean hasLookedBack;
+
+  /** For a store that was opened at {@code offset}. */
+  ZombieRecords(WriterHeader own, long offset) {
     this.own = own;
-  }
-
-  boolean hasBegunReplay() {
-    return next >= 0;
-  }
-
-  /** The store is at {@code offset}, and {@code before} wrote the last records below that. */
-  void beginReplay(long offset, List<WriterHeader> before) {
     next = offset;
-    lacksHistory = offset > 0 && before.isEmpty();
-    before.forEach(this::noteWriter);
+    isMarkerDue = offset > 0;
   }
 
-  /** Null if RocksDB's owner wrote it, or one with transactions. */
+  /** Whether it matters to {@code record} who has written before it, and that is not known yet. */
+  boolean needsHistory(ConsumerRecord<byte[], byte[]> record) {
+    return !hasLookedBack && writer(record) != null;
+  }
+
+  /**
+   * These are records below the store's offset: its last, and those that are where the writer of
+   * {@code first} expected that one.
+   */
+  void noteHistory(ConsumerRecord<byte[], byte[]> first, List<ConsumerRecord<byte[], byte[]>> all) {
+    hasLookedBack = true;
+    all.forEach(this::noteWriterOf);
+    var writer = writer(first);
+    long expected = Math.max(writer.since(), writer.expected());
+    // The store has records that this writer did not know of, and has had an owner since. Kafka no
+    // longer has them to tell whose they were.
+    if (first.offset() == next
+        && expected < next
+        && writer.epoch() + 1 < own.epoch()
+        && all.stream().noneMatch(record -> record.offset() >= expected)) {
+      noteWriter(new WriterHeader(own.log(), writer.since(), writer.epoch() + 1, 0));
+    }
+  }
+
+  /** Null unless {@code record} would be a zombie's after one of a later owner. */
   WriterHeader writer(ConsumerRecord<byte[], byte[]> record) {
-    return WriterHeader.of(record, own.log());
+    return WriterHeader.of(record, WriterHeader.UNFENCED, own.log());
   }
 
   void noteWriter(WriterHeader writer) {
@@ -57,29 +76,26 @@ final class ZombieRecords {
     }
   }
 
+  private void noteWriterOf(ConsumerRecord<byte[], byte[]> record) {
+    noteWriter(writer(record));
+    noteWriter(WriterHeader.of(record, WriterHeader.FENCED, own.log()));
+  }
+
   /** Whether a replay is to apply {@code record}, which is its next. */
-  boolean admits(ConsumerRecord<byte[], byte[]> record) {
+  boolean admits(ConsumerRecord<byte[], byte[]> record, Predicate<byte[]> hasRow) {
     var writer = writer(record);
     // Log compaction may have removed the very value that a zombie overwrote.
-    hasHoles |= record.offset() > next;
-    if (lacksHistory && !hasHoles && writer != null && wasOvertaken(writer)) {
-      latest = new WriterHeader(own.log(), writer.since(), writer.epoch() + 1, 0);
-    }
-    lacksHistory = false;
+    hasHoles |= record.offset() > next + (isMarkerDue ? 1 : 0);
     next = record.offset() + 1;
+    isMarkerDue = writer == null;
     boolean isLate = writer != null && latest != null && writer.isBefore(latest);
-    if (isLate && (!hasHoles || record.offset() >= own.since())) {
+    if (isLate && (!hasHoles || record.offset() >= own.since() || hasRow.test(record.key()))) {
       add(record);
       return false;
     }
-    noteWriter(writer);
+    noteWriterOf(record);
     remove(record.key());
     return true;
-  }
-
-  /** The store has records that {@code writer} did not know of, and has had an owner since. */
-  private boolean wasOvertaken(WriterHeader writer) {
-    return writer.expected() < next && writer.epoch() + 1 < own.epoch();
   }
 
   void add(ConsumerRecord<byte[], byte[]> record) {

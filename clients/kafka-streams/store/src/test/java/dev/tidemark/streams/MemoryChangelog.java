@@ -36,7 +36,12 @@ final class MemoryChangelog implements Changelogs {
   /** Runs once, after the next membership check. */
   volatile Runnable afterConfirm = () -> {};
 
-  final boolean transactional;
+  /** Runs after each read. */
+  volatile Runnable afterRead = () -> {};
+
+  /** Of the writers that are made from now on. */
+  volatile boolean transactional;
+
   private final List<Entry> entries = new ArrayList<>();
 
   MemoryChangelog() {
@@ -56,7 +61,11 @@ final class MemoryChangelog implements Changelogs {
     RuntimeException nextError;
 
     boolean commitsAnyway;
+    private final boolean transactional = MemoryChangelog.this.transactional;
     private Transaction open;
+
+    @Override
+    public void beginTransaction() {}
 
     @Override
     public Future<RecordMetadata> send(ProducerRecord<byte[], byte[]> sent, Callback callback) {
@@ -165,6 +174,7 @@ final class MemoryChangelog implements Changelogs {
     var committed =
         entries.subList((int) from, end).stream()
             .filter(entry -> entry.record != null && entry.transaction.committed);
+    afterRead.run();
     return new Batch(committed.map(Entry::record).toList(), end);
   }
 

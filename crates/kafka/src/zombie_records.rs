@@ -1,0 +1,172 @@
+//! Finds the records of a zombie without transactions: see `docs/kafka-rows.md`.
+//!
+//! Only an owner can leave them out, since it must then log their keys again. So an import stops
+//! before those that nobody has replaced, and the next owner's replay takes it from there.
+
+use std::collections::BTreeMap;
+use std::ffi::CStr;
+use std::ops::Range;
+use std::time::Instant;
+
+use tidemark_client::{Extent, LogError};
+use tidemark_protocol::{Offset, PartitionId};
+
+use crate::KafkaLog;
+use crate::changelog::Shared;
+use crate::constants::{LOOK_BACK_OFFSETS, SEARCHED_BYTES};
+use crate::librdkafka_ffi::Polled;
+
+/// Names the writer of a record that counts for nothing if it comes after one of a later owner.
+const UNFENCED: &CStr = c"tidemark";
+/// Names the writer of a record that always counts.
+const FENCED: &CStr = c"tidemark-fenced";
+
+#[derive(Clone, Copy)]
+struct Writer {
+    /// The log's end at its open, and its epoch. They order the owners.
+    owner: (u64, u64),
+    /// The record's offset, unless another writer's records have just come before it.
+    expected: Offset,
+}
+
+impl Writer {
+    /// `None` unless the header was written to the topic `topic_id`. Mirrors keep headers.
+    fn of(record: &Polled<'_>, header: &CStr, topic_id: [u8; 16]) -> Option<Self> {
+        let (log, mut numbers) = record.header(header)?.split_first_chunk::<4>()?;
+        let hash = [0, 1, 2, 3].map(|at| topic_id[at..].iter().step_by(4).fold(0, |a, b| a ^ b));
+        let (since, epoch) = (varint(&mut numbers)?, varint(&mut numbers)?);
+        // It is in zigzag form.
+        let expected = Offset(since.saturating_add(varint(&mut numbers)? / 2));
+        let is_own = *log == hash && since <= record.offset().cast_unsigned();
+        is_own.then_some(Self { owner: (since, epoch), expected })
+    }
+}
+
+fn varint(bytes: &mut &[u8]) -> Option<u64> {
+    let last = bytes.iter().take(10).position(|&byte| byte < 0x80)?;
+    let number = bytes.split_off(..=last)?;
+    Some(number.iter().rev().fold(0, |value, &byte| value << 7 | u64::from(byte & 0x7f)))
+}
+
+struct NamedRecord {
+    offset: Offset,
+    key: Vec<u8>,
+    unfenced: Option<Writer>,
+    fenced: Option<Writer>,
+}
+
+/// The late records from some offset on. No I/O.
+#[derive(Default)]
+struct Search {
+    from: Offset,
+    latest: (u64, u64),
+    /// The keys that have had only late records since this offset.
+    overwritten: BTreeMap<Vec<u8>, Offset>,
+    /// Since when there have been such keys.
+    first: Offset,
+    /// The lowest offset at which a record was expected.
+    expected: Option<Offset>,
+}
+
+impl Search {
+    fn add(&mut self, NamedRecord { offset, key, unfenced, fenced }: NamedRecord) {
+        self.latest = unfenced.or(fenced).map_or(self.latest, |it| it.owner.max(self.latest));
+        if offset < self.from {
+            return;
+        }
+        self.expected = unfenced.map(|it| it.expected).into_iter().chain(self.expected).min();
+        if unfenced.is_none_or(|writer| writer.owner == self.latest) {
+            self.overwritten.remove(&key);
+            return;
+        }
+        if self.overwritten.is_empty() {
+            self.first = offset;
+        }
+        self.overwritten.entry(key).or_insert(offset);
+    }
+}
+
+impl KafkaLog {
+    /// How far within `extent` an import that is at `from` may go.
+    pub(crate) async fn end_before_zombie(
+        &self,
+        partition: &PartitionId,
+        from: Offset,
+        extent: &Extent,
+    ) -> Result<Offset, LogError> {
+        let (start, end) = (extent.intact_from, extent.end);
+        let shortly_before = |at: Offset| Offset(at.0.saturating_sub(LOOK_BACK_OFFSETS)).max(start);
+        // A zombie's records are last, or else those of an owner that is about to replace them.
+        let mut is_unfenced = false;
+        let last = shortly_before(end).max(from)..end;
+        self.scan(partition, last, |record| is_unfenced |= record.unfenced.is_some()).await?;
+        if !is_unfenced {
+            return Ok(end);
+        }
+        let mut search = Search { from, ..Search::default() };
+        self.scan(partition, shortly_before(from)..end, |record| search.add(record)).await?;
+        // An owner with transactions names itself only once, and may have done so long ago.
+        if let Some(expected) = search.expected.map(|expected| expected.max(start))
+            && expected < shortly_before(from)
+        {
+            search = Search { from, ..Search::default() };
+            self.scan(partition, expected..end, |record| search.add(record)).await?;
+        }
+        if search.overwritten.is_empty() {
+            return Ok(end);
+        }
+        // If log compaction has removed the rightful rows, the zombie's are better than none.
+        let mut has_rows = from > start;
+        if !has_rows {
+            self.scan(partition, start..end, |record| {
+                has_rows |=
+                    search.overwritten.get(&record.key).is_some_and(|&at| record.offset < at);
+            })
+            .await?;
+        }
+        Ok(if has_rows { search.first } else { end })
+    }
+
+    async fn scan(
+        &self,
+        partition: &PartitionId,
+        Range { start: mut from, end: until }: Range<Offset>,
+        mut each: impl FnMut(NamedRecord),
+    ) -> Result<(), LogError> {
+        let mut moved_at = Instant::now();
+        while from < until {
+            let id = partition.clone();
+            let (records, end) = self.call(move |shared| read(shared, &id, from..until)).await?;
+            records.into_iter().for_each(&mut each);
+            if end > from {
+                (from, moved_at) = (end, Instant::now());
+            } else if moved_at.elapsed() >= self.shared.config.timeout {
+                let why = format!("the log of {partition} gives nothing beyond {from} yet");
+                return Err(LogError::Unavailable(why));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The first records of `offsets`, and where they end.
+fn read(
+    shared: &Shared,
+    partition: &PartitionId,
+    offsets: Range<Offset>,
+) -> Result<(Vec<NamedRecord>, Offset), LogError> {
+    let topic = shared.topic(partition, false)?;
+    let (mut records, mut size_bytes) = (Vec::new(), 0);
+    let take = |polled: &Polled<'_>| {
+        if let Some(key) = polled.key() {
+            let [unfenced, fenced] = [UNFENCED, FENCED].map(|it| Writer::of(polled, it, topic.id));
+            let offset = Offset(polled.offset().cast_unsigned());
+            records.push(NamedRecord { offset, key: key.to_vec(), unfenced, fenced });
+            size_bytes += size_of::<NamedRecord>() + key.len();
+        }
+        Ok(size_bytes < SEARCHED_BYTES)
+    };
+    let position = topic.position(partition.task.index, offsets.start);
+    let end = shared.consumers.read(&shared.config, position, offsets.end, take)?;
+    Ok((records, end))
+}
