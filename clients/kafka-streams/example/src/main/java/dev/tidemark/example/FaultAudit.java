@@ -249,11 +249,7 @@ final class FaultAudit implements AutoCloseable {
     for (int task = 0; task < tasks; task++) {
       logs.add(new EnumMap<>(Store.class));
       for (Store store : Store.values()) {
-        var log = RecordedChangelog.read(cluster.kafka, store, task);
-        logs.get(task).put(store, log);
-        int same = task;
-        Wait.until(
-            store + "/" + task + " to be durable", () -> durable(store, same) >= log.lastOffset());
+        logs.get(task).put(store, durableLog(store, task));
       }
     }
     say("all is durable");
@@ -277,6 +273,22 @@ final class FaultAudit implements AutoCloseable {
       }
     }
     say("all rows are read");
+  }
+
+  /** A store passes a zombie's last records only with those that replace them, which come later. */
+  private RecordedChangelog durableLog(Store store, int task) throws Exception {
+    var log = RecordedChangelog.read(cluster.kafka, store, task);
+    while (true) {
+      long last = log.lastOffset();
+      Wait.until(store + "/" + task + " to be durable", () -> durable(store, task) >= last);
+      if (JobInstance.isTransactional(options.propertyWords())) {
+        return log;
+      }
+      log = RecordedChangelog.read(cluster.kafka, store, task);
+      if (log.lastOffset() == last) {
+        return log;
+      }
+    }
   }
 
   private void readAll(Store store, int task) throws Exception {

@@ -104,7 +104,7 @@ record HistoryChecker(
   }
 
   void checkWithoutTransactions(AuditResult result) {
-    checkEachInputIsLogged(result);
+    var rightfulLogs = new EnumMap<Store, RecordedChangelog>(Store.class);
     logs.forEach(
         (store, log) -> {
           var begun = new HashMap<String, Long>();
@@ -112,7 +112,8 @@ record HistoryChecker(
           var zombies = new ZombieChecker(log.entries(), begun);
           zombies.check(result);
           var rightful = log.entries().stream().filter(it -> !zombies.isLate(it)).toList();
-          var state = new Replay(store, new RecordedChangelog(rightful, log.end()));
+          rightfulLogs.put(store, new RecordedChangelog(rightful, log.end()));
+          var state = new Replay(store, rightfulLogs.get(store));
           var byOffset = Comparator.comparing((Life life) -> life.beginnings.get(store).claimed);
           for (Life life : onTidemark().sorted(byOffset).toList()) {
             Beginning began = life.beginnings.get(store);
@@ -126,6 +127,7 @@ record HistoryChecker(
                 new Life(life.name + " " + store, own.toList()), Map.of(store, view), result);
           }
         });
+    checkEachInputIsLogged(rightfulLogs, result);
     checkReads(result);
   }
 
@@ -133,10 +135,10 @@ record HistoryChecker(
     return lives.stream().filter(life -> !life.name.endsWith(RecordingProcessor.ON_ROCKSDB));
   }
 
-  /** Some life has made all its calls for each input, and the changelogs have all those writes. */
-  private void checkEachInputIsLogged(AuditResult result) {
+  /** Some life has made all its calls for each input, and none of those writes is lost or late. */
+  private void checkEachInputIsLogged(Map<Store, RecordedChangelog> rightful, AuditResult result) {
     var logged = new EnumMap<Store, Set<Entry>>(Store.class);
-    logs.forEach(
+    rightful.forEach(
         (store, log) -> {
           var entries =
               log.entries().stream().map(it -> new Entry(0, it.input(), it.row(), it.value()));

@@ -62,6 +62,15 @@ class AtLeastOnceHistoryTest {
     assertEquals(List.of(Promise.SAVED), broken(1, "[01=a.0:]"));
   }
 
+  /** Life "b" is the rightful owner, but its header says otherwise. */
+  @Test
+  void anInputWhoseOnlyWriteIsTakenForAZombiesIsCaught() {
+    log.set(0, new Entry(0, 1, "01", "a.0:", new RecordedChangelog.Writer(0, 2)));
+    log.set(1, new Entry(1, 2, "01", "b.0:", new RecordedChangelog.Writer(0, 1)));
+    log.add(new Entry(2, 1, "01", "a.0:", new RecordedChangelog.Writer(2, 3)));
+    assertEquals(List.of(Promise.SAVED), broken(1, "[01=a.0:]"));
+  }
+
   @Test
   void anInputWhoseWriteIsLostIsCaught() {
     log.remove(1);
