@@ -11,12 +11,16 @@ had been interrupted for too long, took that for its own checkpoint, and went on
 whenever all nodes are replaced. A checkpoint at offset 0 counts only for the store that it names. One above 0 says where the log ended at
 some time, which is true for any store that has come that far. So two clusters do not cost each other a replay once both have caught up.
 
-Checkpoints of `c677d2f` name no id. Those above offset 0 go on counting. One at offset 0 does not, so a first import or replay
-that the upgrade interrupts starts over. A store of that version gets its id at its next open.
+A copy of a bucket has the original's ids, which matters if a store was copied while it was still empty. So an empty store gets a new id
+when it is opened on any primary but the one that made the old.
 
-**Test.** `an_import_goes_by_no_other_stores_checkpoint`, `aCheckpointThatAnotherStoreWasEmptyDoesNotVouchForThisOne` and
+Checkpoints of `c677d2f` name no id. Those above offset 0 go on counting. One at offset 0 does not, so a first import or replay
+that the upgrade interrupts starts over. A store of that version gets its id at its next open. While its node is still
+of that version, a Java owner uses the id 1, which no import has. With none, a new store's first crash stopped the job.
+
+**Test.** `an_import_goes_by_no_other_stores_checkpoint`, `an_empty_store_gets_another_id_on_another_node`,
+`aCheckpointThatAnotherStoreWasEmptyDoesNotVouchForThisOne` and
 `that_one_store_was_empty_says_nothing_of_another_or_of_one_without_an_id`.
 
 **Cost.** A new field in the manifest and in `Description`, and a fourth number in a checkpoint. Earlier versions ignore all three. The two
-clusters still share one checkpoint, so one that is interrupted during the other's first import starts over. A copy of a bucket has
-the original's ids, which matters only if a store was copied while it was still empty.
+clusters still share one checkpoint, so one that is interrupted during the other's first import starts over.

@@ -20,4 +20,5 @@ trimmed rows have all expired still starts by itself. An import also no longer d
 up to a quarter of `tidemark.memory.bytes` more. A job whose store is not covered stops until an operator decides, even if no delete
 was forgotten: Kafka does not tell. A corrupt store with a trimmed changelog, as most window stores have, needs `tidemark drop` before
 `rebuild`. So does a store that keeps expired windows or sessions for longer than its topic, as an imported one may, since only the
-job knows its real retention; and so does such an import before it can start over. Records that Kafka deletes between the check and the replay are not noticed.
+job knows its real retention; and so does such an import before it can start over. See also
+[records that Kafka deletes meanwhile](changelog-trimmed-during-its-check.md).

@@ -453,13 +453,24 @@ async fn an_owner_drops_its_store_only_until_the_next_one_opens() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_store_keeps_its_random_id_until_it_is_dropped() {
+async fn a_store_with_records_keeps_its_random_id_until_it_is_dropped() {
     let rig = Rig::new().await;
     let first = rig.open(1, 0).await;
+    rig.append(segment(first.epoch, 0, 2, &["a"], 1)).await;
+    rig.open(2, 2).await;
     let rig = rig.crash().await;
-    assert!(first.store_id != 0 && rig.open(2, 0).await.store_id == first.store_id);
+    assert!(first.store_id != 0 && rig.open(3, 2).await.store_id == first.store_id);
     rig.drop_store(first.incarnation).await;
-    assert_ne!(rig.open(3, 0).await.store_id, first.store_id);
+    assert_ne!(rig.open(4, 0).await.store_id, first.store_id);
+}
+
+/// Its bucket may be a copy, whose original is empty for longer and saves checkpoints that say so.
+#[tokio::test(start_paused = true)]
+async fn an_empty_store_gets_another_id_on_another_node() {
+    let rig = Rig::new().await;
+    let first = rig.open(1, 0).await;
+    assert_eq!(rig.open(2, 0).await.store_id, first.store_id);
+    assert_ne!(rig.crash().await.open(3, 0).await.store_id, first.store_id);
 }
 
 #[tokio::test(start_paused = true)]

@@ -101,6 +101,9 @@ pub(crate) async fn is_covered(
         }
         next = unlogged.next();
     }
+    if log.extent(partition).await?.replay_from != Some(start) {
+        return Err(Error::Retry(format!("the log of {partition} was trimmed while it was read")));
+    }
     Ok(true)
 }
 

@@ -88,7 +88,8 @@ impl<B: Clone> Offsets<B> {
 
     /// Whether no open or drop is waiting for its manifest.
     pub fn is_settled(&self) -> bool {
-        let ownership = |meta: &PartitionMeta| (meta.epoch, meta.incarnation, meta.ready_at);
+        let ownership =
+            |meta: &PartitionMeta| (meta.epoch, meta.incarnation, meta.store_id, meta.ready_at);
         ownership(&self.applied) == ownership(&self.durable)
     }
 

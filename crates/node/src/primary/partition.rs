@@ -47,6 +47,8 @@ pub(crate) struct State {
     file_bounds: Option<((Incarnation, Offset), wire::FileBounds)>,
     /// The end of the log at the last open.
     pub(super) replay_end: Offset,
+    /// The store id that this primary has last made.
+    pub(super) own_store_id: u64,
     /// The parts of a multipart segment that have come so far.
     pub(super) upload: Option<Upload>,
     /// Compaction debt stalls the next segment until then.
@@ -79,6 +81,7 @@ impl State {
             offsets: Offsets::new(durable),
             file_bounds: None,
             replay_end: Offset::ZERO,
+            own_store_id: 0,
             upload: None,
             stalled_until: Instant::default(),
             followers: BTreeMap::new(),

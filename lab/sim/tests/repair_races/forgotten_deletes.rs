@@ -150,3 +150,45 @@ async fn verify_calls_a_row_without_a_record_wrong_only_while_the_log_has_all_la
     world.env.sleep(RETENTION).await;
     assert!(!verify().await.unwrap().compared);
 }
+
+/// A changelog of Kafka Streams that starts at offset 1, until its record there has been read.
+struct TrimmedLog {
+    log: Log,
+    start: Mutex<Offset>,
+}
+
+#[async_trait]
+impl Changelog for TrimmedLog {
+    async fn fence(&self, task: &TaskId, stores: &[Name]) -> Result<Ownership, LogError> {
+        self.log.fence(task, stores).await
+    }
+
+    async fn extent(&self, partition: &PartitionId) -> Result<Extent, LogError> {
+        let (extent, start) = (self.log.extent(partition).await?, *self.start.lock());
+        Ok(Extent { intact_from: start, replay_from: Some(start), ..extent })
+    }
+
+    async fn read(
+        &self,
+        partition: &PartitionId,
+        from: Offset,
+        until: Offset,
+        max_bytes: usize,
+    ) -> Result<Segment, LogError> {
+        *self.start.lock() = Offset(2);
+        self.log.read(partition, from, until, max_bytes).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_drops_nothing_if_the_log_is_trimmed_while_its_coverage_is_checked() {
+    let (world, log) = crashed(Duration::ZERO).await;
+    log.open(&world).await.unwrap().flush().await.unwrap();
+    let log = TrimmedLog { log: log.log, start: Mutex::new(Offset(1)) };
+    let rebuild = async || world.client.rebuild(&world.partition, &log, None, None).await;
+    assert!(matches!(rebuild().await, Err(Error::Retry(_))));
+    assert!(
+        matches!(rebuild().await, Err(Error::Invalid(why)) if why.contains("no longer covers"))
+    );
+    assert_eq!(incarnation(&world).await, 1);
+}

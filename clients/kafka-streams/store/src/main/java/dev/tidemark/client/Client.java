@@ -91,19 +91,20 @@ public final class Client implements AutoCloseable {
       rows.setIncarnation(store.getIncarnation()).setAtLeast(store.getDurable());
       rows.addRanges(Wire.Range.newBuilder().setStart(start));
       var read = Wire.Read.newBuilder().setJob(id.getJob()).setTask(id.getTask()).addStores(rows);
+      read.setPacked(true).setMaxDeadRows(maxDeadRows);
       var answers = request(id, Request.newBuilder().setRead(read)).getAnswers();
       if (answers.getStoresCount() != 1 || answers.getStores(0).getPagesCount() != 1) {
         throw Failure.malformed("it does not answer what was asked");
       }
       var page = answers.getStores(0).getPages(0);
-      if (!page.getRowsList().stream().allMatch(row -> test.test(row.getKey().toByteArray()))) {
+      var slice = new Range(start.toByteArray(), null).slice(page, false);
+      if (!slice.rows().stream().allMatch(row -> test.test(row.key))) {
         return false;
       }
       if (!page.getMore()) {
         return true;
       }
-      var last = page.getRows(page.getRowsCount() - 1).getKey().toByteArray();
-      start = ByteString.copyFrom(Range.after(last));
+      start = ByteString.copyFrom(slice.range().end());
     }
   }
 

@@ -19,7 +19,16 @@ record RetentionCheckpoint(Store store, long offset, long timeMs, long keepsDele
    *
    * @param id random, or 0 if an earlier version, which knew no such id, has told it
    */
-  record Store(long incarnation, long id) {}
+  record Store(long incarnation, long id) {
+    /**
+     * As its owner names it. If the node is too old to give an id, that still tells it from any
+     * import. Otherwise a crash before the first renewal would need a drop, which that node
+     * refuses.
+     */
+    static Store owned(long incarnation, long id) {
+      return new Store(incarnation, id == 0 ? 1 : id);
+    }
+  }
 
   /** Under the topic's present setting, if that is lower. */
   RetentionCheckpoint limitedBy(Extent extent) {

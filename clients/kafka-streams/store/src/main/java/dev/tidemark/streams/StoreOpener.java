@@ -76,7 +76,7 @@ record StoreOpener(
       if (!found.getOwned() || !lacksOnlyAMarker(applied, extent)) {
         check(applied, extent);
       }
-      var store = new Store(partition.incarnation(), partition.storeId());
+      var store = Store.owned(partition.incarnation(), partition.storeId());
       var checkpoint =
           findCheckpoint(
               store, applied, extent, found.getOwned(), () -> worker.log.checkpoint(changelog));
@@ -158,6 +158,7 @@ record StoreOpener(
   /** Sends {@code request}, if the store is still at {@code epoch} and a replay gives it back. */
   private void drop(long epoch, Runnable request) {
     var store = worker.client.describe(id);
+    long start = worker.log.extent(changelog).start();
     boolean covered =
         store.getEpoch() == epoch && new LogCoverage(worker, spec, id, changelog).covers(store);
     // A newer owner's checkpoint would explain it all.
@@ -169,6 +170,9 @@ record StoreOpener(
           Kind.CORRUPT,
           "it has been behind for so long that it may lack deletes which %s has forgotten, and it has rows that the changelog no longer has. To keep it, with any row whose delete is gone, take compact out of the topic's cleanup.policy until the job has started. To give those rows up, drop the store"
               .formatted(changelog));
+    }
+    if (worker.log.extent(changelog).start() != start) {
+      throw new Failure(Kind.RETRY, changelog + " was trimmed while it was read");
     }
     LOG.warn(
         "{} has been behind for so long that log compaction may have removed deletes that it needs."

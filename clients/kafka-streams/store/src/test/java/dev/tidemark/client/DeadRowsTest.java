@@ -61,6 +61,17 @@ class DeadRowsTest {
   }
 
   @Test
+  void soDoesACheckOfAllKeys() {
+    try (var owner = ownerOfMostlyDeletedRows()) {
+      var id = owner.partition.id;
+      var keys = new ArrayList<String>();
+      owner.client.allKeysMatch(
+          id, owner.client.describe(id), key -> key[0] == 'k' && keys.add(new String(key)));
+      assertEquals(LIVE.stream().map(DeadRowsTest::key).toList(), keys);
+    }
+  }
+
+  @Test
   void aDeleteMayOnlyEndAPageThatHasMore() {
     var deleteA = ByteString.copyFrom(new byte[] {1, 0, 0, 'a'});
     var putB = ByteString.copyFrom(new byte[] {1, 1, 0, 'b'});

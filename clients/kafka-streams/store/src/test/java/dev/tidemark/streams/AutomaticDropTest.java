@@ -97,6 +97,42 @@ class AutomaticDropTest {
     assertEquals("1 unsent", kept.get("saved") + " " + kept.get("k"));
   }
 
+  /**
+   * The changelog is trimmed, but has a record of the store's only row. Returns where that ends.
+   */
+  private long crashWhileCovered() {
+    var store = first.start(newStore());
+    store.put("saved", "0");
+    log.start = save();
+    store.put("saved", "1");
+    long end = save();
+    crash(store, "k".getBytes());
+    first.threadContext.worker.feeders.clear();
+    return end;
+  }
+
+  @Test
+  void soIsOneWhoseChangelogIsTrimmedWhileThatIsChecked() {
+    long end = crashWhileCovered();
+    log.afterRead = () -> log.start = end;
+    assertStops(newStore());
+  }
+
+  /** Expected to fail: see the README's known issues. The store is gone by then. */
+  @Test
+  void aRowIsLostIfItsRecordIsTrimmedBetweenTheDropAndTheReplay() {
+    long end = crashWhileCovered();
+    var next = another();
+    var store = newStore();
+    var spec = new StoreSpec("s", RowLayout.KEY_VALUE, false, 0);
+    var worker = next.threadContext.worker;
+    new StoreOpener(worker, spec, id, CHANGELOG, () -> true, new PartitionCounters()).run();
+    log.start = end;
+    next.start(store);
+    var failure = assertThrows(AssertionError.class, () -> assertEquals("1", store.get("saved")));
+    assertEquals("expected: <1> but was: <null>", failure.getMessage());
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aJobWhoseTrimmedWindowsHaveAllExpiredStartsByItself(boolean haveExpired) {
@@ -165,6 +201,15 @@ class AutomaticDropTest {
     assertEquals(Failure.Kind.FENCED, assertThrows(Failure.class, zombie::run).kind());
     assertTrue(described().getExists());
     assertEquals(1, described().getIncarnation());
+  }
+
+  @Test
+  void onANodeThatGivesNoIdAnOwnerGoesByItsOwnFirstCheckpointAndNoImports() {
+    var owned = RetentionCheckpoint.Store.owned(1, 0);
+    var extent = log.extent(CHANGELOG);
+    assertTrue(extent.checkpoint(owned, 0).allowsResuming(owned, 5, extent.timeMs()));
+    var imported = new RetentionCheckpoint.Store(1, 0);
+    assertFalse(extent.checkpoint(imported, 0).allowsResuming(owned, 5, extent.timeMs()));
   }
 
   /** As an import into another cluster saves it when it begins, or one of an earlier version. */
