@@ -338,11 +338,26 @@ async fn a_node_refuses_more_partitions_before_they_pass_its_memory() {
 /// Of a node that is full of the hostile job's partitions, while that job goes on opening more.
 async fn another_job_gets_its_share(siege: &Siege) {
     let (hostile, address) = (peers(&siege.hostile), siege.world.address());
+    let open_more = async |first: u32| {
+        let open = |task| hostile.call(&address, Lane::Bulk, open(task), TIMEOUT);
+        let replies = join_all((first..first + 200).map(open)).await;
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        replies.iter().filter(|reply| reply.is_ok()).count()
+    };
+    // New partitions reserve more than they take, until the node counts them again after 3 s.
+    let mut batches = (1_000_000..).step_by(200);
+    loop {
+        let mut opened = 0;
+        for first in batches.by_ref().take(70) {
+            opened += open_more(first).await;
+        }
+        if opened < 50 {
+            break;
+        }
+    }
     let flood = async {
-        for first in (1_000_000..).step_by(100) {
-            let open = |task| hostile.call(&address, Lane::Bulk, open(task), TIMEOUT);
-            join_all((first..first + 100).map(open)).await;
-            tokio::time::sleep(Duration::from_millis(20)).await;
+        for first in batches {
+            open_more(first).await;
         }
     };
     let peers = Arc::new(peers(&siege.honest));

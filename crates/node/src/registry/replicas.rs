@@ -93,7 +93,8 @@ impl Registry {
         let neediest = self.shortage.lock().neediest(&counts);
         let lacks_room = neediest.is_some_and(|job| {
             let unknown = self.unknown.lock().of_job(&job);
-            !self.has_room(&job, unknown + FEW_REPLICAS)
+            let demand = self.shortage.lock().demand(&job);
+            !self.has_room(&job, unknown + demand)
         });
         let refused = self.shortage.lock().review(&counts, lacks_room);
         let evicted = if lacks_room { self.evict_yielding() } else { 0 };

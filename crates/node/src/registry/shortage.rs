@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_protocol::{Name, TaskId};
 
-use crate::constants::{FEW_REPLICAS, MAX_REFUSED_JOBS, MAX_REFUSED_TASKS, SHORTAGE_REVIEWS};
+use crate::constants::{
+    FEW_REPLICAS, MAX_REFUSED_JOBS, MAX_REFUSED_TASKS, RECLAIMED_REPLICAS, SHORTAGE_REVIEWS,
+};
 
 #[derive(Default)]
 pub(crate) struct Shortage {
@@ -44,6 +46,11 @@ impl Shortage {
     /// The refused job that has the fewest replicas, by their `counts`.
     pub fn neediest(&self, counts: &BTreeMap<Name, usize>) -> Option<Name> {
         self.refused.keys().min_by_key(|&job| counts.get(job)).cloned()
+    }
+
+    /// How many replicas to make room for, if tasks have several stores each.
+    pub fn demand(&self, job: &Name) -> usize {
+        (self.refused.get(job).map_or(0, BTreeSet::len) * FEW_REPLICAS).min(RECLAIMED_REPLICAS)
     }
 
     /// Decides who yields from now on, and returns the tasks that were refused. `lacks_room` is about the
