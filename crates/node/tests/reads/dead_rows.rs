@@ -109,6 +109,17 @@ async fn a_scan_that_has_passed_only_dead_rows_is_pinned() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_scan_without_a_limit_is_pinned_too() {
+    let store = queue().await;
+    for (direction, _) in DIRECTIONS {
+        let read = listed(&KeyRange::all(), direction, 0);
+        let mut read = wire::Read { packed: true, max_dead_rows: 1000, ..read };
+        read.stores[0].ranges[0].limit = 0;
+        assert_ne!(store.read(read).await.unwrap().stores[0].view, 0, "it is not pinned");
+    }
+}
+
 /// Gives each request up after [`ATTEMPT`], which here cancels it, and sends it again.
 async fn ask_until_answered(store: &Store, read: wire::Read) -> wire::Answers {
     for _ in 0..100 {
