@@ -383,3 +383,21 @@ async fn an_idle_owner_undoes_no_drop_and_fences_no_newer_owner() {
         new.flush().await.unwrap();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_owner_undoes_no_drop_that_comes_while_it_catches_up() {
+    // In that second it waits for the log's extent, after which it would open the store or import.
+    for (hides_epochs, second) in [(true, 10), (false, 20)] {
+        let world = World::new().await;
+        world.log.state.lock().hides_epochs = hides_epochs;
+        let mut task = world.open(&world.slow_log).await.unwrap();
+        world.rebuild().await.unwrap();
+        commit_a_row(&mut task).await;
+        world.env.sleep(SLOW * second + SLOW / 2).await;
+        assert_eq!(world.client.describe(&world.partition).await.unwrap().applied, 0);
+        world.client.drop_store(&world.partition).await.unwrap();
+        world.env.sleep(SLOW * 100).await;
+        let exists = world.client.describe(&world.partition).await.unwrap().exists;
+        assert!(!exists, "it is back after a drop at {second} s");
+    }
+}

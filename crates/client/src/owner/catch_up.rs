@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use tidemark_protocol::LogEpoch;
 
-use super::open::take_up;
+use super::open::{IfDropped, take_up};
 use super::{Opened, Owner, Target};
 use crate::checkpoint::wall_clock;
 use crate::constants::{FENCED_CATCH_UP_DELAY, FENCED_CATCH_UP_RETRIES};
@@ -65,8 +65,14 @@ impl CatchUp {
         }
         let (now, extent) = (wall_clock(&client.0.env), self.log.extent(id).await?);
         let target = Target { id: id.clone(), settings: store.settings, extent, ceiling: None };
-        let (owner, _senders) =
-            take_up(&client.0, &self.log, &[target], (self.epoch, now), producer).await?;
+        let (owner, _senders) = take_up(
+            &client.0,
+            &self.log,
+            (&[target], IfDropped::Fail),
+            (self.epoch, now),
+            producer,
+        )
+        .await?;
         owner.flush().await
     }
 
@@ -74,14 +80,15 @@ impl CatchUp {
     /// would fence each other, so this one waits until the store has stayed at `applied` for a while.
     async fn import(&self, client: &Client, store: &Opened, applied: u64) -> Result<(), Error> {
         client.0.env.sleep(FENCED_CATCH_UP_DELAY).await;
-        let found = client.describe(&store.id).await?;
-        if !found.exists || (found.applied, found.durable) != (applied, applied) {
-            return Err(Error::Retry("it is still being rebuilt".into()));
-        }
         if self.log.delete_retention(&store.id).await?.is_some() {
             return Err(Error::Invalid("its log may have forgotten deletes that it lacks".into()));
         }
         let extent = self.log.extent(&store.id).await?;
+        // This comes last, since an import makes a store anew that has been dropped by then.
+        let found = client.describe(&store.id).await?;
+        if !found.exists || (found.applied, found.durable) != (applied, applied) {
+            return Err(Error::Retry("it is still being rebuilt".into()));
+        }
         let import = client.import(&store.id, store.settings, &extent, None).await?;
         import.replay(&*self.log, &extent).await?;
         import.flush().await
