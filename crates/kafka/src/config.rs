@@ -87,8 +87,12 @@ impl KafkaConfig {
         transactional_id: &str,
         context: C,
     ) -> Result<Disposable<ThreadedProducer<C>>, LogError> {
-        let fixed =
-            [("transactional.id", transactional_id), ("delivery.report.only.error", "false")];
+        let fixed = [
+            ("transactional.id", transactional_id),
+            ("delivery.report.only.error", "false"),
+            // It is asked where a partition ends, open transactions included.
+            ("isolation.level", "read_uncommitted"),
+        ];
         let config = self.layered(&PRODUCER_DEFAULTS, &fixed);
         config.create_with_context(context).map(Disposable::new).map_err(refusal)
     }
