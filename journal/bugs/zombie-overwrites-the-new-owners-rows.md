@@ -25,7 +25,7 @@ each send cannot mend that, since the pause can come between the two.
 After a zombie, a read and a record for each of its keys, while the store's offset waits. That replaces giving up all the thread's tasks.
 
 **What is left.** Until an owner has logged the keys again, the changelog's last word is the zombie's, and RocksDB's restore takes it.
-[`rebuild`, an import and an owner with transactions](zombie-had-the-last-word.md) do not. A replay does if the key has no row, and it has passed an aborted
-transaction or met log compaction, which may have removed the rightful value: skipping there would lose the row altogether. So a row that was rightly deleted can come back.
+[`rebuild`, an import and an owner with transactions](zombie-had-the-last-word.md) do not. A replay does if the key has no row, and it has passed offsets that it cannot
+tell from log compaction, such as an aborted transaction's. That may have removed the rightful value: skipping there would lose the row altogether. So a row that was rightly deleted can come back.
 A zombie on RocksDB names nobody, and only a running owner without transactions can tell its records. `aStoreThatIsMadeAnewAfterLogCompactionHasTheZombiesRow`
 is the expected failure. That case has no fix, since the value is nowhere.
