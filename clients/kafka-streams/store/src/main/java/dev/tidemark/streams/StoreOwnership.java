@@ -72,7 +72,10 @@ final class StoreOwnership {
   private volatile long restored;
 
   private volatile boolean closed;
-  private Failure failedRead;
+  private volatile Failure failedRead;
+
+  /** A read has failed, of this store or of another one of its task. */
+  private volatile boolean isTaskLost;
 
   StoreOwnership(
       ThreadContext threadContext,
@@ -353,6 +356,7 @@ final class StoreOwnership {
       return new InvalidStateStoreException("Cannot read " + this + ": " + failure.getMessage());
     }
     failedRead = failure;
+    threadContext.ownerships().forEach(other -> other.isTaskLost |= other.context == context);
     fail(failure);
     if (failure.kind() == Kind.RETRY) {
       threadContext.giveUp(failure);
@@ -362,6 +366,10 @@ final class StoreOwnership {
 
   Failure failedRead() {
     return failedRead;
+  }
+
+  boolean isTaskLost() {
+    return isTaskLost;
   }
 
   /**
@@ -382,6 +390,8 @@ final class StoreOwnership {
     fail(new Failure(Kind.REOPEN, "its task is no longer active here"));
     opening = null;
     feeder = null;
+    failedRead = null;
+    isTaskLost = false;
   }
 
   boolean isClosed() {

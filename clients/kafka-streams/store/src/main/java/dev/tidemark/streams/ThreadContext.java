@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
@@ -241,6 +242,11 @@ final class ThreadContext {
     var partition = record.partition();
     var ownership =
         partition == null ? null : ownership(new TopicPartition(record.topic(), partition));
+    if (ownership != null && ownership.isTaskLost()) {
+      // The job may have written a guess. Its input cannot be committed now, so nothing is lost.
+      // An exception would end the thread if the record cache were being closed.
+      return CompletableFuture.failedFuture(new KafkaException("A read of its task has failed"));
+    }
     var feeder = ownership == null ? null : ownership.openFeeder();
     writes.noteSend(record, feeder != null);
     return feeder == null

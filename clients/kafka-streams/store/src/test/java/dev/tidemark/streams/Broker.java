@@ -105,11 +105,15 @@ final class Broker {
 
   /** What is committed to a topic's first partition so far. */
   static List<ConsumerRecord<String, String>> committed(String topic) {
+    return committed(topic, 0);
+  }
+
+  static List<ConsumerRecord<String, String>> committed(String topic, int number) {
     var config = config();
     config.putAll(Map.of("isolation.level", "read_committed", "fetch.max.wait.ms", 10));
     try (var consumer =
         new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
-      var partition = new TopicPartition(topic, 0);
+      var partition = new TopicPartition(topic, number);
       consumer.assign(List.of(partition));
       consumer.seekToBeginning(List.of(partition));
       var records = new ArrayList<ConsumerRecord<String, String>>();

@@ -244,6 +244,19 @@ class FailureModesTest {
     assertEquals("theirs", store.get("k"));
   }
 
+  /** A read can fail in a processor's {@code close}, and Streams keeps a standby's stores. */
+  @Test
+  void aFailedReadStopsNoCommitOnceItsTaskIsAStandby() {
+    thread.ownership().readFailed(new Failure(Failure.Kind.RETRY, "no node has answered"));
+    thread.role = TaskType.STANDBY;
+    assertTrue(thread.threadContext.admitsInput());
+    thread.commit();
+    thread.role = TaskType.ACTIVE;
+    store.put("k", "v");
+    thread.commit();
+    assertEquals("v", another().start(newStore()).get("k"));
+  }
+
   @Test
   void anOpenThatIsUnderWayWhenItsTaskIsGivenUpFencesNobody() {
     var leaving = another();

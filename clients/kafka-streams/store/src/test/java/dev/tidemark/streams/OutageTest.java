@@ -1,7 +1,9 @@
 package dev.tidemark.streams;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.DevCluster;
@@ -13,6 +15,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.Serdes;
@@ -72,11 +75,8 @@ class OutageTest {
     instance.await("the output", () -> Broker.committed(out).size() >= sent);
   }
 
-  /**
-   * Runs a job of two tasks, one of which makes {@code read} once, in the place named. Their stores
-   * are not empty, so that a read needs the node.
-   */
-  private void runWithOneRead(String where, Consumer<KeyValueStore<String, byte[]>> read) {
+  /** Of two tasks, so that a read needs the node. */
+  private void fillStores() {
     createTopics(2);
     List.of(0, 1).forEach(task -> send(task, 1));
     try (var instance = start()) {
@@ -85,6 +85,11 @@ class OutageTest {
           "the primary",
           () -> instance.total("applied-offset") == instance.total("committed-offset"));
     }
+  }
+
+  /** Runs a job of two tasks, one of which makes {@code read} once, in the place named. */
+  private void runWithOneRead(String where, Consumer<KeyValueStore<String, byte[]>> read) {
+    fillStores();
     var isDue = new AtomicBoolean(true);
     var hasEnded = new AtomicBoolean();
     Consumer<KeyValueStore<String, byte[]>> once =
@@ -162,6 +167,75 @@ class OutageTest {
           }
         });
     assertTrue(isGivenUp.get());
+  }
+
+  /** It gives the task up. */
+  private void failRead(KeyValueStore<String, byte[]> store) {
+    dev.signalNode("STOP", node);
+    try {
+      store.get("absent");
+    } finally {
+      dev.signalNode("CONT", node);
+    }
+  }
+
+  /** Its {@code close} may save what its {@code init} has failed to load. */
+  @Test
+  void aProcessorWhoseInitWasGivenUpIsNotClosed() {
+    var unloaded = new AtomicReference<KeyValueStore<String, byte[]>>();
+    var isClosed = new AtomicBoolean();
+    hooks.close = store -> isClosed.compareAndSet(false, store == unloaded.get());
+    runWithOneRead(
+        "init",
+        store -> {
+          unloaded.set(store);
+          failRead(store);
+        });
+    assertFalse(isClosed.get());
+  }
+
+  /** Without transactions, nothing could take that record back. */
+  @ParameterizedTest
+  @ValueSource(strings = {"init", "process"})
+  void whatAProcessorWritesOnceItHasCaughtAFailedReadIsNotLogged(String where) {
+    settings.putAll(Map.of("processing.guarantee", "at_least_once", "commit.interval.ms", 100));
+    fillStores();
+    var isDue = new AtomicBoolean(true);
+    Consumer<KeyValueStore<String, byte[]>> guess =
+        store -> {
+          if (isDue.getAndSet(false)) {
+            assertThrows(TaskMigratedException.class, () -> failRead(store));
+            store.put("guess", new byte[1]);
+          }
+        };
+    if (where.equals("init")) {
+      hooks.init = guess;
+    } else {
+      hooks.process = (store, record) -> guess.accept(store);
+    }
+    send(0, 1);
+    try (var instance = start()) {
+      awaitOutput(instance);
+    }
+    assertFalse(isDue.get());
+    for (int task = 0; task < 2; task++) {
+      var logged = Broker.committed(job + "-s-changelog", task);
+      assertTrue(logged.stream().noneMatch(record -> record.key().equals("guess")));
+    }
+  }
+
+  @Test
+  void noPunctuatorRunsOnceInitHasCaughtAFailedRead() {
+    var unloaded = new AtomicReference<KeyValueStore<String, byte[]>>();
+    var hasRun = new AtomicBoolean();
+    hooks.punctuate = store -> hasRun.compareAndSet(false, store == unloaded.get());
+    runWithOneRead(
+        "init",
+        store -> {
+          unloaded.set(store);
+          assertThrows(TaskMigratedException.class, () -> failRead(store));
+        });
+    assertFalse(hasRun.get());
   }
 
   @Test
