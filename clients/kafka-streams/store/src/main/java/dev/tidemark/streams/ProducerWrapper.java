@@ -34,13 +34,29 @@ final class ProducerWrapper extends ForwardingProxy<Producer<byte[], byte[]>> {
     try {
       return threadContext == null ? forward(method, args) : observe(threadContext, method, args);
     } catch (KafkaException e) {
-      // A broker that has timed the transaction out says this. Streams would end the thread.
-      if (e instanceof InvalidTxnStateException
-          || e.getCause() instanceof InvalidTxnStateException) {
-        throw new ProducerFencedException("The broker has ended the transaction: " + e);
+      if (!hasEnded(e)) {
+        throw e;
       }
-      throw e;
+      // In a send, Streams looks only at the cause.
+      throw method.getName().equals("send") ? new KafkaException(ended(e)) : ended(e);
     }
+  }
+
+  /** A broker that has timed the transaction out says this. Streams would end the thread. */
+  private static boolean hasEnded(Exception e) {
+    return e instanceof InvalidTxnStateException
+        || (e != null && e.getCause() instanceof InvalidTxnStateException);
+  }
+
+  private static ProducerFencedException ended(Exception e) {
+    return new ProducerFencedException("The broker has ended the transaction: " + e);
+  }
+
+  /** Null if {@code callback} is. */
+  private static Callback reportingEnd(Callback callback) {
+    return callback == null
+        ? null
+        : (metadata, e) -> callback.onCompletion(metadata, hasEnded(e) ? ended(e) : e);
   }
 
   @SuppressWarnings("unchecked")
@@ -56,7 +72,8 @@ final class ProducerWrapper extends ForwardingProxy<Producer<byte[], byte[]>> {
         if (!threadContext.worker.transactional) {
           threadContext.unflushed = inner;
         }
-        return threadContext.send(inner, record, args.length > 1 ? (Callback) args[1] : null);
+        var callback = args.length > 1 ? (Callback) args[1] : null;
+        return threadContext.send(inner, record, reportingEnd(callback));
       }
       case "flush" -> flush(threadContext);
       case "sendOffsetsToTransaction" -> commitStep(threadContext, method, args);

@@ -9,8 +9,11 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.InvalidTxnStateException;
 import org.apache.kafka.streams.processor.internals.DefaultKafkaClientSupplier;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -84,5 +87,42 @@ class CommitTimeoutTest {
       assertNull(instance.death);
     }
     assertEquals(3, Broker.committed(out).size());
+  }
+
+  private static final AtomicReference<String> REFUSAL = new AtomicReference<>();
+
+  /** Reports the next send as Kafka's producer does if the broker has ended its transaction. */
+  public static final class Refusing extends DefaultKafkaClientSupplier {
+    @Override
+    public Producer<byte[], byte[]> getProducer(Map<String, Object> config) {
+      return new ForwardingProxy<>(super.getProducer(config)) {
+        @Override
+        public Object invoke(Object proxy, Method method, Object[] args) throws Throwable {
+          var how = method.getName().equals("send") ? REFUSAL.getAndSet(null) : null;
+          if (how == null) {
+            return forward(method, args);
+          }
+          var refusal = new InvalidTxnStateException("on purpose");
+          if (how.equals("thrown")) {
+            throw new KafkaException("we are in an error state", refusal);
+          }
+          ((Callback) args[1]).onCompletion(null, refusal);
+          return CompletableFuture.failedFuture(refusal);
+        }
+      }.as(Producer.class);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"thrown", "called back"})
+  void soItDoesIfASendFindsThatTheTransactionHasEnded(String how) {
+    Broker.create(1, in, out);
+    REFUSAL.set(how);
+    var props = Instance.onTidemark(job, Map.of("default.client.supplier", Refusing.class));
+    try (var instance = new Instance(new Hooks().topology(in, out), props)) {
+      Broker.PRODUCER.send(new ProducerRecord<>(in, "k", "1"));
+      instance.await("the output", () -> !Broker.committed(out).isEmpty());
+    }
+    assertNull(REFUSAL.get());
   }
 }
