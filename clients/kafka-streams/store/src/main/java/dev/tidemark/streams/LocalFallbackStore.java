@@ -97,7 +97,6 @@ final class LocalFallbackStore extends ForwardingProxy<StateStore> {
         }
       }
     } else if (spec.layout() == RowLayout.KEY_VALUE && context.changelogFor(spec.name()) == null) {
-      KeptFolders.putBack(context.stateDir().toPath(), spec.name());
       var store = (KeyValueStore<Bytes, byte[]>) inner;
       inner = new UndoableStore(store, threadContext, context).as(KeyValueStore.class);
     }

@@ -46,6 +46,9 @@ final class UndoableStore extends ForwardingProxy<KeyValueStore<Bytes, byte[]>> 
   public Object invoke(Object proxy, Method method, Object[] args) throws Throwable {
     switch (method.getName()) {
       case "init" -> {
+        // A task that Streams revives starts this same store again.
+        KeptFolders.putBack(context.stateDir().toPath(), inner.name());
+        committed();
         forward(method, args);
         threadContext.undoables.add(this);
         return null;

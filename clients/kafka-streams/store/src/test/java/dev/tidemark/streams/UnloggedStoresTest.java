@@ -13,8 +13,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -24,11 +26,13 @@ import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.streams.KafkaStreams;
 import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.Topology;
+import org.apache.kafka.streams.errors.TaskCorruptedException;
 import org.apache.kafka.streams.kstream.EmitStrategy;
 import org.apache.kafka.streams.kstream.JoinWindows;
 import org.apache.kafka.streams.kstream.Materialized;
 import org.apache.kafka.streams.kstream.SessionWindows;
 import org.apache.kafka.streams.kstream.TimeWindows;
+import org.apache.kafka.streams.processor.TaskId;
 import org.apache.kafka.streams.state.BuiltInDslStoreSuppliers;
 import org.apache.kafka.streams.state.KeyValueStore;
 import org.junit.jupiter.api.Test;
@@ -54,6 +58,15 @@ class UnloggedStoresTest {
   @ValueSource(strings = {"3.9.2", OlderStreams.BUILT})
   void anOutageThatAbortsATransactionCostsOnlyItsWrites(String version) throws Exception {
     assertEquals("v vv vvv", OlderStreams.run(version, Outage.class));
+  }
+
+  /**
+   * Streams then closes the task's stores, deletes its folder, and starts the same stores again.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"3.9.2", OlderStreams.BUILT})
+  void soDoesATimeoutAfterWhichStreamsRevivesTheTask(String version) throws Exception {
+    assertEquals("v vv vvv", OlderStreams.run(version, Revival.class));
   }
 
   @ParameterizedTest
@@ -244,6 +257,46 @@ class UnloggedStoresTest {
         }
       }
       return false;
+    }
+  }
+
+  /** A call of Kafka's times out while no transaction is open. */
+  public static final class Revival extends Job {
+    private final AtomicBoolean timesOut = new AtomicBoolean();
+
+    public Revival(List<String> args) {}
+
+    @Override
+    Topology topology() {
+      var builder = new StreamsBuilder();
+      var keys =
+          builder.<String, String>stream(job + "-in")
+              .filter((key, value) -> passes(key))
+              .groupByKey();
+      keys.reduce(String::concat, local()).toStream().to(job + "-out");
+      keys.reduce(String::concat, Materialized.as("moved"));
+      return builder.build();
+    }
+
+    /** Streams turns the timeout of a send into this. */
+    private boolean passes(String key) {
+      if (timesOut.getAndSet(false)) {
+        throw new TaskCorruptedException(Set.of(new TaskId(0, 0)));
+      }
+      return key.equals("k");
+    }
+
+    @Override
+    public String call() {
+      Broker.create(1, job + "-in", job + "-out");
+      try (var instance = new Instance(topology(), Instance.onTidemark(job, Map.of()))) {
+        var first = ask(instance);
+        timesOut.set(true);
+        // Streams 4.4.0 may or may not process this one again.
+        Broker.PRODUCER.send(new ProducerRecord<>(job + "-in", 0, TIME_MS, "other", "v"));
+        instance.await("the timeout", () -> !timesOut.get());
+        return first + " " + ask(instance) + " " + ask(instance);
+      }
     }
   }
 
