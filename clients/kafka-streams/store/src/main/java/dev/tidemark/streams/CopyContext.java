@@ -39,12 +39,17 @@ final class CopyContext implements InvocationHandler {
   /** A store of the task, and how its copy reads. */
   record Rehearsed(StoreOwnership ownership, Lookahead rows) {}
 
-  /** Not an exception, which a loop of the job's might catch and go on. */
-  static final class Overrun extends Error {
+  /** Of a kind that a loop of the job's is unlikely to catch. Even Scala's {@code Try} does not. */
+  static final class Overrun extends VirtualMachineError {
     private static final long serialVersionUID = 1;
 
     Overrun() {
-      super("the copy has made over " + MAX_REHEARSED_CALLS + " calls", null, false, false);
+      super("the copy has made over " + MAX_REHEARSED_CALLS + " calls");
+    }
+
+    @Override
+    public Throwable fillInStackTrace() {
+      return this;
     }
   }
 

@@ -1,14 +1,17 @@
 package dev.tidemark.streams;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.DevCluster;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.Serdes;
@@ -98,6 +101,58 @@ class FailingHintsTest {
         List.of("[card/1]", "[card/1, card/2]", "[card/2, card/3]"),
         run(true, keepTwo, "1", "2", "3"));
     assertTrue(turns.get() < ENDLESS_TURNS, "the stream thread was in a loop that has no end");
+  }
+
+  /** Runs a loop that the task leaves at once, and the copy only if it is stopped. */
+  private void assertCopyIsStopped(Predicate<KeyValueStore<String, String>> findsRow) {
+    Step check =
+        (rows, record) -> {
+          rows.put("k", record.value());
+          while (!findsRow.test(rows) && turns.incrementAndGet() < ENDLESS_TURNS) {}
+          return record.value();
+        };
+    assertEquals(List.of("1"), run(true, check, "1"));
+    assertTrue(turns.get() < ENDLESS_TURNS, "the stream thread was in a loop that has no end");
+  }
+
+  /** As Scala's {@code Try} does. */
+  @Test
+  void aLoopThatCatchesAllButFatalErrorsEnds() {
+    assertCopyIsStopped(
+        rows -> {
+          try {
+            return rows.get("k") != null;
+          } catch (VirtualMachineError | LinkageError e) {
+            throw e;
+          } catch (Throwable e) {
+            return false;
+          }
+        });
+  }
+
+  /** Expected to fail: Java cannot stop a thread from outside. */
+  @Test
+  void aLoopThatCatchesEveryErrorEnds() {
+    Predicate<KeyValueStore<String, String>> findsRow =
+        rows -> {
+          try {
+            return rows.get("k") != null;
+          } catch (Throwable e) {
+            return false;
+          }
+        };
+    var failure = assertThrows(AssertionError.class, () -> assertCopyIsStopped(findsRow));
+    UnsupportedSettingsTest.assertSays("a loop that has no end", failure);
+  }
+
+  /** Expected to fail, for the same reason. */
+  @Test
+  void aLoopThatCallsNoStoreEnds() {
+    var found = new IdentityHashMap<KeyValueStore<String, String>, Boolean>();
+    Predicate<KeyValueStore<String, String>> readsOnce =
+        rows -> found.computeIfAbsent(rows, first -> rows.get("k") != null);
+    var failure = assertThrows(AssertionError.class, () -> assertCopyIsStopped(readsOnce));
+    UnsupportedSettingsTest.assertSays("a loop that has no end", failure);
   }
 
   /** Scala's {@code assert} throws this, and so does Java's where it is on. */
