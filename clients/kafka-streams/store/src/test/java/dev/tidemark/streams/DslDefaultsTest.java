@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.tidemark.client.DevCluster;
 import java.util.ArrayList;
@@ -17,9 +18,11 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.Serdes;
+import org.apache.kafka.common.utils.Bytes;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.streams.KeyValue;
 import org.apache.kafka.streams.StreamsBuilder;
@@ -37,6 +40,7 @@ import org.apache.kafka.streams.kstream.Windowed;
 import org.apache.kafka.streams.processor.api.ContextualProcessor;
 import org.apache.kafka.streams.processor.api.Record;
 import org.apache.kafka.streams.state.TimestampedWindowStore;
+import org.apache.kafka.streams.state.WindowStore;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -209,6 +213,32 @@ class DslDefaultsTest {
             burst(Before.NOTHING, 30_000),
             burst(Before.RESTART, 400));
     assertEquals("4", compare(Map.of(), seconds, bursts).get("count [k@0/1000]"));
+  }
+
+  /**
+   * Expected to fail. Earlier builds made window stores that keep 1 ms more than the retention.
+   * Here a first start with a shorter retention makes one.
+   */
+  @Test
+  void soItIsInAStoreOfAnEarlierBuild() {
+    var retentionMs = new AtomicLong(120_000);
+    Operators operators =
+        input -> {
+          var store =
+              Materialized.<String, Long, WindowStore<Bytes, byte[]>>as("counts")
+                  .withRetention(ofMillis(retentionMs.getAndSet(179_999)));
+          var windows = input.groupByKey().windowedBy(TimeWindows.ofSizeWithNoGrace(ofMinutes(2)));
+          return Map.of("count", windows.count(store).toStream());
+        };
+    var bursts =
+        List.of(
+            burst(Before.NOTHING, 10_000, 20_000, 30_000),
+            burst(Before.RESTART, 245_000),
+            burst(Before.RESTART, 59_000));
+    var remote = run(true, Map.of(), operators, bursts).get("count [k@0/120000]");
+    var local = run(false, Map.of(), operators, bursts).get("count [k@0/120000]");
+    var failure = assertThrows(AssertionError.class, () -> assertEquals(local, remote));
+    UnsupportedSettingsTest.assertSays("expected: <4> but was: <1>", failure);
   }
 
   @Test
