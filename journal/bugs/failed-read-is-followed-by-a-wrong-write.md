@@ -2,8 +2,8 @@
 
 Found while trying to break `streams-5`. Fixed.
 
-**How it showed.** A processor loads a total in `init` and saves it in `close`. If that read failed, `close` was called all the same, and with `at_least_once` its 0 replaced the total in the changelog for good.
-So did the write of a processor that caught the exception and took the row for absent. After an `init` that caught it, punctuators ran once with what it had not loaded.
+**How it showed.** A processor loads a total in `init` and saves it in `close`. If that read failed, `close` was called all the same, and with `at_least_once` its 0 could replace the total in the changelog for good.
+The write of a processor that caught the exception, and took the row for absent, was logged too. After an `init` that caught it, punctuators ran once with what it had not loaded.
 
 **Cause.** `ProcessorGuard` hides the exception from Streams, which then takes the processor for started. And a failed read stopped the commit of the input, but not the changelog records, which without transactions are committed as they are sent.
 
