@@ -1,0 +1,65 @@
+# The check of every promise, after the review's fixes
+
+Someone who wrote none of the fixes checked [the list of promises](../docs/promises.md), which has the verdicts. Every node, worker and
+stand-in was a process of its own. Each seed was drawn at random and run once, and every run is here. Fixes were still
+landing, so the runs are on several commits. The machine's load was 160 to 260 on 32 cores, so the rates are low: chaos was limited to 30,000 operations a second.
+
+No run lost an update or gave a wrong answer.
+
+## The runs
+
+| run | seed | commit | operations or calls | faults | violations |
+| --- | --- | --- | --- | --- | --- |
+| `chaos --seconds 180` | 1187604344 | `38c6254` | 1,597,275 | 27 | 0 |
+| `chaos --seconds 180 --streams` | 1250721770 | `38c6254` | 879,020 | 42 | 0 |
+| `chaos --seconds 150 --secure` | 1114364040 | `38c6254` | 1,281,117 | 31 | 0 |
+| `chaos --seconds 180 --streams --faults storage_link_is_slow,node_kill,node_stop,task_move,store_drop,worker_kill` | 1294319536 | `38c6254` | 934,462 | 40 | 0 |
+| `chaos --seconds 180 --large --tasks 6 --timeout 300s` | 740172930 | `c5da85a` | 2,778,735 | 46 | 0 |
+| `chaos --seconds 100 --secure --streams --faults token_replaced,node_kill,node_stop,every_node_wiped,old_primary_wakes_in_a_compaction,storage_slow,storage_stop,idle_tasks_lose_their_primary` | 911477040 | `c5da85a` | 408,240 | 18 | 0 |
+| `chaos --seconds 90 --faults node_kill,node_drain_and_join` | 222623223 | `54c2a41` | 661,477 | 37 | 0 |
+| `audit --seconds 120 --rate 800` | 103448068 | `38c6254` | 92,985 | 24 | 0 |
+| `audit --seconds 120 --rate 800 processing.guarantee=at_least_once num.standby.replicas=1` | 649355768 | `38c6254` | 41,364 | 23 | 0 |
+| the audit and the Java client of `c677d2f`, 150 s. Nodes that restart after the first minute are new | 187768325 | `38c6254` | 622,630 | 32 | 0 |
+| `audit --seconds 90 --rate 800 --brokers 3 --import-seconds 30 num.standby.replicas=1` | 1024266898 | `38c6254` | 54,402 | 30 | 0 |
+| `audit --seconds 90 --rate 800 --brokers 3 --import-seconds 30 processing.guarantee=at_least_once` | 1187893835 | `c5da85a` | 98,478 | 36 | 0 |
+| `audit --seconds 120 --rate 600 --fail-one-commit-in 20 --delay-one-commit-in 100 num.standby.replicas=1` | 177620874 | `c5da85a` | 41,384 | 25 | 0 |
+| `audit --seconds 120 --rate 1000 --faults instance_stop processing.guarantee=at_least_once` | 792478016 | `c5da85a` | 193,256 | 6 | 0 |
+| `audit --seconds 80 --rate 600 num.standby.replicas=1` | 1528896816 | `c5da85a` | 129,029 | 16 | 0 |
+| `audit --seconds 80 --rate 600 group.protocol=streams` | 1890470326 | `c5da85a` | 34,800 | 16 | 0 |
+| upgrade from `e916ed7`, 150 s | 170384016 | `38c6254` | 1,872,872 | 15 | 0 |
+| upgrade from `c677d2f`, 150 s | 1585287948 | `38c6254` | 991,490 | 15 | 0 |
+| upgrade from `e916ed7`, 120 s | 699966134 | `54c2a41` | 1,816,665 | 14 | 0 |
+
+In an upgrade, the old version's `chaos --nodes` is the job. Its three nodes are drained and replaced one at a time, and killed and paused in
+between. Only those faults are counted. Then all are wiped, the new `verify` checks the old job's stores, and a new job runs.
+
+**An outside recorder** made 32 histories, with 39 minutes of faults, 234,869 commits, 9,076,343 reads of owners and 385,376 external reads. It found no violation.
+Two profiles are new: in `link` all nodes share 64 KiB to 1 MiB a second to storage, and in `upgrade` nodes of `c677d2f` are replaced under a new client.
+`long` has faults of 70 s, `owners` races of opens and drops, and `repair` damage in the bucket.
+
+| commit | profiles and seeds |
+| --- | --- |
+| `38c6254` | link 1317954512, upgrade 63157399, owners 152308129, tiny 81364512, long 440315652, repair 841812701, scans 1287555624, default 68917397, rolling 236870259, large 1843826420, deaths 954629668, fast 1645384583, churn 1085025381, rebalance 10925685, sleepy 987770965 |
+| `c5da85a` | diskless 1299116405, big 1655606626, hot 91418941, owners 138390335, tiny 65258653, link 646564909, repair 283598764, long 1688067790, upgrade 665773959, long 1257905862, repair 1978069778, deaths 1911027096, rolling 1969247755, default 172817110 |
+| `54c2a41` | scans 1980630367, owners 922490587, long 957610578 |
+
+All its directed cases ran too, and three new ones. One tries tokens and TLS. Two run for 90 s while nodes are killed, paused and drained:
+queues whose heads lie behind up to 400,000 deleted rows, and over 1,600 partitions that are made and dropped beside a job that stays.
+
+## What broke
+
+**A hot set keeps deleted rows (P84).** On nodes with no disk cache, 2 MB were overwritten 30 times, deleted and flushed. No run was left, but the hot
+set still had every value. In a second look, so it was in 8 partitions of 8 after 150 s, and the same on `c677d2f`. `HotSetDraft::new` takes a
+hot set for recent while few bytes of runs have come after it, and then replaces it with no smaller one. With a disk cache the case passed.
+
+**One case ran out of time (P43).** Reading 4,096 keys of 16 KiB in every way, from nodes of 128 MiB with no disk, had not ended after 240 s. Its client
+had got an eighth of a core, and the nodes were nearly idle. With more CPU it took 38 s, and 40 s on nodes of `c677d2f`. We put that down to the machine.
+
+Two more failures were the checks' own. The case that moves a task kills a node, and then reported that node's death. And the new case for P108
+started a node with no `--advertise`, which was refused for that reason. It passed once that was given.
+
+## What was not reached
+
+- A Rust job on real Kafka, changelogs that are compacted or trimmed, Streams before 4.4, the DSL with its defaults, and going back to RocksDB.
+- Hostile callers, overload, and anything near full size.
+- The cases that ran on `38c6254` had no disk cache, since a node makes none on a tmpfs unless it is told to.
