@@ -18,7 +18,7 @@ use tidemark_kafka::{KafkaConfig, KafkaLog};
 use tokio::process::Command;
 use tokio::task::block_in_place;
 
-const BINARY: &str = env!("CARGO_BIN_EXE_tidemark");
+pub const BINARY: &str = env!("CARGO_BIN_EXE_tidemark");
 /// Long enough for a busy machine.
 pub const TIMEOUT: Duration = Duration::from_secs(120);
 /// The cleaner gets to a record once another has been written a moment later.
@@ -44,8 +44,7 @@ impl World {
     pub async fn start() -> Self {
         let dir = TempDir::new().unwrap();
         let spec = ClusterSpec::new(BINARY, dir.path());
-        let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scripts/kafka-example");
-        assert!(Command::new(&script).arg("help").output().await.unwrap().status.success());
+        let script = example_script().await;
         let guarded = Port::reserve().unwrap();
         let guarded_address = guarded.address.to_string();
         let args = [
@@ -175,6 +174,13 @@ impl World {
         let rows = reader.scan(Range::all()).await.unwrap().value;
         rows.map_ok(|row| (text(&row.key), text(&row.value[8..]))).try_collect().await.unwrap()
     }
+}
+
+/// The script that starts a broker, once it has built what it runs.
+pub async fn example_script() -> PathBuf {
+    let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scripts/kafka-example");
+    assert!(Command::new(&script).arg("help").output().await.unwrap().status.success());
+    script
 }
 
 /// Makes the broker's key, and `broker.pem` for those who trust it.
