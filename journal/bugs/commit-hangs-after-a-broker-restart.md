@@ -13,7 +13,7 @@ thread of its own, and is given up a second after `KafkaConfig::timeout`. So are
 blocks too, so a drop waits for that 2 s at most. A read gives what it has at half the timeout, so a slow one keeps its progress.
 
 **Test.** `a_call_that_never_returns_fails_and_lets_the_runtime_shut_down` and `a_client_that_never_closes_can_be_dropped`. The race
-itself takes three brokers and minutes, and does not always show.
+itself takes three brokers and minutes, and does not always show. `a_job_counts_its_input_once_while_brokers_are_restarted` gives it three chances.
 
 **Cost.** A thread is started for each call. One that is stuck stays, with its client, until the process ends. A commit now has one
 timeout in all, where each of its steps had one.
