@@ -11,7 +11,7 @@ start if storage took 1.5 s.
 however many transfers ran. An abandoned PUT went on sending, since its whole body was in its connection's buffer. A swap's
 write and its read-back shared one timeout.
 
-**Fix.** Uploads, downloads and small PUTs each wait for a place in a congestion window, which a timeout halves, down to
+**Fix.** Uploads, downloads, swaps and small PUTs each wait for a place in a congestion window, which a timeout halves, down to
 four. An attempt that times out while storage answers others gets twice the time, for as often as it takes. In an outage it
 does not. A body goes to its connection in pieces, and `object_store`'s own limit of 30 s is lifted. A swap's two requests
 each have a timeout. A retry of deletes halves its batch after a slow failure. A spill goes on when its request gives up, and

@@ -305,6 +305,8 @@ pub const FILES_VERIFIED_AT_ONCE: usize = 4;
 
 // Garbage collection
 
+/// A claim waits this long for the listing that shows missing SSTs, and then leaves that to later.
+pub const CLAIM_LISTING_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long after its timeout a PUT is assumed to be able to land.
 pub const LATE_PUT_WINDOW: Duration = Duration::from_secs(45);
 /// Beyond this many, queued or waiting for a retry, files are left for an orphan scan to find.

@@ -7,15 +7,18 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::join_all;
 use tidemark_env::Env;
 use tidemark_protocol::wire::{self, request};
-use tidemark_protocol::{PartitionId, Record, RecordsBuilder, Timestamp};
+use tidemark_protocol::{PartitionId, Reason, Record, RecordsBuilder, Timestamp};
 use tidemark_storage::{Bucket, Cloud, Condition, Error, Listed, Object, Storage, Tag};
 
-use crate::{Rig, segment};
+use crate::{Rig, partition, segment};
 
 const TICK: Duration = Duration::from_millis(20);
+/// What S3 sends for each line of a listing.
+const LISTED_BYTES: u64 = 300;
 
 /// The transfers that are under way get equal shares of it, as TCP connections do.
 pub struct SharedLink {
@@ -25,6 +28,7 @@ pub struct SharedLink {
     /// Beside the time that its bytes take.
     latency_ms: AtomicU64,
     is_down: AtomicBool,
+    refuses_deletes: AtomicBool,
     transfers: AtomicU64,
 }
 
@@ -38,7 +42,7 @@ impl Drop for Transfer<'_> {
 
 impl SharedLink {
     pub fn new(env: &Env, bytes_per_s: u64) -> Arc<Self> {
-        let (cloud, (latency_ms, is_down, transfers)) =
+        let (cloud, (latency_ms, is_down, refuses_deletes, transfers)) =
             (Cloud::in_memory(env.clone()), Default::default());
         Arc::new(Self {
             env: env.clone(),
@@ -46,6 +50,7 @@ impl SharedLink {
             bytes_per_s: bytes_per_s.into(),
             latency_ms,
             is_down,
+            refuses_deletes,
             transfers,
         })
     }
@@ -86,12 +91,16 @@ impl Bucket for SharedLink {
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<Listed>, Error> {
-        self.carry(0).await?;
-        self.cloud.list(prefix).await
+        let listed = self.cloud.list(prefix).await?;
+        self.carry(listed.len() as u64 * LISTED_BYTES).await?;
+        Ok(listed)
     }
 
     async fn delete(&self, paths: &[String]) -> Result<(), Error> {
         self.carry(0).await?;
+        if self.refuses_deletes.load(Relaxed) {
+            return Err(Error::Unavailable("access denied".into()));
+        }
         self.cloud.delete(paths).await
     }
 }
@@ -162,4 +171,62 @@ async fn a_node_founds_a_cluster_and_serves_when_each_request_takes_a_second_and
     let start = Rig::start(env.clone(), Storage::new(env.clone(), link));
     let rig = env.timeout(Duration::from_secs(120), start).await.expect("it never joins");
     assert!(rig.open(1, 0).await.exists);
+}
+
+/// The uploads stand for the flushes of other partitions, whose owners write more than the link carries.
+#[tokio::test(start_paused = true)]
+async fn a_manifest_is_swapped_at_once_however_many_small_uploads_wait() {
+    let env = Env::seeded(1);
+    let storage = Storage::new(env.clone(), SharedLink::new(&env, 1_000_000));
+    let _node = Rig::start(env.clone(), storage.clone()).await;
+    let (storage, bytes) = (storage.with_circuit_breaker(), Bytes::from(vec![0; 1_000_000]));
+    let upload = async |_| loop {
+        _ = storage.put("file", bytes.clone()).await;
+    };
+    let swap = async {
+        env.sleep(Duration::from_secs(60)).await;
+        env.timeout(Duration::from_secs(3), storage.swap("manifest", None, "claim".into())).await
+    };
+    tokio::select! {
+        biased;
+        swapped = swap => assert!(swapped.is_ok_and(|it| it.is_ok()), "a claim would time out"),
+        _ = join_all((0..100).map(upload)) => unreachable!("they never end"),
+    }
+}
+
+/// Orphans pile up while a bucket refuses deletes, and only a primary deletes them.
+#[tokio::test(start_paused = true)]
+async fn a_partition_is_claimed_however_long_its_folder_takes_to_list() {
+    for (is_patient, is_missing) in [(true, false), (false, false), (true, true)] {
+        let env = Env::seeded(1);
+        let link = SharedLink::new(&env, 100_000);
+        let rig = Rig::start(env.clone(), Storage::new(env.clone(), link.clone())).await;
+        rig.open(1, 0).await;
+        rig.append(segment(1, 0, 1, &["a"], 1)).await;
+        rig.open(2, 1).await;
+        let path = link.cloud.list("files").await.unwrap().remove(0).path;
+        let (folder, _) = path.rsplit_once('/').unwrap();
+        for number in 0..10_000 {
+            let orphan = format!("{folder}/1-{number:016x}");
+            link.cloud.put(&orphan, Bytes::new(), Condition::None).await.unwrap();
+        }
+        if is_missing {
+            link.cloud.delete(std::slice::from_ref(&path)).await.unwrap();
+        }
+        let rig = rig.crash().await;
+
+        assert_eq!(rig.describe().await.expect("the claim does not end").durable, 1);
+        let proof = Some(wire::open::Proof::LogEpoch(3));
+        let open = wire::Open { partition: partition(), proof, log_end: 1, ..Default::default() };
+        let open = || rig.description(request::Body::Open(open.clone())).map(|it| it.map(drop));
+        if is_patient {
+            let refused = open().await.err().map(|refusal| refusal.reason());
+            assert_eq!(refused, is_missing.then_some(Reason::Corrupt));
+        } else {
+            // An owner that waits for no listing gets in once an orphan scan has made one.
+            link.refuses_deletes.store(true, Relaxed);
+            env.sleep(Duration::from_secs(600)).await;
+            assert!(env.timeout(Duration::from_secs(5), open()).await.is_ok_and(|it| it.is_ok()));
+        }
+    }
 }

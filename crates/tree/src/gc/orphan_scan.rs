@@ -83,7 +83,7 @@ pub async fn scan_for_orphans(manifest: &ManifestWriter) -> bool {
     // Taken before the listing, so that all of them had been uploaded by then.
     let before = manifest.version().to_manifest();
     if let Ok(listed) = io.retry_until_available(|| list_files(&io.resources, &io.paths)).await {
-        manifest.missing.add(unlisted(before.ssts(), &listed)).await;
+        manifest.missing.update(&listed, unlisted(before.ssts(), &listed)).await;
         let mut hot_parts = before.hot_set.iter().flat_map(|it| &it.parts).map(|part| part.id());
         if let Some(missing) = hot_parts.find(|id| !listed.contains(id)) {
             io.stats.lost_hot_part.send_replace(Some(missing));

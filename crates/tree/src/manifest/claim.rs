@@ -8,6 +8,7 @@ use super::fence_writer::FenceWriter;
 use super::fetch::list_files;
 use super::missing_files::{MissingFiles, unlisted};
 use super::version_set::VersionSet;
+use crate::constants::CLAIM_LISTING_TIMEOUT;
 use crate::error::Error;
 use crate::format::{FlushId, Manifest, PartitionMeta};
 use crate::sst::PartitionIo;
@@ -123,10 +124,22 @@ async fn check_files(
     if found.runs.is_empty() {
         return Ok((found, MissingFiles::default()));
     }
-    let listed = list_files(&io.resources, &io.paths).await?;
+    let is_late = fence.stored.lineage.has_overtaken(&found.lineage, found.version);
+    let listing = list_files(&io.resources, &io.paths);
+    // A folder full of orphans may take longer than a claim has, and only a primary can empty it. Its
+    // SSTs then count as missing until a listing has ended.
+    let listed = match is_late {
+        true => listing.await?,
+        false => io
+            .resources
+            .env
+            .timeout(CLAIM_LISTING_TIMEOUT, listing)
+            .await
+            .unwrap_or(Ok(Vec::new()))?,
+    };
     let missing = unlisted(found.ssts(), &listed);
     if !missing.is_empty()
-        && fence.stored.lineage.has_overtaken(&found.lineage, found.version)
+        && is_late
         && let Some(restored) = found.undone()
         && let still_missing = unlisted(restored.ssts(), &listed)
         && !missing.is_subset(&still_missing)

@@ -1,4 +1,4 @@
-//! The SSTs that a primary's manifest names, and that storage does not have.
+//! The SSTs that a primary's manifest names, and that storage does not have, or has yet to list.
 //!
 //! While there are any, the durable offset stands still. The log may be trimmed up to it, and may have
 //! the only copy of their rows.
@@ -29,8 +29,10 @@ impl MissingFiles {
         self.has_any.load(SeqCst)
     }
 
-    pub async fn add(&self, more: BTreeSet<SstId>) {
+    /// Takes in what a scan has `listed`, and the `more` that it has missed.
+    pub async fn update(&self, listed: &[SstId], more: BTreeSet<SstId>) {
         let mut ids = self.ids.lock().await;
+        listed.iter().for_each(|id| _ = ids.remove(id));
         ids.extend(more);
         self.has_any.store(!ids.is_empty(), SeqCst);
     }
