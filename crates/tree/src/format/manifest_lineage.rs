@@ -50,6 +50,11 @@ impl Lineage {
         })
     }
 
+    /// Whether it has the last claim of `other`.
+    pub fn descends_from(&self, other: &Self) -> bool {
+        self.contains(u64::MAX, other, 0)
+    }
+
     /// Whether one of its claims replaced the very manifest that the one of lineage `other` at
     /// `other_version` was to replace.
     pub fn has_overtaken(&self, other: &Self, other_version: u64) -> bool {

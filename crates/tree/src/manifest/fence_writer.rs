@@ -34,15 +34,16 @@ impl FenceWriter {
     /// Writes the fence of `version`, unless that or a later primary's is there. Outlasts any
     /// outage.
     pub async fn save(&mut self, version: &Version) -> Result<(), Error> {
-        let (io, fence) = (&version.io, version.fence());
-        while self.stored < fence {
+        let (io, own) = (&version.io, version.fence());
+        while self.stored < own {
+            let fence = self.stored.replaced_by(own.clone());
             let (path, bytes) = (io.paths.fence(), fence.encode(io.resources.env.random()));
             let attempt = || async {
                 let swap = io.resources.storage.swap(&path, self.tag.as_ref(), bytes.clone());
                 swap.await.map_err(|error| Error::Unavailable(error.to_string()))
             };
             *self = match io.retry_until_available(attempt).await? {
-                Swap::Won(tag) => Self { stored: fence.clone(), tag: Some(tag) },
+                Swap::Won(tag) => Self { stored: fence, tag: Some(tag) },
                 Swap::Lost(found) => found.map(Self::of).unwrap_or_default(),
             };
         }

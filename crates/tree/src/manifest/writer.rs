@@ -10,7 +10,7 @@ use std::sync::Arc;
 use arc_swap::ArcSwap;
 use bytes::Bytes;
 use futures::future::try_join;
-use tidemark_protocol::Generation;
+use tidemark_protocol::{Epoch, Generation};
 use tidemark_storage::{Swap, Tag};
 use tokio::sync::watch;
 
@@ -135,11 +135,13 @@ impl ManifestWriter {
             Swap::Won(tag) => {
                 pending.won();
                 base.files_not_in(&next).iter().for_each(|file| file.set_obsolete(true));
+                let own = (self.generation, next.meta.as_ref().map_or(Epoch::ZERO, |it| it.epoch));
                 self.adopt(next, bytes);
                 (self.on_commit)();
-                // After a restore, a commit can win although there has been a later primary. The fence
-                // would not keep the epochs that this one issues.
-                if self.fence.lock().await.stored.generation > self.generation {
+                // After a restore, a commit can win although there has been a later primary, or a later
+                // owner. The fence would not keep the epochs that this one issues.
+                let stored = &self.fence.lock().await.stored;
+                if (stored.generation, stored.epoch) > own {
                     return Err(self.give_up());
                 }
                 *etag = EtagState::Ours(tag);

@@ -284,3 +284,19 @@ async fn a_primary_whose_manifest_is_restored_under_a_later_fence_issues_no_epoc
     let opened = old.publish(Vec::new(), PartitionMeta { epoch: Epoch(3), ..meta }).await;
     assert_eq!(opened, Err(Error::Superseded));
 }
+
+/// A claim alone writes no fence, so after a restore the next primary's generation can be the lower.
+#[tokio::test(start_paused = true)]
+async fn a_primary_of_a_higher_generation_lowers_no_epoch_that_another_history_has_issued() {
+    let world = World::new(1);
+    open(&node(&world).claim().await, 1).await;
+    let copy = World::new(2);
+    copy.write(MANIFEST, world.read(MANIFEST).await).await;
+    open(&node(&copy).claim().await, 5).await;
+    node(&world).claim().await;
+    let old = node(&world).claim().await;
+    world.write(FENCE, copy.read(FENCE).await).await;
+    let meta = PartitionMeta { epoch: Epoch(2), ..old.view().unwrap().meta().clone() };
+    assert_eq!(old.publish(Vec::new(), meta).await, Err(Error::Superseded));
+    assert!(node(&world).claim().await.view().unwrap().meta().epoch > Epoch(5));
+}
