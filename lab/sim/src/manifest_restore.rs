@@ -75,6 +75,15 @@ impl Backup {
         intact_from <= self.manifest.head.offset
     }
 
+    /// Those of its files that are gone, and that no fault has taken.
+    pub(crate) fn put_back_deleted_files(&self, world: &World, corrupt: &[String]) {
+        for (path, object) in &self.objects {
+            if world.objects.object(path).is_none() && !corrupt.contains(path) {
+                world.objects.tamper(path, Some(object.clone()));
+            }
+        }
+    }
+
     fn put_back(self, world: &World, partition: Partition) {
         let head = &self.manifest.head;
         world.note(format_args!("{} is restored to {head:?}", partition.id()));
