@@ -300,3 +300,25 @@ async fn a_primary_of_a_higher_generation_lowers_no_epoch_that_another_history_h
     assert_eq!(old.publish(Vec::new(), meta).await, Err(Error::Superseded));
     assert!(node(&world).claim().await.view().unwrap().meta().epoch > Epoch(5));
 }
+
+/// See journal/bugs/late-write-and-late-delete.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the durable offset has risen")]
+async fn the_durable_offset_stands_still_if_a_late_writes_file_is_deleted_after_the_claim() {
+    let world = World::new(1);
+    let dying = node(&world).claim().await;
+    flush(&dying, 1).await.unwrap();
+    let backup = back_up(&world, &dying).await;
+    flush(&dying, 2).await.unwrap();
+    let late = back_up(&world, &dying).await;
+    drop(dying);
+    put_back(&world, &backup).await;
+    flush(&node(&world).claim().await, 3).await.unwrap();
+
+    put_back(&world, &late).await;
+    let writer = node(&world).claim().await;
+    let (orphan, _) = late.iter().find(|file| !backup.contains(file)).unwrap();
+    world.cloud.delete(std::slice::from_ref(orphan)).await.unwrap();
+    let names_it = writer.view().unwrap().files().any(|file| file == orphan);
+    assert!(flush(&writer, 4).await.is_err() || !names_it, "the durable offset has risen");
+}
