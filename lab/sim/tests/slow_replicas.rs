@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use tidemark_client::{Client, Config, ReadBatch, Store, Task};
 use tidemark_env::Env;
-use tidemark_protocol::{LogEpoch, Offset, PartitionId, Timestamp};
+use tidemark_protocol::{KeyRange, LogEpoch, Offset, PartitionId, Timestamp};
 use tidemark_storage::{Bucket, Cloud, Condition, Error, Listed, Object, Storage, Tag};
 
 use self::fixture::{PerfectNetwork, busy_once, open};
@@ -150,6 +150,21 @@ async fn a_move_target_that_cannot_keep_up_does_not_hold_up_a_flush_that_the_own
     assert!(metrics["loaded_partitions"] >= 3, "{metrics:?}");
 }
 
+/// An owner that asks for flushes in quick succession counts as hurried, and then the floor waits for nobody.
+#[tokio::test(start_paused = true)]
+async fn a_move_target_that_cannot_keep_up_does_not_hold_up_an_owner_that_is_in_no_hurry() {
+    let work = async |env: &Env, task: &mut Task, round| {
+        _ = env.timeout(Duration::from_millis(10), task.flush()).await;
+        env.sleep(Duration::from_millis(700)).await;
+        let offsets = task.offsets(Store(0));
+        // Later the slow node is a standby, for which the floor does wait.
+        assert!(offsets.floor == offsets.committed || round >= 15, "round {round}: {offsets:?}");
+        env.sleep(Duration::from_millis(1500)).await;
+    };
+    let metrics = join_during(Duration::from_secs(3), work).await;
+    assert!(metrics["loaded_partitions"] >= 3, "{metrics:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_handover_waits_no_longer_for_a_slow_move_target_than_a_claim_waits_for_files() {
     let work = async |env: &Env, task: &mut Task, round: u8| {
@@ -188,6 +203,36 @@ async fn a_standbys_late_answer_from_before_a_drop_does_not_become_the_floor() {
     client.drop_store(&PartitionId::new("job", "store", 0).unwrap()).await.unwrap();
     let mut new = open(client, "job", 0, LogEpoch(2)).await;
     write(&mut new, 20).await;
+    assert_eq!(new.flush().await, Ok(()));
+}
+
+/// These owners ask for no flush, so the floor does wait for the standby.
+#[tokio::test(start_paused = true)]
+async fn a_standbys_late_answer_from_before_a_drop_stops_no_owner_that_is_in_no_hurry() {
+    let env = &Env::seeded(1);
+    let (cloud, mut network) =
+        (Arc::new(Cloud::in_memory(env.clone())), PerfectNetwork::new(env, SLOTS));
+    Arc::get_mut(&mut network).unwrap().config.flush_age = Duration::from_millis(50);
+    let slow = SlowFiles { env: env.clone(), delay: Duration::from_millis(800), cloud };
+    let slow = Storage::new(env.clone(), Arc::new(slow));
+    for address in &NODES[..2] {
+        network.start(address, &slow).await;
+    }
+    let client = &Client::on(env.clone(), network, Config::new(NODES[..2].iter().copied()));
+    let write = async |task: &mut Task, rows: u8| {
+        (0..rows).for_each(|row| task.put(Store(0), &[row], &[], Timestamp(1)).unwrap());
+        task.commit(0).await.unwrap();
+        env.sleep(Duration::from_millis(200)).await;
+    };
+    let mut old = open(client, "job", 0, LogEpoch(1)).await;
+    env.sleep(Duration::from_secs(1)).await;
+    write(&mut old, 10).await;
+    assert_eq!(old.offsets(Store(0)).floor, Offset(0));
+    drop(old);
+    client.drop_store(&PartitionId::new("job", "store", 0).unwrap()).await.unwrap();
+    let mut new = open(client, "job", 0, LogEpoch(2)).await;
+    write(&mut new, 20).await;
+    env.sleep(Duration::from_secs(5)).await;
     assert_eq!(new.flush().await, Ok(()));
 }
 
@@ -269,4 +314,26 @@ async fn a_standby_that_restarts_within_its_lease_is_warmed_without_waiting_for_
     network.start(NODES[1], &storage).await;
     let client = Client::on(env.clone(), network.clone(), Config::new([NODES[0]]));
     assert_eq!(client.status(NODES[1]).await.unwrap().metrics["rows"], before);
+}
+
+/// The rows are larger than the node's caches, so an attempt that is given up leaves nothing for the next.
+#[tokio::test(start_paused = true)]
+async fn large_rows_are_read_although_each_get_outlasts_the_first_attempt() {
+    let (env, delay) = (Env::seeded(1), Duration::from_secs(6));
+    let cloud = Arc::new(Cloud::in_memory(env.clone()));
+    let network = PerfectNetwork::new(&env, 1);
+    network.start(NODES[0], &Storage::new(env.clone(), cloud.clone())).await;
+    let timeout = Duration::from_secs(600);
+    let config = Config { cache_bytes: 0, timeout, ..Config::new([NODES[0]]) };
+    let client = Client::on(env.clone(), network.clone(), config);
+    let mut task = open(&client, "job", 0, LogEpoch(1)).await;
+    for key in 0..8 {
+        let value = Vec::from_iter((0..64_000).flat_map(|_| env.random().to_le_bytes()));
+        task.put(Store(0), &[key], &value, Timestamp(1)).unwrap();
+        task.commit(0).await.unwrap();
+    }
+    task.flush().await.unwrap();
+    let slow = Arc::new(SlowFiles { env: env.clone(), delay, cloud });
+    network.start(NODES[0], &Storage::new(env.clone(), slow)).await;
+    assert_eq!(task.range(Store(0), KeyRange::all().into()).await.map(|rows| rows.len()), Ok(8));
 }
