@@ -11,4 +11,4 @@ warning about a misspelt variable, and the last error. A log that reached `ulimi
 
 **Test.** `machine/unwritable_log.rs`.
 
-**Cost.** Such lines are lost. A pipe whose reader lives and never reads does not fail, and still blocks whoever logs.
+**Cost.** Such lines are lost.

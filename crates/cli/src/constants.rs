@@ -57,6 +57,13 @@ pub(crate) const URGENT_PURGE_PART: u64 = 8;
 /// Fewer free pages are not worth a purge, after which they must be faulted in again.
 pub(crate) const MIN_PURGE_BYTES: u64 = 4 << 20;
 
+// A node's log
+
+/// Lines wait for stderr until they take this much, which is a thousand or so. Further ones are lost.
+pub(crate) const LOG_QUEUE_BYTES: usize = 256 << 10;
+/// How long a thread waits for stderr to take its line. It is far below the shortest useful lease.
+pub(crate) const LOG_WRITE_TIMEOUT: Duration = Duration::from_millis(250);
+
 // Operators' commands
 
 /// How long a node has to answer, for a command that cannot go on without it.

@@ -1,6 +1,6 @@
 //! The exit codes, and which error gives which.
 
-use std::io::{self, Write};
+use std::io;
 use std::process::ExitCode;
 
 use tidemark_client::{Error, LogError};
@@ -73,7 +73,7 @@ pub fn report(error: anyhow::Error) -> ExitCode {
     if crate::logging::is_json() {
         tracing::error!("{error:#}");
     } else {
-        let _ = writeln!(io::stderr(), "error: {error:#}");
+        crate::log_queue::write_line(&format!("error: {error:#}"));
     }
     Exit::of(&error).into()
 }

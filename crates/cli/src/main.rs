@@ -13,6 +13,7 @@ mod constants;
 mod exit_code;
 #[cfg(feature = "lab")]
 mod lab;
+mod log_queue;
 mod logging;
 mod node;
 mod operate;

@@ -3,7 +3,6 @@
 //! The flags are the one definition. Each has a variable and a key of the same name.
 
 use std::ffi::OsString;
-use std::io::{Write, stderr};
 use std::path::{Path, PathBuf};
 
 use clap::error::{ContextKind, ErrorKind};
@@ -12,6 +11,7 @@ use clap::{Arg, ArgMatches, Command, Parser, value_parser};
 use toml::{Table, Value};
 
 use crate::constants::{MIN_KEY_SIMILARITY, MIN_VARIABLE_SIMILARITY};
+use crate::log_queue;
 
 const SUBCOMMAND: &str = "node";
 const PREFIX: &str = "TIDEMARK_";
@@ -48,6 +48,8 @@ fn matches(command: &mut Command, mut args: Vec<OsString>) -> Result<ArgMatches,
     let Some(given) = first.subcommand_matches(SUBCOMMAND) else {
         return command.try_get_matches_from_mut(args);
     };
+    // Before the first warning: a node may be started on a pipe that is full already.
+    log_queue::start();
     command.build();
     let node = command.find_subcommand(SUBCOMMAND).expect("it was just matched");
     warn_of_typos(node);
@@ -134,7 +136,9 @@ fn warn_of_typos(node: &Command) {
         if let Some(meant) =
             most_similar(rest, rests, MIN_VARIABLE_SIMILARITY).filter(|meant| meant != rest)
         {
-            let _ = writeln!(stderr(), "warning: {name} is ignored: did you mean {PREFIX}{meant}?");
+            log_queue::write_line(&format!(
+                "warning: {name} is ignored: did you mean {PREFIX}{meant}?"
+            ));
         }
     }
 }

@@ -1,9 +1,13 @@
 //! A node whose stdout and stderr take nothing.
 
+use std::time::Duration;
+
 use tempfile::TempDir;
 use tidemark_harness::{Cluster, ClusterSpec, Process, ProcessSpec};
 
 use crate::{BINARY, job};
+
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Starts a node through a shell script that does `setup` first, and has it serve a job.
 async fn serves_after(setup: &str) {
@@ -23,8 +27,9 @@ async fn serves_after(setup: &str) {
     };
     tokio::select! {
         status = node.wait() => panic!("the node has ended: {status}"),
-        () = served => {}
+        served = tokio::time::timeout(TIMEOUT, served) => served.expect("the node does not serve"),
     }
+    assert!(node.terminate(TIMEOUT).await.success(), "a signal does not drain it");
 }
 
 #[cfg(target_os = "linux")]
@@ -37,4 +42,14 @@ async fn a_node_serves_while_the_disk_of_its_log_is_full() {
 #[tokio::test]
 async fn a_node_serves_while_its_log_is_at_the_limit_on_file_sizes() {
     serves_after("ulimit -f 0").await;
+}
+
+/// The node itself keeps the pipe open for reading. `dd` ends once the pipe is full.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_node_serves_while_nobody_reads_the_pipe_of_its_log() {
+    let dir = TempDir::new().unwrap();
+    let pipe = dir.path().join("pipe").display().to_string();
+    let fill = format!("dd if=/dev/zero of={pipe} bs=4096 oflag=nonblock");
+    serves_after(&format!("mkfifo {pipe}\nexec 3<>{pipe}\n{fill}\nexec >&3 2>&3")).await;
 }
