@@ -30,6 +30,7 @@ impl OwnerRequests {
     pub async fn append(&self, request: wire::Append) -> Result<wire::Progress, Refusal> {
         let append = CheckedAppend::from_wire(&request)?;
         let replica = self.registry.named(request.partition.as_ref())?;
+        self.registry.admit_segment(&replica.id.task.job)?;
         let (end, backlog, record_count) = (request.end, request.backlog, append.records.len());
         drop(request);
         let primary = self.claimer.primary(&replica, IfCorrupt::Refuse).await?;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidemark_env::Env;
-use tidemark_protocol::{Reason, Refusal, wire};
+use tidemark_protocol::{PartitionId, Reason, Refusal, wire};
 use tokio::sync::Semaphore;
 
 use crate::constants::{MAX_CONCURRENT_VERIFIES, VERIFY_TIMEOUT};
@@ -36,11 +36,13 @@ impl Verifier {
     }
 
     pub async fn verify(&self, request: wire::Verify) -> Result<wire::Verified, Refusal> {
-        let replica = self.registry.named(request.partition.as_ref())?;
+        PartitionId::from_wire(request.partition.as_ref())?;
         // The check's future is larger than the quota of a waiting request allows for, so it is
         // allocated only once it has a permit.
         let queued = async {
             let _permit = self.running.acquire().await;
+            // Only now, since it could not be evicted while it had a reference.
+            let replica = self.registry.named(request.partition.as_ref())?;
             Box::pin(self.check(&replica, request.cache_only)).await
         };
         with_storage_timeout(&self.env, VERIFY_TIMEOUT, queued).await

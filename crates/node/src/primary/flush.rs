@@ -7,6 +7,7 @@ use futures::future::OptionFuture;
 use futures::stream::{FuturesOrdered, StreamExt};
 use tidemark_env::{Env, Instant};
 use tidemark_tree::{Error, PartitionMeta, UnflushedBatch};
+use tokio::sync::Semaphore;
 
 use super::{PrimaryPartition, State};
 use crate::constants::MAX_REPLAY_FLUSHES;
@@ -30,7 +31,7 @@ struct Flush {
 
 impl Flusher<'_> {
     /// Flushes whenever one is due, and expires abandoned uploads. An idle partition has no timer.
-    pub async fn flush_loop(&self) -> Error {
+    pub async fn flush_loop(&self, permits: &Semaphore) -> Error {
         let Self { env, primary, .. } = self;
         loop {
             let now = env.now();
@@ -45,6 +46,9 @@ impl Flusher<'_> {
                     let _ = env.timeout(wake - now, primary.flush_wanted.notified()).await;
                 }
                 Some(_) => {
+                    // One without records, as for most opens, waits for no buffers.
+                    let has_records = primary.state().schedule.waiting_bytes > 0;
+                    let _permit = OptionFuture::from(has_records.then(|| permits.acquire())).await;
                     if let Err(error) = Box::pin(self.flush()).await {
                         return error;
                     }

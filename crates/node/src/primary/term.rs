@@ -6,6 +6,7 @@ use tidemark_cluster::{Role, Term};
 use tidemark_env::{Env, Pool};
 use tidemark_protocol::PartitionId;
 use tidemark_tree::Writer;
+use tokio::sync::Semaphore;
 
 use super::flush::Flusher;
 use super::followers::{Followers, IsIdle};
@@ -22,6 +23,8 @@ pub(crate) struct TermRunner {
     pub member: Arc<Membership>,
     pub lifecycle: Lifecycle,
     pub counters: Arc<Counters>,
+    /// A permit for each partition that may be flushing.
+    pub flushes: Semaphore,
 }
 
 impl TermRunner {
@@ -60,7 +63,7 @@ impl TermRunner {
             () = self.lifecycle.reached(Phase::Stopped) => {}
             () = self.term_ended(&primary) => {}
             () = primary.writer.superseded() => {}
-            error = flusher.flush_loop() => {
+            error = flusher.flush_loop(&self.flushes) => {
                 tracing::warn!(partition = %primary.id, "stepped down as primary: {error}");
             }
             never = followers.placement_loop() => match never {},

@@ -74,6 +74,8 @@ impl Sources {
         } else {
             Box::pin(async {
                 let primary = self.claimer.primary(&replica, IfCorrupt::Refuse).await?;
+                // The wait may be long, and the replica could not be evicted while it had a reference.
+                drop(replica);
                 applied_state(&primary, at_least, wait).await
             })
             .await

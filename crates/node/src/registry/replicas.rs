@@ -1,6 +1,7 @@
 //! The map from a partition's name to the node's replica of it.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::{Mutex, RwLock};
@@ -10,7 +11,9 @@ use tidemark_tree::Forest;
 
 use super::shortage::Shortage;
 use super::{Replica, UnknownPartitions};
-use crate::constants::{FEW_REPLICAS, NEW_REPLICA_BYTES, RECLAIMED_REPLICAS};
+use crate::constants::{
+    CROWDED_MEMORY_PER_REPLICA, FEW_REPLICAS, NEW_REPLICA_BYTES, RECLAIMED_REPLICAS,
+};
 use crate::membership::Membership;
 use crate::primary::PrimaryPartition;
 
@@ -18,7 +21,11 @@ type Tasks = BTreeMap<u32, Vec<Arc<Replica>>>;
 
 pub(crate) struct Registry {
     forest: Forest,
+    memory_bytes: u64,
     jobs: RwLock<BTreeMap<Name, Tasks>>,
+    /// How many replicas `jobs` has, and the most that it had when some were made to give way.
+    len: AtomicUsize,
+    crowded_len: AtomicUsize,
     pub unknown: Mutex<UnknownPartitions>,
     pub(super) shortage: Mutex<Shortage>,
     /// Set once the node has one. It is weak, since the member reports on this.
@@ -26,9 +33,9 @@ pub(crate) struct Registry {
 }
 
 impl Registry {
-    pub fn new(forest: Forest) -> Self {
-        let (jobs, unknown, shortage, member) = Default::default();
-        Self { forest, jobs, unknown, shortage, member }
+    pub fn new(forest: Forest, memory_bytes: u64) -> Self {
+        let (jobs, len, crowded_len, unknown, shortage, member) = Default::default();
+        Self { forest, memory_bytes, jobs, len, crowded_len, unknown, shortage, member }
     }
 
     /// The node's replica, which may be a new one with nothing loaded. This counts as a use.
@@ -48,6 +55,7 @@ impl Registry {
                 let stores = jobs.entry(id.task.job.clone()).or_default().entry(task).or_default();
                 among(stores).unwrap_or_else(|| {
                     unknown.add(&id.task.job);
+                    self.len.fetch_add(1, Relaxed);
                     let replica = Replica::new(id.clone(), self.forest.tree(id));
                     stores.push_mut(Arc::new(replica)).clone()
                 })
@@ -70,6 +78,7 @@ impl Registry {
             return Ok(());
         }
         if role != Role::None {
+            shortage.is_full |= self.is_full();
             shortage.note_refused(task, is_primary);
         }
         // An owner that is told to wait would never look for the node that has room.
@@ -82,27 +91,77 @@ impl Registry {
     fn has_room(&self, job: &Name, new_replicas: usize) -> bool {
         let replicas = |tasks: &Tasks| tasks.values().take(FEW_REPLICAS).map(Vec::len).sum();
         let has_few = self.jobs.read().get(job).map_or(0, replicas) < FEW_REPLICAS;
-        self.forest.can_cede_memory(new_replicas as u64 * NEW_REPLICA_BYTES, has_few)
+        // Evicted replicas mostly leave holes in pages that are still in use. No measurement finds
+        // that room, but new replicas fill it. They may take the reserve, in case they do not.
+        let fills_holes = self.len.load(Relaxed) < self.crowded_len.load(Relaxed);
+        let size_bytes = new_replicas as u64 * NEW_REPLICA_BYTES;
+        self.forest.can_cede_memory(size_bytes, has_few || fills_holes)
     }
 
-    /// Evicts replicas for the sake of the primaries that were refused since the last call.
+    /// What new replicas have only reserved does not count, since they may not exist.
+    fn is_full(&self) -> bool {
+        !self.forest.can_cede_memory(FEW_REPLICAS as u64 * NEW_REPLICA_BYTES, false)
+    }
+
+    /// Whether replicas have taken even the reserve. They grow after they are admitted: each SST has
+    /// a description, which cannot be evicted.
+    fn is_overgrown(&self) -> bool {
+        self.len.load(Relaxed) as u64 * CROWDED_MEMORY_PER_REPLICA >= self.memory_bytes
+            && !self.forest.can_cede_memory(0, true)
+    }
+
+    /// Refuses the segments of the jobs with most replicas, while those have outgrown the node.
+    pub fn admit_segment(&self, job: &Name) -> Result<(), Refusal> {
+        if self.is_overgrown() && self.shortage.lock().is_large(job) {
+            return Err(Refusal::new(Reason::Busy, "the node's memory is full of partitions"));
+        }
+        Ok(())
+    }
+
+    /// Evicts replicas for the sake of the primaries that were refused since the last call, or because
+    /// they have outgrown the node.
     pub fn reclaim(&self) {
         let count =
             |(job, tasks): (&Name, &Tasks)| (job.clone(), tasks.values().map(Vec::len).sum());
         let counts: BTreeMap<_, usize> = self.jobs.read().iter().map(count).collect();
+        // Any reader can name partitions that do not exist. No other gives way to those.
+        let unknown = self.unknown.lock().clone();
+        self.shortage.lock().forget_refused(|job| unknown.of_job(job) >= FEW_REPLICAS);
         let neediest = self.shortage.lock().neediest(&counts);
         let lacks_room = neediest.is_some_and(|job| {
-            let unknown = self.unknown.lock().of_job(&job);
             let demand = self.shortage.lock().demand(&job);
-            !self.has_room(&job, unknown + demand)
+            !self.has_room(&job, unknown.of_job(&job) + demand)
         });
+        let is_overgrown = self.is_overgrown();
+        let has_many_unknown =
+            (lacks_room || is_overgrown) && unknown.total() >= RECLAIMED_REPLICAS;
+        if has_many_unknown {
+            self.shortage.lock().forget_refused(|_| true);
+        }
         let refused = self.shortage.lock().review(&counts, lacks_room);
-        let evicted = if lacks_room { self.evict_yielding() } else { 0 };
-        // Names of partitions that do not exist only reserve memory, and must move no slot.
-        let is_full = !self.forest.can_cede_memory(FEW_REPLICAS as u64 * NEW_REPLICA_BYTES, false);
+        let must_shrink =
+            self.shortage.lock().review_growth(&counts, is_overgrown && !has_many_unknown);
+        let evicted = match () {
+            () if has_many_unknown => self.evict_unknown(),
+            () if lacks_room || must_shrink => self.evict_yielding(),
+            () => 0,
+        };
+        if must_shrink {
+            self.crowded_len.store(0, Relaxed);
+        } else if evicted > 0 {
+            self.crowded_len.fetch_max(counts.values().sum(), Relaxed);
+        }
+        let is_full = self.is_full();
         let mut shortage = self.shortage.lock();
         shortage.is_full &= is_full || evicted > 0;
         shortage.unserved = if is_full && evicted == 0 { refused } else { Vec::new() };
+    }
+
+    fn evict_unknown(&self) -> usize {
+        let is_unknown = |replica: &&Arc<Replica>| {
+            replica.tree.view().is_none() && !replica.primary().is_some_and(|it| it.exists())
+        };
+        self.all().iter().filter(is_unknown).filter(|replica| self.evict(replica)).count()
     }
 
     /// Standbys go first, and of either kind the least recently used. The owner of an evicted primary
@@ -177,7 +236,8 @@ impl Registry {
         }
         let Some(tasks) = jobs.get_mut(&task.job) else { return true };
         let Some(stores) = tasks.get_mut(&task.index) else { return true };
-        stores.retain(|other| !Arc::ptr_eq(other, replica));
+        let evicted = stores.extract_if(.., |other| Arc::ptr_eq(other, replica)).count();
+        self.len.fetch_sub(evicted, Relaxed);
         if stores.is_empty() {
             tasks.remove(&task.index);
         }

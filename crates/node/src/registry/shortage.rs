@@ -19,6 +19,10 @@ pub(crate) struct Shortage {
     yielding: BTreeMap<Name, bool>,
     /// For how many more reviews they yield, if nobody is refused again.
     reviews_left: u32,
+    /// The jobs that have over half as many replicas as the one with most.
+    large: BTreeSet<Name>,
+    /// The replicas had outgrown the node at the last review.
+    was_overgrown: bool,
     /// A replica of either kind was refused, and there has been no room since.
     pub is_full: bool,
     /// The refused tasks for which the last review could make no room.
@@ -31,8 +35,24 @@ impl Shortage {
         self.yielding.get(job).is_some_and(|&primaries_too| primaries_too || !is_primary)
     }
 
+    pub fn is_large(&self, job: &Name) -> bool {
+        self.large.contains(job)
+    }
+
+    /// Has the large jobs yield if the node was overgrown at two reviews in a row, and returns that.
+    pub fn review_growth(&mut self, counts: &BTreeMap<Name, usize>, is_overgrown: bool) -> bool {
+        let most = counts.values().copied().max().unwrap_or(0);
+        let large = counts.iter().filter(|(_, count)| 2 * **count > most);
+        self.large = large.map(|(job, _)| job.clone()).collect();
+        let must_shrink = std::mem::replace(&mut self.was_overgrown, is_overgrown) && is_overgrown;
+        if must_shrink {
+            self.yielding.extend(self.large.iter().map(|job| (job.clone(), true)));
+            self.reviews_left = SHORTAGE_REVIEWS;
+        }
+        must_shrink
+    }
+
     pub fn note_refused(&mut self, task: &TaskId, is_primary: bool) {
-        self.is_full = true;
         let has_entry =
             self.refused.len() < MAX_REFUSED_JOBS || self.refused.contains_key(&task.job);
         if is_primary && has_entry {
@@ -41,6 +61,10 @@ impl Shortage {
                 tasks.insert(task.index);
             }
         }
+    }
+
+    pub fn forget_refused(&mut self, is_forgotten: impl Fn(&Name) -> bool) {
+        self.refused.retain(|job, _| !is_forgotten(job));
     }
 
     /// The refused job that has the fewest replicas, by their `counts`.

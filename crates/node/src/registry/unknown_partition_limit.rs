@@ -27,6 +27,10 @@ impl UnknownPartitions {
         self.by_job.get(job).copied().unwrap_or(0)
     }
 
+    pub fn total(&self) -> usize {
+        self.total
+    }
+
     pub fn add(&mut self, job: &Name) {
         *self.by_job.entry(job.clone()).or_default() += 1;
         self.total += 1;

@@ -31,7 +31,7 @@ unsafe impl GlobalAlloc for Counting {
 static ALLOCATOR: Counting = Counting;
 
 /// Fails if more than `most_mib` are allocated at any time during `work`, beyond what was before.
-pub(super) async fn expect_within(most_mib: isize, work: impl Future) {
+pub(crate) async fn expect_within(most_mib: isize, work: impl Future) {
     let before_bytes = LIVE_BYTES.get();
     PEAK_BYTES.set(before_bytes);
     work.await;

@@ -1,6 +1,6 @@
 //! Reads that are large, many, or slow.
 
-mod allocations;
+pub(crate) mod allocations;
 mod backlog;
 mod dead_rows;
 mod memory;

@@ -1,5 +1,7 @@
 //! Two nodes, of which one has little memory for partitions.
 
+mod giving_way;
+
 use super::*;
 
 /// Nothing measures this ledger, so it is what the replicas that are still new have between them.
