@@ -19,8 +19,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
 
 use crate::constants::{
-    ACCEPT_RETRY_DELAY, AUTHENTICATION_TIMEOUT, MAX_ANONYMOUS_CALLS, REVOCATION_GRACE,
-    SMALL_GROWTH_BYTES,
+    ACCEPT_RETRY_DELAY, AUTHENTICATION_TIMEOUT, FEW_UNAUTHENTICATED, MAX_ANONYMOUS_CALLS,
+    REVOCATION_GRACE, SMALL_GROWTH_BYTES,
 };
 use crate::{Authenticator, Login, Socket, Unauthenticated};
 
@@ -151,6 +151,20 @@ impl Shared {
         self.evicted.fetch_add(1, Relaxed);
     }
 
+    /// Evicts unauthenticated connections until no more than `most` are left.
+    fn evict_unauthenticated(&self, all: &mut Connections, most: usize) {
+        while all.unauthenticated.len > most
+            && let Some((entry, _)) = all.unauthenticated.next_victim()
+        {
+            self.evict(all, &entry);
+        }
+    }
+
+    fn unauthenticated_limit(&self) -> usize {
+        let most = self.capacity.unauthenticated;
+        if self.ledger.free_bytes() < 0 { most.min(FEW_UNAUTHENTICATED) } else { most }
+    }
+
     /// Whether the process has no memory left for `buffer_bytes`. One message always fits.
     fn is_out_of_memory(&self, buffer_bytes: &AtomicU64) -> bool {
         self.ledger.urgent_bytes() < 0 && buffer_bytes.load(Relaxed) > MAX_MESSAGE_BYTES as u64
@@ -215,11 +229,7 @@ impl ConnectionLimiter {
 
     fn register(&self, from: SocketAddr) -> ConnectionHandle {
         let mut all = self.0.all.lock();
-        if all.unauthenticated.len >= self.0.capacity.unauthenticated
-            && let Some((entry, _)) = all.unauthenticated.next_victim()
-        {
-            self.0.evict(&mut all, &entry);
-        }
+        self.0.evict_unauthenticated(&mut all, self.0.unauthenticated_limit().saturating_sub(1));
         all.next_id += 1;
         let (principal, login, is_closed, closed) = Default::default();
         let (id, host, buffer_bytes) = (all.next_id, from.ip(), Mutex::new(Some(0)));
@@ -351,6 +361,17 @@ impl ConnectionHandle {
         all.authenticated.insert(entry.principal.get_or_init(|| principal).clone(), entry.clone());
         entry.login.send_replace(Some(login.clone()));
         Ok(login)
+    }
+
+    /// Call it before reading what may take memory. While the process is out of that, only a few
+    /// connections may be without a token. Returns whether this one may go on.
+    pub(crate) fn may_read(&self) -> bool {
+        if self.owner().is_some() {
+            return true;
+        }
+        let limiter = &self.limiter;
+        limiter.evict_unauthenticated(&mut limiter.all.lock(), limiter.unauthenticated_limit());
+        !self.is_closed()
     }
 
     /// A permit for a call that needs no token, unless the connection is at its limit of those.

@@ -9,6 +9,9 @@ pub(crate) const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// A connection stays open this long after its token is revoked, so that its streams can return the
 /// reason.
 pub(crate) const REVOCATION_GRACE: Duration = Duration::from_secs(1);
+/// No more than this many connections without a token stay while the process is out of memory. Nothing counts what they
+/// take, and the caches may have nothing left to give.
+pub(crate) const FEW_UNAUTHENTICATED: usize = 16;
 /// Concurrent calls without a token, such as health checks, on one connection.
 pub(crate) const MAX_ANONYMOUS_CALLS: usize = 4;
 /// Delay after a failed `accept`, which would otherwise spin while descriptors are exhausted.

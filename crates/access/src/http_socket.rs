@@ -68,6 +68,9 @@ impl HttpSocket {
     /// what was read, with a large message behind it.
     fn poll_allowed(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         let connection = &self.memory.0.connection;
+        if !connection.may_read() {
+            return Poll::Ready(Err(io::Error::other("it was evicted before it showed a token")));
+        }
         if self.unauthenticated_bytes < MAX_UNAUTHENTICATED_BYTES || connection.owner().is_some() {
             self.last_chance = None;
             return Poll::Ready(Ok(()));

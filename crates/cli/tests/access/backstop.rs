@@ -14,7 +14,8 @@ use tidemark_limits::MemoryLedger;
 use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{Reason, Refusal};
 use tidemark_rpc::{Lane, Limits, Server, Service, Session};
-use tokio::net::TcpListener;
+use tokio::io::AsyncWriteExt;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Command;
 
 use crate::raw_stream::Stream;
@@ -150,6 +151,22 @@ async fn a_node_whose_memory_no_caller_holds_goes_back_to_serving(transport: Tra
         assert_ne!(reason(&call().await), Some(Reason::Busy));
     }
     assert_eq!(rig.shed_callers(), 1);
+}
+
+/// They connect while there is room, and send only once there is none.
+#[tokio::test]
+async fn a_node_that_is_out_of_memory_keeps_few_connections_without_a_token() {
+    let (rig, mut strangers) = (Rig::start().await, Vec::new());
+    for _ in 0..100 {
+        strangers.push(TcpStream::connect(&rig.address).await.unwrap());
+    }
+    let metric = |name| BTreeMap::from_iter(rig.server.metrics())[name];
+    eventually("they are accepted", async || metric("unauthenticated_connections") == 100).await;
+    rig.service.ledger.take(LIMIT_BYTES + 1);
+    strangers[0].write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").await.unwrap();
+    eventually("most are evicted", async || metric("evicted_connections") == 84).await;
+    let mut honest = Stream::open(Transport::Grpc, &rig.address, &rig.credentials("honest")).await;
+    honest.admitted().await.unwrap();
 }
 
 on_each_transport! {
