@@ -13,4 +13,5 @@ If that lasts for two rounds of evictions, they give way, and their slots move t
 
 **Test.** `partitions_that_all_flush_at_once_wait_for_their_turns` and `partitions_that_have_outgrown_the_node_get_no_segments_and_then_give_way`, in `shortage/giving_way.rs`.
 
-**Cost.** A default node has at most 2,048 flushes under way, and one of 128 MiB 256. A node that is so full still flushes slowly, for every job. A job that has outgrown all nodes has tasks that wait, and `status` says so.
+**Cost.** A default node has at most 2,048 flushes under way, and one of 128 MiB 256. A node that is so full still flushes slowly, for every job. Since evictions free few pages, it evicts more than it would need to: a node that had 2,800 idle
+partitions kept about 2,000 busy ones. A job that has outgrown all nodes has tasks that wait, and `status` says so.
