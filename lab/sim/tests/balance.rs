@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tidemark_client::{Client, Config, Query, Store, Task};
 use tidemark_env::Env;
-use tidemark_protocol::{LogEpoch, TaskId, Timestamp};
+use tidemark_protocol::{LogEpoch, PartitionId, TaskId, Timestamp};
 use tidemark_storage::{Cloud, Storage};
 
 use self::fixture::{PerfectNetwork, open};
@@ -190,4 +190,24 @@ async fn nodes_that_join_get_their_share_at_once_and_then_nothing_moves() {
         assert_eq!(cluster.count_moves(5 * MINUTE).await, 0);
     };
     during(cluster.steady_job(|_| 1), check).await;
+}
+
+/// A new primary keeps a tombstone for 45 s, while it scans for orphans.
+#[tokio::test(start_paused = true)]
+async fn dropped_tasks_count_for_nothing_although_their_primary_still_has_them() {
+    let cluster = Cluster::start(1, &NODES[..1]).await;
+    for index in 0..TASKS {
+        open(&cluster.client, "steady", index, LogEpoch(1)).await;
+    }
+    cluster.env.sleep(10 * SECOND).await;
+    cluster.network.start(NODES[1], &cluster.storage).await;
+    let replicas = cluster.replicas().await;
+    let moved = Vec::from_iter((0..TASKS).filter(|&it| replicas[it as usize].0 == NODES[1]));
+    assert!(moved.len() >= 6, "{moved:?}");
+    for index in moved {
+        let partition = PartitionId::new("steady", "store", index).unwrap();
+        cluster.client.drop_store(&partition).await.unwrap();
+    }
+    cluster.env.sleep(55 * SECOND).await;
+    assert_eq!(cluster.count_moves(3 * MINUTE).await, 0);
 }
