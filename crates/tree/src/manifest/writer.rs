@@ -21,6 +21,7 @@ use super::missing_files::MissingFiles;
 use super::pending_files::PendingFiles;
 use super::update_feed::UpdateFeed;
 use super::version_set::VersionSet;
+use crate::constants::SLOW_COMMIT;
 use crate::error::Error;
 use crate::format::Manifest;
 use crate::row_cache::SuperVersion;
@@ -131,6 +132,7 @@ impl ManifestWriter {
         let fence = async {
             if expected.is_some() { self.fence.lock().await.save(&next).await } else { Ok(()) }
         };
+        let began = io.resources.env.now();
         match try_join(io.retry_until_available(attempt), fence).await?.0 {
             Swap::Won(tag) => {
                 pending.won();
@@ -140,8 +142,11 @@ impl ManifestWriter {
                 (self.on_commit)();
                 // After a restore, a commit can win although there has been a later primary, or a later
                 // owner. The fence would not keep the epochs that this one issues.
-                let stored = &self.fence.lock().await.stored;
-                if (stored.generation, stored.epoch) > own {
+                let mut fence = self.fence.lock().await;
+                if io.resources.env.now() - began >= SLOW_COMMIT {
+                    *fence = io.retry_until_available(|| FenceWriter::fetch(io)).await?;
+                }
+                if (fence.stored.generation, fence.stored.epoch) > own {
                     return Err(self.give_up());
                 }
                 *etag = EtagState::Ours(tag);

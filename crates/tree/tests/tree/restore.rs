@@ -322,3 +322,19 @@ async fn the_durable_offset_stands_still_if_a_late_writes_file_is_deleted_after_
     let names_it = writer.view().unwrap().files().any(|file| file == orphan);
     assert!(flush(&writer, 4).await.is_err() || !names_it, "the durable offset has risen");
 }
+
+/// The later primary may have deleted the files of its next flush too, and only one write can be undone.
+#[tokio::test(start_paused = true)]
+async fn a_primary_whose_late_write_has_landed_on_a_restored_manifest_makes_no_other() {
+    let world = World::new(1);
+    let node = node(&world);
+    let old = node.claim().await;
+    flush(&old, 1).await.unwrap();
+    let (copy, meta) = (World::new(2), old.view().unwrap().meta().clone());
+    copy.write(MANIFEST, world.read(MANIFEST).await).await;
+    open(&self::node(&copy).claim().await, 2).await;
+    world.write(FENCE, copy.read(FENCE).await).await;
+    node.link.state.lock().hanging = 1;
+    let late = old.publish(Vec::new(), PartitionMeta { offset: Offset(2), ..meta }).await;
+    assert_eq!(late, Err(Error::Superseded));
+}
