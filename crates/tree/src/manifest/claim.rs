@@ -1,5 +1,7 @@
 //! Becoming the primary: a compare-and-swap that raises the manifest's generation.
 
+use std::cmp::Reverse;
+
 use futures::future::try_join;
 use tidemark_protocol::{Epoch, Generation, Incarnation};
 use tidemark_storage::{Error as StorageError, Object, Swap};
@@ -10,7 +12,7 @@ use super::missing_files::{MissingFiles, unlisted};
 use super::version_set::VersionSet;
 use crate::constants::CLAIM_LISTING_TIMEOUT;
 use crate::error::Error;
-use crate::format::{FlushId, Manifest, PartitionMeta};
+use crate::format::{Fence, FlushId, Manifest, PartitionMeta};
 use crate::sst::PartitionIo;
 use crate::version::Version;
 
@@ -75,9 +77,8 @@ pub async fn drop_corrupt(
     take_over(versions, found, fence, may_claim, |found| {
         // A rival may have dropped it first, with the same leap or a higher one.
         let old = found.and_then(|found| io.paths.parse_manifest(&found.bytes).ok());
-        let (generation, version, meta) =
-            old.map(|old| (old.generation, old.version, old.meta)).unwrap_or_default();
-        let old = highest.raise(generation, meta).unwrap_or_default();
+        let Manifest { generation, version, lineage, meta, .. } = old.unwrap_or_default();
+        let old = highest.raise((generation, &lineage), meta).unwrap_or_default();
         let meta = PartitionMeta {
             incarnation: old.incarnation.max(Incarnation(leap)),
             epoch: old.epoch.max(Epoch(leap)),
@@ -102,12 +103,15 @@ pub async fn drop_corrupt(
 /// `old` under a new claim, whose generation and epoch are past all that the partition is known to
 /// have had: by its fence in storage, or by this replica.
 fn claimed(versions: &VersionSet, old: Manifest, fence: &FenceWriter, version: u64) -> Manifest {
-    let highest = fence.stored.clone().max(versions.fence());
+    let mut fences = [fence.stored.clone(), versions.fence()];
+    // After a restore, the higher generation may have the lower epoch.
+    fences.sort_by_key(|fence| Reverse((fence.epoch, fence.generation)));
+    let raise = |meta, fence: &Fence| fence.raise((old.generation, &old.lineage), meta);
     Manifest {
-        generation: old.generation.max(highest.generation).next(),
+        generation: fences.iter().map(|it| it.generation).fold(old.generation, Ord::max).next(),
         version,
         lineage: old.lineage.claimed(versions.io.resources.env.random(), version),
-        meta: highest.raise(old.generation, old.meta),
+        meta: fences.iter().fold(old.meta, raise),
         ..old
     }
 }

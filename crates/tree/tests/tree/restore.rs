@@ -338,3 +338,18 @@ async fn a_primary_whose_late_write_has_landed_on_a_restored_manifest_makes_no_o
     let late = old.publish(Vec::new(), PartitionMeta { offset: Offset(2), ..meta }).await;
     assert_eq!(late, Err(Error::Superseded));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_manifest_of_a_higher_generation_is_raised_past_another_historys_epochs() {
+    let world = World::new(1);
+    open(&node(&world).claim().await, 1).await;
+    let copy = World::new(2);
+    copy.write(MANIFEST, world.read(MANIFEST).await).await;
+    open(&node(&copy).claim().await, 2).await;
+    node(&world).claim().await;
+    node(&world).claim().await;
+    world.write(FENCE, copy.read(FENCE).await).await;
+    let last = node(&world);
+    last.refresh().await;
+    assert_eq!(last.claim().await.view().unwrap().meta().epoch, Epoch(3));
+}
