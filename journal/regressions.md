@@ -70,8 +70,8 @@ scripts/mutants lab/mutants/regressions/late-answer-becomes-floor.patch
 | found by | bug | fix | test |
 | --- | --- | --- | --- |
 | `failover` | [A move's target took over below the floor.](../lab/mutants/regressions/move-target-below-floor.patch) | The handover waits for it. | `no_read_finds_the_new_primary_below_its_floor` |
-| a review | [The floor waited for a slow target, and held up the owner's flushes.](../lab/mutants/regressions/floor-waits-for-slow-move-target.patch) | It waits for the standby alone. | `a_move_target_that_cannot_keep_up_does_not_hold_up_a_flush_that_the_owner_asks_for` |
-| reading | [A standby's answer from before a drop became the floor, and the owner stopped.](../lab/mutants/regressions/late-answer-becomes-floor.patch) | Ignore answers of an earlier incarnation. | `a_standbys_late_answer_from_before_a_drop_does_not_become_the_floor` |
+| a review | [The floor waited for a slow target, and held up the owner's flushes.](../lab/mutants/regressions/floor-waits-for-slow-move-target.patch) | It waits for the standby alone. | `a_move_target_that_cannot_keep_up_does_not_hold_up_an_owner_that_is_in_no_hurry` |
+| reading | [A standby's answer from before a drop became the floor, and the owner stopped.](../lab/mutants/regressions/late-answer-becomes-floor.patch) | Ignore answers of an earlier incarnation. | `a_standbys_late_answer_from_before_a_drop_stops_no_owner_that_is_in_no_hurry` |
 | `failover` | [A node that woke took its own pause for a hung disk.](../lab/mutants/regressions/pause-taken-for-hung-disk.patch) | The disk gets another deadline. | `a_pause_of_the_whole_process_is_not_taken_for_a_hung_disk` |
 
 ## From [balancing](lasting-load.md)
