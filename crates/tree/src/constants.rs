@@ -221,6 +221,8 @@ pub const MAX_HOT_SET_PARTS: usize = 32;
 pub const HOT_SET_NEW_PART: u64 = 4;
 /// It is also saved again once the runs that it lacks are this many times as large.
 pub const HOT_SET_BEHIND_RATIO: u64 = 4;
+/// It is dropped once the runs have shrunk so far that it is this many times as large as all of them.
+pub const HOT_SET_OUTGROWN_RATIO: u64 = 4;
 /// It is saved early once the protected tier has grown by this part. Each entry that it lacks costs
 /// the next primary a GET for every run.
 pub const HOT_SET_GROWTH_PART: u64 = 64;

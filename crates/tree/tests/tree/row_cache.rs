@@ -54,6 +54,17 @@ fn hot_set_part(writer: &Writer) -> String {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_hot_set_goes_once_its_rows_are_deleted_and_compacted_away() {
+    let (world, _node, writer) = warm().await;
+    let deletes = (0..ROWS).map(|number| (key(number).into(), None, 20));
+    let batch = writer.batch(records(deletes.collect::<Vec<_>>()), Timestamp::ZERO);
+    writer.publish(vec![batch], head(Settings::default())).await.unwrap();
+    world.settle().await;
+    let view = writer.view().unwrap();
+    assert_eq!((view.stored_bytes(), view.hot_set_files().count()), (0, 0));
+}
+
+#[tokio::test(start_paused = true)]
 async fn misses_that_wait_together_share_a_get() {
     let world = World::new(1);
     put(&world.node(&Config::default(), None).claim().await, 0..ROWS).await.unwrap();
