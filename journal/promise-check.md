@@ -2,7 +2,7 @@
 
 Someone who wrote none of the fixes checked [the list of promises](../docs/promises.md), which has the verdicts. Every node, worker and
 stand-in was a process of its own. Each seed was drawn at random and run once, and every run is here. Fixes were still
-landing, so the runs are on several commits. The machine's load was 160 to 260 on 32 cores, so the rates are low: chaos was limited to 30,000 operations a second.
+landing, so the runs are on several commits. The machine's load was 150 to 260 on 32 cores, so the rates are low: chaos was limited to 30,000 operations a second.
 
 No run lost an update or gave a wrong answer.
 
@@ -17,6 +17,10 @@ No run lost an update or gave a wrong answer.
 | `chaos --seconds 180 --large --tasks 6 --timeout 300s` | 740172930 | `c5da85a` | 2,778,735 | 46 | 0 |
 | `chaos --seconds 100 --secure --streams --faults token_replaced,node_kill,node_stop,every_node_wiped,old_primary_wakes_in_a_compaction,storage_slow,storage_stop,idle_tasks_lose_their_primary` | 911477040 | `c5da85a` | 408,240 | 18 | 0 |
 | `chaos --seconds 90 --faults node_kill,node_drain_and_join` | 222623223 | `54c2a41` | 661,477 | 37 | 0 |
+| `chaos --seconds 120` | 272243494 | `54c2a41` | 1,735,640 | 28 | 0 |
+| `chaos --seconds 120` | 1303964526 | `25d9061` | 2,107,382 | 44 | 0 |
+| `chaos --seconds 120 --streams --secure` | 591707144 | `25d9061` | 1,641,355 | 40 | 0 |
+| `chaos --seconds 90 --faults storage_link_is_slow,node_kill,node_stop,task_move,store_drop` | 1139667517 | `25d9061` | 1,733,735 | 23 | 0 |
 | `audit --seconds 120 --rate 800` | 103448068 | `38c6254` | 92,985 | 24 | 0 |
 | `audit --seconds 120 --rate 800 processing.guarantee=at_least_once num.standby.replicas=1` | 649355768 | `38c6254` | 41,364 | 23 | 0 |
 | the audit and the Java client of `c677d2f`, 150 s. Nodes that restart after the first minute are new | 187768325 | `38c6254` | 622,630 | 32 | 0 |
@@ -26,14 +30,18 @@ No run lost an update or gave a wrong answer.
 | `audit --seconds 120 --rate 1000 --faults instance_stop processing.guarantee=at_least_once` | 792478016 | `c5da85a` | 193,256 | 6 | 0 |
 | `audit --seconds 80 --rate 600 num.standby.replicas=1` | 1528896816 | `c5da85a` | 129,029 | 16 | 0 |
 | `audit --seconds 80 --rate 600 group.protocol=streams` | 1890470326 | `c5da85a` | 34,800 | 16 | 0 |
+| `audit --seconds 80 --rate 800 num.standby.replicas=1` | 425349161 | `25d9061` | 134,610 | 19 | 0 |
+| `audit --seconds 80 --rate 800 processing.guarantee=at_least_once` | 179057188 | `25d9061` | 87,829 | 15 | 0 |
+| `audit --seconds 60 --rate 800 --brokers 3 --import-seconds 20` | 1484806212 | `25d9061` | 60,718 | 24 | 0 |
 | upgrade from `e916ed7`, 150 s | 170384016 | `38c6254` | 1,872,872 | 15 | 0 |
 | upgrade from `c677d2f`, 150 s | 1585287948 | `38c6254` | 991,490 | 15 | 0 |
 | upgrade from `e916ed7`, 120 s | 699966134 | `54c2a41` | 1,816,665 | 14 | 0 |
+| upgrade from `e916ed7`, 120 s | 1667446272 | `25d9061` | 1,974,093 | 10 | 0, but see below |
 
 In an upgrade, the old version's `chaos --nodes` is the job. Its three nodes are drained and replaced one at a time, and killed and paused in
 between. Only those faults are counted. Then all are wiped, the new `verify` checks the old job's stores, and a new job runs.
 
-**An outside recorder** made 32 histories, with 39 minutes of faults, 234,869 commits, 9,076,343 reads of owners and 385,376 external reads. It found no violation.
+**An outside recorder** made 43 histories, with 52 minutes of faults, 369,691 commits, 14,280,981 reads of owners and 562,382 external reads. It found no violation.
 Two profiles are new: in `link` all nodes share 64 KiB to 1 MiB a second to storage, and in `upgrade` nodes of `c677d2f` are replaced under a new client.
 `long` has faults of 70 s, `owners` races of opens and drops, and `repair` damage in the bucket.
 
@@ -41,9 +49,10 @@ Two profiles are new: in `link` all nodes share 64 KiB to 1 MiB a second to stor
 | --- | --- |
 | `38c6254` | link 1317954512, upgrade 63157399, owners 152308129, tiny 81364512, long 440315652, repair 841812701, scans 1287555624, default 68917397, rolling 236870259, large 1843826420, deaths 954629668, fast 1645384583, churn 1085025381, rebalance 10925685, sleepy 987770965 |
 | `c5da85a` | diskless 1299116405, big 1655606626, hot 91418941, owners 138390335, tiny 65258653, link 646564909, repair 283598764, long 1688067790, upgrade 665773959, long 1257905862, repair 1978069778, deaths 1911027096, rolling 1969247755, default 172817110 |
-| `54c2a41` | scans 1980630367, owners 922490587, long 957610578 |
+| `54c2a41` | scans 1980630367, owners 922490587, long 957610578, tiny 726168384, upgrade 897863692 |
+| `25d9061` | owners 1796538443, link 1569590826, repair 1474906238, long 746010097, tiny 453601433, rolling 1520876806, upgrade 337563179, scans 880944554, deaths 367521714 |
 
-All its directed cases ran too, and three new ones. One tries tokens and TLS. Two run for 90 s while nodes are killed, paused and drained:
+Its directed cases ran too, but for two steps with long keys that a time limit cut off. So did three new ones. One tries tokens and TLS. Two run for 90 s while nodes are killed, paused and drained:
 queues whose heads lie behind up to 400,000 deleted rows, and over 1,600 partitions that are made and dropped beside a job that stays.
 
 ## What broke
@@ -54,6 +63,9 @@ hot set for recent while few bytes of runs have come after it, and then replaces
 
 **One case ran out of time (P43).** Reading 4,096 keys of 16 KiB in every way, from nodes of 128 MiB with no disk, had not ended after 240 s. Its client
 had got an eighth of a core, and the nodes were nearly idle. With more CPU it took 38 s, and 40 s on nodes of `c677d2f`. We put that down to the machine.
+
+**An old node was not admitted again in the middle of an upgrade** (seed 1667446272). The last node of `e916ed7` was paused and lost its lease, and the two new ones
+gave the cluster an id. It then stayed out until it was upgraded, [as documented](../docs/configuration.md#formats-and-upgrades), and the run failed for waiting on it. The job had no violation.
 
 Two more failures were the checks' own. The case that moves a task kills a node, and then reported that node's death. And the new case for P108
 started a node with no `--advertise`, which was refused for that reason. It passed once that was given.
