@@ -19,6 +19,9 @@ trust its ratios more than its times. "A load of 120" is that machine's load ave
 `tidemark bench --scale 0.1`, a tenth of the full benchmark. "µs a payment" is CPU time. Figures in bold are
 either what was chosen or a target that was missed.
 
+**Bugs** that a review of `c677d2f` found, and those found while they were fixed, have a file each in [bugs](bugs), named by the symptom.
+[cost-of-the-fixes](cost-of-the-fixes.md) adds them up.
+
 ## The design
 
 | entry | the question | the answer |
