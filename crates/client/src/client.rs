@@ -65,6 +65,14 @@ impl Shared {
         self.description(&partition.task, request::Body::Describe(describe)).await
     }
 
+    pub(crate) async fn refresh(
+        &self,
+        partition: &PartitionId,
+    ) -> Result<wire::Description, Error> {
+        let describe = wire::Describe { partition: Some(partition.to_wire()), refresh: true };
+        self.description(&partition.task, request::Body::Describe(describe)).await
+    }
+
     /// Naming the incarnation keeps a late copy of the request from dropping the next one.
     pub(crate) async fn drop_partition(
         &self,
@@ -153,8 +161,7 @@ impl Client {
     /// As [`Client::describe`], but the primary first reads the manifest from storage, where an
     /// operator may have restored another.
     pub async fn refresh(&self, partition: &PartitionId) -> Result<wire::Description, Error> {
-        let describe = wire::Describe { partition: Some(partition.to_wire()), refresh: true };
-        self.0.description(&partition.task, request::Body::Describe(describe)).await
+        self.0.refresh(partition).await
     }
 
     /// Deletes the partition's rows and fences its owner.

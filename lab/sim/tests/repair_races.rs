@@ -286,6 +286,20 @@ async fn an_old_owner_whose_replay_is_trimmed_away_behind_a_new_one_is_fenced() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_owner_whose_replay_is_trimmed_away_behind_a_restored_manifest_is_fenced() {
+    let (world, path) = (World::new().await, "manifests/job/store/0");
+    world.write().await;
+    let saved = world.storage.get(path).await.unwrap().bytes;
+    world.client.drop_store(&world.partition).await.unwrap();
+    let restore = async || {
+        world.storage.put(path, saved).await.unwrap();
+        world.log.state.lock().trim();
+    };
+    let opened = world.race(world.open(&world.slow_log), SLOW / 2, restore).await;
+    assert!(matches!(opened, Err(Error::Fenced(_))), "{:?}", opened.err());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_rebuild_whose_replay_is_trimmed_away_behind_an_owner_is_fenced() {
     let world = World::new().await;
     world.write().await;
