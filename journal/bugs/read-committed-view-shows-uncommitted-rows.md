@@ -6,7 +6,8 @@ Bug `streams-10`. Fixed.
 **Cause.** The stores inherited `readOnly`, which returns the store itself at any level.
 
 **Fix.** All three kinds of store throw for `READ_COMMITTED`, in the words that the other kind of query is refused with.
+Streams puts an adapter around a store that lacks timestamps or headers, such as a plain supplier's in the DSL, and that does not pass `readOnly` on. A layer of ours above the adapter refuses there (`AdapterFront`).
 
-**Test.** `RefusedCallsTest.aViewOfCommittedRowsIsRefusedByEveryKindOfStore`.
+**Test.** `RefusedCallsTest.aViewOfCommittedRowsIsRefusedByEveryKindOfStore` and `soItIsBehindAnAdapter`.
 
-**Cost.** None. Streams' own adapter around a plain supplier in the DSL does not pass `readOnly` on to any store, so there the view shows the open transaction, on RocksDB too.
+**Cost.** On 4.4, one more layer around such a store.

@@ -57,6 +57,7 @@ abstract class RemoteStore implements StateStore {
   public void init(StateStoreContext storeContext, StateStore root) {
     context = (InternalProcessorContext<?, ?>) storeContext;
     cached = recordCache(root) != null;
+    AdapterFront.insert(root);
     var rehearsed = CopyContext.rehearsed(storeContext, name());
     if (rehearsed != null) {
       ownership = rehearsed.ownership();
@@ -103,6 +104,17 @@ abstract class RemoteStore implements StateStore {
       }
     }
     return null;
+  }
+
+  /** Puts a layer of ours below one of Streams'. */
+  static void setWrapped(WrappedStateStore<?, ?, ?> above, StateStore layer) {
+    try {
+      var wrapped = WrappedStateStore.class.getDeclaredField("wrapped");
+      wrapped.setAccessible(true);
+      wrapped.set(above, layer);
+    } catch (ReflectiveOperationException e) {
+      throw new StreamsException("Cannot add a layer to the store " + above.name(), e);
+    }
   }
 
   @Override

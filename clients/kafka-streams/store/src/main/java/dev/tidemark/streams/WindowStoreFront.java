@@ -8,7 +8,6 @@ import java.util.TreeMap;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.utils.Bytes;
 import org.apache.kafka.streams.KeyValue;
-import org.apache.kafka.streams.errors.StreamsException;
 import org.apache.kafka.streams.kstream.Windowed;
 import org.apache.kafka.streams.processor.StateStore;
 import org.apache.kafka.streams.state.KeyValueIterator;
@@ -41,14 +40,8 @@ final class WindowStoreFront extends WrappedStateStore<WindowStore<Bytes, byte[]
         layer instanceof WrappedStateStore<?, ?, ?> above && !(layer instanceof WindowStoreFront);
         layer = above.wrapped()) {
       if (above.wrapped().getClass().getSimpleName().matches("(Caching|ChangeLogging).*")) {
-        try {
-          var wrapped = WrappedStateStore.class.getDeclaredField("wrapped");
-          wrapped.setAccessible(true);
-          wrapped.set(
-              above, new WindowStoreFront((WindowStore<Bytes, byte[]>) above.wrapped(), store));
-        } catch (ReflectiveOperationException e) {
-          throw new StreamsException("Cannot add a layer to the store " + store.name(), e);
-        }
+        var below = (WindowStore<Bytes, byte[]>) above.wrapped();
+        RemoteStore.setWrapped(above, new WindowStoreFront(below, store));
       }
     }
   }

@@ -11,15 +11,19 @@ import dev.tidemark.client.DevCluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.serialization.Serde;
 import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.streams.KeyValue;
 import org.apache.kafka.streams.errors.StreamsException;
 import org.apache.kafka.streams.processor.StateStore;
+import org.apache.kafka.streams.state.KeyValueIterator;
 import org.apache.kafka.streams.state.KeyValueStore;
 import org.apache.kafka.streams.state.StoreBuilder;
 import org.apache.kafka.streams.state.Stores;
+import org.apache.kafka.streams.state.ValueAndTimestamp;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -66,6 +70,68 @@ class RefusedCallsTest {
         Stores.sessionStoreBuilder(sessions, TEXT, TEXT),
         isCached,
         (store, level) -> store.readOnly(level));
+  }
+
+  /** Streams puts an adapter around a store that lacks timestamps or headers, as in the DSL. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soItIsBehindAnAdapter(boolean isCached) {
+    var rows = TidemarkStores.persistentKeyValueStore("s");
+    var windows = TidemarkStores.persistentWindowStore("s", HOUR, HOUR, false);
+    checkViews(
+        Stores.timestampedKeyValueStoreBuilder(rows, TEXT, TEXT),
+        isCached,
+        (store, level) -> store.readOnly(level));
+    checkViews(
+        Stores.timestampedWindowStoreBuilder(windows, TEXT, TEXT),
+        isCached,
+        (store, level) -> store.readOnly(level));
+    checkViews(
+        Stores.timestampedKeyValueStoreWithHeadersBuilder(rows, TEXT, TEXT),
+        isCached,
+        (store, level) -> store.readOnly(level));
+    checkViews(
+        Stores.timestampedWindowStoreWithHeadersBuilder(windows, TEXT, TEXT),
+        isCached,
+        (store, level) -> store.readOnly(level));
+    checkViews(
+        Stores.sessionStoreWithHeadersBuilder(
+            TidemarkStores.persistentSessionStore("s", HOUR), TEXT, TEXT),
+        isCached,
+        (store, level) -> store.readOnly(level));
+  }
+
+  @Test
+  void otherCallsGoThroughThatAdapter() {
+    var rows = TidemarkStores.persistentKeyValueStore("s");
+    try (var thread = new FakeStreamThread()) {
+      var store = thread.start(Stores.timestampedKeyValueStoreBuilder(rows, TEXT, TEXT).build());
+      var row = ValueAndTimestamp.make("v", 1);
+      store.put("a", row);
+      store.putIfAbsent("b", row);
+      store.putAll(List.of(KeyValue.pair("c", row), KeyValue.pair("d", row)));
+      store.delete("d");
+      thread.commit();
+      DevCluster.flushAndEvict(thread.partition());
+      assertEquals("v", store.readOnly(READ_UNCOMMITTED).get("a").value());
+      var scans =
+          Stream.of(
+              store.all(),
+              store.reverseAll(),
+              store.range("a", "b"),
+              store.reverseRange("a", "b"),
+              store.prefixScan("c", TEXT.serializer()));
+      assertEquals(
+          List.of("abc", "cba", "ab", "ba", "c"), scans.map(RefusedCallsTest::keys).toList());
+    }
+  }
+
+  private static String keys(KeyValueIterator<String, ?> scan) {
+    try (scan) {
+      var keys = new StringBuilder();
+      scan.forEachRemaining(row -> keys.append(row.key));
+      return keys.toString();
+    }
   }
 
   private static <S extends StateStore> void checkViews(
