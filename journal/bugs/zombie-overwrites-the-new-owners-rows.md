@@ -1,6 +1,6 @@
 # With `at_least_once`, a zombie overwrites the new owner's rows
 
-Bug `streams-2`. Fixed for the owners of a Tidemark job. What is left is at the end.
+Bug `streams-2`. Fixed for the owners of a Tidemark job. Open for the four cases at the end.
 
 **How it showed.** An instance was paused until its task had moved, woke, and flushed its record cache. The new owner found those
 records, opened again and took them: 103 payments were counted as 3. The audit passed, since it took the changelog for the truth.
@@ -24,8 +24,12 @@ each send cannot mend that, since the pause can come between the two.
 **Cost.** About 20 bytes for each changelog record without transactions, before compression, and a copy of its `ProducerRecord`. One or two more reads of the changelog for a replay.
 After a zombie, a read and a record for each of its keys, while the store's offset waits. That replaces giving up all the thread's tasks.
 
-**What is left.** Until an owner has logged the keys again, the changelog's last word is the zombie's, and RocksDB's restore takes it.
-[`rebuild`, an import and an owner with transactions](zombie-had-the-last-word.md) do not. A replay does if the key has no row, and it has passed offsets that it cannot
-tell from log compaction, such as an aborted transaction's. That may have removed the rightful value: skipping there would lose the row altogether. So a row that was rightly deleted can come back.
-A zombie on RocksDB names nobody, and only a running owner without transactions can tell its records. `aStoreThatIsMadeAnewAfterLogCompactionHasTheZombiesRow`
-is the expected failure. That case has no fix, since the value is nowhere.
+**What is left.** Until an owner has logged the keys again, the changelog's last word is the zombie's. [`rebuild`, an import and an owner with transactions](zombie-had-the-last-word.md)
+do not take it. These do, and each has its expected failure in `ZombieTest`:
+
+- RocksDB's restore, in which nothing of ours runs: `rocksDbRestoresAZombiesRowThatNobodyHasReplaced`.
+- A replay, if the zombie was on RocksDB. It names nobody, and a rightful owner on RocksDB would have left the same changelog. Only a running owner without transactions can tell
+  its records: `aReplayTakesTheRowOfAZombieOnRocksDb`.
+- A replay after log compaction has removed the rightful value. That has no fix, since the value is nowhere: `aStoreThatIsMadeAnewAfterLogCompactionHasTheZombiesRow`.
+- A replay that has passed offsets which it cannot tell from log compaction, such as an aborted transaction's, if the key has no row. Skipping there could lose the row altogether, so a row
+  that was rightly deleted comes back: `aReplayThatHasPassedAGapBringsADeletedRowBack`. While the changelog still has that delete, a search of it for the key could tell. That has not been built.

@@ -163,7 +163,8 @@ final class ThreadContext {
       flush(unflushed);
     }
     checkRejoin();
-    if (!writes.isInTransaction()) {
+    // After a failed read a row may be the job's guess, and the tasks are about to be given up.
+    if (!writes.isInTransaction() && ownerships.stream().noneMatch(StoreOwnership::isTaskLost)) {
       feeders().forEach(feeder -> feeder.relog(producer));
     }
     // With steady input, a transaction would be open at every poll.
