@@ -10,6 +10,7 @@ so in such a task `PlaceholderStore` replaces the old files with an empty one. T
 
 If the placeholder is deleted, Streams wipes the folder, and nothing of ours runs by then. Streams 4.3 and 4.4 still take offsets from `.checkpoint`, but ignore "unknown" there and
 refuse -1. Any offset that they accept would make RocksDB skip records, and a window store without segments keeps none.
+A key-value store could be given the offset 0 once the key of that record had been logged again. That has not been tried, and would not help a task with windows or sessions.
 
 **Test.** `UnloggedStoresTest.goingBackToRocksDbKeepsTheRowsOfAllStores`, on 3.9.2, 4.2.2 and 4.4.0, with every kind of moved store. `goingBackKeepsThemEvenIfAPlaceholderWasDeletedAgainstTheGuide` is expected to fail.
 

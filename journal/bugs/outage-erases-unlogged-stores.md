@@ -1,5 +1,5 @@
 # A pause of the nodes erased the stores with logging off
-Bug `streams2-2`. Fixed.
+Bug `streams2-2`. Fixed for an outage of the nodes. Open for the three cases below.
 
 **How it showed.** With `exactly_once_v2`, a thread whose read no node answered gave its tasks up. They came back with empty local stores, and committed wrong results.
 
@@ -13,5 +13,7 @@ Three cases still lose the rows, and each logs an error: a commit whose outcome 
 and a task that does not come back to its instance within `state.cleanup.delay.ms`.
 
 **Test.** `UnloggedStoresTest.anOutageThatAbortsATransactionCostsOnlyItsWrites`, on 3.9.2 and 4.4.0, and `aStoreThatCannotBeKeptStopsTheJobAtItsStartUnlessItAcceptsTheLoss`.
+`soDoesACommitWhoseOutcomeIsUnknown` and `soDoesTheAbortOfATransactionThatOverwritesTooMuch` are expected to fail. A fix of either needs the undo log on disk, and the first also needs the input's
+committed offsets before the store opens again. Neither has been built.
 
 **Cost.** A read of RocksDB for the first write of each key in a transaction, and the heap for those rows. Some jobs that started before now need the new setting.

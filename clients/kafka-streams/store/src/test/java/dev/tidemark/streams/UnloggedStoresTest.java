@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import dev.tidemark.client.DevCluster;
 import java.io.File;
 import java.io.IOException;
+import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -18,9 +19,12 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.utils.Bytes;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.streams.KafkaStreams;
@@ -33,6 +37,7 @@ import org.apache.kafka.streams.kstream.Materialized;
 import org.apache.kafka.streams.kstream.SessionWindows;
 import org.apache.kafka.streams.kstream.TimeWindows;
 import org.apache.kafka.streams.processor.TaskId;
+import org.apache.kafka.streams.processor.internals.DefaultKafkaClientSupplier;
 import org.apache.kafka.streams.state.BuiltInDslStoreSuppliers;
 import org.apache.kafka.streams.state.KeyValueStore;
 import org.junit.jupiter.api.Test;
@@ -67,6 +72,24 @@ class UnloggedStoresTest {
   @ValueSource(strings = {"3.9.2", OlderStreams.BUILT})
   void soDoesATimeoutAfterWhichStreamsRevivesTheTask(String version) throws Exception {
     assertEquals("v vv vvv", OlderStreams.run(version, Revival.class));
+  }
+
+  /** Expected to fail. The store is not rolled back, since the transaction may have committed. */
+  @Test
+  void soDoesACommitWhoseOutcomeIsUnknown() {
+    assertLosesRows(new FailedCommit("commitTransaction", 1).call());
+  }
+
+  /** Expected to fail. The undo log is on the heap, and is given up when it outgrows its share. */
+  @Test
+  void soDoesTheAbortOfATransactionThatOverwritesTooMuch() {
+    assertEquals("v vv", new FailedCommit("sendOffsetsToTransaction", 1).call());
+    assertLosesRows(new FailedCommit("sendOffsetsToTransaction", 600_000).call());
+  }
+
+  private static void assertLosesRows(String answers) {
+    var failure = assertThrows(AssertionError.class, () -> assertEquals("v vv", answers));
+    UnsupportedSettingsTest.assertSays("but was: <v v>", failure);
   }
 
   @ParameterizedTest
@@ -296,6 +319,60 @@ class UnloggedStoresTest {
         Broker.PRODUCER.send(new ProducerRecord<>(job + "-in", 0, TIME_MS, "other", "v"));
         instance.await("the timeout", () -> !timesOut.get());
         return first + " " + ask(instance) + " " + ask(instance);
+      }
+    }
+  }
+
+  /** Its producers time out in the call that {@link #NEXT} names, once, and do not make it. */
+  public static final class TimingOut extends DefaultKafkaClientSupplier {
+    static final AtomicReference<String> NEXT = new AtomicReference<>("");
+
+    @Override
+    public Producer<byte[], byte[]> getProducer(Map<String, Object> config) {
+      return new ForwardingProxy<>(super.getProducer(config)) {
+        @Override
+        public Object invoke(Object proxy, Method method, Object[] args) throws Throwable {
+          if (method.getName().equals(NEXT.get())) {
+            NEXT.set("");
+            throw new TimeoutException("on purpose");
+          }
+          return forward(method, args);
+        }
+      }.as(Producer.class);
+    }
+  }
+
+  /** The second record's commit fails in {@code step}. Each record adds {@code sizeBytes}. */
+  private static final class FailedCommit extends Job {
+    private final String step;
+    private final String value;
+
+    FailedCommit(String step, int sizeBytes) {
+      this.step = step;
+      value = "v".repeat(sizeBytes);
+    }
+
+    @Override
+    Topology topology() {
+      var builder = new StreamsBuilder();
+      var keys = builder.<String, String>stream(job + "-in").groupByKey();
+      keys.aggregate(() -> "", (key, ignored, row) -> row + value, local().withCachingDisabled())
+          .toStream()
+          .mapValues(row -> "v".repeat(row.length() / value.length()))
+          .to(job + "-out");
+      keys.reduce(String::concat, Materialized.as("moved"));
+      return builder.build();
+    }
+
+    @Override
+    public String call() {
+      Broker.create(1, job + "-in", job + "-out");
+      Map<String, Object> more =
+          Map.of("default.client.supplier", TimingOut.class, TidemarkConfig.MEMORY_BYTES, 2 << 20);
+      try (var instance = new Instance(topology(), Instance.onTidemark(job, more))) {
+        var first = ask(instance);
+        TimingOut.NEXT.set(step);
+        return first + " " + ask(instance);
       }
     }
   }
