@@ -253,6 +253,26 @@ async fn a_move_target_gets_the_rows_that_became_hot_since_the_last_save() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_move_target_takes_indexes_and_filters_from_the_hot_set_as_a_successor_does() {
+    let (world, config) = (World::new(1), Config { file_bytes: 1 << 20, ..small() });
+    let node = world.node(&Config { memory_bytes: 4 << 20, ..config.clone() }, None);
+    let writer = node.claim().await;
+    node.forest.limit_compactions(Some(0));
+    for run in 0..8 {
+        put(&writer, (run..ROWS).step_by(8)).await.unwrap();
+    }
+    for _ in 0..2 {
+        read(&node, hot_rows()).await;
+    }
+    writer.save_hot_set().await;
+    let (move_target, manifest_update) =
+        (world.node(&config, None), writer.manifest_update().borrow().bytes.clone());
+    move_target.tree.follow_as_move_target(manifest_update).await.unwrap();
+    assert_eq!(read(&move_target, hot_rows()).await, 0);
+    assert_eq!(move_target.metric("background_gets"), 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_hot_set_that_has_been_outgrown_is_saved_early() {
     let (world, node, _writer) = warm().await;
     for _ in 0..2 {
