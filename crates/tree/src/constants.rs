@@ -16,6 +16,8 @@ use tidemark_protocol::TARGET_MESSAGE_BYTES;
 pub const UNFLUSHED_EIGHTHS: (u64, u64) = (1, 2);
 /// The same beside a disk cache, where the memory caches matter less.
 pub const UNFLUSHED_EIGHTHS_WITH_DISK: (u64, u64) = (2, 3);
+/// After a segment was refused, unflushed batches do not give way for this long, unless reads are short of GETs.
+pub const WRITERS_FIRST_FOR: Duration = Duration::from_secs(1);
 /// The caches leave this part of the budget free in the ledger, so that work can start at once
 /// while they shrink. It is as large as the buffers of any one job.
 pub const HEADROOM_PART: u64 = 16;
@@ -92,6 +94,10 @@ pub const GET_BURST: Duration = Duration::from_millis(25);
 pub const BACKGROUND_GET_BURST: Duration = Duration::from_millis(5);
 /// A job's reads are refused once its queue would take this many seconds at the node's whole rate.
 pub const MAX_GET_QUEUE_S: usize = 5;
+/// The budget counts as used up once GETs have been queued for this long without a break.
+pub const USED_UP_AFTER: Duration = Duration::from_secs(1);
+/// Reads that have waited for such a budget keep writers from the rows' memory for this long.
+pub const STARVED_FOR: Duration = Duration::from_secs(5);
 /// How often a compaction that needs GETs checks whether the background queue has emptied.
 pub const BACKGROUND_QUEUE_POLL: Duration = Duration::from_millis(500);
 /// After this long it starts anyway.

@@ -1,6 +1,7 @@
 //! Wires the layers together for one node.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidemark_env::{Env, Pool};
@@ -8,6 +9,7 @@ use tidemark_protocol::{Name, PartitionId};
 use tidemark_storage::Storage;
 
 use crate::config::Config;
+use crate::constants::WRITERS_FIRST_FOR;
 use crate::error::Error;
 use crate::format::Paths;
 use crate::gc::DeletionQueue;
@@ -132,7 +134,16 @@ impl Forest {
 
     /// Fits the budget to what the ledger leaves. Call it after each measurement.
     pub fn fit_memory(&self) {
-        self.resources.memory.fit();
+        let Resources { env, memory, gets, refused_at, .. } = &*self.resources;
+        let has_refused = refused_at.lock().is_some_and(|at| env.now() - at < WRITERS_FIRST_FOR);
+        memory.writers_go_first.store(has_refused && !gets.has_starved_reads(), Relaxed);
+        memory.fit();
+    }
+
+    /// Notes that a segment found no room. Rows that were used twice stay until their room is wanted,
+    /// so they are more than the working set. While reads have GETs to spare, the oldest make way.
+    pub fn note_refused_segment(&self) {
+        *self.resources.refused_at.lock() = Some(self.resources.env.now());
     }
 
     /// Whether the trees and the ledger could give up `bytes`, with all of its reserve if it `takes_reserve`.

@@ -156,6 +156,7 @@ impl Ingest {
             self.pressure.high.notify_one();
         }
         if own_bytes >= self.fair_share_bytes() {
+            self.forest.note_refused_segment();
             self.pressure.exhausted.notify_waiters();
             let message = "the node's memory is full of unflushed segments";
             return Err(Refusal::new(Reason::Busy, message));

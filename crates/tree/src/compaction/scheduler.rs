@@ -56,6 +56,8 @@ struct Compaction {
     is_urgent: bool,
     /// What it asks of the pacer.
     demand: Option<GaugeGuard>,
+    /// Its tree has no free run slot, and the node no disk cache.
+    overdue: Option<GaugeGuard>,
     _upcoming: Upcoming,
     _debt: GaugeGuard,
     _task: Spawned<()>,
@@ -207,13 +209,16 @@ impl CompactionScheduler {
                 staged: None,
                 is_urgent,
                 demand: None,
+                overdue: None,
                 _upcoming,
                 _debt,
                 _task,
             });
         }
         let State { running, stats, .. } = &mut *state;
-        for Compaction { inputs, is_urgent, demand, .. } in running {
+        let is_overdue = version.runs.len() == MAX_RUNS && io.resources.disk.is_none();
+        for Compaction { inputs, is_urgent, demand, overdue, .. } in running {
+            *overdue = is_overdue.then(|| io.resources.gets.overdue_compactions.add(1));
             let free_run_slots = if *is_urgent { 0 } else { MAX_RUNS - version.runs.len() };
             let within = stats.time_to_compact(free_run_slots.min(MAX_RUNS - TARGET_RUNS - 1));
             *demand = Some(io.resources.pacer.demand(input_bytes(inputs), within));

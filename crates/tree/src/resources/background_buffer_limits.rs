@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicU64;
 use tokio::sync::Semaphore;
 
 use super::memory_budget::{Class, Grant, MemoryBudget};
+use super::metrics::Gauge;
 use crate::constants::BUFFER_UNIT_BYTES;
 
 /// A first-come, first-served queue for one kind of work. [`MemoryBudget::grant`] decides when the
@@ -16,11 +17,18 @@ pub struct BufferLimit {
     held_bytes: Arc<AtomicU64>,
     /// Held by the first in the queue.
     front: Semaphore,
+    urgent: Option<Gauge>,
 }
 
 impl BufferLimit {
     pub fn new(memory: &Arc<MemoryBudget>, class: Class) -> Self {
-        Self { memory: memory.clone(), class, held_bytes: Arc::default(), front: Semaphore::new(1) }
+        let (memory, front) = (memory.clone(), Semaphore::new(1));
+        Self { memory, class, held_bytes: Arc::default(), front, urgent: None }
+    }
+
+    /// Its jobs get memory as flushes do, for as long as `gauge` is above zero.
+    pub fn urgent_while(self, gauge: &Gauge) -> Self {
+        Self { urgent: Some(gauge.clone()), ..self }
     }
 
     pub async fn acquire(&self, bytes: u64) -> Grant {
@@ -45,7 +53,8 @@ impl BufferLimit {
     fn grant(&self, bytes: u64) -> Option<Grant> {
         let is_for_reads = matches!(self.class, Class::Loan | Class::Read);
         let bytes = if is_for_reads { bytes } else { bytes.max(BUFFER_UNIT_BYTES) };
-        self.memory.grant(self.class, &self.held_bytes, bytes)
+        let is_urgent = self.urgent.as_ref().is_some_and(|gauge| gauge.value() > 0);
+        self.memory.grant(self.class, is_urgent, &self.held_bytes, bytes)
     }
 }
 

@@ -33,10 +33,14 @@ pub struct CompactionLimiter {
 }
 
 impl CompactionLimiter {
-    pub fn new(config: &Config, memory: &Arc<MemoryBudget>) -> Self {
+    /// While any compaction is `overdue`, all are urgent, since it waits behind the others.
+    pub fn new(config: &Config, memory: &Arc<MemoryBudget>, overdue: &Gauge) -> Self {
         Self {
             size_classes: std::array::from_fn(|_| {
-                (FairQueue::default(), BufferLimit::new(memory, Class::Background))
+                (
+                    FairQueue::default(),
+                    BufferLimit::new(memory, Class::Background).urgent_while(overdue),
+                )
             }),
             file_bytes: config.file_bytes as u64,
             debt_bytes: Gauge::default(),

@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use parking_lot::Mutex;
-use tidemark_env::Env;
+use tidemark_env::{Env, Instant};
 use tidemark_limits::TokenBucket;
 use tidemark_protocol::Name;
 
+use super::metrics::Gauge;
 use crate::constants::{
     BACKGROUND_GET_BURST, BACKGROUND_QUEUE_POLL, BACKGROUND_QUEUE_TIMEOUT, GET_BURST,
-    MAX_GET_QUEUE_S,
+    MAX_GET_QUEUE_S, STARVED_FOR, USED_UP_AFTER,
 };
 use crate::error::Error;
 
@@ -34,6 +35,13 @@ const RESERVED: [Priority; 8] = {
     [Read, Warming, Read, ColdRead, Read, Warming, Read, Background]
 };
 
+/// 2:1:1:4, while a compaction is overdue. Its tree's flushes then wait for background GETs, and each
+/// miss costs more. With an eighth, the reads of tasks that are behind would keep it so for good.
+const RESERVED_WHILE_OVERDUE: [Priority; 8] = {
+    use Priority::{Background, ColdRead, Read, Warming};
+    [Read, Background, Warming, Background, Read, Background, ColdRead, Background]
+};
+
 impl Priority {
     pub fn is_read(self) -> bool {
         matches!(self, Self::Read | Self::ColdRead)
@@ -46,6 +54,8 @@ pub struct GetScheduler {
     interval: Duration,
     max_queued_reads: usize,
     state: Arc<Mutex<State>>,
+    /// The compactions of trees that have no free run slot, on a node without a disk cache.
+    pub overdue_compactions: Gauge,
 }
 
 #[derive(Default)]
@@ -58,6 +68,10 @@ struct State {
     bypasses: usize,
     /// A task grants permits for as long as anything is queued.
     is_serving: bool,
+    /// When a GET last found the queues empty.
+    empty_at: Instant,
+    /// When reads last waited while the budget was used up.
+    starved_at: Option<Instant>,
 }
 
 /// Round robin among jobs, however many GETs each of them wants.
@@ -71,7 +85,13 @@ impl GetScheduler {
     pub fn new(env: Env, gets_per_s: u32) -> Self {
         let interval = Duration::from_secs(1) / gets_per_s.max(1);
         let max_queued_reads = gets_per_s.max(1) as usize * MAX_GET_QUEUE_S;
-        Self { env, interval, max_queued_reads, state: Arc::default() }
+        Self {
+            env,
+            interval,
+            max_queued_reads,
+            state: Arc::default(),
+            overdue_compactions: Gauge::default(),
+        }
     }
 
     /// Waits until one GET may be sent. A caller who gives up uses no permit. Only reads are ever
@@ -80,6 +100,9 @@ impl GetScheduler {
         let (sender, permit) = oneshot::channel();
         let was_serving = {
             let (now, mut state) = (self.env.now(), self.state.lock());
+            if !state.is_serving {
+                state.empty_at = now;
+            }
             let may_bypass = priority == Priority::Read
                 && !state.is_scarce()
                 && state.bypasses + 1 < RESERVED.len();
@@ -106,17 +129,29 @@ impl GetScheduler {
         self.state.lock().is_serving
     }
 
+    /// Whether the queues have not been empty for [`USED_UP_AFTER`]. That something is queued says
+    /// little, since any compaction asks for several GETs at once.
+    pub fn is_used_up(&self) -> bool {
+        let state = self.state.lock();
+        state.is_serving && self.env.now() - state.empty_at >= USED_UP_AFTER
+    }
+
+    /// Whether reads have waited for a budget that was used up, within [`STARVED_FOR`].
+    pub fn has_starved_reads(&self) -> bool {
+        self.state.lock().starved_at.is_some_and(|at| self.env.now() - at < STARVED_FOR)
+    }
+
     /// Whether reads or their warm-up are waiting, so that a needless GET would be at their cost.
     pub fn is_scarce(&self) -> bool {
         self.state.lock().is_scarce()
     }
 
     /// Waits until no background work is queued, or for [`BACKGROUND_QUEUE_TIMEOUT`]. More of it
-    /// would only take memory while it waits.
+    /// would only take memory while it waits. But once a compaction is overdue, none waits here.
     pub async fn wait_for_background_queue(&self) {
         let is_behind = || !self.state.lock().queues[Priority::Background as usize].jobs.is_empty();
         let give_up = self.env.now() + BACKGROUND_QUEUE_TIMEOUT;
-        while is_behind() && self.env.now() < give_up {
+        while is_behind() && !self.is_overdue() && self.env.now() < give_up {
             self.env.sleep(self.env.jitter(BACKGROUND_QUEUE_POLL)).await;
         }
     }
@@ -126,12 +161,20 @@ impl GetScheduler {
         self.state.lock().bucket.refund(self.interval);
     }
 
+    fn is_overdue(&self) -> bool {
+        self.overdue_compactions.value() > 0
+    }
+
     async fn serve(self) {
         loop {
             let wait = {
                 let (now, mut state) = (self.env.now(), self.state.lock());
+                if now - state.empty_at >= USED_UP_AFTER && state.is_scarce() {
+                    state.starved_at = Some(now);
+                }
+                let reserved = if self.is_overdue() { &RESERVED_WHILE_OVERDUE } else { &RESERVED };
                 while state.bucket.debt(now) <= state.burst() {
-                    if !state.grant_next() {
+                    if !state.grant_next(reserved) {
                         state.is_serving = false;
                         return;
                     }
@@ -157,9 +200,9 @@ impl State {
     }
 
     /// Returns whether anybody was waiting.
-    fn grant_next(&mut self) -> bool {
-        (self.permits, self.bypasses) = ((self.permits + 1) % RESERVED.len(), 0);
-        self.queues[RESERVED[self.permits] as usize].grant_next()
+    fn grant_next(&mut self, reserved: &[Priority]) -> bool {
+        (self.permits, self.bypasses) = ((self.permits + 1) % reserved.len(), 0);
+        self.queues[reserved[self.permits] as usize].grant_next()
             || self.queues.iter_mut().any(Queue::grant_next)
     }
 }
@@ -239,6 +282,25 @@ mod tests {
             (0..3).all(|_| scheduler.acquire(&job, Read).now_or_never().is_some())
         };
         assert!(tokio::join!(biased; background, reads).1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_budget_is_used_up_by_a_queue_that_lasts_and_not_by_bursts() {
+        let (scheduler, job) = (GetScheduler::new(Env::seeded(1), 100), Name::new("job").unwrap());
+        let burst = async |gets| {
+            let permits = (0..gets).map(|_| scheduler.acquire(&job, Background));
+            let halfway = async {
+                scheduler.env.sleep(scheduler.interval * gets / 2).await;
+                scheduler.is_used_up()
+            };
+            let (_, is_used_up) = tokio::join!(biased; futures::future::join_all(permits), halfway);
+            scheduler.env.sleep(Duration::from_millis(100)).await;
+            is_used_up
+        };
+        for _ in 0..10 {
+            assert!(!burst(40).await);
+        }
+        assert!(burst(400).await && !scheduler.is_used_up());
     }
 
     #[tokio::test(start_paused = true)]

@@ -5,8 +5,8 @@
 //! which pushes writers back.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use foldhash::fast::FixedState;
 use parking_lot::Mutex;
@@ -72,6 +72,8 @@ pub struct MemoryBudget {
     pub rows_crowded: Notify,
     /// Wakes the eviction of indexes and filters.
     pub index_filter_crowded: Notify,
+    /// Unflushed batches do not give way to the working set.
+    pub writers_go_first: AtomicBool,
     /// Wakes work that waits for a grant.
     pub(super) room_changed: Notify,
     ledger: MemoryLedger,
@@ -110,6 +112,7 @@ impl MemoryBudget {
             blocks: Cache::with_options(options, BySize, hasher, lifecycle),
             rows_crowded: Notify::new(),
             index_filter_crowded: Notify::new(),
+            writers_go_first: AtomicBool::default(),
             room_changed: Notify::new(),
             ledger,
             index_filter_shares: if has_disk {
@@ -154,6 +157,7 @@ impl MemoryBudget {
     pub(super) fn grant(
         self: &Arc<Self>,
         class: Class,
+        is_urgent: bool,
         held_bytes: &Arc<AtomicU64>,
         bytes: u64,
     ) -> Option<Grant> {
@@ -165,6 +169,8 @@ impl MemoryBudget {
             }
             // Or fast writers would keep all but one compaction waiting, and stall behind that.
             Class::Background if held == 0 => (u64::MAX, reserve_bytes / 2),
+            // Without a disk cache rows take all that is spare, and would keep it for good.
+            Class::Background if is_urgent => (u64::MAX, reserve_bytes / 2),
             Class::Background => (BUFFERS_FAIR_SHARE.limit(self.spare_bytes()), reserve_bytes),
         };
         let is_fair =
@@ -343,7 +349,7 @@ impl MemoryBudget {
         let beside_index_filter =
             (7 * eighth_bytes).saturating_sub(self.used_bytes(Purpose::IndexFilter));
         // Smaller flushes cost a few GETs, and a working set that does not fit costs very many.
-        let left_bytes = match self.has_disk {
+        let left_bytes = match self.has_disk || self.writers_go_first.load(Relaxed) {
             true => left_bytes,
             false => (self.fitted_bytes())
                 .saturating_sub(self.used_bytes(Purpose::IndexFilter) + self.working_set_bytes()),

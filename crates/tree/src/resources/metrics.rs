@@ -126,8 +126,8 @@ impl JobCounters {
     }
 }
 
-/// The sum of its live [`GaugeGuard`]s.
-#[derive(Default)]
+/// The sum of its live [`GaugeGuard`]s. Clones share it.
+#[derive(Clone, Default)]
 pub struct Gauge(Arc<AtomicU64>);
 
 /// An amount that counts in a [`Gauge`] until this is dropped.

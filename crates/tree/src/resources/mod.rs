@@ -24,7 +24,8 @@ mod weak_registry;
 
 use std::sync::{Arc, OnceLock};
 
-use tidemark_env::{Env, Spawned};
+use parking_lot::Mutex;
+use tidemark_env::{Env, Instant, Spawned};
 use tidemark_limits::ByteSemaphore;
 use tidemark_storage::Storage;
 use tokio::sync::Semaphore;
@@ -63,6 +64,8 @@ pub struct Resources {
     pub disk: Option<Arc<dyn FileCache>>,
     pub config: Config,
     pub memory: Arc<MemoryBudget>,
+    /// When a segment last found no room among the unflushed batches.
+    pub refused_at: Mutex<Option<Instant>>,
     pub disk_usage: DiskUsage,
     pub spills: SpillSpace,
     background_tasks: OnceLock<Vec<Spawned<()>>>,
@@ -95,12 +98,13 @@ impl Resources {
         let config = with_fitting_files(config);
         let memory =
             Arc::new(MemoryBudget::new(config.memory_bytes, config.ledger.clone(), disk.is_some()));
+        let gets = GetScheduler::new(env.clone(), config.gets_per_s);
         Self {
             storage: storage.with_circuit_breaker(),
+            refused_at: Mutex::default(),
             disk_usage: DiskUsage::default(),
             spills: SpillSpace::default(),
             background_tasks: OnceLock::new(),
-            gets: GetScheduler::new(env.clone(), config.gets_per_s),
             connections: Semaphore::new(
                 (config.memory_bytes / MEMORY_BYTES_PER_GET).max(MIN_CONCURRENT_GETS) as usize,
             ),
@@ -111,13 +115,14 @@ impl Resources {
                 config.memory_bytes / READ_AHEAD_MEMORY_PART,
                 SMALL_READ_BYTES,
             ),
-            compactions: CompactionLimiter::new(&config, &memory),
+            compactions: CompactionLimiter::new(&config, &memory, &gets.overdue_compactions),
             pacer: CompactionPacer::new(env.clone()),
             buffers: BufferLimits::new(&memory),
 
             counters: JobCounters::default(),
             block_cache_purge,
             obsolete_files,
+            gets,
             env,
             disk,
             config,

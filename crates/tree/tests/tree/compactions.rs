@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
+use tidemark_limits::MemoryLedger;
 use tidemark_protocol::{Direction, KeyRange, PartitionId, Prefix, Settings, Timestamp};
 use tidemark_tree::{Config, PartitionMeta, Writer};
 
@@ -26,6 +28,53 @@ async fn with_compactions_stopped_flushes_go_on_at_twelve_runs_and_a_rising_dela
     assert!(node.metric("max_runs") <= 8);
     assert_eq!((writer.delay(100_000), node.metric("compaction_debt_bytes")), (Duration::ZERO, 0));
     assert_eq!(all_rows(&writer.view().unwrap()).await.unwrap().len(), 300);
+}
+
+/// The flushes need a quarter of the GETs, for the runs that they merge and for compactions.
+#[tokio::test(start_paused = true)]
+async fn without_a_disk_reads_that_never_stop_missing_do_not_hold_back_flushes_for_good() {
+    let world = World::new(1);
+    put(&world.node(&Config::default(), None).claim().await, 0..200_000).await.unwrap();
+    let config = Config { memory_bytes: 4 << 20, gets_per_s: 40, ..Config::default() };
+    let (node, env) = (&world.node(&config, None), &world.env);
+    let (view, began) = (&node.claim().await.view().unwrap(), env.now());
+    let read = async |_| loop {
+        view.get(&key(env.random() % 200_000)).await.unwrap();
+    };
+    let write = async |task| {
+        let writer = node.tree_of(task).claim(&|| true).await.unwrap();
+        for second in 0..60 {
+            env.sleep_until(began + Duration::from_secs(second)).await;
+            put(&writer, 10 * second..10 * second + 10).await.unwrap();
+        }
+    };
+    tokio::select! {
+        biased;
+        _ = join_all((2..12).map(write)) => {}
+        _ = join_all((0..50).map(read)) => {}
+    }
+    let took = env.now() - began;
+    assert!(took < Duration::from_secs(65), "a minute's flushes took {took:?}");
+    assert!(node.metric("miss_gets") > 20 * 60);
+}
+
+#[tokio::test(start_paused = true)]
+async fn without_a_disk_compactions_get_memory_as_flushes_do_once_a_tree_is_at_its_cap() {
+    let (world, ledger) = (World::new(1), MemoryLedger::new(64 << 20, 8 << 20));
+    // Rows and the rest of the process have all but the reserve.
+    ledger.take(56 << 20);
+    let node = world.node(&Config { memory_bytes: 64 << 20, ledger, ..Config::default() }, None);
+    let claim = async |task| node.tree_of(task).claim(&|| true).await.unwrap();
+    let (writers, mut running) = (join_all((0..20).map(claim)).await, Vec::new());
+    node.forest.limit_compactions(Some(0));
+    for flushes in [0..11, 11..12] {
+        for (number, writer) in flushes.flat_map(|it| writers.iter().map(move |to| (it, to))) {
+            put(writer, 10 * number..10 * number + 10).await.unwrap();
+        }
+        world.settle().await;
+        running.push(node.metric("running_compactions"));
+    }
+    assert!(running[0] == 1 && running[1] >= 20, "{running:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -316,7 +365,7 @@ async fn the_buffers_of_many_flushes_and_compactions_fit_in_the_budget() {
     };
     tokio::select! {
         biased;
-        _ = futures::future::join_all((0..60).map(write)) => {}
+        _ = join_all((0..60).map(write)) => {}
         () = watch => {}
     }
 }

@@ -48,6 +48,32 @@ async fn with_peak<F: Future>(world: &World, value: impl Fn() -> u64, work: F) -
 }
 
 #[tokio::test(start_paused = true)]
+async fn hot_rows_give_refused_writers_their_room_back_unless_reads_are_short_of_gets() {
+    let (world, config) = (World::new(1), Config { gets_per_s: 20, ..config() });
+    put(&world.node(&Config::default(), None).claim().await, 0..200_000).await.unwrap();
+    let node = world.node(&config, None);
+    let view = &node.claim().await.view().unwrap();
+    let get = async |number| drop(view.get(&key(number)).await.unwrap());
+    for number in (0..40_000).flat_map(|number| [number; 3]) {
+        get(number).await;
+    }
+    hold_beside(&world, &node, &config, 0).await;
+    let room_after_refusal = || {
+        node.forest.note_refused_segment();
+        node.forest.fit_memory();
+        node.forest.unflushed_room_bytes()
+    };
+    assert!(node.forest.unflushed_room_bytes() <= MEMORY_BYTES / 8);
+    assert!(room_after_refusal() >= MEMORY_BYTES / 5);
+
+    let miss = async |_| loop {
+        get(40_000 + world.env.random() % 160_000).await;
+    };
+    let _ = world.env.timeout(Duration::from_secs(3), join_all((0..20).map(miss))).await;
+    assert!(room_after_refusal() <= MEMORY_BYTES / 8);
+}
+
+#[tokio::test(start_paused = true)]
 async fn caches_give_way_before_writers_and_both_get_their_room_back() {
     let (world, config) = (World::new(1), config());
     let node = world.node(&config, None);
