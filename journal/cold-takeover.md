@@ -4,6 +4,8 @@
 uses. An owner's range ends where the node's knowledge does. The hot set stays the one bundle that a successor loads, from the moment that its primary is silent.
 **Three survivors of four now hold the rate. Two do not:** [see below](#what-is-missed).
 
+**Later** three nodes came to [hold the rate again](bugs/no-recovery-after-a-freeze-without-disks.md) once the frozen one was back.
+
 **The problem.** With [prefills](prefill.md), `cold-cache` caught up with its start after about 40 s, and then committed almost nothing for a minute after the kill.
 Hot sets were loaded within 3 s. But every row that was then evicted cost up to 12 GETs, which starved flushes and compactions, whose queues took more memory.
 

@@ -67,6 +67,8 @@ pub(crate) const UNLOADED_GRACE: Duration = Duration::from_secs(30);
 pub(crate) const THROTTLED_AFTER: Duration = Duration::from_secs(2);
 /// It stays throttled until they have not been queued for this long.
 pub(crate) const THROTTLED_FOR: Duration = Duration::from_secs(5);
+/// A throttled member relieves another only if that has this part more busy slots.
+pub(crate) const THROTTLED_TARGET_PART: usize = 8;
 
 // Moves.
 

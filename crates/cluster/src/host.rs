@@ -31,7 +31,7 @@ pub struct TaskReport {
     pub size: u64,
     /// What a node must download to be warm for it.
     pub stored_bytes: u64,
-    /// Whether its node's storage GETs are queued at this moment.
+    /// Whether its node's storage GETs are queued at this moment, and have been for more than a burst.
     pub storage_gets_queued: bool,
     /// Those of [`Member::followers`](crate::Member::followers) that have caught up with all its
     /// partitions. After a release, that takes their last manifests.

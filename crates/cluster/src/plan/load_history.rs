@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 
 use tidemark_env::Instant;
 
+use super::Step;
 use super::balance::Usage;
 use crate::constants::{HISTORY_INTERVAL, HISTORY_SAMPLES};
 use crate::placement::MemberEntry;
@@ -18,6 +19,8 @@ pub(crate) struct History {
     members: Vec<MemberEntry>,
     /// Oldest first. Each has an entry for every slot.
     samples: VecDeque<Vec<Usage>>,
+    /// Which members were throttled at each of those.
+    throttled: VecDeque<Vec<bool>>,
     next_due: Instant,
     is_settled: bool,
 }
@@ -27,20 +30,22 @@ impl History {
     pub(super) fn record(
         &mut self,
         now: Instant,
-        members: &[MemberEntry],
+        Step { members, throttled, .. }: &Step,
         usage: &[Usage],
         is_any_moving: bool,
     ) {
         // The number of slots can change with a reset.
-        if self.members != members || self.samples().any(|sample| sample.len() != usage.len()) {
+        if self.members != *members || self.samples().any(|sample| sample.len() != usage.len()) {
             *self = Self { members: members.to_vec(), ..Self::default() };
         }
         if now >= self.next_due {
             if self.samples.len() == HISTORY_SAMPLES {
                 self.samples.pop_front();
+                self.throttled.pop_front();
                 self.is_settled |= !is_any_moving;
             }
             self.samples.push_back(usage.to_vec());
+            self.throttled.push_back(throttled.clone());
             self.next_due = now + HISTORY_INTERVAL;
         }
     }
@@ -48,6 +53,11 @@ impl History {
     /// Whether the last change of members is older than the samples, and its moves have ended.
     pub(super) fn is_settled(&self) -> bool {
         self.is_settled
+    }
+
+    /// Whether it was at more than half of the samples.
+    pub(super) fn was_mostly_throttled(&self, member: u32) -> bool {
+        2 * self.throttled.iter().filter(|it| it[member as usize]).count() > self.throttled.len()
     }
 
     pub(super) fn samples(&self) -> impl Iterator<Item = &[Usage]> {

@@ -1,5 +1,7 @@
 //! The plan alone, against members that do at once whatever it asks.
 
+use std::time::Duration;
+
 use super::*;
 use crate::NODE_CAPACITY;
 use crate::constants::{HISTORY_INTERVAL, TASK_LOAD};
@@ -433,6 +435,66 @@ fn throttled_members_are_relieved_though_their_tasks_get_little_done() {
     }
     let relieved = model.placement.slots.iter().filter(|slot| slot.primary == 2).count();
     assert!((33..=47).contains(&relieved), "{relieved}");
+}
+
+/// Three members have 288 tasks, of which a few are far busier than the rest. One leaves and comes back.
+/// A member with over 100 primaries or 205 replicas is throttled, and so is the one that came back whenever
+/// `target_is_throttled` says so of the second. Gives each one's primaries and standbys two minutes later.
+fn after_a_freeze(target_is_throttled: fn(u64) -> bool) -> [Vec<usize>; 2] {
+    let (mut model, mut history) = (Model::new(3, 288), History::default());
+    let count = |model: &Model, side: fn(&Slot) -> Option<u32>| {
+        let of =
+            |member| model.placement.slots.iter().filter(|it| side(it) == Some(member)).count();
+        Vec::from_iter((0..3).map(of))
+    };
+    let counts =
+        |model: &Model| [count(model, |it| Some(it.primary)), count(model, |it| it.standby)];
+    model.loads = (0..288).map(|number| if number / 3 % 12 == 0 { 10_000 } else { 1000 }).collect();
+    model.settle();
+    let address = model.lease(2).address.clone();
+    model.lease(2).revoked = true;
+    model.settle();
+    let id = MemberId { born: model.placement.version, random: 1 };
+    model.leases.insert(id, Lease { address, ..Lease::default() });
+    for second in 0..120 {
+        let [primaries, standbys] = counts(&model);
+        for member in 0..model.placement.members.len() {
+            let is_overfull = primaries[member] > 100 || primaries[member] + standbys[member] > 205;
+            model.lease(member).throttled =
+                is_overfull || member == 2 && target_is_throttled(second);
+        }
+        model.report();
+        model.plan_at(&mut history, Instant::at(Duration::from_secs(second)));
+    }
+    counts(&model)
+}
+
+#[test]
+fn a_member_that_comes_back_relieves_the_throttled_of_more_than_their_few_busiest_tasks() {
+    let [primaries, standbys] = after_a_freeze(|_| false);
+    assert!(primaries.iter().all(|&count| count <= 100), "{primaries:?}");
+    assert!(standbys.iter().all(|&count| count <= 120), "{standbys:?}");
+}
+
+#[test]
+fn it_does_so_although_the_backlogs_of_those_tasks_throttle_it_too() {
+    let [primaries, _] = after_a_freeze(|second| second > 1);
+    assert!(primaries.iter().all(|&count| count <= 102), "{primaries:?}");
+}
+
+#[test]
+fn among_throttled_members_tasks_that_are_idle_for_a_minute_move_nothing() {
+    let (mut model, mut history) = (Model::new(3, 288), History::default());
+    model.loads.fill(1000);
+    model.settle();
+    (0..3).for_each(|member| model.lease(member).throttled = true);
+    for sample in 0..30 {
+        let is_idle = |slot: &Slot| slot.primary == 0 && (20..26).contains(&sample);
+        let slots = model.placement.slots.iter();
+        model.loads = slots.map(|slot| if is_idle(slot) { TASK_LOAD } else { 1000 }).collect();
+        model.report();
+        assert!(!model.plan_at(&mut history, Instant::at(HISTORY_INTERVAL * sample)));
+    }
 }
 
 #[test]

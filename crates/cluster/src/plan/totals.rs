@@ -6,9 +6,10 @@
 
 use super::balance::{Side, Usage};
 use super::capacity::Capacity;
+use crate::NODE_CAPACITY;
 use crate::constants::{
     AT_REST_PERCENT, LOAD_TOLERANCE_PERCENT, MAX_PRIMARY_STEP_PERCENT, MAX_STANDBY_STEP_PERCENT,
-    TASK_LOAD,
+    TASK_LOAD, THROTTLED_TARGET_PART,
 };
 use crate::placement::Slot;
 
@@ -27,6 +28,8 @@ pub(super) struct Totals<'a> {
     usage: &'a [Usage],
     /// On this side only.
     loads: Vec<u64>,
+    /// How many slots are not idle, on this side too.
+    busy: Vec<usize>,
     mean_load: u64,
     pub capacity: Capacity,
 }
@@ -40,10 +43,11 @@ impl<'a> Totals<'a> {
         in_use: &[(usize, Slot)],
         usage: &'a [Usage],
     ) -> Self {
-        let mut loads = vec![0; members];
+        let (mut loads, mut busy) = (vec![0; members], vec![0; members]);
         for (number, slot) in in_use {
             if let Some(member) = side.member(slot) {
                 loads[member as usize] += usage[*number].load;
+                busy[member as usize] += usize::from(usage[*number].is_busy());
             }
         }
         let mean_load = loads.iter().sum::<u64>() / open.len().max(1) as u64;
@@ -51,6 +55,7 @@ impl<'a> Totals<'a> {
             side,
             usage,
             loads,
+            busy,
             mean_load,
             capacity: Capacity::new(members, open, in_use, usage),
         }
@@ -58,6 +63,17 @@ impl<'a> Totals<'a> {
 
     pub fn load(&self, member: u32) -> u64 {
         self.loads[member as usize]
+    }
+
+    pub fn busy(&self, member: u32) -> usize {
+        self.busy[member as usize]
+    }
+
+    /// Whether `to` would have no more busy slots than `from` after taking one. If it `is_throttled`
+    /// too, it must have far fewer: the very warm-ups and backlogs that relieve others may be why.
+    pub fn evens_out_busy(&self, from: u32, to: u32, is_throttled: bool) -> bool {
+        let margin = if is_throttled { self.busy(to) / THROTTLED_TARGET_PART + 1 } else { 0 };
+        self.busy(to) + margin + 1 < self.busy(from)
     }
 
     /// Whether `from` has so much more load than `to` that they should be evened out.
@@ -99,6 +115,12 @@ impl<'a> Totals<'a> {
             && self.gain(candidate) > 0.0
     }
 
+    /// Whether the move leaves its target's replicas within its memory and disk, or no fuller than the source.
+    pub fn has_room_for(&self, candidate @ Candidate { from, to, .. }: Candidate) -> bool {
+        let size = self.capacity.size(to) + self.size_moved(candidate);
+        candidate.is_swap || size <= NODE_CAPACITY.max(self.capacity.size(from))
+    }
+
     /// How much the move lowers the sum of squared loads and sizes.
     pub fn gain(&self, candidate @ Candidate { number, from, to, .. }: Candidate) -> f64 {
         let [load, heavy, light] = [self.usage[number].load, self.load(from), self.load(to)]
@@ -111,6 +133,9 @@ impl<'a> Totals<'a> {
         self.capacity.transfer(self.size_moved(candidate), from, to);
         self.loads[from as usize] -= self.usage[number].load;
         self.loads[to as usize] += self.usage[number].load;
+        let busy = usize::from(self.usage[number].is_busy());
+        self.busy[from as usize] -= busy;
+        self.busy[to as usize] += busy;
     }
 
     fn size_moved(&self, candidate: Candidate) -> u64 {
