@@ -360,6 +360,26 @@ async fn a_partition_that_fills_the_memory_is_refused_while_its_neighbour_is_not
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_segment_of_a_blocked_owner_waits_for_room_where_another_is_refused() {
+    let rig = Rig::new().await;
+    rig.open(1, 0).await;
+    // It does not yield until that segment waits, so no flush brings relief before.
+    let fill = async {
+        let mut offset = 0;
+        while rig.append(segment(1, offset, offset + 1, &["a"], 500_000)).await.is_none() {
+            offset += 1;
+        }
+        let append = |blocked| wire::Append {
+            backlog: Some(wire::Backlog { committed: offset + 9, blocked }),
+            ..segment(1, offset, offset + 1, &["a"], 1000)
+        };
+        assert_eq!(rig.append(append(false)).await, Some(Reason::Busy));
+        assert_eq!(rig.append(append(true)).await, None);
+    };
+    tokio::task::unconstrained(fill).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_node_without_memory_serves_its_partitions_and_takes_no_new_one_until_it_has_some() {
     let rig = Rig::new().await;
     rig.open(1, 0).await;

@@ -9,24 +9,33 @@ use parking_lot::MutexGuard;
 use tidemark_env::Env;
 use tidemark_protocol::{Epoch, Invalid, Offset, Reason, Records, Refusal, wire};
 use tidemark_tree::{Forest, UnflushedBatch};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 
 use super::upload::{Upload, add_part, take_spilled};
 use super::{PrimaryPartition, State};
 use crate::constants::{
-    DISK_SPILL_TIMEOUT, MAX_REPLAY_FLUSHES, MAX_WRITE_STALL, MEMORY_PRESSURE_FRACTION,
-    MIN_DISK_SPILL, MIN_SPILL_BYTES, REPLAY_FLUSH_PART, UNFLUSHED_FAIR_SHARE, UPLOAD_TIMEOUT,
+    BLOCKED_SEGMENT_POLL, BLOCKED_SEGMENT_WAIT, DISK_SPILL_TIMEOUT, MAX_BLOCKED_SEGMENTS,
+    MAX_REPLAY_FLUSHES, MAX_WRITE_STALL, MEMORY_PRESSURE_FRACTION, MIN_DISK_SPILL, MIN_SPILL_BYTES,
+    REPLAY_FLUSH_PART, UNFLUSHED_FAIR_SHARE, UPLOAD_TIMEOUT,
 };
 use crate::counters::Counters;
 use crate::refusals::with_storage_timeout;
 
 /// Signals that unflushed segments are running out of memory, for the parts that can free some.
-#[derive(Default)]
 pub(crate) struct MemoryPressure {
     /// They have reached [`MEMORY_PRESSURE_FRACTION`] of their budget.
     pub high: Notify,
     /// A segment was refused.
     pub exhausted: Notify,
+    /// A permit for each segment that waits for room.
+    waiting: Semaphore,
+}
+
+impl Default for MemoryPressure {
+    fn default() -> Self {
+        let waiting = Semaphore::new(MAX_BLOCKED_SEGMENTS);
+        Self { high: Notify::new(), exhausted: Notify::new(), waiting }
+    }
 }
 
 /// A checked `wire::Append`: a whole segment, or one part of a large one.
@@ -39,6 +48,8 @@ pub(crate) struct CheckedAppend {
     pub(super) part: wire::Part,
     flush: bool,
     flush_next: bool,
+    /// The owner's tails are full.
+    is_blocked: bool,
 }
 
 impl CheckedAppend {
@@ -60,6 +71,7 @@ impl CheckedAppend {
             part: append.part.unwrap_or(wire::Part { upload: 0, index: 0, last: true }),
             flush: append.flush,
             flush_next: append.flush_next,
+            is_blocked: append.backlog.is_some_and(|backlog| backlog.blocked),
         })
     }
 }
@@ -158,13 +170,33 @@ impl Ingest {
         if own_bytes >= self.fair_share_bytes() {
             self.forest.note_refused_segment();
             self.pressure.exhausted.notify_waiters();
-            let message = "the node's memory is full of unflushed segments";
-            return Err(Refusal::new(Reason::Busy, message));
+            if !(append.is_blocked && self.wait_for_room(primary).await) {
+                let message = "the node's memory is full of unflushed segments";
+                return Err(Refusal::new(Reason::Busy, message));
+            }
         }
         if stall > MAX_WRITE_STALL {
             return Err(Refusal::new(Reason::Busy, "the partition's compactions are behind"));
         }
         Ok(())
+    }
+
+    /// Waits a little for the partition to be within its share, and says whether it is.
+    ///
+    /// Room goes to whichever segment comes next, so all partitions get about the same. That may be less
+    /// than a busy task writes, which would stay behind for as long as the others have backlogs. So a few
+    /// segments of blocked owners wait here. Beside a disk cache, spills make room instead.
+    async fn wait_for_room(&self, primary: &PrimaryPartition) -> bool {
+        let place = self.pressure.waiting.try_acquire().ok().filter(|_| !self.forest.has_disk());
+        let give_up = self.env.now() + BLOCKED_SEGMENT_WAIT;
+        while place.is_some() && self.env.now() < give_up {
+            self.env.sleep(BLOCKED_SEGMENT_POLL).await;
+            let own_bytes = primary.state().schedule.memory_bytes();
+            if own_bytes < self.fair_share_bytes() {
+                return true;
+            }
+        }
+        false
     }
 
     /// Whether `size_bytes` of a partition's batches should leave memory for the disk cache: once they
