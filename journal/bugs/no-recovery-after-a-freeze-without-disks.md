@@ -29,9 +29,9 @@ These are all the runs, with the freeze moved to 50 s, on 8 cores of a busy mach
 | 1 to 3 | 0.3; and about 90 in a run that was stopped during its final check |
 | 1 to 4 | 3.0; 0.3 with seed 1 |
 | 1 to 4, and early flushes from half full (not kept) | 95 |
-| all | 0.3; 0.4 |
+| all | 0.3; 0.4; 0.3 with seed 3 |
 
-With all five, the job had caught up 90 to 100 s after the node's return. Reads still wait up to 110 s meanwhile, so the scenario's 3 s are missed as before.
+With all five, the job had caught up 90 to 105 s after the node's return. Reads still wait up to two minutes meanwhile, so the scenario's 3 s are missed as before.
 
 **Test.** In the order of the causes: `a_member_that_comes_back_relieves_the_throttled_of_more_than_their_few_busiest_tasks` with the two tests after it, and `the_budget_is_used_up_by_a_queue_that_lasts_and_not_by_bursts`;
 `a_move_target_takes_indexes_and_filters_from_the_hot_set_as_a_successor_does`; `without_a_disk_reads_that_never_stop_missing_do_not_hold_back_flushes_for_good` and
