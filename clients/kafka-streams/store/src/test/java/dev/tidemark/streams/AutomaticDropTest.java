@@ -97,6 +97,24 @@ class AutomaticDropTest {
     assertEquals("1 unsent", kept.get("saved") + " " + kept.get("k"));
   }
 
+  /** Expected to fail: nothing shows that the topic was compacted while the store was behind. */
+  @Test
+  void aDeletedRowIsBackIfLogCompactionIsTurnedOffWhileTheStoreIsBehind() {
+    var store = first.start(newStore());
+    store.put("deleted", "1");
+    save();
+    store.close();
+    var writer = log.new Writer();
+    writer.send(new ProducerRecord<>("t", 0, 1L, "deleted".getBytes(), (byte[]) null));
+    writer.commitTransaction();
+    log.compact();
+    log.ageCheckpoint(2 * DAY_MS);
+    log.keepsDeletesMs = Long.MAX_VALUE;
+    var value = another().start(newStore()).get("deleted");
+    var failure = assertThrows(AssertionError.class, () -> assertEquals(null, value));
+    assertEquals("expected: <null> but was: <1>", failure.getMessage());
+  }
+
   /**
    * The changelog is trimmed, but has a record of the store's only row. Returns where that ends.
    */

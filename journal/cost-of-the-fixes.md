@@ -1,0 +1,53 @@
+# What the fixes of the review's bugs cost
+
+Each file in [bugs](bugs) has its own cost. This adds them up. All were kept.
+
+## Speed
+
+**`peak` does about 6% less for each core, and its tail is worse.** `tidemark bench peak --scale 0.5 --cache-on-tmpfs --seconds 30 --warm-up 15` ran in turn with
+`c677d2f`, on 32 cores that ran nothing else. These are all the runs. Each held its rate.
+
+| seed 2 | `c677d2f` | `c286dc8` |
+| --- | --- | --- |
+| payments a core-second | 14,950, 14,767, 15,639 | **14,024, 14,204, 13,608** |
+| the nodes' cores | 8.7, 8.8, 8.3 | 9.4, 9.2, 9.6 |
+| read p99, ms | 6.8, 6.2, 6.0 | 8.8, 9.7, 7.6 |
+| the same in the worst 5 s | **12**, 7.6, 8.7 | **14, 24, 12** |
+| read p99.9, ms | **22**, 9.2, 13 | 18, **37, 48** |
+| resident size over `--memory` | 0.96 | 0.96 |
+| the cores' wait for their host, s | 22, 26, 18 | 259, 165, 158 |
+
+| seed 1, on another machine | `c677d2f` | `665993e` |
+| --- | --- | --- |
+| read p99, ms | 5.7, 5.7, 5.9 | 6.2, 6.1, 6.3 |
+| the same in the worst 5 s | 7.5, 7.2, 7.1 | 8.1, **27, 41** |
+| read p99.9, ms | 11, 12, 15 | 9.9, **43, 58** |
+| the cores' wait for their host, s | 2, 10, 83 | 104, 58, 41 |
+
+The cores waited for their host much longer in the newer build's turns. We have not found out whether that is chance or its own doing, nor which fix costs the CPU.
+Neither commit has the later changes for nodes without a disk. The Java client's speed was not measured.
+
+In return, [a backlog no longer lowers a node's capacity](bugs/backlog-lowers-read-capacity.md). On 8 cores, half a minute after a pause of 2 s, `c677d2f` held 0.86, 0.80 and 0.79 of the rate, and `665993e` all of it in all three runs.
+
+## Availability
+
+- A job or a command now stops where it used to go on wrongly: for a store that its log no longer covers, a missing input position, a missing SST, unclean elections, `LogAppendTime`,
+  or a store with logging off that an abort would erase.
+- A Kafka Streams task that emits on close holds its thread's input for one scan of its store after each move.
+- With transactions, one record or punctuator that writes over a sixth of the heap stops the job.
+- A node that is nearly out of memory closes the callers that hold most, and evicts the replicas of its largest jobs.
+- Without a disk cache, the first start after an upgrade is cold.
+
+## Formats and protocol
+
+| where | what is new | an earlier build |
+| --- | --- | --- |
+| manifests and fences | a store's id, marks of whole runs and of trusted hot sets, and what undoes a late write | skips them |
+| leases | whether a node is full, and the slots that it has refused | skips them |
+| requests | `DropStore.owner_epoch`, `Description.store_id`, `Read.max_dead_rows`, `StoreRead.more_keys` | ignores them, so nodes go first |
+| gRPC | frames of 16 KiB, headers of 8 KiB, and no HPACK table | adapts |
+| Kafka Streams' changelogs | a header that names the writer | ignores it |
+| a Rust job on Kafka | the topic `JOB-tidemark-positions` | **cannot take the job back** |
+| new window stores | keep their rows half as long again, or a minute | takes them as they are |
+
+[What an upgrade needs](../docs/configuration.md#from-c677d2f-or-e916ed7).
