@@ -353,3 +353,20 @@ async fn a_restored_manifest_of_a_higher_generation_is_raised_past_another_histo
     last.refresh().await;
     assert_eq!(last.claim().await.view().unwrap().meta().epoch, Epoch(3));
 }
+
+/// The manifest descends from the primary that last wrote the fence, but not from the one whose epoch it has.
+#[tokio::test(start_paused = true)]
+async fn a_claim_heeds_another_historys_epoch_that_its_predecessor_has_kept_in_the_fence() {
+    let world = World::new(1);
+    open(&node(&world).claim().await, 1).await;
+    let copy = World::new(2);
+    copy.write(MANIFEST, world.read(MANIFEST).await).await;
+    open(&node(&copy).claim().await, 5).await;
+    node(&world).claim().await;
+    let old = node(&world).claim().await;
+    node(&world).claim().await;
+    world.write(FENCE, copy.read(FENCE).await).await;
+    let meta = PartitionMeta { epoch: Epoch(2), ..old.view().unwrap().meta().clone() };
+    assert_eq!(old.publish(Vec::new(), meta).await, Err(Error::Superseded));
+    assert_eq!(node(&world).claim().await.view().unwrap().meta().epoch, Epoch(6));
+}
