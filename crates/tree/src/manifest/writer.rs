@@ -107,6 +107,7 @@ impl ManifestWriter {
         };
         let base = self.version();
         let Some(next) = change(&base) else { return Ok(()) };
+        let next = next.without_outgrown_hot_set(&base);
         let (added, mut manifest) = (next.files_not_in(&base), next.to_manifest());
         let offset = |version: &Version| version.meta.as_ref().map(|meta| meta.offset);
         if !added.is_empty() && offset(&next) != offset(&base) {

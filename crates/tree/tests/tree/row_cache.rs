@@ -65,6 +65,25 @@ async fn a_hot_set_goes_once_its_rows_are_deleted_and_compacted_away() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_hot_set_outlasts_a_flush_that_merges_with_all_runs() {
+    let world = World::new(1);
+    put(&world.node(&small(), None).claim().await, 0..400).await.unwrap();
+    let node = world.node(&small(), None);
+    let writer = node.claim().await;
+    for _ in 0..2 {
+        read(&node, 0..400).await;
+        world.env.sleep(HOT_SET_AGE).await;
+    }
+    world.settle().await;
+    let part = hot_set_part(&writer);
+    for _ in 0..12 {
+        put(&writer, 0..400).await.unwrap();
+        let view = writer.view().unwrap();
+        assert!(view.hot_set_files().any(|file| file == part), "the hot set is gone");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn misses_that_wait_together_share_a_get() {
     let world = World::new(1);
     put(&world.node(&Config::default(), None).claim().await, 0..ROWS).await.unwrap();
