@@ -11,6 +11,7 @@ Streams' adapter always answers true. Streams then sought to the file's offset, 
 seek, and before a task's first read or write it reads whatever of the log at the open has not been read. `CheckpointFiles` keeps the store's offset "unknown" in Streams' files.
 
 **Test.** `CheckpointFilesTest.aJobKeepsItsStateOnTheWayToTidemarkAndBack`, on the jars of 3.9.2, 4.2.2 and 4.4.0, and `FailureModesTest.recordsThatStreamsSkipsAreReplayedBeforeTheTaskRuns`.
+`JobTest` used to require that the file name no changelog, and now that it give none an offset.
 
 **Cost.** A task's first use of a store may wait for one read of Kafka, if Streams saw an earlier end of the log than the open did. Before 4.3, Streams writes a small file at each
 checkpoint, and a standby reports its whole changelog as lag after one. Two more private fields of Streams are set. The build fetches the jars of 3.9.2 and their RocksDB.

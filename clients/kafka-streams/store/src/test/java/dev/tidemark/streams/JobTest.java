@@ -36,6 +36,7 @@ import org.apache.kafka.streams.query.StateQueryRequest;
 import org.apache.kafka.streams.state.KeyValueStore;
 import org.apache.kafka.streams.state.QueryableStoreTypes;
 import org.apache.kafka.streams.state.Stores;
+import org.apache.kafka.streams.state.internals.OffsetCheckpoint;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -128,10 +129,12 @@ class JobTest {
           StateQueryRequest.inStore("counts").withQuery(KeyQuery.<String, Long>withKey("k7"));
       assertEquals(10, second.streams.query(query).getOnlyPartitionResult().getResult());
       try (var files = Files.walk(Path.of(props.getProperty("state.dir"), job, "0_0"))) {
-        // Before 4.3, Streams writes a checkpoint file of its own. It must name no changelog.
+        // Before 4.3, Streams writes a checkpoint file of its own. It must give RocksDB no offset.
         for (var file : files.filter(Files::isRegularFile).toList()) {
-          assertFalse(
-              StreamsVersion.asksForOffsets() || Files.readString(file).contains(job), "" + file);
+          assertFalse(StreamsVersion.asksForOffsets(), "" + file);
+          var lines = Files.readAllLines(file).stream().filter(line -> line.contains(job));
+          var unknown = " " + OffsetCheckpoint.OFFSET_UNKNOWN;
+          assertEquals(List.of(), lines.filter(line -> !line.endsWith(unknown)).toList());
         }
       }
     }
