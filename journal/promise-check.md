@@ -4,7 +4,7 @@ Someone who wrote none of the fixes checked [the list of promises](../docs/promi
 stand-in was a process of its own. Each seed was drawn at random and run once, and every run is here. Fixes were still
 landing, so the runs are on several commits. The machine's load was 150 to 260 on 32 cores, so the rates are low: chaos was limited to 30,000 operations a second.
 
-No run lost an update or gave a wrong answer.
+No run lost an update or gave a wrong answer. A second person [repeated the check](#the-check-again-after-the-last-fixes) after the last fixes.
 
 ## The runs
 
@@ -59,7 +59,7 @@ queues whose heads lie behind up to 400,000 deleted rows, and over 1,600 partiti
 
 **A hot set keeps deleted rows (P84).** On nodes with no disk cache, 2 MB were overwritten 30 times, deleted and flushed. No run was left, but the hot
 set still had every value. In a second look, so it was in 8 partitions of 8 after 150 s, and the same on `c677d2f`. `HotSetDraft::new` takes a
-hot set for recent while few bytes of runs have come after it, and then replaces it with no smaller one. With a disk cache the case passed.
+hot set for recent while few bytes of runs have come after it, and then replaces it with no smaller one. With a disk cache the case passed. It has been [fixed](bugs/hot-set-keeps-deleted-rows.md) since.
 
 **One case ran out of time (P43).** Reading 4,096 keys of 16 KiB in every way, from nodes of 128 MiB with no disk, had not ended after 240 s. Its client
 had got an eighth of a core, and the nodes were nearly idle. With more CPU it took 38 s, and 40 s on nodes of `c677d2f`. We put that down to the machine.
@@ -75,3 +75,51 @@ started a node with no `--advertise`, which was refused for that reason. It pass
 - A Rust job on real Kafka, changelogs that are compacted or trimmed, Streams before 4.4, the DSL with its defaults, and going back to RocksDB.
 - Hostile callers, overload, and anything near full size.
 - The cases that ran on `38c6254` had no disk cache, since a node makes none on a tmpfs unless it is told to.
+
+## The check again, after the last fixes
+
+Someone else, who also wrote none of the fixes, repeated it on `f41cc65`. Two more fixes then landed, of the fence and of hot sets, so a shorter round ran on `8543489`.
+Seeds were fresh, and every run that started is here. All shared 12 cores of a busy machine. Runs were added for what had changed last: restores, hot sets, and nodes with no disk.
+
+No run lost an update or gave a wrong answer, and none found a new bug. P84 holds now: on both commits, all 8 partitions gave all their space back.
+P1, P9 and P133 are now counted as broken, by known issues and not by a run.
+
+| run | seed | commit | operations or calls | faults | violations |
+| --- | --- | --- | --- | --- | --- |
+| `chaos --seconds 90 --faults manifest_restored,node_stop` | 910642281 | `f41cc65` | 2,633,459 | 14 | 0 |
+| `chaos --seconds 120` | 599012090 | `f41cc65` | 2,770,791 | 28 | 0 |
+| `chaos --seconds 90 --streams --faults manifest_restored,node_stop,node_kill,old_owner_wakes,storage_slow,store_drop` | 937118998 | `f41cc65` | 1,817,490 | 21 | 0 |
+| `chaos --seconds 120 --streams --secure` | 1267524947 | `f41cc65` | 2,510,922 | 21 | 0 |
+| `chaos --seconds 90 --faults storage_link_is_slow,node_kill,node_stop,task_move,store_drop` | 662460478 | `f41cc65` | 1,817,910 | 26 | 0 |
+| `chaos --seconds 90 --faults manifest_restored,node_stop,node_kill,old_owner_wakes,store_drop` | 913733852 | `8543489` | 1,945,241 | 22 | 0 |
+| `chaos --seconds 120 --streams` | 1938650438 | `8543489` | 1,907,128 | 29 | 0 |
+| `audit --seconds 80 --rate 800 num.standby.replicas=1` | 484640127 | `f41cc65` | 237,071 | 18 | 0 |
+| `audit --seconds 80 --rate 800 processing.guarantee=at_least_once` | 1261765736 | `f41cc65` | 95,654 | 16 | 0 |
+| `audit --seconds 60 --rate 800 --brokers 3 --import-seconds 20` | 1117214905 | `f41cc65` | 125,680 | 24 | 0 |
+| `audit --seconds 80 --rate 800 num.standby.replicas=1` | 674680379 | `8543489` | 192,661 | 17 | 0 |
+| upgrade from `e916ed7`, 120 s | 1870110976 | `f41cc65` | 1,788,336 | 11 | 0 |
+| upgrade from `e916ed7`, 140 s | 877657684 | `f41cc65` | 2,275,946 | 12 | 0, but see below |
+| upgrade from `e916ed7`, 140 s | 988116984 | `f41cc65` | 2,242,581 | 10 | 0 |
+
+The recorder made 24 histories, with 389,731 commits and 15,264,771 reads of owners. In those marked \*, the nodes had 128 MiB and no disk.
+Those marked † had only restores, pauses, late puts and drops for faults.
+
+| commit | profiles and seeds |
+| --- | --- |
+| `f41cc65` | owners 1759441518, diskless 1235552127, default\* 1292136156, link 742816186, repair 715174400, churn 1766262876, tiny 1704911108, long 537626244, rolling\* 7015379, rolling 110376338, link\* 1866668444, scans 481265933, deaths\* 173975571, repair† 1929027468, upgrade 356212217, deaths 1906815729 |
+| `8543489` | repair 1666630270, diskless 250372176, tiny 1824065597, default\* 1347149358, repair† 554866615, owners 309676637, churn 1298455482, upgrade 1583479302 |
+
+The directed cases of outages, timeouts, commands, settings, access, corruption, deleted rows, space, and stores that come and go all held.
+
+**Three runs did not pass as they were.** Nobody else has reviewed the two changes to the checks.
+
+- **The recorder left a task with no owner** (upgrade 356212217), and reported that it never committed again (P65). While two workers fought over the task, another fault moved it to the second.
+  The end of the fight then told that worker to leave it. The record shows that no open of it was called after that, and none was under way. The fight now ends without taking a task from its owner.
+  Its other reports (P23) were of the same task, whose tail nobody sent again. With that, the same seed passed, and so did a fresh one (1583479302).
+- **`verify` could not finish on a node that had no GETs to spare** (repair 1929027468). That node had 2 MiB for its trees, no disk and 150 GETs a second, and the job used them all. Five times in nine minutes,
+  `verify` said to try again, for one partition that had not been restored. We then paused the job and its readers, and it passed within 22 s. So that run was not left alone. Its history had no violation.
+- **A stricter check of the upgrade was wrong at first** (877657684). After seed 1667446272, the upgrade had been changed to stop waiting for an old node as soon as a new one logged that it gave the cluster an id.
+  That was looser than the documents: an old node that is a member stays one and must be ready, and nothing checked that the others stay out. The new check reads the stored placement, and also pauses and
+  restarts the last old node. Its first form took an old member for one that had been admitted too late, though it had joined in the very write that gave the id. With that mended (988116984), the old node stayed out all three times.
+
+What the first check did not reach, this one did not either. Nor did its audits have a zombie's late write, and the tests that are expected to fail were read, not run.
