@@ -28,6 +28,7 @@ The cores waited for their host much longer in the newer build's turns. We have 
 Neither commit has the later changes for nodes without a disk. The Java client's speed was not measured.
 
 In return, [a backlog no longer lowers a node's capacity](bugs/backlog-lowers-read-capacity.md). On 8 cores, half a minute after a pause of 2 s, `c677d2f` held 0.86, 0.80 and 0.79 of the rate, and `665993e` all of it in all three runs.
+`rebalance --scale 0.5 --cache-on-tmpfs`, which used to collapse, held its rate in its three runs on `8543489`, and was steady again after 2 s. Its move p99 was **1.37, 1.18 and 1.27 s**, where the target is 1.
 
 ## Availability
 

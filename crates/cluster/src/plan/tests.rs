@@ -525,3 +525,25 @@ fn nodes_that_all_restart_at_once_keep_their_replicas() {
         assert!(percent >= 90, "{percent}% if {revoked_at_once} are revoked at once");
     }
 }
+
+/// Expected to fail: see the README's known issues.
+#[test]
+#[should_panic(expected = "slots still move after half an hour")]
+fn slots_come_to_rest_beside_one_giant_although_more_of_them_would_throttle_a_member() {
+    let (mut model, mut history) = (Model::new(3, 288), History::default());
+    model.loads = (0..288).map(|number| if number == 0 { 200_000 } else { 1000 }).collect();
+    model.settle();
+    for second in 0..2400 {
+        if second == 1800 {
+            model.moves = 0;
+        }
+        for member in 0..3 {
+            let slots = model.placement.slots.iter();
+            let primaries = slots.filter(|slot| slot.primary == member as u32).count();
+            model.lease(member).throttled = primaries > 110;
+        }
+        model.report();
+        model.plan_at(&mut history, Instant::at(Duration::from_secs(second)));
+    }
+    assert_eq!(model.moves, 0, "slots still move after half an hour");
+}
