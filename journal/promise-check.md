@@ -398,6 +398,7 @@ The same 98 runs were repeated on fresh seeds, with all the fixes named below, a
 Two runs of the comparison on RocksDB alone, on a quiet machine and with Streams 4.4.0, had no violation. So they do not support that explanation either.
 
 A reviewer found the audit's checker, as of `2abd4815`, still less strict than before `e70dde21`: it excuses a delete in the one input after a life's last recorded one, whether or not that life was killed.
+Both changes to the checker have since been undone. A life now records each delete before it makes it, so nothing needs an excuse.
 
 ### What the last two checks did not reach
 

@@ -52,7 +52,12 @@ record HistoryChecker(
    */
   record Beginning(long due, long claimed) {}
 
-  record Life(String name, List<Step> steps, Map<Store, Beginning> beginnings) {
+  /** {@code unanswered} is a delete that the life had begun when it ended. It may be null. */
+  record Life(String name, List<Step> steps, Map<Store, Beginning> beginnings, Step unanswered) {
+    Life(String name, List<Step> steps, Map<Store, Beginning> beginnings) {
+      this(name, steps, beginnings, null);
+    }
+
     Life(String name, List<Step> steps) {
       this(name, steps, Map.of());
     }
@@ -62,16 +67,20 @@ record HistoryChecker(
       String text = Files.readString(file);
       var steps = new ArrayList<Step>();
       var beginnings = new EnumMap<Store, Beginning>(Store.class);
+      Step unanswered = null;
       for (String line : text.substring(0, text.lastIndexOf('\n') + 1).lines().toList()) {
         if (line.startsWith(RecordingProcessor.BEGINS)) {
           String[] parts = line.split("\t");
           var beginning = new Beginning(Long.parseLong(parts[2]), Long.parseLong(parts[3]));
           beginnings.put(Store.valueOf(parts[1]), beginning);
+        } else if (line.startsWith(RecordingProcessor.DELETING)) {
+          unanswered = Step.parse(line.substring(RecordingProcessor.DELETING.length()));
         } else {
           steps.add(Step.parse(line));
+          unanswered = null;
         }
       }
-      return new Life(file.getFileName().toString(), steps, beginnings);
+      return new Life(file.getFileName().toString(), steps, beginnings, unanswered);
     }
   }
 
@@ -105,14 +114,11 @@ record HistoryChecker(
 
   void checkWithoutTransactions(AuditResult result) {
     var rightfulLogs = new EnumMap<Store, RecordedChangelog>(Store.class);
-    var lastInputs = new HashMap<String, Long>();
-    onTidemark().forEach(life -> life.steps.forEach(step -> lastInputs.put(life.name, step.input)));
     logs.forEach(
         (store, log) -> {
           var begun = new HashMap<String, Long>();
           onTidemark().forEach(life -> begun.put(life.name, life.beginnings.get(store).due));
-          var zombies =
-              new ZombieChecker(store, log.entries(), begun, inputs, lastInputs, deletes(store));
+          var zombies = new ZombieChecker(store, log.entries(), begun, deletes(store));
           zombies.check(result);
           var rightful = log.entries().stream().filter(it -> !zombies.isLate(it)).toList();
           rightfulLogs.put(store, new RecordedChangelog(rightful, log.end()));
@@ -137,7 +143,7 @@ record HistoryChecker(
   private List<ZombieChecker.Delete> deletes(Store store) {
     var deletes = new ArrayList<ZombieChecker.Delete>();
     for (Life life : lives) {
-      life.steps.stream()
+      Stream.concat(life.steps.stream(), Stream.ofNullable(life.unanswered))
           .filter(step -> step.call.kind().store == store && step.call.kind().deletes())
           .forEach(step -> deletes.add(new ZombieChecker.Delete(life.name, step.input, row(step))));
     }

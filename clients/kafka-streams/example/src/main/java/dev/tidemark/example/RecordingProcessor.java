@@ -54,6 +54,9 @@ final class RecordingProcessor implements Processor<Bytes, String, Void, Void> {
   /** Starts the lines that say where a life's stores began. */
   static final String BEGINS = "begins\t";
 
+  /** Starts the line that a life writes before each delete. */
+  static final String DELETING = "deleting\t";
+
   /** Besides the mark. */
   static final int CALLS_PER_INPUT = 5;
 
@@ -205,6 +208,11 @@ final class RecordingProcessor implements Processor<Bytes, String, Void, Void> {
       value = life + "." + writes++ + ":" + noise(call.key().equals(MARK) ? 0 : padding);
     }
     String written = value == null ? "-" : StoreModel.brief(value);
+    if (call.kind().deletes() && !isTransactional()) {
+      // A value names its life, but only this shows who asked for a delete just before a kill.
+      record.write(DELETING + input + "\t" + call + "\t-\t-\n");
+      record.flush();
+    }
     String answer = StoreModel.summary(ask(call, value));
     record.write(input + "\t" + call + "\t" + written + "\t" + answer + "\n");
   }

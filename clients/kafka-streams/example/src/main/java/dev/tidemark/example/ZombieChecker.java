@@ -28,17 +28,8 @@ final class ZombieChecker {
 
   private final Map<String, RecordedChangelog.Writer> writerOfLife = new HashMap<>();
 
-  /** For each writer, the input after the last one that its life has recorded, if it has that. */
-  private final Map<RecordedChangelog.Writer, Long> unrecordedInputs = new HashMap<>();
-
   /** {@code began} has the changelog's end when each life on Tidemark began. */
-  ZombieChecker(
-      Store store,
-      List<Entry> entries,
-      Map<String, Long> began,
-      List<Long> inputs,
-      Map<String, Long> lastInputs,
-      List<Delete> deletes) {
+  ZombieChecker(Store store, List<Entry> entries, Map<String, Long> began, List<Delete> deletes) {
     var values = new HashSet<String>();
     long latestLife = -1;
     var latestWriter = RecordedChangelog.Writer.NONE;
@@ -60,13 +51,6 @@ final class ZombieChecker {
         late.add(entry);
       }
     }
-    lastInputs.forEach(
-        (life, last) ->
-            entries.stream()
-                .filter(it -> it.writer().equals(writerOfLife.get(life)) && it.input() > last)
-                .findFirst()
-                .filter(it -> inputs.indexOf(it.input()) == inputs.indexOf(last) + 1)
-                .ifPresent(it -> unrecordedInputs.put(it.writer(), it.input())));
     findDeletesLoggedAgain(store, entries, deletes);
   }
 
@@ -101,16 +85,11 @@ final class ZombieChecker {
     }
   }
 
-  /**
-   * Only then is a row logged again. A life that is killed does not record its last input, which an
-   * earlier life may have had too. So there that write must be one which a zombie could have made.
-   */
+  /** Only then is a row logged again. */
   private boolean followsAnothersWrite(Entry delete) {
-    boolean isUnrecorded = Objects.equals(unrecordedInputs.get(delete.writer()), delete.input());
     return delete.writer() != RecordedChangelog.Writer.NONE
         && byRow.get(delete.row()).stream()
             .filter(it -> it.offset() < delete.offset() && it.input() == delete.input())
-            .filter(it -> !isUnrecorded || isLate(it) || it.offset() >= delete.writer().since())
             .anyMatch(it -> !it.writer().equals(delete.writer()));
   }
 

@@ -1,8 +1,6 @@
 package dev.tidemark.example;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.example.AuditResult.Promise;
 import dev.tidemark.example.HistoryChecker.Beginning;
@@ -10,11 +8,15 @@ import dev.tidemark.example.HistoryChecker.Life;
 import dev.tidemark.example.HistoryChecker.Step;
 import dev.tidemark.example.RecordedChangelog.Entry;
 import dev.tidemark.example.StoreCall.Store;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Life "a" saves input 1. Life "b" begins after that, and saves input 2. */
 class AtLeastOnceHistoryTest {
@@ -89,32 +91,6 @@ class AtLeastOnceHistoryTest {
     assertEquals(List.of(), broken(1, "[01=a.0:]"));
   }
 
-  /** Life "b" has recorded input 2. It deletes a row that "a" has written for a later one. */
-  private boolean isDeleteCaught(long input) {
-    var first = new RecordedChangelog.Writer(0, 1);
-    var second = new RecordedChangelog.Writer(2, 2);
-    log.set(0, new Entry(0, 1, "01", "a.0:", first));
-    log.set(1, new Entry(1, input, "02", "a.1:", first));
-    log.add(new Entry(2, 2, "01", "b.0:", second));
-    log.add(new Entry(3, input, "02", null, second));
-    var lives = Map.of("a", 0L, "b", 2L);
-    var lastInputs = Map.of("a", input, "b", 2L);
-    var result = new AuditResult();
-    new ZombieChecker(Store.VALUES, log, lives, List.of(1L, 2L, 3L, 4L), lastInputs, List.of())
-        .check(result);
-    return result.broken().contains(Promise.SAVED);
-  }
-
-  @Test
-  void soIsADeleteInTheInputInWhichItsLifeWasKilled() {
-    assertFalse(isDeleteCaught(3));
-  }
-
-  @Test
-  void butNotOneOfAnyLaterInput() {
-    assertTrue(isDeleteCaught(4));
-  }
-
   @Test
   void soIsADeleteThatALifeHasAskedFor() {
     logDeleteAfterZombie("01");
@@ -122,6 +98,26 @@ class AtLeastOnceHistoryTest {
     var delete = Step.parse("3\tDELETE 01 01 0 0 1\t-\t[01=b.0:]");
     laterLives.add(new Life("c", List.of(delete), Map.of(Store.VALUES, new Beginning(3, 3))));
     assertEquals(List.of(), broken(1, "[01=a.0:]"));
+  }
+
+  /** Life "c" deletes a row for input 3, which "a" has had too. Its file has {@code lastLines}. */
+  private List<Promise> brokenByDelete(Path folder, String lastLines) throws IOException {
+    logDeleteAfterZombie("01");
+    log.set(3, new Entry(3, 3, "01", null, new RecordedChangelog.Writer(3, 3)));
+    var lines = RecordingProcessor.BEGINS + "VALUES\t3\t3\n3\tGET 02 02 0 0 1\t-\t[]\n";
+    laterLives.add(Life.read(Files.writeString(folder.resolve("c"), lines + lastLines)));
+    return broken(1, "[01=a.0:]");
+  }
+
+  @Test
+  void soIsOneInWhichItsLifeWasKilled(@TempDir Path folder) throws IOException {
+    var line = RecordingProcessor.DELETING + "3\tDELETE 01 01 0 0 1\t-\t-\n";
+    assertEquals(List.of(), brokenByDelete(folder, line));
+  }
+
+  @Test
+  void butNotOneThatItsLifeHadNotBegun(@TempDir Path folder) throws IOException {
+    assertEquals(List.of(Promise.SAVED), brokenByDelete(folder, ""));
   }
 
   /** Life "b" is the rightful owner, but its header says otherwise. */
