@@ -65,7 +65,7 @@ final class ThreadContext {
    */
   boolean mustRejoin;
 
-  /** Without transactions: a send has failed that no remote store knows of, such as an output's. */
+  /** Without transactions: a send has failed since the input's offsets were last committed. */
   private volatile boolean hasFailedSend;
 
   /** Without transactions: the producer, if it has sent anything since it was last flushed. */
@@ -275,8 +275,11 @@ final class ThreadContext {
     if (feeder != null && ownership.fallback != null) {
       callback = ownership.fallback.sending(record, callback);
     }
+    if (!worker.transactional) {
+      callback = notingFailure(callback);
+    }
     return feeder == null
-        ? producer.send(record, worker.transactional ? callback : notingFailure(callback))
+        ? producer.send(record, callback)
         : feeder
             .producer(producer)
             .send(feeder.withWriter(record), feeder.sending(record, callback));
@@ -344,12 +347,13 @@ final class ThreadContext {
           ? new KafkaException(failure.getMessage())
           : new CommitFailedException(failure.getMessage());
     }
-    // Streams throws a task's failed send from the next send of any task, and then commits the
-    // others. One of those has dropped the record in hand, or the rest of its cache's flush.
-    if (hasFailedSend && TaskInternals.isHandlingCorruption()) {
-      hasFailedSend = false;
-      throw new CommitFailedException("A send has failed, and may have cut another task short");
+    // Streams throws a task's failed send from the next send or flush of any task, which drops the
+    // record in hand. So it cannot tell which tasks are whole. Where it commits all or none, the
+    // failure has ended the commit before now, unless the job's handler chose to go on.
+    if (hasFailedSend && TaskInternals.isCommittingSurvivors()) {
+      throw new CommitFailedException("A send has failed, and any task may lack its records");
     }
+    hasFailedSend = false;
   }
 
   /**

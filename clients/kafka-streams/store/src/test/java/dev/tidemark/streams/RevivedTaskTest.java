@@ -4,12 +4,16 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.DevCluster;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -26,9 +30,11 @@ import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.streams.KafkaStreams;
 import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.kstream.Materialized;
 import org.apache.kafka.streams.processor.internals.DefaultKafkaClientSupplier;
+import org.apache.kafka.streams.processor.internals.StreamThread;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -166,6 +172,113 @@ class RevivedTaskTest {
           });
     }
     assertEquals(keys, written().stream().filter(key -> !key.startsWith(LAST)).sorted().toList());
+  }
+
+  /**
+   * Loses the outputs of "k0", which fail in a flush once the job is stopping. An output of "k1"
+   * stops the job, and one of those failures comes during it.
+   */
+  public static final class TimesOutAtTheStop extends DefaultKafkaClientSupplier {
+    static final Map<String, Runnable> STOPS = new ConcurrentHashMap<>();
+
+    private final Queue<Callback> lost = new ConcurrentLinkedQueue<>();
+
+    @Override
+    public Producer<byte[], byte[]> getProducer(Map<String, Object> config) {
+      return new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer()) {
+        @Override
+        public Future<RecordMetadata> send(ProducerRecord<byte[], byte[]> record, Callback done) {
+          var key = new String(record.key(), StandardCharsets.UTF_8);
+          if (record.topic().endsWith("-out") && key.equals("k0")) {
+            lost.add(done);
+            return new CompletableFuture<>();
+          }
+          if (record.topic().endsWith("-out") && key.equals("k1")) {
+            STOPS.remove(record.topic()).run();
+            failOne();
+          }
+          return super.send(record, done);
+        }
+
+        @Override
+        public void flush() {
+          super.flush();
+          while (!lost.isEmpty() && !((StreamThread) Thread.currentThread()).isRunning()) {
+            failOne();
+          }
+        }
+      };
+    }
+
+    private void failOne() {
+      lost.remove().onCompletion(null, new TimeoutException("on purpose"));
+    }
+  }
+
+  /** The second failure keeps Streams from the commit that is refused above. It stops with one. */
+  @Test
+  void norDoesItIfTheJobStopsAfterASecondFailure() {
+    var builder = new StreamsBuilder();
+    var rows = builder.<String, String>stream(job).filter((key, value) -> !key.equals("first"));
+    rows.to(out);
+    rows.to(out);
+    rows.toTable(Materialized.as("t"));
+    stopAfter(builder, List.of("k0", "k1"));
+  }
+
+  /** The stop flushes the first task, which is told of the failure, and commits the second. */
+  @Test
+  void aStopCommitsNoInputWhoseOutputHasFailed() {
+    var builder = new StreamsBuilder();
+    var rows = builder.<String, String>stream(job).filter((key, value) -> !key.equals("first"));
+    rows.to(out);
+    rows.toTable(Materialized.as("t"));
+    stopAfter(builder, List.of("a", "k0"));
+  }
+
+  /** Each task takes its key of {@code keys}. After the stop, a new instance must write both. */
+  private void stopAfter(StreamsBuilder builder, List<String> keys) {
+    Broker.create(2, job);
+    Broker.create(1, out);
+    var seen = new AtomicInteger();
+    builder.stream(job).foreach((key, value) -> seen.incrementAndGet());
+    var topology = builder.build();
+    var settings = settings("-out");
+    settings.put("commit.interval.ms", 600_000);
+    settings.put(TidemarkConfig.CLIENT_SUPPLIER, TimesOutAtTheStop.class);
+    Broker.PRODUCER.send(new ProducerRecord<>(job, 0, "first", "x"));
+    Broker.PRODUCER.send(new ProducerRecord<>(job, 1, "first", "x"));
+    try (var instance = new Instance(topology, settings)) {
+      TimesOutAtTheStop.STOPS.put(out, () -> stop(instance));
+      instance.await("both tasks", () -> seen.get() >= keys.size());
+      for (int task = 0; task < keys.size(); task++) {
+        Broker.PRODUCER.send(new ProducerRecord<>(job, task, keys.get(task), "x"));
+        int sent = keys.size() + task + 1;
+        instance.await("the record", () -> seen.get() >= sent || isStopped(instance));
+      }
+    }
+    settings.put(TidemarkConfig.CLIENT_SUPPLIER, DefaultKafkaClientSupplier.class);
+    try (var instance = new Instance(topology, settings)) {
+      Broker.PRODUCER.send(new ProducerRecord<>(job, 0, LAST + 0, "x"));
+      Broker.PRODUCER.send(new ProducerRecord<>(job, 1, LAST + 1, "x"));
+      instance.await("both tasks", () -> written().containsAll(List.of(LAST + 0, LAST + 1)));
+    }
+    assertEquals(keys, written().stream().filter(key -> !key.startsWith(LAST)).sorted().toList());
+    for (int task = 0; task < keys.size(); task++) {
+      var logged = Broker.committed(job + "-t-changelog", task).stream().map(row -> row.key());
+      assertEquals(List.of(keys.get(task), LAST + task), logged.distinct().toList());
+    }
+  }
+
+  /** On the stream thread. Returns once that has been told to stop. */
+  private static void stop(Instance instance) {
+    var thread = (StreamThread) Thread.currentThread();
+    new Thread(instance::close).start();
+    DevCluster.await("the stop", () -> !thread.isRunning());
+  }
+
+  private static boolean isStopped(Instance instance) {
+    return instance.streams.state() == KafkaStreams.State.NOT_RUNNING;
   }
 
   private static double bufferedRecords(Instance instance) {
