@@ -113,7 +113,7 @@ At 15,640 payments a core-second it used 9.6 cores with the stand-ins and the ch
 - A node refuses a partition or a manifest update whose files it has no memory for, and a list of more stores than fit: about 14,000 on the smallest. It reads only so many manifests at once.
   Each gRPC message has an allocation of its own, and a hot set lists fewer spans. What these later fixes of [its memory](memory-holes.md#every-request-and-reply) cost in speed was not measured.
 - With `exactly_once_v2`, a commit of writes by tasks that have had no input reads the group's offsets, and commits one of them again.
-  A rebalance takes one more commit if a processor [writes in `close`](bugs/zombies-close-commits-after-its-task-has-moved.md).
+  A rebalance takes one more commit if a processor [writes in `close`](bugs/zombies-close-commits-after-its-task-has-moved.md), and [a clean stop](bugs/stop-aborts-what-close-writes.md) one for each such task, which also commits what that forwards.
 - While one long read of the disk cache is stuck, [the other long ones miss it](bugs/slow-disk-takes-a-node-past-memory.md). A node that is out of memory [sends a GET for each block](bugs/cold-gets-pass-memory.md),
   and a manifest that is larger than expected [takes two](bugs/manifests-of-long-keys-pass-memory.md).
 - Without a disk cache, the first start after an upgrade is cold.

@@ -9,7 +9,7 @@ The first woke and saved its row. The new owner replayed that, and its committed
 Nor would an offset have helped once the thread had joined again. Writes in `init` of a task that is revoked before its first commit went the same way.
 
 **Fix.** One rule, in `CommitFence`: a transaction with a record of a remote store commits only while the thread owns the task that wrote it, and with an offset, so that the group confirms that.
-When Streams has suspended the revoked tasks, and before the group hears of it, the client flushes their record caches and commits. In a clean stop [it does not](stop-aborts-what-close-writes.md).
+When Streams has suspended the revoked tasks, and before the group hears of it, the client flushes their record caches and commits. A clean stop [has its own way](stop-aborts-what-close-writes.md).
 Any later commit of such a record is refused, and the thread gives its tasks up. The records are flushed before the offsets go, so that none reaches the log after the next owner's.
 
 **Test.** `LastWritesTest`, on Streams 3.9, 4.2 and 4.4, and with `group.protocol=streams`.

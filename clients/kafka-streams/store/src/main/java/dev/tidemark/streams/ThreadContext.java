@@ -78,6 +78,7 @@ final class ThreadContext {
   Consumer<byte[], byte[]> consumer;
 
   private final CommitFence fence = new CommitFence();
+  final CloseTransaction closes = new CloseTransaction(this, fence);
   private long lastCommit = System.nanoTime();
   private final List<StoreOwnership> ownerships = new CopyOnWriteArrayList<>();
   final IndexFiller indexes = new IndexFiller(ownerships);

@@ -32,6 +32,9 @@ final class WriteLimiter {
   /** Whether the producer has sent anything, to any topic, in its present transaction. */
   private boolean isInTransaction;
 
+  /** Whether any of that is not a remote store's. */
+  private boolean hasOtherRecords;
+
   private long openBytes;
 
   /** The part of that which {@link #memory} has been told. */
@@ -52,6 +55,7 @@ final class WriteLimiter {
 
   void noteSend(ProducerRecord<byte[], byte[]> record, boolean isOfStore) {
     isInTransaction = worker.transactional;
+    hasOtherRecords |= !isOfStore;
     if (isOfStore) {
       var value = record.value();
       long bytes = WRITE_BYTES + 2L * (record.key().length + (value == null ? 0 : value.length));
@@ -64,9 +68,14 @@ final class WriteLimiter {
     return isInTransaction;
   }
 
+  boolean hasOtherRecords() {
+    return hasOtherRecords;
+  }
+
   /** What was sent has been committed, or is lost. */
   void noteEnd() {
     isInTransaction = false;
+    hasOtherRecords = false;
     openBytes = 0;
     report();
   }

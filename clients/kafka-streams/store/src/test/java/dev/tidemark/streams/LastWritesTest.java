@@ -3,6 +3,7 @@ package dev.tidemark.streams;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.tidemark.client.DevCluster;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -103,18 +104,61 @@ class LastWritesTest {
     assertEquals("[0, 0] 0", OlderStreams.run(version, Owner.class, protocol, isCached));
   }
 
-  /**
-   * An expected failure: RocksDB's files keep them. Streams aborts that transaction, which lacks
-   * what a commit of its own would add, so to commit it would repeat results.
-   */
-  @Test
-  void soItHasAfterAStop() {
-    var job = new Job("classic");
-    try (var instance = job.start()) {
-      job.fill(instance);
-      job.hooks.close = store -> store.put("closes", new byte[1]);
+  /** Returns how many of the two closes have committed their row, and how many are read back. */
+  public record Stop(List<String> args) implements Callable<String> {
+    @Override
+    public String call() {
+      var job = new Job(args.get(0));
+      job.hooks.isCached = Boolean.parseBoolean(args.get(1));
+      try (var instance = job.start()) {
+        job.fill(instance);
+        job.hooks.close = store -> store.put("closes", new byte[1]);
+      }
+      job.hooks.close = store -> {};
+      job.hooks.init =
+          store -> job.starts.set(Job.task(store), store.get("closes") == null ? 0 : 1);
+      try (var next = job.start()) {
+        job.fill(next);
+      }
+      return job.count("-s-changelog", "closes") + " " + job.starts;
     }
-    assertEquals(0, job.count("-s-changelog", "closes"), "the known issue is gone");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "3.9.2, classic, true",
+    "4.2.2, classic, false",
+    "built, classic, true",
+    "built, streams, false"
+  })
+  void soItHasAfterAStop(String version, String protocol, String isCached) throws Exception {
+    assertEquals("2 [1, 1]", OlderStreams.run(version, Stop.class, protocol, isCached));
+  }
+
+  /** The thread loses its task in that close. */
+  @Test
+  void butNotIfTheTaskHasMovedBeforeItsCloseEnds() {
+    var job = new Job("classic");
+    job.settings.put("max.poll.interval.ms", 4000);
+    var isClosing = new AtomicBoolean();
+    try (var first = job.start()) {
+      job.fill(first);
+      job.hooks.init = store -> job.starts.incrementAndGet(Job.task(store));
+      job.hooks.close =
+          store -> {
+            if (!isClosing.getAndSet(true)) {
+              DevCluster.await("the next owner", () -> job.starts.get(0) > 0);
+              store.put("zombie", new byte[1]);
+            }
+          };
+      first.streams.close(Duration.ZERO);
+      first.await("its close", isClosing::get);
+      try (var second = job.start()) {
+        second.await("the first's end", () -> first.streams.state().hasCompletedShutdown());
+        job.fill(second);
+      }
+    }
+    assertEquals(0, job.count("-s-changelog", "zombie"));
   }
 
   /** A revoked task's close lasts until the task runs elsewhere. Returns what it has committed. */

@@ -1,0 +1,275 @@
+package dev.tidemark.streams;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.tidemark.client.DevCluster;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.Serdes;
+import org.apache.kafka.streams.KeyValue;
+import org.apache.kafka.streams.StreamsBuilder;
+import org.apache.kafka.streams.kstream.EmitStrategy;
+import org.apache.kafka.streams.kstream.Grouped;
+import org.apache.kafka.streams.kstream.KStream;
+import org.apache.kafka.streams.kstream.Suppressed;
+import org.apache.kafka.streams.kstream.TimeWindows;
+import org.apache.kafka.streams.processor.api.ContextualFixedKeyProcessor;
+import org.apache.kafka.streams.processor.api.FixedKeyProcessor;
+import org.apache.kafka.streams.processor.api.FixedKeyProcessorContext;
+import org.apache.kafka.streams.processor.api.FixedKeyRecord;
+import org.apache.kafka.streams.state.KeyValueStore;
+import org.apache.kafka.streams.state.Stores;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** In a clean stop, all that a task's {@code close} leads to is committed, or none of it. */
+class CloseTransactionTest {
+  /** Passes records on. Its close may forward the last of them again. */
+  private static final class Closer extends ContextualFixedKeyProcessor<String, String, String> {
+    private final Consumer<Closer> onClose;
+    private FixedKeyRecord<String, String> last;
+
+    Closer(Consumer<Closer> onClose) {
+      this.onClose = onClose;
+    }
+
+    @Override
+    public void process(FixedKeyRecord<String, String> record) {
+      last = record;
+      context().forward(record);
+    }
+
+    void save() {
+      context().<KeyValueStore<String, String>>getStateStore("s").put("k", "saved");
+    }
+
+    void forwardAt(long time) {
+      context().forward(last.withValue("closed").withTimestamp(time));
+    }
+
+    @Override
+    public void close() {
+      onClose.accept(this);
+    }
+  }
+
+  private static final class Job {
+    final String name = DevCluster.newJob();
+
+    Job() {
+      Broker.create(
+          1, name + "-in", name + "-other", name + "-idle", name + "-out", name + "-seen");
+    }
+
+    KStream<String, String> saving(StreamsBuilder builder, Consumer<Closer> onClose) {
+      var supplier = TidemarkStores.persistentKeyValueStore("s");
+      builder.addStateStore(
+          Stores.keyValueStoreBuilder(supplier, Serdes.String(), Serdes.String()));
+      KStream<String, String> input = builder.stream(name + "-in");
+      input.to(name + "-seen");
+      return input.processValues(() -> new Closer(onClose), "s");
+    }
+
+    /** Adds a task with one record, which closes before those that are added later. */
+    void forwardWithoutAStore(StreamsBuilder builder) {
+      builder.<String, String>stream(name + "-other")
+          .processValues(() -> new Closer(closer -> closer.forwardAt(2)))
+          .to(name + "-seen");
+      send("-other", 1, "v");
+    }
+
+    Instance start(StreamsBuilder builder) {
+      // Each record may emit.
+      Map<String, Object> settings =
+          Map.of("__emit.interval.ms.kstreams.windowed.aggregation__", 0);
+      return new Instance(builder.build(), Instance.onTidemark(name, settings));
+    }
+
+    void send(String topic, long time, String value) {
+      Broker.PRODUCER.send(new ProducerRecord<>(name + topic, 0, time, "k", value));
+    }
+
+    /** Starts the job, and stops it once it has seen this many records. */
+    void run(StreamsBuilder builder, int seen) {
+      try (var instance = start(builder)) {
+        instance.await("the input", () -> values("-seen").size() == seen);
+      }
+    }
+
+    List<String> values(String topic) {
+      return Broker.committed(name + topic).stream().map(ConsumerRecord::value).toList();
+    }
+  }
+
+  /** The first close forwards a record that closes a window. Returns the final results. */
+  public record FinalResults(List<String> args) implements Callable<String> {
+    @Override
+    public String call() {
+      var job = new Job();
+      job.send("-in", 100, "v");
+      job.run(topology(job, closer -> closer.forwardAt(1100)), 1);
+      job.send("-in", 1200, "v");
+      job.send("-in", 2100, "v");
+      job.run(topology(job, closer -> {}), 3);
+      return job.values("-out").toString();
+    }
+
+    private StreamsBuilder topology(Job job, Consumer<Closer> onClose) {
+      var builder = new StreamsBuilder();
+      var windows =
+          job.saving(builder, onClose)
+              .groupByKey(Grouped.with(Serdes.String(), Serdes.String()))
+              .windowedBy(TimeWindows.ofSizeWithNoGrace(ofSeconds(1)));
+      var counts =
+          args.get(0).equals("suppress")
+              ? windows
+                  .count()
+                  .suppress(Suppressed.untilWindowCloses(Suppressed.BufferConfig.unbounded()))
+              : windows.emitStrategy(EmitStrategy.onWindowClose()).count();
+      counts
+          .toStream()
+          .map((window, count) -> KeyValue.pair("k", window.window().start() + "=" + count))
+          .to(job.name + "-out");
+      return builder;
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3.9.2, suppress", "3.9.2, emit", "built, suppress", "built, emit"})
+  void aWindowThatItClosesIsEmittedOnceAndTheNextHasItsRecord(String version, String how)
+      throws Exception {
+    assertEquals("[0=1, 1000=2]", OlderStreams.run(version, FinalResults.class, how));
+  }
+
+  @Test
+  void nothingIsCommittedIfOneCloseThrows() {
+    var job = new Job();
+    var builder = new StreamsBuilder();
+    Consumer<Closer> fails =
+        closer -> {
+          closer.save();
+          throw new UnsupportedOperationException("on purpose");
+        };
+    job.saving(builder, fails).processValues(() -> new Closer(Closer::save), "s");
+    job.send("-in", 1, "v");
+    job.run(builder, 1);
+    assertEquals(List.of(), job.values("-s-changelog"));
+  }
+
+  @Test
+  void whatATaskWithoutARemoteStoreForwardsIsAbortedAsBefore() {
+    var job = new Job();
+    var builder = new StreamsBuilder();
+    job.forwardWithoutAStore(builder);
+    job.saving(builder, Closer::save);
+    job.send("-in", 1, "v");
+    job.run(builder, 2);
+    assertEquals(List.of("saved"), job.values("-s-changelog"));
+    assertEquals(List.of("v", "v"), job.values("-seen"));
+  }
+
+  /** A later task has had no input, so its write in init leaves its cache only in the stop. */
+  public record BesideAnIdleTask(List<String> args) implements Callable<String> {
+    @Override
+    public String call() {
+      var job = new Job();
+      var builder = new StreamsBuilder();
+      boolean hasLocalTask = !args.isEmpty();
+      if (hasLocalTask) {
+        job.forwardWithoutAStore(builder);
+      }
+      job.saving(builder, Closer::save);
+      var supplier = TidemarkStores.persistentKeyValueStore("idle");
+      builder.addStateStore(
+          Stores.keyValueStoreBuilder(supplier, Serdes.String(), Serdes.String())
+              .withCachingEnabled());
+      var hasStarted = new AtomicBoolean();
+      builder.<String, String>stream(job.name + "-idle")
+          .processValues(() -> new WritesInInit(hasStarted), "idle");
+      job.send("-in", 1, "v");
+      int seen = hasLocalTask ? 2 : 1;
+      try (var instance = job.start(builder)) {
+        instance.await("both", () -> hasStarted.get() && job.values("-seen").size() == seen);
+      }
+      assertEquals(seen, job.values("-seen").size());
+      return job.values("-s-changelog").toString();
+    }
+  }
+
+  private record WritesInInit(AtomicBoolean hasStarted)
+      implements FixedKeyProcessor<String, String, String> {
+    @Override
+    public void init(FixedKeyProcessorContext<String, String> context) {
+      context.<KeyValueStore<String, String>>getStateStore("idle").put("k", "started");
+      hasStarted.set(true);
+    }
+
+    @Override
+    public void process(FixedKeyRecord<String, String> record) {}
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"3.9.2", "built"})
+  void itCommitsAlsoIfTheStopHasBegunATransactionAlready(String version) throws Exception {
+    assertEquals("[saved]", OlderStreams.run(version, BesideAnIdleTask.class));
+  }
+
+  /** Expected to fail: see the README's known issues. */
+  @Test
+  void soItDoesIfATaskWithoutARemoteStoreHasAddedToThat() {
+    var logged = new BesideAnIdleTask(List.of("and a local one")).call();
+    var failure = assertThrows(AssertionError.class, () -> assertEquals("[saved]", logged));
+    UnsupportedSettingsTest.assertSays("expected: <[saved]> but was: <[]>", failure);
+  }
+
+  /** The instance stops while its task has records that it has polled and not processed. */
+  public record Backlog(List<String> args) implements Callable<String> {
+    private static final int RECORDS = 300;
+
+    @Override
+    public String call() {
+      var job = new Job();
+      var all = IntStream.range(0, RECORDS).mapToObj(String::valueOf).toList();
+      all.forEach(value -> job.send("-in", 1, value));
+      Broker.PRODUCER.flush();
+      var processed = new AtomicInteger();
+      var isPaused = new CompletableFuture<Void>();
+      var builder = new StreamsBuilder();
+      job.saving(builder, Closer::save)
+          .foreach(
+              (key, value) -> {
+                processed.incrementAndGet();
+                isPaused.join();
+              });
+      try (var instance = job.start(builder)) {
+        instance.await("a record", () -> processed.get() > 0);
+        instance.streams.pause();
+        isPaused.complete(null);
+      }
+      assertTrue(processed.get() < RECORDS, "no record was left");
+      var again = new StreamsBuilder();
+      job.saving(again, closer -> {});
+      job.run(again, RECORDS);
+      return job.values("-s-changelog") + " " + job.values("-seen").equals(all);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"3.9.2", "built"})
+  void itsCommitSkipsNoInput(String version) throws Exception {
+    assertEquals("[saved] true", OlderStreams.run(version, Backlog.class));
+  }
+}
