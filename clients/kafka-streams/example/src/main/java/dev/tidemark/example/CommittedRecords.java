@@ -17,6 +17,10 @@ final class CommittedRecords implements AutoCloseable {
   private static final Duration SETTLED_AFTER = Duration.ofSeconds(30);
 
   private final Map<String, List<String>> byKey = new HashMap<>();
+
+  /** The {@link OriginHeader} of each of those values. */
+  private final Map<String, List<String>> origins = new HashMap<>();
+
   private final KafkaConsumer<String, String> consumer;
   private final TopicPartition partition;
 
@@ -44,9 +48,13 @@ final class CommittedRecords implements AutoCloseable {
         count++;
         if (record.key().startsWith(BasketTopology.LAST)) {
           byKey.remove(record.key());
+          origins.remove(record.key());
         }
         if (record.value() != null) {
           byKey.computeIfAbsent(record.key(), key -> new ArrayList<>()).add(record.value());
+          origins
+              .computeIfAbsent(record.key(), key -> new ArrayList<>())
+              .add(OriginHeader.of(record));
         }
       }
     }
@@ -76,15 +84,25 @@ final class CommittedRecords implements AutoCloseable {
         while (valueAt(got, at).equals(valueAt(due, at))) {
           at++;
         }
-        String how = "value %d of \"%s\" is %s, and on RocksDB %s";
-        result.violate(Promise.FRESH, how.formatted(at, key, valueAt(got, at), valueAt(due, at)));
+        List<String> from = origins.getOrDefault(key, List.of());
+        result.violate(
+            Promise.FRESH,
+            "value %d of \"%s\" is %s, and on RocksDB %s. Its origin is %s, and that of the one before %s"
+                .formatted(
+                    at,
+                    key,
+                    valueAt(got, at),
+                    valueAt(due, at),
+                    valueAt(from, at),
+                    valueAt(from, at - 1)));
         result.count("keys that differ: " + kind, 1);
+        result.count("keys that first differ on " + valueAt(from, at).split(" ")[0], 1);
       }
     }
   }
 
   private static String valueAt(List<String> values, int index) {
-    return index < values.size() ? values.get(index) : "missing";
+    return index >= 0 && index < values.size() ? values.get(index) : "missing";
   }
 
   @Override

@@ -139,6 +139,7 @@ final class OutputAudit implements AutoCloseable {
 
   private ChildProcess start(int index, StoreEngine engine) throws Exception {
     engines[index] = engine;
+    String name = "instance-" + index;
     boolean inTidemark = engine == StoreEngine.TIDEMARK;
     // On RocksDB, Streams itself skips input after a commit that times out.
     String own =
@@ -146,7 +147,7 @@ final class OutputAudit implements AutoCloseable {
             ? "--fail-one-commit-in " + options.number("fail-one-commit-in", 150)
             : ON_ROCKSDB;
     String words =
-        "--topology %s %s %s %s topic.delete.retention.ms=%d num.stream.threads=%d %s"
+        "--topology %s %s %s %s topic.delete.retention.ms=%d num.stream.threads=%d %s %s"
             .formatted(
                 BasketTopology.NAME,
                 own,
@@ -154,8 +155,9 @@ final class OutputAudit implements AutoCloseable {
                 CHANGELOGS,
                 cluster.brokers.size() > 1 ? REPLICATED_DELETE_RETENTION_MS : DELETE_RETENTION_MS,
                 1 + index % 2,
+                OriginHeader.words(JOB, engine, name),
                 options.propertyWords());
-    return cluster.instance("instance-" + index, JOB, inTidemark, words);
+    return cluster.instance(name, JOB, inTidemark, words);
   }
 
   /** A rolling restart as docs/kafka-streams.md tells, with faults beside each step. */

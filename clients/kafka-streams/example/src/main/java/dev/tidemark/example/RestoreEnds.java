@@ -16,6 +16,9 @@ final class RestoreEnds implements StateRestoreListener {
   @Override
   public void onRestoreStart(TopicPartition changelog, String store, long from, long end) {
     ends.put(changelog, end);
+    // After a wrong answer, this tells whether the store went on from what it had.
+    System.out.printf(
+        "%tT.%<tL restores %s from %d to %d%n", System.currentTimeMillis(), changelog, from, end);
   }
 
   @Override
