@@ -21,6 +21,9 @@ final class ChildProcess {
             return thread;
           });
 
+  /** Runs while the process is down, before each start but the first. */
+  volatile Runnable beforeRestart = () -> {};
+
   private final ProcessBuilder builder;
   private final Path log;
   private volatile Process process;
@@ -35,6 +38,7 @@ final class ChildProcess {
   }
 
   void start() throws Exception {
+    beforeRestart.run();
     process = PARENT.submit(builder::start).get();
     starts++;
   }

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
@@ -157,7 +158,28 @@ final class OutputAudit implements AutoCloseable {
                 1 + index % 2,
                 OriginHeader.words(JOB, engine, name),
                 options.propertyWords());
-    return cluster.instance(name, JOB, inTidemark, words);
+    var instance = cluster.instance(name, JOB, inTidemark, words);
+    if (!inTidemark) {
+      instance.beforeRestart = () -> deleteRocksDbTasks(Path.of(name, JOB));
+    }
+    return instance;
+  }
+
+  /**
+   * Up to 4.1, RocksDB goes on after a kill from where its last restore ended (KAFKA-20685), and
+   * keeps the rows whose deletes are forgotten since. A task that has not run on RocksDB here has
+   * no store's folder, so it keeps the {@code .checkpoint} file that Tidemark has left.
+   */
+  private void deleteRocksDbTasks(Path job) {
+    for (File task : folders(cluster.dir.resolve(job).toFile())) {
+      if (folders(task).length > 0) {
+        cluster.wipe(job.resolve(task.getName()).toString());
+      }
+    }
+  }
+
+  private static File[] folders(File parent) {
+    return Objects.requireNonNullElse(parent.listFiles(File::isDirectory), new File[0]);
   }
 
   /** A rolling restart as docs/kafka-streams.md tells, with faults beside each step. */
@@ -178,8 +200,8 @@ final class OutputAudit implements AutoCloseable {
 
   /** Leaves each task's {@code .checkpoint} file. */
   private void deleteStoreFolders(Path job) {
-    for (File task : cluster.dir.resolve(job).toFile().listFiles(File::isDirectory)) {
-      for (File store : task.listFiles(File::isDirectory)) {
+    for (File task : folders(cluster.dir.resolve(job).toFile())) {
+      for (File store : folders(task)) {
         cluster.wipe(job.resolve(task.getName()).resolve(store.getName()).toString());
       }
     }
