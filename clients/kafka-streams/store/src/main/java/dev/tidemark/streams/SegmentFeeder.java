@@ -80,6 +80,15 @@ final class SegmentFeeder {
   /** The wall clock just before the topic's {@code delete.retention.ms} was last read. */
   private volatile long settingsReadMs;
 
+  /** The checkpoint's time, or for a store that was empty, that of its first replayed batch. */
+  private volatile long replayBeganMs;
+
+  /**
+   * The wall clock just before the open read the log's end, or when the store was last seen to be
+   * at the end, or when Streams began to fetch records for a store that was empty.
+   */
+  private volatile long lookedAtMs;
+
   /** Saved once the store is durable up to its offset. Only the verifier thread uses it. */
   private RetentionCheckpoint nextCheckpoint;
 
@@ -127,6 +136,8 @@ final class SegmentFeeder {
     this.opened = opened;
     this.checkpoint = checkpoint;
     settingsReadMs = opened.timeMs();
+    replayBeganMs = checkpoint.timeMs();
+    lookedAtMs = opened.timeMs();
     deadline = new PollDeadline(opening.worker());
     log = opening.worker().log;
     layout = opening.spec().layout();
@@ -554,11 +565,25 @@ final class SegmentFeeder {
   private void checkPace(long start) {
     long now = System.currentTimeMillis();
     if (start == 0) {
-      checkpoint = new RetentionCheckpoint(checkpoint.store(), 0, now, checkpoint.keepsDeletesMs());
-    } else if (start < opened.end() && now - checkpoint.timeMs() > checkpoint.keepsDeletesMs()) {
+      replayBeganMs = now;
+    } else if (start < opened.end() && now - replayBeganMs > checkpoint.keepsDeletesMs()) {
       throw new Failure(
           Kind.CORRUPT,
           "its replay has taken longer than %s keeps deletes: raise the topic's delete.retention.ms"
+              .formatted(changelog));
+    }
+    checkPause(start);
+  }
+
+  /**
+   * The first records may have waited long since their fetch. And while this owner stands still,
+   * its task may run on RocksDB, which fences no store. The next open decides what is safe.
+   */
+  private void checkPause(long start) {
+    if (start > 0 && System.currentTimeMillis() - lookedAtMs > checkpoint.keepsDeletesMs()) {
+      throw new Failure(
+          Kind.REOPEN,
+          "it has been behind %s for longer than the topic's delete.retention.ms"
               .formatted(changelog));
     }
   }
@@ -621,6 +646,9 @@ final class SegmentFeeder {
   /** Streams' restore consumer is about to be put at {@code start}. */
   void restoreBegins(long start) {
     restoreIsWhole = start <= next();
+    if (partition.offsets().committed() == 0) {
+      lookedAtMs = System.currentTimeMillis();
+    }
   }
 
   /** Replays a batch that Streams has read, after any records that it has skipped. */
@@ -759,10 +787,18 @@ final class SegmentFeeder {
    */
   private void passMarkers() {
     long start = partition.offsets().committed();
+    long now = System.currentTimeMillis();
     long decided = log.decidedEnd(changelog);
     long end = emptyUntil(Math.max(start, opened.start()), decided);
     if (end > start && end >= decided && readUntil < opened.end()) {
       checkPaceAfterRead();
+    }
+    if (end >= decided) {
+      // With transactions, a forgotten delete leaves two offsets: its own and its marker's.
+      if (end > Math.max(start + (transactional ? 1 : 0), opened.end())) {
+        checkPause(start);
+      }
+      lookedAtMs = now;
     }
     if (end < decided && isForeign(start, decided)) {
       var batch = log.read(changelog, end, decided);

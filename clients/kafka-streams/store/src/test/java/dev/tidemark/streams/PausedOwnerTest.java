@@ -1,0 +1,131 @@
+package dev.tidemark.streams;
+
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.tidemark.client.DevCluster;
+import dev.tidemark.client.Failure;
+import dev.tidemark.client.PartitionCounters;
+import dev.tidemark.client.Wire;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.Serdes;
+import org.apache.kafka.streams.state.KeyValueStore;
+import org.apache.kafka.streams.state.Stores;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** An owner that has opened its store stands still for longer than the changelog keeps deletes. */
+class PausedOwnerTest {
+  private static final TopicPartition CHANGELOG = new TopicPartition("t", 0);
+  private static final Duration KEEPS_DELETES = Duration.ofNanos(Constants.QUIET_NANOS);
+
+  private final FakeStreamThread first = new FakeStreamThread();
+  private final MemoryChangelog log = first.log;
+  private final List<FakeStreamThread> threads = new ArrayList<>(List.of(first));
+
+  @AfterEach
+  void stop() {
+    threads.forEach(FakeStreamThread::close);
+  }
+
+  private static KeyValueStore<String, String> newStore() {
+    var supplier = TidemarkStores.persistentKeyValueStore("s");
+    return Stores.keyValueStoreBuilder(supplier, Serdes.String(), Serdes.String()).build();
+  }
+
+  private FakeStreamThread another() {
+    threads.add(first.next());
+    return threads.get(threads.size() - 1);
+  }
+
+  /** As an instance on RocksDB commits a record, which fences no store. */
+  private void write(String key, String value) {
+    var writer = log.new Writer();
+    writer.send(
+        new ProducerRecord<>("t", 0, 1L, key.getBytes(), value == null ? null : value.getBytes()));
+    writer.commitTransaction();
+  }
+
+  /** The store has the row "deleted", and all of its changelog. */
+  private void saveRow() {
+    var store = first.start(newStore());
+    store.put("deleted", "1");
+    first.threadContext.worker.feeders.clear();
+    first.commit();
+    first.partition().skip(log.decidedEnd(CHANGELOG));
+    DevCluster.flushAndEvict(first.partition());
+    store.close();
+  }
+
+  /** Only the test calls its {@code verify}. */
+  private SegmentFeeder open() {
+    log.keepsDeletesMs = KEEPS_DELETES.toMillis();
+    var worker = another().threadContext.worker;
+    var spec = new StoreSpec("s", RowLayout.KEY_VALUE, false, 0);
+    var id = Wire.Partition.newBuilder().setJob(first.job).setStore("s").build();
+    var feeder =
+        new StoreOpener(worker, spec, id, CHANGELOG, () -> true, new PartitionCounters()).run();
+    worker.feeders.clear();
+    return feeder;
+  }
+
+  private void pauseUntilDeletesAreGone() throws InterruptedException {
+    Thread.sleep(KEEPS_DELETES.plusMillis(100).toMillis());
+    log.compact();
+  }
+
+  private List<ConsumerRecord<byte[], byte[]>> read(long from) {
+    return log.read(CHANGELOG, from, log.decidedEnd(CHANGELOG)).records();
+  }
+
+  /** The owner does what it can of {@code work}, and then another one opens the store. */
+  private void assertStaysDeleted(SegmentFeeder feeder, Runnable work) {
+    try {
+      work.run();
+    } catch (Failure failure) {
+      assertTrue(failure.getMessage().contains("delete.retention.ms"), failure.getMessage());
+    }
+    DevCluster.flushAndEvict(feeder.partition);
+    feeder.partition.close();
+    log.keepsDeletesMs = Duration.ofDays(1).toMillis();
+    assertNull(another().start(newStore()).get("deleted"));
+  }
+
+  @Test
+  void aRowStaysDeletedThoughItsPutWasFetchedLongBeforeTheReplayBegan() throws Exception {
+    write("deleted", "1");
+    write("deleted", null);
+    write("after", "1");
+    var feeder = open();
+    feeder.restoreBegins(0);
+    var fetched = log.read(CHANGELOG, 0, 1).records();
+    pauseUntilDeletesAreGone();
+    feeder.restore(fetched, false);
+    assertStaysDeleted(feeder, feeder::complete);
+  }
+
+  @Test
+  void soDoesOneThatRocksDbDeletesBetweenTheOpenAndTheRestore() throws Exception {
+    saveRow();
+    var feeder = open();
+    write("deleted", null);
+    write("after", "1");
+    pauseUntilDeletesAreGone();
+    assertStaysDeleted(feeder, () -> feeder.restore(read(feeder.next()), false));
+  }
+
+  @Test
+  void andOneWhoseDeleteWasAllThatRocksDbWrote() throws Exception {
+    saveRow();
+    var feeder = open();
+    feeder.complete();
+    write("deleted", null);
+    pauseUntilDeletesAreGone();
+    assertStaysDeleted(feeder, feeder::verify);
+  }
+}
