@@ -87,6 +87,7 @@ and then on RocksDB without any, and compares their committed output.
 - **Log compaction runs all the time,** and forgets a delete after 30 s, or 90 s on several brokers. A store that has been behind for half of that is dropped and replayed.
 - **Expired windows are trimmed** by the run, since Kafka's retention goes by the clock and event time is 20 times as fast. It passes nothing that is not durable.
 - **`--on` moves the job** by rolling restarts, as the guide tells, while nodes and brokers fail. Its stores have plain suppliers, which Streams wraps in adapters.
+- **An instance on RocksDB restarts without RocksDB's files,** from which it [would keep deleted rows](bugs/killed-rocksdb-keeps-deleted-rows.md). A violation names the engine and the instance that gave the value.
 
 It needs `exactly_once_v2`, and no event is later than its grace period. It misses a wrong answer in a transaction that aborts.
 [The check of the promises](promise-check.md#the-faults-behind-the-known-bugs) has its runs.

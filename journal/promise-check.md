@@ -215,13 +215,14 @@ By a developer who wrote none of them. **One had hidden a bug of ours, and one m
 
 Three runs of the comparison with the earlier trim did not finish (1718810061, and 265801937 twice). At a load of 130 to 440 their job did not catch up in time. Stores of sessions were dropped and replayed,
 and no open stopped for an operator. Two runs with a planted bug never left RocksDB, for the same reason.
-At a load of about 130, and at `f8a1c390`, the moves of 265801937 then held: 187,331 events, 41 faults, and 62 stores dropped and replayed. Seed 1718810061 was not run again.
+At a load of about 130, and at `f8a1c390`, the moves of 265801937 then held: 187,331 events, 41 faults, and 62 stores dropped and replayed.
+Seed 1718810061 was run once more much later, at `74b794ce` and a load of 45 to 135, and held: 217,772 events, 43 faults, 37 stores dropped and replayed, and `verify` passed.
 
 Later changes were read by another developer, who had written none of them:
 
 | change | verdict |
 | --- | --- |
-| `5f270e4c`, `db108bf1`: the comparison's trim | Stricter. It is again the retention and a minute, as before `fcb32acc`. Of the two seeds that did not finish with it, only one has passed since. |
+| `5f270e4c`, `db108bf1`: the comparison's trim | Stricter. It is again the retention and a minute, as before `fcb32acc`. Of the two seeds that did not finish with it, only one had passed by then. |
 | `bb6bca3a`: the matrix compares on one broker too | Stricter, by reading. The run on three brokers is as it was, each run has a folder of its own, and a failure of either fails the cell. We did not run it. |
 | `6e68d4c6`: `UndoableStoreTest` arms its fault in the processor | As strict, with the same assertions. The fault now always hits the commit that has the writes. No case aims one at a commit without writes, which it used to hit only by chance. |
 | `1f1141af`: the test of loads side by side takes the memory later | As strict. The memory is gone before the first load starts, and the bound is the same. It still fails if loads get no part of the reserve. |
@@ -389,13 +390,14 @@ Testers who were trying to break the last fixes showed four more bugs, which `91
 
 ### Once more, on `c183a797`
 
-The same 98 runs were repeated on fresh seeds, with all the fixes named below, at a load of 50 to 200. 96 held. Neither failure is explained, and the list's verdicts are still those of `91aaf029`.
+The same 98 runs were repeated on fresh seeds, with all the fixes named below, at a load of 50 to 200. 96 held. Neither failure was explained then, and the list's verdicts are still those of `91aaf029`.
 
 - **`compare --seconds 15 --rate 250 --on rocksdb,tidemark,rocksdb` on Streams 3.9.2, seed 1553047977: 25 baskets went on from rows that had been deleted.** The run took 422 s, and its changelog keeps deletes for 30 s.
-  In the last phase tasks moved between instances on RocksDB, whose folders could be older than that, and RocksDB then keeps such rows. But the output does not say which engine gave a value, and the run's data was not kept. So it may be ours.
+  In the last phase tasks moved between instances on RocksDB, whose folders could be older than that, and RocksDB then keeps such rows. But the output does not say which engine gave a value, and the run's data was not kept. So it might have been ours.
+  It has [since been reproduced](bugs/killed-rocksdb-keeps-deleted-rows.md), with that seed and on RocksDB alone: in Streams 3.9 to 4.1, a killed task goes on from where its last restore ended.
 - **Chaos with side jobs, seed 2013467293:** a side job's queue had no answer for 120 s. Two earlier runs had such timeouts too, all three on an overloaded machine.
 
-Two runs of the comparison on RocksDB alone, on a quiet machine and with Streams 4.4.0, had no violation. So they do not support that explanation either.
+Two runs of the comparison on RocksDB alone, on a quiet machine and with Streams 4.4.0, had no violation. That version does not have the bug.
 
 A reviewer found the audit's checker, as of `2abd4815`, still less strict than before `e70dde21`: it excuses a delete in the one input after a life's last recorded one, whether or not that life was killed.
 Both changes to the checker have since been undone. A life now records each delete before it makes it, so nothing needs an excuse.
