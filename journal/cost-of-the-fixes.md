@@ -95,6 +95,7 @@ At 15,640 payments a core-second it used 9.6 cores with the stand-ins and the ch
 - With transactions, one record or punctuator that writes over a sixth of the heap stops the job.
 - On Kafka, `import` and `rebuild` read the changelog twice, and a replay that meets a zombie after a gap up to three times. A store is not dropped if its replay would take a zombie's record: the job then waits for an operator.
 - With `at_least_once`, a stream thread has [more producers](bugs/zombie-wakes-while-no-owner-runs.md), at worst one for each store. Each takes a thread, 4 file descriptors and 280 KB, and a round trip at each flush.
+  That includes a job that wraps its producers, or has idempotence off.
   A task that moves [waits while the brokers refuse new logins](bugs/moved-task-waits-for-its-producer.md). A send that times out [costs a rebalance](bugs/input-is-skipped-after-a-failed-send.md).
   A stop just after a failed send [commits nothing](bugs/stop-commits-input-whose-output-has-failed.md), so the next run repeats that input.
 - A Kafka Streams owner that [stands still after its open](bugs/paused-owner-misses-a-forgotten-delete.md) for longer than `delete.retention.ms` gives its task up if the changelog has gone on, and its store is replayed.

@@ -38,17 +38,34 @@ So that bug is worse than this one, and the build was dropped. It was not run wi
 
 No setting holds log compaction back until an owner has answered. `min.compaction.lag.ms` only delays it, and by the records' own timestamps. An open transaction stops it, but also every reader, and for at most 15 minutes by default.
 
+## A job that wraps its producers, or has idempotence off
+
+Such a job had no fence, since the id can be set only in an idempotent `KafkaProducer`. Libraries for tracing wrap them.
+
+**Fix.** `WrappedProducers` finds Kafka's producer through the wrapper's fields, and through dynamic proxies. The records still go through the wrapper. The changelogs' producers are idempotent even if the job's are not.
+A job may have turned that off because its brokers refuse it. So if such a thread's first producer gets no id in time, the thread goes on without the fence, and warns.
+
+**Test.** `BrokerFenceTest.soItIsIfTheJobWrapsItsProducersOrHasIdempotenceOff`, `theJobsWrapperSeesEachRecordAndIsClosed`, and `aJobWhoseProducersCannotBeFencedWritesThroughThatOfStreams`.
+
+**Cost.** Those jobs now have the fence's costs too. With idempotence off, the changelogs' producers ignore the job's `retries` and `max.in.flight.requests.per.connection`, and where brokers refuse it a thread's first open
+waits for `tidemark.request.timeout.ms`. A wrapper that sends records of its own through the same `KafkaProducer` would send them under the shared id, where the broker may refuse them or take them for repeats.
+
 ## Where the fence is not in force
 
-There the broker takes the zombie's records as before, and [`ZombieTest`'s expected failures](zombie-overwrites-the-new-owners-rows.md) show what can follow.
+There the broker takes the zombie's records as before, and [`ZombieTest`'s expected failures](zombie-overwrites-the-new-owners-rows.md) show what can follow. The broker's only other fence is a `transactional.id`,
+which failed as told above.
 
-| case | why |
-| --- | --- |
-| The zombie or its successor is on RocksDB or an earlier library, or the successor has `exactly_once_v2`. | It writes through Streams' producer. |
-| The job's supplier wraps its producers or has only one, or `enable.idempotence` is off. | The id cannot be set. The log says so. |
-| The brokers are older than Kafka 2.8. | They have no `describeProducers`. |
-| All nodes have restarted between the two owners' opens, or it is the store's 2,048th open, or a multiple. | The id changes. The cluster's id is all that tells a store from its copy, and an epoch has 15 bits. |
-| The successor's last record is older than `producer.id.expiration.ms`, a day by default. | The broker forgets the id, at a check every 10 minutes. It goes by the record's timestamp, so this also meets a job that works through old input. With records that were two days old, a real broker took a zombie's record after such a check, and refused the next once the owner had written again. |
-| The changelog is trimmed to its end, and the broker then restarts. | The broker forgets the id, however recent the last record was. A tester saw that twice. The next owner left the zombie's record out, and logged its row again. |
+| case | why this fence cannot cover it | expected failure in `FenceGapsTest` |
+| --- | --- | --- |
+| The zombie is on RocksDB or an earlier library. | It writes under an id of its own, and [its epoch cannot be raised](zombie-overwrites-the-new-owners-rows.md). | |
+| Its successor is. | Nothing of ours runs there. | |
+| The job's supplier hides its `KafkaProducer`, gives the same one each time, or forces idempotence off. The log says so. | The supplier is the job's only way to its brokers, and may encrypt or route records. A producer that goes past it would write another changelog. | |
+| The successor has `exactly_once_v2`. | Its records must be in the thread's transaction, whose id the coordinator gives. One outside it would commit even if its writer were a zombie, which is this bug again, in a job that is free of it. | |
+| The brokers are older than Kafka 2.8. | They have no `describeProducers`, so an owner cannot see that its id and epoch have been used. That loses a record, as below. | |
+| All nodes have restarted between the two owners' opens. Or it is the store's 2,048th open, or a multiple. | The id changes. An epoch has 15 bits, and for the restart see below. | `soItIsIfAllNodesHaveRestartedBetweenTheTwoOpens` |
+| The successor's last record is older than `producer.id.expiration.ms`, a day by default. | The broker forgets the id, at a check every 10 minutes, and only a record renews it. While no owner runs, nobody can write one. The broker goes by the record's timestamp, which is the row's, so this also meets a job that works through old input, until its next write. | `soItIsIfTheOwnersLastRecordIsOverADayOld` |
+| The changelog is trimmed to its end, and the broker then restarts. | The broker rebuilds its ids from records and snapshots above the log's start, and has none. No owner need run in between, so nobody can write one. | `soItIsIfTheChangelogWasTrimmedToItsEndBeforeThat` |
 
-Only a transaction coordinator keeps an epoch apart from the records, and the broker asks it only about transactions.
+**One id for all clusters was built, and loses a record.** It did refuse the zombie after a restart of all nodes. But a node cannot tell that restart from a start on a copy of the bucket, which issues the same epochs again.
+With a zombie on the original, two owners then had one id and epoch. The broker took the rightful owner's record for a repeat of the zombie's, acknowledged it, and did not write it.
+That needs neither RocksDB nor log compaction to do harm, so it is worse. `theRecordOfAnOwnerOnACopyOfTheBucketIsNotTakenForARepeat` is that run.

@@ -37,24 +37,27 @@ final class FencedProducer extends ForwardingProxy<Producer<byte[], byte[]>> {
     }
   }
 
+  /** It is {@code inner}, or inside that. Records go through the job's wrapper all the same. */
+  private final KafkaProducer<?, ?> kafkas;
+
   private final TransactionManager manager;
   private final ProducerIdentity identity;
   private final AtomicBoolean isStopped = new AtomicBoolean();
   private boolean hasIdentity;
 
-  /** Only for a producer that is {@link #isKafkas} and has sent nothing. */
+  /** Only for a producer around one that {@link #isIdempotent} and has sent nothing. */
   FencedProducer(Producer<byte[], byte[]> inner, ProducerIdentity identity) {
     super(inner);
     this.identity = identity;
-    manager = manager(inner);
+    kafkas = WrappedProducers.unwrap(inner);
+    manager = manager(kafkas);
   }
 
-  /** Whether it is an idempotent producer of Kafka's own, and not a wrapper around one. */
-  static boolean isKafkas(Producer<byte[], byte[]> producer) {
-    return producer instanceof KafkaProducer && manager(producer) != null;
+  static boolean isIdempotent(KafkaProducer<?, ?> producer) {
+    return manager(producer) != null;
   }
 
-  private static TransactionManager manager(Producer<byte[], byte[]> producer) {
+  private static TransactionManager manager(KafkaProducer<?, ?> producer) {
     var field = TaskInternals.field(KafkaProducer.class, "transactionManager");
     return (TransactionManager) TaskInternals.get(field, producer);
   }
@@ -79,7 +82,7 @@ final class FencedProducer extends ForwardingProxy<Producer<byte[], byte[]>> {
   }
 
   private boolean hasFailedLogin() {
-    return inner.metrics().values().stream()
+    return kafkas.metrics().values().stream()
         .filter(metric -> metric.metricName().name().equals("failed-authentication-total"))
         .anyMatch(metric -> metric.metricValue() instanceof Double total && total > 0);
   }
@@ -128,7 +131,8 @@ final class FencedProducer extends ForwardingProxy<Producer<byte[], byte[]>> {
       // A refused record fails its whole batch, and need not be the first to be told.
       return AckedOffsets.isRefusal(error) ? error : new Stopped(error);
     }
-    Utils.closeQuietly(() -> inner.close(Duration.ZERO), "the changelog's producer");
+    // This may be the producer's own thread, where a wrapper's close could wait for ever.
+    Utils.closeQuietly(() -> kafkas.close(Duration.ZERO), "the changelog's producer");
     return error instanceof InvalidProducerEpochException ? new Stopped(error) : error;
   }
 
@@ -138,7 +142,7 @@ final class FencedProducer extends ForwardingProxy<Producer<byte[], byte[]>> {
    */
   void flush() {
     inner.flush();
-    var pool = pool(inner);
+    var pool = pool(kafkas);
     var lock = (Lock) TaskInternals.get(TaskInternals.field(BufferPool.class, "lock"), pool);
     lock.lock();
     try {
@@ -152,7 +156,7 @@ final class FencedProducer extends ForwardingProxy<Producer<byte[], byte[]>> {
     }
   }
 
-  static BufferPool pool(Producer<byte[], byte[]> producer) {
+  static BufferPool pool(Producer<?, ?> producer) {
     var batches =
         TaskInternals.get(TaskInternals.field(KafkaProducer.class, "accumulator"), producer);
     return (BufferPool)
@@ -168,6 +172,9 @@ final class FencedProducer extends ForwardingProxy<Producer<byte[], byte[]>> {
     if (!isStopped()) {
       Utils.closeQuietly(inner::flush, "the changelog's producer");
       stop(null);
+    }
+    if (inner != kafkas) {
+      Utils.closeQuietly(() -> inner.close(Duration.ZERO), "the job's wrapper of that producer");
     }
   }
 }

@@ -6,9 +6,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.streams.KafkaClientSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,18 +31,21 @@ final class FencedProducers {
   private KafkaClientSupplier clients;
 
   private Map<String, Object> config;
-  private Producer<byte[], byte[]> streams;
+
+  /** Kafka's producer, inside any wrapper. */
+  private KafkaProducer<?, ?> streams;
+
   private int made;
 
   /** Streams has got the thread's own producer from {@code clients}, with this {@code config}. */
   synchronized void configure(
       KafkaClientSupplier clients, Map<String, Object> config, Producer<byte[], byte[]> streams) {
-    if (FencedProducer.isKafkas(streams)) {
-      this.streams = streams;
+    this.streams = WrappedProducers.unwrap(streams);
+    if (this.streams != null) {
       this.clients = clients;
       this.config = config;
     } else {
-      warnUnfenced("the job's producers are not KafkaProducers with enable.idempotence=true");
+      warnUnfenced("no KafkaProducer is found inside the job's producers");
     }
   }
 
@@ -61,10 +66,21 @@ final class FencedProducers {
     try {
       producer.takeIdentity(System.nanoTime() + worker.client.config().timeout().toNanos());
     } catch (Failure failure) {
-      all.removeIf(shared -> shared.producer == producer && producer.isStopped());
+      if (producer.isStopped() && all.removeIf(shared -> shared.producer == producer)) {
+        producer.close();
+        noteNoId();
+      }
       throw failure;
     }
     return producer.as(Producer.class);
+  }
+
+  /** The job may have turned idempotence off because its brokers refuse it. */
+  private synchronized void noteNoId() {
+    if (clients != null && !FencedProducer.isIdempotent(streams)) {
+      clients = null;
+      warnUnfenced("enable.idempotence is off, and no broker has given a producer an id");
+    }
   }
 
   private synchronized FencedProducer share(
@@ -88,17 +104,27 @@ final class FencedProducers {
     var own = KafkaChangelogs.withBrokers(config, brokers);
     var clientId = config.get(ProducerConfig.CLIENT_ID_CONFIG) + "-tidemark-" + ++made;
     own.put(ProducerConfig.CLIENT_ID_CONFIG, clientId);
+    if (!FencedProducer.isIdempotent(streams)) {
+      // Each of them can turn idempotence off, and none does by default.
+      own.remove(ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG);
+      own.remove(ProducerConfig.MAX_IN_FLIGHT_REQUESTS_PER_CONNECTION);
+      own.remove(ProducerConfig.RETRIES_CONFIG);
+    }
     Producer<byte[], byte[]> producer;
     try {
       producer = clients.getProducer(own);
     } catch (KafkaException e) {
       throw new Failure(Failure.Kind.RETRY, "Kafka: " + e);
     }
-    if (producer != streams && FencedProducer.isKafkas(producer)) {
-      return producer;
+    var kafkas = WrappedProducers.unwrap(producer);
+    if (kafkas != null && kafkas != streams) {
+      if (FencedProducer.isIdempotent(kafkas)) {
+        return producer;
+      }
+      Utils.closeQuietly(producer, "the changelog's producer");
     }
     clients = null;
-    warnUnfenced("the job's KafkaClientSupplier makes no second producer for a thread");
+    warnUnfenced("the job's KafkaClientSupplier makes no second, idempotent producer for a thread");
     return null;
   }
 

@@ -26,13 +26,23 @@ import org.apache.kafka.common.utils.Utils;
 /** A real broker for all tests: in this process, unless scripts/kafka-matrix names one. */
 final class Broker {
   static final String ADDRESS =
-      System.getProperty("tidemark.kafka") == null ? start() : System.getProperty("tidemark.kafka");
+      System.getProperty("tidemark.kafka") == null
+          ? startShared()
+          : System.getProperty("tidemark.kafka");
   static final Admin ADMIN = Admin.create(config());
   static final KafkaProducer<String, String> PRODUCER = producer(Map.of());
 
   private Broker() {}
 
-  private static String start() {
+  private static String startShared() {
+    var cluster = start(Map.of());
+    AutoCloseable closing = cluster;
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> Utils.closeQuietly(closing, "broker")));
+    return cluster.bootstrapServers();
+  }
+
+  /** Another one, for a test that restarts it or needs other {@code settings}. */
+  static KafkaClusterTestKit start(Map<String, String> settings) {
     try {
       // The kit's own folder is deleted at exit while the broker runs, which then halts the JVM.
       var folder = Files.createTempDirectory("tidemark-broker");
@@ -58,13 +68,12 @@ final class Broker {
       builder.setConfigProp("log.initial.task.delay.ms", "86400000");
       // It is the log cleaner that trims the compacted ones.
       builder.setConfigProp("log.cleaner.backoff.ms", "86400000");
+      settings.forEach(builder::setConfigProp);
       var cluster = builder.build();
-      AutoCloseable closing = cluster;
-      Runtime.getRuntime().addShutdownHook(new Thread(() -> Utils.closeQuietly(closing, "broker")));
       cluster.format();
       cluster.startup();
       cluster.waitForReadyBrokers();
-      return cluster.bootstrapServers();
+      return cluster;
     } catch (Exception e) {
       throw new IllegalStateException(e);
     }

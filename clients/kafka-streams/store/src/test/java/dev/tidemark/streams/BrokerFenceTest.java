@@ -3,19 +3,24 @@ package dev.tidemark.streams;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidemark.client.DevCluster;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
@@ -60,6 +65,9 @@ class BrokerFenceTest {
   private final CompletableFuture<Void> woken = new CompletableFuture<>();
   private int sent;
 
+  /** Of each instance on Tidemark. */
+  private Map<String, Object> shared = Map.of();
+
   @AfterEach
   void stop() throws Exception {
     woken.complete(null);
@@ -90,7 +98,9 @@ class BrokerFenceTest {
   }
 
   private Instance start(Consumer<String> beforeEach, Map<String, Object> more) {
-    var instance = new Instance(counting(beforeEach), Instance.onTidemark(job, settings(more)));
+    var settings = settings(more);
+    settings.putAll(shared);
+    var instance = new Instance(counting(beforeEach), Instance.onTidemark(job, settings));
     opened.add(instance);
     return instance;
   }
@@ -168,6 +178,16 @@ class BrokerFenceTest {
     assertEquals(last.equals("x") ? 101 : 1, lastLogged().length());
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "producer.enable.idempotence, false",
+    "default.client.supplier, dev.tidemark.streams.BrokerFenceTest$Wraps"
+  })
+  void soItIsIfTheJobWrapsItsProducersOrHasIdempotenceOff(String name, String value) {
+    shared = Map.of(name, value);
+    aZombieThatWakesWhileNoOwnerRunsLogsNothingAndRocksDbHasTheRightfulRow("x", "classic");
+  }
+
   /** The owner's record cache has the row's puts and its delete, and passes on neither. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
@@ -177,8 +197,9 @@ class BrokerFenceTest {
     var zombie = startZombie("classic");
     send("cancel", 1);
     Broker.PRODUCER.flush();
+    var clients = isFenced ? DefaultKafkaClientSupplier.class : HasOneProducer.class;
     Map<String, Object> settings =
-        Map.of("producer.enable.idempotence", isFenced, "commit.interval.ms", 3000);
+        Map.of("default.client.supplier", clients, "commit.interval.ms", 3000);
     var owner = start(value -> {}, settings);
     awaitCommitted(owner);
     owner.close();
@@ -312,17 +333,49 @@ class BrokerFenceTest {
         .addStateStore(store, "keep");
   }
 
-  /** As one that traces does. */
+  /** As one that traces does, in both of the usual ways. It adds a header to each record. */
   public static final class Wraps extends DefaultKafkaClientSupplier {
+    static final Set<Object> OPEN = ConcurrentHashMap.newKeySet();
+
     @Override
     public Producer<byte[], byte[]> getProducer(Map<String, Object> config) {
-      return new ForwardingProxy<>(super.getProducer(config)) {
-        @Override
-        public Object invoke(Object proxy, Method method, Object[] args) throws Throwable {
-          return forward(method, args);
-        }
-      }.as(Producer.class);
+      var kafkas = super.getProducer(config);
+      var id = config.get("client.id");
+      OPEN.add(id);
+      InvocationHandler traces =
+          (proxy, method, args) -> {
+            if (method.getName().equals("send")) {
+              ((ProducerRecord<?, ?>) args[0]).headers().add("trace", new byte[1]);
+            } else if (method.getName().equals("close")) {
+              OPEN.remove(id);
+            }
+            return method.invoke(kafkas, args);
+          };
+      Class<?>[] types = {Producer.class};
+      return passingOn(Proxy.newProxyInstance(Producer.class.getClassLoader(), types, traces));
     }
+  }
+
+  @SuppressWarnings("unchecked")
+  private static Producer<byte[], byte[]> passingOn(Object producer) {
+    return new ForwardingProxy<>((Producer<byte[], byte[]>) producer) {
+      @Override
+      public Object invoke(Object proxy, Method method, Object[] args) throws Throwable {
+        return forward(method, args);
+      }
+    }.as(Producer.class);
+  }
+
+  @Test
+  void theJobsWrapperSeesEachRecordAndIsClosed() {
+    Broker.create(1, job);
+    var owner = start(each -> {}, Map.of("default.client.supplier", Wraps.class));
+    send("x", 3);
+    awaitCommitted(owner);
+    assertEquals(1, producerThreads().size());
+    owner.close();
+    assertNotNull(Broker.committed(changelog).get(0).headers().lastHeader("trace"));
+    assertEquals(List.of(), Wraps.OPEN.stream().filter(id -> ("" + id).contains(job)).toList());
   }
 
   public static final class HasOneProducer extends DefaultKafkaClientSupplier {
@@ -331,19 +384,53 @@ class BrokerFenceTest {
     @Override
     public synchronized Producer<byte[], byte[]> getProducer(Map<String, Object> config) {
       only = only == null ? super.getProducer(config) : only;
-      return only;
+      return passingOn(only);
+    }
+  }
+
+  /** Its wrapper has the producer only in a list. */
+  public static final class Hides extends DefaultKafkaClientSupplier {
+    @Override
+    public Producer<byte[], byte[]> getProducer(Map<String, Object> config) {
+      var hidden = List.of(super.getProducer(config));
+      InvocationHandler calls = (proxy, method, args) -> method.invoke(hidden.get(0), args);
+      Class<?>[] types = {Producer.class};
+      return passingOn(Proxy.newProxyInstance(Producer.class.getClassLoader(), types, calls));
+    }
+  }
+
+  public static final class IsNeverIdempotent extends DefaultKafkaClientSupplier {
+    @Override
+    public Producer<byte[], byte[]> getProducer(Map<String, Object> config) {
+      var changed = new HashMap<>(config);
+      changed.put("enable.idempotence", false);
+      return super.getProducer(changed);
+    }
+  }
+
+  /** As where the job may not ask for an id. */
+  public static final class GetsNoId extends DefaultKafkaClientSupplier {
+    @Override
+    public Producer<byte[], byte[]> getProducer(Map<String, Object> config) {
+      var changed = new HashMap<>(config);
+      if (!config.containsKey("enable.idempotence")) {
+        changed.put("bootstrap.servers", "127.0.0.1:1");
+      }
+      return super.getProducer(changed);
     }
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "producer.enable.idempotence, false",
-    "default.client.supplier, dev.tidemark.streams.BrokerFenceTest$Wraps",
-    "default.client.supplier, dev.tidemark.streams.BrokerFenceTest$HasOneProducer"
-  })
-  void aJobWhoseProducersCannotBeFencedWritesThroughThatOfStreams(String name, String value) {
+  @ValueSource(
+      classes = {HasOneProducer.class, Hides.class, IsNeverIdempotent.class, GetsNoId.class})
+  void aJobWhoseProducersCannotBeFencedWritesThroughThatOfStreams(Class<?> clients) {
     Broker.create(1, job);
-    var owner = start(each -> {}, Map.of(name, value));
+    var settings = new HashMap<String, Object>(Map.of("default.client.supplier", clients));
+    if (clients == GetsNoId.class) {
+      settings.put("producer.enable.idempotence", false);
+      settings.put("tidemark.request.timeout.ms", 5000);
+    }
+    var owner = start(each -> {}, settings);
     send("x", 3);
     awaitCommitted(owner);
     assertEquals("xxx", lastLogged());
