@@ -182,8 +182,10 @@ final class SegmentFeeder {
     if (!transactional) {
       return withWriter(record, WriterHeader.UNFENCED);
     }
-    // One record is enough to show that the owners before this one are superseded.
-    return hasLogged || sends > 0 ? record : withWriter(record, WriterHeader.FENCED);
+    // One record is enough to show that the owners before this one are superseded. Where Kafka
+    // trims the log, an open may also need to know where each transaction began.
+    boolean isNamed = sends == 0 && (!hasLogged || !log.keepsOldOffsets(changelog.topic()));
+    return isNamed ? withWriter(record, WriterHeader.FENCED) : record;
   }
 
   private ProducerRecord<byte[], byte[]> withWriter(

@@ -13,8 +13,10 @@ import dev.tidemark.streams.RetentionCheckpoint.Store;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -171,23 +173,45 @@ record StoreOpener(
     long applied = partition.offsets().committed();
     // A whole changelog fails to cover a store only by a zombie's record, which an operator must
     // see.
-    if (extent.start() == 0
-        || (worker.transactional ? !isAborted(applied, extent) : !isWhole(applied, extent))) {
+    if (extent.start() == 0) {
       throw uncovered();
     }
-    var checkpoint = extent.checkpoint(store, worker.transactional ? applied : extent.end());
+    long end = worker.transactional ? readWhole(applied, extent, records -> {}) : extent.end();
+    if (worker.transactional ? !isUncommitted(applied, end, extent) : !isWhole(applied, extent)) {
+      throw uncovered();
+    }
+    var checkpoint = extent.checkpoint(store, end);
     var feeder = new SegmentFeeder(this, partition, extent, checkpoint);
-    // A later read may find a delete gone, so the records that are applied are counted too.
-    for (long from = applied; !worker.transactional && from < extent.end(); ) {
-      var batch = worker.log.read(changelog, from, extent.end());
-      if (batch.records().size() < batch.end() - from) {
-        throw uncovered();
-      }
-      feeder.replayInOpen(batch.records());
-      from = batch.end();
+    // A later read may find a delete gone, so the records that are applied are checked too.
+    if (readWhole(applied, extent, feeder::replayInOpen) < end) {
+      throw uncovered();
     }
     worker.log.saveCheckpoint(changelog, checkpoint);
     return feeder;
+  }
+
+  /**
+   * Passes the committed records on, and returns the offset after the last. Throws before one that
+   * follows a gap, unless that can only be a transaction marker. With transactions the first must
+   * begin one, so that a marker is known to follow the last.
+   */
+  private long readWhole(
+      long applied, Extent extent, Consumer<List<ConsumerRecord<byte[], byte[]>>> each) {
+    long next = applied;
+    for (long from = applied; from < extent.end(); ) {
+      var batch = worker.log.read(changelog, from, extent.end());
+      for (var record : batch.records()) {
+        boolean begins = WriterHeader.followsMarker(record, extent.id().hashCode());
+        if (record.offset() > next + (begins ? 1 : 0)
+            || (worker.transactional && next == applied && !begins)) {
+          throw uncovered();
+        }
+        next = record.offset() + 1;
+      }
+      each.accept(batch.records());
+      from = batch.end();
+    }
+    return next;
   }
 
   private boolean isWhole(long from, Extent extent) {
@@ -195,20 +219,14 @@ record StoreOpener(
   }
 
   /**
-   * Whether nothing from there on was ever committed. A forgotten delete would leave three offsets
-   * without a record: its own, its marker's, and that of the marker of the aborted records.
+   * Whether nothing was ever committed from {@code end} on, where no committed record is now. Only
+   * two offsets may lack a record: the marker of the records before, and that of aborted ones. A
+   * forgotten delete would be one more.
    */
-  private boolean isAborted(long from, Extent extent) {
-    for (long at = from; at < extent.end(); ) {
-      var batch = worker.log.read(changelog, at, extent.end());
-      if (!batch.records().isEmpty()) {
-        return false;
-      }
-      at = batch.end();
-    }
-    long aborted = worker.log.countWritten(changelog, from, extent.end());
-    return aborted > 0
-        && extent.end() - from - aborted < 3
+  private boolean isUncommitted(long applied, long end, Extent extent) {
+    long aborted = worker.log.countWritten(changelog, end, extent.end());
+    int markers = aborted > 0 ? 2 : end > applied ? 1 : 0;
+    return extent.end() - end - aborted <= markers
         && worker.log.writtenEnd(changelog) == extent.end();
   }
 

@@ -50,6 +50,15 @@ record WriterHeader(int log, long since, long epoch, long expected) {
     return copy;
   }
 
+  /**
+   * Whether {@code record} begins a transaction, and is not its owner's first. A marker then lies
+   * between it and that owner's last record.
+   */
+  static boolean followsMarker(ConsumerRecord<byte[], byte[]> record, int log) {
+    var writer = of(record, FENCED, log);
+    return writer != null && writer.expected > writer.since;
+  }
+
   /** Under either name. */
   static WriterHeader ofAny(ConsumerRecord<byte[], byte[]> record, int log) {
     var unfenced = of(record, UNFENCED, log);

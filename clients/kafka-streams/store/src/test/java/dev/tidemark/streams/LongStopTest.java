@@ -10,6 +10,7 @@ import dev.tidemark.client.DevCluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -61,12 +62,17 @@ class LongStopTest {
 
   /** The store has a session on day 1, whose record is trimmed, and one on day 2. */
   private void fallBehind(boolean transactional) {
+    fallBehind(transactional, store -> {});
+  }
+
+  /** What is {@code unsent} reaches the changelog, and not the store. */
+  private void fallBehind(boolean transactional, Consumer<SessionStore<String, String>> unsent) {
     log = new MemoryChangelog(transactional);
     var thread = new FakeStreamThread(DevCluster.newJob(), log, Map.of());
     var store = start(thread);
     for (int day = 1; day <= 2; day++) {
       log.start = thread.partition().offsets().durable();
-      store.put(new Windowed<>("k", new SessionWindow(day * DAY_MS, day * DAY_MS)), "day " + day);
+      store.put(session(day), "day " + day);
       if (transactional) {
         thread.commit();
       } else {
@@ -74,16 +80,32 @@ class LongStopTest {
       }
       DevCluster.flushAndEvict(thread.partition());
     }
+    thread.threadContext.worker.feeders.clear();
+    thread.partition().limitSending(0);
+    unsent.accept(store);
     store.close();
     log.ageCheckpoint(3 * DAY_MS);
     writer = log.new Writer();
   }
 
+  private static Windowed<String> session(int day) {
+    return new Windowed<>("k", new SessionWindow(day * DAY_MS, day * DAY_MS));
+  }
+
+  /** A transaction of the first owner's. Null deletes the session. */
+  private void commit(SessionStore<String, String> store, int day, String value) {
+    store.put(session(day), value);
+    threads.get(0).commit();
+  }
+
   private void send(int day, String value) {
+    writer.send(record(day, value));
+  }
+
+  private static ProducerRecord<byte[], byte[]> record(int day, String value) {
     var key = RowLayout.sessionKey("k".getBytes(), day * DAY_MS, day * DAY_MS);
     var bytes = value == null ? null : value.getBytes();
-    writer.send(
-        new ProducerRecord<>("t", 0, day * DAY_MS, RowLayout.SESSION.loggedKey(key), bytes));
+    return new ProducerRecord<>("t", 0, day * DAY_MS, RowLayout.SESSION.loggedKey(key), bytes);
   }
 
   private static String on(int day, SessionStore<String, String> store) {
@@ -114,12 +136,73 @@ class LongStopTest {
     assertEquals("day 1, null, day 3", on(1, store) + ", " + on(2, store) + ", " + on(3, store));
   }
 
-  /** An expected failure: nothing tells a transaction marker from a delete that is forgotten. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesOneThatWasKilledBeforeItCouldSendItsLastTransactions(boolean hadBegunAnother) {
+    fallBehind(
+        true,
+        store -> {
+          commit(store, 2, null);
+          store.put(session(4), "day 4");
+          commit(store, 3, "day 3");
+        });
+    if (hadBegunAnother) {
+      send(3, "aborted");
+      writer.abortTransaction();
+    }
+    var store = restart();
+    assertEquals("day 1, null, day 3", on(1, store) + ", " + on(2, store) + ", " + on(3, store));
+  }
+
+  /** Expected to fail: a record that log compaction has removed may have been a delete. */
   @Test
-  void soDoesOneThatWasKilledBeforeItCouldSendItsLastTransaction() {
-    fallBehind(true);
-    send(3, "day 3");
-    writer.commitTransaction();
+  void evenIfKafkaHasCompactedThem() {
+    fallBehind(
+        true,
+        store -> {
+          commit(store, 3, "replaced");
+          commit(store, 3, "day 3");
+        });
+    log.compact();
+    assertStops();
+  }
+
+  /** The delete is the first, the second or the last record of one of two transactions. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  void butNotIfADeleteAmongThemIsForgotten(int deletesAt) {
+    fallBehind(
+        true,
+        store -> {
+          for (int at = 0; at < 6; at++) {
+            store.put(session(at == deletesAt ? 1 : 3 + at), at == deletesAt ? null : "v");
+            if (at % 3 == 2) {
+              threads.get(0).commit();
+            }
+          }
+        });
+    log.compact();
+    assertStops();
+    assertStops();
+  }
+
+  /** It leaves a gap of one offset, as a marker does: at the log's end, or before a transaction. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norIfItIsTheLastRecordOfAnOwnerWithoutTransactions(boolean isLast) {
+    fallBehind(false);
+    if (isLast) {
+      send(3, "day 3");
+    }
+    send(1, null);
+    log.transactional = true;
+    if (!isLast) {
+      var first = new WriterHeader(log.id.hashCode(), 3, 2, 3);
+      var transaction = log.new Writer();
+      transaction.send(first.addTo(record(3, "day 3"), WriterHeader.FENCED));
+      transaction.commitTransaction();
+    }
+    log.compact();
     assertStops();
   }
 
