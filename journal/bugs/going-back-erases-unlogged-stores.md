@@ -19,7 +19,9 @@ These still need their placeholders:
 - **Windows and sessions.** No fix is possible. Streams keeps their offset only in their segments, so with none it drops the one from `.checkpoint`. The task's folder cannot look empty either, since the
   store with logging off must be in its `rocksdb`. Nothing of ours runs by then.
 - **A changelog that Kafka trims,** or that refuses old timestamps. Streams wipes the folder for an offset below the log's start, so a line would put at risk the jobs that keep their placeholders.
-- **A store whose instance did not stop cleanly,** or could not run that last transaction, which needs a group that has offsets. Offset 0 could skip a row.
+  No number is safe: Kafka may trim past a low one after our stop, and a higher one skips rows. The attempt below, to let the line count only without a placeholder, would have mended this too.
+- **A store whose instance did not stop cleanly,** or could not run that last transaction, which needs a group that has offsets. Offset 0 could skip a row,
+  and only a commit that the group confirms can make that harmless. After a crash Streams wipes the task's folder on RocksDB alone too, so no line could help.
 
 **The line has a loss of its own.** It overrides the placeholder's "unknown". If the changelog is made trimmable and is trimmed between the instance's stop and the switch back, Streams wipes the folder although the placeholder is there.
 We tried to make the line count only once the placeholder is gone: the placeholder was a symbolic link, and `.checkpoint` a link through its `..`, which resolves only for the real folder that Streams makes in its place.

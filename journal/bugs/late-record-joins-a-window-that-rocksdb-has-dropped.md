@@ -33,5 +33,8 @@ So a second late record for the same window, first after a second restart, count
 **Cost.** At most once for each open, and only then, the stream thread reads the changelog's last 16 offsets, or up to 4,096. The task is given up if Kafka does not answer. It also keeps the keys of up to 4,096 late rows.
 
 **What is left.** The row is still shown if those records do not tell: Kafka has deleted them, as it does a day after the retention, or over 4,096 late records (or 4 MiB) have followed the last one that was on time.
-To hide it then would be worse. After a record that was far ahead, every row of a job counts as late, and its open windows would start over at each restart.
-`aWindowStartsOverTooIfKafkaHasDeletedTheChangelogsLastRecords` is expected to fail.
+`aWindowStartsOverTooIfKafkaHasDeletedTheChangelogsLastRecords` is expected to fail. The count is then too high only by RocksDB's measure: each record in it belongs to the window.
+
+**To hide the row then was built, and loses counts.** That test passed. But after a record that was far ahead, every row of a job counts as late, and an open window with three records started over at the next restart,
+where RocksDB counts on. `anOpenWindowDoesNotStartOverThen` is that run. No reader can get both right: the two runs leave rows with the same stream times, and differ only in the order of writes that Kafka has deleted.
+Without the limit of 4,096, such a job would read all that it has written since that record, and keep its keys, on the stream thread and after each open.

@@ -23,3 +23,8 @@ Both showed with stores that the client of `c677d2f` had made. In five runs with
 
 **What is left.** A store that its changelog does not cover goes on as it is, with a warning, and the late record counts 1: Kafka deletes the oldest records first, so the expired window is most likely nowhere.
 So does one whose node is too old to let an owner drop it, or for which three opens of one worker have been cut short. `norIfItsChangelogHasLostItsRows` is expected to fail there.
+
+No fix can give the right count. The earlier build has expired the row, its compactions may have removed it, and Kafka has deleted its record.
+
+**To stop the job instead was built, and it never starts again.** The open failed with an error in place of the warning, and nothing was committed. But the late record was still the first after the restart, so each of three starts stopped there.
+An operator could only skip input, or drop the store with its open windows. Both lose more than the one count, which RocksDB also loses whenever its task moves. So that was not kept.

@@ -331,15 +331,41 @@ class DslDefaultsTest {
             trimCounts(job);
           }
         };
-    Operators seconds =
-        input -> {
-          var windows = input.groupByKey().windowedBy(TimeWindows.ofSizeWithNoGrace(ofSeconds(1)));
-          return Map.of("count", windows.count(Materialized.as("counts")).toStream());
-        };
-    var counts = run(job, true, Map.of(), seconds, lateAfterTwoRestarts(70_500), trim);
+    var counts =
+        run(job, true, Map.of(), DslDefaultsTest::seconds, lateAfterTwoRestarts(70_500), trim);
     var late = counts.get("count [k@55000/56000]");
     var failure = assertThrows(AssertionError.class, () -> assertEquals("1", late));
     UnsupportedSettingsTest.assertSays("expected: <1> but was: <2>", failure);
+  }
+
+  /** After a record that was ahead, that store looks the same, and RocksDB keeps the window. */
+  @Test
+  void anOpenWindowDoesNotStartOverThen() {
+    var job = DevCluster.newJob();
+    var bursts =
+        List.of(
+            burst(Before.NOTHING, 70_000),
+            burst(Before.RESTART, 55_100, 55_200, 55_300),
+            burst(Before.RESTART, 55_400));
+    var counts = run(job, true, Map.of(), DslDefaultsTest::seconds, bursts, () -> trimCounts(job));
+    assertEquals("4", counts.get("count [k@55000/56000]"));
+  }
+
+  /** {@link LongStopTest} has what that is for. */
+  @Test
+  void eachTransactionOfAWindowStoreBeginsWithItsWritersHeader() {
+    var job = DevCluster.newJob();
+    var bursts = List.of(burst(Before.NOTHING, 100), burst(Before.NOTHING, 200));
+    run(job, true, Map.of(), DslDefaultsTest::seconds, bursts, () -> {});
+    var named =
+        Broker.committed(job + "-counts-changelog").stream()
+            .filter(record -> record.headers().lastHeader(WriterHeader.FENCED) != null);
+    assertEquals(2, named.count());
+  }
+
+  private static Map<String, KStream<?, ?>> seconds(KStream<String, String> input) {
+    var windows = input.groupByKey().windowedBy(TimeWindows.ofSizeWithNoGrace(ofSeconds(1)));
+    return Map.of("count", windows.count(Materialized.as("counts")).toStream());
   }
 
   private static void trimCounts(String job) {
