@@ -109,7 +109,7 @@ At 15,640 payments a core-second it used 9.6 cores with the stand-ins and the ch
 - A drop or a rebuild that fails once its drop was sent says `Reopen`, not `Retry`. After a claim has undone a late write, `verify` fails until the job has replayed that write's records, and until then the manifest is two or three times its size.
 - On Kafka, a Rust replay and an import ask for the topic's settings after each read. `rebuild --keep-rows` fences a running owner. A Rust store on a compacted topic can be given a ceiling only for timestamps that are over an hour ahead.
   If its manifest is corrupt, [a ceiling may need a plain rebuild first](bugs/log-compaction-is-forgotten-with-the-manifest.md). To change back [a setting that has stopped an open](bugs/setting-that-stopped-an-open-is-forgotten.md) no longer lets the store go on.
-- While a backup is set aside, `rebuild` and `import` [refuse to start over](bugs/rebuild-gives-up-a-backup-that-is-set-aside.md) on a log that is trimmed past the store. After a late claim whose copies and originals are
+- While a backup is set aside, `rebuild` and `import` [refuse to start over](bugs/rebuild-gives-up-a-backup-that-is-set-aside.md) on a log that is trimmed past the store, or if the store is empty. An empty one [is not opened](bugs/empty-store-gives-up-a-backup-that-is-set-aside.md) on a trimmed log. After a late claim whose copies and originals are
   both gone, the operator must [put the manifest back again](bugs/backup-taken-after-a-restore-stays-corrupt.md).
 - After a throttled node's relief, loads may stay uneven for a day.
 - A node refuses a partition or a manifest update whose files it has no memory for, and a list of more stores than fit: about 14,000 on the smallest. It reads only so many manifests at once.

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::future::try_join;
-use tidemark_protocol::{Epoch, Generation, Incarnation};
+use tidemark_protocol::{Epoch, Generation, Incarnation, Offset};
 use tidemark_storage::{Error as StorageError, Object, Swap};
 
 use super::fence_writer::FenceWriter;
@@ -113,11 +113,19 @@ fn claimed(versions: &VersionSet, old: Manifest, fence: &FenceWriter, version: u
     // After a restore, the higher generation may have the lower epoch.
     fences.sort_by_key(|fence| Reverse((fence.epoch, fence.generation)));
     let raise = |meta, fence: &Fence| fence.raise((old.generation, &old.lineage), meta);
+    let generation = next_generation(versions, &old, fence);
+    let mut meta = fences.iter().fold(old.meta, raise);
+    // Imports share an epoch, so no restore fences one. It may have begun above the rows that are set aside.
+    if let Some(meta) = meta.as_mut().filter(|it| it.offset == Offset::ZERO && !it.owned)
+        && old.set_aside.is_some()
+    {
+        meta.epoch = meta.epoch.next();
+    }
     Manifest {
-        generation: next_generation(versions, &old, fence),
+        generation,
         version,
         lineage: old.lineage.claimed(versions.io.resources.env.random(), version),
-        meta: fences.iter().fold(old.meta, raise),
+        meta,
         ..old
     }
 }

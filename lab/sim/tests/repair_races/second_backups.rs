@@ -157,8 +157,31 @@ async fn a_backup_that_is_set_aside_outlasts_an_open_that_puts_a_predecessor_bac
     }
 }
 
+/// An import writes a row, which the log then loses. Restores the manifest from before that row, and
+/// gives the one after it with its files.
+async fn restore_empty(world: &World) -> (Object, Vec<(String, Object)>) {
+    let mut row = RecordsBuilder::default();
+    let (value, timestamp) = (Some(&b"value"[..]), Timestamp(1));
+    row.push(tidemark_protocol::Record { key: &[0], value, timestamp }).unwrap();
+    world.log.state.lock().records.push(row.finish());
+    let extent = world.log.state.lock().extent();
+    let import = world.client.import(&world.partition, Settings::default(), &extent, None).await;
+    let (import, empty) = (import.unwrap(), world.storage.get(MANIFEST).await.unwrap().bytes);
+    import.replay(&world.log, &extent).await.unwrap();
+    import.flush().await.unwrap();
+    let backup = (world.storage.get(MANIFEST).await.unwrap(), save_files(world).await);
+    world.log.state.lock().trim();
+    world.log.state.lock().expires = true;
+
+    // Only a write that has lost to a claim can be late.
+    world.network.start(NODE, &world.storage).await;
+    world.storage.put(MANIFEST, empty).await.unwrap();
+    assert_eq!(world.client.refresh(&world.partition).await.unwrap().durable, 0);
+    world.env.sleep(PAST_GRACE).await;
+    backup
+}
+
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the backup is given up")]
 async fn so_it_does_an_open_that_finds_the_version_before_it_empty() {
     let world = World::new().await;
     let mut task = world.open(&world.log).await.unwrap();
@@ -183,4 +206,50 @@ async fn so_it_does_an_open_that_finds_the_version_before_it_empty() {
         world.storage.put(&path, file.bytes).await.unwrap();
     }
     assert_eq!(world.verify().await.unwrap().rows, 1, "the backup is given up");
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_it_does_a_rebuild_of_the_empty_version() {
+    let world = World::new().await;
+    let (second, files) = restore_empty(&world).await;
+    world.storage.put(MANIFEST, second.bytes).await.unwrap();
+    let rebuilt = world.rebuild().await;
+    assert!(rebuilt.as_ref().is_err_and(|it| it.to_string().contains("set aside")), "{rebuilt:?}");
+    put_back_named(&world, &files).await;
+    assert_eq!(world.verify().await.unwrap().rows, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_it_does_a_replay_that_had_opened_the_empty_version_before_the_backup_came() {
+    for is_owner in [false, true] {
+        let world = World::new().await;
+        let (second, files) = restore_empty(&world).await;
+        let extent = world.log.state.lock().extent();
+        let import = world.client.import(&world.partition, Settings::default(), &extent, None);
+        let import = import.await.unwrap();
+        let task = if is_owner { Some(world.open(&world.log).await.unwrap()) } else { None };
+        world.storage.put(MANIFEST, second.bytes).await.unwrap();
+        let flushed = match task {
+            Some(mut task) => task.flush().await,
+            None => import.replay(&world.log, &extent).await.and(import.flush().await),
+        };
+        assert!(matches!(flushed, Err(Error::Fenced(_))), "{flushed:?}");
+        put_back_named(&world, &files).await;
+        assert_eq!(world.verify().await.unwrap().rows, 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drop_gives_it_up_and_lets_the_job_replay_what_is_left() {
+    let world = World::new().await;
+    let (second, _) = restore_empty(&world).await;
+    world.storage.put(MANIFEST, second.bytes).await.unwrap();
+    let opened = world.open(&world.log).await.err();
+    assert!(
+        matches!(&opened, Some(Error::Corrupt(why)) if why.contains("set aside")),
+        "{opened:?}"
+    );
+    world.client.drop_store(&world.partition).await.unwrap();
+    write_row(&world, 1).await;
+    assert_eq!(world.verify().await.unwrap().rows, 1);
 }
