@@ -1,12 +1,19 @@
-# Expired rows come back once Kafka forgets the delete that last moved stream time
+# Expired rows came back once Kafka forgot the delete that last moved stream time
 
-Found by a tester who was trying to break [the logging of stream time](late-rows-expire-early-on-a-compacted-topic.md). Open.
+Found by a tester who was trying to break [the logging of stream time](late-rows-expire-early-on-a-compacted-topic.md). Fixed.
 
-**How it shows.** A Rust store's last committed record was a delete, whose timestamp expired 100 rows. Only aborted transactions followed, for longer than `delete.retention.ms`, and Kafka forgot the delete.
-The next open dropped and replayed the store, which then had 99 rows. They go again with the first write that is as late as that delete.
+**How it showed.** A Rust store's last committed record was a delete, whose timestamp expired 100 rows. Only aborted transactions followed, for longer than `delete.retention.ms`, and Kafka forgot the delete.
+The next open dropped and replayed the store, which then had 99 rows. They went again with the first write that was as late as that delete.
 
-**Cause.** A replay's stream time is the highest that the log still has.
+**Cause.** A replay's stream time is the highest that the log still has. Each record carries it, but a delete is the one record that Kafka removes although none has replaced it.
 
-**What is left to try.** The dropped store's stream time could pass to its replay, once that has reached the same offset. That was not built. It would not help a store that never had the delete, or whose manifest is corrupt.
+**Fix.** Each transaction's position record, which Kafka keeps, has the offset and the timestamp of each changelog's last delete. A read that ends in a gap looks there. If that delete was in its range and is gone,
+the read adds a delete with the same timestamp, of a key that no row has. So opens, `rebuild` and `verify` all see the same stream time.
 
-**Test.** `a_row_stays_expired_if_the_delete_that_expired_it_is_forgotten` is expected to fail.
+To pass the dropped store's stream time on to its replay would not have helped a store that never had the delete, or whose manifest is corrupt.
+
+**Test.** `a_row_stays_expired_if_the_delete_that_expired_it_is_forgotten`, a case of `kafka_topics_serve_as_changelogs`, waits for a real broker's cleaner. It replaces the expected failure of that name,
+whose log was a model with no position records. `Changelog::read` now asks this of any log.
+
+**Cost.** A header of 32 bytes for each changelog that has had a delete. One more read of the position where a log ends in aborted or removed records. `verify` and `rebuild` need `Read` on the topic of positions.
+A delete that an earlier build has logged is not covered, nor one from before a position that was lost or written by hand.

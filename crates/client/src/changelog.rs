@@ -91,6 +91,9 @@ pub trait Changelog: Send + Sync + 'static {
     /// The committed records from `from` on, up to about `max_bytes`. The segment starts at `from`,
     /// and ends no later than `until` or the oldest open transaction. It may end inside a committed
     /// transaction. If it could not go beyond `from`, there is nothing more to read yet.
+    ///
+    /// Stream time comes from the records alone. So a log that has forgotten its last delete must give
+    /// one with the same timestamp in its place, of that key or of one that no row has.
     async fn read(
         &self,
         partition: &PartitionId,

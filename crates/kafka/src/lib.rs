@@ -3,7 +3,7 @@
 //! A [`KafkaLog`] reads the changelogs of Kafka Streams jobs as rows (`store_format`), and reads
 //! and writes those of jobs that use the Rust client (`producer`), with their input
 //! `positions`. An [`Importer`] fills the store from them. `checkpoints` records when a store
-//! last caught up, since log compaction removes old tombstones.
+//! last caught up, since log compaction removes old tombstones, and `last_deletes` keeps their stream time.
 
 mod blocking_calls;
 mod changelog;
@@ -14,6 +14,7 @@ mod consumer_pool;
 mod elections;
 mod group_offsets;
 mod import;
+mod last_deletes;
 mod librdkafka_ffi;
 mod positions;
 mod producer;

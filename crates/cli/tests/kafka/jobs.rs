@@ -1,10 +1,17 @@
 //! A job that uses the Rust client, with its changelogs in Kafka.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use tidemark_client::{Changelog, Error, PartitionId, Store, StoreSpec, TaskId, Timestamp};
+use rdkafka::admin::{AdminOptions, AlterConfig, ResourceSpecifier};
+use rdkafka::consumer::{BaseConsumer, Consumer};
+use rdkafka::error::KafkaError;
+use rdkafka::{ClientConfig, Message, TopicPartitionList};
+use tidemark_client::{Changelog, Error, PartitionId, Range, Store, StoreSpec, TaskId, Timestamp};
+use tidemark_protocol::{Record, RecordsBuilder};
+use tokio::task::block_in_place;
 
-use crate::fixture::{TIMEOUT, World, eventually};
+use crate::fixture::{CLEANED_SOON, TIMEOUT, World, eventually};
 
 pub async fn a_task_commits_aborts_is_fenced_and_replays(world: &World) {
     let (cards, seen) = (Store(0), Store(1));
@@ -59,4 +66,73 @@ pub async fn an_idle_tasks_last_commit_reaches_a_rebuilt_store(world: &World) {
     let end = task.offsets(Store(0)).committed;
     eventually(|| async { world.client.describe(&cards).await.unwrap().durable == end.0 }).await;
     world.succeed("verify rebuilt", "1 agree").await;
+}
+
+pub async fn a_row_stays_expired_if_the_delete_that_expired_it_is_forgotten(world: &World) {
+    let (topic, cards) = ("timed-cards-tidemark", PartitionId::new("timed", "cards", 0).unwrap());
+    // The cleaner's first pass fixes how long a delete stays, so that must come after the setting is lowered.
+    world.create(topic, &[("cleanup.policy", "compact")]).await;
+    world.create("timed-seen-tidemark", &[]).await;
+    let (log, spec) = (Arc::new(world.log.clone()), StoreSpec::new("cards"));
+    let specs = [spec.retention(Duration::from_millis(60)), StoreSpec::new("seen")];
+    let open = async |specs| world.client.open(cards.task.clone(), log.clone(), specs).await;
+    let mut task = open(&specs[..1]).await.unwrap();
+    task.put(Store(0), b"old", b"value", Timestamp(1)).unwrap();
+    task.commit(1).await.unwrap();
+    task.put(Store(0), b"young", b"value", Timestamp(50)).unwrap();
+    task.delete(Store(0), b"other", Timestamp(100)).unwrap();
+    task.commit(2).await.unwrap();
+    drop(task);
+    // An owner without that store keeps its time too.
+    open(&specs[1..]).await.unwrap().commit(3).await.unwrap();
+
+    // Aborted deletes roll the topic's segments, and move no time.
+    keep_deletes_for(world, topic, "0").await;
+    let mut owner = log.fence(&cards.task, std::slice::from_ref(&cards.store)).await.unwrap();
+    let mut aborted = RecordsBuilder::default();
+    aborted.push(Record { key: b"aborted", value: None, timestamp: Timestamp(1000) }).unwrap();
+    let (aborted, since) = (aborted.finish(), Instant::now());
+    while block_in_place(|| has_key(world, topic, b"other")) {
+        assert!(since.elapsed() < TIMEOUT, "the cleaner never came");
+        owner.producer.send(0, aborted.clone()).await.unwrap();
+        owner.producer.abort().await.unwrap();
+        owner.producer.commit(3).await.unwrap();
+    }
+    keep_deletes_for(world, topic, "86400000").await;
+    eventually(|| async { log.delete_retention(&cards).await.unwrap() > Some(Duration::ZERO) })
+        .await;
+    world.client.drop_store(&cards).await.unwrap();
+    let mut task = open(&specs[..1]).await.unwrap();
+    let rows = task.range(Store(0), Range::all()).await.unwrap();
+    assert_eq!(Vec::from_iter(rows.iter().map(|row| &row.key[..])), [b"young"]);
+    task.flush().await.unwrap();
+    drop(task);
+    world.succeed("verify timed", "2 agree with the log").await;
+    world.succeed("rebuild timed/cards/0", "is rebuilt").await;
+    assert_eq!(world.client.describe(&cards).await.unwrap().stream_time_ms, 100);
+}
+
+async fn keep_deletes_for(world: &World, topic: &str, retention_ms: &str) {
+    let new =
+        AlterConfig::new(ResourceSpecifier::Topic(topic)).set("delete.retention.ms", retention_ms);
+    let new = CLEANED_SOON.iter().fold(new, |new, (name, value)| new.set(name, value));
+    world.admin.alter_configs([&new], &AdminOptions::new()).await.unwrap().remove(0).unwrap();
+}
+
+/// By a plain consumer, which gives only what the broker has.
+fn has_key(world: &World, topic: &str, key: &[u8]) -> bool {
+    let mut config = ClientConfig::new();
+    config.set("bootstrap.servers", world.broker.address().to_string());
+    config.set("group.id", topic).set("enable.partition.eof", "true");
+    let (consumer, mut list) =
+        (config.create::<BaseConsumer>().unwrap(), TopicPartitionList::new());
+    list.add_partition_offset(topic, 0, rdkafka::Offset::Beginning).unwrap();
+    consumer.assign(&list).unwrap();
+    loop {
+        match consumer.poll(TIMEOUT).unwrap() {
+            Ok(record) if record.key() == Some(key) => return true,
+            Err(KafkaError::PartitionEOF(_)) => return false,
+            _ => {}
+        }
+    }
 }

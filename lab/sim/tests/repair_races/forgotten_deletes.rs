@@ -339,23 +339,6 @@ async fn a_timestamp_that_is_far_ahead_is_not_repeated_and_can_be_capped() {
     assert!(task.get(Store(0), b"good").await.unwrap().is_some());
 }
 
-/// Expected to fail: see the README's known issues.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "an expired row is back")]
-async fn a_row_stays_expired_if_the_delete_that_expired_it_is_forgotten() {
-    let world = World::new().await;
-    let log = SilentLog::new(&world);
-    let mut task = log.open_with_retention(&world.client).await;
-    task.put(Store(0), b"old", b"value", Timestamp(1)).unwrap();
-    task.delete(Store(0), b"other", Timestamp(100)).unwrap();
-    task.commit(0).await.unwrap();
-    drop(task);
-    log.forget(&[1]);
-    world.client.rebuild(&world.partition, &log, None, None).await.unwrap();
-    let found = log.open_with_retention(&world.client).await.get(Store(0), b"old").await;
-    assert_eq!(found, Ok(None), "an expired row is back");
-}
-
 #[tokio::test(start_paused = true)]
 async fn an_owner_renews_its_checkpoint_so_that_a_crash_costs_no_full_replay() {
     let (world, log) = crashed(RETENTION).await;

@@ -1,0 +1,80 @@
+//! Keeps the stream time of a Rust job's changelog whose last record is a delete.
+//!
+//! A replay works stream time out from the records, and log compaction removes a delete in the end even
+//! if nothing follows it. So the input position has that delete's time in a header, and a read that
+//! passes the delete's place gives the time back.
+
+use std::collections::BTreeMap;
+use std::ffi::CStr;
+
+use tidemark_client::LogError;
+use tidemark_protocol::{Offset, PartitionId, Record, RecordsBuilder, Segment, TaskId, Timestamp};
+
+use crate::StoreFormat;
+use crate::blocking_calls::invalid;
+use crate::changelog::{Shared, Topic};
+use crate::positions::{SavedPosition, positions_name};
+
+/// The header of a position's record that holds [`LastDeletes`]. Earlier versions ignore it.
+pub(crate) const LAST_DELETES_HEADER: &CStr = c"tidemark-last-deletes";
+
+/// The offset and the timestamp of the last delete in each changelog that a task has had, by the topic's id.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct LastDeletes(BTreeMap<[u8; 16], (Offset, Timestamp)>);
+
+impl LastDeletes {
+    pub(crate) fn insert(&mut self, topic: &Topic, offset: Offset, timestamp: Timestamp) {
+        self.0.insert(topic.id, (offset, timestamp));
+    }
+
+    /// For each changelog its id in 16 bytes, and then the offset and the timestamp in 8 each, big-endian.
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        let entry = |(id, (offset, time)): (&[u8; 16], &(Offset, Timestamp))| {
+            [&id[..], &offset.0.to_be_bytes(), &time.0.to_be_bytes()].concat()
+        };
+        self.0.iter().flat_map(entry).collect()
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Self {
+        let entry = |bytes: &[u8]| {
+            let (id, rest) = bytes.split_first_chunk()?;
+            let (offset, time) = rest.split_first_chunk()?;
+            let time = Timestamp(u64::from_be_bytes(time.try_into().ok()?));
+            Some((*id, (Offset(u64::from_be_bytes(*offset)), time)))
+        };
+        Self(bytes.chunks(32).filter_map(entry).collect())
+    }
+}
+
+impl Shared {
+    /// Adds a delete to `segment` that moves stream time as far as the changelog's last one did, if
+    /// that was in its range and is gone.
+    pub(crate) fn with_last_delete(
+        &self,
+        (partition, topic): (&PartitionId, &Topic),
+        segment: Segment,
+    ) -> Result<Segment, LogError> {
+        let last = self.last_deletes(&partition.task)?.0.remove(&topic.id);
+        let Some((_, timestamp)) = last.filter(|(offset, timestamp)| {
+            (segment.start..segment.end).contains(offset) && *timestamp > segment.records.latest()
+        }) else {
+            return Ok(segment);
+        };
+        let mut records = RecordsBuilder::default();
+        records.extend(&segment.records);
+        // The deleted key is not kept. The topic's id is random, and so is no row's key.
+        records.push(Record { key: &topic.id, value: None, timestamp }).map_err(invalid)?;
+        Ok(Segment { records: records.finish(), ..segment })
+    }
+
+    /// A position that is gone stops an open, but no other reader of the log.
+    fn last_deletes(&self, task: &TaskId) -> Result<LastDeletes, LogError> {
+        let topic = self.describe(positions_name(&task.job), StoreFormat::Plain)?;
+        let topic = topic.filter(|topic| task.index < topic.partitions);
+        match topic.map_or(Ok(None), |topic| SavedPosition::load(self, &topic, task.index)) {
+            Ok(Some(saved)) => Ok(saved.last_deletes),
+            Ok(None) | Err(LogError::Lost(_)) => Ok(LastDeletes::default()),
+            Err(error) => Err(error),
+        }
+    }
+}
