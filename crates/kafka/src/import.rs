@@ -227,7 +227,9 @@ impl Importer {
             if store.owned {
                 return Ok(None);
             }
-            let settings = settings_to_resume(settings, store.settings.map(Settings::from));
+            // A dropped store tells its predecessor's settings, which a rebuild may be replacing.
+            let found = store.settings.filter(|_| store.exists);
+            let settings = settings_to_resume(settings, found.map(Settings::from));
             let fits =
                 store.changelog_id == extent.id.bytes() && store.settings == Some(settings.into());
             let own_ceiling = store.ceiling.map(|own| Timestamp(own.max_timestamp_ms));
