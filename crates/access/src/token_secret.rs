@@ -11,6 +11,7 @@ use crate::constants::MAX_TOKEN_BYTES;
 
 /// Lets secret scanners recognize a leaked token.
 const PREFIX: &str = "tidemark_";
+const RANDOM_BYTES: usize = 32;
 
 /// A caller's secret. Nothing prints it but [`Token::reveal`].
 #[derive(Clone)]
@@ -19,7 +20,7 @@ pub struct Token(String);
 impl Token {
     /// 256 random bits.
     pub fn generate() -> Result<Self, Error> {
-        let mut bits = [0; 32];
+        let mut bits = [0; RANDOM_BYTES];
         rand::fill(&mut bits)
             .map_err(|_| Error("the system's random number generator failed".into()))?;
         Ok(Self(format!("{PREFIX}{}", hex::encode(bits))))
@@ -37,11 +38,22 @@ impl FromStr for Token {
     /// Ignores white space around it, such as the end of a file's line.
     fn from_str(text: &str) -> Result<Self, Error> {
         let text = text.trim();
+        if is_cut_short(text) {
+            return Err(Error("the token is cut short".into()));
+        }
         let fits = (1..=MAX_TOKEN_BYTES).contains(&text.len());
         if fits && text.bytes().all(|byte| byte.is_ascii_graphic()) {
             return Ok(Self(text.into()));
         }
         Err(Error(format!("a token is one word of 1 to {MAX_TOKEN_BYTES} ASCII characters")))
+    }
+}
+
+/// Whether it is only the start of a generated token, as in a file that is still being written.
+fn is_cut_short(text: &str) -> bool {
+    match text.strip_prefix(PREFIX) {
+        Some(hex) => hex.len() < 2 * RANDOM_BYTES && hex.bytes().all(|it| it.is_ascii_hexdigit()),
+        None => !text.is_empty() && PREFIX.starts_with(text),
     }
 }
 

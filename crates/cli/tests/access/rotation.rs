@@ -118,9 +118,9 @@ async fn a_broken_token_or_authority_of_the_node_itself_is_reported_too() {
     let (client, address) = (world.client(&world.admin()), world.address());
     let unusable = async || client.status(&address).await.unwrap().metrics["unusable_access_files"];
     assert_eq!(unusable().await, 0);
-    for name in ["node.token", "ca.pem"] {
+    for (name, kept_bytes) in [("node.token", 0), ("node.token", 40), ("ca.pem", 0)] {
         let (path, good) = (world.secrets.path(name), fs::read(world.secrets.path(name)).unwrap());
-        fs::write(&path, "").unwrap();
+        fs::write(&path, &good[..kept_bytes]).unwrap();
         eventually("it is noticed", async || unusable().await == 1).await;
         fs::write(&path, &good).unwrap();
         eventually("it is mended", async || unusable().await == 0).await;

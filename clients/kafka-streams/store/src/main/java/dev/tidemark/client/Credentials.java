@@ -1,11 +1,5 @@
 package dev.tidemark.client;
 
-import io.grpc.ChannelCredentials;
-import io.grpc.InsecureChannelCredentials;
-import io.grpc.Metadata;
-import io.grpc.TlsChannelCredentials;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
@@ -20,26 +14,4 @@ import java.nio.file.Path;
  * @param token a file that holds a token
  */
 public record Credentials(
-    Path authority, String serverName, Path certificate, Path key, Path token) {
-  private static final Metadata.Key<String> AUTHORIZATION =
-      Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
-
-  ChannelCredentials channel() throws IOException {
-    if (authority == null) {
-      return InsecureChannelCredentials.create();
-    }
-    var tls = TlsChannelCredentials.newBuilder().trustManager(authority.toFile());
-    if (certificate != null) {
-      tls.keyManager(certificate.toFile(), key.toFile());
-    }
-    return tls.build();
-  }
-
-  Metadata headers() throws IOException {
-    var headers = new Metadata();
-    if (token != null) {
-      headers.put(AUTHORIZATION, "Bearer " + Files.readString(token).strip());
-    }
-    return headers;
-  }
-}
+    Path authority, String serverName, Path certificate, Path key, Path token) {}

@@ -30,12 +30,12 @@ final class Node {
   /** Its last route said that its lease had expired. */
   volatile boolean lapsed;
 
-  private final Credentials credentials;
+  private final CredentialsLoader credentials;
   private final LongSupplier cluster;
   private final Map<Lane, Connection> connections = new EnumMap<>(Lane.class);
   private boolean closed;
 
-  Node(String address, Credentials credentials, LongSupplier cluster) {
+  Node(String address, CredentialsLoader credentials, LongSupplier cluster) {
     this.address = address;
     this.credentials = credentials;
     this.cluster = cluster;

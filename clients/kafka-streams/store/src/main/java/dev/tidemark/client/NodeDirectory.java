@@ -39,6 +39,7 @@ final class NodeDirectory {
   private record Stranded(long sinceNanos, String address) {}
 
   private final ClientConfig config;
+  private final CredentialsLoader credentials;
   private final Map<String, Node> byAddress = new ConcurrentHashMap<>();
 
   /** 0 until the first route has come. */
@@ -51,6 +52,7 @@ final class NodeDirectory {
 
   NodeDirectory(ClientConfig config) {
     this.config = config;
+    credentials = new CredentialsLoader(config.credentials());
   }
 
   long cluster() {
@@ -58,8 +60,7 @@ final class NodeDirectory {
   }
 
   Node node(String address) {
-    return byAddress.computeIfAbsent(
-        address, key -> new Node(key, config.credentials(), cluster::get));
+    return byAddress.computeIfAbsent(address, key -> new Node(key, credentials, cluster::get));
   }
 
   void noteAnswer() {

@@ -117,7 +117,9 @@ class ConnectionTest {
     var replies = new ArrayList<CompletableFuture<Wire.Reply>>();
     try {
       while (connections.size() < tries) {
-        var connection = new Connection(name, DevCluster.NO_CREDENTIALS, host -> addresses);
+        var connection =
+            new Connection(
+                name, new CredentialsLoader(DevCluster.NO_CREDENTIALS), host -> addresses);
         connections.add(connection);
         replies.add(connection.call(Wire.Request.newBuilder().setLocate(Wire.Locate.newBuilder())));
       }

@@ -2,12 +2,18 @@ package dev.tidemark.client;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that asks for a certificate and a token. */
 class CredentialsTest {
@@ -60,6 +66,33 @@ class CredentialsTest {
           Failure.Kind.INVALID, assertThrows(Failure.class, () -> client.describe(id)).kind());
       Files.write(token, Files.readAllBytes(SECRETS.resolve("admin.token")));
       assertEquals(0, client.describe(id).getEpoch());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"admin.token", "ca.pem", "client.pem", "client.key"})
+  void aFileThatIsCutShortEmptyOrMissingChangesNothing(String name, @TempDir Path folder)
+      throws Exception {
+    var names = List.of("ca.pem", "client.pem", "client.key", "admin.token");
+    for (var each : names) {
+      Files.copy(SECRETS.resolve(each), folder.resolve(each));
+    }
+    var paths = names.stream().map(folder::resolve).toList();
+    var files = new Credentials(paths.get(0), null, paths.get(1), paths.get(2), paths.get(3));
+    var locate = Wire.Request.newBuilder().setLocate(Wire.Locate.newBuilder().setJob(job));
+    var whole = Files.readAllBytes(folder.resolve(name));
+    var loader = new CredentialsLoader(files);
+    for (int length : new int[] {whole.length, whole.length / 2, 0, -1}) {
+      Files.delete(folder.resolve(name));
+      if (length >= 0) {
+        Files.write(folder.resolve(name), Arrays.copyOf(whole, length));
+      }
+      var connection = new Connection(DEV.nodes().get(0), loader);
+      try {
+        assertTrue(connection.call(locate).get().hasRoute());
+      } finally {
+        connection.close();
+      }
     }
   }
 

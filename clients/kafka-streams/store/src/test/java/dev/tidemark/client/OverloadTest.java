@@ -60,7 +60,8 @@ class OverloadTest {
   void requestsThatWereGivenUpDoNotPileUpForANodeThatTakesNone() throws IOException {
     primary.reading = new CompletableFuture<>();
     var megabyte = Append.newBuilder().setRecords(ByteString.copyFrom(new byte[1 << 20]));
-    var connection = new Connection(primary.address, DevCluster.NO_CREDENTIALS);
+    var connection =
+        new Connection(primary.address, new CredentialsLoader(DevCluster.NO_CREDENTIALS));
     try {
       for (int tries = 0; tries < 50; tries++) {
         var reply = connection.call(Request.newBuilder().setAppend(megabyte));
