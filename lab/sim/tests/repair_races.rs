@@ -399,6 +399,23 @@ async fn the_last_commit_of_an_idle_owner_reaches_a_store_that_is_restored() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn so_it_does_if_the_manifest_was_corrupt_for_an_hour_before_that() {
+    for hides_epochs in [false, true] {
+        let ((world, mut task), path) =
+            (World::with_owner(hides_epochs).await, "manifests/job/store/0");
+        let backup = world.storage.get(path).await.unwrap().bytes;
+        world.storage.put(path, "corrupt".into()).await.unwrap();
+        commit_a_row(&mut task).await;
+        world.network.start(NODE, &world.storage).await;
+        world.env.sleep(HOUR).await;
+        world.storage.put(path, backup).await.unwrap();
+        world.client.verify(&world.partition, &world.log, 1 << 20).await.unwrap();
+        world.assert_catches_up().await;
+        assert!(matches!(task.commit(2).await, Err(Error::Corrupt(_))));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_idle_owner_undoes_no_drop_and_fences_no_newer_owner() {
     for hides_epochs in [false, true] {
         let (world, mut old) = World::with_owner(hides_epochs).await;

@@ -1,7 +1,8 @@
-//! Brings the stores up to the log for an owner that they have fenced and the log has not.
+//! Brings the stores up to the log for an owner that they have refused and the log has not.
 //!
-//! A rebuild or a restore does that. The log goes on confirming the owner's commits until it hears of
-//! it, and its job hears only at its next call. If it makes none, nobody would replay those commits.
+//! A rebuild, a restore, a corrupt object or a revoked token does that. The log goes on confirming the
+//! owner's commits until it hears of it, and its job hears only at its next call. If it makes none,
+//! nobody would replay those commits.
 
 use std::sync::Arc;
 
@@ -26,7 +27,7 @@ impl CatchUp {
         let is_needed = {
             let state = self.owner.state.lock();
             let is_behind = |Partition { tail, .. }: &_| tail.durable() < tail.offsets().committed;
-            matches!(state.failure, Some(Error::Fenced(_)))
+            matches!(state.failure, Some(Error::Fenced(_) | Error::Corrupt(_) | Error::Denied(_)))
                 && state.partitions.iter().any(is_behind)
         };
         // Each with the number of times that it has fenced this too.
@@ -41,6 +42,8 @@ impl CatchUp {
                 match self.catch_up(store, producer).await {
                     Ok(()) => {}
                     Err(Error::Retry(_) | Error::Reopen(_)) => stores.push((store, fenced)),
+                    // An operator may take any time to mend these.
+                    Err(Error::Corrupt(_) | Error::Denied(_)) => stores.push((store, fenced)),
                     Err(Error::Fenced(_)) if fenced < FENCED_CATCH_UP_RETRIES => {
                         stores.push((store, fenced + 1));
                     }
