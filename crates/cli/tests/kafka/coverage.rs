@@ -94,6 +94,41 @@ pub async fn rows_that_a_trimmed_changelog_has_lost_are_dropped_only_by_an_opera
     assert_eq!(world.stored(cards).await, writer.rows);
 }
 
+/// As after a restore of too old a backup. The log still has a record for each row of the store.
+pub async fn so_is_a_store_that_lacks_records_which_its_changelog_has_lost(world: &World) {
+    let (cards, topic) = (&partition("gapped", "cards"), "gapped-cards-changelog");
+    world.create(topic, &EXPIRING).await;
+    let mut writer = world.writer(topic);
+    writer.commit(&[("a", Some("1"))]);
+    world.end(cards, &writer).await;
+    world.succeed("import gapped", "1 filled").await;
+    writer.commit(&[("lost", Some("1"))]);
+    trim(world, topic, world.end(cards, &writer).await).await;
+    writer.rows.clear();
+    writer.commit(&[("a", Some("2"))]);
+    world.end(cards, &writer).await;
+    for command in ["rebuild gapped/cards/0", "import gapped"] {
+        fail(world, command, "has lost records that").await;
+    }
+    world.client.drop_store(cards).await.unwrap();
+    world.succeed("import gapped", "1 filled").await;
+}
+
+/// From what earlier builds kept for a retention of 10 minutes, to what this one does.
+pub async fn a_rebuild_gives_a_store_of_an_earlier_build_its_longer_retention(world: &World) {
+    let (topic, logged) = ("longer-seen-changelog", &partition("longer", "seen"));
+    world.create(topic, &EXPIRING).await;
+    let mut writer = world.writer(topic);
+    writer.commit(&[([&b"a"[..], &now_ms().to_be_bytes(), &[0; 4]].concat(), Some("1"))]);
+    world.end(logged, &writer).await;
+    for retention_ms in [600_001, 900_000] {
+        let rebuild = "rebuild longer/seen.window/0 --escaped-prefix --retention";
+        world.succeed(&format!("{rebuild} {retention_ms}ms"), "is rebuilt").await;
+        let store = world.client.describe(&partition("longer", "seen.window")).await.unwrap();
+        assert_eq!(store.settings.unwrap().retention_ms, retention_ms);
+    }
+}
+
 pub async fn a_drop_is_undone_if_the_changelog_is_trimmed_before_the_replay(world: &World) {
     let (cards, topic) = (&partition("overtaken", "cards"), "overtaken-cards-changelog");
     world.create(topic, &EXPIRING).await;

@@ -45,8 +45,10 @@ impl Client {
             Some(store) => {
                 check_log(partition, store, applied, &extent)?;
                 // A replay that a trim has overtaken cannot end. The next open gives it up.
-                store.can_be_put_back && extent.start() > applied
-                    || is_covered(&self.0, log, (partition, store), &extent, next).await?
+                store.can_be_put_back && extent.start() > applied || {
+                    self.check_no_gap(partition, store, &extent).await?;
+                    is_covered(&self.0, log, (partition, store), &extent, next).await?
+                }
             }
             None => extent.replay_from == Some(Offset::ZERO),
         };
@@ -60,6 +62,31 @@ impl Client {
              To go on with them, run `tidemark rebuild {partition} --keep-rows`",
             extent.intact_from
         )))
+    }
+
+    /// A log that starts above the store's offset has lost rows that a newer backup may have. A replay
+    /// would hide that. Only an import of rows that expire may fall so far behind by itself.
+    async fn check_no_gap(
+        &self,
+        partition: &PartitionId,
+        store: &wire::Description,
+        extent: &Extent,
+    ) -> Result<(), Error> {
+        let start = extent.replay_from.unwrap_or(Offset::ZERO);
+        let expires = store.settings.is_some_and(|settings| settings.retention_ms > 0);
+        if Offset(store.applied) >= start || expires && !store.owned {
+            return Ok(());
+        }
+        // An owner may have gone on, and its log have been trimmed, since `store` was described.
+        match Offset(self.describe(partition).await?.applied) {
+            applied if applied < start => Err(Error::Invalid(format!(
+                "the log no longer covers {partition}: it starts at offset {start}, and has lost \
+                 records that the store lacks from {applied} on. Restore a newer backup, or run \
+                 `tidemark verify` if one is set aside. To give their rows up, run \
+                 `tidemark drop {partition}` first"
+            ))),
+            _ => Ok(()),
+        }
     }
 
     /// An operator's word that the partition may go on with the rows that it has, even if `log` has

@@ -159,6 +159,10 @@ record StoreOpener(
     if (findCheckpoint(store, now.getApplied(), extent, found, () -> saved) != null) {
       return true;
     }
+    // Only an import of rows that expire may fall behind its changelog's start by itself.
+    if (now.getSettings().getRetentionMs() == 0 && !now.getCanBePutBack()) {
+      check(now.getApplied(), extent);
+    }
     if (!drop(now.getEpoch(), start -> worker.client.dropImport(id, now.getIncarnation(), start))) {
       throw uncovered();
     }

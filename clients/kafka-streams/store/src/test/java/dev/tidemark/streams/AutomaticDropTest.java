@@ -7,10 +7,12 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.protobuf.ByteString;
 import dev.tidemark.client.DevCluster;
 import dev.tidemark.client.Failure;
 import dev.tidemark.client.PartitionCounters;
 import dev.tidemark.client.Wire;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -104,6 +106,29 @@ class AutomaticDropTest {
     keepRows();
     var kept = another().start(newStore());
     assertEquals("1 unsent", kept.get("saved") + " " + kept.get("k"));
+  }
+
+  /** As after a restore of too old a backup. The changelog has a record for each of its rows. */
+  @Test
+  void soIsAnImportThatLacksRecordsWhichItsChangelogHasLost() {
+    var writer = log.new Writer();
+    for (var key : List.of("skipped", "lost", "kept")) {
+      log.start = log.extent(CHANGELOG).end();
+      writer.send(new ProducerRecord<>("t", 0, 1L, key.getBytes(), "1".getBytes()));
+      writer.commitTransaction();
+    }
+    var topic = ByteBuffer.allocate(2 * Long.BYTES);
+    topic.putLong(log.extent(CHANGELOG).id().getMostSignificantBits());
+    topic.putLong(log.extent(CHANGELOG).id().getLeastSignificantBits());
+    var open = Wire.Open.newBuilder().setPartition(id).setImport(Wire.Done.getDefaultInstance());
+    open.setChangelogId(ByteString.copyFrom(topic.array())).setLogEnd(log.extent(CHANGELOG).end());
+    open.setSettings(Wire.Settings.getDefaultInstance()).setIsCompacted(true);
+    var imported = first.threadContext.worker.client.open(open.build(), new PartitionCounters());
+    imported.skip(1);
+    DevCluster.flushAndEvict(imported);
+    imported.close();
+    var stopped = assertThrows(StreamsException.class, () -> first.start(newStore()));
+    assertTrue(stopped.getMessage().contains("the changelog has lost records"), stopped::toString);
   }
 
   @ParameterizedTest
