@@ -1,6 +1,6 @@
 # With transactions, what a processor wrote in `close` was gone after a clean stop
 
-Found by a developer while fixing [a zombie's `close`](zombies-close-commits-after-its-task-has-moved.md). Fixed, but for the case at the end.
+Found by a developer while fixing [a zombie's `close`](zombies-close-commits-after-its-task-has-moved.md). Fixed, but for the two cases at the end.
 
 **How it showed.** A processor saved a row in `close`, and its instance was stopped and started. The row was not there. RocksDB has it, until that store is next restored.
 
@@ -13,6 +13,7 @@ Its result committed, but not what says that it was emitted: `suppress` logs tha
 It is made only if a remote store has a record in it, and only if every `close` of the task has returned. What tasks without a remote store have sent in their `close` is aborted first, as it was before.
 
 **Test.** `LastWritesTest.soItHasAfterAStop` and the one after it, and `CloseTransactionTest`, which also has the run that broke the first attempt.
+A job that kept a counter in memory and saved it only in `close` was stopped ten times under load, with six tasks on two threads, on 3.9 and on 4.4 with both group protocols. No count was lost or repeated.
 
 **Cost.** A stop takes one more commit for each task that writes in `close`. What that task forwards in `close` is now committed too, as it is in a rebalance. If that commit fails, the writes are lost with a warning,
 and so are those of the thread's later tasks. The client uses four more private fields of Streams, and one method.
@@ -22,3 +23,4 @@ a task that is not ours to commit, it can be neither committed nor aborted: the 
 `soItDoesIfATaskWithoutARemoteStoreHasAddedToThat` is expected to fail.
 
 On Streams 4 an emission on close has no offset to be noted in until its task has had input. So a task that has had none, and whose `close` closes such a window, commits nothing either.
+When it did commit, that window was emitted twice. `soItIsIfTheTaskHasHadOnlyAPunctuationSinceItsStart` is expected to fail.

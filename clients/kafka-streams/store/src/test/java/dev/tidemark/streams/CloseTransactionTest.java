@@ -1,6 +1,8 @@
 package dev.tidemark.streams;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static org.apache.kafka.streams.processor.PunctuationType.WALL_CLOCK_TIME;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -28,6 +30,8 @@ import org.apache.kafka.streams.processor.api.ContextualFixedKeyProcessor;
 import org.apache.kafka.streams.processor.api.FixedKeyProcessor;
 import org.apache.kafka.streams.processor.api.FixedKeyProcessorContext;
 import org.apache.kafka.streams.processor.api.FixedKeyRecord;
+import org.apache.kafka.streams.processor.api.InternalFixedKeyRecordFactory;
+import org.apache.kafka.streams.processor.api.Record;
 import org.apache.kafka.streams.state.KeyValueStore;
 import org.apache.kafka.streams.state.Stores;
 import org.junit.jupiter.api.Test;
@@ -37,10 +41,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** In a clean stop, all that a task's {@code close} leads to is committed, or none of it. */
 class CloseTransactionTest {
-  /** Passes records on. Its close may forward the last of them again. */
+  /** Passes records on. */
   private static final class Closer extends ContextualFixedKeyProcessor<String, String, String> {
     private final Consumer<Closer> onClose;
-    private FixedKeyRecord<String, String> last;
 
     Closer(Consumer<Closer> onClose) {
       this.onClose = onClose;
@@ -48,7 +51,6 @@ class CloseTransactionTest {
 
     @Override
     public void process(FixedKeyRecord<String, String> record) {
-      last = record;
       context().forward(record);
     }
 
@@ -57,7 +59,7 @@ class CloseTransactionTest {
     }
 
     void forwardAt(long time) {
-      context().forward(last.withValue("closed").withTimestamp(time));
+      context().forward(InternalFixedKeyRecordFactory.create(new Record<>("k", "closed", time)));
     }
 
     @Override
@@ -127,7 +129,7 @@ class CloseTransactionTest {
       return job.values("-out").toString();
     }
 
-    private StreamsBuilder topology(Job job, Consumer<Closer> onClose) {
+    StreamsBuilder topology(Job job, Consumer<Closer> onClose) {
       var builder = new StreamsBuilder();
       var windows =
           job.saving(builder, onClose)
@@ -152,6 +154,41 @@ class CloseTransactionTest {
   void aWindowThatItClosesIsEmittedOnceAndTheNextHasItsRecord(String version, String how)
       throws Exception {
     assertEquals("[0=1, 1000=2]", OlderStreams.run(version, FinalResults.class, how));
+  }
+
+  /**
+   * Expected to fail: see the README's known issues. Nothing of that close is committed, or the
+   * first window would be emitted twice.
+   */
+  @Test
+  void soItIsIfTheTaskHasHadOnlyAPunctuationSinceItsStart() {
+    var job = new Job();
+    var story = new FinalResults(List.of("emit"));
+    job.send("-in", 100, "v");
+    job.run(story.topology(job, closer -> {}), 1);
+    var hasPunctuated = new AtomicBoolean();
+    var idle = story.topology(job, closer -> closer.forwardAt(1100));
+    idle.<String, String>stream(job.name + "-in").processValues(() -> new Ticks(hasPunctuated));
+    try (var instance = job.start(idle)) {
+      instance.await("a punctuation", hasPunctuated::get);
+    }
+    job.send("-in", 1200, "v");
+    job.send("-in", 2100, "v");
+    job.run(story.topology(job, closer -> {}), 3);
+    var results = job.values("-out").toString();
+    var failure = assertThrows(AssertionError.class, () -> assertEquals("[0=1, 1000=2]", results));
+    UnsupportedSettingsTest.assertSays("but was: <[0=1, 1000=1]>", failure);
+  }
+
+  private record Ticks(AtomicBoolean hasPunctuated)
+      implements FixedKeyProcessor<String, String, String> {
+    @Override
+    public void init(FixedKeyProcessorContext<String, String> context) {
+      context.schedule(ofMillis(20), WALL_CLOCK_TIME, now -> hasPunctuated.set(true));
+    }
+
+    @Override
+    public void process(FixedKeyRecord<String, String> record) {}
   }
 
   @Test
