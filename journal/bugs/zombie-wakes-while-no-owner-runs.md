@@ -69,3 +69,7 @@ which failed as told above.
 **One id for all clusters was built, and loses a record.** It did refuse the zombie after a restart of all nodes. But a node cannot tell that restart from a start on a copy of the bucket, which issues the same epochs again.
 With a zombie on the original, two owners then had one id and epoch. The broker took the rightful owner's record for a repeat of the zombie's, acknowledged it, and did not write it.
 That needs neither RocksDB nor log compaction to do harm, so it is worse. `theRecordOfAnOwnerOnACopyOfTheBucketIsNotTakenForARepeat` is that run.
+
+Two more ideas were not built, since each would narrow a case without closing it, and would add records to the changelogs of jobs that have no zombie. After a restart of all nodes, an owner could log one row again under each earlier id.
+That misses an id under which nobody has written yet. And a job that works through old input could end each flush with the delete of a made-up key, with the present time. That misses an owner that dies within a flush,
+and every other reader of the changelog would meet a key that it cannot decode. An operator can raise the brokers' `producer.id.expiration.ms` above the age of the input instead.
