@@ -5,6 +5,8 @@
 mod fixture;
 #[path = "repair_races/forgotten_deletes.rs"]
 mod forgotten_deletes;
+#[path = "repair_races/long_transactions.rs"]
+mod long_transactions;
 #[path = "repair_races/second_backups.rs"]
 mod second_backups;
 #[path = "repair_races/short_of_gets.rs"]
@@ -25,7 +27,7 @@ use tidemark_client::{
     Changelog, Client, Config, Error, Extent, LogError, Ownership, Producer, Store, StoreSpec,
     Task, Verified,
 };
-use tidemark_env::Env;
+use tidemark_env::{Env, Instant};
 use tidemark_protocol::wire::{Replies, Requests};
 use tidemark_protocol::{
     Ceiling, ChangelogId, LogEpoch, Name, Offset, PartitionId, Records, RecordsBuilder, Segment,
@@ -38,6 +40,7 @@ use self::fixture::PerfectNetwork;
 
 const NODE: &str = "node";
 const SLOW: Duration = Duration::from_secs(1);
+const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// One caller's way to a log that has one record at each offset, and gives one at a time.
 #[derive(Clone)]
@@ -61,6 +64,8 @@ struct State {
     id: u8,
     hides_epochs: bool,
     epoch: u64,
+    /// When the open transaction began, and its records.
+    open: Option<(Instant, Vec<Records>)>,
 }
 
 impl State {
@@ -97,6 +102,7 @@ impl Changelog for Log {
     async fn fence(&self, _: &TaskId, _: &[Name]) -> Result<Ownership, LogError> {
         let mut state = self.state.lock();
         state.epoch += 1;
+        state.open = None;
         let producer = Box::new(Self { epoch: state.epoch, ..self.clone() });
         let (epoch, extents) =
             ((!state.hides_epochs).then_some(LogEpoch(state.epoch)), vec![state.extent()]);
@@ -131,20 +137,32 @@ impl Changelog for Log {
 #[async_trait]
 impl Producer for Log {
     async fn send(&mut self, _: usize, records: Records) -> Result<(), LogError> {
+        let mut state = self.state.lock();
+        let (_, open) = state.open.get_or_insert((self.env.now(), Vec::new()));
         for record in records.iter() {
             let mut one = RecordsBuilder::default();
             one.push(record).unwrap();
-            self.state.lock().records.push(one.finish());
+            open.push(one.finish());
         }
         Ok(())
     }
 
     async fn commit(&mut self, _: u64) -> Result<Vec<Offset>, LogError> {
-        Ok(vec![self.state.lock().extent().end])
+        let mut state = self.state.lock();
+        if let Some((began, records)) = state.open.take() {
+            if self.env.now() - began > TRANSACTION_TIMEOUT {
+                return Err(LogError::Fenced);
+            }
+            state.records.extend(records);
+        }
+        Ok(vec![state.extent().end])
     }
 
     async fn abort(&mut self) -> Result<Vec<Offset>, LogError> {
-        unreachable!("nothing aborts")
+        let mut state = self.state.lock();
+        let (_, records) = state.open.take().expect("a transaction is open");
+        state.records.extend(records.iter().map(|_| Records::default()));
+        Ok(vec![state.extent().end])
     }
 
     async fn confirm(&mut self) -> Result<(), LogError> {

@@ -1,14 +1,20 @@
 //! Takes a task's transactions to the log, in order.
 //!
 //! It runs apart from the task, so a caller that stops waiting cannot leave a commit half done.
+//!
+//! A large transaction goes to the log as it is written. But a log times transactions out, and a task may
+//! wait for a node or for room for any time. So one that lasts is aborted there, and sent again with its commit.
 
+use std::mem::{replace, take};
 use std::sync::Arc;
 
+use tidemark_env::Instant;
 use tidemark_protocol::{Offset, Records};
 use tokio::sync::{mpsc, oneshot};
 
-use super::Owner;
 use super::catch_up::CatchUp;
+use super::{Owner, State};
+use crate::constants::WITHDRAW_AFTER;
 use crate::{Error, LogError, Producer};
 
 pub(crate) enum Command {
@@ -32,7 +38,7 @@ pub(super) fn start_committer(
 ) -> mpsc::UnboundedSender<Command> {
     let (queue, commands) = mpsc::unbounded_channel();
     let sent = vec![Vec::new(); owner.stores.len()];
-    let committer = Committer { owner: owner.clone(), producer, sent };
+    let committer = Committer { owner: owner.clone(), producer, sent, at_log: AtLog::Nothing };
     owner.client.env.detach(committer.run(commands, catch_up));
     queue
 }
@@ -42,6 +48,16 @@ struct Committer {
     producer: Box<dyn Producer>,
     /// The open transaction's batches, for each store.
     sent: Vec<Vec<Records>>,
+    at_log: AtLog,
+}
+
+/// What the log has of the open transaction.
+#[derive(Clone, Copy)]
+enum AtLog {
+    Nothing,
+    OpenSince(Instant),
+    /// It has aborted the batches so far, and gets no more before the commit.
+    Withdrawn,
 }
 
 impl Committer {
@@ -51,6 +67,12 @@ impl Committer {
                 biased;
                 command = commands.recv() => command,
                 () = self.owner.failed.notified() => break,
+                () = self.until_overdue() => {
+                    if let Err(error) = self.withdraw().await {
+                        self.owner.fail(error);
+                    }
+                    continue;
+                }
             };
             let Some(command) = command else { return };
             self.carry_out(command).await;
@@ -64,6 +86,22 @@ impl Committer {
             _dropped = commands.recv() => {}
             () = Box::pin(catch_up.run(&mut *self.producer)) => {}
         }
+    }
+
+    async fn until_overdue(&self) {
+        match self.at_log {
+            AtLog::OpenSince(since) => {
+                self.owner.client.env.sleep_until(since + WITHDRAW_AFTER).await
+            }
+            AtLog::Nothing | AtLog::Withdrawn => std::future::pending().await,
+        }
+    }
+
+    async fn withdraw(&mut self) -> Result<(), Error> {
+        self.at_log = AtLog::Withdrawn;
+        drop(self.owner.lock()?);
+        let ends = self.producer.abort().await.map_err(lost_producer)?;
+        self.owner.update(|state| self.confirm(state, ends, vec![Vec::new(); self.sent.len()]))
     }
 
     async fn carry_out(&mut self, command: Command) {
@@ -83,34 +121,35 @@ impl Committer {
     async fn send(&mut self, store: usize, records: Records) -> Result<(), Error> {
         drop(self.owner.lock()?);
         self.sent[store].push(records.clone());
+        match self.at_log {
+            AtLog::Nothing => self.at_log = AtLog::OpenSince(self.owner.client.env.now()),
+            AtLog::OpenSince(_) => {}
+            AtLog::Withdrawn => return Ok(()),
+        }
         self.producer.send(store, records).await.map_err(lost_producer)
     }
 
     async fn end(&mut self, ending: Ending) -> Result<(), Error> {
         drop(self.owner.lock()?);
+        let is_withdrawn = matches!(replace(&mut self.at_log, AtLog::Nothing), AtLog::Withdrawn);
+        let mut batches = Vec::from_iter(self.sent.iter_mut().map(take));
         let ends = match ending {
-            Ending::Commit { position } => self.producer.commit(position).await,
+            Ending::Commit { position } => {
+                if is_withdrawn {
+                    self.send_again(&batches).await?;
+                }
+                Some(self.producer.commit(position).await)
+            }
+            Ending::Abort if is_withdrawn => None,
             Ending::Abort => {
-                self.sent.iter_mut().for_each(Vec::clear);
-                self.producer.abort().await
+                batches.iter_mut().for_each(Vec::clear);
+                Some(self.producer.abort().await)
             }
         };
-        self.confirm(ending, ends.map_err(lost_producer)?)
-    }
-
-    /// Only here do records join a tail, and so only confirmed ones ever leave the task.
-    fn confirm(&mut self, ending: Ending, ends: Vec<Offset>) -> Result<(), Error> {
-        if ends.len() != self.sent.len() {
-            return Err(Error::Corrupt("the log did not give each store's end offset".into()));
-        }
+        let ends = ends.transpose().map_err(lost_producer)?;
         self.owner.update(|state| {
-            for (store, end) in ends.into_iter().enumerate() {
-                let tail = &mut state.partitions[store].tail;
-                let has_moved = end != tail.offsets().committed;
-                tail.confirm(end, std::mem::take(&mut self.sent[store]))?;
-                if has_moved {
-                    self.owner.stores[store].work.notify_one();
-                }
+            if let Some(ends) = ends {
+                self.confirm(state, ends, batches)?;
             }
             if let Ending::Commit { position } = ending {
                 state.position = Some(position);
@@ -118,6 +157,36 @@ impl Committer {
             state.unanswered -= 1;
             Ok(())
         })
+    }
+
+    async fn send_again(&mut self, batches: &[Vec<Records>]) -> Result<(), Error> {
+        for (store, batches) in batches.iter().enumerate() {
+            for records in batches {
+                self.producer.send(store, records.clone()).await.map_err(lost_producer)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Only here do records join a tail, and so only confirmed ones ever leave the task.
+    fn confirm(
+        &self,
+        state: &mut State,
+        ends: Vec<Offset>,
+        batches: Vec<Vec<Records>>,
+    ) -> Result<(), Error> {
+        if ends.len() != batches.len() {
+            return Err(Error::Corrupt("the log did not give each store's end offset".into()));
+        }
+        for (store, (end, batches)) in ends.into_iter().zip(batches).enumerate() {
+            let tail = &mut state.partitions[store].tail;
+            let has_moved = end != tail.offsets().committed;
+            tail.confirm(end, batches)?;
+            if has_moved {
+                self.owner.stores[store].work.notify_one();
+            }
+        }
+        Ok(())
     }
 }
 

@@ -1,0 +1,33 @@
+//! Transactions that stay open for longer than the log allows, as behind a full tail or a busy node.
+
+use tidemark_client::{Store, Task};
+use tidemark_protocol::Timestamp;
+
+use crate::{HOUR, World};
+
+/// Enough for some of it to go to the log before the commit.
+fn write_rows(task: &mut Task, first: u8) {
+    for key in first..first + 3 {
+        task.put(Store(0), &[b'k', key], &vec![key; 400 << 10], Timestamp(1)).unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_transaction_commits_or_aborts_after_any_wait() {
+    let (world, mut task) = World::with_owner(false).await;
+    for (first, commits) in [(0, true), (10, false), (20, true)] {
+        write_rows(&mut task, first);
+        world.env.sleep(HOUR).await;
+        write_rows(&mut task, first + 3);
+        world.env.sleep(HOUR).await;
+        match commits {
+            true => task.commit(first.into()).await.unwrap(),
+            false => task.abort().await.unwrap(),
+        }
+        let row = task.get(Store(0), &[b'k', first]).await.unwrap();
+        assert_eq!(row.is_some(), commits);
+    }
+    task.flush().await.unwrap();
+    world.assert_catches_up().await;
+    assert_eq!(world.verify().await.unwrap().rows, 100 + 12);
+}
