@@ -111,6 +111,7 @@ At 15,640 payments a core-second it used 9.6 cores with the stand-ins and the ch
   If its manifest is corrupt, [a ceiling may need a plain rebuild first](bugs/log-compaction-is-forgotten-with-the-manifest.md). To change back [a setting that has stopped an open](bugs/setting-that-stopped-an-open-is-forgotten.md) no longer lets the store go on.
 - While a backup is set aside, `rebuild` and `import` [refuse to start over](bugs/rebuild-gives-up-a-backup-that-is-set-aside.md) on a log that is trimmed past the store, or if the store is empty. An empty one [is not opened](bugs/empty-store-gives-up-a-backup-that-is-set-aside.md) on a trimmed log. After a late claim whose copies and originals are
   both gone, the operator must [put the manifest back again](bugs/backup-taken-after-a-restore-stays-corrupt.md).
+- Once a node has left, idle and dropped partitions are no longer wholly silent: [each is scanned for orphans](bugs/very-late-put-leaves-an-orphan.md) 7 times in the next day, and 12 times in a month. So is one that had a PUT with no answer.
 - After a throttled node's relief, loads may stay uneven for a day.
 - A node refuses a partition or a manifest update whose files it has no memory for, and a list of more stores than fit: about 14,000 on the smallest. It reads only so many manifests at once.
   Each gRPC message has an allocation of its own, and a hot set lists fewer spans. What these later fixes of [its memory](memory-holes.md#every-request-and-reply) cost in speed was not measured.

@@ -1,13 +1,18 @@
-# A PUT that lands over 45 s late leaves its file in the bucket
+# A PUT that landed over 45 s late left its file in the bucket
 
-Found by a tester of the core. Open.
+Found by a tester of the core. Fixed.
 
-**How it shows.** Storage applied some PUTs up to 100 s late. The store was dropped and its files went. Three then came back, and stayed. An idle store keeps such orphans too. No answer is wrong.
+**How it showed.** Storage applied some PUTs up to 100 s late. The store was dropped and its files went. Three then came back, and stayed. An idle store kept such orphans too. No answer was wrong.
 
-**Cause.** A file whose PUT had no answer is deleted once more after 45 s. Later scans for orphans need a flush, a claim or a node that leaves, and an idle or dropped store in a stable cluster has none.
+**Cause.** A file whose PUT had no answer was deleted once more after 45 s. Later scans for orphans needed a flush, a claim or a node that left, and an idle or dropped store in a stable cluster has none.
 
-**Why it is not fixed.** Nothing tells a node that a PUT can no longer land, so any last delete can be too early. To go on scanning for ever would break the promise that idle partitions make no requests. No such change was tried.
+**Fix.** Nothing tells a node that a PUT can no longer land, so there is no last look any more. Such a file is deleted again after 6 minutes too. Its partition is then scanned within 15 minutes, within 30, within 60 and so on.
+A node that has left may have had such a PUT for any partition, so after that each node scans all of its own in the same way, dropped ones included.
 
-After such an outage, restart the nodes one at a time. Those that take over a node's slots scan them, dropped stores included.
+A first attempt scanned without such a cause, and deleted five more times in 12 minutes. The tests that idle partitions make no requests failed it, and were left as they are.
 
-**Test.** `so_is_one_that_lands_minutes_later` is expected to fail.
+**Test.** `so_is_one_that_lands_minutes_later`, and `a_put_that_had_no_answer_leaves_no_file_of_a_dropped_store_however_late_it_lands` with the one after it.
+
+**Cost.** After such a fault, an idle or dropped partition takes a listing for each scan, and a GET if it has files. That is 7 scans in the first day, and 12 in a month. A restart counts as a node that has left.
+At S3's list prices, a scan of 100,000 partitions costs $0.54. Only a partition with orphans is claimed. A node keeps the name of each partition that has had such a PUT.
+If all nodes are stopped and `cluster/` is deleted, nothing shows that any has left, and only the scans of the first 45 s follow.

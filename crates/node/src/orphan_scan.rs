@@ -3,6 +3,10 @@
 //! A node's deletion queue is in memory, and ends with its process. A primary scans each partition
 //! that it claims, but nobody claims one that was dropped or is no longer used. So when a member
 //! leaves, each node scans the partitions of the slots that it has gained since the last one left.
+//!
+//! Nothing tells when a PUT that had no answer can no longer land. So its partition is scanned again at
+//! doubling intervals, and so are all once a member has left. With no such fault, none is.
+//!
 //! The scan only reads. Where it finds orphans it asks the primary to delete them, so every delete
 //! still follows from a claim of a valid manifest.
 
@@ -10,17 +14,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::StreamExt;
+use futures::future::join;
 use futures::stream::FuturesUnordered;
 use tidemark_cluster::{Role, Term};
 use tidemark_env::{Backoff, Env};
 use tidemark_protocol::wire::{self, request};
 use tidemark_protocol::{PartitionId, Reason, Refusal};
 use tidemark_rpc::{CallError, Lane};
-use tidemark_tree::{Forest, PartitionList};
+use tidemark_tree::Forest;
 use tokio::sync::Mutex;
 
 use crate::constants::{
-    MAX_CONCURRENT_ORPHAN_SCANS, ORPHAN_SCAN_BACKOFF, ORPHAN_SCAN_DELAYS, ORPHAN_SCAN_TIMEOUT,
+    LATE_PUT_SCAN_PERIOD, MAX_CONCURRENT_ORPHAN_SCANS, ORPHAN_SCAN_BACKOFF, ORPHAN_SCAN_DELAYS,
+    ORPHAN_SCAN_TIMEOUT,
 };
 use crate::membership::Membership;
 use crate::refusals::{refusal, with_storage_timeout};
@@ -36,6 +42,10 @@ pub(crate) struct OrphanScanner {
 
 impl OrphanScanner {
     pub async fn scan_loop(&self) {
+        join(self.departure_loop(), self.late_put_loop()).await;
+    }
+
+    async fn departure_loop(&self) {
         let (member, one_at_a_time) = (&self.member, Mutex::new(()));
         let (mut placement, mut scans) = (member.placement_version(), FuturesUnordered::new());
         let (mut last_departure, mut scanned) = (None, BTreeMap::<u32, Term>::new());
@@ -66,36 +76,61 @@ impl OrphanScanner {
         for delay in ORPHAN_SCAN_DELAYS {
             env.sleep_until(began + delay).await;
             let _one_at_a_time = one_at_a_time.lock().await;
-            let mut from = None;
-            loop {
-                let list =
-                    || async { self.forest.partitions(None, from.clone()).await.map_err(refusal) };
-                let list = retry(env, list).await.unwrap_or_default();
-                self.scan_listed(&list, &slots).await;
-                let Some(next) = list.next else { break };
-                from = Some(next);
+            // A partition that this node has claimed is scanned by that claim.
+            self.scan_listed(|id| self.is_in(&slots, id) && !self.registry.is_primary(id)).await;
+        }
+    }
+
+    async fn late_put_loop(&self) {
+        // How many periods ago each partition last had such a PUT, and a member last left.
+        let (mut ages, mut departure_age) = (BTreeMap::<PartitionId, u64>::new(), None::<u64>);
+        let mut last_departure = 0;
+        loop {
+            self.env.sleep(LATE_PUT_SCAN_PERIOD).await;
+            ages.extend(self.forest.take_late_puts().into_iter().map(|id| (id, 0)));
+            if let Some(departure) = self.member.last_departure().filter(|&it| it != last_departure)
+            {
+                (last_departure, departure_age) = (departure, Some(0));
+            }
+            ages.values_mut().chain(&mut departure_age).for_each(|age| *age += 1);
+            let due = ages.iter().filter(|(_, age)| age.is_power_of_two());
+            self.scan_each(Box::new(due.map(|(id, _)| id.clone()))).await;
+            if departure_age.is_some_and(u64::is_power_of_two) {
+                let slots = self.member.primary_slots().into_keys().collect();
+                self.scan_listed(|id| self.is_in(&slots, id)).await;
             }
         }
     }
 
-    async fn scan_listed(&self, list: &PartitionList, slots: &BTreeSet<u32>) {
-        let is_due =
-            |id: &PartitionId| self.member.slot(&id.task).is_some_and(|it| slots.contains(&it));
+    fn is_in(&self, slots: &BTreeSet<u32>, id: &PartitionId) -> bool {
+        self.member.slot(&id.task).is_some_and(|slot| slots.contains(&slot))
+    }
+
+    async fn scan_listed(&self, is_due: impl Fn(&PartitionId) -> bool + Sync) {
+        let mut from = None;
+        loop {
+            let list =
+                || async { self.forest.partitions(None, from.clone()).await.map_err(refusal) };
+            let list = retry(&self.env, list).await.unwrap_or_default();
+            self.scan_each(Box::new(list.partitions().filter(&is_due))).await;
+            let Some(next) = list.next else { break };
+            from = Some(next);
+        }
+    }
+
+    async fn scan_each(&self, partitions: Box<dyn Iterator<Item = PartitionId> + Send + '_>) {
         let scan = |id| async move {
             if let Err(error) = retry(&self.env, || self.scan_partition(&id)).await {
                 tracing::warn!(partition = %id, %error, "cannot scan for orphaned files");
             }
         };
-        let partitions: Box<dyn Iterator<Item = _> + Send> =
-            Box::new(list.partitions().filter(is_due));
         futures::stream::iter(partitions)
             .for_each_concurrent(MAX_CONCURRENT_ORPHAN_SCANS, scan)
             .await;
     }
 
     async fn scan_partition(&self, id: &PartitionId) -> Result<(), Refusal> {
-        let is_scanned_by_its_claim = self.registry.is_primary(id);
-        if is_scanned_by_its_claim || !self.forest.has_orphans(id.clone()).await.map_err(refusal)? {
+        if !self.forest.has_orphans(id.clone()).await.map_err(refusal)? {
             return Ok(());
         }
         let request = wire::ScanForOrphans { partition: Some(id.to_wire()) };

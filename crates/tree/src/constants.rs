@@ -364,8 +364,10 @@ pub const CLAIM_LISTING_TIMEOUT: Duration = Duration::from_secs(5);
 /// A commit that has taken this long may have outlasted a takeover and a restore, so it reads the fence
 /// again. So does one of a file this old, beforehand. A later primary writes the fence before it deletes an orphan.
 pub const SLOW_COMMIT: Duration = Duration::from_secs(2);
-/// How long after its timeout a PUT is assumed to be able to land.
+/// How long after its timeout a PUT is likely to be able to land.
 pub const LATE_PUT_WINDOW: Duration = Duration::from_secs(45);
+/// When its file is deleted again. A node's orphan scans find one that lands even later.
+pub const LATE_PUT_DELETES: [Duration; 2] = [LATE_PUT_WINDOW, Duration::from_secs(6 * 60)];
 /// Beyond this many, queued or waiting for a retry, files are left for an orphan scan to find.
 pub const DELETION_QUEUE_FILES: usize = 1 << 18;
 /// As many as S3 deletes in one request.

@@ -1,5 +1,6 @@
 //! Wires the layers together for one node.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -104,6 +105,11 @@ impl Forest {
     /// delete any.
     pub async fn has_orphans(&self, partition: PartitionId) -> Result<bool, Error> {
         inspect::has_orphans(&self.resources, &Paths::new(partition)).await
+    }
+
+    /// The partitions that have had a PUT since the last call which may yet land, and leave an orphan.
+    pub fn take_late_puts(&self) -> BTreeSet<PartitionId> {
+        self.resources.obsolete_files.take_late_puts()
     }
 
     /// Reads a whole file and checks it against its manifest. `None` if that does not name it.

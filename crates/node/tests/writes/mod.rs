@@ -2,6 +2,7 @@
 
 mod ceiling;
 mod large_segments;
+mod late_uploads;
 mod missing_files;
 mod shared_link;
 mod stripes;

@@ -28,6 +28,8 @@ pub struct SharedLink {
     /// Beside the time that its bytes take.
     pub latency_ms: AtomicU64,
     pub is_down: AtomicBool,
+    /// The next PUT of a file gets no answer.
+    pub drops_next_file: AtomicBool,
     refuses_deletes: AtomicBool,
     transfers: AtomicU64,
 }
@@ -42,7 +44,7 @@ impl Drop for Transfer<'_> {
 
 impl SharedLink {
     pub fn new(env: &Env, bytes_per_s: u64) -> Arc<Self> {
-        let (cloud, (latency_ms, is_down, refuses_deletes, transfers)) =
+        let (cloud, (latency_ms, is_down, drops_next_file, refuses_deletes, transfers)) =
             (Cloud::in_memory(env.clone()), Default::default());
         Arc::new(Self {
             env: env.clone(),
@@ -50,6 +52,7 @@ impl SharedLink {
             bytes_per_s: bytes_per_s.into(),
             latency_ms,
             is_down,
+            drops_next_file,
             refuses_deletes,
             transfers,
         })
@@ -87,6 +90,9 @@ impl Bucket for SharedLink {
 
     async fn put(&self, path: &str, bytes: Bytes, condition: Condition<'_>) -> Result<Tag, Error> {
         self.carry(bytes.len() as u64).await?;
+        if path.starts_with("files/") && self.drops_next_file.swap(false, Relaxed) {
+            return Err(Error::Unavailable("timed out".into()));
+        }
         self.cloud.put(path, bytes, condition).await
     }
 

@@ -8,7 +8,7 @@ use tidemark_tree::{Config, PartitionMeta, Writer};
 
 use crate::world::{LATENCY, World, put};
 
-/// Long after the grace period, and within the 45 s that a PUT is given to land.
+/// Long after the grace period, and within the 45 s in which most PUTs land.
 const LATE: Duration = Duration::from_secs(35);
 
 fn config() -> Config {
@@ -29,9 +29,7 @@ async fn an_abandoned_upload_that_lands_after_its_delete_is_deleted_again() {
     expect_no_orphan_of_an_upload_that_lands_after(LATE).await;
 }
 
-/// Expected to fail: see the README's known issues.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "an orphan stays")]
 async fn so_is_one_that_lands_minutes_later() {
     expect_no_orphan_of_an_upload_that_lands_after(Duration::from_secs(300)).await;
 }

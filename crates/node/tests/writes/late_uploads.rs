@@ -1,0 +1,47 @@
+//! A file that lands in storage long after its node has given it up, or has died.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use tidemark_env::Env;
+use tidemark_storage::Storage;
+
+use super::shared_link::SharedLink;
+use crate::{Rig, segment};
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+#[tokio::test(start_paused = true)]
+async fn a_put_that_had_no_answer_leaves_no_file_of_a_dropped_store_however_late_it_lands() {
+    let env = Env::seeded(1);
+    let link = SharedLink::new(&env, 1 << 30);
+    let rig = Rig::start(env.clone(), Storage::new(env.clone(), link.clone())).await;
+    let incarnation = rig.open(1, 0).await.incarnation;
+    rig.append(segment(1, 0, 1, &["a"], 1)).await;
+    link.drops_next_file.store(true, Relaxed);
+    rig.open(2, 1).await;
+    let path = rig.storage.list("files").await.unwrap().remove(0).path;
+    rig.drop_store(incarnation).await;
+    expect_files_after_late_puts(&rig, &path, 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_a_dead_nodes_put_leave_one_of_an_idle_store() {
+    let rig = Rig::new().await;
+    rig.open(1, 0).await;
+    rig.append(segment(1, 0, 1, &["a"], 1)).await;
+    rig.open(2, 1).await;
+    let live = rig.storage.list("files").await.unwrap().remove(0).path;
+    let path = format!("{}/1-00000000000000ff", live.rsplit_once('/').unwrap().0);
+    expect_files_after_late_puts(&rig.crash().await, &path, 1).await;
+}
+
+/// The second lands after the scan that has found the first.
+async fn expect_files_after_late_puts(rig: &Rig, path: &str, count: usize) {
+    for _ in 0..2 {
+        rig.env.sleep(8 * MINUTE).await;
+        rig.storage.put(path, "rows".into()).await.unwrap();
+        rig.env.sleep(9 * MINUTE).await;
+        assert_eq!(rig.storage.list("files").await.unwrap().len(), count, "an orphan stays");
+    }
+}
