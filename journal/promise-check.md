@@ -395,12 +395,36 @@ The same 98 runs were repeated on fresh seeds, with all the fixes named below, a
 - **`compare --seconds 15 --rate 250 --on rocksdb,tidemark,rocksdb` on Streams 3.9.2, seed 1553047977: 25 baskets went on from rows that had been deleted.** The run took 422 s, and its changelog keeps deletes for 30 s.
   In the last phase tasks moved between instances on RocksDB, whose folders could be older than that, and RocksDB then keeps such rows. But the output does not say which engine gave a value, and the run's data was not kept. So it might have been ours.
   It has [since been reproduced](bugs/killed-rocksdb-keeps-deleted-rows.md), with that seed and on RocksDB alone: in Streams 3.9 to 4.1, a killed task goes on from where its last restore ended.
-- **Chaos with side jobs, seed 2013467293:** a side job's queue had no answer for 120 s. Two earlier runs had such timeouts too, all three on an overloaded machine.
+- **Chaos with side jobs, seed 2013467293:** a side job's queue had no answer for 120 s. Two earlier runs had such timeouts too, all three on an overloaded machine. [Starved nodes do the same](#the-queue-that-took-over-120-s).
 
 Two runs of the comparison on RocksDB alone, on a quiet machine and with Streams 4.4.0, had no violation. That version does not have the bug.
 
 A reviewer found the audit's checker, as of `2abd4815`, still less strict than before `e70dde21`: it excuses a delete in the one input after a life's last recorded one, whether or not that life was killed.
 Both changes to the checker have since been undone. A life now records each delete before it makes it, so nothing needs an excuse.
+
+### The queue that took over 120 s
+
+Was it slow, or stuck? We pinned all three nodes of `74b794ce` to one core, beside busy loops, and asked `status` for the queue's offsets every few seconds. The runs were `chaos --rate 12000` for 40 or 60 s, with a `--timeout` of 400 or 900 s.
+Their faults were `ranges_pass_deleted_rows`, `every_node_wiped`, `node_kill`, `node_stop`, `disk_full` and `disk_corrupt`, and in the last run `disk_stale`. Other work shared that core. These are all the runs.
+
+| busy loops | seed | each queue's whole life, s | violations |
+| --- | --- | --- | --- |
+| 0 | 952744846 | 57, 43 | none |
+| 3 | 952744846 | 65, 46 | none |
+| 10 | 952744846 | 108, **175** | none |
+| 25 | 2013467293 | **187**, 123 | none |
+| 50 | 2075296074 | **455** | none |
+
+**It was slow.** Every queue ended with no help, and took longer the less CPU the nodes had. Each of the bold ones spent over 120 s on its first commit, as in the failed runs. Three things make that look like a stall:
+
+- That commit is one segment of 48 MB, in about 3,400 files of chaos's 16 KiB. A segment applies whole, so the offsets stay at 0 until all of it has come. A primary that dies takes the parts with it.
+- A starved disk cache misses its deadlines, and the primary then takes its spill for lost. With 10 loops the segment was applied at 120 s, lost, and durable at 176 s. With 50 it was lost at 155 s, and durable at 257 s.
+- "There was no answer" is what chaos prints if its first attempt has not ended. That includes the wait for the flush, which has no timeout.
+
+Neither spill was lost twice, since the second attempt does not use the disk cache. `a_segment_that_takes_minutes_becomes_durable_on_a_disk_that_loses_every_spill` tests that.
+After the first commit the durable offset only rose: with 50 loops to 300,001, 357,789, 373,602, 418,034 and 466,721, at 257, 268, 306, 351 and 391 s. That run's check for orphans, which verifies every file, then took 10 minutes.
+
+The failed runs' data is gone, so this shows that starvation is enough, and not that they had no other cause. Nothing was changed, and chaos keeps its 120 s.
 
 ### What the last two checks did not reach
 
