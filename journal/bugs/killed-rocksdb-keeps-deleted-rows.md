@@ -26,10 +26,10 @@ The first run's data is gone, so nothing can prove that it had no other cause to
 | An open goes by an earlier checkpoint | By reading, each one still counts only for half of `delete.retention.ms` from its own time, and only for a store at or above its offset. |
 | An owner stands still after its open | [That was a bug](paused-owner-misses-a-forgotten-delete.md), and is fixed. It needs an instance on Tidemark that stands still for 30 s within its restore. When we ran that seed, none was frozen. |
 
-**Fix.** The comparison deletes the folders of the tasks that RocksDB has run, before it restarts an instance on RocksDB. The first start after a move still finds all that Tidemark has left, and a later one finds it for each task that has not run since.
+**Fix.** The comparison deletes the folders of the tasks that RocksDB has run, before it restarts an instance that was killed on RocksDB, with Streams 4.1 or earlier. The first start after a move still finds all that Tidemark has left, and a later one finds it for each task that has not run since.
 Every difference is still a violation, whichever engine gave it. But a violation now names the engine, the instance and the time of the first wrong value and of the one before,
 and each instance logs where its restores begin. So if RocksDB keeps a row in another way, as when it is frozen in a restore, the run fails and says so.
 
 **Test.** With that fix, the two runs above that had failed held. The pause was a line added for the experiment. No test in CI shows a bug that is not ours.
 
-**Cost.** The comparison no longer has RocksDB go on from its own files after a restart.
+**Cost.** On those versions, the comparison no longer has RocksDB go on from its own files after a kill. At first that was so after any restart, and on every version. A reviewer found that wider than it need be.

@@ -21,8 +21,11 @@ final class ChildProcess {
             return thread;
           });
 
-  /** Runs while the process is down, before each start but the first. */
-  volatile Runnable beforeRestart = () -> {};
+  /** The exit value after SIGKILL. */
+  private static final int KILLED = 128 + 9;
+
+  /** Runs before each start that follows a kill. */
+  volatile Runnable afterKill = () -> {};
 
   private final ProcessBuilder builder;
   private final Path log;
@@ -38,7 +41,9 @@ final class ChildProcess {
   }
 
   void start() throws Exception {
-    beforeRestart.run();
+    if (process != null && !process.isAlive() && process.exitValue() == KILLED) {
+      afterKill.run();
+    }
     process = PARENT.submit(builder::start).get();
     starts++;
   }

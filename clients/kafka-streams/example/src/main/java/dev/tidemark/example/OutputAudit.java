@@ -5,6 +5,7 @@ import dev.tidemark.example.AuditResult.Promise;
 import dev.tidemark.example.Nemesis.Chore;
 import dev.tidemark.example.Nemesis.Fault;
 import java.io.File;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Properties;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
@@ -159,8 +161,8 @@ final class OutputAudit implements AutoCloseable {
                 OriginHeader.words(JOB, engine, name),
                 options.propertyWords());
     var instance = cluster.instance(name, JOB, inTidemark, words);
-    if (!inTidemark) {
-      instance.beforeRestart = () -> deleteRocksDbTasks(Path.of(name, JOB));
+    if (!inTidemark && kafkaVersion().matches("(3\\.\\d+|4\\.[01])\\..*")) {
+      instance.afterKill = () -> deleteRocksDbTasks(Path.of(name, JOB));
     }
     return instance;
   }
@@ -176,6 +178,14 @@ final class OutputAudit implements AutoCloseable {
         cluster.wipe(job.resolve(task.getName()).toString());
       }
     }
+  }
+
+  private static String kafkaVersion() throws IOException {
+    var properties = new Properties();
+    try (var file = OutputAudit.class.getResourceAsStream("/kafka/kafka-version.properties")) {
+      properties.load(file);
+    }
+    return properties.getProperty("version");
   }
 
   private static File[] folders(File parent) {
