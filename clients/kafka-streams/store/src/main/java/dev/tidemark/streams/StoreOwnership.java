@@ -418,10 +418,13 @@ final class StoreOwnership {
     return closed;
   }
 
-  synchronized void close() {
-    closed = true;
-    threadContext.remove(this);
-    release();
+  void close() {
+    threadContext.flushAtStop();
+    synchronized (this) {
+      closed = true;
+      threadContext.remove(this);
+      release();
+    }
   }
 
   @Override

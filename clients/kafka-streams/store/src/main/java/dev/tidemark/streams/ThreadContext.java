@@ -426,6 +426,20 @@ final class ThreadContext {
     }
   }
 
+  /**
+   * Without transactions, processors close after Streams' last flush. A store that lacked their
+   * writes would be behind its changelog for as long as the job is down.
+   */
+  void flushAtStop() {
+    if (isCurrent() && unflushed != null && TaskInternals.isStoppingCleanly()) {
+      try {
+        flushBetweenWrites();
+      } catch (Failure | KafkaException e) {
+        LOG.warn("The next open will replay the last writes of a task that stops", e);
+      }
+    }
+  }
+
   /** What is written to a failed store would never leave its memory. */
   private void checkFeeders() {
     for (var feeder : feeders().toList()) {

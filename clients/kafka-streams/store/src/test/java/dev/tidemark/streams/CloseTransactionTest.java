@@ -7,7 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.tidemark.client.Client;
 import dev.tidemark.client.DevCluster;
+import dev.tidemark.client.Wire;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -113,6 +115,27 @@ class CloseTransactionTest {
 
     List<String> values(String topic) {
       return Broker.committed(name + topic).stream().map(ConsumerRecord::value).toList();
+    }
+  }
+
+  /** Otherwise the store would be behind for as long as the job is down. */
+  @ParameterizedTest
+  @CsvSource({"at_least_once, 0", "exactly_once_v2, 1"})
+  void theStoreHasWhatCloseWritesBeforeTheJobStartsAgain(String guarantee, int markers) {
+    var job = new Job();
+    var builder = new StreamsBuilder();
+    job.saving(builder, Closer::save);
+    job.send("-in", 1, "v");
+    var props = Instance.onTidemark(job.name, Map.of("processing.guarantee", guarantee));
+    try (var instance = new Instance(builder.build(), props)) {
+      instance.await("the input", () -> job.values("-seen").size() == 1);
+    }
+    var saved = Broker.committed(job.name + "-s-changelog");
+    assertEquals(1, saved.size());
+    var id = Wire.Partition.newBuilder().setJob(job.name).setStore("s").build();
+    try (var client = new Client(DevCluster.shared().config(1 << 20))) {
+      long lacking = saved.get(0).offset() + 1 + markers - client.describe(id).getApplied();
+      assertTrue(lacking <= markers, "the store lacks " + lacking + " offsets");
     }
   }
 
