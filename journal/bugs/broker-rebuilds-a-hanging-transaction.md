@@ -1,0 +1,14 @@
+# A task never started, since a broker had made a finished transaction hang
+
+Found by `scripts/kafka-matrix` on `74b794ce`, in the cell `3.9.2-compare-exactly_once_v2-classic`. It is a bug of Kafka's broker.
+
+**How it showed.** After the last fault one task of four never processed again, on either of two instances, and the run timed out. No answer was wrong.
+
+**Cause,** from the brokers' files. A changelog had been trimmed to offset 43,344, in the middle of a segment. Log compaction had then emptied a batch at 20,768, and removed its transaction's marker.
+One broker of the three had been restarted, and its snapshot of the producers has that transaction as open. The other two have not. From about the time that it became the leader, the partition's last stable offset
+was the log's start. The store was at 49,704, and nobody who reads only committed records could get past that.
+
+**Why we cannot fix it.** A task may run only once it has seen what lies between its store and the log's end, and that broker shows nothing. Streams restores RocksDB through the same consumer, though we ran no such control.
+When all the brokers were started again from those files, the task ran; we did not look at which of them led then. An operator can move the partition's leader, or end the transaction with `kafka-transactions.sh abort`.
+
+**Test.** None: the cell was not run again. `an_open_takes_nothing_from_below_another_writers_open_transaction` has a hanging transaction.
