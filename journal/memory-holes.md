@@ -125,4 +125,4 @@ This is what else each can make a node hold. Three of the last four holes were w
 | `Status`, `NodeStatus`; `Report`, `NodeReport` | metrics, jobs, partitions | one at a time, 8,192 of each; the token's quota |
 | `Locate`, `Route`; `Unpin`, `Drain`, `LimitCompactions`, `Done`; `Refusal` | nothing | names are checked, and quoted only in part |
 
-The listing of one partition's files, and a loaded tree's next manifest, are not charged. They are smaller than what its open files take.
+The listing of one partition's files, and a loaded tree's next manifest if it has not grown much, are part of [what each file counts for](bugs/many-files-take-a-node-past-memory.md).

@@ -1,14 +1,17 @@
 # Reads of the largest rows take a node that is full of partitions past `--memory`
-Found by a developer who was attacking a node's memory anew. Open.
+Found by a developer who was attacking a node's memory anew. Fixed.
 
 **How it showed.** A `write` token opened partitions on a node of 128 MiB until it refused more. Scans of rows of 8 MiB then took it to 134 and 136. An honest job beside them got right answers.
 
 **Cause.** One request at a time may overdraw the ledger, by 24 MiB for such a range, and its reply is then encoded. The reserve and the margin are meant to take that.
-But partitions may keep half of the reserve, and unlike caches they do not shrink. From a `--memory` of 512 MiB on, half of the reserve and the margin come to 32 MiB or more.
+But partitions could keep half of the reserve, and unlike caches they do not shrink. And the next request overdrew while the last reply and its encoding were still in memory.
 
-**Not fixed yet.** Two ways were considered, and neither was built.
+**Fix.** A node keeps only [so many replicas](../../docs/configuration.md#memory), and with [their files](many-files-take-a-node-past-memory.md) those leave the reserve free. A count tells them from a flood that passes, which
+[a measurement could not](../memory-holes.md#what-failed). Jobs share the replicas as before. An overdraft of over a quarter of the reserve first waits for the ledger to recover, but for half a second at most, so no row becomes unreadable.
 
-- The overdraft waits until the memory is there. Then one job's partitions make another's large rows unreadable, and a range that waits for its second loan holds up all other large reads.
-- Partitions leave the whole reserve. A rule like that [kept an honest job from opening](../memory-holes.md#what-failed) during a flood, so it has to tell lasting memory from passing.
+With 1,000 written partitions, as many files as it takes and eight such scans at once, a node of 128 MiB now reaches 115 to 122. With limits a fifth to a third higher, and without that wait, it reached 137.
 
-**Test.** `a_range_of_the_largest_row_stays_within_the_margin_of_a_node_full_of_partitions`, in `tree/resources/read_memory`, is expected to fail.
+**Test.** `ranges_of_the_largest_rows_keep_a_node_that_is_full_of_partitions_within_its_memory`, on a real process, which reached 131 MiB without the fix. It replaces a test that filled the ledger by hand.
+Also `a_node_keeps_only_so_many_replicas_and_another_job_gets_its_share_of_those` and `a_huge_overdraft_waits_a_little_for_the_reply_before_it_to_leave`.
+
+**Cost.** A node of 128 MiB keeps 1,024 replicas, where it took 3,700 empty ones, and one of 1 GiB 24,000. While a small node is short of memory, it may answer only two reads a second of rows of several MiB.

@@ -114,6 +114,9 @@ impl<'a> List<'a> {
             _ if NodeState::of(node) == NodeState::Lapsed => {
                 format!("node {address} cannot renew its lease")
             }
+            _ if has_any(node, "tasks_without_memory") => {
+                format!("node {address} has no memory for more partitions or files")
+            }
             _ if health.flushing_ms >= SLOW_FLUSH_MS => {
                 format!("a flush on node {address} has taken {}", time(health.flushing_ms))
             }
@@ -234,7 +237,11 @@ impl<'a> List<'a> {
     fn capacity(&mut self) {
         use Severity::{Critical, Warning};
         for (severity, metric, lack) in [
-            (Critical, "tasks_without_memory", "memory for more partitions, so their tasks wait"),
+            (
+                Critical,
+                "tasks_without_memory",
+                "memory for more partitions or files, so their tasks wait",
+            ),
             (
                 Warning,
                 "evicted_filter_bytes",
@@ -246,10 +253,7 @@ impl<'a> List<'a> {
                 "disk for all standbys, so a failover would be slow",
             ),
         ] {
-            let lacks = |node: &NodeReport| {
-                node.status.as_ref().and_then(|it| it.metrics.get(metric)) > Some(&0)
-            };
-            if let Some(nodes) = self.nodes_where(lacks) {
+            if let Some(nodes) = self.nodes_where(|node| has_any(node, metric)) {
                 let verb = nodes.pick("has", "have");
                 self.say(severity, format!("{nodes} {verb} too little {lack}"));
             }
@@ -328,6 +332,10 @@ fn outage(collected: &ClusterReports) -> Option<String> {
     })
 }
 
+fn has_any(node: &NodeReport, metric: &str) -> bool {
+    node.status.as_ref().and_then(|it| it.metrics.get(metric)) > Some(&0)
+}
+
 #[cfg(test)]
 mod tests {
     use tidemark_protocol::wire::{NodeStatus, StoreMisses, Usage};
@@ -364,7 +372,7 @@ mod tests {
         full.status.as_mut().unwrap().metrics.insert("tasks_without_memory".into(), 3);
         assert_eq!(
             sentences([full, node("b", 1, Health::default())]),
-            ["node a has too little memory for more partitions, so their tasks wait"]
+            ["node a has too little memory for more partitions or files, so their tasks wait"]
         );
     }
 

@@ -11,6 +11,8 @@ pub struct Config {
     pub tree: tidemark_tree::Config,
     /// The bound on its resident size, which the trees' ledger keeps. The node only reports it.
     pub memory_bytes: u64,
+    /// The most replicas that it keeps. Each job's first few do not count, up to an eighth as many.
+    pub max_replicas: usize,
     /// The size of its disk cache, for the planner.
     pub disk_bytes: Option<u64>,
     /// A partition is flushed once this much is unflushed.
@@ -30,6 +32,7 @@ impl Config {
             cluster: tidemark_cluster::Config::new(address),
             tree: tidemark_tree::Config::default(),
             memory_bytes: 1 << 30,
+            max_replicas: usize::MAX,
             disk_bytes: None,
             flush_bytes: 16 << 20,
             flush_age: Duration::from_secs(60),

@@ -37,12 +37,14 @@ impl OwnerRequests {
     pub async fn append(&self, request: wire::Append) -> Result<wire::Progress, Refusal> {
         let append = CheckedAppend::from_wire(&request)?;
         let replica = self.registry.named(request.partition.as_ref())?;
-        self.registry.admit_segment(&replica.id.task.job)?;
         let (end, backlog, record_count) = (request.end, request.backlog, append.records.len());
         drop(request);
         let primary = self.claimer.primary(&replica, IfCorrupt::Refuse).await?;
         self.check_files(&primary).await?;
-        let progress = self.ingest.append(&primary, append).await;
+        let progress = match self.registry.admit_segment(&replica) {
+            Ok(()) => self.ingest.append(&primary, append).await,
+            Err(refusal) => Err(refusal),
+        };
         replica.health.note_owner(&self.env, end, backlog, &progress);
         match progress.as_ref().map_err(Refusal::reason) {
             Ok(_) => {

@@ -10,7 +10,7 @@ use tidemark_tree::Error;
 pub(crate) fn refusal(error: Error) -> Refusal {
     let reason = match error {
         Error::Unavailable(_) | Error::Outdated | Error::SpillLost => Reason::Unavailable,
-        Error::NoRoom => Reason::Busy,
+        Error::NoRoom | Error::TooManyFiles => Reason::Busy,
         Error::Corrupt { .. } => Reason::Corrupt,
         Error::Superseded => Reason::NotPrimary,
     };

@@ -9,6 +9,8 @@ pub struct Config {
     pub memory_bytes: u64,
     /// The memory of the whole process. The budget shrinks to what that leaves.
     pub ledger: MemoryLedger,
+    /// The most memory for the files that all replicas' manifests name. Writes stop at three quarters.
+    pub file_list_bytes: u64,
     /// An SST is closed once it is this large, or sooner where memory is too small for such
     /// buffers.
     pub file_bytes: usize,
@@ -32,6 +34,7 @@ impl Default for Config {
         Self {
             memory_bytes: 1 << 30,
             ledger: MemoryLedger::default(),
+            file_list_bytes: u64::MAX,
             file_bytes: 32 << 20,
             block_bytes: 4 << 10,
             stage_files: 8,

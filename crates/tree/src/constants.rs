@@ -80,6 +80,8 @@ pub const MIN_SST_BYTES: u64 = 1 << 20;
 /// Up to this size, four usual blocks, a read's buffer needs no loan. The node bounds those by the
 /// number of lookups that it runs.
 pub const SMALL_READ_BYTES: u64 = 16 << 10;
+/// How long a read of a huge row waits for the ledger to recover, before it overdraws that all the same.
+pub const OVERDRAFT_WAIT: Duration = Duration::from_millis(500);
 /// A request with this much has enough to fill its reply, so its other lookups get no more.
 pub const MAX_REQUEST_BUFFER_BYTES: u64 = 4 * TARGET_MESSAGE_BYTES as u64;
 /// A range that overdraws the memory for reads keeps only the key of a larger row, until its turn.
@@ -326,9 +328,21 @@ pub const VERIFY_CACHE_RETRIES: (u32, Duration) = (50, Duration::from_millis(20)
 
 /// A file that a manifest names, once it is opened. Its keys are on top of that.
 pub const OPEN_FILE_BYTES: u64 = 1 << 10;
-/// What decoding an update takes at most: for each entry of a list that is growing, and for each byte.
+/// What a replica is counted for each file that its manifest names, and how many times for that file's
+/// keys. Over half is the copies that commits, scans and deletes make. Measured on a node of 45,000 files.
+pub const LISTED_FILE_BYTES: (u64, u64) = (1280, 4);
+/// The part of that count which a commit copies at once.
+pub const COMMIT_COPIES_PART: u64 = 2;
+/// A loaded replica's next manifest is fetched without a turn if it has no more than this part of that
+/// count, and this much.
+pub const NEXT_MANIFEST_BYTES: (u64, u64) = (8, 16 << 10);
+/// Writes stop once file lists take this many quarters of their limit.
+pub const FILE_LIST_GROWTH_QUARTERS: u64 = 3;
+/// Beside that limit each job has the first part of it to itself, and all jobs together the second.
+pub const FILE_LIST_ALLOWANCE_PARTS: (u64, u64) = (64, 8);
+/// What decoding a manifest or an update takes at most: for each entry of a list that is growing, and for each byte.
 pub const DECODED_UPDATE_BYTES: (u64, u64) = (384, 3);
-/// An update that takes no more is decoded without a charge, which would evict blocks at every flush.
+/// One that takes no more is decoded or copied without a charge, which would evict blocks at every flush.
 pub const SMALL_UPDATE_BYTES: u64 = 512 << 10;
 /// A list of the bucket's partitions takes at most this part of the memory, and never more than
 /// would fit a message.
@@ -339,7 +353,9 @@ pub const LISTED_BYTES: (u64, u64) = (256, 12);
 pub const FIRST_MANIFEST_GETS: (u64, u64) = (8 << 20, 16);
 /// The same for summaries.
 pub const SUMMARY_MANIFEST_GETS: (u64, u64) = (16 << 20, 2);
-/// Fewer of either kind run if manifests of the expected size would take over this part of the memory.
+/// The same for the checks before a delete, and other reads that keep nothing.
+pub const CHECKED_MANIFEST_GETS: (u64, u64) = (4 << 20, DELETE_MANIFESTS_AT_ONCE as u64);
+/// Fewer of each kind run if manifests of the expected size would take over this part of the memory.
 pub const MANIFEST_GETS_PART: u64 = 32;
 /// That size falls by this part with each smaller one.
 pub const MANIFEST_SIZE_DECAY_PART: u64 = 8;
@@ -347,12 +363,9 @@ pub const MANIFEST_SIZE_DECAY_PART: u64 = 8;
 pub const MANIFEST_TURN_WAIT: Duration = Duration::from_secs(10);
 /// How long a manifest waits for the caches to shrink.
 pub const MANIFEST_ROOM_WAIT: Duration = Duration::from_secs(2);
-/// A first manifest of no more entries is loaded without a charge, unless its keys are long. A node's
-/// room for a new replica covers it, with the reserve.
-pub const FEW_MANIFEST_ENTRIES: usize = 64;
-/// A first manifest that needs more is loaded only if the ledger's reserve is free afterwards. Reads of
-/// large rows and the largest messages need all of that.
-pub const LARGE_MANIFEST_BYTES: u64 = 2 << 20;
+/// Files that count for no more are opened without a charge to the ledger. A node's room for a new replica
+/// covers them, with the reserve.
+pub const FEW_FILES_BYTES: u64 = 128 << 10;
 /// No budget is too small for a manifest that needs up to this much: it is charged half of the budget at
 /// most. Otherwise a tiny node could write a partition that it can never load again.
 pub const MODEST_MANIFEST_BYTES: u64 = 16 << 20;

@@ -18,6 +18,9 @@ pub enum Error {
     /// The lookup needs more memory than its request may have now. Ask for it in another.
     #[error("the node has no memory to spare for the result")]
     NoRoom,
+    /// The node's replicas have as many files as its memory allows.
+    #[error("the node has no memory for more files")]
+    TooManyFiles,
     /// The disk cache has lost applied records that were spilled to it. The owner still has them.
     /// Drop the writer.
     #[error("the disk cache has lost records that were not flushed yet")]

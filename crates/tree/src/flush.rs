@@ -33,8 +33,7 @@ pub async fn spill(
 ) -> Result<UnflushedBatch, Error> {
     let cause = spill_cause(&manifest, batches.iter().map(UnflushedBatch::memory_bytes).sum());
     let runs = write_runs(&manifest, &batches, &keep_all(&manifest), cause).await?;
-    let (generation, size_bytes) = (manifest.generation, size_bytes(&batches));
-    Ok(UnflushedBatch(Arc::new(Contents::Spilled { runs, generation, size_bytes, kept: None })))
+    Ok(spilled(&manifest, runs, size_bytes(&batches), None))
 }
 
 /// Writes `batches` to storage as one run, which a later [`publish`] has only to commit.
@@ -42,11 +41,23 @@ pub async fn write_pipelined(
     manifest: Arc<ManifestWriter>,
     batches: Vec<UnflushedBatch>,
 ) -> Result<UnflushedBatch, Error> {
-    let (generation, rules) = (manifest.generation, keep_all(&manifest));
+    let rules = keep_all(&manifest);
     let run = flush(manifest.clone(), Vec::new(), batches.clone(), rules).await;
     let runs = Vec::from_iter(run.inspect_err(|_| blame_spills(&manifest, &batches))?);
-    let (size_bytes, kept) = (size_bytes(&batches), Some(batches));
-    Ok(UnflushedBatch(Arc::new(Contents::Spilled { runs, generation, size_bytes, kept })))
+    Ok(spilled(&manifest, runs, size_bytes(&batches), Some(batches)))
+}
+
+fn spilled(
+    manifest: &ManifestWriter,
+    runs: Vec<Arc<Run>>,
+    size_bytes: u64,
+    kept: Option<Vec<UnflushedBatch>>,
+) -> UnflushedBatch {
+    let (io, generation) = (&manifest.io, manifest.generation);
+    let metas = runs.iter().flat_map(|run| &run.files).map(|file| &file.meta);
+    let list_bytes = io.resources.file_lists.bytes_of(metas);
+    let files = Arc::new(io.resources.file_lists.charge(&io.paths.partition.task.job, list_bytes));
+    UnflushedBatch(Arc::new(Contents::Spilled { runs, generation, size_bytes, kept, files }))
 }
 
 /// Call it when the flush of `batches` has failed.

@@ -173,6 +173,16 @@ impl Forest {
         self.resources.memory.can_cede(bytes, takes_reserve)
     }
 
+    /// What the files of all trees may count for before writes stop.
+    pub fn file_list_room_bytes(&self) -> u64 {
+        self.resources.file_lists.growth_limit_bytes()
+    }
+
+    /// Whether the job's files are so few that they take no room from other jobs.
+    pub fn has_few_files(&self, job: &Name) -> bool {
+        self.resources.file_lists.is_small(job)
+    }
+
     /// Holds compactions, but not flushes, to this rate. `None` lifts the limit.
     pub fn limit_compactions(&self, bytes_per_s: Option<u64>) {
         self.resources.pacer.limit(bytes_per_s);
@@ -207,6 +217,7 @@ impl Forest {
                 "evicted_filter_bytes",
                 unfiltered.map(|file| u64::from(file.meta.index_filter_bytes)).sum(),
             ),
+            ("file_list_bytes", resources.file_lists.used_bytes()),
             ("undeleted_files", self.deletions.undeleted_files()),
             ("disk_wanted_bytes", resources.disk_usage.size_bytes.value()),
             ("standbys_without_disk_cache", self.admission.rejected_trees()),

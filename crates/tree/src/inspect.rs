@@ -129,8 +129,8 @@ pub async fn summarize_manifest(
     resources: &Resources,
     paths: &Paths,
 ) -> Result<Option<ManifestSummary>, Error> {
-    let limit = Some(&resources.manifests.summaries);
-    let object = fetch_manifest(resources, paths, Priority::Read, limit).await?;
+    let limit = (&resources.manifests.summaries, 0);
+    let (object, _charge) = fetch_manifest(resources, paths, Priority::Read, limit).await?.unzip();
     let manifest = object.map(|object| paths.parse_manifest(&object.bytes)).transpose()?;
     let summaries = |files: &[SstMeta]| files.iter().map(|it| summarize(paths, it)).collect();
     Ok(manifest.map(|manifest| ManifestSummary {

@@ -157,6 +157,8 @@ impl Args {
         config.memory_bytes = self.memory.as_u64();
         config.tree.memory_bytes =
             self.tree_memory.unwrap_or(self.memory).min(self.memory).as_u64();
+        config.max_replicas = memory.max_replicas;
+        config.tree.file_list_bytes = memory.file_list_bytes;
         config.tree.ledger = memory.ledger.clone();
         config.tree.delete_grace = self.delete_grace;
         config.tree.gets_per_s = self.storage_get_rate;

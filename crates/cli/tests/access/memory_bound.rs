@@ -397,6 +397,33 @@ async fn another_job_gets_its_share(siege: &Siege) {
     siege.expect_within_memory("the partitions of two jobs");
 }
 
+#[tokio::test]
+async fn ranges_of_the_largest_rows_keep_a_node_that_is_full_of_partitions_within_its_memory() {
+    let siege = Siege::start(Transport::Frames, LEAST_MEMORY_BYTES, "").await;
+    let (mut writer, mut value) = (siege.writers(1).await.remove(0), vec![0; MAX_VALUE_BYTES]);
+    for key in 0..4 {
+        fastrand::Rng::with_seed(key.into()).fill(&mut value);
+        writer.flush(&records([(&[key][..], &value[..])])).await;
+    }
+    // New partitions reserve more than they take, until the node counts them again after 3 s.
+    let (mut batches, mut refused_batches) = ((1..).step_by(200), 0);
+    while refused_batches < 80 {
+        let first = batches.next().unwrap();
+        let replies = join_all((first..first + 200).map(|task| writer.call(open(task)))).await;
+        refused_batches = if replies.iter().any(Result::is_ok) { 0 } else { refused_batches + 1 };
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    let scan = async |key: u8| {
+        let ranges = vec![wire::Range { start: vec![key % 4].into(), ..Default::default() }];
+        writer.persist(read("hostile", wire::StoreRead { ranges, ..Default::default() }, 0)).await
+    };
+    for _ in 0..3 {
+        join_all((0..8).map(scan)).await;
+    }
+    siege.world.expect_served(&siege.honest, "honest").await;
+    siege.expect_within_memory("ranges on a full node");
+}
+
 /// Such a record takes 3 bytes as it comes, and 80 while it is sorted.
 #[tokio::test]
 async fn one_segment_of_millions_of_records_and_a_get_keep_a_node_within_its_memory() {

@@ -99,7 +99,9 @@ impl Sources {
         // This replica may just be behind, so only the manifest in storage can fence the owner.
         Box::pin(self.gate.refuse_if_primary_alive(&replica.id.task)).await?;
         self.counters.reads_behind.add(1);
-        check_view(Box::pin(replica.tree.refresh()).await.map_err(refusal)?, store)
+        let view = Box::pin(replica.tree.refresh()).await;
+        let view = view.inspect_err(|error| self.registry.note_failure(&replica.id.task, error));
+        check_view(view.map_err(refusal)?, store)
     }
 }
 

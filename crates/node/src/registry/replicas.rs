@@ -1,5 +1,6 @@
 //! The map from a partition's name to the node's replica of it.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
@@ -7,15 +8,18 @@ use std::sync::{Arc, OnceLock, Weak};
 use parking_lot::{Mutex, RwLock};
 use tidemark_cluster::Role;
 use tidemark_protocol::{Invalid, Name, PartitionId, Reason, Refusal, TaskId, wire};
-use tidemark_tree::Forest;
+use tidemark_tree::{Error, Forest};
 
 use super::shortage::Shortage;
 use super::{Replica, UnknownPartitions};
+use crate::Config;
 use crate::constants::{
-    CROWDED_MEMORY_PER_REPLICA, FEW_REPLICAS, NEW_REPLICA_BYTES, RECLAIMED_REPLICAS,
+    CROWDED_MEMORY_PER_REPLICA, FEW_REPLICAS, FEW_REPLICAS_PART, NEW_REPLICA_BYTES,
+    RECLAIMED_FILES_PART, RECLAIMED_REPLICAS,
 };
 use crate::membership::Membership;
 use crate::primary::PrimaryPartition;
+use crate::refusals::refusal;
 
 type Tasks = BTreeMap<u32, Vec<Arc<Replica>>>;
 
@@ -28,7 +32,9 @@ enum Asker {
 
 pub(crate) struct Registry {
     forest: Forest,
+    address: String,
     memory_bytes: u64,
+    max_replicas: usize,
     jobs: RwLock<BTreeMap<Name, Tasks>>,
     /// How many replicas `jobs` has, and the most that it had when some were made to give way.
     len: AtomicUsize,
@@ -40,9 +46,21 @@ pub(crate) struct Registry {
 }
 
 impl Registry {
-    pub fn new(forest: Forest, memory_bytes: u64) -> Self {
+    pub fn new(forest: Forest, config: &Config) -> Self {
+        let (memory_bytes, max_replicas) = (config.tree.memory_bytes, config.max_replicas);
         let (jobs, len, crowded_len, unknown, shortage, member) = Default::default();
-        Self { forest, memory_bytes, jobs, len, crowded_len, unknown, shortage, member }
+        Self {
+            forest,
+            address: config.cluster.address.clone(),
+            memory_bytes,
+            max_replicas,
+            jobs,
+            len,
+            crowded_len,
+            unknown,
+            shortage,
+            member,
+        }
     }
 
     /// The node's replica, which may be a new one with nothing loaded. This counts as a use.
@@ -118,8 +136,10 @@ impl Registry {
         let is_primary = matches!(role, Role::Primary(_));
         // The job's other new ones may have yet to take theirs.
         let has_room = self.has_room(&task.job, unknown.of_job(&task.job) + 1);
+        let is_barred = self.shortage.lock().bars_standbys(&task.job);
+        let is_barred = is_barred && !self.is_to_serve(task);
         let mut shortage = self.shortage.lock();
-        if has_room && !shortage.yields(&task.job, is_primary) {
+        if has_room && !is_barred && !shortage.yields(&task.job, is_primary) {
             return Ok(());
         }
         if role != Role::None {
@@ -134,18 +154,29 @@ impl Registry {
     }
 
     fn has_room(&self, job: &Name, new_replicas: usize) -> bool {
-        let replicas = |tasks: &Tasks| tasks.values().take(FEW_REPLICAS).map(Vec::len).sum();
+        let replicas =
+            |tasks: &Tasks| tasks.values().take(FEW_REPLICAS).map(Vec::len).sum::<usize>();
         let has_few = self.jobs.read().get(job).map_or(0, replicas) < FEW_REPLICAS;
         // Evicted replicas mostly leave holes in pages that are still in use. No measurement finds
         // that room, but new replicas fill it. They may take the reserve, in case they do not.
         let fills_holes = self.len.load(Relaxed) < self.crowded_len.load(Relaxed);
         let size_bytes = new_replicas as u64 * NEW_REPLICA_BYTES;
-        self.forest.can_cede_memory(size_bytes, has_few || fills_holes)
+        // The ledger cannot tell replicas from a flood that passes, so it lets them into the reserve. It is
+        // their number that keeps them from staying there.
+        let len = self.len.load(Relaxed);
+        let spared = || {
+            let firsts: usize =
+                self.jobs.read().values().map(|it| replicas(it).min(FEW_REPLICAS)).sum();
+            (firsts + usize::from(has_few)).min(self.max_replicas / FEW_REPLICAS_PART)
+        };
+        (len < self.max_replicas || len < self.max_replicas + spared())
+            && self.forest.can_cede_memory(size_bytes, has_few || fills_holes)
     }
 
     /// What new replicas have only reserved does not count, since they may not exist.
     fn is_full(&self) -> bool {
-        !self.forest.can_cede_memory(FEW_REPLICAS as u64 * NEW_REPLICA_BYTES, false)
+        self.len.load(Relaxed) >= self.max_replicas
+            || !self.forest.can_cede_memory(FEW_REPLICAS as u64 * NEW_REPLICA_BYTES, false)
     }
 
     /// Whether replicas have taken even the reserve. They grow after they are admitted: each SST has
@@ -155,12 +186,30 @@ impl Registry {
             && !self.forest.can_cede_memory(0, true)
     }
 
-    /// Refuses the segments of the jobs with most replicas, while those have outgrown the node.
-    pub fn admit_segment(&self, job: &Name) -> Result<(), Refusal> {
-        if self.is_overgrown() && self.shortage.lock().is_large(job) {
+    /// Refuses the segments of the jobs with most replicas, while those have outgrown the node, and any
+    /// for whose files it has no room.
+    pub fn admit_segment(&self, replica: &Replica) -> Result<(), Refusal> {
+        let task = &replica.id.task;
+        if self.is_overgrown() && self.shortage.lock().is_large(&task.job) {
             return Err(Refusal::new(Reason::Busy, "the node's memory is full of partitions"));
         }
-        Ok(())
+        let checked = replica.tree.check_room_for_files();
+        checked.inspect_err(|error| self.note_failure(task, error)).map_err(refusal)
+    }
+
+    /// If the task lacks room for its files, standbys give way to it, or else the planner moves it.
+    pub fn note_failure(&self, task: &TaskId, error: &Error) {
+        if *error == Error::TooManyFiles && self.is_to_serve(task) {
+            self.shortage.lock().note_too_many_files(task);
+        }
+    }
+
+    /// Whether the placement makes this node the task's primary, or the target of its move.
+    fn is_to_serve(&self, task: &TaskId) -> bool {
+        self.member.get().and_then(Weak::upgrade).is_some_and(|member| {
+            matches!(member.role(task), Role::Primary(_))
+                || member.move_target(task).is_some_and(|target| target == self.address)
+        })
     }
 
     /// Evicts replicas for the sake of the primaries that were refused since the last call, or because
@@ -196,10 +245,37 @@ impl Registry {
         } else if evicted > 0 {
             self.crowded_len.fetch_max(counts.values().sum(), Relaxed);
         }
-        let is_full = self.is_full();
+        let (is_full, mut stalled) = (self.is_full(), self.shortage.lock().review_files());
+        if !stalled.is_empty() && self.evict_for_files() {
+            stalled.clear();
+        }
         let mut shortage = self.shortage.lock();
-        shortage.is_full &= is_full || evicted > 0;
+        shortage.is_full = shortage.is_full && (is_full || evicted > 0) || !stalled.is_empty();
         shortage.unserved = if is_full && evicted == 0 { refused } else { Vec::new() };
+        shortage.unserved.extend(stalled);
+    }
+
+    /// Evicts the standbys that have most files, and says whether there were any. Primaries stay, so that what
+    /// does not fit can still be read.
+    fn evict_for_files(&self) -> bool {
+        let mut replicas = self.all();
+        replicas.retain(|it| {
+            let task = &it.id.task;
+            it.tree.file_list_bytes() > 0
+                && !self.forest.has_few_files(&task.job)
+                && !self.is_to_serve(task)
+        });
+        replicas.sort_by_cached_key(|replica| Reverse(replica.tree.file_list_bytes()));
+        let mut freed_bytes = 0;
+        for replica in replicas {
+            if freed_bytes < self.forest.file_list_room_bytes() / RECLAIMED_FILES_PART
+                && self.evict(&replica)
+            {
+                freed_bytes += replica.tree.file_list_bytes();
+                self.shortage.lock().bar_standbys(&replica.id.task.job);
+            }
+        }
+        freed_bytes > 0
     }
 
     fn evict_unknown(&self) -> usize {

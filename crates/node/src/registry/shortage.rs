@@ -23,6 +23,10 @@ pub(crate) struct Shortage {
     large: BTreeSet<Name>,
     /// The replicas had outgrown the node at the last review.
     was_overgrown: bool,
+    /// The tasks that were refused more files since the last review.
+    lack_files: BTreeSet<TaskId>,
+    /// The jobs whose standbys gave way to files, and for how many more reviews they get none.
+    barred: BTreeMap<Name, u32>,
     /// A replica of either kind was refused, and there has been no room since.
     pub is_full: bool,
     /// The refused tasks for which the last review could make no room.
@@ -61,6 +65,29 @@ impl Shortage {
                 tasks.insert(task.index);
             }
         }
+    }
+
+    pub fn note_too_many_files(&mut self, task: &TaskId) {
+        if self.lack_files.len() < MAX_REFUSED_TASKS {
+            self.lack_files.insert(task.clone());
+        }
+    }
+
+    pub fn bar_standbys(&mut self, job: &Name) {
+        self.barred.insert(job.clone(), SHORTAGE_REVIEWS);
+    }
+
+    pub fn bars_standbys(&self, job: &Name) -> bool {
+        self.barred.contains_key(job)
+    }
+
+    /// Returns the tasks that were refused more files. Bars run out only while there are none.
+    pub fn review_files(&mut self) -> BTreeSet<TaskId> {
+        if self.lack_files.is_empty() {
+            self.barred.values_mut().for_each(|reviews| *reviews -= 1);
+            self.barred.retain(|_, reviews| *reviews > 0);
+        }
+        std::mem::take(&mut self.lack_files)
     }
 
     pub fn forget_refused(&mut self, is_forgotten: impl Fn(&Name) -> bool) {

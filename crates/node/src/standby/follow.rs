@@ -25,6 +25,7 @@ pub(crate) async fn follow(
             (true, true) => tree.follow_handover(update).await,
         }
     };
+    let load = load.inspect_err(|error| registry.note_failure(&replica.id.task, error));
     with_storage_timeout(env, FOLLOW_TIMEOUT, load.map_err(refusal)).await?;
     let warm = tree.is_warm();
     if warm {

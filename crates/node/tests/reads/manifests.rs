@@ -8,16 +8,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use tidemark_env::Env;
-use tidemark_node::{Config, Node};
 use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{MAX_KEY_BYTES, PartitionId, Reason};
-use tidemark_rpc::Service;
 use tidemark_storage::{
     Bucket, Cloud, Condition, Error, Listed, Object, Storage, Tag, TooLarge, Visitor,
 };
 
 use super::allocations::expect_within;
-use crate::{NoNetwork, Rig, partition, reason, segment};
+use crate::{Rig, partition, reason};
 
 pub(super) fn field(tag: u32, bytes: Vec<u8>) -> Vec<u8> {
     let mut field = Vec::new();
@@ -31,7 +29,7 @@ pub(super) fn checksummed(bytes: Vec<u8>, seed: &[u8; 4]) -> Vec<u8> {
 }
 
 /// Of incarnation 1, with one run.
-fn manifest(partition: &str, files: u64, key_bytes: usize) -> Vec<u8> {
+pub(super) fn manifest(partition: &str, files: u64, key_bytes: usize) -> Vec<u8> {
     let bounds = [7, 8].map(|tag| field(tag, vec![0; key_bytes])).concat();
     let file = |nonce: u64| field(1, [&[0x11], &nonce.to_le_bytes()[..], &bounds].concat());
     let (format, run) = (vec![8, 1], field(7, (0..files).flat_map(file).collect()));
@@ -127,7 +125,7 @@ fn peek(job: &str) -> request::Body {
     request::Body::Peek(wire::Peek { partition })
 }
 
-fn leave_free(rig: &Rig, bytes: u64) {
+pub(super) fn leave_free(rig: &Rig, bytes: u64) {
     rig.ledger.take(rig.ledger.free_bytes() as u64 - bytes);
 }
 
@@ -193,64 +191,15 @@ async fn a_manifest_that_is_larger_than_expected_is_fetched_only_if_there_is_roo
     expect_within(1, call).await;
 }
 
-/// A node that writes tiny files.
-async fn start(env: Env, storage: Storage, prepare: impl FnOnce(&Rig)) -> Rig {
-    let mut config = Config::new("node".into());
-    (config.tree.memory_bytes, config.tree.file_bytes) = (32 << 20, 4 << 10);
-    let ledger = config.tree.ledger.clone();
-    let node = Node::start(env.clone(), storage.clone(), None, Arc::new(NoNetwork), config);
-    let node = node.await.unwrap();
-    let rig = Rig { env, storage, session: node.session(), node, ledger };
-    prepare(&rig);
-    rig.env.sleep(Duration::from_secs(10)).await;
-    rig
-}
-
-/// A node that has itself written a partition of 6,000 files, up to offset 6,000.
-async fn grown() -> Rig {
-    let env = Env::seeded(1);
-    let storage = Storage::new(env.clone(), Arc::new(Cloud::in_memory(env.clone())));
-    let rig = start(env, storage, |_| {}).await;
-    rig.open(1, 0).await;
-    for start in (0..6000).step_by(200) {
-        assert_eq!(flush_files(&rig, start..start + 200).await, None);
-    }
-    rig.env.sleep(Duration::from_secs(600)).await;
-    rig
-}
-
-/// Each key fills a file.
-async fn flush_files(rig: &Rig, offsets: Range<u64>) -> Option<Reason> {
-    let noise: String = (0..520).map(|_| format!("{:016x}", rig.env.random())).collect();
-    let keys: Vec<_> = offsets.clone().map(|offset| format!("{offset:04}{noise}")).collect();
-    let keys: Vec<_> = keys.iter().map(String::as_str).collect();
-    let append = segment(1, offsets.start, offsets.end, &keys, 1);
-    let refused = rig.append(wire::Append { flush: true, flush_next: true, ..append }).await;
-    rig.env.sleep(Duration::from_secs(1)).await;
-    refused
-}
-
-/// Expected to fail: see the README's known issues.
+/// Each entry takes ten times as much once it is decoded.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it took")]
-async fn a_flush_of_a_partition_with_a_large_manifest_needs_room() {
-    let rig = grown().await;
+async fn a_manifest_that_has_been_fetched_is_decoded_only_if_there_is_room() {
+    let (rig, bucket) = Crowded::start(0).await;
+    let bytes = manifest("dense/store/0", 30_000, 0).into();
+    bucket.put("manifests/dense/store/0", bytes, Condition::None).await.unwrap();
+    assert!(rig.description(peek("dense")).await.unwrap().exists);
     leave_free(&rig, 1 << 20);
-    expect_within(1, flush_files(&rig, 6000..6001)).await;
-}
-
-/// Expected to fail: see the README's known issues.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "it is not loaded again")]
-async fn a_partition_that_a_node_has_served_is_loaded_again_in_the_same_room() {
-    let rig = grown().await;
-    leave_free(&rig, 1 << 20);
-    assert_eq!(flush_files(&rig, 6000..6001).await, None);
-    assert_eq!(reason(rig.read_at(6001).await), None);
-    drop(rig.node);
-    // The same room, and 1 KiB for each file.
-    let rig = start(rig.env, rig.storage, |rig| leave_free(rig, (1 + 6) << 20)).await;
-    assert_ne!(reason(rig.read_at(6001).await), Some(Reason::Busy), "it is not loaded again");
+    expect_within(1, rig.call(peek("dense"))).await;
 }
 
 #[tokio::test(start_paused = true)]

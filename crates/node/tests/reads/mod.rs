@@ -5,6 +5,7 @@ mod backlog;
 mod cold;
 mod dead_rows;
 mod manifests;
+mod many_files;
 mod memory;
 
 use std::ops::Range;

@@ -266,3 +266,23 @@ async fn an_owner_reads_two_stores_from_a_node_that_has_room_to_load_one_at_a_ti
     }
     panic!("the second store is never loaded");
 }
+
+/// The ledger has no limit here. It would let them have half of its reserve for good.
+#[tokio::test(start_paused = true)]
+async fn a_node_keeps_only_so_many_replicas_and_another_job_gets_its_share_of_those() {
+    let env = Env::seeded(1);
+    let storage = Storage::new(env.clone(), Arc::new(Cloud::in_memory(env.clone())));
+    let config = Config { max_replicas: 256, ..Config::new("node".into()) };
+    let node = Node::start(env.clone(), storage.clone(), None, Arc::new(NoNetwork), config).await;
+    let rig = Crowded { env, storage, node: Arc::new(node.unwrap()), ledger: Default::default() };
+    rig.env.sleep(Duration::from_secs(10)).await;
+    for task in 0..300 {
+        assert_eq!(rig.open("job", task).await, (task >= 256 + 16).then_some(Reason::Busy));
+    }
+    for task in 0..16 {
+        assert_eq!(rig.open("other", task).await, None);
+    }
+    assert_eq!(rig.open("other", 16).await, Some(Reason::Busy));
+    rig.env.sleep(Duration::from_secs(4)).await;
+    assert_eq!(rig.open("other", 16).await, None);
+}

@@ -185,7 +185,8 @@ pub async fn compact<F: Future<Output = Result<(), Error>>>(
             *cursor = InputCursor::new(cursor.rank, block);
             if let (0, Cause::Compaction(_)) = (cursor.rank, cause)
                 && let Some(rest) = inputs[0].rest()
-                && output.written_bytes() >= stage_end_bytes
+                && let Some(over_bytes) = output.written_bytes().checked_sub(stage_end_bytes)
+                && has_room_for_stage(manifest, stage_bytes + over_bytes)
             {
                 commit_stage([output.cut().await?, rest].concat()).await?;
                 stage_end_bytes = output.written_bytes() + stage_bytes;
@@ -196,6 +197,11 @@ pub async fn compact<F: Future<Output = Result<(), Error>>>(
     drop(inputs);
     take_rest(new_rows, &mut output).await?;
     output.finish(replaced_rows).await
+}
+
+/// A stage adds files to the manifest, since the younger inputs stay. That must not make it too long to load.
+fn has_room_for_stage(manifest: &ManifestWriter, size_bytes: u64) -> bool {
+    manifest.io.resources.has_room_for_files(&manifest.io.paths.partition.task.job, size_bytes)
 }
 
 async fn take_rest(mut new_rows: NewRows<'_>, output: &mut Output<'_>) -> Result<(), Error> {

@@ -159,9 +159,9 @@ async fn delete(
         let partition = partition_of(path).expect("a file is in its partition's folder");
         by_partition.entry(partition).or_default().push(path.clone());
     }
-    let fetch = |(partition, paths)| {
+    let fetch = |(partition, paths): (_, Vec<_>)| {
         let resources = &resources;
-        async move { (named_files(resources, Paths::new(partition)).await, paths) }
+        async move { (named_among(resources, Paths::new(partition), &paths).await, paths) }
     };
     let mut fetches =
         futures::stream::iter(by_partition).map(fetch).buffered(DELETE_MANIFESTS_AT_ONCE);
@@ -184,7 +184,13 @@ async fn delete(
     problem.map_or(Ok(()), |problem| Err((failed, problem)))
 }
 
-async fn named_files(resources: &Resources, paths: Paths) -> Result<BTreeSet<String>, Error> {
+async fn named_among(
+    resources: &Resources,
+    paths: Paths,
+    files: &[String],
+) -> Result<BTreeSet<String>, Error> {
     let manifest = read_manifest(resources, &paths, Priority::Background).await?;
-    Ok(manifest.iter().flat_map(Manifest::files).map(|meta| paths.file(meta.id())).collect())
+    let named = manifest.iter().flat_map(Manifest::files).map(|meta| paths.file(meta.id()));
+    let files = BTreeSet::from_iter(files);
+    Ok(named.filter(|path| files.contains(path)).collect())
 }

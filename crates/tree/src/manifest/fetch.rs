@@ -2,48 +2,59 @@
 
 use tidemark_storage::{Error as StorageError, Object, TooLarge};
 
+use crate::constants::{DECODED_UPDATE_BYTES, SMALL_UPDATE_BYTES};
 use crate::error::Error;
 use crate::format::{Manifest, Paths, SstId};
-use crate::resources::{ManifestGets, Priority, Resources};
+use crate::resources::{Charge, ManifestGets, Priority, Resources};
 use crate::sst::PartitionIo;
 
+/// A manifest as it is stored. If it is large it comes with a charge, to be kept until it is decoded.
+type Fetched = (Object, Option<Charge>);
+
 /// `None` if the partition has never had one. If it has files but no manifest, it is corrupt.
+///
+/// It takes a turn at `limit`, unless it has no more than the `counted_bytes` that the caller has room for.
 pub async fn fetch_manifest(
     resources: &Resources,
     paths: &Paths,
     priority: Priority,
-    limit: Option<&ManifestGets>,
-) -> Result<Option<Object>, Error> {
-    let job = &paths.partition.task.job;
-    resources.gets.acquire(job, priority).await?;
-    let permit = || async { resources.gets.acquire(job, priority).await.is_ok() };
-    let get = || resources.storage.get_with_permit(&paths.manifest, permit);
-    let first = match limit {
-        Some(limit) => get_in_turn(resources, paths, priority, limit).await?,
-        None => get().await,
-    };
-    let object = match first {
+    (limit, counted_bytes): (&ManifestGets, u64),
+) -> Result<Option<Fetched>, Error> {
+    resources.gets.acquire(&paths.partition.task.job, priority).await?;
+    let get = || get_within_limit(resources, paths, priority, (limit, counted_bytes));
+    let fetched = match get().await? {
         Err(StorageError::NotFound) if list_files(resources, paths).await?.is_empty() => {
             return Ok(None);
         }
         // No file is uploaded before there is a manifest, so it has just been written, or is lost.
-        Err(StorageError::NotFound) => get().await,
+        Err(StorageError::NotFound) => get().await?,
         other => other,
     };
-    object.map(Some).map_err(|error| Error::from_storage(&paths.manifest, error))
+    fetched.map(Some).map_err(|error| Error::from_storage(&paths.manifest, error))
 }
 
-/// The caller has a permit for one GET. A manifest that is larger than its turn covers takes another.
-async fn get_in_turn(
+/// The caller has a permit for one GET. A manifest that is larger than expected takes another.
+async fn get_within_limit(
     resources: &Resources,
     paths: &Paths,
     priority: Priority,
-    limit: &ManifestGets,
-) -> Result<Result<Object, StorageError>, Error> {
+    (limit, counted_bytes): (&ManifestGets, u64),
+) -> Result<Result<Fetched, StorageError>, Error> {
     let (job, mut known_bytes) = (&paths.partition.task.job, 0);
     let permit = || async { resources.gets.acquire(job, priority).await.is_ok() };
+    let get = |max_bytes| resources.storage.get_within(&paths.manifest, max_bytes, permit);
+    if counted_bytes > 0 {
+        match get(counted_bytes).await {
+            Ok(Ok(object)) => return Ok(Ok((object, None))),
+            Err(error) => return Ok(Err(error)),
+            Ok(Err(TooLarge { size_bytes })) => known_bytes = size_bytes,
+        }
+    }
     loop {
-        let (turn, covered_bytes) = limit.turn(job, known_bytes).await?;
+        if known_bytes > 0 {
+            resources.gets.acquire(job, priority).await?;
+        }
+        let (_turn, covered_bytes) = limit.turn(job, known_bytes).await?;
         // With room for it to have grown, or the GETs of a busy partition's might never catch up.
         let (max_bytes, charge) = match known_bytes > covered_bytes {
             true => {
@@ -51,30 +62,48 @@ async fn get_in_turn(
             }
             false => (covered_bytes, None),
         };
-        let got = match resources.storage.get_within(&paths.manifest, max_bytes, permit).await {
-            Ok(Ok(object)) => Ok(object),
-            Err(error) => Err(error),
+        let object = match get(max_bytes).await {
+            Ok(Ok(object)) => object,
+            Err(error) => {
+                limit.note_size(0);
+                return Ok(Err(error));
+            }
             Ok(Err(TooLarge { size_bytes })) => {
                 known_bytes = size_bytes;
                 limit.note_size(size_bytes);
-                drop((turn, charge));
-                resources.gets.acquire(job, priority).await?;
                 continue;
             }
         };
-        limit.note_size(got.as_ref().map_or(0, |object| object.bytes.len() as u64));
-        return Ok(got);
+        limit.note_size(object.bytes.len() as u64);
+        drop(charge);
+        // Still within the turn. Otherwise any number could be waiting for memory, or for a core.
+        let entries = Manifest::count_entries(&object.bytes).unwrap_or(0);
+        let charge = match decoded_bytes(entries, &object.bytes) {
+            ..=SMALL_UPDATE_BYTES => None,
+            bytes => Some(resources.manifests.charge(bytes, true).await?),
+        };
+        return Ok(Ok((object, charge)));
     }
 }
 
-/// As [`fetch_manifest`], and parsed.
+/// The most that it takes to decode a manifest or an update with so many entries.
+pub fn decoded_bytes(entries: usize, encoded: &[u8]) -> u64 {
+    let (for_entry, for_byte) = DECODED_UPDATE_BYTES;
+    entries as u64 * for_entry + encoded.len() as u64 * for_byte
+}
+
+/// As [`fetch_manifest`], and parsed, for a caller that soon drops it. A lack of memory is `Unavailable`.
 pub async fn read_manifest(
     resources: &Resources,
     paths: &Paths,
     priority: Priority,
 ) -> Result<Option<Manifest>, Error> {
-    let object = fetch_manifest(resources, paths, priority, None).await?;
-    object.map(|object| paths.parse_manifest(&object.bytes)).transpose()
+    match fetch_manifest(resources, paths, priority, (&resources.manifests.checks, 0)).await {
+        Err(Error::NoRoom) => Err(Error::Unavailable("no memory to read a manifest".into())),
+        fetched => {
+            fetched?.map(|(object, _charge)| paths.parse_manifest(&object.bytes)).transpose()
+        }
+    }
 }
 
 /// As [`read_manifest`], but it outlasts an outage. `None` if it is corrupt, too.

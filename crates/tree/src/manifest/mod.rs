@@ -15,7 +15,7 @@ mod writer;
 
 pub(crate) use self::claim::{Claimed, claim, drop_corrupt};
 pub(crate) use self::fence_writer::FenceWriter;
-pub(crate) use self::fetch::{fetch_manifest, list_files, read_manifest};
+pub(crate) use self::fetch::{decoded_bytes, fetch_manifest, list_files, read_manifest};
 pub(crate) use self::missing_files::unlisted;
 pub use self::update_feed::ManifestUpdate;
 pub(crate) use self::update_feed::Upcoming;

@@ -11,10 +11,10 @@ use tokio::sync::watch;
 
 use super::fetch::fetch_manifest;
 use super::file_copies::FileCopier;
-use crate::constants::{DECODED_UPDATE_BYTES, FEW_MANIFEST_ENTRIES, OPEN_FILE_BYTES};
+use crate::constants::{FEW_FILES_BYTES, NEXT_MANIFEST_BYTES};
 use crate::error::Error;
 use crate::format::{Fence, Manifest, SstId};
-use crate::resources::{Charge, Priority, WeakRegistry};
+use crate::resources::{Charge, FileListCharge, Need, Priority, WeakRegistry};
 use crate::row_cache::{RowCache, RowCaches, SuperVersion, catch_up_loop};
 use crate::sst::{PartitionIo, Sst};
 use crate::version::Version;
@@ -34,6 +34,8 @@ pub struct VersionSet {
     row_caches: Arc<RowCaches>,
     /// Held while `current` or `rows` changes.
     state: Mutex<State>,
+    /// For the files of the current version, or of a larger one that is being loaded.
+    file_list: Mutex<FileListCharge>,
     /// The highest fence of the histories that it has left.
     abandoned: Mutex<Fence>,
     /// The highest generation that a listing has shown above the primary's, or above that of its claim.
@@ -58,7 +60,9 @@ impl VersionSet {
     ) -> Arc<Self> {
         let rows = watch::Sender::new(new_row_cache(&io, row_caches));
         let serial = io.resources.memory.serial();
+        let file_list = io.resources.file_lists.charge(&io.paths.partition.task.job, 0).into();
         registry.get_or_insert(serial, || Self {
+            file_list,
             io,
             registry: registry.clone(),
             serial,
@@ -105,26 +109,40 @@ impl VersionSet {
 
     /// As [`fetch_manifest`], but a manifest that this replica has seen must still be there.
     ///
-    /// Its first comes with a charge for its files, to be kept until those are open.
+    /// It fails unless there is room for its files. Many new ones come with a charge, to be kept until they are open.
     pub async fn fetch_manifest(&self) -> Result<(Option<Object>, Option<Charge>), Error> {
-        let (io, existed) = (&self.io, self.current().is_some());
-        let manifests = &io.resources.manifests;
-        let limit = (!existed).then_some(&manifests.first_loads);
-        let found = match fetch_manifest(&io.resources, &io.paths, Priority::Read, limit).await? {
-            None if existed => return Err(Error::missing(&io.paths.manifest)),
-            found => found,
+        let (io, current) = (&self.io, self.current());
+        let (manifests, (part, least_bytes)) = (&io.resources.manifests, NEXT_MANIFEST_BYTES);
+        let open_bytes = current.map(|version| version.file_list_bytes());
+        let limit = (&manifests.first_loads, open_bytes.map_or(0, |it| it / part + least_bytes));
+        let (object, decoding) =
+            match fetch_manifest(&io.resources, &io.paths, Priority::Read, limit).await? {
+                Some(fetched) => fetched,
+                None if open_bytes.is_some() => return Err(Error::missing(&io.paths.manifest)),
+                None => return Ok((None, None)),
+            };
+        // The caller reports one that is corrupt.
+        let size_bytes = match io.paths.parse_manifest(&object.bytes) {
+            Ok(manifest) => self.make_room_for(&manifest, Need::Serving)?,
+            Err(_) => 0,
         };
-        let first = found.as_ref().filter(|_| !existed);
-        // A claim has copies of the list, and the warmer makes its own. Long keys take more than the rest.
-        let size_bytes = first.map_or(0, |Object { bytes, .. }| {
-            let entries = Manifest::count_entries(bytes).unwrap_or(0) as u64;
-            (entries * 2 * OPEN_FILE_BYTES).max(bytes.len() as u64 * DECODED_UPDATE_BYTES.1)
-        });
-        let charge = match size_bytes > FEW_MANIFEST_ENTRIES as u64 * 2 * OPEN_FILE_BYTES {
-            true => Some(manifests.charge_first(size_bytes).await?),
-            false => None,
+        drop(decoding);
+        let charge = match size_bytes.saturating_sub(open_bytes.unwrap_or(0)) {
+            ..=FEW_FILES_BYTES => None,
+            new_bytes => Some(manifests.charge(new_bytes, true).await?),
         };
-        Ok((found, charge))
+        Ok((Some(object), charge))
+    }
+
+    /// Counts the files of a manifest that this replica is about to load, and returns their count in bytes.
+    pub fn make_room_for(&self, manifest: &Manifest, need: Need) -> Result<u64, Error> {
+        let size_bytes = self.io.resources.file_lists.bytes_of(manifest.files());
+        self.file_list.lock().raise(size_bytes, need).map(|()| size_bytes)
+    }
+
+    /// What its files count for.
+    pub fn file_list_bytes(&self) -> u64 {
+        self.file_list.lock().bytes()
     }
 
     /// Whether the replica is past `version`, or in another history.
@@ -172,6 +190,7 @@ impl VersionSet {
             current.files_not_in(&version).iter().for_each(|file| file.set_evictable(true));
         }
         version.files().for_each(|file| file.set_evictable(false));
+        self.file_list.lock().set(version.file_list_bytes());
         self.current.store(Some(version.clone()));
         version
     }

@@ -23,7 +23,7 @@ use super::missing_files::{MissingFiles, unlisted};
 use super::pending_files::PendingFiles;
 use super::update_feed::UpdateFeed;
 use super::version_set::VersionSet;
-use crate::constants::SLOW_COMMIT;
+use crate::constants::{COMMIT_COPIES_PART, SLOW_COMMIT, SMALL_UPDATE_BYTES};
 use crate::error::Error;
 use crate::format::{Manifest, SstId, SstMeta};
 use crate::row_cache::SuperVersion;
@@ -110,11 +110,16 @@ impl ManifestWriter {
             EtagState::Ours(tag) => Some(tag.clone()),
             EtagState::InDoubt => return Err(self.give_up()),
         };
+        let copying = match self.versions.file_list_bytes() / COMMIT_COPIES_PART {
+            ..=SMALL_UPDATE_BYTES => None,
+            bytes => Some(io.resources.buffers.commits.acquire(bytes).await),
+        };
         let base = self.version();
         let Some(next) = change(&base) else { return Ok(()) };
         let next = next.without_outgrown_hot_set(base.run_bytes());
         let (added, began) = (next.files_not_in(&base), io.resources.env.now());
         let bytes = encode(&base, &next, &added);
+        drop(copying);
         *etag = EtagState::InDoubt;
         // Since such a file was uploaded, a later primary may have deleted it, and `base` been restored.
         if added.iter().any(|file| began - file.opened >= SLOW_COMMIT) {

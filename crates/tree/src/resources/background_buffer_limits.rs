@@ -75,6 +75,8 @@ pub struct BufferLimits {
     pub row_cache_loads: BufferLimit,
     /// Flushed records, while they are sorted and applied to the row cache.
     pub row_cache_updates: BufferLimit,
+    /// The copies of a long list of files, while a commit encodes it.
+    pub commits: BufferLimit,
     /// They rank with flushes, since a successor needs them most when memory is short.
     pub hot_set_uploads: BufferLimit,
 }
@@ -91,6 +93,7 @@ impl BufferLimits {
             verifications: limit(Class::Background),
             row_cache_loads: limit(Class::Read),
             row_cache_updates: limit(Class::CacheUpdate),
+            commits: limit(Class::CacheUpdate),
             hot_set_uploads: limit(Class::Flush),
         }
     }

@@ -11,7 +11,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::{Charge, MemoryBudget};
 use crate::constants::{
-    FIRST_MANIFEST_GETS, LARGE_MANIFEST_BYTES, MANIFEST_GETS_PART, MANIFEST_ROOM_WAIT,
+    CHECKED_MANIFEST_GETS, FIRST_MANIFEST_GETS, MANIFEST_GETS_PART, MANIFEST_ROOM_WAIT,
     MANIFEST_SIZE_DECAY_PART, MANIFEST_TURN_WAIT, MODEST_MANIFEST_BYTES, SUMMARY_MANIFEST_GETS,
 };
 use crate::error::Error;
@@ -19,10 +19,12 @@ use crate::error::Error;
 pub struct ManifestLimiter {
     env: Env,
     memory: Arc<MemoryBudget>,
-    /// For trees that have no manifest yet.
+    /// For trees that have no manifest yet, or a much smaller one.
     pub first_loads: ManifestGets,
     /// For callers that load no tree. They share no GET, and may all ask for the largest.
     pub summaries: ManifestGets,
+    /// For the node's own checks of what a manifest names.
+    pub checks: ManifestGets,
 }
 
 /// A limit on concurrent GETs, at which jobs take turns. Each counts as several while large manifests come.
@@ -51,17 +53,8 @@ impl ManifestLimiter {
             }
         };
         let (first_loads, summaries) = (gets(FIRST_MANIFEST_GETS), gets(SUMMARY_MANIFEST_GETS));
-        Self { env: env.clone(), memory: memory.clone(), first_loads, summaries }
-    }
-
-    /// As [`ManifestLimiter::charge`], for a replica's first manifest. That may use the reserve while it is
-    /// loaded. But about half stays for good, and if that is much it must fit beside the reserve.
-    pub async fn charge_first(&self, bytes: u64) -> Result<Charge, Error> {
-        let charged_bytes = self.charged_bytes(bytes);
-        if charged_bytes > LARGE_MANIFEST_BYTES && !self.memory.can_keep(charged_bytes / 2) {
-            return Err(Error::NoRoom);
-        }
-        self.charge(bytes, true).await
+        let checks = gets(CHECKED_MANIFEST_GETS);
+        Self { env: env.clone(), memory: memory.clone(), first_loads, summaries, checks }
     }
 
     /// Memory to decode a manifest or to open its files, which the caches may have to give up first.
@@ -101,24 +94,5 @@ impl ManifestGets {
     pub fn note_size(&self, size_bytes: u64) {
         let next = |last: u64| Some(size_bytes.max(last - last / MANIFEST_SIZE_DECAY_PART));
         let _ = self.expected_bytes.fetch_update(Relaxed, Relaxed, next);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use tidemark_limits::MemoryLedger;
-
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn large_partitions_do_not_use_up_the_reserve() {
-        let ledger = MemoryLedger::new(120 << 20, 24 << 20);
-        let memory = Arc::new(MemoryBudget::new(128 << 20, ledger.clone(), false));
-        let manifests = ManifestLimiter::new(&Env::seeded(1), &memory);
-        while manifests.charge_first(8 << 20).await.is_ok() {
-            ledger.take(4 << 20);
-        }
-        assert_eq!(ledger.free_bytes(), 24 << 20);
-        assert!(manifests.charge_first(LARGE_MANIFEST_BYTES).await.is_ok());
     }
 }

@@ -49,7 +49,7 @@ pub enum Class {
     Read,
     /// Frees more than it takes.
     Flush,
-    /// Sorts a flush's records for the row cache. It waits for no request, so it must not wait for those that do.
+    /// Sorts a flush's records for the row cache, or encodes a manifest. It waits for no request, so it must not wait for those that do.
     CacheUpdate,
     /// Compactions and warming.
     Background,
@@ -283,9 +283,15 @@ impl MemoryBudget {
         own_bytes as i64 + free_bytes >= bytes as i64
     }
 
-    /// As [`MemoryBudget::can_cede`], but with the whole reserve left.
-    pub fn can_keep(&self, bytes: u64) -> bool {
-        self.can_cede(bytes + self.ledger.reserve_bytes(), true)
+    /// If `bytes` are much of the reserve, waits until others leave half of that. The caller has `own_bytes`.
+    pub(super) async fn room_to_overdraw(&self, bytes: u64, own_bytes: u64) {
+        while bytes > self.ledger.reserve_bytes() / 4 {
+            let changed = self.room_changed.notified();
+            if self.ledger.urgent_bytes() + own_bytes as i64 >= 0 {
+                break;
+            }
+            changed.await;
+        }
     }
 
     /// What the ledger has above the last quarter of its reserve. Grants stop at a half, so it comes

@@ -12,6 +12,7 @@ mod compaction_pacer;
 mod deletion_queue_sender;
 mod disk_demand;
 mod file_cache;
+mod file_list_budget;
 mod get_scheduler;
 mod hedge_policy;
 mod manifest_limiter;
@@ -28,6 +29,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use tidemark_env::{Env, Instant, Spawned};
 use tidemark_limits::ByteSemaphore;
+use tidemark_protocol::Name;
 use tidemark_storage::Storage;
 use tokio::sync::Semaphore;
 
@@ -40,6 +42,8 @@ pub(crate) use self::deletion_queue_sender::{Deletion, ObsoleteFiles};
 pub(crate) use self::disk_demand::DiskDemand;
 use self::disk_demand::DiskUsage;
 pub use self::file_cache::{FileCache, FileHint, FileRead};
+use self::file_list_budget::FileListBudget;
+pub(crate) use self::file_list_budget::{FileListCharge, Need};
 use self::get_scheduler::GetScheduler;
 pub(crate) use self::get_scheduler::Priority;
 use self::hedge_policy::HedgePolicy;
@@ -67,6 +71,7 @@ pub struct Resources {
     pub disk: Option<Arc<dyn FileCache>>,
     pub config: Config,
     pub memory: Arc<MemoryBudget>,
+    pub file_lists: Arc<FileListBudget>,
     /// When a segment last found no room among the unflushed batches.
     pub refused_at: Mutex<Option<Instant>>,
     pub disk_usage: DiskUsage,
@@ -105,6 +110,7 @@ impl Resources {
         let gets = GetScheduler::new(env.clone(), config.gets_per_s);
         Self {
             storage: storage.with_circuit_breaker(),
+            file_lists: FileListBudget::new(config.file_list_bytes, config.file_bytes as u64),
             refused_at: Mutex::default(),
             disk_usage: DiskUsage::default(),
             spills: SpillSpace::default(),
@@ -115,7 +121,7 @@ impl Resources {
             manifests: ManifestLimiter::new(&env, &memory),
             hedges: HedgePolicy::default(),
             span_bytes: Gauge::default(),
-            reads: ReadPool::new(&memory),
+            reads: ReadPool::new(&env, &memory),
             read_aheads: ByteSemaphore::new(
                 config.memory_bytes / READ_AHEAD_MEMORY_PART,
                 SMALL_READ_BYTES,
@@ -138,6 +144,11 @@ impl Resources {
     /// Lets `tasks` run until the resources are dropped, so they must hold those only weakly.
     pub fn own(&self, tasks: Vec<Spawned<()>>) {
         assert!(self.background_tasks.set(tasks).is_ok(), "background tasks were started twice");
+    }
+
+    /// Whether the job may have the files of another `size_bytes` of rows, beside those of all unflushed ones.
+    pub fn has_room_for_files(&self, job: &Name, size_bytes: u64) -> bool {
+        self.file_lists.may_grow(job, size_bytes + self.memory.used_bytes(Purpose::Unflushed))
     }
 
     /// How full the disk cache would be with all open files. 0 if there is none.

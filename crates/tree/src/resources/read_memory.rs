@@ -10,15 +10,17 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 
+use tidemark_env::Env;
 use tokio::sync::{Mutex, OnceCell, OwnedMutexGuard};
 
 use super::background_buffer_limits::BufferLimit;
 use super::memory_budget::{Charge, Class, Grant, MemoryBudget, Purpose};
-use crate::constants::{MAX_REQUEST_BUFFER_BYTES, SMALL_READ_BYTES};
+use crate::constants::{MAX_REQUEST_BUFFER_BYTES, OVERDRAFT_WAIT, SMALL_READ_BYTES};
 use crate::error::Error;
 
 /// What all reads of a node share.
 pub struct ReadPool {
+    env: Env,
     memory: Arc<MemoryBudget>,
     bytes: BufferLimit,
     overdraft: Arc<Mutex<()>>,
@@ -62,10 +64,10 @@ struct Lent {
 }
 
 impl ReadPool {
-    pub fn new(memory: &Arc<MemoryBudget>) -> Arc<Self> {
+    pub fn new(env: &Env, memory: &Arc<MemoryBudget>) -> Arc<Self> {
         let bytes = BufferLimit::new(memory, Class::Loan);
         let (overdraft, lent_bytes) = Default::default();
-        Arc::new(Self { memory: memory.clone(), bytes, overdraft, lent_bytes })
+        Arc::new(Self { env: env.clone(), memory: memory.clone(), bytes, overdraft, lent_bytes })
     }
 
     pub fn lent_bytes(&self) -> u64 {
@@ -142,6 +144,11 @@ impl Allowance<'_> {
             grant = pool.bytes.acquire(bytes) => Some(grant),
             _ = account.overdraft.get_or_init(|| pool.overdraft.clone().lock_owned()) => None,
         };
+        if grant.is_none() {
+            // The reply of the last request to overdraw may still be in memory, beside its encoding.
+            let room = pool.memory.room_to_overdraw(bytes, account.lent_bytes.load(Relaxed));
+            let _ = pool.env.timeout(OVERDRAFT_WAIT, room).await;
+        }
         Ok(self.enter(bytes, grant))
     }
 
@@ -191,10 +198,10 @@ mod tests {
         request.allowance(is_first).borrow(bytes).now_or_never()
     }
 
-    #[test]
-    fn later_lookups_end_and_first_ones_wait_but_for_one_that_overdraws() {
+    #[tokio::test(start_paused = true)]
+    async fn later_lookups_end_and_first_ones_wait_but_for_one_that_overdraws() {
         let memory = MemoryBudget::new(BUFFERS_PART * 10 * MIB, Default::default(), false);
-        let pool = ReadPool::new(&Arc::new(memory));
+        let pool = ReadPool::new(&Env::seeded(1), &Arc::new(memory));
         let [a, b, c] = [(); 3].map(|()| ReadMemory::new(&pool));
         let _held = borrow(&a, false, 8 * MIB).unwrap().unwrap();
         assert!(matches!(borrow(&a, false, MIB), Some(Err(Error::NoRoom))), "a has its share");
@@ -207,16 +214,18 @@ mod tests {
         assert!(matches!(borrow(&c, true, 3 * MIB), Some(Ok(_))));
     }
 
-    /// Expected to fail: see the README's known issues.
-    #[test]
-    #[should_panic(expected = "beyond the margin")]
-    fn a_range_of_the_largest_row_stays_within_the_margin_of_a_node_full_of_partitions() {
-        // The smallest node, whose partitions have taken all that they may.
-        let (ledger, margin_bytes) = (MemoryLedger::new(120 * MIB, 24 * MIB), 8 * MIB);
-        ledger.take(ledger.urgent_bytes() as u64);
-        let pool = ReadPool::new(&Arc::new(MemoryBudget::new(128 * MIB, ledger.clone(), false)));
-        let request = ReadMemory::new(&pool);
-        let _block_and_page = [16 * MIB, 8 * MIB].map(|bytes| borrow(&request, true, bytes));
-        assert!(ledger.free_bytes() >= -(margin_bytes as i64), "the loans go beyond the margin");
+    #[tokio::test(start_paused = true)]
+    async fn a_huge_overdraft_waits_a_little_for_the_reply_before_it_to_leave() {
+        let (env, ledger) = (Env::seeded(1), MemoryLedger::new(14 * MIB, 24 * MIB));
+        let memory = Arc::new(MemoryBudget::new(128 * MIB, ledger.clone(), false));
+        let pool = ReadPool::new(&env, &memory);
+        let (request, reply_bytes) = (ReadMemory::new(&pool), 8 * MIB);
+        ledger.take(reply_bytes);
+        assert!(borrow(&request, true, MIB).is_some());
+        assert!(borrow(&request, true, 16 * MIB).is_none());
+        assert!(request.allowance(true).borrow(16 * MIB).await.is_ok(), "it may never leave");
+        ledger.give_back(reply_bytes);
+        let block_and_page = [16 * MIB, 8 * MIB].map(|bytes| borrow(&request, true, bytes));
+        assert!(block_and_page.iter().all(Option::is_some));
     }
 }

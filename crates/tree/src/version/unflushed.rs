@@ -10,7 +10,7 @@ use tidemark_protocol::{Generation, Records, TARGET_MESSAGE_BYTES, Timestamp};
 
 use super::run::Run;
 use crate::format::{Entry, abbreviated_key};
-use crate::resources::Charge;
+use crate::resources::{Charge, FileListCharge};
 
 /// A segment's records, applied but not yet in a manifest. Cheap to make and to clone.
 #[derive(Clone)]
@@ -26,6 +26,8 @@ pub(crate) enum Contents {
         size_bytes: u64,
         /// What they were written from, if that is still in memory.
         kept: Option<Vec<UnflushedBatch>>,
+        /// Its files count already, since a manifest is going to name as many.
+        files: Arc<FileListCharge>,
     },
 }
 
@@ -50,11 +52,12 @@ impl UnflushedBatch {
     /// If it has been written to runs, the same without the records that it was written from.
     #[must_use]
     pub fn without_records(&self) -> Self {
-        let Contents::Spilled { runs, generation, size_bytes, .. } = &*self.0 else {
+        let Contents::Spilled { runs, generation, size_bytes, files, .. } = &*self.0 else {
             return self.clone();
         };
         let (runs, generation, size_bytes) = (runs.clone(), *generation, *size_bytes);
-        Self(Arc::new(Contents::Spilled { runs, generation, size_bytes, kept: None }))
+        let files = files.clone();
+        Self(Arc::new(Contents::Spilled { runs, generation, size_bytes, kept: None, files }))
     }
 
     /// Whether some of it is only in the disk cache.

@@ -200,6 +200,31 @@ async fn while_a_whole_tree_is_compacted_it_takes_under_twice_its_space_and_ever
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_compaction_commits_no_stage_that_would_make_the_manifest_too_long_to_load() {
+    // What the files count for before the compaction, and the most during it.
+    let compact = async |file_list_bytes| {
+        let world = World::new(1);
+        let config = Config { file_bytes: 16 << 10, file_list_bytes, ..Config::default() };
+        let node = world.node(&config, None);
+        let writer = node.claim().await;
+        node.forest.limit_compactions(Some(100_000));
+        put(&writer, (0..20_000).map(|number| 2 * number)).await.unwrap();
+        put(&writer, (0..20_000).map(|number| 2 * number + 1)).await.unwrap();
+        put(&writer, (0..20_000).map(|number| 2 * number)).await.unwrap();
+        let before_bytes = node.metric("file_list_bytes");
+        let mut most_bytes = before_bytes;
+        while node.metric("compaction_debt_bytes") > 0 {
+            most_bytes = most_bytes.max(node.metric("file_list_bytes"));
+            world.env.sleep(Duration::from_millis(100)).await;
+        }
+        (before_bytes, most_bytes)
+    };
+    let (before_bytes, most_bytes) = compact(u64::MAX).await;
+    assert!(most_bytes > before_bytes / 8 * 9, "{before_bytes} and {most_bytes}");
+    assert_eq!(compact(before_bytes).await, (before_bytes, before_bytes));
+}
+
 async fn delete(writer: &Writer, numbers: impl Iterator<Item = u64>) {
     let deletes = records(numbers.map(|number| (key(number).into(), None, 0)));
     let batch = writer.batch(deletes, Timestamp::ZERO);

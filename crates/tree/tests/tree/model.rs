@@ -154,6 +154,7 @@ impl History {
             Dice { rng: Rng::with_seed(seed), stem: Vec::new(), windowed: seed % 2 == 1, escaped };
         dice.stem = vec![9; dice.pick(&[0, 0, 0, 15, 70])];
         let config = Config {
+            file_list_bytes: u64::MAX,
             stage_files: 8,
             hot_set_age: Duration::from_millis(200),
             memory_bytes: dice.pick(&[20 << 10, 1 << 20, 1 << 30]),
