@@ -18,3 +18,13 @@ Rust's replay already counts from its open, and every writer of its log fences t
 **Test.** The three in `PausedOwnerTest`. It was not seen with real instances. With the fix, eight freezes of 50 s at the start of a restore, beside an instance on RocksDB, gave no wrong answer, but none of them reached the new check.
 
 **Cost.** A rebalance and a replay after such a pause, which by default must last for a day. A replay from the start now has `delete.retention.ms` from the start of its restore, and starts over if only the wait for its first batch took it past that.
+
+## If it wrote before it looked
+
+Found by a developer who read that fix. With `at_least_once` the old owner could wake and write first. The forgotten delete was then a gap in its own offsets, which it verified, found empty and passed.
+
+**Fix.** An owner passes an empty gap beyond the log's end at its open only if it is still in the group. Then nobody else has had its task.
+
+**Test.** `evenIfTheOwnerWakesAndWritesBeforeItLooks`.
+
+**Cost.** One request to the group's coordinator for each such gap, as after a zombie's aborted records.

@@ -18,6 +18,8 @@ final class AckedOffsets {
   private long from;
   private long until;
   private int count;
+
+  /** Whether the changelog may not have just these records, in the order of their sends. */
   private boolean broken;
 
   /** Why Kafka will never take one of the records, or null. */
@@ -47,9 +49,14 @@ final class AckedOffsets {
     return refusal;
   }
 
-  /** From the producer's thread, in the order of the sends. Below 0 if it cannot be used. */
-  synchronized void add(long offset) {
-    broken |= offset < until;
+  /**
+   * From the producer's thread. Without idempotence, a retry can put a record after later ones.
+   *
+   * @param send how many of the transaction's records were sent before this one
+   * @param offset below 0 if it cannot be used
+   */
+  synchronized void add(int send, long offset) {
+    broken |= send != count || offset < until;
     if (count++ == 0 || offset != until) {
       endRun();
       from = offset;
@@ -57,7 +64,7 @@ final class AckedOffsets {
     until = offset + 1;
   }
 
-  /** Throws if a send has failed. */
+  /** Throws if a send has failed, or a write may not count. */
   synchronized void checkSends() {
     // Opening again would only send the same record again, for ever.
     if (refusal != null) {
@@ -65,6 +72,9 @@ final class AckedOffsets {
     }
     if (lacksRecord) {
       throw new Failure(Failure.Kind.REOPEN, "a changelog record was not acknowledged");
+    }
+    if (broken) {
+      throw new Failure(Failure.Kind.REOPEN, "Kafka did not confirm every record as it was sent");
     }
   }
 
@@ -77,10 +87,8 @@ final class AckedOffsets {
 
   /** Removes and returns all, which must be those of {@code sends} records. */
   synchronized List<Run> take(int sends) {
+    broken |= count != sends;
     checkSends();
-    if (broken || count != sends) {
-      throw new Failure(Failure.Kind.REOPEN, "Kafka did not confirm every record as it was sent");
-    }
     endRun();
     var taken = List.copyOf(runs);
     runs.clear();

@@ -10,6 +10,7 @@ import static dev.tidemark.streams.Constants.RELOG_WAIT_NANOS;
 import static dev.tidemark.streams.Constants.RENEWALS_PER_CHECKPOINT;
 import static dev.tidemark.streams.Constants.REPLAY_SETTINGS_MS;
 import static dev.tidemark.streams.Constants.SHORTEST_RENEWAL_MS;
+import static dev.tidemark.streams.Constants.WARN_EVERY_NANOS;
 
 import dev.tidemark.client.Failure;
 import dev.tidemark.client.Failure.Kind;
@@ -31,6 +32,8 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Turns one changelog partition's committed records into an owned partition's segments.
@@ -43,6 +46,7 @@ import org.apache.kafka.common.TopicPartition;
  * takes the store to the same state as the changelog.
  */
 final class SegmentFeeder {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentFeeder.class);
 
   /** Offsets that the segment which starts at {@code segment} covers, but has no records for. */
   private record Gap(long segment, long from, long until) {}
@@ -84,8 +88,8 @@ final class SegmentFeeder {
   private volatile long replayBeganMs;
 
   /**
-   * The wall clock just before the open read the log's end, or when the store was last seen to be
-   * at the end, or when Streams began to fetch records for a store that was empty.
+   * The time of the open's checkpoint, or when the store was last seen to be at the log's end, or
+   * when Streams began to fetch records for a store that was empty.
    */
   private volatile long lookedAtMs;
 
@@ -129,6 +133,11 @@ final class SegmentFeeder {
   private boolean atLogEnd;
   private long lastActive = System.nanoTime();
 
+  /** The last stable offset at the verifier's last look. Only that thread uses these two. */
+  private long lastDecided = -1;
+
+  private long quietUntil = System.nanoTime();
+
   SegmentFeeder(
       StoreOpener opening, Partition partition, Extent opened, RetentionCheckpoint checkpoint) {
     this.opening = opening;
@@ -137,7 +146,7 @@ final class SegmentFeeder {
     this.checkpoint = checkpoint;
     settingsReadMs = opened.timeMs();
     replayBeganMs = checkpoint.timeMs();
-    lookedAtMs = opened.timeMs();
+    lookedAtMs = checkpoint.timeMs();
     deadline = new PollDeadline(opening.worker());
     log = opening.worker().log;
     layout = opening.spec().layout();
@@ -211,12 +220,12 @@ final class SegmentFeeder {
     var value = RowLayout.stamp(record.timestamp(), record.value());
     sent.add(key, value, timestamp);
     unsent -= digest(key, value);
-    sends++;
+    int send = sends++;
     return (metadata, error) -> {
       if (error == null) {
         // If the broker has put its own timestamp on it, the record is not the row that we have.
         boolean isAsSent = !metadata.hasTimestamp() || metadata.timestamp() == record.timestamp();
-        ackedOffsets.add(isAsSent ? metadata.offset() : -1);
+        ackedOffsets.add(send, isAsSent ? metadata.offset() : -1);
       } else {
         ackedOffsets.fail(error);
       }
@@ -590,6 +599,14 @@ final class SegmentFeeder {
     }
   }
 
+  /** Before the store passes offsets that the open did not see, unless they are its own marker. */
+  private synchronized void checkPauseBefore(long end) {
+    long start = partition.offsets().committed();
+    if (end > Math.max(start + (markerDue ? 1 : 0), opened.end())) {
+      checkPause(start);
+    }
+  }
+
   /**
    * Even if the read has found no record, which is how a forgotten delete looks. An operator may
    * change the topic's settings at any time. Without the lock, since it may ask Kafka.
@@ -666,6 +683,11 @@ final class SegmentFeeder {
    * they were beyond the end that it saw: the last that it polled ends at {@code polledEnd}.
    */
   void restoreEnded(long polledEnd, long position) {
+    try {
+      checkPauseBefore(position);
+    } catch (Failure failure) {
+      partition.fail(failure);
+    }
     if (restoreIsWhole && polledEnd <= next()) {
       try {
         checkPaceAfterRead();
@@ -725,7 +747,8 @@ final class SegmentFeeder {
     if (nextCheckpoint == null
         && Math.abs(System.currentTimeMillis() - checkpoint.timeMs()) >= everyMs) {
       var extent = log.extent(changelog);
-      nextCheckpoint = extent.checkpoint(checkpoint.store(), extent.end());
+      // Not the last stable offset: a hanging transaction can take that back below old deletes.
+      nextCheckpoint = extent.checkpoint(checkpoint.store(), log.writtenEnd(changelog));
     }
     if (nextCheckpoint != null && nextCheckpoint.offset() <= partition.offsets().durable()) {
       log.saveCheckpoint(changelog, nextCheckpoint);
@@ -736,7 +759,12 @@ final class SegmentFeeder {
 
   private void resolve(Gap gap, long decided) {
     while (gap != null && gap.until <= decided) {
-      for (long from = emptyUntil(gap.from, gap.until); from < gap.until; ) {
+      long from = emptyUntil(gap.from, gap.until);
+      // It may have held a later owner's deletes, which Kafka has forgotten.
+      if (from == gap.until && gap.until > opened.end() && !isOwner.getAsBoolean()) {
+        throw new Failure(Kind.REOPEN, "another owner may have committed to " + changelog);
+      }
+      while (from < gap.until) {
         var batch = log.read(changelog, from, gap.until);
         checkSuperseded(batch.records());
         synchronized (this) {
@@ -791,16 +819,22 @@ final class SegmentFeeder {
     long start = partition.offsets().committed();
     long now = System.currentTimeMillis();
     long decided = log.decidedEnd(changelog);
+    boolean isAllDecided = log.writtenEnd(changelog) <= decided;
+    if (!isAllDecided && decided == lastDecided && !written) {
+      warnOfOpenTransaction(decided);
+    }
+    lastDecided = decided;
     long end = emptyUntil(Math.max(start, opened.start()), decided);
     if (end > start && end >= decided && readUntil < opened.end()) {
       checkPaceAfterRead();
     }
     if (end >= decided) {
-      // With transactions, a forgotten delete leaves two offsets: its own and its marker's.
-      if (end > Math.max(start + (transactional ? 1 : 0), opened.end())) {
-        checkPause(start);
+      if (end > start) {
+        checkPauseBefore(end);
       }
-      lookedAtMs = now;
+      if (isAllDecided) {
+        lookedAtMs = now;
+      }
     }
     if (end < decided && isForeign(start, decided)) {
       var batch = log.read(changelog, end, decided);
@@ -819,6 +853,13 @@ final class SegmentFeeder {
         atLogEnd = end >= decided && !markerDue && end >= opened.end();
         lastActive = System.nanoTime();
       }
+    }
+  }
+
+  private void warnOfOpenTransaction(long offset) {
+    if (System.nanoTime() - quietUntil >= 0) {
+      quietUntil = System.nanoTime() + WARN_EVERY_NANOS;
+      LOG.warn("No task of {} can start yet: {}", opening, opening.openTransaction(offset));
     }
   }
 

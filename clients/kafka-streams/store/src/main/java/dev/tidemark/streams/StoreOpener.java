@@ -276,12 +276,46 @@ record StoreOpener(
       Extent extent,
       Wire.Description found,
       Supplier<List<RetentionCheckpoint>> load) {
-    // An owner's last segment may end just before its transaction marker.
-    boolean inStep = applied + (found.getOwned() && worker.transactional ? 1 : 0) >= extent.end();
-    if (applied == 0 || inStep || !wasCompacted(found, applied, extent)) {
+    if (applied == 0 || !wasCompacted(found, applied, extent)) {
       return extent.checkpoint(store, applied);
     }
-    var kept = load.get();
+    // The last stable offset would not do: a new leader may find a hanging transaction far below.
+    long written = worker.log.writtenEnd(changelog);
+    var saved = applied >= written ? null : findSaved(store, applied, extent, load.get());
+    if (saved != null) {
+      return saved;
+    }
+    if (applied >= written
+        || (applied + 1 == written && found.getOwned() && mayBeMarker(applied, extent))) {
+      return extent.checkpoint(store, applied);
+    }
+    if (applied + 1 >= extent.end() && extent.end() < written) {
+      throw new Failure(Kind.RETRY, openTransaction(extent.end()));
+    }
+    return null;
+  }
+
+  /**
+   * An owner's last segment may end just before its transaction marker. But a job may have had no
+   * transactions then, and a forgotten delete looks the same. The record before it tells.
+   */
+  private boolean mayBeMarker(long offset, Extent extent) {
+    if (!worker.transactional || offset >= extent.end()) {
+      return false;
+    }
+    int log = extent.id().hashCode();
+    return offset <= extent.start()
+        || worker.log.read(changelog, offset - 1, offset).records().stream()
+            .anyMatch(record -> WriterHeader.of(record, WriterHeader.UNFENCED, log) == null);
+  }
+
+  String openTransaction(long offset) {
+    return "%s has an open transaction at offset %d. If it outlasts transaction.timeout.ms, run `kafka-transactions find-hanging` and abort it"
+        .formatted(changelog, offset);
+  }
+
+  private RetentionCheckpoint findSaved(
+      Store store, long applied, Extent extent, List<RetentionCheckpoint> kept) {
     var last = kept.isEmpty() ? null : kept.get(kept.size() - 1);
     if (last != null && extent.keepsDeletesMs() < last.keepsDeletesMs()) {
       // This lowers all that are kept. If the open stops, an operator may change the setting back.

@@ -10,6 +10,7 @@ import dev.tidemark.client.Wire;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.errors.RecordTooLargeException;
@@ -81,6 +82,29 @@ class AtLeastOnceTest {
     assertEquals("saved", another().start(newStore()).get("k"));
   }
 
+  /** As Streams commits its input. */
+  private void commit() {
+    thread.producer.flush();
+    ConsumerWrapper.around(new MockConsumer<>("none"), thread.threadContext, () -> {})
+        .commitSync(Map.of());
+  }
+
+  @Test
+  void noInputIsCommittedIfARetryHasPutAnOlderValueLast() {
+    thread.writer.retriesNext = true;
+    store.put("k", "older");
+    store.put("k", "newer");
+    assertThrows(CommitFailedException.class, this::commit);
+    assertThrows(TaskMigratedException.class, thread.threadContext::admitsInput);
+  }
+
+  @Test
+  void norIfTheFlushHasReturnedBeforeARecordWasWritten() {
+    thread.writer.retriesNext = true;
+    store.put("k", "v");
+    assertThrows(CommitFailedException.class, this::commit);
+  }
+
   @Test
   void aRecordThatKafkaWillNeverTakeStopsTheJob() {
     thread.writer.nextError = new RecordTooLargeException("on purpose");
@@ -124,6 +148,35 @@ class AtLeastOnceTest {
     log.compact();
     log.ageCheckpoint(2 * log.keepsDeletesMs);
     assertNull(another().start(newStore()).get("deleted"));
+  }
+
+  /** The store's last record is still there, or is the put that went with the delete. */
+  @ParameterizedTest
+  @ValueSource(strings = {"other", "deleted"})
+  void notEvenAfterASwitchToTransactions(String lastKey) {
+    save("deleted", "1");
+    save(lastKey, "2");
+    store.close();
+    logAsZombie("deleted", null);
+    log.compact();
+    log.ageCheckpoint(2 * log.keepsDeletesMs);
+    log.transactional = true;
+    assertNull(another().start(newStore()).get("deleted"));
+  }
+
+  /** Expected to fail: see the README's known issues. */
+  @Test
+  void norIsTheLastRecordOfALogThatIsTrimmedToItsEnd() {
+    save("k", "older");
+    store.close();
+    logAsZombie("k", "newer".getBytes());
+    log.start = log.writtenEnd(null);
+    log.transactional = true;
+    var failure =
+        assertThrows(
+            AssertionError.class,
+            () -> assertThrows(StreamsException.class, () -> another().start(newStore())));
+    UnsupportedSettingsTest.assertSays("nothing was thrown", failure);
   }
 
   @ParameterizedTest

@@ -32,6 +32,9 @@ final class MemoryChangelog implements Changelogs {
   volatile long start;
   volatile long keepsDeletesMs = 86_400_000;
 
+  /** The leader takes a transaction for open from here on, whatever earlier leaders have done. */
+  volatile long hangsAt = Long.MAX_VALUE;
+
   volatile RetentionCheckpoint checkpoint;
 
   /** What the last save has kept. It counts only until a test replaces {@link #checkpoint}. */
@@ -71,6 +74,11 @@ final class MemoryChangelog implements Changelogs {
     RuntimeException nextError;
 
     boolean commitsAnyway;
+
+    /** The next record is written only after the one that follows it, as after a retry. */
+    boolean retriesNext;
+
+    private Runnable retry;
     private final boolean transactional = MemoryChangelog.this.transactional;
     private Transaction open;
 
@@ -83,6 +91,11 @@ final class MemoryChangelog implements Changelogs {
         if (!transactional && nextError != null) {
           callback.onCompletion(null, nextError);
           return CompletableFuture.failedFuture(nextError);
+        }
+        if (retriesNext) {
+          retriesNext = false;
+          retry = () -> send(sent, callback);
+          return new CompletableFuture<>();
         }
         open = open == null ? new Transaction() : open;
         open.decided = open.committed = !transactional;
@@ -105,6 +118,11 @@ final class MemoryChangelog implements Changelogs {
                 new TopicPartition(sent.topic(), 0), record.offset(), 0, sent.timestamp(), 0, 0);
         if (callback != null) {
           callback.onCompletion(metadata, null);
+        }
+        var due = retry;
+        retry = null;
+        if (due != null) {
+          due.run();
         }
         return CompletableFuture.completedFuture(metadata);
       }
@@ -170,7 +188,7 @@ final class MemoryChangelog implements Changelogs {
 
   @Override
   public synchronized long decidedEnd(TopicPartition changelog) {
-    return entries.stream().takeWhile(entry -> entry.transaction.decided).count();
+    return entries.stream().limit(hangsAt).takeWhile(entry -> entry.transaction.decided).count();
   }
 
   @Override

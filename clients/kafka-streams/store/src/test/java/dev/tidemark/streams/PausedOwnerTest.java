@@ -1,6 +1,8 @@
 package dev.tidemark.streams;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.DevCluster;
@@ -10,14 +12,18 @@ import dev.tidemark.client.Wire;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.Serdes;
+import org.apache.kafka.common.utils.LogCaptureAppender;
 import org.apache.kafka.streams.state.KeyValueStore;
 import org.apache.kafka.streams.state.Stores;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An owner that has opened its store stands still for longer than the changelog keeps deletes. */
 class PausedOwnerTest {
@@ -127,5 +133,107 @@ class PausedOwnerTest {
     write("deleted", null);
     pauseUntilDeletesAreGone();
     assertStaysDeleted(feeder, feeder::verify);
+  }
+
+  /** One offset, where no marker of the owner's is due. */
+  @Test
+  void alsoIfRocksDbHadNoTransactions() throws Exception {
+    saveRow();
+    var feeder = open();
+    feeder.complete();
+    log.transactional = false;
+    log.new Writer().send(new ProducerRecord<>("t", 0, 1L, "deleted".getBytes(), (byte[]) null));
+    log.transactional = true;
+    pauseUntilDeletesAreGone();
+    assertStaysDeleted(feeder, feeder::verify);
+  }
+
+  /** Without transactions nothing stops that write, and the delete leaves only a gap before it. */
+  @Test
+  void evenIfTheOwnerWakesAndWritesBeforeItLooks() {
+    var log = new MemoryChangelog(false);
+    var paused = new FakeStreamThread(DevCluster.newJob(), log, Map.of());
+    var next = paused.next();
+    threads.addAll(List.of(paused, next));
+    var store = paused.start(newStore());
+    paused.threadContext.worker.feeders.clear();
+    store.put("deleted", "1");
+    paused.producer.flush();
+    DevCluster.flushAndEvict(paused.partition());
+
+    log.members.remove(paused.threadContext.member);
+    log.new Writer().send(new ProducerRecord<>("t", 0, 1L, "deleted".getBytes(), (byte[]) null));
+    log.compact();
+    store.put("other", "1");
+    paused.producer.flush();
+    try {
+      paused.ownership().openFeeder().verify();
+      DevCluster.flushAndEvict(paused.partition());
+    } catch (Failure failure) {
+      assertEquals(Failure.Kind.REOPEN, failure.kind());
+    }
+    store.close();
+    log.ageCheckpoint(2 * log.keepsDeletesMs);
+    assertNull(next.start(newStore()).get("deleted"));
+  }
+
+  /** The store lacks a delete, and then the last stable offset goes back to {@code offset}. */
+  private void hangBehindADelete(long offset) {
+    saveRow();
+    write("deleted", null);
+    log.hangsAt = offset;
+  }
+
+  /** The store's offset is 2. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 2})
+  void anOpenWaitsIfAHangingTransactionHidesHowFarItsStoreIsBehind(long offset) {
+    hangBehindADelete(offset);
+    log.compact();
+    log.ageCheckpoint(2 * log.keepsDeletesMs);
+    var failure = assertThrows(Failure.class, this::open);
+    assertEquals(Failure.Kind.RETRY, failure.kind());
+    UnsupportedSettingsTest.assertSays("t-0 has an open transaction at offset " + offset, failure);
+    log.hangsAt = Long.MAX_VALUE;
+    assertNull(another().start(newStore()).get("deleted"));
+  }
+
+  /** Another replica has compacted the log meanwhile, and then leads. */
+  private SegmentFeeder waitUntilTheDeleteIsGone() throws InterruptedException {
+    saveRow();
+    var feeder = open();
+    feeder.restoreBegins(feeder.next());
+    write("deleted", null);
+    log.hangsAt = 0;
+    pauseUntilDeletesAreGone();
+    feeder.verify();
+    log.hangsAt = Long.MAX_VALUE;
+    return feeder;
+  }
+
+  @Test
+  void aTaskThatWaitsForAHangingTransactionRenewsNoCheckpoint() throws Exception {
+    var feeder = waitUntilTheDeleteIsGone();
+    assertTrue(System.currentTimeMillis() - log.checkpoint.timeMs() > KEEPS_DELETES.toMillis());
+    assertStaysDeleted(feeder, () -> {});
+  }
+
+  @Test
+  void norDoesItRunAfterwardsWithARowWhoseDeleteIsGone() throws Exception {
+    var feeder = waitUntilTheDeleteIsGone();
+    feeder.restoreEnded(0, log.decidedEnd(CHANGELOG));
+    assertThrows(Failure.class, () -> feeder.complete().partition.get("deleted".getBytes()));
+  }
+
+  @Test
+  void itSaysWhatItWaitsFor() {
+    hangBehindADelete(1);
+    try (var logs = LogCaptureAppender.createAndRegister(SegmentFeeder.class)) {
+      another().init(newStore(), FakeStreamThread.mockContext());
+      var expected = "-s-changelog-0 has an open transaction at offset 1";
+      DevCluster.await(
+          "the warning",
+          () -> logs.getMessages().stream().anyMatch(line -> line.contains(expected)));
+    }
   }
 }
