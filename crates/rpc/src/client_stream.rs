@@ -1,6 +1,9 @@
 //! The client's side of one stream: batches waiting requests, matches replies by id, and times calls out.
 //!
 //! A call takes a slot of a table, and allocates nothing. The stream has one timer, for the earliest deadline.
+//!
+//! A request that starts a segment waits behind all others. So on a slow link only a few segments are
+//! under way at once, and each ends before the node gives up on its parts.
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -14,7 +17,7 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tidemark_env::{Env, Instant, Spawned};
 use tidemark_protocol::TARGET_MESSAGE_BYTES;
-use tidemark_protocol::wire::{Replies, Reply, Request, Requests, reply};
+use tidemark_protocol::wire::{Replies, Reply, Request, Requests, reply, request};
 
 use crate::constants::MAX_BATCH_LEN;
 use crate::{Broken, Network};
@@ -32,8 +35,8 @@ type Outcome = Option<Result<reply::Body, Broken>>;
 struct Calls {
     slots: Vec<Slot>,
     vacant: Vec<u32>,
-    /// With their sizes.
-    unsent: VecDeque<(Request, usize)>,
+    /// With their sizes. The second queue has those that start a segment.
+    unsent: [VecDeque<(Request, usize)>; 2],
     /// No later than any deadline.
     alarm: Option<Instant>,
     /// Takes `unsent`.
@@ -88,7 +91,7 @@ impl Connection {
         let mut calls = self.calls.lock();
         let id = calls.occupy(deadline);
         request.id = id;
-        calls.unsent.push_back((request, size_bytes));
+        calls.unsent[usize::from(starts_segment(&request))].push_back((request, size_bytes));
         let mut wakers = [calls.sender.take(), None];
         if calls.alarm.is_none_or(|alarm| deadline < alarm) {
             (calls.alarm, wakers[1]) = (Some(deadline), calls.receiver.take());
@@ -129,10 +132,12 @@ impl Future for Call {
 impl Drop for Call {
     fn drop(&mut self) {
         let mut calls = self.calls.lock();
-        if !self.is_answered
-            && let Some(index) = calls.unsent.iter().position(|(request, _)| request.id == self.id)
-        {
-            calls.unsent.remove(index);
+        if !self.is_answered {
+            for queue in &mut calls.unsent {
+                if let Some(index) = queue.iter().position(|(request, _)| request.id == self.id) {
+                    queue.remove(index);
+                }
+            }
         }
         calls.slots[self.id as u32 as usize].state = State::Vacant;
         calls.vacant.push(self.id as u32);
@@ -156,15 +161,17 @@ impl Calls {
         if self.broken.is_some() {
             return Poll::Ready(None);
         }
-        if self.unsent.is_empty() {
+        let count: usize = self.unsent.iter().map(VecDeque::len).sum();
+        if count == 0 {
             set_waker(&mut self.sender, cx);
             return Poll::Pending;
         }
-        let mut requests = Vec::with_capacity(self.unsent.len().min(MAX_BATCH_LEN));
+        let mut requests = Vec::with_capacity(count.min(MAX_BATCH_LEN));
         let mut batch_bytes = 0;
         while batch_bytes < TARGET_MESSAGE_BYTES
             && requests.len() < MAX_BATCH_LEN
-            && let Some((request, size_bytes)) = self.unsent.pop_front()
+            && let Some((request, size_bytes)) =
+                self.unsent.iter_mut().find_map(VecDeque::pop_front)
         {
             requests.push(request);
             batch_bytes += size_bytes;
@@ -263,6 +270,11 @@ impl Receiver {
     }
 }
 
+fn starts_segment(request: &Request) -> bool {
+    let Some(request::Body::Append(append)) = &request.body else { return false };
+    append.part.is_none_or(|part| part.index == 0)
+}
+
 fn set_waker(waker: &mut Option<Waker>, cx: &Context<'_>) {
     match waker {
         Some(waker) => waker.clone_from(cx.waker()),
@@ -274,7 +286,7 @@ fn close(calls: &Mutex<Calls>, why: Broken) {
     let wakers: Vec<_> = {
         let Calls { slots, unsent, sender, receiver, broken, .. } = &mut *calls.lock();
         broken.get_or_insert(why);
-        unsent.clear();
+        unsent.iter_mut().for_each(VecDeque::clear);
         let callers = slots.iter_mut().filter_map(|slot| slot.state.take_caller());
         callers.chain(sender.take()).chain(receiver.take()).collect()
     };

@@ -1,13 +1,15 @@
 //! Where tasks live, and which nodes answer.
 //!
 //! Each task has a `router`. They all call through the same `nodes`, whose `failure_detector` keeps
-//! the `liveness` of each.
+//! the `liveness` of each. Reads and segments have an `adaptive_timeout`.
 
+mod adaptive_timeout;
 mod failure_detector;
 mod liveness;
 mod nodes;
 mod router;
 
+pub(crate) use self::adaptive_timeout::AdaptiveTimeout;
 pub(crate) use self::failure_detector::failure_detector_loop;
 pub(crate) use self::nodes::{Node, Nodes};
 pub(crate) use self::router::{IfBusy, Route, Router};

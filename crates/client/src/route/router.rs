@@ -11,8 +11,9 @@ use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{Reason, TaskId};
 use tidemark_rpc::{CallError, Lane};
 
+use super::AdaptiveTimeout;
 use super::nodes::{Node, Nodes};
-use crate::constants::{RELOCATE_AFTER, RETRIES};
+use crate::constants::{READ_ATTEMPT_TIMEOUT, RELOCATE_AFTER, RETRIES};
 use crate::error::{is_final, reason};
 
 #[derive(Clone, Default)]
@@ -40,6 +41,8 @@ pub(crate) enum IfBusy {
 pub(crate) struct Router {
     pub(crate) task: TaskId,
     pub(crate) nodes: Arc<Nodes>,
+    /// For an attempt at a read, by lane. They outlast an owner that a slow read has failed.
+    pub(crate) read_timeouts: [AdaptiveTimeout; 2],
     route: Mutex<Route>,
     locating: SingleFlight<Result<(), CallError>>,
     next_background_refresh: Mutex<Instant>,
@@ -50,6 +53,7 @@ impl Router {
         Self {
             task,
             nodes,
+            read_timeouts: [READ_ATTEMPT_TIMEOUT; 2].map(AdaptiveTimeout::new),
             route: Mutex::default(),
             locating: SingleFlight::default(),
             next_background_refresh: Mutex::default(),

@@ -109,7 +109,7 @@ impl Ingest {
                 return Ok(self.accept(primary, &mut state, upload, &append));
             };
             // The spill goes on if this request gives up, since the owner's next attempt needs it.
-            self.keep(primary, &mut state, upload, 2 * UPLOAD_TIMEOUT);
+            self.keep(primary, &mut state, upload, UPLOAD_TIMEOUT);
             spill
         };
         with_storage_timeout(&self.env, UPLOAD_TIMEOUT, spill.map(|_| Ok(()))).await?;
@@ -128,19 +128,20 @@ impl Ingest {
     ) -> wire::Progress {
         match append.part.last {
             true => self.apply(primary, state, upload, append),
-            false => self.keep(primary, state, upload, UPLOAD_TIMEOUT),
+            false => self.keep(primary, state, upload, Duration::ZERO),
         }
         primary.progress(state)
     }
 
+    /// Keeps `upload` for its next part, which is asked for within `reply_time`.
     fn keep(
         &self,
         primary: &PrimaryPartition,
         state: &mut State,
         mut upload: Upload,
-        time: Duration,
+        reply_time: Duration,
     ) {
-        upload.expires = self.env.now() + time;
+        upload.expires = self.env.now() + reply_time + state.upload_timeout;
         state.upload = Some(upload);
         primary.flush_wanted.notify_one();
     }

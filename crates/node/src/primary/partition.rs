@@ -16,7 +16,7 @@ use super::offsets::Offsets;
 use super::tail_floor::Floor;
 use super::upload::Upload;
 use crate::Config;
-use crate::constants::MAX_WAIT;
+use crate::constants::{MAX_WAIT, UPLOAD_TIMEOUT};
 use crate::membership::Membership;
 
 pub(crate) struct PrimaryPartition {
@@ -51,6 +51,8 @@ pub(crate) struct State {
     pub(super) own_store_id: u64,
     /// The parts of a multipart segment that have come so far.
     pub(super) upload: Option<Upload>,
+    /// How long they wait for the next.
+    pub(super) upload_timeout: Duration,
     /// Compaction debt stalls the next segment until then.
     pub(super) stalled_until: Instant,
     /// By their addresses.
@@ -83,6 +85,7 @@ impl State {
             replay_end: Offset::ZERO,
             own_store_id: 0,
             upload: None,
+            upload_timeout: UPLOAD_TIMEOUT,
             stalled_until: Instant::default(),
             followers: BTreeMap::new(),
             ended: false,

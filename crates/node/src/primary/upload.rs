@@ -14,6 +14,7 @@ use tidemark_tree::{Error, Forest, UnflushedBatch};
 
 use super::ingest::CheckedAppend;
 use super::{PrimaryPartition, State};
+use crate::constants::MAX_UPLOAD_TIMEOUT;
 use crate::refusals::refusal;
 
 /// The 64-bit prime of FNV.
@@ -136,6 +137,9 @@ pub(super) fn add_part(
             None => Upload::new(append, state.offsets.applied().stream_time),
         }
     } else {
+        if state.upload.is_none() {
+            state.upload_timeout = MAX_UPLOAD_TIMEOUT.min(2 * state.upload_timeout);
+        }
         let is_next = |upload: &mut Upload| {
             let may_grow = upload.spilling.is_none() || upload.spills_unasked;
             upload.is_at(append, index) && (upload.is_repeating() || may_grow)

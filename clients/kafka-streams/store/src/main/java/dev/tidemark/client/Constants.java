@@ -40,6 +40,9 @@ final class Constants {
   /** For one request to the primary. */
   static final long SEND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
 
+  /** On a slow link, the timeouts of reads and segments grow up to this. */
+  static final long MAX_ADAPTIVE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(16);
+
   /** A busy primary has room again once a flush has ended, which takes two requests to storage. */
   static final long BUSY_PAUSE_MS = 100;
 

@@ -17,7 +17,9 @@ final class EarlyRead {
     this.owner = owner;
     this.read = read;
     try {
-      sent = owner.reader.hedge(Node.Lane.BULK, read, Constants.READ_ATTEMPT_NANOS);
+      sent =
+          owner.reader.hedge(
+              Node.Lane.BULK, read, owner.router.readTimeout(Node.Lane.BULK).nanos());
     } catch (CallError e) {
       // It is asked for again when it is taken.
     }

@@ -1,6 +1,7 @@
 package dev.tidemark.client;
 
 import static dev.tidemark.client.Constants.PROBE_PAUSE_MS;
+import static dev.tidemark.client.Constants.READ_ATTEMPT_NANOS;
 import static dev.tidemark.client.Constants.REFRESH_EVERY_NANOS;
 
 import dev.tidemark.client.Node.Lane;
@@ -26,6 +27,8 @@ final class Router {
 
   private final NodeDirectory nodes;
   private final Locate task;
+  private final AdaptiveTimeout quickReads = new AdaptiveTimeout(READ_ATTEMPT_NANOS);
+  private final AdaptiveTimeout bulkReads = new AdaptiveTimeout(READ_ATTEMPT_NANOS);
   private volatile Route route = new Route(null, null, 0, 0);
   private CompletableFuture<?> locating = CompletableFuture.completedFuture(null);
   private long nextBackgroundRefresh = System.nanoTime();
@@ -37,6 +40,11 @@ final class Router {
 
   Route route() {
     return route;
+  }
+
+  /** For an attempt at a read. It outlasts an owner that a slow read has failed. */
+  AdaptiveTimeout readTimeout(Lane lane) {
+    return lane == Lane.QUICK ? quickReads : bulkReads;
   }
 
   /**

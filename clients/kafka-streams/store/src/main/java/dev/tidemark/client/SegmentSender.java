@@ -31,6 +31,7 @@ final class SegmentSender implements Runnable {
   private final Tail tail;
   private final Router router;
   private final Backoff backoff = new Backoff();
+  private final AdaptiveTimeout timeout = new AdaptiveTimeout(SEND_TIMEOUT_NANOS);
 
   /** Completes when the tail may have new work. */
   private volatile CompletableFuture<Void> work = new CompletableFuture<>();
@@ -131,10 +132,15 @@ final class SegmentSender implements Runnable {
     watch.setPartition(owner.id).setEpoch(owner.epoch).setWaitMs(WATCH_WAIT_MS);
     backlog(watch.getApplied()).ifPresent(watch::setBacklog);
     var primary = router.primary(SEND_TIMEOUT_NANOS);
-    var reply = primary.call(Lane.BULK, Request.newBuilder().setWatch(watch), SEND_TIMEOUT_NANOS);
+    long began = System.nanoTime();
+    var reply = primary.call(Lane.BULK, Request.newBuilder().setWatch(watch), timeout.nanos());
     var either = CompletableFuture.anyOf(reply, work);
     router.await(either, primary, TimeUnit.MILLISECONDS.toNanos(WATCH_WAIT_MS));
-    return reply.cancel(false) ? null : CallError.outcome(reply);
+    if (reply.cancel(false)) {
+      return null;
+    }
+    timeout.note(System.nanoTime() - began, !reply.isCompletedExceptionally());
+    return CallError.outcome(reply);
   }
 
   /** The backlog to report, for the status page, with a request that ends at {@code end}. */
@@ -168,10 +174,21 @@ final class SegmentSender implements Runnable {
       if (index > 0 || !last) {
         append.setPart(part.setIndex(index).setLast(last));
       }
-      var reply = router.call(Request.newBuilder().setAppend(append), SEND_TIMEOUT_NANOS);
+      var reply = send(append, last);
       if (last) {
         return reply;
       }
+    }
+  }
+
+  private Reply send(Append.Builder append, boolean isLast) throws CallError {
+    long began = System.nanoTime();
+    Reply reply = null;
+    try {
+      reply = router.call(Request.newBuilder().setAppend(append), timeout.nanos());
+      return reply;
+    } finally {
+      timeout.note(System.nanoTime() - began, isLast && reply != null);
     }
   }
 }

@@ -78,6 +78,41 @@ class OverloadTest {
   }
 
   @Test
+  void aSegmentThatIsUnderWayGoesAheadOfThoseThatWaitForTheLink() throws IOException {
+    primary.reading = new CompletableFuture<>();
+    var megabyte = Append.newBuilder().setRecords(ByteString.copyFrom(new byte[1 << 20]));
+    var connection =
+        new Connection(primary.address, new CredentialsLoader(DevCluster.NO_CREDENTIALS));
+    try {
+      for (int segments = 0; segments < 20; segments++) {
+        connection.call(Request.newBuilder().setAppend(megabyte));
+      }
+      megabyte.getPartBuilder().setIndex(1);
+      var secondPart = connection.call(Request.newBuilder().setAppend(megabyte));
+      primary.reading.complete(null);
+      secondPart.join();
+      long ahead = primary.heard.stream().takeWhile(it -> !it.getAppend().hasPart()).count();
+      assertTrue(ahead <= 4, ahead + " went ahead of it");
+    } finally {
+      connection.close();
+    }
+  }
+
+  @Test
+  void aPartThatTimesOutGetsLongerUntilItsSegmentHasArrived() {
+    var timeout = new AdaptiveTimeout(Constants.SEND_TIMEOUT_NANOS);
+    long usual = timeout.nanos();
+    timeout.note(usual, false);
+    timeout.note(2 * usual, false);
+    timeout.note(0, false);
+    assertEquals(4 * usual, timeout.nanos());
+    timeout.note(3 * usual, true);
+    assertEquals(6 * usual, timeout.nanos());
+    IntStream.range(0, 14).forEach(segment -> timeout.note(0, true));
+    assertEquals(usual, timeout.nanos());
+  }
+
+  @Test
   void aReplayThatWaitsForRoomEndsWithItsPartition() {
     try (var owner = owner(DevCluster.LIMIT)) {
       IntStream.range(0, 8).forEach(at -> owner.put("k" + at, "v".repeat(3 << 20)).commit());
