@@ -114,6 +114,7 @@ At 15,640 payments a core-second it used 9.6 cores with the stand-ins and the ch
 - While a backup is set aside, `rebuild` and `import` [refuse to start over](bugs/rebuild-gives-up-a-backup-that-is-set-aside.md) on a log that is trimmed past the store, or if the store is empty. An empty one [is not opened](bugs/empty-store-gives-up-a-backup-that-is-set-aside.md) on a trimmed log. After a late claim whose copies and originals are
   both gone, the operator must [put the manifest back again](bugs/backup-taken-after-a-restore-stays-corrupt.md).
 - Once a node has left, idle and dropped partitions are no longer wholly silent: [each is scanned for orphans](bugs/very-late-put-leaves-an-orphan.md) 7 times in the next day, and 12 times in a month. So is one that had a PUT with no answer.
+- After slow requests, [a client waits longer](bugs/segments-time-each-other-out.md) for a node that is alive and stuck. A new segment waits behind the other requests of its connection.
 - After a throttled node's relief, loads may stay uneven for a day.
 - A node refuses a partition or a manifest update whose files it has no memory for, and a list of more stores than fit: about 14,000 on the smallest. It reads only so many manifests at once.
   Each gRPC message has an allocation of its own, and a hot set lists fewer spans. What these later fixes of [its memory](memory-holes.md#every-request-and-reply) cost in speed was not measured.
@@ -134,6 +135,7 @@ At 15,640 payments a core-second it used 9.6 cores with the stand-ins and the ch
 | manifests and fences | a store's id, its predecessor, how far its log was compacted, marks of whole runs and of trusted hot sets, a manifest that is set aside, and what undoes a late write or saves its files | skips them |
 | leases | whether a node is full, and the slots that it has refused | skips them |
 | requests | `DropStore.owner_epoch` and `log_start`, `Open.log_start`, `is_compacted`, `must_exist` and `renews_store_id`, `DropStore.changelog_id` and `generation`, `Refusal.in_doubt` and `generation`, `Description.store_id` and four more, `Read.max_dead_rows`, `StoreRead.more_keys` and `patient` | ignores them, so nodes go first |
+| reports | `Health.replay_idle_ms` | ignores it |
 | gRPC | frames of 16 KiB, headers of 8 KiB, and no HPACK table | adapts |
 | Kafka Streams' changelogs | a header that names the writer (with transactions, once for each of them where Kafka trims the log), a producer id of our own without transactions, and beside a store with logging off one repeated or aborted record | ignores it |
 | Kafka Streams' input offsets | `tidemark.commit` in their metadata, if the task has a store with logging off | carries it along |

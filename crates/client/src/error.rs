@@ -1,5 +1,6 @@
 //! Errors, and which of them the refusals of nodes and of the log become.
 
+use tidemark_protocol::wire::Description;
 use tidemark_protocol::{Invalid, PartitionId, Reason};
 use tidemark_rpc::CallError;
 
@@ -46,6 +47,17 @@ impl Error {
             )),
             other => other,
         }
+    }
+
+    /// For a partition whose `description` says that it does not exist.
+    pub fn absent(partition: &PartitionId, description: &Description) -> Self {
+        Self::Invalid(match description.can_be_put_back {
+            true => format!(
+                "{partition} was dropped for a replay that has not begun. Its rows are kept: \
+                 rebuild it, or start its job"
+            ),
+            false => format!("{partition} was never opened, or was dropped"),
+        })
     }
 
     /// As `From`, for an owner: a store that it opened is unknown only if it has been dropped.

@@ -4,7 +4,7 @@ import { age, bytes, count, element, pageLink, some, whole } from "./text.js";
 
 /** A node with more jobs than this shows them as one field. */
 const JOBS_APART = 4;
-const LEGEND = { "": "healthy", "cold-standby": "cold standby", "compactions-behind": "compactions or flush behind", "write-stall": "write stall or future time", unknown: "no report" };
+const LEGEND = { "": "healthy", "cold-standby": "cold standby", "compactions-behind": "compactions, flush or replay behind", "write-stall": "write stall or future time", unknown: "no report" };
 
 const [nodes, tip] = ["#nodes", "#tip"].map((id) => document.querySelector(id));
 /** By address: each node's partitions when it last answered. */

@@ -13,6 +13,8 @@ pub(crate) const STALL_MS: u64 = 2000;
 pub(crate) const COLD_MS: u64 = 5000;
 /// A flush is reported as slow once it has run this long.
 pub(crate) const SLOW_FLUSH_MS: u64 = 10_000;
+/// A replay is reported as stopped once it has not advanced for this long.
+pub(crate) const IDLE_REPLAY_MS: u64 = 10_000;
 /// Failing deletes are reported after this long. A transient failure is retried well within it.
 pub(crate) const FAILING_DELETES_MS: u64 = 5000;
 /// Compaction debt is reported from this many sorted runs. At one more, writes are slowed.

@@ -9,8 +9,8 @@ use tidemark_protocol::wire::{Activity, Health, JobReport, NodeReport};
 use crate::NodeState;
 use crate::collect_reports::{ClusterReports, members};
 use crate::constants::{
-    AHEAD_MS, COLD_MS, DEBT_RUNS, FAILING_DELETES_MS, FAILURE_SHARE, MAX_FINDINGS, MIN_FAILURES,
-    MIN_MISSES, MISS_SHARE, NAMED_STORE_SHARE, SLOW_FLUSH_MS, STALL_MS,
+    AHEAD_MS, COLD_MS, DEBT_RUNS, FAILING_DELETES_MS, FAILURE_SHARE, IDLE_REPLAY_MS, MAX_FINDINGS,
+    MIN_FAILURES, MIN_MISSES, MISS_SHARE, NAMED_STORE_SHARE, SLOW_FLUSH_MS, STALL_MS,
 };
 use crate::humanize::{Names, percent, time};
 
@@ -43,6 +43,7 @@ pub(crate) fn trouble(health: &Health, clock_ms: u64) -> Option<&'static str> {
         (health.write_stall_ms >= STALL_MS, "write stall"),
         (health.flushing_ms >= SLOW_FLUSH_MS, "slow flush"),
         (health.max_runs >= DEBT_RUNS, "compactions behind"),
+        (health.replay_idle_ms > 0, "unfinished replay"),
         (health.cold_standbys > 0, "cold standby"),
     ];
     troubles.into_iter().find_map(|(applies, trouble)| applies.then_some(trouble))
@@ -59,6 +60,7 @@ pub(crate) fn findings(collected: &ClusterReports) -> Vec<Finding> {
     list.capacity();
     for (job, parts) in collected.by_job() {
         list.stream_time(&parts);
+        list.replay(job, &parts);
         list.job(job, &parts);
     }
     let mut found = list.found;
@@ -276,6 +278,24 @@ impl<'a> List<'a> {
         }
     }
 
+    /// A node cannot tell whether the replay's process is alive, only whether it sends anything.
+    fn replay(&mut self, job: &str, parts: &[(&NodeReport, &JobReport)]) {
+        let idle = parts.iter().filter_map(|(_, it)| Some(it.health?.replay_idle_ms));
+        let Some(idle_ms) = idle.max().filter(|&it| it > 0 && self.outage.is_none()) else {
+            return;
+        };
+        let effect = "so external readers of its partition wait";
+        if idle_ms < IDLE_REPLAY_MS {
+            return self
+                .say(Severity::Notice, format!("a replay of job {job} has not ended, {effect}"));
+        }
+        let (idle, cure) = (time(idle_ms), "start the job, or run its `rebuild` or `import` again");
+        let text = format!(
+            "a replay of job {job} has not advanced for {idle}, {effect}: if none is running, {cure}"
+        );
+        self.say(Severity::Warning, text);
+    }
+
     fn job(&mut self, job: &str, parts: &[(&NodeReport, &JobReport)]) {
         let health: Health = parts.iter().filter_map(|(_, job)| job.health.as_ref()).sum();
         let Health { partitions, cold_standbys, max_runs, .. } = health;
@@ -364,6 +384,17 @@ mod tests {
         let health =
             Health { write_stall_ms: 900, blocked_ms: 900, cold_ms: 900, ..Health::default() };
         assert_eq!(sentences([node("a", 1, health), node("b", 1, health)]), [""; 0]);
+    }
+
+    #[test]
+    fn a_replay_is_worth_knowing_of_and_one_that_has_stopped_is_wrong() {
+        for (replay_idle_ms, severity) in [(1, Severity::Notice), (60_000, Severity::Warning)] {
+            let health = Health { replay_idle_ms, ..Health::default() };
+            let reports = ["a", "b"].map(|it| (it.into(), node(it, 1, health))).into();
+            let found = findings(&ClusterReports { reports, ..ClusterReports::default() });
+            assert_eq!(Vec::from_iter(found.iter().map(|it| it.severity)), [severity]);
+            assert_eq!(trouble(&health, 0), Some("unfinished replay"));
+        }
     }
 
     #[test]

@@ -22,6 +22,7 @@ impl AddAssign<&Self> for Health {
             flushing_ms: self.flushing_ms.max(other.flushing_ms),
             cold_ms: self.cold_ms.max(other.cold_ms),
             stream_time_ms: self.stream_time_ms.max(other.stream_time_ms),
+            replay_idle_ms: self.replay_idle_ms.max(other.replay_idle_ms),
         };
     }
 }

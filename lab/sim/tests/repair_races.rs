@@ -11,6 +11,8 @@ mod long_transactions;
 mod second_backups;
 #[path = "repair_races/short_of_gets.rs"]
 mod short_of_gets;
+#[path = "repair_races/slow_puts.rs"]
+mod slow_puts;
 #[path = "repair_races/trimmed_replays.rs"]
 mod trimmed_replays;
 #[path = "repair_races/unanswered_drops.rs"]
@@ -34,9 +36,10 @@ use tidemark_protocol::{
     Settings, TaskId, Timestamp,
 };
 use tidemark_rpc::{Broken, Network};
-use tidemark_storage::{Cloud, Storage};
+use tidemark_storage::{Bucket, Cloud, Storage};
 
 use self::fixture::PerfectNetwork;
+use self::slow_puts::SlowPuts;
 
 const NODE: &str = "node";
 const SLOW: Duration = Duration::from_secs(1);
@@ -198,8 +201,18 @@ struct World {
 impl World {
     async fn new() -> Self {
         let env = Env::seeded(1);
+        Self::on(env.clone(), Arc::new(Cloud::in_memory(env))).await
+    }
+
+    async fn with_put_delay(delay: Duration) -> Self {
+        let env = Env::seeded(1);
+        let cloud = Cloud::in_memory(env.clone());
+        Self::on(env.clone(), Arc::new(SlowPuts { env, delay, cloud })).await
+    }
+
+    async fn on(env: Env, bucket: Arc<dyn Bucket>) -> Self {
         let network = PerfectNetwork::new(&env, 1);
-        let storage = Storage::new(env.clone(), Arc::new(Cloud::in_memory(env.clone())));
+        let storage = Storage::new(env.clone(), bucket);
         network.start(NODE, &storage).await;
         let client = Client::on(env.clone(), network.clone(), Config::new([NODE]));
         let log = Log { env: env.clone(), delay: Duration::ZERO, state: Arc::default(), epoch: 0 };

@@ -51,12 +51,10 @@ impl Reading {
         let reader = || client.reader(partition.clone(), Offset(self.at_least), self.wait);
         match read(reader()).await {
             // The primary may not have seen that a dropped partition was restored.
-            Err(Error::Invalid(_)) if client.refresh(partition).await?.exists => {
-                Ok(read(reader()).await?)
-            }
-            Err(Error::Invalid(_)) => {
-                Err(Exit::Absent.because(format!("{partition} was never opened, or was dropped")))
-            }
+            Err(Error::Invalid(_)) => match client.refresh(partition).await? {
+                store if store.exists => Ok(read(reader()).await?),
+                store => Err(Exit::Absent.because(Error::absent(partition, &store).to_string())),
+            },
             other => Ok(other?),
         }
     }

@@ -99,7 +99,7 @@ impl Client {
     ) -> Result<Offset, Error> {
         let store = self.refresh(partition).await?;
         if !store.exists {
-            return Err(Error::Invalid(format!("{partition} was never opened, or was dropped")));
+            return Err(Error::absent(partition, &store));
         }
         let extent = log.extent_with(partition, Offset(store.durable)).await?;
         check_log(partition, &store, Offset(store.durable), &extent)?;

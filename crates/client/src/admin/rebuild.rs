@@ -3,6 +3,7 @@
 use tidemark_protocol::{Ceiling, Offset, PartitionId, Settings, Timestamp};
 
 use super::verify::check_log;
+use crate::constants::RETRIES;
 use crate::future_timestamps::{TimeLimit, is_repeated};
 use crate::owner::read_log;
 use crate::{Changelog, Client, Error};
@@ -30,6 +31,9 @@ impl Client {
         // Until the drop, the log was free to forget whatever the old partition had made durable.
         let extent = log.extent(partition).await?;
         let import = self.import_with(partition, settings, &extent, ceiling, None).await;
+        if let Err(Error::Fenced(_)) = import {
+            self.until_owned(partition).await;
+        }
         self.check_not_put_back(partition).await?;
         let import = import.map_err(after_drop)?;
         let replayed = import.replay(log, &extent).await;
@@ -44,6 +48,18 @@ impl Client {
         replayed.map_err(after_drop)?;
         import.flush().await.map_err(after_drop)?;
         Ok(extent.end)
+    }
+
+    /// An import is fenced by an owner's open, or by an owned store that is put back, before either is
+    /// durable. A description shows them only after.
+    async fn until_owned(&self, partition: &PartitionId) {
+        let (env, mut backoff) = (&self.0.env, RETRIES);
+        let shown = async {
+            while self.describe(partition).await.is_ok_and(|store| !store.owned) {
+                backoff.wait(env).await;
+            }
+        };
+        _ = env.timeout(self.0.config.timeout, shown).await;
     }
 
     /// Fails if the drop that began a rebuild has been undone.

@@ -27,6 +27,8 @@ struct Observed {
     cold_since: Option<Instant>,
     /// The durable offset that a flush started from.
     flushing: Option<(Offset, Instant)>,
+    /// The applied offset that a replay from empty has come to.
+    replaying: Option<(Offset, Instant)>,
     /// The reads and the records at the last sample.
     counted: (u64, u64),
     counted_misses: u64,
@@ -104,7 +106,7 @@ impl HealthTracker {
     ) -> Option<wire::PartitionReport> {
         let view = primary.writer.view().filter(|view| view.meta().exists())?;
         let standby = member.followers(&primary.id.task).into_iter().next();
-        let (applied, durable, stream_time, is_flushing, is_cold) = {
+        let (applied, durable, stream_time, is_flushing, is_cold, is_replaying) = {
             let state = primary.state();
             let is_cold = standby
                 .as_ref()
@@ -112,12 +114,21 @@ impl HealthTracker {
             let (applied, durable) = (state.offsets.applied(), state.offsets.durable());
             let stream_time = (applied.settings.retention_ms != 0).then_some(applied.stream_time);
             let is_flushing = state.schedule.is_flushing();
-            (applied.offset, durable.offset, stream_time, is_flushing, is_cold)
+            (
+                applied.offset,
+                durable.offset,
+                stream_time,
+                is_flushing,
+                is_cold,
+                applied.is_filling(),
+            )
         };
         let (now, mut observed) = (env.now(), self.observed.lock());
         observed.cold_since = since(observed.cold_since, is_cold, now);
         let same_flush = observed.flushing.filter(|(from, _)| *from == durable);
         observed.flushing = is_flushing.then(|| same_flush.unwrap_or((durable, now)));
+        let same_offset = observed.replaying.filter(|(at, _)| *at == applied);
+        observed.replaying = is_replaying.then(|| same_offset.unwrap_or((applied, now)));
         let backlog = observed.backlog(now).unwrap_or_default();
         let lag = backlog.committed.0.saturating_sub(applied.0);
         let age_ms = |since: Option<Instant>| Some((now - since?).as_millis().max(1) as u64);
@@ -136,6 +147,7 @@ impl HealthTracker {
             flushing_ms: age_ms(observed.flushing.map(|(_, since)| since)).unwrap_or(0),
             cold_ms: age_ms(observed.cold_since).unwrap_or(0),
             stream_time_ms: stream_time.unwrap_or_default().0,
+            replay_idle_ms: age_ms(observed.replaying.map(|(_, since)| since)).unwrap_or(0),
         };
         Some(wire::PartitionReport {
             partition: None,

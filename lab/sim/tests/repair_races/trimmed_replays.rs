@@ -9,9 +9,12 @@ const ROWS: u8 = 4;
 /// By then obsolete files are deleted, and so are the orphans that a claim has found.
 const PAST_GRACE: Duration = Duration::from_secs(300);
 
-/// Each row has one record. Two nodes have read them, so that they have something to forget.
 async fn filled(hides_epochs: bool) -> World {
-    let world = World::new().await;
+    fill(World::new().await, hides_epochs).await
+}
+
+/// Each row has one record. Two nodes have read them, so that they have something to forget.
+async fn fill(world: World, hides_epochs: bool) -> World {
     world.network.start("standby", &world.storage).await;
     *world.log.state.lock() = State { hides_epochs, expires: true, ..State::default() };
     let mut task = world.open(&world.log).await.unwrap();
@@ -397,4 +400,38 @@ async fn a_rebuild_that_has_died_after_its_drop_can_be_run_again_without_setting
     world.client.drop_for_rebuild(partition, &world.log, None, None).await.unwrap();
     world.client.rebuild(partition, &world.log, None, None).await.unwrap();
     assert_eq!(world.client.describe(partition).await.unwrap().settings, Some(settings.into()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_rebuild_says_that_it_has_put_the_store_back() {
+    let world = fill(World::with_put_delay(SLOW / 20).await, true).await;
+    begin_rebuild(&world).await;
+    world.log.state.lock().trim_to(ROWS.into());
+    let error = world.client.rebuild(&world.partition, &world.log, None, None).await.unwrap_err();
+    assert!(error.to_string().contains("has its earlier rows back"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn verify_says_that_a_store_is_dropped_only_for_its_rebuild() {
+    let world = filled(true).await;
+    drop_for_rebuild(&world).await;
+    let error = world.verify().await.unwrap_err();
+    assert!(error.to_string().contains("Its rows are kept"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_reports_for_how_long_a_replay_has_not_advanced() {
+    let world = filled(true).await;
+    let idle_after = async |time| {
+        world.env.sleep(time).await;
+        let nodes = world.network.nodes.lock();
+        let jobs = nodes.values().flat_map(|node| node.report(&Default::default()).jobs);
+        let idle_ms = jobs.filter_map(|job| Some(job.health?.replay_idle_ms)).max();
+        Duration::from_millis(idle_ms.unwrap())
+    };
+    begin_rebuild(&world).await;
+    assert!(idle_after(SLOW).await < 10 * SLOW);
+    assert!(idle_after(60 * SLOW).await > 50 * SLOW);
+    world.rebuild().await.unwrap();
+    assert_eq!(idle_after(SLOW).await, Duration::ZERO);
 }
