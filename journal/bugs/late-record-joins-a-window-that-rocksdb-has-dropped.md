@@ -38,3 +38,11 @@ So a second late record for the same window, first after a second restart, count
 **To hide the row then was built, and loses counts.** That test passed. But after a record that was far ahead, every row of a job counts as late, and an open window with three records started over at the next restart,
 where RocksDB counts on. `anOpenWindowDoesNotStartOverThen` is that run. No reader can get both right: the two runs leave rows with the same stream times, and differ only in the order of writes that Kafka has deleted.
 Without the limit of 4,096, such a job would read all that it has written since that record, and keep its keys, on the stream thread and after each open.
+
+**To delete late rows in the task that wrote them was built too, and destroys rows.** When a write took the task into a later segment, it logged a delete for each of its own late rows that RocksDB would then drop.
+The expected failure passed, and so did the tests beside it. We did not keep it:
+
+- It does not close the bug. With one more restart, between the late record and the one that is on time, the count was 2 again where RocksDB has 1.
+- It cannot tell a record that is on time from a second one that is far ahead. With one ahead, a restart, two good records and another ahead, it logged a delete for the good records' open window.
+  A [rebuild with a ceiling](../../docs/repair.md#stream-time-is-far-ahead-of-the-clock) gives back only what the changelog has, so that row would be lost for good. That is worse than a count which has all its records.
+- After one record that was ahead, a job logged 240 deletes for its next 300 windows.

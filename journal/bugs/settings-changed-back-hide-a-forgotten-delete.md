@@ -43,11 +43,15 @@ whenever log compaction has passed a store's offset. If `k`'s record was trimmed
 | Tell markers from removed records, and compare all keys only if a record was removed | That spares most crashes. But a replay that is resumed, as when a task moves during its restore, nearly always has removed records ahead of it, and so may an import that was stopped or a backup. Each would compare all keys, or start over. A large store whose task moves now and then might never finish. |
 | Log two records of one key now and then, so that the second attempt always finds a pair | The same. The pair shows only that log compaction has not come, and in those cases it has. |
 | Log one delete of a key that is never used, and see whether it is still there | Kafka fixes the time at which a delete goes when it first compacts that batch. So that delete may stay for its day, while a later one goes at once under the lowered setting. |
-| Log such a delete, with a number, in every transaction | A missing number would show it, even after the usual log compaction. But RocksDB logs none, so it does not help after a time on RocksDB or for an import. It adds up to 864,000 deletes a day to each partition, which every restore and every other reader of the changelog gets. |
+| Log such a delete, with a number, in every transaction | A missing number would show it, even after the usual log compaction, but see below. And RocksDB logs none, so it does not help after a time on RocksDB or for an import. It adds up to 864,000 deletes a day to each partition, which every restore and every other reader of the changelog gets. |
 | Watch the settings | Nothing of the job runs meanwhile, and the nodes do not talk to Kafka. No request gives the history of a topic's settings, or a version of them. |
 | Hold log compaction back | A setting can be changed with the others. An open transaction would do it, but times out, and holds up every reader. |
 
-So for records that RocksDB wrote, a right answer costs a read of the whole changelog whenever log compaction has passed the store, and on a trimmed one there is none. For our own records, only the numbered deletes are left.
+So for records that RocksDB wrote, a right answer costs a read of the whole changelog whenever log compaction has passed the store, and on a trimmed one there is none.
+
+**The numbered deletes were then tried** for our own records, with a transactional producer on a real broker. They miss the very delete that they are to show. A transaction had a row's delete and then its number, and the log's segment rolled between the two.
+With `delete.retention.ms` at 0, log compaction removed the row's delete, and left that transaction's number and the next one's. Kafka removes a delete only in a later pass than the one that first meets it, and it met the number one pass later.
+So an open would have found every number, and kept the row. To put the number first fails the other way round, as the table's third row tells. We did not build it into the store.
 
 Run `tidemark rebuild` after such a change, if a store was behind meanwhile.
 

@@ -70,6 +70,10 @@ which failed as told above.
 With a zombie on the original, two owners then had one id and epoch. The broker took the rightful owner's record for a repeat of the zombie's, acknowledged it, and did not write it.
 That needs neither RocksDB nor log compaction to do harm, so it is worse. `theRecordOfAnOwnerOnACopyOfTheBucketIsNotTakenForARepeat` is that run.
 
-Two more ideas were not built, since each would narrow a case without closing it, and would add records to the changelogs of jobs that have no zombie. After a restart of all nodes, an owner could log one row again under each earlier id.
-That misses an id under which nobody has written yet. And a job that works through old input could end each flush with the delete of a made-up key, with the present time. That misses an owner that dies within a flush,
-and every other reader of the changelog would meet a key that it cannot decode. An operator can raise the brokers' `producer.id.expiration.ms` above the age of the input instead.
+**Two more ideas were tried** with the fence's producers on a real broker, and not built into the store. Each narrows a case without closing it, and adds records to the changelogs of jobs that have no zombie.
+
+- After a restart of all nodes, the new owner logged one record under each id that `describeProducers` showed, with the next epoch. The broker then refused a zombie that had written before, but took the record of one that had not.
+  Each such record also keeps its id from expiring, so the ids pile up: after six restarts, an open made six more producers and logged six more records. A store with no row has nothing to log.
+- An owner whose records were two days old ended its flush with the delete of a made-up key, with the present time. The broker then kept the id and refused the zombie. But it goes by the id's last batch only.
+  After the owner's next old record it forgot the id at its next check, and took the zombie's record. So an owner that dies within a flush is not covered, and every other reader of the changelog would meet a key that it cannot decode.
+  An operator can raise the brokers' `producer.id.expiration.ms` above the age of the input instead.
