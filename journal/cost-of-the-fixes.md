@@ -44,10 +44,32 @@ In return, [a backlog no longer lowers a node's capacity](bugs/backlog-lowers-re
 
 ## The failure scenarios
 
-We wanted each to end with its rate held and no task left behind, in the first three runs of one commit. **`compaction-debt` did not, on `f8a1c39`.** No scenario was changed or tuned for, and no run gave a wrong answer.
+We wanted each to end with its rate held and no task left behind, in the first three runs of one commit. **All six did on `74b794ce`,** though `cold-cache` ended up to 0.8 s behind, and four miss targets for latency.
+**On `f8a1c39`, with fewer cores, `compaction-debt` did not.** No scenario was changed or tuned for, and no run gave a wrong answer.
 
-These are release builds, on machines of 32 cores that ran nothing else, with `--cache-on-tmpfs` but for `cold-cache`. Those at scale 0.5 ran alone. The other four ran side by side, each pinned to 8 cores.
+These are release builds, on machines of 32 cores that ran nothing else, with `--cache-on-tmpfs` but for `cold-cache`. Each run drew a new seed, and none was repeated or left out.
 "Behind" is the longest that a read, or the p99 of commits, took in any of the last 5 seconds. A job that keeps up has 0.1 s, its commit interval.
+
+For `74b794ce` we chose the layout beforehand. `failover`, `rebalance` and `compaction-debt` each ran alone. The other three ran side by side, each pinned to 10 cores.
+
+| `74b794ce` | seeds | committed, of those offered a second | behind at the end, s | longest pause, s | read p99 | recovery, s | resident over `--memory` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `failover --scale 0.5` | 451267655, 1788347905, 2101177100 | all 189,412 | 0.1 | **0.178**, 0.088, **0.110** | 6.0, 5.7, 5.8 ms; **11, 15**, 8.2 in the worst 5 s | 6, 0, 0 | 0.96, 0.95, 0.96 |
+| `rebalance --scale 0.5` | 4058098230, 3099351563, 1712633758 | all 252,550 | 0.1 | 1.4, 1.4, 1.4 | 7.4, **20, 64** ms | 2, 2, 2 | 0.96 |
+| `outage --scale 0.25` | 4271125353, 1575793881, 2200522528 | all 31,568 | 0.1 | 54, 55, 53 | 33, 34, 34 s | 12, 13, 12 | 0.95, 0.96, 0.96 |
+| `compaction-debt --scale 0.25` | 308376765, 868282777, 2746387320 | all 126,274 | 0.1 | 0.049, 0.15, 0.16 | 5.8, 5.7, 5.8 ms | 0; backlog gone after 12, 11, 11 | 0.95 |
+| `rolling-restart --scale 0.25` | 4085067015, 1456234274, 2806946691 | 94,706, 94,709, 94,705 of 94,706 | 0.1 | **1.5**, 0.21, **1.8** | **55, 14, 55 ms; 1,368, 55, 1,638** in the worst 5 s | 8, 14, 8 from the last restart, and **none** during the restarts | 0.96, 0.95, 0.95 |
+| `cold-cache --scale 0.12` | 3725273170, 1488071866, 1980047715 | 45,459, 45,460, 45,461 of 45,460 | 0.77, 0.23, 0.23 | **69, 74, 71** | 53, 58, 57 s | **16, 12, 17** from the kill; **never, 50, 74** from the frozen node's return | 0.94 |
+
+- No update was lost, and no read went unchecked. Later commits were not measured.
+- `compaction-debt` met every target. It used 9.3 to 9.6 cores with the stand-ins and the checker, so this does not show that it would now keep up on 8.
+- In `rebalance` the move p99 was **1.34, 1.28 and 1.35 s**, and all 96 stale segments of each run were refused. Two runs had a worse read p99 than any on `f8a1c39`. Their control's p99 was 3.8 and 3.3 ms, and the first run's 1.5.
+- `cold-cache` was never steady during the freeze. Its first run was within 0.8 s of its input when it ended, 90 s after the node's return, but its read p99 had not settled under 10 ms.
+- `rolling-restart` used 9.1 to 9.4 of its 10 cores. Its second run was not steady during the drain either.
+- `outage` stops storage for a minute, and tasks then wait by design. In it and in `cold-cache`, state was **under 8 times** the memory that held rows.
+- The cores waited for their host 10 to 60 s in a run of `failover`, 18, 220 and 31 s in `rebalance`, 4 to 13 s in `compaction-debt`, and about 100 s in each turn of the other three.
+
+For `f8a1c39`, those at scale 0.5 ran alone. The other four ran side by side, each pinned to 8 cores.
 
 | `f8a1c39` | seeds | committed, of those offered a second | behind at the end, s | longest pause, s | read p99 | recovery, s |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -59,7 +81,7 @@ These are release builds, on machines of 32 cores that ran nothing else, with `-
 | `cold-cache --scale 0.12` | 331870541, 4278932123, 2399783064 | all 45,460 | 0.38, 0.28, 0.71 | **65, 62, 70** | 51, 48, 56 s | **92, 57, 14** from the kill; **88, 82, 71** from the frozen node's return |
 
 In `rebalance` the move p99 was **1.34, 1.28 and 1.08 s**, and all 96 stale segments of each run were refused. Its pause of 30 s is as long as its old workers are frozen, so we take it for a read of theirs, but did not check.
-`outage` stops storage for a minute, and tasks then wait by design. No node took over 0.97 times its `--memory`. In the three turns of the four, the cores waited 35, 592 and 302 s for their host.
+No node took over 0.97 times its `--memory`. In the three turns of the four, the cores waited 35, 592 and 302 s for their host.
 
 | `9981787`, an earlier commit | rate held | longest pause, s | read p99, ms | recovery, s |
 | --- | --- | --- | --- | --- |
@@ -69,9 +91,9 @@ In `rebalance` the move p99 was **1.34, 1.28 and 1.08 s**, and all 96 stale segm
 | `rolling-restart --scale 0.25` | yes | **0.477**, 0.124, **0.35** | **17.9, 11.5, 10.8** | |
 | `cold-cache --scale 0.12` | **no: 40,761 and 40,589 of 45,460.** The third had not finished its final check | | | |
 
-Those too are the first three runs. `cold-cache` has [been mended](bugs/no-recovery-after-a-freeze-without-disks.md) since. `compaction-debt` and `rolling-restart` did better then, but not on the same machine.
+Those too are the first three runs. `cold-cache` has [been mended](bugs/no-recovery-after-a-freeze-without-disks.md) since. `compaction-debt` and `rolling-restart` did better then than on `f8a1c39`, but not on the same machine.
 
-**Why did `compaction-debt` fall behind?** It committed 99% of its rate, and was catching up when it ended, at 128,000 to 140,000 a second. The control's p99 was 7 to 8 ms, so its cores were busy.
+**Why did `compaction-debt` fall behind on `f8a1c39`?** It committed 99% of its rate, and was catching up when it ended, at 128,000 to 140,000 a second. The control's p99 was 7 to 8 ms, so its cores were busy.
 We then ran it once on each of two commits with the first seed, on 8 cores of another machine, at high priority beside other work. Both held the rate, and left no task behind.
 
 | | payments a core-second | read p99, ms | longest pause, s | backlog gone after, s |
