@@ -158,7 +158,7 @@ At 15,640 payments a core-second it used 9.6 cores with the stand-ins and the ch
 | leases | whether a node is full, and the slots that it has refused | skips them |
 | requests | `DropStore.owner_epoch` and `log_start`, `Open.log_start`, `is_compacted`, `must_exist` and `renews_store_id`, `DropStore.changelog_id` and `generation`, `Refusal.in_doubt` and `generation`, `Description.store_id` and four more, `Read.max_dead_rows`, `StoreRead.more_keys` and `patient` | ignores them, so nodes go first |
 | reports | `Health.replay_idle_ms` | ignores it |
-| gRPC | frames of 16 KiB, headers of 8 KiB, and no HPACK table | adapts |
+| gRPC | frames of 16 KiB, headers of 8 KiB, no HPACK table, and empty `Replies` while a message arrives slowly | adapts |
 | Kafka Streams' changelogs | a header that names the writer (with transactions, once for each of them where Kafka trims the log), a producer id of our own without transactions, and beside a store with logging off one repeated or aborted record | ignores it |
 | Kafka Streams' input offsets | `tidemark.commit` in their metadata, if the task has a store with logging off | carries it along |
 | checkpoints | [earlier ones](bugs/recent-backup-is-taken-for-stale.md) after the last, in up to 2 KB of an offset's metadata. Each save reads them first | ignores them, and drops them when it saves |

@@ -19,12 +19,17 @@ partition. One that timed out started its segment over, at the back of the queue
 A node waits twice as long for a partition's next part after each that came too late. A dead or frozen node is
 noticed as before: by its silence, or because the task moves.
 
+The Java client also closed its connection whenever one message took over 15 s, since its keepalive ping waited behind
+that message. While a gRPC message arrives slowly, a node now sends an empty one each second.
+
 A primary's updates to its standby were left alone. Each is one message with 60 s, which the standby loads even if it is late.
 
-**Test.** `lab/sim/tests/slow_link.rs`. In Java, `aSegmentThatIsUnderWayGoesAheadOfThoseThatWaitForTheLink` and
+**Test.** `lab/sim/tests/slow_link.rs` and `a_node_shows_that_it_is_alive_while_a_grpc_message_arrives_slowly`.
+In Java, `aSegmentThatIsUnderWayGoesAheadOfThoseThatWaitForTheLink` and
 `aPartThatTimesOutGetsLongerUntilItsSegmentHasArrived`. A slow link itself would take real time there.
 
-**Cost.** After slow requests, the next ones wait longer for a node that is alive and stuck: up to 16 minutes for a
+**Cost.** A gRPC client may get a `Replies` that holds no reply.
+After slow requests, the next ones wait longer for a node that is alive and stuck: up to 16 minutes for a
 segment, and the client's `timeout` for a read, which still goes to the standby meanwhile. Each answer takes an eighth off.
 The node keeps a dead owner's parts longer if some have come late, and spills them if it needs the memory.
 When a link first turns slow, a read may still fail once, since its first attempts are in the way.

@@ -3,7 +3,7 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
 use bytes::BufMut;
@@ -13,12 +13,12 @@ use hyper::HeaderMap;
 use hyper::body::{Body, Bytes, Frame, Incoming};
 use prost::Message;
 use tidemark_access::{Buffer, ConnectionHandle, HTTP2_FRAME_BYTES, RequestBody, keeping};
-use tidemark_env::Spawned;
+use tidemark_env::{Instant, Spawned};
 use tidemark_protocol::MAX_MESSAGE_BYTES;
 use tokio::sync::OwnedSemaphorePermit;
 use tonic::Status;
 
-use crate::constants::QUEUED_MESSAGE_BYTES;
+use crate::constants::{QUEUED_MESSAGE_BYTES, SLOW_MESSAGE_INTERVAL};
 use crate::principal::{self, PrincipalStream};
 
 /// A flag, and the length of the message that follows.
@@ -66,12 +66,24 @@ pub(crate) struct Inbound {
     /// What is left of the last DATA frame.
     data: Bytes,
     framing: Framing,
+    /// Set after each [`SLOW_MESSAGE_INTERVAL`] in which only a part of a message has come.
+    pub is_heartbeat_due: Arc<AtomicBool>,
+    /// When that interval ends.
+    next_heartbeat: Option<Instant>,
 }
 
 impl Inbound {
     pub fn new(body: Queued, caller: Arc<PrincipalStream>) -> Self {
         let (buffer, (data, framing)) = (caller.connection.buffer(0), Default::default());
-        Self { body, caller, buffer, data, framing }
+        Self {
+            body,
+            caller,
+            buffer,
+            data,
+            framing,
+            is_heartbeat_due: Arc::default(),
+            next_heartbeat: None,
+        }
     }
 
     /// The one message of a unary call, once that has ended.
@@ -82,6 +94,14 @@ impl Inbound {
             (Some(message), None) => Ok(message),
             _ => Err(Status::internal("the call must have one request")),
         }
+    }
+
+    fn note_unfinished_message(&mut self) {
+        let now = self.caller.env.now();
+        if self.next_heartbeat.take_if(|due| *due <= now).is_some() {
+            self.is_heartbeat_due.store(true, Relaxed);
+        }
+        self.next_heartbeat.get_or_insert(now + SLOW_MESSAGE_INTERVAL);
     }
 
     fn charge(&mut self, message_bytes: usize) {
@@ -109,10 +129,16 @@ impl Stream for Inbound {
             this.charge(len.unwrap_or(0));
             if let Some(message) = message {
                 this.caller.message_bytes.store(message.len() as u64, Relaxed);
+                this.next_heartbeat = None;
                 return Poll::Ready(Some(Ok(message)));
             }
             match ready!(Pin::new(&mut this.body).poll_frame(cx)) {
-                Some(Ok(frame)) => this.data = frame.into_data().unwrap_or_default(),
+                Some(Ok(frame)) => {
+                    this.data = frame.into_data().unwrap_or_default();
+                    if len.is_some() {
+                        this.note_unfinished_message();
+                    }
+                }
                 Some(Err(error)) => {
                     return Poll::Ready(Some(Err(Status::from_error(error.into()))));
                 }

@@ -53,6 +53,9 @@ pub(crate) const FRAME_BYTES: u32 = 1 << 20;
 /// A node's keepalive interval and timeout. It is long, since a JVM may pause for garbage
 /// collection.
 pub(crate) const SERVER_KEEPALIVE: Duration = Duration::from_secs(30);
+/// While a gRPC message arrives this slowly, a node sends an empty message this often. The client's
+/// ping is stuck behind its own message, so it would take the node for dead.
+pub(crate) const SLOW_MESSAGE_INTERVAL: Duration = Duration::from_secs(1);
 /// A new connection's window is this part of its even share of the memory for buffers. A caller can
 /// fill its window at will, so the sum must grow slowly.
 pub(crate) const WINDOW_PART: u64 = 4;

@@ -1,6 +1,8 @@
 //! The gRPC services of a node: Tidemark's own, health and reflection.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
@@ -103,6 +105,7 @@ impl Tidemark for Adapter {
         call: tonic::Request<Streaming<Bytes>>,
     ) -> Result<Response<Self::ExchangeStream>, Status> {
         let (caller, messages) = own_messages(call)?;
+        let is_heartbeat_due = messages.is_heartbeat_due.clone();
         // A malformed frame ends the requests. Its error follows the replies to those before it.
         let ((fail, failure), sender) = (oneshot::channel(), caller.clone());
         let requests = messages.map(move |message| sender.unpack(message?));
@@ -110,12 +113,19 @@ impl Tidemark for Adapter {
             future::ready(batch.map_err(|status| fail.take().map(|fail| fail.send(status))).ok())
         });
         let connection = caller.connection.clone();
-        let replies = exchange_with(
+        let mut replies = exchange_with(
             caller.env.clone(),
             self.service.session(),
             Some(caller),
             requests.boxed(),
         );
+        // Requests are read while replies are polled, so a heartbeat needs no waker.
+        let replies = stream::poll_fn(move |cx| match replies.poll_next_unpin(cx) {
+            Poll::Pending if is_heartbeat_due.swap(false, Relaxed) => {
+                Poll::Ready(Some(Default::default()))
+            }
+            polled => polled,
+        });
         let failure =
             stream::once(failure).filter_map(|status| future::ready(status.ok().map(Err)));
         let replies = replies.map(move |unencoded| encode(&connection, &unencoded.0));

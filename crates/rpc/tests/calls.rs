@@ -169,6 +169,32 @@ async fn frames_are_used_unless_the_node_knows_only_grpc() {
     }
 }
 
+/// A client's ping would wait behind its message, and time out.
+#[tokio::test]
+async fn a_node_shows_that_it_is_alive_while_a_grpc_message_arrives_slowly() {
+    let (env, listener) = (Env::system(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let (address, node) = (listener.local_addr().unwrap().to_string(), start().await);
+    let slow_link = async {
+        let (mut from_client, mut to_client) = listener.accept().await?.0.into_split();
+        let (mut from_node, mut to_node) = TcpStream::connect(&node).await?.into_split();
+        env.detach(async move { _ = tokio::io::copy(&mut from_node, &mut to_client).await });
+        let mut chunk = vec![0; 8 << 10];
+        while let count @ 1.. = from_client.read(&mut chunk).await? {
+            to_node.write_all(&chunk[..count]).await?;
+            env.sleep(Duration::from_millis(50)).await;
+        }
+        std::io::Result::Ok(())
+    };
+    let request = wire::Request { body: Some(locate(0, "x".repeat(8 << 20))), id: 1, cluster: 0 };
+    let requests = stream::iter([wire::Requests { requests: vec![request] }]);
+    let mut replies = Grpc::default().connect(&address, requests.boxed());
+    tokio::select! {
+        biased;
+        first = replies.next() => assert_eq!(first.unwrap().unwrap().replies.len(), 0),
+        ended = slow_link => panic!("the link has ended: {ended:?}"),
+    }
+}
+
 const HELLO: [u8; 5] = [1, 0, 0, 0, 0];
 const HOUR: Duration = Duration::from_secs(3600);
 
