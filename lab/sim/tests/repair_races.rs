@@ -152,6 +152,9 @@ impl Producer for Log {
 
     async fn commit(&mut self, _: u64) -> Result<Vec<Offset>, LogError> {
         let mut state = self.state.lock();
+        if state.epoch != self.epoch {
+            return Err(LogError::Fenced);
+        }
         if let Some((began, records)) = state.open.take() {
             if self.env.now() - began > TRANSACTION_TIMEOUT {
                 return Err(LogError::Fenced);

@@ -3,7 +3,7 @@
 //! It runs apart from the task, so a caller that stops waiting cannot leave a commit half done.
 //!
 //! A large transaction goes to the log as it is written. But a log times transactions out, and a task may
-//! wait for a node or for room for any time. So one that lasts is aborted there, and sent again with its commit.
+//! wait for a node or for room for any time. So one that stalls is aborted there, and sent again with its commit.
 
 use std::mem::{replace, take};
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::catch_up::CatchUp;
 use super::{Owner, State};
-use crate::constants::WITHDRAW_AFTER;
+use crate::constants::{WITHDRAW_AFTER, WITHDRAW_PAUSE};
 use crate::{Error, LogError, Producer};
 
 pub(crate) enum Command {
@@ -55,7 +55,8 @@ struct Committer {
 #[derive(Clone, Copy)]
 enum AtLog {
     Nothing,
-    OpenSince(Instant),
+    /// It is withdrawn at this time, unless more is sent first.
+    OpenUntil(Instant),
     /// It has aborted the batches so far, and gets no more before the commit.
     Withdrawn,
 }
@@ -90,9 +91,7 @@ impl Committer {
 
     async fn until_overdue(&self) {
         match self.at_log {
-            AtLog::OpenSince(since) => {
-                self.owner.client.env.sleep_until(since + WITHDRAW_AFTER).await
-            }
+            AtLog::OpenUntil(deadline) => self.owner.client.env.sleep_until(deadline).await,
             AtLog::Nothing | AtLog::Withdrawn => std::future::pending().await,
         }
     }
@@ -121,11 +120,12 @@ impl Committer {
     async fn send(&mut self, store: usize, records: Records) -> Result<(), Error> {
         drop(self.owner.lock()?);
         self.sent[store].push(records.clone());
-        match self.at_log {
-            AtLog::Nothing => self.at_log = AtLog::OpenSince(self.owner.client.env.now()),
-            AtLog::OpenSince(_) => {}
+        let now = self.owner.client.env.now();
+        self.at_log = AtLog::OpenUntil(match self.at_log {
+            AtLog::Nothing => now + WITHDRAW_AFTER,
+            AtLog::OpenUntil(deadline) => deadline.max(now + WITHDRAW_PAUSE),
             AtLog::Withdrawn => return Ok(()),
-        }
+        });
         self.producer.send(store, records).await.map_err(lost_producer)
     }
 

@@ -1,5 +1,7 @@
 //! Transactions that stay open for longer than the log allows, as behind a full tail or a busy node.
 
+use std::time::Duration;
+
 use tidemark_client::{Store, Task};
 use tidemark_protocol::Timestamp;
 
@@ -30,4 +32,15 @@ async fn a_large_transaction_commits_or_aborts_after_any_wait() {
     task.flush().await.unwrap();
     world.assert_catches_up().await;
     assert_eq!(world.verify().await.unwrap().rows, 100 + 12);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_that_grows_steadily_is_sent_only_once() {
+    let (world, mut task) = World::with_owner(false).await;
+    for step in 0..15 {
+        write_rows(&mut task, 3 * step);
+        world.env.sleep(Duration::from_secs(3)).await;
+    }
+    task.commit(1).await.unwrap();
+    assert_eq!(task.offsets(Store(0)).committed.0, 100 + 45);
 }
