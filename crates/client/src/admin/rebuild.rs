@@ -149,7 +149,8 @@ impl Client {
                 return Err(Error::Invalid(format!(
                     "{partition} cannot be given this ceiling: its log is or was compacted, so the \
                      records after timestamp {time} may have that in place of their own. If its \
-                     manifest is corrupt, that is only assumed: rebuild it without a ceiling first"
+                     manifest is corrupt, that is only assumed: rebuild it without a ceiling first, \
+                     and with `--max-timestamp-ahead 100000years` if that is refused"
                 )));
             }
             from = segment.end;
