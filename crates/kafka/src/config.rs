@@ -22,8 +22,10 @@ const CONSUMER_DEFAULTS: [(&str, &str); 3] = [
     ("queued.max.messages.kbytes", "16384"),
 ];
 
-/// The largest row fits, if the topic's `max.message.bytes` lets it.
-const PRODUCER_DEFAULTS: [(&str, &str); 2] = [("linger.ms", "1"), ("message.max.bytes", "9000000")];
+/// The largest row fits, if the topic's `max.message.bytes` lets it. The queue is short, so that a
+/// commit need not wait for all of a large transaction within one timeout.
+const PRODUCER_DEFAULTS: [(&str, &str); 3] =
+    [("linger.ms", "1"), ("message.max.bytes", "9000000"), ("queue.buffering.max.kbytes", "10240")];
 
 const READ_COMMITTED: (&str, &str) = ("isolation.level", "read_committed");
 /// What the promises rest on, so the user's properties cannot change it.
@@ -85,6 +87,7 @@ impl KafkaConfig {
     pub(crate) fn producer<C: ProducerContext>(
         &self,
         transactional_id: &str,
+        batch_bytes: u64,
         context: C,
     ) -> Result<Disposable<ThreadedProducer<C>>, LogError> {
         let fixed = [
@@ -92,8 +95,13 @@ impl KafkaConfig {
             ("delivery.report.only.error", "false"),
             // It is asked where a partition ends, open transactions included.
             ("isolation.level", "read_uncommitted"),
+            // `context` counts requests by this log.
+            ("debug", "protocol"),
         ];
-        let config = self.layered(&PRODUCER_DEFAULTS, &fixed);
+        let batch_bytes = batch_bytes.to_string();
+        let defaults = [&PRODUCER_DEFAULTS[..], &[("batch.size", &batch_bytes)]].concat();
+        let mut config = self.layered(&defaults, &fixed);
+        config.set_log_level(RDKafkaLogLevel::Debug);
         config.create_with_context(context).map(Disposable::new).map_err(refusal)
     }
 }

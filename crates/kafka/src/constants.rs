@@ -19,6 +19,10 @@ pub(crate) const SAMPLE_KEYS: usize = 200;
 
 /// How often a producer checks a full queue or outstanding deliveries. A commit waits for it.
 pub(crate) const PRODUCER_POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// How long the thread that polls a producer may take over one event.
+pub(crate) const LAST_EVENT_TIMEOUT: Duration = Duration::from_secs(2);
+/// librdkafka's default for a batch of records.
+pub(crate) const MAX_BATCH_BYTES: u64 = 1_000_000;
 /// Delay between attempts while leaders and coordinators move.
 pub(crate) const CALL_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// How long past its timeout a call of Kafka's client has to return its own error.

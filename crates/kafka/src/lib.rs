@@ -18,6 +18,7 @@ mod last_deletes;
 mod librdkafka_ffi;
 mod positions;
 mod producer;
+mod producer_events;
 mod store_format;
 mod topic_discovery;
 mod zombie_records;

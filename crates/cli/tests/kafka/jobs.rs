@@ -136,3 +136,19 @@ fn has_key(world: &World, topic: &str, key: &[u8]) -> bool {
         }
     }
 }
+
+pub async fn a_topics_limit_on_its_records_stops_only_a_larger_row_and_is_named(world: &World) {
+    world.create("limited-cards-tidemark", &[("max.message.bytes", "100000")]).await;
+    let (id, log) = (TaskId::new("limited", 0).unwrap(), Arc::new(world.log.clone()));
+    let mut task = world.client.open(id, log, &[StoreSpec::new("cards")]).await.unwrap();
+    for key in 0..3000_u32 {
+        task.put(Store(0), &key.to_be_bytes(), &[7; 1000], Timestamp(1)).unwrap();
+    }
+    task.commit(1).await.unwrap();
+    task.put(Store(0), b"large", &[7; 200_000], Timestamp(1)).unwrap();
+    let refusal = task.commit(2).await.unwrap_err().to_string();
+    assert!(
+        refusal.contains("limited-cards-tidemark") && refusal.contains("max.message.bytes"),
+        "{refusal}"
+    );
+}
