@@ -17,7 +17,7 @@ Rust's replay already counts from its open, and every writer of its log fences t
 
 **Test.** The three in `PausedOwnerTest`. It was not seen with real instances. With the fix, eight freezes of 50 s at the start of a restore, beside an instance on RocksDB, gave no wrong answer, but none of them reached the new check.
 
-**Cost.** A rebalance and a replay after such a pause, which by default must last for a day. A replay from the start now has `delete.retention.ms` from the start of its restore, and starts over if only the wait for its first batch took it past that.
+**Cost.** A rebalance and a replay after such a pause, which by default must last for a day. A replay from the start now has `delete.retention.ms` from the start of its restore, and [starts over](slow-replay-starts-over-for-ever.md) if the wait for its first batch took most of that.
 
 ## If it wrote before it looked
 

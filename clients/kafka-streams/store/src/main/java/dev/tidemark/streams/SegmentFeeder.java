@@ -84,7 +84,7 @@ final class SegmentFeeder {
   /** The wall clock just before the topic's {@code delete.retention.ms} was last read. */
   private volatile long settingsReadMs;
 
-  /** The checkpoint's time, or for a store that was empty, that of its first replayed batch. */
+  /** The checkpoint's time, or for a store that was empty, when its replay began. */
   private volatile long replayBeganMs;
 
   /**
@@ -576,7 +576,8 @@ final class SegmentFeeder {
   private void checkPace(long start) {
     long now = System.currentTimeMillis();
     if (start == 0) {
-      replayBeganMs = now;
+      // A long wait for the first batch is a pause, which the next attempt need not have.
+      replayBeganMs = now - lookedAtMs > checkpoint.keepsDeletesMs() / 2 ? now : lookedAtMs;
     } else if (start < opened.end() && now - replayBeganMs > checkpoint.keepsDeletesMs()) {
       throw new Failure(
           Kind.CORRUPT,

@@ -70,7 +70,11 @@ class PausedOwnerTest {
 
   /** Only the test calls its {@code verify}. */
   private SegmentFeeder open() {
-    log.keepsDeletesMs = KEEPS_DELETES.toMillis();
+    return open(KEEPS_DELETES.toMillis());
+  }
+
+  private SegmentFeeder open(long keepsDeletesMs) {
+    log.keepsDeletesMs = keepsDeletesMs;
     var worker = another().threadContext.worker;
     var spec = new StoreSpec("s", RowLayout.KEY_VALUE, false, 0);
     var id = Wire.Partition.newBuilder().setJob(first.job).setStore("s").build();
@@ -235,5 +239,21 @@ class PausedOwnerTest {
           "the warning",
           () -> logs.getMessages().stream().anyMatch(line -> line.contains(expected)));
     }
+  }
+
+  /** To start over would take as long again. */
+  @Test
+  void aReplayThatIsItselfTooSlowStopsTheJob() throws Exception {
+    write("first", "1");
+    write("second", "1");
+    var feeder = open(5000);
+    var records = read(0);
+    feeder.restoreBegins(0);
+    Thread.sleep(300);
+    feeder.restore(records.subList(0, 1), false);
+    Thread.sleep(4750);
+    var failure = assertThrows(Failure.class, () -> feeder.restore(records.subList(1, 2), false));
+    feeder.partition.close();
+    assertEquals(Failure.Kind.CORRUPT, failure.kind(), failure.getMessage());
   }
 }
