@@ -74,7 +74,10 @@ final class KafkaChangelogs implements Changelogs {
     this.clients = clients;
     this.timeout = timeout;
     checkpointGroup = job + "-tidemark-import";
-    admin = clients.getAdmin(renamed(adminConfig));
+    var ownAdminConfig = renamed(adminConfig);
+    // A job sets this for Streams or its producers. Some calls here always take a second try.
+    ownAdminConfig.remove(CommonClientConfigs.RETRIES_CONFIG);
+    admin = clients.getAdmin(ownAdminConfig);
     consumerConfig = renamed(restoreConfig);
     // A fetch that long-polls at one partition's end would delay the next read of another.
     consumerConfig.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 10);

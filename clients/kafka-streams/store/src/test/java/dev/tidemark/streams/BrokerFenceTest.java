@@ -378,13 +378,33 @@ class BrokerFenceTest {
     assertEquals(List.of(), Wraps.OPEN.stream().filter(id -> ("" + id).contains(job)).toList());
   }
 
+  /** The setting has no prefix, so Streams gives it to the admin client too. */
+  @Test
+  void aJobWithoutRetriesOpensItsStoreAndIsFenced() {
+    Broker.create(1, job);
+    var owner = start(each -> {}, Map.of("retries", 0));
+    send("x", 3);
+    awaitCommitted(owner);
+    assertEquals("xxx", lastLogged());
+    assertEquals(1, producerThreads().size());
+  }
+
   public static final class HasOneProducer extends DefaultKafkaClientSupplier {
     private Producer<byte[], byte[]> only;
 
     @Override
     public synchronized Producer<byte[], byte[]> getProducer(Map<String, Object> config) {
       only = only == null ? super.getProducer(config) : only;
-      return passingOn(only);
+      return only;
+    }
+  }
+
+  public static final class WrapsOneProducer extends DefaultKafkaClientSupplier {
+    private final HasOneProducer bare = new HasOneProducer();
+
+    @Override
+    public Producer<byte[], byte[]> getProducer(Map<String, Object> config) {
+      return passingOn(bare.getProducer(config));
     }
   }
 
@@ -422,7 +442,13 @@ class BrokerFenceTest {
 
   @ParameterizedTest
   @ValueSource(
-      classes = {HasOneProducer.class, Hides.class, IsNeverIdempotent.class, GetsNoId.class})
+      classes = {
+        HasOneProducer.class,
+        WrapsOneProducer.class,
+        Hides.class,
+        IsNeverIdempotent.class,
+        GetsNoId.class
+      })
   void aJobWhoseProducersCannotBeFencedWritesThroughThatOfStreams(Class<?> clients) {
     Broker.create(1, job);
     var settings = new HashMap<String, Object>(Map.of("default.client.supplier", clients));

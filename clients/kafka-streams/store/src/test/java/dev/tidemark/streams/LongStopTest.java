@@ -186,6 +186,15 @@ class LongStopTest {
     assertStops();
   }
 
+  /** As RocksDB or an earlier library wrote it. Its marker could be a delete that is forgotten. */
+  @Test
+  void norIfATransactionLacksTheWritersHeader() {
+    fallBehind(true);
+    send(3, "day 3");
+    writer.commitTransaction();
+    assertStops();
+  }
+
   /** It leaves a gap of one offset, as a marker does: at the log's end, or before a transaction. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
