@@ -16,10 +16,10 @@ It is made only if a remote store has a record in it, and only if every `close` 
 A job that kept a counter in memory and saved it only in `close` was stopped ten times under load, with six tasks on two threads, on 3.9 and on 4.4 with both group protocols. No count was lost or repeated.
 
 **Cost.** A stop takes one more commit for each task that writes in `close`. What that task forwards in `close` is now committed too, as it is in a rebalance. If that commit fails, the writes are lost with a warning,
-and so are those of the thread's later tasks. The client uses four more private fields of Streams, and one method.
+and so are those of the thread's later tasks, [but nothing else](failed-close-erases-other-tasks-stores.md). The client uses four more private fields of Streams, and one method.
 
 **What is left.** Streams also flushes record caches after its last commit. That sends something only for a task that has written in `init`, and has had no input or punctuation since. If the transaction then also gets a record of
-a task that is not ours to commit, it can be neither committed nor aborted: the first is the failed attempt above, and the second fails the idle task's store before its processors have closed. The tasks up to the idle one then lose their writes, with a warning.
+a task that is not ours to commit, or whose `close` has thrown, or one that this flush forwards, it can be neither committed nor aborted: the first is the failed attempt above, and the second fails the idle task's store before its processors have closed. The tasks up to the idle one then lose their writes, with a warning.
 `soItDoesIfATaskWithoutARemoteStoreHasAddedToThat` is expected to fail.
 
 On Streams 4 an emission on close has no offset to be noted in until its task has had input. So a task that has had none, and whose `close` closes such a window, commits nothing either.

@@ -10,7 +10,11 @@ import org.slf4j.LoggerFactory;
  * <p>Each task's close is a transaction of its own. It commits just after the last processor has
  * closed, while the task still has its stores and its buffered input. So it is an ordinary commit
  * of Streams', with the records of {@code suppress} and the progress of an emission on close. It is
- * only made if a remote store has a record in it. Only the stream thread uses this.
+ * only made if a remote store has a record in it.
+ *
+ * <p>Streams erases the local stores of a task that meets any exception as it closes. So after a
+ * failure here the stores stay usable, and the producer drops what it is given, which Streams would
+ * have aborted anyway. Only the stream thread uses this.
  */
 final class CloseTransaction {
   private static final Logger LOG = LoggerFactory.getLogger(CloseTransaction.class);
@@ -20,6 +24,12 @@ final class CloseTransaction {
 
   /** The task whose processors are closing, unless one of them has failed. May be null. */
   private TaskInternals closing;
+
+  /** A flush, an abort or a commit of this class's is under way. */
+  private boolean isInStep;
+
+  private boolean isCommitting;
+  private boolean hasFailed;
 
   CloseTransaction(ThreadContext thread, CommitFence fence) {
     this.thread = thread;
@@ -34,7 +44,7 @@ final class CloseTransaction {
     }
     var processors = task.processors();
     if (processor == processors.get(0)) {
-      closing = succeeds(task, () -> abortEarlier(task)) ? task : null;
+      closing = abortEarlier(task) ? task : null;
     }
     boolean isWhole = task.equals(closing);
     closing = null;
@@ -42,43 +52,94 @@ final class CloseTransaction {
     // After each, since a record cache forwards to processors that are about to close.
     if (isWhole && succeeds(task, task.task()::flush)) {
       closing = task;
-      if (processor == processors.get(processors.size() - 1) && hasRemoteRecord()) {
-        succeeds(task, task::commitAgain);
+      if (processor == processors.get(processors.size() - 1) && fence.hasRunningWriter()) {
+        commit(task);
       }
     }
   }
 
-  private boolean hasRemoteRecord() {
-    return thread.ownerships().stream().anyMatch(fence::hasRecordOf);
+  boolean isCommitting() {
+    return isCommitting;
+  }
+
+  /** Whether the thread's producer is to send and commit nothing more. */
+  boolean hasFailed() {
+    return hasFailed;
+  }
+
+  /** Streams hides some of these, such as an abort that has timed out. */
+  void noteProducerFailure() {
+    hasFailed |= isInStep;
+  }
+
+  /** If the thread goes on, it does so with a new producer. */
+  void noteProducerClosed() {
+    hasFailed = false;
   }
 
   /**
    * Aborts what closed tasks have sent, which may lack the part that says that it was emitted. But
    * Streams flushes an idle task's cache after its last commit, and an abort would fail that store.
+   * Returns whether the transaction can commit.
    */
-  private void abortEarlier(TaskInternals task) {
-    if (hasRemoteRecord()) {
-      if (thread.writes.hasOtherRecords()) {
-        throw new IllegalStateException("The transaction has records of tasks that have closed");
+  private boolean abortEarlier(TaskInternals task) {
+    if (fence.hasRunningWriter()) {
+      boolean isMixed = fence.hasStoppedWriter() || thread.writes.hasOtherRecords();
+      if (isMixed) {
+        warn(task, "the transaction has an idle task's records, and others that must not commit");
       }
-    } else if (thread.writes.isInTransaction()) {
-      task.abortTransaction();
-      // That has revived no task.
-      thread.mustRejoin = false;
+      return !isMixed;
+    }
+    return !thread.writes.isInTransaction()
+        || succeeds(
+            task,
+            () -> {
+              task.abortTransaction();
+              // That has revived no task.
+              thread.mustRejoin = false;
+            });
+  }
+
+  private void commit(TaskInternals task) {
+    if (task.hasEmittedWithoutInput()) {
+      warn(task, "it has emitted on close, and has no offset to note that in");
+      return;
+    }
+    isCommitting = true;
+    try {
+      succeeds(task, task::commitAgain);
+    } finally {
+      isCommitting = false;
     }
   }
 
-  /** An exception would have Streams erase the task's local stores. */
   private boolean succeeds(TaskInternals task, Runnable step) {
-    if (thread.mustRejoin) {
-      return false;
-    }
+    RuntimeException thrown = null;
+    isInStep = true;
     try {
-      step.run();
-      return true;
+      if (!hasFailed && !thread.mustRejoin) {
+        step.run();
+      }
     } catch (RuntimeException e) {
-      LOG.warn("Cannot commit what task {} writes as it closes", task.task().id(), e);
-      return false;
+      thrown = e;
+    } finally {
+      isInStep = false;
     }
+    if (thrown == null && !hasFailed && !thread.mustRejoin) {
+      return true;
+    }
+    LOG.warn("Cannot commit what task {} writes as it closes", task.task().id(), thrown);
+    hasFailed = true;
+    thread.mustRejoin = true;
+    try {
+      task.flushProducer();
+    } catch (RuntimeException e) {
+      LOG.debug("Streams would have thrown this failed send at the next task that closes", e);
+    }
+    return false;
+  }
+
+  private static void warn(TaskInternals task, String why) {
+    LOG.warn("Cannot commit what task {} writes as it closes: {}", task.task().id(), why);
   }
 }

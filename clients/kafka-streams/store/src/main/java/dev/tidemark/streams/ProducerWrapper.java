@@ -2,6 +2,7 @@ package dev.tidemark.streams;
 
 import java.lang.reflect.Method;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.Producer;
@@ -37,6 +38,9 @@ final class ProducerWrapper extends ForwardingProxy<Producer<byte[], byte[]>> {
     try {
       return threadContext == null ? forward(method, args) : observe(threadContext, method, args);
     } catch (KafkaException e) {
+      if (threadContext != null) {
+        threadContext.closes.noteProducerFailure();
+      }
       if (!hasEnded(e)) {
         throw e;
       }
@@ -66,7 +70,15 @@ final class ProducerWrapper extends ForwardingProxy<Producer<byte[], byte[]>> {
   private Object observe(ThreadContext threadContext, Method method, Object[] args)
       throws Throwable {
     switch (method.getName()) {
+      case "beginTransaction" -> {
+        if (!threadContext.closes.hasFailed()) {
+          inner.beginTransaction();
+        }
+      }
       case "send" -> {
+        if (threadContext.closes.hasFailed()) {
+          return CompletableFuture.failedFuture(fenced());
+        }
         if (isInDoubt) {
           // As Kafka's producer reports it in a send.
           throw new KafkaException(fenced());
@@ -88,6 +100,9 @@ final class ProducerWrapper extends ForwardingProxy<Producer<byte[], byte[]>> {
         threadContext.lose("its transaction was aborted");
         // Streams closes a producer when it gives up all of the thread's tasks.
         threadContext.mustRejoin = !method.getName().equals("close");
+        if (method.getName().equals("close")) {
+          threadContext.closes.noteProducerClosed();
+        }
         forward(method, args);
       }
       default -> {
@@ -116,7 +131,7 @@ final class ProducerWrapper extends ForwardingProxy<Producer<byte[], byte[]>> {
       throws Throwable {
     boolean mayHaveCommitted = false;
     try {
-      if (isInDoubt) {
+      if (isInDoubt || threadContext.closes.hasFailed()) {
         throw fenced();
       }
       boolean isCommit = method.getName().equals("commitTransaction");

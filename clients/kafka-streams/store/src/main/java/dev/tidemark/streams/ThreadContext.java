@@ -461,7 +461,10 @@ final class ThreadContext {
 
   /** The open transaction has not committed, or may not have. */
   void lose(String why) {
-    feeders().forEach(feeder -> feeder.lose(why));
+    // Nothing commits after that one has failed, and the tasks still need their stores to close.
+    if (!closes.isCommitting()) {
+      feeders().forEach(feeder -> feeder.lose(why));
+    }
     withFallbacks().forEach(store -> store.fallback.ended(false));
     writes.noteEnd();
     fence.noteEnd();

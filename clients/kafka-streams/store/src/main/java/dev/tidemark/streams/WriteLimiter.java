@@ -32,7 +32,7 @@ final class WriteLimiter {
   /** Whether the producer has sent anything, to any topic, in its present transaction. */
   private boolean isInTransaction;
 
-  /** Whether any of that is not a remote store's. */
+  /** Whether any of that is neither a remote store's nor an idle task's changelog record. */
   private boolean hasOtherRecords;
 
   private long openBytes;
@@ -55,13 +55,20 @@ final class WriteLimiter {
 
   void noteSend(ProducerRecord<byte[], byte[]> record, boolean isOfStore) {
     isInTransaction = worker.transactional;
-    hasOtherRecords |= !isOfStore;
+    hasOtherRecords = hasOtherRecords || (!isOfStore && !isFromIdleCache(record));
     if (isOfStore) {
       var value = record.value();
       long bytes = WRITE_BYTES + 2L * (record.key().length + (value == null ? 0 : value.length));
       openBytes += bytes;
       excessBytes += bytes;
     }
+  }
+
+  /** At a stop, Streams flushes an idle task's caches only after its last commit. */
+  private boolean isFromIdleCache(ProducerRecord<byte[], byte[]> record) {
+    return threadContext.deadline.isStopping()
+        && record.topic().endsWith("-changelog")
+        && TaskInternals.isAfterCommit();
   }
 
   boolean isInTransaction() {

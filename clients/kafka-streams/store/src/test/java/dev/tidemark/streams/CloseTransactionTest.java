@@ -247,7 +247,7 @@ class CloseTransactionTest {
     public String call() {
       var job = new Job();
       var builder = new StreamsBuilder();
-      boolean hasLocalTask = !args.isEmpty();
+      boolean hasLocalTask = args.contains("and a local one");
       if (hasLocalTask) {
         job.forwardWithoutAStore(builder);
       }
@@ -256,9 +256,14 @@ class CloseTransactionTest {
       builder.addStateStore(
           Stores.keyValueStoreBuilder(supplier, Serdes.String(), Serdes.String())
               .withCachingEnabled());
+      var local = Stores.inMemoryKeyValueStore("local");
+      builder.addStateStore(
+          Stores.keyValueStoreBuilder(local, Serdes.String(), Serdes.String())
+              .withCachingEnabled());
+      var written = args.contains("a local store") ? List.of("idle", "local") : List.of("idle");
       var hasStarted = new AtomicBoolean();
       builder.<String, String>stream(job.name + "-idle")
-          .processValues(() -> new WritesInInit(hasStarted), "idle");
+          .processValues(() -> new WritesInInit(written, hasStarted), "idle", "local");
       job.send("-in", 1, "v");
       int seen = hasLocalTask ? 2 : 1;
       try (var instance = job.start(builder)) {
@@ -269,11 +274,13 @@ class CloseTransactionTest {
     }
   }
 
-  private record WritesInInit(AtomicBoolean hasStarted)
+  private record WritesInInit(List<String> stores, AtomicBoolean hasStarted)
       implements FixedKeyProcessor<String, String, String> {
     @Override
     public void init(FixedKeyProcessorContext<String, String> context) {
-      context.<KeyValueStore<String, String>>getStateStore("idle").put("k", "started");
+      for (var store : stores) {
+        context.<KeyValueStore<String, String>>getStateStore(store).put("k", "started");
+      }
       hasStarted.set(true);
     }
 
@@ -285,6 +292,12 @@ class CloseTransactionTest {
   @ValueSource(strings = {"3.9.2", "built"})
   void itCommitsAlsoIfTheStopHasBegunATransactionAlready(String version) throws Exception {
     assertEquals("[saved]", OlderStreams.run(version, BesideAnIdleTask.class));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"3.9.2", "built"})
+  void evenIfThatHasARecordOfTheIdleTasksLocalStore(String version) throws Exception {
+    assertEquals("[saved]", OlderStreams.run(version, BesideAnIdleTask.class, "a local store"));
   }
 
   /** Expected to fail: see the README's known issues. */
