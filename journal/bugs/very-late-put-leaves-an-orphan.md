@@ -11,6 +11,9 @@ A node that has left may have had such a PUT for any partition, so after that ea
 
 A first attempt scanned without such a cause, and deleted five more times in 12 minutes. The tests that idle partitions make no requests failed it, and were left as they are.
 
+A second tester moved tasks to a new node after such a PUT had been repeated, and their files stayed. Only the node that deleted a file had noted it. Now the one that writes it does:
+`an_upload_that_had_to_be_repeated_is_noted_while_its_file_is_live`.
+
 **Test.** `so_is_one_that_lands_minutes_later`, and `a_put_that_had_no_answer_leaves_no_file_of_a_dropped_store_however_late_it_lands` with the one after it.
 
 **Cost.** After such a fault, an idle or dropped partition takes a listing for each scan, and a GET if it has files. That is 7 scans in the first day, and 12 in a month. A restart counts as a node that has left.

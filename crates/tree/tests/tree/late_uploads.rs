@@ -34,6 +34,23 @@ async fn so_is_one_that_lands_minutes_later() {
     expect_no_orphan_of_an_upload_that_lands_after(Duration::from_secs(300)).await;
 }
 
+/// Its partition may have another primary by the time that the file is obsolete.
+#[tokio::test(start_paused = true)]
+async fn an_upload_that_had_to_be_repeated_is_noted_while_its_file_is_live() {
+    let world = World::new(1);
+    let node = world.node(&config(), None);
+    let writer = node.claim().await;
+    put(&writer, 0..10).await.unwrap();
+    assert!(node.forest.take_late_puts().is_empty());
+    node.link.state.lock().lost_answers_percent = 100;
+    let mend = async {
+        world.env.sleep(LATENCY * 3 / 2).await;
+        node.link.state.lock().lost_answers_percent = 0;
+    };
+    tokio::join!(biased; put(&writer, 10..20), mend).0.unwrap();
+    assert_eq!(node.forest.take_late_puts().len(), 1);
+}
+
 async fn expect_no_orphan_of_an_upload_that_lands_after(delay: Duration) {
     let world = World::new(1);
     let node = world.node(&config(), None);
