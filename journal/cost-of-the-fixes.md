@@ -123,6 +123,7 @@ At 15,640 payments a core-second it used 9.6 cores with the stand-ins and the ch
 - A Kafka Streams owner that [stands still after its open](bugs/paused-owner-misses-a-forgotten-delete.md) for longer than `delete.retention.ms` gives its task up if the changelog has gone on, and its store is replayed.
 - With `at_least_once`, [acknowledgements that are out of order](bugs/retry-puts-an-older-value-last.md) repeat input.
 - A Kafka Streams store without a recent checkpoint [waits for an open transaction](bugs/hanging-transaction-hides-a-forgotten-delete.md) before it opens. It is replayed if it lacks one offset and [its last record is gone](bugs/lost-record-is-taken-for-a-marker.md).
+- So does [an import](bugs/hanging-transaction-hides-a-forgotten-delete.md#in-the-rust-client-and-in-imports), which also waits up to 10 s for open transactions when its checkpoint is due.
 - A window store of an earlier build is replayed once, when a late record needs rows that it has expired. To the job that is one more restart, which repeats input with `at_least_once`.
 - If a record after a restart finds a row that was itself late, the stream thread reads the changelog's last records, once.
 - During a replay after a drop, the bucket has the store twice. If the log is trimmed ahead of that replay, the old store comes back, and may stop its job until `tidemark rebuild --keep-rows`.

@@ -31,6 +31,13 @@ pub trait Changelog: Send + Sync + 'static {
         self.extent(partition).await
     }
 
+    /// The partition's end, open transactions included. Only a store that has come this far is sure to
+    /// lack no forgotten delete: a hanging transaction can take [`Extent::end`] back below old ones.
+    /// `None` for a log in which that never goes back.
+    async fn written_end(&self, _partition: &PartitionId) -> Result<Option<Offset>, LogError> {
+        Ok(None)
+    }
+
     /// For a partition with retention whose log is compacted all the same, since its keys hold their
     /// rows' timestamps. A replay then gives rows other ages, so that only those are sure to be
     /// there whose own timestamps have not expired.
@@ -138,6 +145,15 @@ impl Extent {
     /// The log has been trimmed below this offset.
     pub fn start(&self) -> Offset {
         self.replay_from.unwrap_or(self.intact_from)
+    }
+
+    /// What to tell an operator while the log of `partition` has records beyond [`Extent::end`].
+    pub fn open_transaction(&self, partition: &PartitionId) -> String {
+        format!(
+            "the log of {partition} has an open transaction at offset {}: if it hangs, abort it \
+             with kafka-transactions.sh",
+            self.end
+        )
     }
 }
 

@@ -38,7 +38,7 @@ impl StoreIdentity {
     }
 }
 
-/// At `time` the log's last stable offset was `offset`, or `store` was empty and `offset` is 0.
+/// At `time` the log had nothing at or above `offset`, or `store` was empty and `offset` is 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Checkpoint {
     /// Whom it was saved for.

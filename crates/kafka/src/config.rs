@@ -28,6 +28,8 @@ const PRODUCER_DEFAULTS: [(&str, &str); 3] =
     [("linger.ms", "1"), ("message.max.bytes", "9000000"), ("queue.buffering.max.kbytes", "10240")];
 
 const READ_COMMITTED: (&str, &str) = ("isolation.level", "read_committed");
+/// For those that are asked where a partition ends, open transactions included.
+const READ_UNCOMMITTED: (&str, &str) = ("isolation.level", "read_uncommitted");
 /// What the promises rest on, so the user's properties cannot change it.
 const CONSUMER_FIXED: [(&str, &str); 6] = [
     ("auto.offset.reset", "error"),
@@ -80,6 +82,12 @@ impl KafkaConfig {
         self.layered(&[], &[READ_COMMITTED]).create().map(Disposable::new).map_err(refusal)
     }
 
+    pub(crate) fn uncommitted_admin(
+        &self,
+    ) -> Result<Disposable<AdminClient<DefaultClientContext>>, LogError> {
+        self.layered(&[], &[READ_UNCOMMITTED]).create().map(Disposable::new).map_err(refusal)
+    }
+
     pub(crate) fn admin_options(&self) -> AdminOptions {
         AdminOptions::new().request_timeout(Some(self.timeout))
     }
@@ -93,8 +101,7 @@ impl KafkaConfig {
         let fixed = [
             ("transactional.id", transactional_id),
             ("delivery.report.only.error", "false"),
-            // It is asked where a partition ends, open transactions included.
-            ("isolation.level", "read_uncommitted"),
+            READ_UNCOMMITTED,
             // `context` counts requests by this log.
             ("debug", "protocol"),
         ];

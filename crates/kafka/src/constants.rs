@@ -54,5 +54,7 @@ pub(crate) const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// `--follow` saves a checkpoint this many times within one's lifetime, and at most once for each
 /// poll.
 pub(crate) const SAVES_PER_CHECKPOINT_LIFETIME: u32 = 100;
+/// An import whose checkpoint is this old waits for open transactions, even if it is not yet due.
+pub(crate) const LONGEST_RENEWAL: Duration = Duration::from_secs(600);
 /// Without `--follow`, an import gives up after this many failures with no progress between them.
 pub(crate) const MAX_IMPORT_FAILURES: u32 = 3;

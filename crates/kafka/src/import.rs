@@ -10,8 +10,8 @@ use tokio::sync::Semaphore;
 
 use crate::KafkaLog;
 use crate::constants::{
-    FOLLOW_POLL_INTERVAL, IMPORT_RETRY_DELAY, MAX_IMPORT_FAILURES, PROGRESS_POLL_INTERVAL,
-    SAVES_PER_CHECKPOINT_LIFETIME,
+    FOLLOW_POLL_INTERVAL, IMPORT_RETRY_DELAY, LONGEST_RENEWAL, MAX_IMPORT_FAILURES,
+    PROGRESS_POLL_INTERVAL, SAVES_PER_CHECKPOINT_LIFETIME,
 };
 use crate::store_format::settings_to_resume;
 use crate::zombie_records::Search;
@@ -222,7 +222,8 @@ impl Importer {
         let ceiling = ceiling.filter(|_| is_timed);
         let max = ceiling.map(|ceiling| ceiling.max);
         loop {
-            let (now, extent) = (SystemTime::now(), self.log.extent(partition).await?);
+            let (now, written) = (SystemTime::now(), self.log.high_watermark(partition).await?);
+            let extent = self.log.extent(partition).await?;
             let store = self.client.refresh(partition).await?;
             if store.owned {
                 return Ok(None);
@@ -255,7 +256,7 @@ impl Importer {
                 let checkpoint = match offset {
                     Offset::ZERO => Some(fresh),
                     _ if !(extent.intact_from..=extent.end).contains(&offset) => None,
-                    _ if offset < extent.end && may_lack_deletes => {
+                    _ if offset < written && may_lack_deletes => {
                         let saved = self.log.checkpoints(partition).await?;
                         Checkpoint::find(&saved, delete_retention, (store, offset), now)
                     }
@@ -272,6 +273,10 @@ impl Importer {
                         search: Search::default(),
                         checkpoint,
                     }));
+                }
+                // Only once that is decided does it show whether the store lacks anything.
+                if (extent.end..=written).contains(&offset) && extent.end < written {
+                    return Err(Error::Retry(extent.open_transaction(partition)));
                 }
                 "the log may have forgotten records that it lacks"
             };
@@ -339,7 +344,10 @@ struct OpenImport<'a> {
 
 impl OpenImport<'_> {
     async fn catch_up(&mut self, progress: &Progress) -> Result<(), Error> {
-        let (time, extent) = (SystemTime::now(), self.log.extent(self.partition).await?);
+        let (time, written) = (SystemTime::now(), self.log.high_watermark(self.partition).await?);
+        // A busy job nearly always has a transaction open, which must not keep the checkpoint old.
+        let awaited = if self.is_renewal_due() { written } else { Offset::ZERO };
+        let extent = self.log.extent_with(self.partition, awaited).await?;
         let delete_retention = self.log.delete_retention(self.partition).await?;
         let limited = self.checkpoint.limited_by_any(delete_retention);
         if std::mem::replace(&mut self.checkpoint, limited) != limited {
@@ -369,9 +377,15 @@ impl OpenImport<'_> {
             () = report => {}
         }
         self.end = self.end.max(end);
-        if !self.is_held {
+        if !self.is_held && end >= written {
             self.checkpoint = Checkpoint { offset: end, time, delete_retention, ..self.checkpoint };
         }
         Ok(())
+    }
+
+    fn is_renewal_due(&self) -> bool {
+        let retention = self.checkpoint.delete_retention.unwrap_or(Duration::MAX);
+        let every = (retention / 2 / SAVES_PER_CHECKPOINT_LIFETIME).min(LONGEST_RENEWAL);
+        !self.is_held && self.checkpoint.time.elapsed().unwrap_or(Duration::MAX) >= every
     }
 }

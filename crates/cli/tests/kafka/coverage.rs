@@ -13,7 +13,7 @@ use tidemark_protocol::wire::{self, request};
 use tidemark_protocol::{Record, RecordsBuilder};
 use tokio::process::Command;
 
-use crate::fixture::{BINARY, CLEANED_SOON, World, eventually, now_ms};
+use crate::fixture::{BINARY, CLEANED_SOON, World, Writer, eventually, now_ms};
 use crate::import::call;
 
 const EXPIRING: [(&str, &str); 1] = [("cleanup.policy", "compact,delete")];
@@ -340,4 +340,37 @@ pub async fn a_task_whose_store_may_lack_a_forgotten_delete_starts_over(world: &
         assert_eq!(open().await.get(Store(0), b"gone").await.unwrap(), None);
         assert_eq!(world.client.describe(cards).await.unwrap().incarnation > 1, is_stale);
     }
+}
+
+/// An import that has all below an open transaction. One that hangs looks the same, though log
+/// compaction may have gone far beyond it.
+async fn imported_up_to_a_delete(world: &World, job: &str) -> Writer {
+    let topic = format!("{job}-cards-changelog");
+    world.create(&topic, &[("cleanup.policy", "compact")]).await;
+    let mut writer = world.writer(&topic);
+    writer.commit(&[("gone", Some("1"))]);
+    world.end(&partition(job, "cards"), &writer).await;
+    world.succeed(&format!("import {job}"), "1 filled").await;
+    writer.send(&[("gone", None)]);
+    writer
+}
+
+pub async fn an_open_transaction_renews_no_checkpoint_of_an_import(world: &World) {
+    let cards = &partition("undecided", "cards");
+    let _writer = imported_up_to_a_delete(world, "undecided").await;
+    let saved = world.log.checkpoint(cards).await.unwrap();
+    world.succeed("import undecided", "1 filled").await;
+    assert_eq!(world.log.checkpoint(cards).await.unwrap(), saved);
+}
+
+pub async fn an_import_without_a_recent_one_waits_for_it(world: &World) {
+    let cards = &partition("hanging", "cards");
+    let mut writer = imported_up_to_a_delete(world, "hanging").await;
+    age_checkpoint(world, cards).await;
+    fail(world, "import hanging", "an open transaction at offset 2").await;
+    writer.finish();
+    writer.rows.clear();
+    world.end(cards, &writer).await;
+    world.succeed("import hanging", "1 filled").await;
+    assert!(world.client.describe(cards).await.unwrap().incarnation > 1);
 }

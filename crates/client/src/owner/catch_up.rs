@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use tidemark_protocol::LogEpoch;
+use tidemark_protocol::{LogEpoch, Offset};
 
 use super::open::{IfDropped, take_up};
 use super::{Opened, Owner, Target};
@@ -67,6 +67,10 @@ impl CatchUp {
             return self.import(client, store, found.applied).await;
         }
         let (now, extent) = (wall_clock(&client.0.env), self.log.extent(id).await?);
+        // A hanging transaction may hide commits, and deletes that the log has forgotten.
+        if extent.end < self.committed(store) {
+            return Err(Error::Retry(extent.open_transaction(id)));
+        }
         let target = Target::of_owner(&*self.log, id.clone(), store.settings, extent).await?;
         let (owner, _senders) = take_up(
             &client.0,
@@ -77,6 +81,14 @@ impl CatchUp {
         )
         .await?;
         owner.flush().await
+    }
+
+    fn committed(&self, store: &Opened) -> Offset {
+        let index = self.owner.stores.iter().position(|it| it.id == store.id);
+        self.owner.state.lock().partitions[index.expect("it is the owner's")]
+            .tail
+            .offsets()
+            .committed
     }
 
     /// A rebuilt store refuses the log's epoch that it has fenced, but takes another import. Two at once

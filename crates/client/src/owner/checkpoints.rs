@@ -170,7 +170,10 @@ pub(super) async fn renewal_loop(
 
 async fn renew(owner: &Owner, store: usize, log: &dyn Changelog) -> Result<Checkpoint, Error> {
     let (opened, time) = (&owner.stores[store], wall_clock(&owner.client.env));
-    let offset = log.extent(&opened.id).await?.end;
+    let offset = match log.written_end(&opened.id).await? {
+        Some(end) => end,
+        None => log.extent(&opened.id).await?.end,
+    };
     let delete_retention = log.delete_retention(&opened.id).await?;
     owner.until(|state| state.partitions[store].tail.durable() >= offset).await?;
     let checkpoint = Checkpoint { store: opened.identity(), offset, time, delete_retention };

@@ -15,16 +15,24 @@ struct SilentLog {
     /// How much longer a read takes.
     read_delay: Duration,
     retention: Arc<Mutex<Duration>>,
+    /// The leader takes a transaction for open from here on, whatever earlier leaders have done.
+    hangs_at: Arc<Mutex<Option<Offset>>>,
 }
 
 #[async_trait]
 impl Changelog for SilentLog {
     async fn fence(&self, task: &TaskId, stores: &[Name]) -> Result<Ownership, LogError> {
-        Ok(Ownership { epoch: None, ..self.log.fence(task, stores).await? })
+        let ownership = self.log.fence(task, stores).await?;
+        let extents = ownership.extents.into_iter().map(|it| self.decided(it)).collect();
+        Ok(Ownership { epoch: None, extents, ..ownership })
     }
 
     async fn extent(&self, partition: &PartitionId) -> Result<Extent, LogError> {
-        self.log.extent(partition).await
+        Ok(self.decided(self.log.extent(partition).await?))
+    }
+
+    async fn written_end(&self, _: &PartitionId) -> Result<Option<Offset>, LogError> {
+        Ok(Some(self.log.state.lock().extent().end))
     }
 
     async fn delete_retention(&self, _: &PartitionId) -> Result<Option<Duration>, LogError> {
@@ -69,7 +77,12 @@ impl SilentLog {
             retention,
             settings_delay: Duration::ZERO,
             read_delay: Duration::ZERO,
+            hangs_at: Arc::default(),
         }
+    }
+
+    fn decided(&self, extent: Extent) -> Extent {
+        Extent { end: self.hangs_at.lock().unwrap_or(extent.end), ..extent }
     }
 
     fn with_delay(&self, delay: Duration) -> Self {
@@ -230,6 +243,61 @@ async fn an_old_one_is_not() {
     log.forget(&[0, 2]);
     world.storage.put("manifests/job/store/0", backup).await.unwrap();
     world.client.refresh(&world.partition).await.unwrap();
+    assert_right(&mut log.open(&world).await.unwrap()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_if_its_owner_has_run_on_beside_a_hanging_transaction() {
+    let (world, log) = crashed(Duration::ZERO).await;
+    let backup = world.storage.get("manifests/job/store/0").await.unwrap().bytes;
+    let mut task = log.open(&world).await.unwrap();
+    task.flush().await.unwrap();
+    *log.hangs_at.lock() = Some(Offset::ZERO);
+    world.env.sleep(RETENTION).await;
+    drop(task);
+    log.forget(&[0, 2]);
+    *log.hangs_at.lock() = None;
+    world.storage.put("manifests/job/store/0", backup).await.unwrap();
+    world.client.refresh(&world.partition).await.unwrap();
+    assert_right(&mut log.open(&world).await.unwrap()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_open_waits_if_a_hanging_transaction_hides_how_far_its_store_is_behind() {
+    // At the store's offset, and below it. A recent checkpoint does not bring the delete either.
+    for (hangs_at, downtime) in [(2, RETENTION), (0, RETENTION), (2, Duration::ZERO)] {
+        let (world, log) = crashed(Duration::ZERO).await;
+        world.env.sleep(downtime).await;
+        if downtime == RETENTION {
+            log.forget(&[0, 2]);
+        }
+        *log.hangs_at.lock() = Some(Offset(hangs_at));
+        let refusal = log.open(&world).await.err();
+        let expected = format!("an open transaction at offset {hangs_at}");
+        assert!(
+            matches!(&refusal, Some(Error::Retry(it)) if it.contains(&expected)),
+            "{refusal:?}"
+        );
+        *log.hangs_at.lock() = None;
+        assert_right(&mut log.open(&world).await.unwrap()).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_does_an_owner_that_brings_a_restored_store_up_to_its_last_commit() {
+    let (world, log) = crashed(Duration::ZERO).await;
+    let backup = world.storage.get("manifests/job/store/0").await.unwrap().bytes;
+    let mut task = log.open(&world).await.unwrap();
+    task.flush().await.unwrap();
+    world.env.sleep(RETENTION).await;
+    log.forget(&[0, 2]);
+    *log.hangs_at.lock() = Some(Offset(2));
+    world.storage.put("manifests/job/store/0", backup).await.unwrap();
+    world.client.refresh(&world.partition).await.unwrap();
+    task.put(Store(0), b"later", b"value", Timestamp(1)).unwrap();
+    task.commit(1).await.unwrap();
+    world.env.sleep(RETENTION / 10).await;
+    *log.hangs_at.lock() = None;
     assert_right(&mut log.open(&world).await.unwrap()).await;
 }
 
