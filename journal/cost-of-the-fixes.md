@@ -122,7 +122,7 @@ At 15,640 payments a core-second it used 9.6 cores with the stand-ins and the ch
   A stop just after a failed send [commits nothing](bugs/stop-commits-input-whose-output-has-failed.md), so the next run repeats that input.
 - A Kafka Streams owner that [stands still after its open](bugs/paused-owner-misses-a-forgotten-delete.md) for longer than `delete.retention.ms` gives its task up if the changelog has gone on, and its store is replayed.
 - With `at_least_once`, [acknowledgements that are out of order](bugs/retry-puts-an-older-value-last.md) repeat input.
-- A Kafka Streams store without a recent checkpoint [waits for an open transaction](bugs/hanging-transaction-hides-a-forgotten-delete.md) before it opens. It is replayed if it lacks one offset and [its last record is gone](bugs/lost-record-is-taken-for-a-marker.md).
+- A Kafka Streams store without a recent checkpoint [waits for an open transaction](bugs/hanging-transaction-hides-a-forgotten-delete.md) before it opens. It is replayed if it lacks one offset and [its last record is gone, or was not its last owner's own](bugs/lost-record-is-taken-for-a-marker.md).
 - So does [an import](bugs/hanging-transaction-hides-a-forgotten-delete.md#in-the-rust-client-and-in-imports), which also waits up to 10 s for open transactions when its checkpoint is due.
 - A window store of an earlier build is replayed once, when a late record needs rows that it has expired. To the job that is one more restart, which repeats input with `at_least_once`.
 - If a record after a restart finds a row that was itself late, the stream thread reads the changelog's last records, once.
@@ -155,9 +155,9 @@ At 15,640 payments a core-second it used 9.6 cores with the stand-ins and the ch
 
 | where | what is new | an earlier build |
 | --- | --- | --- |
-| manifests and fences | a store's id, its predecessor, how far its log was compacted, marks of whole runs and of trusted hot sets, a manifest that is set aside, and what undoes a late write or saves its files | skips them |
+| manifests and fences | a store's id, its predecessor, how far its log was compacted, whether a marker may follow its offset, marks of whole runs and of trusted hot sets, a manifest that is set aside, and what undoes a late write or saves its files | skips them |
 | leases | whether a node is full, and the slots that it has refused | skips them |
-| requests | `DropStore.owner_epoch` and `log_start`, `Open.log_start`, `is_compacted`, `must_exist` and `renews_store_id`, `DropStore.changelog_id` and `generation`, `Refusal.in_doubt` and `generation`, `Description.store_id` and four more, `Read.max_dead_rows`, `StoreRead.more_keys` and `patient` | ignores them, so nodes go first |
+| requests | `DropStore.owner_epoch` and `log_start`, `Open.log_start`, `is_compacted`, `must_exist` and `renews_store_id`, `DropStore.changelog_id` and `generation`, `Refusal.in_doubt` and `generation`, `Append.expects_no_marker`, `Description.store_id` and five more, `Read.max_dead_rows`, `StoreRead.more_keys` and `patient` | ignores them, so nodes go first |
 | reports | `Health.replay_idle_ms` | ignores it |
 | gRPC | frames of 16 KiB, headers of 8 KiB, no HPACK table, and empty `Replies` while a message arrives slowly | adapts |
 | Kafka Streams' changelogs | a header that names the writer (with transactions, once for each of them where Kafka trims the log), a producer id of our own without transactions, and beside a store with logging off one repeated or aborted record | ignores it |

@@ -1,6 +1,6 @@
 # After a switch to `exactly_once_v2`, a lost record was taken for a transaction marker
 
-Found by a developer who read the code. Fixed in part, and open.
+Found by a developer who read the code. Fixed, but open for a store that an earlier build wrote last.
 
 **How it showed.** A job with `at_least_once` was killed when its store lacked exactly one record, the changelog's last. Kafka removed that record, and the job then started with `exactly_once_v2`.
 The store went on without it. In the test it was a delete, and the row was back.
@@ -14,12 +14,24 @@ A running owner passes one empty offset unchecked only if its own marker is due.
 
 **Cost.** Such an open reads the checkpoints, and after a long stop one record. If that was a delete which Kafka has forgotten, the store is replayed, or [stops if its log does not cover it](../../docs/repair.md#when-a-log-covers-a-store).
 
+## If Kafka has nothing left to tell by
+
+The open still went on if Kafka had trimmed the store's last record too, or if that record had no header because RocksDB wrote it without transactions.
+
+To stop whenever one offset is gone would stop a job that has always had transactions, once its changelog has expired. A note beside the checkpoints would be gone after 7 days.
+Nor is it enough to know the last owner's guarantee: that owner may have passed its marker, or have replayed another's records.
+
+**Fix.** The store remembers it with its offset. A segment says `expects_no_marker` unless it ends with a record of its owner's own transaction. The manifest keeps what the last segment said, and the open's reply tells it.
+Such a store gets no benefit of the doubt: the missing offset counts as a record. An import's segments say the same.
+
+**Test.** `norIsTheLastRecordOfALogThatIsTrimmedToItsEnd`, and the tests before and after it.
+
+**Cost.** A new field in `Append`, `Description` and the manifest. An earlier build ignores it or drops it, and the open then decides as it did before.
+Twice a real marker is now taken for a record: if the owner stopped within about a second of a replay, before it had passed the marker, and if a killed owner's transaction was aborted before it had any record in this changelog.
+That matters only once the checkpoint is old or the log has expired. The store is then replayed, or stops for an operator.
+
 ## What is left
 
-The open still goes on if Kafka has trimmed the store's last record too, or if that record has no header because RocksDB or an earlier library wrote it without transactions.
-`norIsTheLastRecordOfALogThatIsTrimmedToItsEnd` is expected to fail. A restore on RocksDB lacks a trimmed record too.
-
-Kafka has nothing left that tells this from a clean stop with transactions. To refuse both would stop every such job for an operator once its changelog has expired, which `aChangelogThatExpiredWholeWhileTheJobWasStoppedLosesNothing` forbids.
-To pass the marker in `close` would not spare a job that was killed. A note beside the checkpoints would be gone after 7 days, and RocksDB leaves none.
-
-One fix has not been tried. A segment could say that a marker follows it, and the manifest keep that with the offset. That changes the protocol and the manifest, and a store of an earlier build would not have it.
+A store whose last segment came from an earlier library, or whose manifest an earlier node has written since, does not have the field. `norIfAnEarlierBuildWroteTheStoresLastSegment` is expected to fail.
+Neither that store nor Kafka has anything that tells the lost record from the marker after a clean stop. To refuse both would replay or stop every store of a job with transactions that is stopped for its upgrade.
+A restore on RocksDB lacks a trimmed record too.

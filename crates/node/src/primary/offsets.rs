@@ -144,6 +144,11 @@ impl<B: Clone> Offsets<B> {
         self.applied.replay.take_if(|replay| end >= replay.end);
     }
 
+    /// What the segment that was just applied says of the offset after it.
+    pub fn set_expects_no_marker(&mut self, expects_no_marker: bool) {
+        self.applied.expects_no_marker = expects_no_marker;
+    }
+
     /// Begins an open or a drop. It counts only once [`Offsets::is_settled`].
     pub fn begin(&mut self, meta: PartitionMeta) {
         assert!(meta.epoch >= self.applied.epoch, "the epoch went back");

@@ -69,6 +69,7 @@ impl StoreLister {
             can_be_put_back: false,
             is_put_back: meta.is_put_back,
             compacted_until: meta.compacted_until.0,
+            expects_no_marker: meta.expects_no_marker,
         })
     }
 }

@@ -213,6 +213,8 @@ struct StoredMeta {
     is_put_back: bool,
     #[prost(uint64, tag = 18)]
     compacted_until: u64,
+    #[prost(bool, tag = 19)]
+    expects_no_marker: bool,
 }
 
 impl Manifest {
@@ -396,6 +398,7 @@ impl StoredMeta {
             escaped_prefix,
             offset: meta.offset.0,
             stream_time: meta.stream_time.0,
+            expects_no_marker: meta.expects_no_marker,
             ready_at: meta.ready_at.0,
             ceiling: meta.ceiling.map(Ceiling::into),
             replay_start: meta.replay.map_or(0, |replay| replay.start.0),
@@ -420,6 +423,7 @@ impl StoredMeta {
             },
             offset: Offset(self.offset),
             stream_time: Timestamp(self.stream_time),
+            expects_no_marker: self.expects_no_marker,
             ready_at: Offset(self.ready_at),
             ceiling: self.ceiling.map(Ceiling::from),
             replay: (self.replay_end)

@@ -26,6 +26,8 @@ pub struct PartitionMeta {
     pub offset: Offset,
     /// Stream time at `offset`.
     pub stream_time: Timestamp,
+    /// The segment that ended at `offset` knew of no transaction marker there.
+    pub expects_no_marker: bool,
     /// Below this offset the partition is still being filled, and serves no external reader.
     pub ready_at: Offset,
     /// Which of the log's timestamps do not count. A tombstone keeps it for the next incarnation.

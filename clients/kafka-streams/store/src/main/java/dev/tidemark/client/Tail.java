@@ -14,7 +14,7 @@ final class Tail {
   private static final long SEGMENT_BYTES = 192;
 
   /** The records of one transaction, or of one read from the log. It starts where the last ends. */
-  record Segment(long end, List<ByteString> batches, Overlay.Sealed rows) {
+  record Segment(long end, boolean markerFollows, List<ByteString> batches, Overlay.Sealed rows) {
     long packedBytes() {
       return SEGMENT_BYTES + batches.stream().mapToLong(ByteString::size).sum();
     }
@@ -24,6 +24,7 @@ final class Tail {
   record Outgoing(
       long start,
       long end,
+      boolean markerFollows,
       List<ByteString> batches,
       boolean flush,
       boolean flushNext,
@@ -90,8 +91,9 @@ final class Tail {
     var parts = List.copyOf(later.values());
     var batches = parts.stream().flatMap(part -> part.batches.stream()).toList();
     var rows = parts.stream().map(Segment::rows).reduce(Overlay.Sealed::and).orElseThrow();
+    boolean markerFollows = segments.get(committed).markerFollows;
     later.clear();
-    segments.put(committed, new Segment(committed, batches, rows));
+    segments.put(committed, new Segment(committed, markerFollows, batches, rows));
     return (parts.size() - 1) * SEGMENT_BYTES;
   }
 
@@ -157,7 +159,15 @@ final class Tail {
       return null;
     }
     boolean flush = durable < flushTo && flushTo <= end;
-    var outgoing = new Outgoing(applied, end, batches, flush, flush && isUrgent, applied < sent);
+    var outgoing =
+        new Outgoing(
+            applied,
+            end,
+            segments.get(end).markerFollows,
+            batches,
+            flush,
+            flush && isUrgent,
+            applied < sent);
     isUrgent &= !flush;
     sent = Math.max(sent, end);
     return outgoing;

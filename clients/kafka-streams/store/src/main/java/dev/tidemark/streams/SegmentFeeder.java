@@ -265,7 +265,7 @@ final class SegmentFeeder {
         known = run.until();
         markerDue = false;
       }
-      partition.commit(known, sent);
+      partition.commit(known, transactional, sent);
     } catch (Failure failure) {
       partition.fail(failure);
     }
@@ -488,7 +488,7 @@ final class SegmentFeeder {
     }
     if (end > start) {
       checkPace(start);
-      partition.commit(end, records);
+      partition.commit(end, false, records);
       releaseIfRelogged();
       noteActive();
     }

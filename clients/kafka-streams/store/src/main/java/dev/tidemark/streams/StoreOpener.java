@@ -85,7 +85,8 @@ record StoreOpener(
     var partition = worker.client.open(open.build(), counters);
     try {
       long applied = partition.offsets().committed();
-      if (!found.getOwned() || !lacksOnlyAMarker(applied, extent)) {
+      boolean mayLackMarker = found.getOwned() && !partition.expectsNoMarker();
+      if (!mayLackMarker || !lacksOnlyAMarker(applied, extent)) {
         check(applied, extent);
       }
       if (dropsToKeepRowsLonger(partition)) {
@@ -94,7 +95,13 @@ record StoreOpener(
       }
       var store = Store.owned(partition.incarnation(), partition.storeId());
       var checkpoint =
-          findCheckpoint(store, applied, extent, found, () -> worker.log.checkpoints(changelog));
+          findCheckpoint(
+              store,
+              applied,
+              mayLackMarker,
+              extent,
+              found,
+              () -> worker.log.checkpoints(changelog));
       if (checkpoint != null) {
         if (wasCompacted(found, applied, extent)) {
           worker.log.saveCheckpoint(changelog, checkpoint);
@@ -156,7 +163,7 @@ record StoreOpener(
       return false;
     }
     var store = new Store(now.getIncarnation(), now.getStoreId());
-    if (findCheckpoint(store, now.getApplied(), extent, found, () -> saved) != null) {
+    if (findCheckpoint(store, now.getApplied(), false, extent, found, () -> saved) != null) {
       return true;
     }
     // Only an import of rows that expire may fall behind its changelog's start by itself.
@@ -273,6 +280,7 @@ record StoreOpener(
   private RetentionCheckpoint findCheckpoint(
       Store store,
       long applied,
+      boolean mayLackMarker,
       Extent extent,
       Wire.Description found,
       Supplier<List<RetentionCheckpoint>> load) {
@@ -286,7 +294,7 @@ record StoreOpener(
       return saved;
     }
     if (applied >= written
-        || (applied + 1 == written && found.getOwned() && mayBeMarker(applied, extent))) {
+        || (applied + 1 == written && mayLackMarker && mayBeMarker(applied, extent))) {
       return extent.checkpoint(store, applied);
     }
     if (applied + 1 >= extent.end() && extent.end() < written) {
@@ -296,8 +304,9 @@ record StoreOpener(
   }
 
   /**
-   * An owner's last segment may end just before its transaction marker. But a job may have had no
-   * transactions then, and a forgotten delete looks the same. The record before it tells.
+   * An owner's last segment may end just before its transaction marker. But a forgotten delete
+   * looks the same, and an earlier version has not said if it had no transactions. The record
+   * before tells.
    */
   private boolean mayBeMarker(long offset, Extent extent) {
     if (!worker.transactional || offset >= extent.end()) {

@@ -17,7 +17,7 @@ class TailTest {
   /** How many segments each message has. */
   private List<Long> sendAgain(boolean asksForFlush) {
     for (int end = 1; end <= 200; end++) {
-      tail.add(new Tail.Segment(end, List.of(ByteString.copyFrom(new byte[4000])), null));
+      tail.add(new Tail.Segment(end, false, List.of(ByteString.copyFrom(new byte[4000])), null));
     }
     tail.noteRefused(true);
     if (asksForFlush) {

@@ -46,7 +46,7 @@ final class TestOwner implements AutoCloseable {
   }
 
   TestOwner commit() {
-    partition.commit(end, records);
+    partition.commit(end, false, records);
     return this;
   }
 

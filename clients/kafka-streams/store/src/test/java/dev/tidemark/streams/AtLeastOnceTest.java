@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.DevCluster;
+import dev.tidemark.client.RecordPacker;
 import dev.tidemark.client.Wire;
 import java.util.ArrayList;
 import java.util.List;
@@ -164,18 +165,65 @@ class AtLeastOnceTest {
     assertNull(another().start(newStore()).get("deleted"));
   }
 
-  /** Expected to fail: see the README's known issues. */
+  /** Its last record has no header that would tell. */
+  @Test
+  void notEvenIfTheStoreHasReplayedWhatRocksDbWrote() {
+    store.close();
+    logAsZombie("deleted", "1".getBytes());
+    logAsZombie("other", "2".getBytes());
+    var replayed = another();
+    replayed.start(newStore()).get("other");
+    DevCluster.flushAndEvict(replayed.partition());
+    replayed.close();
+    logAsZombie("deleted", null);
+    log.compact();
+    log.ageCheckpoint(2 * log.keepsDeletesMs);
+    log.transactional = true;
+    assertNull(another().start(newStore()).get("deleted"));
+  }
+
+  /** Twice, since the first open must leave the store as it was. */
+  private void assertStopsIfOneMoreRecordIsTrimmed() {
+    log.transactional = false;
+    logAsZombie("k", "newer".getBytes());
+    log.start = log.writtenEnd(null);
+    log.transactional = true;
+    for (int open = 0; open < 2; open++) {
+      var stopped = assertThrows(StreamsException.class, () -> another().start(newStore()));
+      UnsupportedSettingsTest.assertSays("the changelog has lost records", stopped);
+    }
+  }
+
   @Test
   void norIsTheLastRecordOfALogThatIsTrimmedToItsEnd() {
     save("k", "older");
     store.close();
-    logAsZombie("k", "newer".getBytes());
-    log.start = log.writtenEnd(null);
+    assertStopsIfOneMoreRecordIsTrimmed();
+  }
+
+  @Test
+  void norIfTheStoresOwnerHadTransactionsAndHasPassedItsMarker() {
+    store.close();
     log.transactional = true;
-    var failure =
-        assertThrows(
-            AssertionError.class,
-            () -> assertThrows(StreamsException.class, () -> another().start(newStore())));
+    var owner = another();
+    owner.start(newStore()).put("k", "older");
+    owner.commit();
+    DevCluster.await("the marker", () -> applied() == log.writtenEnd(null));
+    owner.close();
+    assertStopsIfOneMoreRecordIsTrimmed();
+  }
+
+  /** Expected to fail: see the README's known issues. */
+  @Test
+  void norIfAnEarlierBuildWroteTheStoresLastSegment() {
+    logAsZombie("k", "older".getBytes());
+    var records = new RecordPacker();
+    records.add("k".getBytes(), RowLayout.stamp(1, "older".getBytes()), 1);
+    // On the wire, that is a segment which says nothing of a marker.
+    thread.partition().commit(1, true, records);
+    DevCluster.await("the segment", () -> applied() == 1);
+    store.close();
+    var failure = assertThrows(AssertionError.class, this::assertStopsIfOneMoreRecordIsTrimmed);
     UnsupportedSettingsTest.assertSays("nothing was thrown", failure);
   }
 
