@@ -23,4 +23,8 @@ The same writer is now held back at 11,000 files, with the node at 105 MiB and a
 **Test.** `reads/many_files.rs` in the node's tests, from `a_flush_of_a_partition_with_a_large_manifest_needs_room` on, and `a_compaction_commits_no_stage_that_would_make_the_manifest_too_long_to_load` in the tree's.
 
 **Cost.** A node of 128 MiB serves a fifth of the files that it could, which is 14 GB at its own file size. The limit has to leave room for [its replicas and its largest rows](large-rows-take-a-full-node-past-memory.md) at the same time.
-One of 1 GiB stops at 1.5 TB, standbys included. Neither loads over a third more than that, whoever wrote it. A store that is being replayed counts twice, since its old files are kept. A compaction that skips stages needs more room in the disk cache and the bucket.
+One of 1 GiB stops at 1.5 TB, standbys included. Neither loads over a third more than that, whoever wrote it. A compaction that skips stages needs more room in the disk cache and the bucket.
+
+**What it broke.** A tester found four stalls, which are fixed too: a full partition [could not shrink](full-partition-cannot-shrink.md) or [be replayed](replay-of-a-large-store-never-ends.md),
+it [stopped other jobs](one-jobs-files-stop-other-jobs.md), and one that did not fit [could not be dropped](partition-too-large-to-load-cannot-be-dropped.md).
+`ranges_of_the_largest_rows_are_right_and_within_memory_on_a_node_that_is_full_of_files` now holds the limits to `--memory` on a real process, with 1,000 written partitions.

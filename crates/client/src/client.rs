@@ -61,7 +61,11 @@ impl Shared {
         &self,
         partition: &PartitionId,
     ) -> Result<wire::Description, Error> {
-        let describe = wire::Describe { partition: Some(partition.to_wire()), refresh: false };
+        let describe = wire::Describe {
+            partition: Some(partition.to_wire()),
+            refresh: false,
+            for_drop: false,
+        };
         self.description(&partition.task, request::Body::Describe(describe)).await
     }
 
@@ -69,7 +73,8 @@ impl Shared {
         &self,
         partition: &PartitionId,
     ) -> Result<wire::Description, Error> {
-        let describe = wire::Describe { partition: Some(partition.to_wire()), refresh: true };
+        let describe =
+            wire::Describe { partition: Some(partition.to_wire()), refresh: true, for_drop: false };
         self.description(&partition.task, request::Body::Describe(describe)).await
     }
 
@@ -176,6 +181,13 @@ impl Client {
         self.0.refresh(partition).await
     }
 
+    /// As [`Client::refresh`], but also of a partition that its node has no memory to load.
+    pub async fn describe_for_drop(&self, id: &PartitionId) -> Result<wire::Description, Error> {
+        let describe =
+            wire::Describe { partition: Some(id.to_wire()), refresh: true, for_drop: true };
+        self.0.description(&id.task, request::Body::Describe(describe)).await
+    }
+
     /// Deletes the partition's rows and fences its owner. After [`Error::Reopen`] that may happen all the same.
     pub async fn drop_store(&self, partition: &PartitionId) -> Result<(), Error> {
         self.drop_with(partition, None, None).await?;
@@ -185,7 +197,7 @@ impl Client {
     async fn finish_drop(&self, partition: &PartitionId) -> Result<(), Error> {
         loop {
             // A drop names one incarnation, and a later one may have taken its rows along.
-            let now = self.refresh(partition).await?;
+            let now = self.describe_for_drop(partition).await?;
             if !now.has_predecessor && !now.is_put_back {
                 return Ok(());
             }
@@ -203,7 +215,7 @@ impl Client {
     ) -> Result<(), Error> {
         let (mut refused, mut fenced_generation) = (None, 0);
         loop {
-            let named = match self.refresh(partition).await {
+            let named = match self.describe_for_drop(partition).await {
                 Ok(it) if !it.exists && !it.has_predecessor => return Ok(()),
                 Ok(description) => (description.incarnation, Some(description.generation)),
                 Err(Error::Corrupt(_)) => (0, Some(fenced_generation)),

@@ -126,7 +126,7 @@ const GAUGES: &[(&str, &str)] = &[
     ("max_runs", "The most sorted runs of any replica."),
     ("compaction_debt_bytes", "The input of the compactions that are waiting or running."),
     ("compaction_pace_bytes_per_s", "The rate at which compactions may write now."),
-    ("file_list_bytes", "Memory that is counted for the files of all replicas. Writes stop at 3/16 of the --memory beyond 56 MiB."),
+    ("file_list_bytes", "Memory that is counted for the files of all replicas. One job's writes stop at 3/16 of the --memory beyond 56 MiB."),
     ("index_filter_bytes", "Memory in indexes and filters."),
     ("open_connections", "Authenticated connections."),
     ("heap_bytes", "The allocator's pages that are in use, with their gaps."),

@@ -12,16 +12,19 @@ use crate::constants::CLAIM_TIMEOUT;
 use crate::corruption_log::CorruptionLog;
 use crate::counters::Counters;
 use crate::primary::{
-    CheckedAppend, CheckedOpen, Ingest, PrimaryPartition, open_and_drop, replay_of_corrupt,
+    CheckedAppend, CheckedOpen, FinalDrop, Ingest, PrimaryPartition, open_and_drop,
+    replay_of_corrupt,
 };
 use crate::refusals::{refusal, with_storage_timeout};
-use crate::registry::{Claimer, IfCorrupt, Registry};
+use crate::registry::{Claimer, IfCorrupt, Registry, Replica};
+use crate::report::StoreLister;
 
 pub(crate) struct OwnerRequests {
     pub env: Env,
     pub registry: Arc<Registry>,
     pub claimer: Arc<Claimer>,
     pub ingest: Ingest,
+    pub lister: StoreLister,
     pub corruption: Arc<CorruptionLog>,
     pub counters: Arc<Counters>,
 }
@@ -41,7 +44,7 @@ impl OwnerRequests {
         drop(request);
         let primary = self.claimer.primary(&replica, IfCorrupt::Refuse).await?;
         self.check_files(&primary).await?;
-        let progress = match self.registry.admit_segment(&replica) {
+        let progress = match self.registry.admit_segment(&replica, &append.records) {
             Ok(()) => self.ingest.append(&primary, append).await,
             Err(refusal) => Err(refusal),
         };
@@ -79,10 +82,22 @@ impl OwnerRequests {
             });
         };
         let primary = match request.refresh {
-            true => Box::pin(self.claimer.refreshed_primary(&replica)).await?,
-            false => self.claimer.primary(&replica, IfCorrupt::Refuse).await?,
+            true => Box::pin(self.claimer.refreshed_primary(&replica)).await,
+            false => self.claimer.primary(&replica, IfCorrupt::Refuse).await,
         };
-        open_and_drop::describe(&primary)
+        match primary {
+            Err(refusal) if request.for_drop && refusal.reason() == Reason::Busy => {
+                Box::pin(self.describe_unloaded(&replica)).await
+            }
+            primary => open_and_drop::describe(&*primary?),
+        }
+    }
+
+    /// With the generation that a drop must name. After a restore, the fence has a higher one than the manifest.
+    async fn describe_unloaded(&self, replica: &Replica) -> Result<wire::Description, Refusal> {
+        let fenced = self.fenced_generation(&replica.tree).await?;
+        let stored = self.lister.peek(wire::Peek { partition: Some(replica.id.to_wire()) }).await?;
+        Ok(wire::Description { generation: stored.generation.max(fenced.0), ..stored })
     }
 
     pub async fn drop_store(&self, request: wire::DropStore) -> Result<(), Refusal> {
@@ -114,14 +129,18 @@ impl OwnerRequests {
             true => IfCorrupt::Drop(log_start.map(replay_of_corrupt)),
             false => IfCorrupt::Refuse,
         };
-        // The claim itself drops a corrupt manifest.
-        let primary = self.claimer.primary(&replica, if_corrupt).await.map_err(|refusal| {
-            let may_have_begun = !unless_owned && refusal.reason() == Reason::Unavailable;
-            let refusal = Refusal { generation: fenced.unwrap_or(0), ..refusal };
-            if may_have_begun { refusal.in_doubt() } else { refusal }
-        })?;
         let (incarnation, ceiling) = (Incarnation(incarnation), ceiling.map(Into::into));
-        let named = (incarnation, generation.map(Generation));
+        let generation = generation.map(Generation);
+        let drop = FinalDrop { incarnation, generation, ceiling };
+        let drop = (log_start.is_none() && !unless_owned).then_some(&drop);
+        // The claim itself drops a manifest that is corrupt, or too large to load.
+        let primary =
+            self.claimer.primary_for_drop(&replica, if_corrupt, drop).await.map_err(|refusal| {
+                let may_have_begun = !unless_owned && refusal.reason() == Reason::Unavailable;
+                let refusal = Refusal { generation: fenced.unwrap_or(0), ..refusal };
+                if may_have_begun { refusal.in_doubt() } else { refusal }
+            })?;
+        let named = (incarnation, generation);
         open_and_drop::drop_store(&primary, named, unless_owned, ceiling, log_start).await?;
         self.corruption.forget(&replica.id);
         Ok(())

@@ -186,6 +186,7 @@ impl Rig {
         self.description(request::Body::Describe(wire::Describe {
             partition: partition(),
             refresh: false,
+            for_drop: false,
         }))
         .await
     }

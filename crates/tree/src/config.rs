@@ -9,7 +9,7 @@ pub struct Config {
     pub memory_bytes: u64,
     /// The memory of the whole process. The budget shrinks to what that leaves.
     pub ledger: MemoryLedger,
-    /// The most memory for the files that all replicas' manifests name. Writes stop at three quarters.
+    /// The most memory for the files that all replicas' manifests name. A job's writes stop at three quarters.
     pub file_list_bytes: u64,
     /// An SST is closed once it is this large, or sooner where memory is too small for such
     /// buffers.

@@ -336,8 +336,12 @@ pub const COMMIT_COPIES_PART: u64 = 2;
 /// A loaded replica's next manifest is fetched without a turn if it has no more than this part of that
 /// count, and this much.
 pub const NEXT_MANIFEST_BYTES: (u64, u64) = (8, 16 << 10);
-/// Writes stop once file lists take this many quarters of their limit.
-pub const FILE_LIST_GROWTH_QUARTERS: u64 = 3;
+/// One job's writes stop once its file lists take this many sixteenths of their limit, and so do standbys.
+pub const FILE_LIST_JOB_SIXTEENTHS: u64 = 12;
+/// Those of all jobs stop at this many. So each may have six sevenths of what the others leave.
+pub const FILE_LIST_NODE_SIXTEENTHS: u64 = 14;
+/// Segments that may free files are taken for this many more, of each.
+pub const FILE_LIST_SHRINK_SIXTEENTHS: u64 = 1;
 /// Beside that limit each job has the first part of it to itself, and all jobs together the second.
 pub const FILE_LIST_ALLOWANCE_PARTS: (u64, u64) = (64, 8);
 /// What decoding a manifest or an update takes at most: for each entry of a list that is growing, and for each byte.
@@ -450,7 +454,9 @@ pub const CORRUPT_RUN_QUARANTINE: Duration = Duration::from_secs(300);
 pub const DISK_PRESSURE_PERCENTS: [u32; 3] = [85, 95, 125];
 /// At the first two of those, a compaction for space must free this share of what it reads.
 pub const RECLAIM_FREED_SHARES: [f64; 2] = [0.5, 0.2];
-/// It must also free this part of the disk, or it is not worth its requests.
+/// For a job that has no room for more files, this share. The tombstones that it may still write come to that.
+pub const RECLAIM_FREED_FILES_SHARE: f64 = 0.1;
+/// One for space must also free this part of the disk, or it is not worth its requests.
 pub const RECLAIM_LEAST_FREED_PART: u64 = 1 << 16;
 /// None starts while compaction debt exceeds this part of the disk, since that work may free
 /// enough.

@@ -50,8 +50,10 @@ pub async fn run(Args { target, confirmation, output, nodes }: Args) -> anyhow::
     let client = nodes.client()?;
     let (name, listing, partitions) = match target {
         Target::Partition(partition) => {
-            let is_absent =
-                client.refresh(&partition).await.is_ok_and(|it| !it.exists && !it.has_predecessor);
+            let is_absent = client
+                .describe_for_drop(&partition)
+                .await
+                .is_ok_and(|it| !it.exists && !it.has_predecessor);
             (
                 partition.to_string(),
                 String::new(),

@@ -159,6 +159,11 @@ impl Writer {
     /// Makes a run of `records`.
     async fn flush(&mut self, records: &Records) {
         self.persist(self.segment(records, None)).await;
+        self.until_durable().await;
+    }
+
+    /// Call it once a segment has been taken.
+    async fn until_durable(&mut self) {
         self.applied += SEGMENT_OFFSETS;
         let watch = wire::Watch {
             partition: Some(self.partition.clone()),
@@ -422,6 +427,74 @@ async fn ranges_of_the_largest_rows_keep_a_node_that_is_full_of_partitions_withi
     }
     siege.world.expect_served(&siege.honest, "honest").await;
     siege.expect_within_memory("ranges on a full node");
+}
+
+/// Everything that can be neither evicted nor flushed is at its limit, and a replay keeps a second list of files.
+#[tokio::test]
+async fn ranges_of_the_largest_rows_are_right_and_within_memory_on_a_node_that_is_full_of_files() {
+    let args = "--file-size 4KiB --storage-get-rate 20000";
+    let siege = Siege::start(Transport::Frames, LEAST_MEMORY_BYTES, args).await;
+    let noise = |seed: u64, size_bytes| {
+        let mut value = vec![0; size_bytes];
+        fastrand::Rng::with_seed(seed).fill(&mut value);
+        value
+    };
+    let mut writers = siege.writers(1000).await;
+    for key in 0..4 {
+        writers[0].flush(&records([(&[key][..], &noise(key.into(), MAX_VALUE_BYTES)[..])])).await;
+    }
+    let one_row = records([(&b"key"[..], &b"value"[..])]);
+    for some in writers[2..].chunks_mut(50) {
+        join_all(some.iter_mut().map(|writer| writer.flush(&one_row))).await;
+    }
+    // Each row fills a file.
+    let files_at = |offset: u64| {
+        let numbers = (0..250).map(|index| offset + index);
+        let rows = Vec::from_iter(numbers.map(|it| (it.to_be_bytes(), noise(it, 4200))));
+        records(rows.iter().map(|(key, value)| (&key[..], &value[..])))
+    };
+    let (large, mut files) = (&mut writers[1], 0);
+    loop {
+        match large.call(large.segment(&files_at(large.applied), None)).await {
+            Ok(_) => large.until_durable().await,
+            Err(error) if error.to_string().contains("no memory for more files") => break,
+            Err(_) => continue,
+        }
+        files += 250;
+        assert!(files < 20_000, "writes are never refused");
+    }
+    assert!(files >= 5000, "it takes only {files} files");
+
+    let (partition, log_end) = (Some(rows_of(1)), large.applied);
+    let drop = wire::DropStore {
+        partition,
+        owner_epoch: Some(large.epoch),
+        log_start: Some(0),
+        ..Default::default()
+    };
+    let admin = peers(&siege.world.admin());
+    admin.call(&large.address, Lane::Bulk, request::Body::DropStore(drop), TIMEOUT).await.unwrap();
+    let request::Body::Open(open) = open(1) else { unreachable!() };
+    let open = wire::Open { proof: Some(wire::open::Proof::LogEpoch(2)), log_end, ..open };
+    let reply = large.persist(request::Body::Open(open)).await;
+    let reply::Body::Description(opened) = reply else { panic!("{reply:?}") };
+    (large.epoch, large.applied) = (opened.epoch, 0);
+    while large.applied < log_end - SEGMENT_OFFSETS {
+        large.flush(&files_at(large.applied)).await;
+    }
+
+    let scan = async |key: u8| {
+        let ranges = vec![wire::Range { start: vec![key % 4].into(), ..Default::default() }];
+        let scan = read("hostile", wire::StoreRead { ranges, ..Default::default() }, 0);
+        let reply::Body::Answers(answers) = writers[0].persist(scan).await else { panic!() };
+        let row = &answers.stores[0].pages[0].rows[0];
+        assert!(row.key == [key % 4][..] && row.value == noise((key % 4).into(), MAX_VALUE_BYTES));
+    };
+    for _ in 0..3 {
+        join_all((0..8).map(scan)).await;
+    }
+    siege.world.expect_served(&siege.honest, "honest").await;
+    siege.expect_within_memory("ranges on a node that is full of files");
 }
 
 /// Such a record takes 3 bytes as it comes, and 80 while it is sorted.

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::{Mutex, RwLock};
 use tidemark_cluster::Role;
-use tidemark_protocol::{Invalid, Name, PartitionId, Reason, Refusal, TaskId, wire};
+use tidemark_protocol::{Invalid, Name, PartitionId, Reason, Records, Refusal, TaskId, wire};
 use tidemark_tree::{Error, Forest};
 
 use super::shortage::Shortage;
@@ -188,12 +188,12 @@ impl Registry {
 
     /// Refuses the segments of the jobs with most replicas, while those have outgrown the node, and any
     /// for whose files it has no room.
-    pub fn admit_segment(&self, replica: &Replica) -> Result<(), Refusal> {
+    pub fn admit_segment(&self, replica: &Replica, records: &Records) -> Result<(), Refusal> {
         let task = &replica.id.task;
         if self.is_overgrown() && self.shortage.lock().is_large(&task.job) {
             return Err(Refusal::new(Reason::Busy, "the node's memory is full of partitions"));
         }
-        let checked = replica.tree.check_room_for_files();
+        let checked = replica.tree.check_room_for_files(records);
         checked.inspect_err(|error| self.note_failure(task, error)).map_err(refusal)
     }
 

@@ -7,16 +7,18 @@ use std::time::Duration;
 use tidemark_env::Env;
 use tidemark_node::{Config, Node};
 use tidemark_protocol::wire::{self, reply, request};
-use tidemark_protocol::{PartitionId, Reason};
+use tidemark_protocol::{PartitionId, Reason, Record, RecordsBuilder, Timestamp};
 use tidemark_rpc::Service;
 use tidemark_storage::{Cloud, Storage};
 
 use super::allocations::expect_within;
 use super::manifests::{checksummed, field, leave_free, manifest};
-use crate::{NoNetwork, Rig, reason, segment};
+use crate::{NoNetwork, Rig, partition, reason, segment};
 
 /// Writes then stop at about 900 files, and loads at about 1,200.
 const SMALL_LIMIT_BYTES: u64 = 2 << 20;
+/// More than any segment of [`changes`] has records.
+const SEGMENT_OFFSETS: u64 = 1000;
 
 fn empty_storage() -> (Env, Storage) {
     let env = Env::seeded(1);
@@ -76,6 +78,69 @@ async fn fill(rig: &Rig, step: u64) -> u64 {
     offset
 }
 
+/// The segment with this index, to be flushed at once. A row with no value is a delete.
+fn changes(index: u64, rows: &[(Vec<u8>, Option<Vec<u8>>)], time_ms: u64) -> wire::Append {
+    let mut records = RecordsBuilder::default();
+    for (key, value) in rows {
+        records
+            .push(Record { key, value: value.as_deref(), timestamp: Timestamp(time_ms) })
+            .unwrap();
+    }
+    let records = records.finish();
+    let (checksum, records) = (records.checksum(), records.bytes().clone());
+    wire::Append {
+        records,
+        checksum,
+        flush: true,
+        flush_next: true,
+        ..segment(1, index * SEGMENT_OFFSETS, (index + 1) * SEGMENT_OFFSETS, &[], 0)
+    }
+}
+
+fn key(number: u64) -> Vec<u8> {
+    let mut key = number.to_be_bytes().to_vec();
+    key.resize(64, 0);
+    key
+}
+
+/// The segment with this index, with a row for each of 20 files.
+fn rows_at(index: u64) -> wire::Append {
+    let row = |number| {
+        let env = Env::seeded(number);
+        (key(number), Some((0..525).flat_map(|_| env.random().to_le_bytes()).collect()))
+    };
+    changes(index, &Vec::from_iter((20 * index..20 * index + 20).map(row)), 1)
+}
+
+/// Whether it is taken within ten seconds.
+async fn is_taken(rig: &Rig, append: wire::Append) -> bool {
+    for _ in 0..10 {
+        let refused = rig.append(append.clone()).await;
+        wait(rig, 1).await;
+        match refused {
+            None => return true,
+            Some(reason) => assert_eq!(reason, Reason::Busy),
+        }
+    }
+    false
+}
+
+/// As [`fill`], with keys that can be named again. Returns the index of the next segment.
+async fn fill_with_rows(rig: &Rig) -> u64 {
+    let mut index = 0;
+    while is_taken(rig, rows_at(index)).await {
+        index += 1;
+        assert!(index < 100, "writes are never refused");
+    }
+    index
+}
+
+async fn open_with(rig: &Rig, open: wire::Open) -> wire::Description {
+    let proof = open.proof.or(Some(wire::open::Proof::LogEpoch(1)));
+    let partition = open.partition.clone().or(partition());
+    rig.description(request::Body::Open(wire::Open { partition, proof, ..open })).await.unwrap()
+}
+
 /// Of any reader that poses as the owner.
 async fn read(rig: &Rig, job: &str, task: u32, at_least: u64) -> Option<Reason> {
     let (store, incarnation) = ("store".into(), 1);
@@ -133,6 +198,110 @@ async fn writes_of_more_files_wait_and_are_reported_while_a_small_job_goes_on() 
     wait(&rig, 10).await;
     assert_eq!(metric(&rig, "tasks_without_memory").await, 0);
     assert!(metric(&rig, "file_list_bytes").await < 10_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_partition_shrinks_once_a_tenth_of_its_rows_are_deleted() {
+    let rig = start_and_open(SMALL_LIMIT_BYTES).await;
+    let index = fill_with_rows(&rig).await;
+    let deletes = Vec::from_iter((0..2 * index).map(|number| (key(10 * number), None)));
+    assert!(is_taken(&rig, changes(index, &[], 1)).await, "an empty segment is refused");
+    assert!(is_taken(&rig, changes(index + 1, &deletes, 1)).await, "deletes are refused");
+    wait(&rig, 60).await;
+    assert!(is_taken(&rig, rows_at(index + 2)).await, "the deleted rows keep their room");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_partition_shrinks_as_its_rows_expire() {
+    let rig = start(empty_storage(), "node", SMALL_LIMIT_BYTES).await;
+    wait(&rig, 10).await;
+    let settings = Some(wire::Settings { retention_ms: 10_000, ..Default::default() });
+    open_with(&rig, wire::Open { settings, ..Default::default() }).await;
+    let index = fill_with_rows(&rig).await;
+    let row_at = |time_ms| changes(index, &[(key(0), Some(vec![1]))], time_ms);
+    assert!(!is_taken(&rig, row_at(5_000)).await);
+    assert!(is_taken(&rig, row_at(20_000)).await, "stream time cannot move on");
+    wait(&rig, 10).await;
+    assert!(metric(&rig, "file_list_bytes").await < 10_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replay_of_a_full_partition_ends_although_the_node_restarts() {
+    let mut rig = start_and_open(SMALL_LIMIT_BYTES).await;
+    let count = fill_with_rows(&rig).await;
+    let log_end = count * SEGMENT_OFFSETS;
+    let full_bytes = metric(&rig, "file_list_bytes").await;
+    let (partition, log_start) = (partition(), Some(0));
+    let drop = wire::DropStore { partition, incarnation: 1, log_start, ..Default::default() };
+    rig.call(request::Body::DropStore(drop)).await.unwrap();
+    let epoch = rig.open(2, log_end).await.epoch;
+    for index in 0..count {
+        if index == count - 2 {
+            std::mem::drop((rig.node, rig.session));
+            rig = start((rig.env, rig.storage), "node", SMALL_LIMIT_BYTES).await;
+            wait(&rig, 10).await;
+        }
+        let append = wire::Append { epoch, ..rows_at(index) };
+        assert!(is_taken(&rig, append).await, "the replay stops at {index} of {count}");
+        // No other job may take the room that its predecessor needs if it is put back.
+        assert!(metric(&rig, "file_list_bytes").await >= full_bytes);
+    }
+    assert!(!rig.describe().await.unwrap().has_predecessor);
+    assert_eq!(reason(rig.read_at(log_end).await), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_that_has_all_the_files_it_may_leaves_room_for_one_of_many_partitions() {
+    let rig = start_and_open(SMALL_LIMIT_BYTES).await;
+    fill_with_rows(&rig).await;
+    for task in 0..80 {
+        let partition = Some(PartitionId::new("other", "store", task).unwrap().to_wire());
+        open_with(&rig, wire::Open { partition: partition.clone(), ..Default::default() }).await;
+        let append = wire::Append { partition, ..changes(0, &[(key(0), Some(vec![1]))], 1) };
+        assert!(is_taken(&rig, append).await, "task {task} is locked out");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_partition_that_is_too_large_to_load_is_dropped_and_no_late_copy_drops_its_backup() {
+    let rig = start_and_open(SMALL_LIMIT_BYTES).await;
+    fill_with_rows(&rig).await;
+    drop((rig.node, rig.session));
+    let restart = async |(env, storage)| {
+        let rig = start((env, storage), "node", SMALL_LIMIT_BYTES / 4).await;
+        wait(&rig, 10).await;
+        assert_eq!(reason(rig.read_at(1).await), Some(Reason::Busy));
+        rig
+    };
+    let named = async |rig: &Rig| {
+        let describe = wire::Describe { partition: partition(), refresh: true, for_drop: true };
+        let found = rig.description(request::Body::Describe(describe)).await.unwrap();
+        let (incarnation, generation) = (found.incarnation, Some(found.generation));
+        wire::DropStore { partition: partition(), incarnation, generation, ..Default::default() }
+    };
+    let send = async |rig: &Rig, drop| reason(rig.call(request::Body::DropStore(drop)).await);
+    let rig = restart((rig.env, rig.storage)).await;
+    let backup = rig.storage.get("manifests/job/store/0").await.unwrap().bytes;
+    let first = named(&rig).await;
+    for other in [
+        wire::DropStore { incarnation: 2, ..first.clone() },
+        wire::DropStore { log_start: Some(0), ..first.clone() },
+        wire::DropStore { unless_owned: true, ..first.clone() },
+    ] {
+        assert_eq!(send(&rig, other).await, Some(Reason::Busy));
+    }
+    assert_eq!(send(&rig, first.clone()).await, None);
+    assert!(!rig.describe().await.unwrap().exists);
+
+    drop((rig.node, rig.session));
+    rig.storage.put("manifests/job/store/0", backup).await.unwrap();
+    let rig = restart((rig.env, rig.storage)).await;
+    assert_eq!(send(&rig, first).await, Some(Reason::Busy));
+    assert_eq!(send(&rig, named(&rig).await).await, None);
+    assert_eq!(rig.append(rows_at(0)).await, Some(Reason::Fenced));
+    assert_eq!(rig.open(2, 0).await.applied, 0);
+    wait(&rig, 3600).await;
+    assert_eq!(rig.storage.list("files").await.unwrap().len(), 0);
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,11 +1,14 @@
-//! Under disk pressure, compactions drop dead rows sooner than the picker otherwise would.
+//! Under disk pressure, or if a job has no room for more files, compactions drop dead rows sooner than the picker otherwise would.
+
+use tidemark_protocol::Name;
 
 use crate::constants::{
-    DISK_PRESSURE_PERCENTS, RECLAIM_FREED_SHARES, RECLAIM_LEAST_FREED_PART, RECLAIM_MAX_DEBT_PART,
+    DISK_PRESSURE_PERCENTS, RECLAIM_FREED_FILES_SHARE, RECLAIM_FREED_SHARES,
+    RECLAIM_LEAST_FREED_PART, RECLAIM_MAX_DEBT_PART,
 };
 use crate::resources::Resources;
 
-/// What a compaction must free to be worth starting for the sake of disk space alone.
+/// What a compaction must free to be worth starting for the sake of space alone.
 #[derive(Clone, Copy)]
 pub struct ReclaimThreshold {
     /// The least share of the bytes that it reads.
@@ -14,6 +17,13 @@ pub struct ReclaimThreshold {
 }
 
 impl ReclaimThreshold {
+    /// `None` unless the job's writes wait for room for files. No further flush may come to make one due.
+    pub fn for_files(resources: &Resources, job: &Name) -> Option<Self> {
+        let least_bytes = resources.config.file_bytes as u64;
+        (!resources.file_lists.may_grow(job, 0))
+            .then_some(Self { share: RECLAIM_FREED_FILES_SHARE, least_bytes })
+    }
+
     /// For a tree's primary. `None` unless its own disk cache is nearly full, or its follower's.
     pub fn new(resources: &Resources, followers_percent: u32) -> Option<Self> {
         let capacity_bytes = resources.disk.as_ref()?.capacity_bytes();

@@ -52,7 +52,7 @@ struct Compaction {
     inputs: Vec<Arc<Run>>,
     /// The input that a stage is replacing.
     staged: Option<Arc<Run>>,
-    /// It frees space on a disk that is filling up.
+    /// It frees space on a disk that is filling up, or room for files.
     is_urgent: bool,
     /// What it asks of the pacer.
     demand: Option<GaugeGuard>,
@@ -184,15 +184,14 @@ impl CompactionScheduler {
         loop {
             let busy = state.busy(&version.runs);
             let (settings, now, stats) = (meta.settings, meta.stream_time, &state.stats);
-            let reclaim = || {
-                let threshold = ReclaimThreshold::new(&io.resources, state.followers_disk_percent);
-                let threshold = threshold.filter(|_| busy == 0)?;
-                let choice = picker::reclaim(&shapes, settings, now, stats, threshold)?;
-                io.stats.count(Counter::DiskPressureCompactions, 1);
-                Some(choice)
+            let reclaim = |threshold: Option<ReclaimThreshold>| {
+                picker::reclaim(&shapes, settings, now, stats, threshold.filter(|_| busy == 0)?)
             };
             let choose = || picker::choose(&shapes, busy, settings, now, stats);
-            let reclaimed = reclaim();
+            let (resources, job) = (&io.resources, &io.paths.partition.task.job);
+            let reclaimed = reclaim(ReclaimThreshold::new(resources, state.followers_disk_percent))
+                .inspect(|_| io.stats.count(Counter::DiskPressureCompactions, 1))
+                .or_else(|| reclaim(ReclaimThreshold::for_files(resources, job)));
             let is_urgent = reclaimed.is_some();
             let Some(choice) = reclaimed.or_else(choose) else { break };
             let rules = DropRules::new(meta, Some(&version.runs[..choice.start]));

@@ -220,9 +220,18 @@ struct StoredMeta {
 impl Manifest {
     /// The files of its runs, the parts of its hot set, and the files of its predecessor and of what it has set aside.
     pub fn files(&self) -> impl Iterator<Item = &SstMeta> {
-        let parts = self.hot_set.iter().flat_map(|hot_set| &hot_set.parts);
+        self.objects().chain(self.kept_ssts())
+    }
+
+    /// The files of its runs, and the parts of its hot set.
+    pub fn objects(&self) -> impl Iterator<Item = &SstMeta> {
+        self.ssts().chain(self.hot_set.iter().flat_map(|hot_set| &hot_set.parts))
+    }
+
+    /// The files of its predecessor, and of what it has set aside.
+    pub fn kept_ssts(&self) -> impl Iterator<Item = &SstMeta> {
         let kept = self.predecessor.iter().flat_map(|it| it.ssts());
-        self.ssts().chain(parts).chain(kept).chain(self.set_aside.iter().flat_map(|it| &it.ssts))
+        kept.chain(self.set_aside.iter().flat_map(|it| &it.ssts))
     }
 
     pub fn offset(&self) -> Offset {

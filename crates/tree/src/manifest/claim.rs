@@ -9,13 +9,14 @@ use tidemark_protocol::{Epoch, Generation, Incarnation, Offset};
 use tidemark_storage::{Error as StorageError, Object, Swap};
 
 use super::fence_writer::FenceWriter;
-use super::fetch::list_files;
+use super::fetch::{fetch_manifest, list_files};
 use super::file_copies::{Copies, with_copies};
 use super::missing_files::{MissingFiles, unlisted};
 use super::version_set::VersionSet;
 use crate::constants::CLAIM_LISTING_TIMEOUT;
 use crate::error::Error;
 use crate::format::{Fence, FlushId, Manifest, PartitionMeta, Replay, SetAside, SstId, SstMeta};
+use crate::resources::Priority;
 use crate::version::Version;
 
 type MayClaim<'a> = &'a (dyn Fn() -> bool + Sync);
@@ -102,6 +103,30 @@ pub async fn drop_corrupt(
             flush_id: FlushId(version.saturating_add(1)),
             ..Manifest::default()
         })
+    })
+    .await
+}
+
+/// It opens no file. They become orphans, as those of a corrupt manifest do.
+pub async fn drop_unloaded(
+    versions: &VersionSet,
+    tombstone: &(dyn Fn(&PartitionMeta, Generation) -> Option<PartitionMeta> + Sync),
+    may_claim: MayClaim<'_>,
+) -> Result<Claimed, Error> {
+    let (io, limit) = (&versions.io, (&versions.io.resources.manifests.first_loads, 0));
+    let (found, _charge) =
+        fetch_manifest(&io.resources, &io.paths, Priority::Read, limit).await?.unzip();
+    let fence = FenceWriter::fetch(io).await?;
+    // A restore brings a manifest back, but leaves the fence as it is.
+    let (fenced, tag) = (fence.stored.generation, found.as_ref().map(|it| it.tag.clone()));
+    take_over(versions, found, fence, may_claim, |found| {
+        let found = found.filter(|it| Some(&it.tag) == tag.as_ref()).ok_or(Error::TooManyFiles)?;
+        let Manifest { generation, version, lineage, meta, purged, .. } =
+            io.paths.parse_manifest(&found.bytes)?;
+        let meta = meta.and_then(|meta| tombstone(&meta, generation.max(fenced)));
+        let meta = Some(meta.ok_or(Error::TooManyFiles)?);
+        let flush_id = FlushId(version.saturating_add(1));
+        Ok(Manifest { generation, version, lineage, meta, flush_id, purged, ..Manifest::default() })
     })
     .await
 }

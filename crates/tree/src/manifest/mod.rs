@@ -13,7 +13,7 @@ mod update_feed;
 mod version_set;
 mod writer;
 
-pub(crate) use self::claim::{Claimed, claim, drop_corrupt};
+pub(crate) use self::claim::{Claimed, claim, drop_corrupt, drop_unloaded};
 pub(crate) use self::fence_writer::FenceWriter;
 pub(crate) use self::fetch::{decoded_bytes, fetch_manifest, list_files, read_manifest};
 pub(crate) use self::missing_files::unlisted;

@@ -4,6 +4,9 @@
 //! It is counted from the manifests, and not measured. So a partition costs the same whether it was
 //! loaded or written here, and neither a flood nor the order of the loads changes what fits. Writes stop
 //! well below the limit for loads, so what a node has served it can load again.
+//!
+//! Only segments free files, by their deletes or their stream time. So those that may do so get a little
+//! more room than the others. No job gets all that is left, so none locks the others out.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,7 +14,10 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tidemark_protocol::Name;
 
-use crate::constants::{FILE_LIST_ALLOWANCE_PARTS, FILE_LIST_GROWTH_QUARTERS, LISTED_FILE_BYTES};
+use crate::constants::{
+    FILE_LIST_ALLOWANCE_PARTS, FILE_LIST_JOB_SIXTEENTHS, FILE_LIST_NODE_SIXTEENTHS,
+    FILE_LIST_SHRINK_SIXTEENTHS, LISTED_FILE_BYTES,
+};
 use crate::error::Error;
 use crate::format::SstMeta;
 
@@ -75,6 +81,17 @@ impl FileListBudget {
         files.map(bytes).sum()
     }
 
+    /// What a manifest counts for, with the files that are `open` and those that are only `kept` for a replay
+    /// or a restore. Those take little memory, but either kind may replace the other at any time. So the
+    /// larger counts, and a replay finds the room of its predecessor.
+    pub fn manifest_bytes<'a>(
+        &self,
+        open: impl Iterator<Item = &'a SstMeta>,
+        kept: impl Iterator<Item = &'a SstMeta>,
+    ) -> u64 {
+        self.bytes_of(open).max(self.bytes_of(kept))
+    }
+
     /// For files that exist already, and so cannot be refused.
     pub fn charge(self: &Arc<Self>, job: &Name, bytes: u64) -> FileListCharge {
         let mut charge = FileListCharge { budget: self.clone(), job: job.clone(), bytes: 0 };
@@ -86,25 +103,46 @@ impl FileListBudget {
         self.counts.lock().total_bytes
     }
 
-    /// Where writes stop. The rest is for the flushes and compactions that are under way by then.
+    /// Where the writes of a job stop, if it is the only one.
     pub fn growth_limit_bytes(&self) -> u64 {
-        self.limit_bytes / 4 * FILE_LIST_GROWTH_QUARTERS
+        self.limit_bytes / 16 * FILE_LIST_JOB_SIXTEENTHS
     }
 
     /// Whether the job's files are so few that those of other jobs do not hold it up.
     pub fn is_small(&self, job: &Name) -> bool {
         let counts = self.counts.lock();
         counts.jobs.get(job).is_none_or(|&bytes| bytes <= self.job_allowance_bytes / 2)
-            && counts.first_bytes <= self.allowance_bytes / 4 * FILE_LIST_GROWTH_QUARTERS
+            && counts.first_bytes <= self.allowance_bytes / 16 * FILE_LIST_JOB_SIXTEENTHS
     }
 
     /// Whether the job may write more, if the files of so many bytes of rows are on their way already.
     pub fn may_grow(&self, job: &Name, row_bytes: u64) -> bool {
-        let coming_bytes = row_bytes / self.file_bytes * LISTED_FILE_BYTES.0;
-        let bytes = self.limited_bytes(&self.counts.lock()) + coming_bytes;
-        bytes <= self.growth_limit_bytes()
+        let coming_bytes = self.coming_bytes(row_bytes);
+        let (own_bytes, all_bytes) = self.job_and_node_bytes(job, coming_bytes);
+        let (own, all) = (FILE_LIST_JOB_SIXTEENTHS, FILE_LIST_NODE_SIXTEENTHS);
+        all_bytes + own_bytes * (all - own) / own <= self.limit_bytes / 16 * all
             || self.is_small(job)
-                && (bytes <= self.limit_bytes || coming_bytes <= self.job_allowance_bytes / 2)
+                && (all_bytes <= self.limit_bytes || coming_bytes <= self.job_allowance_bytes / 2)
+    }
+
+    /// The same for a segment that may free files. The rest of the limit is for the flushes and compactions
+    /// that are under way by then.
+    pub fn may_shrink(&self, job: &Name, row_bytes: u64) -> bool {
+        let (own_bytes, all_bytes) = self.job_and_node_bytes(job, self.coming_bytes(row_bytes));
+        let limit = |sixteenths| self.limit_bytes / 16 * (sixteenths + FILE_LIST_SHRINK_SIXTEENTHS);
+        own_bytes <= limit(FILE_LIST_JOB_SIXTEENTHS) + self.job_allowance_bytes
+            && all_bytes <= limit(FILE_LIST_NODE_SIXTEENTHS)
+    }
+
+    fn coming_bytes(&self, row_bytes: u64) -> u64 {
+        row_bytes / self.file_bytes * LISTED_FILE_BYTES.0
+    }
+
+    /// What the job has, and what counts against the limit. Both with `coming_bytes`.
+    fn job_and_node_bytes(&self, job: &Name, coming_bytes: u64) -> (u64, u64) {
+        let counts = self.counts.lock();
+        let own_bytes = counts.jobs.get(job).copied().unwrap_or(0);
+        (own_bytes + coming_bytes, self.limited_bytes(&counts) + coming_bytes)
     }
 
     /// What counts against the limit.
@@ -201,6 +239,25 @@ mod tests {
             budget.charge(&small, 0).raise(1 << 20, Need::Serving),
             Err(Error::TooManyFiles)
         );
+    }
+
+    #[test]
+    fn a_job_that_takes_all_it_can_leaves_room_for_others_whatever_its_segments_claim() {
+        let budget = FileListBudget::new(32 << 20, 1 << 20);
+        let fill = |name: &str, may_write: fn(&FileListBudget, &Name, u64) -> bool| {
+            let mut charge = budget.charge(&Name::new(name).unwrap(), 0);
+            while may_write(&budget, &charge.job, 0) {
+                charge.set(charge.bytes + 1024);
+            }
+            charge
+        };
+        // These use up the allowance for small jobs.
+        let job = |index| Name::new(&format!("job{index}")).unwrap();
+        let _small = Vec::from_iter((0..7).map(|index| budget.charge(&job(index), 500 << 10)));
+        let _greedy = fill("greedy", FileListBudget::may_shrink);
+        let others = ["second", "third"].map(|name| fill(name, FileListBudget::may_grow));
+        assert!(others[0].bytes > 1500 << 10 && others[1].bytes > 200 << 10);
+        assert!(others.iter().all(|it| budget.may_shrink(&it.job, 0)));
     }
 
     #[test]

@@ -151,6 +151,11 @@ impl Resources {
         self.file_lists.may_grow(job, size_bytes + self.memory.used_bytes(Purpose::Unflushed))
     }
 
+    /// Whether the job may have the files of a segment that frees others.
+    pub fn has_room_to_shrink(&self, job: &Name) -> bool {
+        self.file_lists.may_shrink(job, self.memory.used_bytes(Purpose::Unflushed))
+    }
+
     /// How full the disk cache would be with all open files. 0 if there is none.
     pub fn disk_percent(&self) -> u32 {
         let capacity_bytes = self.disk.as_ref().map_or(0, |disk| disk.capacity_bytes());

@@ -214,6 +214,20 @@ mod tests {
         assert!(matches!(borrow(&c, true, 3 * MIB), Some(Ok(_))));
     }
 
+    /// See journal/bugs/large-rows-and-a-flood-pass-memory.md.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "it overdraws the margin too")]
+    async fn a_range_of_the_largest_row_stays_within_the_margin_while_a_flood_has_the_reserve() {
+        let (ledger, margin_bytes) = (MemoryLedger::new(24 * MIB, 24 * MIB), 8 * MIB);
+        let memory = Arc::new(MemoryBudget::new(128 * MIB, ledger.clone(), false));
+        let pool = ReadPool::new(&Env::seeded(1), &memory);
+        let request = ReadMemory::new(&pool);
+        ledger.take(16 * MIB);
+        let _block = request.allowance(true).borrow(16 * MIB).await;
+        let _page = request.allowance(true).borrow(8 * MIB).await;
+        assert!(ledger.free_bytes() + margin_bytes as i64 >= 0, "it overdraws the margin too");
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_huge_overdraft_waits_a_little_for_the_reply_before_it_to_leave() {
         let (env, ledger) = (Env::seeded(1), MemoryLedger::new(14 * MIB, 24 * MIB));
