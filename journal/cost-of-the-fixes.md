@@ -134,8 +134,9 @@ At 15,640 payments a core-second it used 9.6 cores with the stand-ins and the ch
 - A drop or a rebuild that fails once its drop was sent says `Reopen`, not `Retry`. After a claim has undone a late write, `verify` fails until the job has replayed that write's records, and until then the manifest is two or three times its size.
 - On Kafka, a Rust replay and an import ask for the topic's settings after each read. `rebuild --keep-rows` fences a running owner. A Rust store on a compacted topic can be given a ceiling only for timestamps that are over an hour ahead.
   If its manifest is corrupt, [a ceiling may need a plain rebuild first](bugs/log-compaction-is-forgotten-with-the-manifest.md). To change back [a setting that has stopped an open](bugs/setting-that-stopped-an-open-is-forgotten.md) no longer lets the store go on.
-- While a backup is set aside, `rebuild` and `import` [refuse to start over](bugs/rebuild-gives-up-a-backup-that-is-set-aside.md) on a log that is trimmed past the store, or if the store is empty. An empty one [is not opened](bugs/empty-store-gives-up-a-backup-that-is-set-aside.md) on a trimmed log. After a late claim whose copies and originals are
+- While a backup is set aside, `rebuild` and `import` [refuse to start over](bugs/rebuild-gives-up-a-backup-that-is-set-aside.md) on a log that is trimmed past the store. An empty one [is not opened](bugs/empty-store-gives-up-a-backup-that-is-set-aside.md) on a trimmed log. After a late claim whose copies and originals are
   both gone, the operator must [put the manifest back again](bugs/backup-taken-after-a-restore-stays-corrupt.md).
+- An external read of a dropped partition [waits for a GET of its manifest](bugs/reader-is-told-of-no-store-after-a-restore.md), so it fails as `Retry` while object storage is away.
 - Once a node has left, idle and dropped partitions are no longer wholly silent: [each is scanned for orphans](bugs/very-late-put-leaves-an-orphan.md) 7 times in the next day, and 12 times in a month. So is one that had a PUT with no answer.
 - After slow requests, [a client waits longer](bugs/segments-time-each-other-out.md) for a node that is alive and stuck. A new segment waits behind the other requests of its connection.
 - After a throttled node's relief, loads may stay uneven for a day.
@@ -158,7 +159,7 @@ At 15,640 payments a core-second it used 9.6 cores with the stand-ins and the ch
 | --- | --- | --- |
 | manifests and fences | a store's id, its predecessor, how far its log was compacted, whether a marker may follow its offset, marks of whole runs and of trusted hot sets, a manifest that is set aside, and what undoes a late write or saves its files | skips them |
 | leases | whether a node is full, and the slots that it has refused | skips them |
-| requests | `DropStore.owner_epoch` and `log_start`, `Open.log_start`, `is_compacted`, `must_exist` and `renews_store_id`, `DropStore.changelog_id` and `generation`, `Refusal.in_doubt` and `generation`, `Append.expects_no_marker`, `Description.store_id` and five more, `Read.max_dead_rows`, `StoreRead.more_keys` and `patient` | ignores them, so nodes go first |
+| requests | `DropStore.owner_epoch` and `log_start`, `Open.log_start`, `is_compacted`, `must_exist` and `renews_store_id`, `DropStore.changelog_id` and `generation`, `Refusal.in_doubt` and `generation`, `Append.expects_no_marker`, `Description.store_id` and six more, `Read.max_dead_rows`, `StoreRead.more_keys` and `patient` | ignores them, so nodes go first |
 | reports | `Health.replay_idle_ms` | ignores it |
 | gRPC | frames of 16 KiB, headers of 8 KiB, no HPACK table, and empty `Replies` while a message arrives slowly | adapts |
 | Kafka Streams' changelogs | a header that names the writer (with transactions, once for each of them where Kafka trims the log), a producer id of our own without transactions, and beside a store with logging off one repeated or aborted record | ignores it |

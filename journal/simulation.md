@@ -145,6 +145,7 @@ Later runs, in release builds:
 | with [manifests that are set aside](bugs/second-backup-is-taken-for-a-late-write.md) | 3,000 from 7910000, 3,000 from 2000000910000. They undid 49 late writes | none |
 | `8e2b28f6` | 2,000 from 7920000, 1,000 from 1000007920000, 4,000 from 2000000920000 | none |
 | `e70dde21` | 1,200 from 7930000, 500 from 1000007930000, 2,000 from 2000000930000 | none |
+| `22146832` | 10,000 from 8100000, 6,000 from 1000008100000, 4,000 from 2000001100000 | 8102195: [a rebuild from a whole log was refused](bugs/rebuild-from-a-whole-log-is-refused.md). 8102622 and 8103719: [a reader was told that a restored store did not exist](bugs/reader-is-told-of-no-store-after-a-restore.md). None lost a row |
 
 No seed puts back the file of a manifest that is set aside, so only directed tests have `verify` restore one.
 

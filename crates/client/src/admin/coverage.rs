@@ -34,7 +34,9 @@ impl Client {
         next: (Settings, Option<Timestamp>),
     ) -> Result<Offset, Error> {
         let store = match self.refresh(partition).await {
-            Ok(store) if !store.exists || store.applied == 0 => return Ok(Offset::ZERO),
+            Ok(store) if !store.exists || store.applied == 0 => {
+                return check_set_aside(partition, &store, log).await.map(|()| Offset::ZERO);
+            }
             Ok(store) => Some(store),
             Err(Error::Corrupt(_)) => None,
             Err(error) => return Err(error),
@@ -141,6 +143,23 @@ impl Client {
         };
         self.0.description(&partition.task, request::Body::Open(open)).await
     }
+}
+
+/// The drop of an empty store names offset 0, so its primary cannot tell that the log is trimmed. The next
+/// open would undo that drop.
+async fn check_set_aside(
+    partition: &PartitionId,
+    store: &wire::Description,
+    log: &dyn Changelog,
+) -> Result<(), Error> {
+    let is_at_stake = store.exists && store.has_set_aside && !store.can_be_put_back;
+    if is_at_stake && log.extent(partition).await?.start() > Offset::ZERO {
+        return Err(Error::Corrupt(format!(
+            "a backup of {partition} is set aside, and may have the only copy of some rows. To \
+             restore that, run `tidemark verify`. To give it up, drop the store"
+        )));
+    }
+    Ok(())
 }
 
 /// The rule. A trimmed log does not cover a store that is too corrupt to be read.

@@ -78,7 +78,11 @@ impl Sources {
             self.durable_state(&replica, store).await
         } else {
             Box::pin(async {
-                let primary = self.claimer.primary(&replica, IfCorrupt::Refuse).await?;
+                let mut primary = self.claimer.primary(&replica, IfCorrupt::Refuse).await?;
+                // The primary of a dropped partition writes nothing, so it would never learn of a restore.
+                if primary.state().offsets.applied().dropped {
+                    primary = self.claimer.refreshed_primary(&replica).await?;
+                }
                 // The wait may be long, and the replica could not be evicted while it had a reference.
                 drop(replica);
                 applied_state(&primary, at_least, wait).await

@@ -239,6 +239,59 @@ async fn so_it_does_a_replay_that_had_opened_the_empty_version_before_the_backup
     }
 }
 
+/// The log keeps the row that only the second backup has. Gives that backup's files.
+async fn set_aside_over_empty(world: &World) -> Vec<(String, Object)> {
+    let mut task = world.open(&world.log).await.unwrap();
+    let empty = world.storage.get(MANIFEST).await.unwrap().bytes;
+    task.put(Store(0), &[0], b"value", Timestamp(1)).unwrap();
+    task.commit(0).await.unwrap();
+    task.flush().await.unwrap();
+    drop(task);
+    let (second, files) = (world.storage.get(MANIFEST).await.unwrap(), save_files(world).await);
+    world.storage.put(MANIFEST, empty).await.unwrap();
+    assert_eq!(world.client.refresh(&world.partition).await.unwrap().durable, 0);
+    world.env.sleep(PAST_GRACE).await;
+    world.storage.put(MANIFEST, second.bytes).await.unwrap();
+    assert!(matches!(world.verify().await, Err(Error::Corrupt(_))));
+    files
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_empty_version_is_rebuilt_from_a_log_that_is_whole() {
+    let world = World::new().await;
+    set_aside_over_empty(&world).await;
+    assert_eq!(world.rebuild().await.unwrap(), Offset(1));
+    assert_eq!(world.verify().await.unwrap().rows, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_backup_outlasts_that_rebuild_if_the_log_is_trimmed_after_its_drop() {
+    let world = World::new().await;
+    let files = set_aside_over_empty(&world).await;
+    world.client.drop_for_rebuild(&world.partition, &world.log, None, None).await.unwrap();
+    world.log.state.lock().trim();
+    world.log.state.lock().expires = true;
+    assert!(matches!(world.open(&world.log).await, Err(Error::Corrupt(_))));
+    world.env.sleep(PAST_GRACE).await;
+    put_back_named(&world, &files).await;
+    assert_eq!(world.verify().await.unwrap().rows, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_finds_a_store_that_is_restored_over_a_tombstone() {
+    let world = World::new().await;
+    write_row(&world, 0).await;
+    let (backup, files) = (world.storage.get(MANIFEST).await.unwrap(), save_files(&world).await);
+    world.client.drop_store(&world.partition).await.unwrap();
+    let reader = world.client.reader(world.partition.clone(), Offset(1), SLOW);
+    assert!(matches!(reader.get(&[0]).await, Err(Error::Invalid(_))));
+    for (path, file) in files {
+        world.storage.put(&path, file.bytes).await.unwrap();
+    }
+    world.storage.put(MANIFEST, backup.bytes).await.unwrap();
+    assert_eq!(reader.get(&[0]).await.unwrap().value.as_deref(), Some(&b"value"[..]));
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_drop_gives_it_up_and_lets_the_job_replay_what_is_left() {
     let world = World::new().await;
