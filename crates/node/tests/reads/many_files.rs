@@ -204,11 +204,15 @@ async fn writes_of_more_files_wait_and_are_reported_while_a_small_job_goes_on() 
 async fn a_full_partition_shrinks_once_a_tenth_of_its_rows_are_deleted() {
     let rig = start_and_open(SMALL_LIMIT_BYTES).await;
     let index = fill_with_rows(&rig).await;
-    let deletes = Vec::from_iter((0..2 * index).map(|number| (key(10 * number), None)));
+    let full_bytes = metric(&rig, "file_list_bytes").await;
+    // The oldest, which no usual compaction meets soon.
+    let deletes = Vec::from_iter((0..2 * index).map(|number| (key(number), None)));
     assert!(is_taken(&rig, changes(index, &[], 1)).await, "an empty segment is refused");
     assert!(is_taken(&rig, changes(index + 1, &deletes, 1)).await, "deletes are refused");
     wait(&rig, 60).await;
-    assert!(is_taken(&rig, rows_at(index + 2)).await, "the deleted rows keep their room");
+    let left_bytes = metric(&rig, "file_list_bytes").await;
+    assert!(left_bytes <= full_bytes / 100 * 91, "{left_bytes} of {full_bytes} are left");
+    assert!(is_taken(&rig, rows_at(index + 2)).await);
 }
 
 #[tokio::test(start_paused = true)]
