@@ -9,6 +9,9 @@ With `exactly_once_v2` they were [aborted](stop-aborts-what-close-writes.md), wh
 
 **Fix.** Without transactions, a clean stop flushes before each store closes. With them, those writes are now committed.
 
-**Test.** `CloseTransactionTest.theStoreHasWhatCloseWritesBeforeTheJobStartsAgain`.
+A second tester found that one idle task kept all the others from that flush. On 4.4 Streams throws from such a task's put in `close`, between the store and the send, and we took that for a put under way.
+That row is in no changelog, so it is gone. RocksDB keeps it until its next restore.
+
+**Test.** `CloseTransactionTest.theStoreHasWhatCloseWritesBeforeTheJobStartsAgain`, and the one after it.
 
 **Cost.** One more flush in a stop, for each task that writes in `close`.

@@ -433,7 +433,8 @@ final class ThreadContext {
   void flushAtStop() {
     if (isCurrent() && unflushed != null && TaskInternals.isStoppingCleanly()) {
       try {
-        flushBetweenWrites();
+        // No put is under way. One that was never sent fails only its own store.
+        flush(unflushed);
       } catch (Failure | KafkaException e) {
         LOG.warn("The next open will replay the last writes of a task that stops", e);
       }

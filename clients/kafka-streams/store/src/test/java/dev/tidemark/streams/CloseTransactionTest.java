@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.Serdes;
+import org.apache.kafka.streams.KafkaStreams;
 import org.apache.kafka.streams.KeyValue;
 import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.kstream.EmitStrategy;
@@ -136,6 +137,30 @@ class CloseTransactionTest {
     try (var client = new Client(DevCluster.shared().config(1 << 20))) {
       long lacking = saved.get(0).offset() + 1 + markers - client.describe(id).getApplied();
       assertTrue(lacking <= markers, "the store lacks " + lacking + " offsets");
+    }
+  }
+
+  /** On 4.4, Streams throws from an idle task's put, after the store has it and before the send. */
+  @Test
+  void soItHasBesideATaskWhoseLastPutWasNeverSent() {
+    var job = new Job();
+    var input = job.name + "-two";
+    Broker.create(2, input);
+    var builder = new StreamsBuilder();
+    var supplier = TidemarkStores.persistentKeyValueStore("s");
+    builder.addStateStore(Stores.keyValueStoreBuilder(supplier, Serdes.String(), Serdes.String()));
+    builder.<String, String>stream(input)
+        .processValues(() -> new Closer(Closer::save), "s")
+        .to(job.name + "-seen");
+    Broker.PRODUCER.send(new ProducerRecord<>(input, 1, "k", "v"));
+    var props = Instance.onTidemark(job.name, Map.of("processing.guarantee", "at_least_once"));
+    try (var instance = new Instance(builder.build(), props)) {
+      instance.await("the input", () -> job.values("-seen").size() == 1);
+      instance.await("both tasks", () -> instance.streams.state() == KafkaStreams.State.RUNNING);
+    }
+    var id = Wire.Partition.newBuilder().setJob(job.name).setStore("s").setTask(1).build();
+    try (var client = new Client(DevCluster.shared().config(1 << 20))) {
+      assertEquals(1, client.describe(id).getApplied());
     }
   }
 
