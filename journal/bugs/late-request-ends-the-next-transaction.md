@@ -10,6 +10,9 @@ A late abort took back rows whose commit was then confirmed. A late commit saved
 **Fix.** The producer counts those requests and their answers, by librdkafka's `protocol` log. If one was never answered, it begins no further transaction, and the task gets `Reopen`. The open raises the epoch, and the broker then refuses the late request.
 We do not raise the epoch in silence, since a zombie would then fence the rightful owner.
 
+At first that also refused the probe by which an idle owner [catches up](last-commit-misses-a-rebuilt-store.md), as a second tester found. A probe has nothing to lose, and now goes ahead.
+That tester also delayed the other requests of a transaction. They lost nothing, but two of them can fence a task that has no other owner. Its job must open it again, as `Error::Fenced` now says.
+
 **Test.** `a_late_abort_takes_no_confirmed_commit_back`. It also shows if a new librdkafka words its log otherwise.
 
 **Cost.** An open after each connection that breaks just then, as when a coordinator is killed. About a dozen log events for each commit. The property `debug` cannot be set for a task's producer.

@@ -20,7 +20,7 @@ pub struct Config {
     /// until it ends, and only the job can end it: see [`Task::transaction_bytes`](crate::Task::transaction_bytes).
     pub max_transaction_bytes: u64,
     /// Writes go to the log, uncommitted, whenever a store has this much unsent, or a megabyte.
-    /// If the transaction then lasts for 30 s and stalls, they are aborted there, and sent again with it.
+    /// If the transaction then stalls after 30 s, or nears a minute, they are aborted there, and sent again with it.
     pub send_bytes: usize,
     /// An owner's read goes to the standby too once the primary has been silent for this long. A
     /// primary that is slow with one read and answers others is not silent. While such hedges are in

@@ -10,6 +10,8 @@ use crate::LogError;
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     /// A newer owner has the task. Drop it; open it again only if it is still assigned here.
+    ///
+    /// If it is, do open it: a rebuild fences an owner too, and so may Kafka after a request that came late.
     #[error("fenced: {0}")]
     Fenced(String),
     /// A commit's outcome is unknown, or the log is away. Drop the task and open it again: the log decides.

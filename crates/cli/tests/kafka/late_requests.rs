@@ -106,6 +106,8 @@ pub async fn a_late_abort_takes_no_confirmed_commit_back(world: &World) {
     producer.send(0, row.clone()).await.unwrap();
     proxy.is_armed.store(true, SeqCst);
     producer.abort().await.unwrap();
+    // An owner that makes no further transaction may yet have to bring its stores up to the log.
+    producer.confirm().await.unwrap();
     if let Err(refusal) = producer.send(0, row.clone()).await {
         assert!(matches!(refusal, LogError::Unavailable(_)), "{refusal}");
         producer = open().await;

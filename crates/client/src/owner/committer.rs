@@ -55,8 +55,8 @@ struct Committer {
 #[derive(Clone, Copy)]
 enum AtLog {
     Nothing,
-    /// It is withdrawn at this time, unless more is sent first.
-    OpenUntil(Instant),
+    /// When its first and its last batch were sent.
+    Open(Instant, Instant),
     /// It has aborted the batches so far, and gets no more before the commit.
     Withdrawn,
 }
@@ -91,7 +91,11 @@ impl Committer {
 
     async fn until_overdue(&self) {
         match self.at_log {
-            AtLog::OpenUntil(deadline) => self.owner.client.env.sleep_until(deadline).await,
+            AtLog::Open(first, last) => {
+                let [earliest, latest] = WITHDRAW_AFTER.map(|after| first + after);
+                let deadline = (last + WITHDRAW_PAUSE).clamp(earliest, latest);
+                self.owner.client.env.sleep_until(deadline).await;
+            }
             AtLog::Nothing | AtLog::Withdrawn => std::future::pending().await,
         }
     }
@@ -121,11 +125,11 @@ impl Committer {
         drop(self.owner.lock()?);
         self.sent[store].push(records.clone());
         let now = self.owner.client.env.now();
-        self.at_log = AtLog::OpenUntil(match self.at_log {
-            AtLog::Nothing => now + WITHDRAW_AFTER,
-            AtLog::OpenUntil(deadline) => deadline.max(now + WITHDRAW_PAUSE),
+        self.at_log = match self.at_log {
+            AtLog::Nothing => AtLog::Open(now, now),
+            AtLog::Open(first, _) => AtLog::Open(first, now),
             AtLog::Withdrawn => return Ok(()),
-        });
+        };
         self.producer.send(store, records).await.map_err(lost_producer)
     }
 

@@ -44,3 +44,14 @@ async fn one_that_grows_steadily_is_sent_only_once() {
     task.commit(1).await.unwrap();
     assert_eq!(task.offsets(Store(0)).committed.0, 100 + 45);
 }
+
+#[tokio::test(start_paused = true)]
+async fn unless_it_grows_for_longer_than_the_log_allows() {
+    let (world, mut task) = World::with_owner(false).await;
+    for step in 0..25 {
+        write_rows(&mut task, 3 * step);
+        world.env.sleep(Duration::from_secs(3)).await;
+    }
+    task.commit(1).await.unwrap();
+    world.assert_catches_up().await;
+}
