@@ -66,6 +66,9 @@ struct State {
     keeps_deletes: bool,
     id: u8,
     hides_epochs: bool,
+    is_away: bool,
+    /// A producer that has met an outage is of no more use, as in Kafka.
+    failed_epoch: Option<u64>,
     epoch: u64,
     /// When the open transaction began, and its records.
     open: Option<(Instant, Vec<Records>)>,
@@ -113,6 +116,9 @@ impl Changelog for Log {
     }
 
     async fn extent(&self, _: &PartitionId) -> Result<Extent, LogError> {
+        if self.state.lock().is_away {
+            return Err(LogError::Unavailable("it is away".into()));
+        }
         let extent = self.state.lock().extent();
         self.env.sleep(self.delay).await;
         Ok(extent)
@@ -172,7 +178,12 @@ impl Producer for Log {
     }
 
     async fn confirm(&mut self) -> Result<(), LogError> {
-        if self.state.lock().epoch == self.epoch { Ok(()) } else { Err(LogError::Fenced) }
+        let mut state = self.state.lock();
+        if state.is_away || state.failed_epoch == Some(self.epoch) {
+            state.failed_epoch = Some(self.epoch);
+            return Err(LogError::Unavailable("it was away".into()));
+        }
+        if state.epoch == self.epoch { Ok(()) } else { Err(LogError::Fenced) }
     }
 }
 
@@ -446,6 +457,26 @@ async fn so_it_does_if_the_manifest_was_corrupt_for_an_hour_before_that() {
         world.client.verify(&world.partition, &world.log, 1 << 20).await.unwrap();
         world.assert_catches_up().await;
         assert!(matches!(task.commit(2).await, Err(Error::Corrupt(_))));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_it_does_if_the_log_was_away_meanwhile() {
+    // The store is mended during the outage, or at its end.
+    for (hides_epochs, away) in [(false, HOUR), (true, HOUR), (true, Duration::ZERO)] {
+        let ((world, mut task), path) =
+            (World::with_owner(hides_epochs).await, "manifests/job/store/0");
+        let backup = world.storage.get(path).await.unwrap().bytes;
+        world.storage.put(path, "corrupt".into()).await.unwrap();
+        commit_a_row(&mut task).await;
+        world.network.start(NODE, &world.storage).await;
+        world.log.state.lock().is_away = true;
+        world.env.sleep(HOUR).await;
+        world.storage.put(path, backup).await.unwrap();
+        world.client.refresh(&world.partition).await.unwrap();
+        world.env.sleep(away).await;
+        world.log.state.lock().is_away = false;
+        world.assert_catches_up().await;
     }
 }
 

@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use tidemark_protocol::wire::Description;
 use tidemark_protocol::{LogEpoch, Offset};
 
 use super::open::{IfDropped, take_up};
@@ -13,7 +14,7 @@ use super::{Opened, Owner, Target};
 use crate::checkpoint::wall_clock;
 use crate::constants::{FENCED_CATCH_UP_DELAY, FENCED_CATCH_UP_RETRIES};
 use crate::partition::Partition;
-use crate::{Changelog, Client, Error, Producer};
+use crate::{Changelog, Client, Error, LogError, Producer};
 
 pub(super) struct CatchUp {
     pub(super) owner: Arc<Owner>,
@@ -34,12 +35,18 @@ impl CatchUp {
         let mut stores = Vec::from_iter(self.owner.stores.iter().map(|store| (store, 0)));
         while is_needed && !stores.is_empty() {
             self.owner.client.env.sleep(FENCED_CATCH_UP_DELAY).await;
-            // A newer owner replays the log itself.
-            if producer.confirm().await.is_err() {
-                return;
-            }
             for (store, fenced) in std::mem::take(&mut stores) {
-                match self.catch_up(store, producer).await {
+                // A producer is of no more use once a call has failed, so it is not the first to be asked.
+                let outcome = match self.describe_if_log_answers(store).await {
+                    Ok(found) => match producer.confirm().await {
+                        Ok(()) => self.catch_up(store, &found, producer).await,
+                        // A newer owner replays the log itself.
+                        Err(LogError::Fenced) => return,
+                        Err(error) => Err(Error::Invalid(format!("its producer failed: {error}"))),
+                    },
+                    Err(error) => Err(error),
+                };
+                match outcome {
                     Ok(()) => {}
                     Err(Error::Retry(_) | Error::Reopen(_)) => stores.push((store, fenced)),
                     // An operator may take any time to mend these.
@@ -56,9 +63,19 @@ impl CatchUp {
         }
     }
 
-    async fn catch_up(&self, store: &Opened, producer: &mut dyn Producer) -> Result<(), Error> {
+    async fn describe_if_log_answers(&self, store: &Opened) -> Result<Description, Error> {
+        let found = self.owner.client.describe(&store.id).await?;
+        self.log.extent(&store.id).await?;
+        Ok(found)
+    }
+
+    async fn catch_up(
+        &self,
+        store: &Opened,
+        found: &Description,
+        producer: &mut dyn Producer,
+    ) -> Result<(), Error> {
         let (client, id) = (&Client(self.owner.client.clone()), &store.id);
-        let found = client.describe(id).await?;
         // A drop is not undone. It may be the start of a rebuild, so this is worth another look.
         if !found.exists {
             return Err(Error::Fenced("it was dropped".into()));
