@@ -6,7 +6,8 @@ use std::time::{Duration, SystemTime};
 use anyhow::ensure;
 use humantime::parse_duration;
 use serde_json::json;
-use tidemark_client::{Ceiling, Client, PartitionId, Prefix, Settings};
+use tidemark_client::{Ceiling, Client, PartitionId, Prefix, Settings, Timestamp};
+use tidemark_protocol::wire::Description;
 
 use super::future_timestamp_flags::TimestampArgs;
 use crate::connect::{Log, LogArgs, NodeArgs};
@@ -89,15 +90,8 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
     };
     drop(spinner);
-    // An owner that creates the partition inherits no ceiling if there was no manifest to drop.
-    if let (None, Some(ceiling)) = (offset, ceiling) {
-        let kept = client.describe(partition).await?.ceiling.map(|kept| kept.max_timestamp_ms);
-        let is_given =
-            |kept| kept == ceiling.0 || ceiling == Ceiling::NOW && u128::from(kept) >= began_ms;
-        ensure!(
-            kept.is_some_and(is_given),
-            "an owner opened {partition} before it had the ceiling: run this again"
-        );
+    if offset.is_none() && (settings.is_some() || ceiling.is_some()) {
+        check_kept(partition, &client.describe(partition).await?, (settings, ceiling), began_ms)?;
     }
     let what = match offset {
         Some(offset) => format!("is rebuilt, up to offset {offset}"),
@@ -106,4 +100,42 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let facts = json!({"partition": partition.to_string(), "offset": offset});
     args.output.print(&facts, || format!("{partition} {what}"))?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// An owner that creates the partition gives it its own settings. It inherits no ceiling if there was no
+/// manifest to drop.
+fn check_kept(
+    partition: &PartitionId,
+    store: &Description,
+    (settings, ceiling): (Option<Settings>, Option<Timestamp>),
+    began_ms: u128,
+) -> anyhow::Result<()> {
+    ensure!(
+        settings.is_none_or(|given| store.settings == Some(given.into())),
+        "an owner opened {partition} first, and made it with its own settings: stop the job, and \
+         run this again"
+    );
+    if let Some(ceiling) = ceiling {
+        let is_given =
+            |kept| kept == ceiling.0 || ceiling == Ceiling::NOW && u128::from(kept) >= began_ms;
+        ensure!(
+            store.ceiling.is_some_and(|kept| is_given(kept.max_timestamp_ms)),
+            "an owner opened {partition} before it had the ceiling: run this again"
+        );
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_rebuild_fails_if_an_owner_has_made_the_store_with_other_settings() {
+        let keeping = |retention_ms| Settings { retention_ms, prefix: Prefix::NONE };
+        let store = Description { settings: Some(keeping(60).into()), ..Description::default() };
+        let check = |given| check_kept(&"job/store/0".parse().unwrap(), &store, (given, None), 0);
+        assert!(check(None).is_ok() && check(Some(keeping(60))).is_ok());
+        assert!(check(Some(keeping(120))).is_err_and(|it| it.to_string().contains("stop the job")));
+    }
 }
