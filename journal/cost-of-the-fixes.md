@@ -158,6 +158,7 @@ At 15,640 payments a core-second it used 9.6 cores with the stand-ins and the ch
 | where | what is new | an earlier build |
 | --- | --- | --- |
 | manifests and fences | a store's id, its predecessor, how far its log was compacted, whether a marker may follow its offset, marks of whole runs and of trusted hot sets, a manifest that is set aside, and what undoes a late write or saves its files | skips them |
+| manifests and fences | a store's id, its predecessor, how far its log was compacted, [where its rows began](bugs/empty-backup-is-taken-for-a-new-store.md) (one more PUT in its first flush), marks of whole runs and of trusted hot sets, a manifest that is set aside, and what undoes a late write or saves its files | skips them |
 | leases | whether a node is full, and the slots that it has refused | skips them |
 | requests | `DropStore.owner_epoch` and `log_start`, `Open.log_start`, `is_compacted`, `must_exist` and `renews_store_id`, `DropStore.changelog_id` and `generation`, `Refusal.in_doubt` and `generation`, `Append.expects_no_marker`, `Description.store_id` and six more, `Read.max_dead_rows`, `StoreRead.more_keys` and `patient` | ignores them, so nodes go first |
 | reports | `Health.replay_idle_ms` | ignores it |

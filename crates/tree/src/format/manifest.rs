@@ -215,6 +215,8 @@ struct StoredMeta {
     compacted_until: u64,
     #[prost(bool, tag = 19)]
     expects_no_marker: bool,
+    #[prost(uint64, tag = 20)]
+    log_start: u64,
 }
 
 impl Manifest {
@@ -406,6 +408,7 @@ impl StoredMeta {
             prefix_bytes,
             escaped_prefix,
             offset: meta.offset.0,
+            log_start: meta.log_start.0,
             stream_time: meta.stream_time.0,
             expects_no_marker: meta.expects_no_marker,
             ready_at: meta.ready_at.0,
@@ -431,6 +434,7 @@ impl StoredMeta {
                 prefix: Prefix::from_fields(self.prefix_bytes, self.escaped_prefix),
             },
             offset: Offset(self.offset),
+            log_start: Offset(self.log_start),
             stream_time: Timestamp(self.stream_time),
             expects_no_marker: self.expects_no_marker,
             ready_at: Offset(self.ready_at),

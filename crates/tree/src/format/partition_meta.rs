@@ -24,6 +24,8 @@ pub struct PartitionMeta {
     pub settings: Settings,
     /// The durable offset.
     pub offset: Offset,
+    /// Where the log started at the last open that found the partition empty. No row is older.
+    pub log_start: Offset,
     /// Stream time at `offset`.
     pub stream_time: Timestamp,
     /// The segment that ended at `offset` knew of no transaction marker there.
@@ -40,7 +42,8 @@ pub struct PartitionMeta {
     pub compacted_until: Offset,
 }
 
-/// The records that must be replayed to give back the rows of a partition that was dropped.
+/// The records that must be replayed to give back the rows of a partition that was dropped, or restored
+/// from an empty backup.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Replay {
     /// The log's start when it was found to cover the partition.
@@ -53,6 +56,12 @@ impl PartitionMeta {
     /// See [`PartitionMeta::ready_at`].
     pub fn is_filling(&self) -> bool {
         self.offset < self.ready_at
+    }
+
+    /// From where the log must be replayed to give back its rows, unless it has had none.
+    pub fn rows_from(&self) -> Option<Offset> {
+        let own = (self.offset > Offset::ZERO).then_some(self.log_start);
+        self.replay.map(|replay| replay.start).or(own)
     }
 
     /// Whether the partition was opened, and not dropped since.

@@ -15,7 +15,9 @@ use super::missing_files::{MissingFiles, unlisted};
 use super::version_set::VersionSet;
 use crate::constants::CLAIM_LISTING_TIMEOUT;
 use crate::error::Error;
-use crate::format::{Fence, FlushId, Manifest, PartitionMeta, Replay, SetAside, SstId, SstMeta};
+use crate::format::{
+    Fence, FlushId, Manifest, PartitionMeta, Predecessor, Replay, SetAside, SstId, SstMeta,
+};
 use crate::resources::Priority;
 use crate::version::Version;
 
@@ -139,14 +141,23 @@ fn claimed(versions: &VersionSet, old: Manifest, fence: &FenceWriter, version: u
     fences.sort_by_key(|fence| Reverse((fence.epoch, fence.generation)));
     let raise = |meta, fence: &Fence| fence.raise((old.generation, &old.lineage), meta);
     let generation = next_generation(versions, &old, fence);
+    let replay = old.meta.as_ref().and_then(|meta| meta.replay);
     let mut meta = fences.iter().fold(old.meta, raise);
+    // A backup that is set aside guards an empty store by itself, and must stay within reach of `verify`.
+    if let Some(meta) = meta.as_mut().filter(|_| old.set_aside.is_some()) {
+        meta.replay = replay;
+    }
     // Imports share an epoch, so no restore fences one. It may have begun above the rows that are set aside.
     if let Some(meta) = meta.as_mut().filter(|it| it.offset == Offset::ZERO && !it.owned)
         && old.set_aside.is_some()
     {
         meta.epoch = meta.epoch.next();
     }
+    // An empty backup has nothing to put back. Otherwise a drop for a replay would keep it for that.
+    let is_replayed = meta.as_ref().is_some_and(|it| it.exists() && it.replay.is_some());
+    let nothing = || Arc::new(Predecessor { meta: PartitionMeta::default(), runs: Vec::new() });
     Manifest {
+        predecessor: old.predecessor.or_else(|| is_replayed.then(nothing)),
         generation,
         version,
         lineage: old.lineage.claimed(versions.io.resources.env.random(), version),

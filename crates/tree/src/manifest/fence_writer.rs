@@ -49,6 +49,13 @@ impl FenceWriter {
         self.write(&version.io, version.fence()).await
     }
 
+    /// As [`FenceWriter::save`], for a commit that may yet fail. So it does not tell of a partition's first rows.
+    pub async fn save_ahead(&mut self, base: &Version, next: &Version) -> Result<(), Error> {
+        let mut own = next.fence();
+        own.rows_from = own.rows_from.filter(|_| base.has_had_rows());
+        self.write(&next.io, own).await
+    }
+
     /// As [`FenceWriter::save`], and notes that `version` has been committed.
     pub async fn save_committed(&mut self, version: &Version) -> Result<(), Error> {
         let mut own = version.fence();

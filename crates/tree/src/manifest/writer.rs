@@ -131,7 +131,7 @@ impl ManifestWriter {
         if !added.is_empty() {
             let mut fence = self.fence.lock().await;
             if fence.stored.generation < self.generation {
-                fence.save(&next).await?;
+                fence.save_ahead(&base, &next).await?;
             }
         }
         let (path, attempts) = (&io.paths.manifest, AtomicU32::new(0));
@@ -142,11 +142,19 @@ impl ManifestWriter {
         // In parallel with the manifest, so that an open takes no longer. Two rivals for the very first
         // manifest have the same generation, so then the fence waits until it is known who won.
         let fence = async {
-            if expected.is_some() { self.fence.lock().await.save(&next).await } else { Ok(()) }
+            if expected.is_some() {
+                self.fence.lock().await.save_ahead(&base, &next).await
+            } else {
+                Ok(())
+            }
         };
         match try_join(io.retry_until_available(attempt), fence).await?.0 {
             Swap::Won(tag) => {
                 pending.won();
+                // The fence tells of the first rows before they are reported durable, and the log is trimmed.
+                if next.has_had_rows() && !base.has_had_rows() {
+                    self.fence.lock().await.save(&next).await?;
+                }
                 let next = self.adopt(next, bytes);
                 (self.on_commit)();
                 // Before a file of the stray write is deleted, so that a claim can tell if that lands.

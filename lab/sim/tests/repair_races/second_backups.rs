@@ -158,8 +158,8 @@ async fn a_backup_that_is_set_aside_outlasts_an_open_that_puts_a_predecessor_bac
 }
 
 /// An import writes a row, which the log then loses. Restores the manifest from before that row, and
-/// gives the one after it with its files.
-async fn restore_empty(world: &World) -> (Object, Vec<(String, Object)>) {
+/// gives the one after it with its files. If the store `is_dropped` first, its fence forgets the row.
+async fn restore_empty(world: &World, is_dropped: bool) -> (Object, Vec<(String, Object)>) {
     let mut row = RecordsBuilder::default();
     let (value, timestamp) = (Some(&b"value"[..]), Timestamp(1));
     row.push(tidemark_protocol::Record { key: &[0], value, timestamp }).unwrap();
@@ -175,6 +175,9 @@ async fn restore_empty(world: &World) -> (Object, Vec<(String, Object)>) {
 
     // Only a write that has lost to a claim can be late.
     world.network.start(NODE, &world.storage).await;
+    if is_dropped {
+        world.client.drop_store(&world.partition).await.unwrap();
+    }
     world.storage.put(MANIFEST, empty).await.unwrap();
     assert_eq!(world.client.refresh(&world.partition).await.unwrap().durable, 0);
     world.env.sleep(PAST_GRACE).await;
@@ -210,20 +213,26 @@ async fn so_it_does_an_open_that_finds_the_version_before_it_empty() {
 
 #[tokio::test(start_paused = true)]
 async fn so_it_does_a_rebuild_of_the_empty_version() {
-    let world = World::new().await;
-    let (second, files) = restore_empty(&world).await;
-    world.storage.put(MANIFEST, second.bytes).await.unwrap();
-    let rebuilt = world.rebuild().await;
-    assert!(rebuilt.as_ref().is_err_and(|it| it.to_string().contains("set aside")), "{rebuilt:?}");
-    put_back_named(&world, &files).await;
-    assert_eq!(world.verify().await.unwrap().rows, 1);
+    for is_dropped in [false, true] {
+        let world = World::new().await;
+        let (second, files) = restore_empty(&world, is_dropped).await;
+        world.storage.put(MANIFEST, second.bytes).await.unwrap();
+        let rebuilt = world.rebuild().await;
+        assert!(
+            rebuilt.as_ref().is_err_and(|it| it.to_string().contains("set aside")),
+            "{rebuilt:?}"
+        );
+        put_back_named(&world, &files).await;
+        assert_eq!(world.verify().await.unwrap().rows, 1);
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn so_it_does_a_replay_that_had_opened_the_empty_version_before_the_backup_came() {
     for is_owner in [false, true] {
         let world = World::new().await;
-        let (second, files) = restore_empty(&world).await;
+        // Otherwise the empty version could not be opened.
+        let (second, files) = restore_empty(&world, true).await;
         let extent = world.log.state.lock().extent();
         let import = world.client.import(&world.partition, Settings::default(), &extent, None);
         let import = import.await.unwrap();
@@ -294,15 +303,17 @@ async fn a_reader_finds_a_store_that_is_restored_over_a_tombstone() {
 
 #[tokio::test(start_paused = true)]
 async fn a_drop_gives_it_up_and_lets_the_job_replay_what_is_left() {
-    let world = World::new().await;
-    let (second, _) = restore_empty(&world).await;
-    world.storage.put(MANIFEST, second.bytes).await.unwrap();
-    let opened = world.open(&world.log).await.err();
-    assert!(
-        matches!(&opened, Some(Error::Corrupt(why)) if why.contains("set aside")),
-        "{opened:?}"
-    );
-    world.client.drop_store(&world.partition).await.unwrap();
-    write_row(&world, 1).await;
-    assert_eq!(world.verify().await.unwrap().rows, 1);
+    for is_dropped in [false, true] {
+        let world = World::new().await;
+        let (second, _) = restore_empty(&world, is_dropped).await;
+        world.storage.put(MANIFEST, second.bytes).await.unwrap();
+        let opened = world.open(&world.log).await.err();
+        assert!(
+            matches!(&opened, Some(Error::Corrupt(why)) if why.contains("set aside")),
+            "{opened:?}"
+        );
+        world.client.drop_store(&world.partition).await.unwrap();
+        write_row(&world, 1).await;
+        assert_eq!(world.verify().await.unwrap().rows, 1);
+    }
 }

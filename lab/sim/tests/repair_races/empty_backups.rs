@@ -1,0 +1,115 @@
+//! A store at offset 0 may begin at the start of a trimmed log, unless it is a backup of one that had rows.
+
+use bytes::Bytes;
+
+use super::*;
+
+const MANIFEST: &str = "manifests/job/store/0";
+
+/// A log of three rows that starts at `start`.
+async fn world_from(start: u64) -> World {
+    let world = World::new().await;
+    for key in 0..3 {
+        let mut row = RecordsBuilder::default();
+        let (value, timestamp) = (Some(&b"value"[..]), Timestamp(1));
+        row.push(tidemark_protocol::Record { key: &[key], value, timestamp }).unwrap();
+        world.log.state.lock().records.push(row.finish());
+    }
+    world.log.state.lock().expires = true;
+    world.log.state.lock().trim_to(start);
+    world
+}
+
+/// Gives the manifest of an import that has read nothing.
+async fn begin_import(world: &World) -> Bytes {
+    let extent = world.log.state.lock().extent();
+    world.client.import(&world.partition, Settings::default(), &extent, None).await.unwrap();
+    world.storage.get(MANIFEST).await.unwrap().bytes
+}
+
+/// Gives the number of rows once an owner has replayed the log.
+async fn replay(world: &World) -> Result<u64, Error> {
+    world.open(&world.log).await?.flush().await?;
+    Ok(world.verify().await?.rows)
+}
+
+#[track_caller]
+fn assert_stops<T: std::fmt::Debug>(outcome: Result<T, Error>) {
+    let stops = matches!(&outcome, Err(Error::Corrupt(why)) if why.contains("was trimmed"));
+    assert!(stops, "{outcome:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_empty_backup_does_not_skip_what_the_log_has_lost() {
+    for (start, restarts) in [(0, false), (0, true), (1, false), (1, true)] {
+        let world = world_from(start).await;
+        let empty = begin_import(&world).await;
+        assert_eq!(replay(&world).await, Ok(3 - start));
+        world.log.state.lock().trim_to(2);
+        // The second restore finds the fence as the first has left it.
+        for _ in 0..2 {
+            world.storage.put(MANIFEST, empty.clone()).await.unwrap();
+            if restarts {
+                world.network.start(NODE, &world.storage).await;
+            }
+            assert_eq!(world.client.refresh(&world.partition).await.unwrap().durable, 0);
+            assert_stops(replay(&world).await);
+            assert_stops(world.rebuild().await);
+            assert_stops(replay(&world).await);
+        }
+        world.client.drop_store(&world.partition).await.unwrap();
+        world.network.start(NODE, &world.storage).await;
+        assert_eq!(replay(&world).await, Ok(1));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_one_of_a_store_that_only_an_import_has_filled() {
+    let world = world_from(0).await;
+    let (empty, extent) = (begin_import(&world).await, world.log.state.lock().extent());
+    let import = world.client.import(&world.partition, Settings::default(), &extent, None).await;
+    let import = import.unwrap();
+    import.replay(&world.log, &extent).await.unwrap();
+    import.flush().await.unwrap();
+    let newer = world.storage.get(MANIFEST).await.unwrap().bytes;
+    world.log.state.lock().trim_to(2);
+    world.storage.put(MANIFEST, empty).await.unwrap();
+    world.network.start(NODE, &world.storage).await;
+    assert_stops(replay(&world).await);
+    world.storage.put(MANIFEST, newer).await.unwrap();
+    world.verify().await.unwrap();
+    assert_eq!(replay(&world).await, Ok(3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_empty_backup_is_replayed_if_the_log_starts_where_the_rows_began() {
+    let world = world_from(0).await;
+    let empty = begin_import(&world).await;
+    world.log.state.lock().trim_to(1);
+    assert_eq!(replay(&world).await, Ok(2));
+    world.storage.put(MANIFEST, empty).await.unwrap();
+    world.client.refresh(&world.partition).await.unwrap();
+    assert_eq!(replay(&world).await, Ok(2));
+    assert!(!world.client.describe(&world.partition).await.unwrap().has_predecessor);
+    world.log.state.lock().trim_to(3);
+    assert_eq!(replay(&world).await, Ok(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_has_had_no_rows_since_it_was_made_begins_wherever_its_log_starts() {
+    for was_dropped in [false, true] {
+        let world = world_from(0).await;
+        if was_dropped {
+            assert_eq!(replay(&world).await, Ok(3));
+            world.client.drop_store(&world.partition).await.unwrap();
+        }
+        let empty = begin_import(&world).await;
+        world.network.start(NODE, &world.storage).await;
+        world.log.state.lock().trim_to(1);
+        begin_import(&world).await;
+        world.storage.put(MANIFEST, empty).await.unwrap();
+        world.network.start(NODE, &world.storage).await;
+        world.log.state.lock().trim_to(2);
+        assert_eq!(replay(&world).await, Ok(1));
+    }
+}
