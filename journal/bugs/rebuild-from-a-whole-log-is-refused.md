@@ -9,7 +9,7 @@ although the log had every record from offset 0 on. No row was lost.
 So that fix refused every such drop.
 
 **Fix.** While a manifest is set aside, the drop of an empty store notes a replay too, of the log's first record. The check of coverage refuses it only if the log is trimmed.
-If a trim comes after the drop, the empty store is put back, with the manifest still set aside.
+If a trim comes after the drop, the store cannot be opened, and the manifest stays set aside. `verify` restores it, even if the store is still dropped.
 
 **Test.** `the_empty_version_is_rebuilt_from_a_log_that_is_whole`, `the_backup_outlasts_that_rebuild_if_the_log_is_trimmed_after_its_drop`.
 
