@@ -11,5 +11,5 @@ The drop must still name the incarnation and the generation. That is the fence's
 
 **Test.** `a_partition_that_is_too_large_to_load_is_dropped_and_no_late_copy_drops_its_backup`, in the node's tests.
 
-**Cost.** `Describe` has a new field, `for_drop`. An earlier node ignores it and an earlier command does not send it, so with either the drop waits as before.
+**Cost.** `Description` has a new field, `is_unloaded`. With an earlier node the drop waits as before. An earlier command takes such a description for a full one, but the node refuses all that it then asks for, except a final drop.
 The manifest is still decoded once, as for a `Peek`. A drop for a replay keeps the files, so it needs room for them.

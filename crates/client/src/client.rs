@@ -11,7 +11,7 @@ use tidemark_protocol::{Ceiling, ChangelogId, Epoch, Offset, PartitionId, Reason
 use tidemark_rpc::{CallError, Frames, Lane, Network};
 
 use crate::cache::Budget;
-use crate::constants::MAX_ROUTES;
+use crate::constants::{MAX_ROUTES, UNLOADED_PAUSE};
 use crate::metrics::Metrics;
 use crate::owner::open;
 use crate::route::{IfBusy, Nodes, Router, failure_detector_loop};
@@ -61,11 +61,7 @@ impl Shared {
         &self,
         partition: &PartitionId,
     ) -> Result<wire::Description, Error> {
-        let describe = wire::Describe {
-            partition: Some(partition.to_wire()),
-            refresh: false,
-            for_drop: false,
-        };
+        let describe = wire::Describe { partition: Some(partition.to_wire()), refresh: false };
         self.description(&partition.task, request::Body::Describe(describe)).await
     }
 
@@ -73,8 +69,16 @@ impl Shared {
         &self,
         partition: &PartitionId,
     ) -> Result<wire::Description, Error> {
-        let describe =
-            wire::Describe { partition: Some(partition.to_wire()), refresh: true, for_drop: false };
+        loop {
+            match self.describe_for_drop(partition).await? {
+                stored if stored.is_unloaded => self.env.sleep(UNLOADED_PAUSE).await,
+                description => return Ok(description),
+            }
+        }
+    }
+
+    async fn describe_for_drop(&self, partition: &PartitionId) -> Result<wire::Description, Error> {
+        let describe = wire::Describe { partition: Some(partition.to_wire()), refresh: true };
         self.description(&partition.task, request::Body::Describe(describe)).await
     }
 
@@ -183,9 +187,7 @@ impl Client {
 
     /// As [`Client::refresh`], but also of a partition that its node has no memory to load.
     pub async fn describe_for_drop(&self, id: &PartitionId) -> Result<wire::Description, Error> {
-        let describe =
-            wire::Describe { partition: Some(id.to_wire()), refresh: true, for_drop: true };
-        self.0.description(&id.task, request::Body::Describe(describe)).await
+        self.0.describe_for_drop(id).await
     }
 
     /// Deletes the partition's rows and fences its owner. After [`Error::Reopen`] that may happen all the same.

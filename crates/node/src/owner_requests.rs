@@ -86,7 +86,7 @@ impl OwnerRequests {
             false => self.claimer.primary(&replica, IfCorrupt::Refuse).await,
         };
         match primary {
-            Err(refusal) if request.for_drop && refusal.reason() == Reason::Busy => {
+            Err(refusal) if request.refresh && refusal.reason() == Reason::Busy => {
                 Box::pin(self.describe_unloaded(&replica)).await
             }
             primary => open_and_drop::describe(&*primary?),
@@ -97,7 +97,11 @@ impl OwnerRequests {
     async fn describe_unloaded(&self, replica: &Replica) -> Result<wire::Description, Refusal> {
         let fenced = self.fenced_generation(&replica.tree).await?;
         let stored = self.lister.peek(wire::Peek { partition: Some(replica.id.to_wire()) }).await?;
-        Ok(wire::Description { generation: stored.generation.max(fenced.0), ..stored })
+        Ok(wire::Description {
+            generation: stored.generation.max(fenced.0),
+            is_unloaded: true,
+            ..stored
+        })
     }
 
     pub async fn drop_store(&self, request: wire::DropStore) -> Result<(), Refusal> {

@@ -186,7 +186,6 @@ impl Rig {
         self.description(request::Body::Describe(wire::Describe {
             partition: partition(),
             refresh: false,
-            for_drop: false,
         }))
         .await
     }

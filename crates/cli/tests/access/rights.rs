@@ -55,10 +55,7 @@ fn requests(job: &str, store: &str) -> Vec<(request::Body, &'static str)> {
     vec![
         (read(&[0]), READERS),
         (read(&[0, 1]), WRITERS),
-        (
-            Describe(wire::Describe { partition: partition(), refresh: true, for_drop: false }),
-            READERS,
-        ),
+        (Describe(wire::Describe { partition: partition(), refresh: true }), READERS),
         (Locate(wire::Locate { job: job.into(), task: 0 }), ANYONE),
         (Peek(wire::Peek { partition: partition() }), ANYONE),
         (List(wire::List { job: job.into() }), ANYONE),

@@ -68,6 +68,7 @@ impl StoreLister {
             has_predecessor: meta.replay.is_some(),
             can_be_put_back: false,
             has_set_aside: false,
+            is_unloaded: false,
             is_put_back: meta.is_put_back,
             compacted_until: meta.compacted_until.0,
             expects_no_marker: meta.expects_no_marker,

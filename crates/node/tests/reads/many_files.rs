@@ -278,8 +278,9 @@ async fn a_partition_that_is_too_large_to_load_is_dropped_and_no_late_copy_drops
         rig
     };
     let named = async |rig: &Rig| {
-        let describe = wire::Describe { partition: partition(), refresh: true, for_drop: true };
+        let describe = wire::Describe { partition: partition(), refresh: true };
         let found = rig.description(request::Body::Describe(describe)).await.unwrap();
+        assert!(found.is_unloaded);
         let (incarnation, generation) = (found.incarnation, Some(found.generation));
         wire::DropStore { partition: partition(), incarnation, generation, ..Default::default() }
     };

@@ -77,11 +77,7 @@ impl NodeUnderTest {
 
     async fn describe(&self, store: &str) -> wire::Description {
         match self
-            .call(Body::Describe(wire::Describe {
-                partition: partition(store),
-                refresh: false,
-                for_drop: false,
-            }))
+            .call(Body::Describe(wire::Describe { partition: partition(store), refresh: false }))
             .await
         {
             Ok(reply::Body::Description(description)) => description,
@@ -127,7 +123,7 @@ impl NodeUnderTest {
                 ..wire::DropStore::default()
             }),
             31 => Body::Verify(wire::Verify { partition, cache_only: random.bool() }),
-            32 => Body::Describe(wire::Describe { partition, refresh: true, for_drop: false }),
+            32 => Body::Describe(wire::Describe { partition, refresh: true }),
             33 => Body::Locate(wire::Locate { job: "job".into(), task: 1 }),
             34 => Body::Unpin(wire::Unpin { view: self.view }),
             35 => Body::Status(wire::Status {}),
