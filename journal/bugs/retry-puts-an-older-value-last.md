@@ -13,3 +13,4 @@ The input was also committed if a flush returned before a record had been acknow
 **Test.** `AtLeastOnceTest.noInputIsCommittedIfARetryHasPutAnOlderValueLast` and the one after it. It was not run on a real broker.
 
 **Cost.** Such a retry costs a rebalance and repeats input. With idempotence, acknowledgements can change places though the records have not. That already cost the rebalance, and now repeats input too.
+What a tester saw on a paused broker had [another cause](duplicate-retry-gives-up-all-tasks.md). A flush that returns early [is now repeated](split-batch-gives-up-all-tasks.md).

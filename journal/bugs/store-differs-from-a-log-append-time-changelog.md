@@ -5,7 +5,7 @@ Bug `streams-14`, found by the reviewers of `c677d2f`. Fixed.
 
 **Cause.** A row has the timestamp that was sent, and the broker replaced it in the log.
 
-**Fix.** The setting is refused at each open and afterwards. If it is changed under a running job, the first acknowledgement with another timestamp
+**Fix.** The setting is refused at each open and afterwards. If it is changed under a running job, the first acknowledgement with another timestamp (other than [a retry's](duplicate-retry-gives-up-all-tasks.md))
 ends the ownership, so that record never reaches the store as it was sent. Taking the broker's timestamp would not do: the task has read its row by then, and would later read another.
 
 **Test.** `ChangelogSettingsTest.theBrokersTimestamps`, and `noRecordThatTheBrokerHasStampedReachesTheStoreWithTheTimeThatWasSent`.

@@ -28,6 +28,15 @@ final class AckedOffsets {
   /** Whether a send has failed, so that a write may be missing from the changelog. */
   private boolean lacksRecord;
 
+  /** The timestamp of the last acknowledgement. */
+  private long ackedTime;
+
+  /** Whether no record that was acknowledged with that timestamp was also sent with it. */
+  private boolean isTimeUnmatched;
+
+  /** Whether any record was acknowledged with another timestamp than its own. */
+  private boolean hasOtherTimes;
+
   /** A send has failed. */
   synchronized void fail(Exception error) {
     lacksRecord = true;
@@ -53,7 +62,7 @@ final class AckedOffsets {
    * From the producer's thread. Without idempotence, a retry can put a record after later ones.
    *
    * @param send how many of the transaction's records were sent before this one
-   * @param offset below 0 if it cannot be used
+   * @param offset below 0 if it is not known
    */
   synchronized void add(int send, long offset) {
     broken |= send != count || offset < until;
@@ -62,6 +71,37 @@ final class AckedOffsets {
       from = offset;
     }
     until = offset + 1;
+  }
+
+  /**
+   * From the producer's thread, before {@link #add}. The broker answers a retry of a batch that it
+   * already has with the batch's highest timestamp, for every record. Any other timestamp is the
+   * broker's own, and then the record is not the row that we have.
+   */
+  synchronized void addTime(long sent, long acked) {
+    if (acked != ackedTime) {
+      broken |= isTimeUnmatched;
+      ackedTime = acked;
+      isTimeUnmatched = true;
+    }
+    broken |= sent > acked;
+    isTimeUnmatched &= sent != acked;
+    hasOtherTimes |= sent != acked;
+  }
+
+  /** Whether the acknowledgements look like a retry's. The broker's clock could give the same. */
+  synchronized boolean needsTimestampCheck() {
+    return hasOtherTimes && !isTimeUnmatched && !broken && !lacksRecord;
+  }
+
+  /** The broker may have replaced a timestamp. */
+  synchronized void distrust() {
+    broken = true;
+  }
+
+  /** Whether the outcome of {@code sends} records is still open. */
+  synchronized boolean isWaiting(int sends) {
+    return count < sends && !broken && !lacksRecord;
   }
 
   /** Throws if a send has failed, or a write may not count. */
@@ -87,12 +127,13 @@ final class AckedOffsets {
 
   /** Removes and returns all, which must be those of {@code sends} records. */
   synchronized List<Run> take(int sends) {
-    broken |= count != sends;
+    broken |= count != sends || isTimeUnmatched;
     checkSends();
     endRun();
     var taken = List.copyOf(runs);
     runs.clear();
     count = 0;
+    hasOtherTimes = false;
     return taken;
   }
 }

@@ -255,5 +255,13 @@ final class Constants {
   /** Or sooner, as long as sweeps take only 1/100 of the thread's time. */
   static final int SWEEP_REST_FACTOR = 100;
 
+  /**
+   * How often a flush that has left records unanswered is repeated before the tasks are given up.
+   */
+  static final int REFLUSHES = 500;
+
+  /** The pause before each of those flushes. */
+  static final long REFLUSH_PAUSE_NANOS = 2_000_000;
+
   private Constants() {}
 }

@@ -4,6 +4,8 @@ import static dev.tidemark.streams.Constants.IDLE_CHECK_NANOS;
 import static dev.tidemark.streams.Constants.LONGEST_RENEWAL_MS;
 import static dev.tidemark.streams.Constants.LOOK_BACK_OFFSETS;
 import static dev.tidemark.streams.Constants.QUIET_NANOS;
+import static dev.tidemark.streams.Constants.REFLUSHES;
+import static dev.tidemark.streams.Constants.REFLUSH_PAUSE_NANOS;
 import static dev.tidemark.streams.Constants.RELOGGED_BYTES;
 import static dev.tidemark.streams.Constants.RELOGGED_KEYS;
 import static dev.tidemark.streams.Constants.RELOG_WAIT_NANOS;
@@ -24,6 +26,7 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -223,9 +226,10 @@ final class SegmentFeeder {
     int send = sends++;
     return (metadata, error) -> {
       if (error == null) {
-        // If the broker has put its own timestamp on it, the record is not the row that we have.
-        boolean isAsSent = !metadata.hasTimestamp() || metadata.timestamp() == record.timestamp();
-        ackedOffsets.add(send, isAsSent ? metadata.offset() : -1);
+        if (metadata.hasTimestamp()) {
+          ackedOffsets.addTime(record.timestamp(), metadata.timestamp());
+        }
+        ackedOffsets.add(send, metadata.offset());
       } else {
         ackedOffsets.fail(error);
       }
@@ -246,12 +250,37 @@ final class SegmentFeeder {
     return ackedOffsets.refusal();
   }
 
+  /**
+   * After a flush, repeats it until every send is answered. In some versions of Kafka's producer it
+   * returns when a batch is split, before the parts are acknowledged.
+   */
+  void awaitAcks(Runnable flush) {
+    for (int i = 0; i < REFLUSHES && ackedOffsets.isWaiting(sends); i++) {
+      // A flush does not see the parts until the producer's thread has queued them.
+      LockSupport.parkNanos(REFLUSH_PAUSE_NANOS);
+      flush.run();
+    }
+  }
+
+  /** Only the topic's settings tell a retry from a broker whose clock matched a record's time. */
+  private void checkTimestamps() {
+    if (ackedOffsets.needsTimestampCheck()) {
+      try {
+        log.checkSettings(changelog.topic());
+      } catch (Failure | KafkaException e) {
+        LOG.warn("Cannot confirm that {} keeps the timestamps that were sent", changelog, e);
+        ackedOffsets.distrust();
+      }
+    }
+  }
+
   /** The producer's commit has returned, or without transactions its flush. */
   synchronized void committed() {
     if (!written) {
       return;
     }
     try {
+      checkTimestamps();
       var runs = ackedOffsets.take(sends);
       long start = partition.offsets().committed();
       if (unsent != 0 || runs.isEmpty() || runs.get(0).from() < start) {
@@ -301,6 +330,7 @@ final class SegmentFeeder {
           }
           records.forEach(record -> relog(record, producer));
           producer.flush();
+          awaitAcks(producer::flush);
           if (transactional) {
             producer.commitTransaction();
           }

@@ -455,6 +455,7 @@ final class ThreadContext {
   void flush(Producer<byte[], byte[]> producer) {
     producer.flush();
     fencedProducers.flush();
+    feeders().forEach(feeder -> feeder.awaitAcks(feeder.producer(producer)::flush));
     unflushed = null;
     refusal().ifPresent(this::giveUp);
     committed();

@@ -107,6 +107,45 @@ class AtLeastOnceTest {
   }
 
   @Test
+  void aFlushThatReturnsBeforeASplitBatchIsAcknowledgedIsRepeated() {
+    thread.writer.retriesNext = true;
+    thread.writer.retriesAtFlush = 3;
+    store.put("k", "v");
+    commit();
+    assertEquals(1, thread.partition().offsets().committed());
+  }
+
+  /** Sends records with the timestamps 10, 30 and 20. */
+  private void putAckedWith(long timestamp) {
+    thread.writer.ackedTime = timestamp;
+    for (long time : new long[] {10, 30, 20}) {
+      thread.mock.setTime(time);
+      store.put("k", "v");
+    }
+  }
+
+  @Test
+  void aRetryThatIsAnsweredWithItsBatchsHighestTimestampIsCommitted() {
+    putAckedWith(30);
+    commit();
+    assertEquals(3, thread.partition().offsets().committed());
+  }
+
+  @Test
+  void butNotIfThatWasTheBrokersClock() {
+    putAckedWith(30);
+    log.hasLogAppendTime = true;
+    assertThrows(CommitFailedException.class, this::commit);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {20, 31})
+  void norWithAnyOtherTimestampWhateverTheSettingsSay(long timestamp) {
+    putAckedWith(timestamp);
+    assertThrows(CommitFailedException.class, this::commit);
+  }
+
+  @Test
   void aRecordThatKafkaWillNeverTakeStopsTheJob() {
     thread.writer.nextError = new RecordTooLargeException("on purpose");
     store.put("k", "v");

@@ -1,5 +1,6 @@
 package dev.tidemark.streams;
 
+import dev.tidemark.client.Failure;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -52,6 +53,9 @@ final class MemoryChangelog implements Changelogs {
   /** Runs after each count. */
   volatile Runnable afterCount = () -> {};
 
+  /** Whether the topic's settings say {@code LogAppendTime}. */
+  volatile boolean hasLogAppendTime;
+
   /** Of the writers that are made from now on. */
   volatile boolean transactional;
 
@@ -77,6 +81,12 @@ final class MemoryChangelog implements Changelogs {
 
     /** The next record is written only after the one that follows it, as after a retry. */
     boolean retriesNext;
+
+    /** With {@link #retriesNext}, the flush that writes that record: 2 is the one after next. */
+    int retriesAtFlush;
+
+    /** The timestamp of every acknowledgement, or null for each record's own. */
+    Long ackedTime;
 
     private Runnable retry;
     private final boolean transactional = MemoryChangelog.this.transactional;
@@ -115,16 +125,33 @@ final class MemoryChangelog implements Changelogs {
         entries.add(new Entry(record, open));
         var metadata =
             new RecordMetadata(
-                new TopicPartition(sent.topic(), 0), record.offset(), 0, sent.timestamp(), 0, 0);
+                new TopicPartition(sent.topic(), 0),
+                record.offset(),
+                0,
+                ackedTime == null ? sent.timestamp() : ackedTime,
+                0,
+                0);
         if (callback != null) {
           callback.onCompletion(metadata, null);
         }
-        var due = retry;
-        retry = null;
-        if (due != null) {
-          due.run();
-        }
+        runRetry();
         return CompletableFuture.completedFuture(metadata);
+      }
+    }
+
+    private void runRetry() {
+      var due = retry;
+      retry = null;
+      if (due != null) {
+        due.run();
+      }
+    }
+
+    @Override
+    public void flush() {
+      super.flush();
+      if (retriesAtFlush > 0 && --retriesAtFlush == 0) {
+        runRetry();
       }
     }
 
@@ -184,6 +211,13 @@ final class MemoryChangelog implements Changelogs {
   public Extent extent(TopicPartition changelog) {
     long timeMs = System.currentTimeMillis();
     return new Extent(id, start, decidedEnd(changelog), keepsDeletesMs, timeMs);
+  }
+
+  @Override
+  public void checkSettings(String topic) {
+    if (hasLogAppendTime) {
+      throw new Failure(Failure.Kind.INVALID, "the broker would replace the timestamps");
+    }
   }
 
   @Override
