@@ -130,6 +130,7 @@ At 15,640 payments a core-second it used 9.6 cores with the stand-ins and the ch
 - During a replay after a drop, the bucket has the store twice. If the log is trimmed ahead of that replay, the old store comes back, and may stop its job until `tidemark rebuild --keep-rows`.
   To turn log compaction off no longer spares a store that is far behind its replay, or that stop.
 - A node that is nearly out of memory closes the callers that hold most, and evicts the replicas of its largest jobs.
+- During a flood of buffers, [a call of reflection may lose its connection](bugs/evicted-reflection-passes-memory.md), whoever makes it.
 - The first claim after a manifest is restored copies the files of its last commit, which for a large compaction takes minutes. A commit of a file that is over 2 s old waits for one more GET,
   and the claim of an empty store for a listing. A primary that finds a file of a later generation steps down.
 - A drop or a rebuild that fails once its drop was sent says `Reopen`, not `Retry`. After a claim has undone a late write, `verify` fails until the job has replayed that write's records, and until then the manifest is two or three times its size.

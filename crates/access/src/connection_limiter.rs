@@ -421,6 +421,21 @@ impl ConnectionHandle {
         buffer
     }
 
+    /// As [`ConnectionHandle::buffer`], for memory that is allocated later, where nothing can refuse it.
+    ///
+    /// An evicted connection keeps such memory until its thread next runs, and each thread may have one.
+    /// So this one is evicted too, if with theirs the buffers are over the limit by half.
+    pub fn reserve(&self, bytes: u64) -> Buffer {
+        let (limiter, buffer) = (&self.limiter, self.buffer(bytes));
+        let limit_bytes = limiter.capacity.buffer_bytes;
+        if limiter.live_buffer_bytes.load(Relaxed).saturating_sub(limit_bytes) > limit_bytes / 2
+            && !self.is_closed()
+        {
+            limiter.evict(&mut limiter.all.lock(), &self.entry);
+        }
+        buffer
+    }
+
     /// The same `bytes`, which count as a [`Buffer`] until their last slice is dropped.
     pub fn counted(&self, bytes: Bytes) -> Bytes {
         let buffer = self.buffer(bytes.len() as u64);
@@ -484,5 +499,39 @@ impl Buffer {
 impl Drop for Buffer {
     fn drop(&mut self) {
         self.resize(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::AuthConfig;
+
+    /// No buffer is dropped, as if the threads of evicted connections did not run.
+    #[test]
+    fn evicted_connections_that_are_not_freed_yet_bound_what_others_reserve() {
+        const LIMIT_BYTES: u64 = 32 << 20;
+        const CALL_BYTES: u64 = 250 << 10;
+        let auth = Authenticator::load(AuthConfig::default()).unwrap();
+        let limits =
+            ConnectionLimits { connections: 20, unauthenticated: 20, buffer_bytes: LIMIT_BYTES };
+        let limiter = ConnectionLimiter::new(auth, limits, MemoryLedger::new(1 << 30, 0));
+        let connect = || {
+            let connection = limiter.register(([127, 0, 0, 1], 1).into());
+            connection.admit(None).unwrap();
+            connection
+        };
+        let mut calls = Vec::new();
+        for connection in (0..20).map(|_| connect()) {
+            let reserved = (0..125).map(|_| connection.reserve(CALL_BYTES));
+            calls.extend(reserved.take_while(|_| !connection.is_closed()));
+        }
+        let held_bytes: u64 = calls.iter().map(Buffer::bytes).sum();
+        assert!(held_bytes <= LIMIT_BYTES * 3 / 2, "calls hold {} MiB", held_bytes >> 20);
+
+        calls.clear();
+        let connection = connect();
+        let _call = connection.reserve(CALL_BYTES);
+        assert!(!connection.is_closed());
     }
 }

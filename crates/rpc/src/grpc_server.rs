@@ -98,8 +98,10 @@ fn call(
         }
         Err(why) => return refuse(why),
     };
-    let is_reflection = head.uri.path().starts_with(REFLECTION_PATH);
-    let buffer = connection.buffer(if is_reflection { REFLECTION_CALL_BYTES } else { CALL_BYTES });
+    let buffer = match head.uri.path().starts_with(REFLECTION_PATH) {
+        true => connection.reserve(REFLECTION_CALL_BYTES),
+        false => connection.buffer(CALL_BYTES),
+    };
     if connection.is_closed() {
         return refuse(no_memory());
     }
