@@ -433,3 +433,43 @@ The failed runs' data is gone, so this shows that starvation is enough, and not 
 - **Spring Boot, and Streams 4.0 to 4.3.** The third check had them. The matrix was not run to its end.
 - **A zombie's record that the broker takes,** in the fifth check: its audit of frozen instances had no late write. `ZombieTest` has them.
 - **P62, P151 and P165** keep the third check's verdicts. P148, P160, P173, P174, P177 and P179 were reached only by the project's Java tests. The list names the promises that nothing checked.
+
+## The sixth check
+
+A new tester, who wrote none of the code, built the set anew from the outside recorder. It added faults of only some requests to storage, narrow links, and cases on a real broker. Its checker caught all 12 violations that were planted.
+On `74b794ce` and the commits just after, 129 runs held, and three cases showed bugs: [a commit that missed a mended store](bugs/last-commit-misses-a-mended-store.md), [a blocked commit that was fenced](bugs/blocked-commit-is-fenced.md),
+and [segments that timed each other out](bugs/segments-time-each-other-out.md). Eight more failed through the set's own faults, and were run again on new seeds once those were mended.
+One mend made every owner write and flush at the end. A reviewer found that less strict, so now only an owner with no tail does so, and only for a store that is dropped.
+
+The whole set then ran once on `6617277d`, on fresh seeds and at a load of 85 to 160. **All 105 runs held,** and none was repeated.
+
+| run | seed | operations, calls or inputs | faults |
+| --- | --- | --- | --- |
+| chaos | 1877208729 | 860,247 | 26 |
+| chaos with `--streams --secure` | 270150228 | 884,113 | 27 |
+| chaos with restores | 1656023733 | 1,070,510 | 19 |
+| chaos with side jobs | 534264006 | 946,961 | 17 |
+| chaos with copied buckets | 1076039699 | 777,447 | 44 |
+| chaos with long outages | 1582308872 | 309,711 | 7 |
+| audit with `exactly_once_v2` | 1169667904 | 118,200 | |
+| audit with `at_least_once` | 331967590 | 144,202 | |
+| audit with an import | 48792562 | 65,643 | |
+| audit with long outages | 627092692 | 14,589 | |
+| the comparison | 886485962 | 55,880 | |
+| `kafka_chaos` | 1014601159 | 326,358 | |
+| `scripts/upgrade` from `c677d2f`, the old job | 1565701198 | 1,231,728 | 34 |
+| `scripts/upgrade` from `e916ed7`, the old job | 110117561 | 1,293,083 | 41 |
+
+The recorder made 28 histories, with 270,868 commits, 10,296,490 reads of owners and 445 faults. The rest were the planted violations, 42 cases and 20 scripts of known bugs.
+
+It reaches 144 promises. The others, most of them Kafka Streams', keep their earlier verdicts. It did not have the few fixes after `6617277d`, the full size, or an audit across an upgrade.
+
+### The matrix
+
+`scripts/kafka-matrix` ran in two parts, three or four cells at once on 10 cores. That is under half of the cores that it gives a cell by default. No cell was repeated on the same commit.
+
+- **On `74b794ce`,** Kafka 3.9 to 4.2 and the first cells of 4.3: 35 passed. One failed, on [a transaction that a broker had made hang](bugs/broker-rebuilds-a-hanging-transaction.md).
+- **On `c6b6e70f`,** Kafka 4.3 and 4.4, and Spring Boot: 31 passed. **Two cells of `faults-at_least_once` timed out,** with the classic protocol on 4.3.2 and 4.4.0. The one with the streams protocol on 4.4.0 was as slow, and was stopped with no verdict.
+
+Those jobs were not stuck, and no output was compared. That test fails one send in 8,000, and commits once a second. Since [each failed send](bugs/failed-output-loses-another-tasks-writes.md) costs all of a thread's tasks their input
+since the last commit, a job with a backlog throws most of its work away: on 4.4.0 it gave its tasks up 266 times in under six minutes. To commit sooner after such a failure should mend that, and has not been tried.
