@@ -113,3 +113,18 @@ async fn a_store_that_has_had_no_rows_since_it_was_made_begins_wherever_its_log_
         assert_eq!(replay(&world).await, Ok(1));
     }
 }
+
+/// Expected to fail: see the README's known issues.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "Ok(1)")]
+async fn a_backup_of_a_dropped_store_does_not_skip_what_the_log_has_lost() {
+    let world = world_from(0).await;
+    begin_import(&world).await;
+    world.client.drop_store(&world.partition).await.unwrap();
+    let dropped = world.storage.get(MANIFEST).await.unwrap().bytes;
+    assert_eq!(replay(&world).await, Ok(3));
+    world.log.state.lock().trim_to(2);
+    world.storage.put(MANIFEST, dropped).await.unwrap();
+    world.network.start(NODE, &world.storage).await;
+    assert_stops(replay(&world).await);
+}
