@@ -6,14 +6,13 @@ use tidemark_env::Env;
 use tidemark_protocol::{
     Epoch, Generation, Incarnation, Offset, PartitionId, Reason, Refusal, wire,
 };
-use tidemark_tree::Tree;
+use tidemark_tree::{Replay, Tree};
 
 use crate::constants::CLAIM_TIMEOUT;
 use crate::corruption_log::CorruptionLog;
 use crate::counters::Counters;
 use crate::primary::{
     CheckedAppend, CheckedOpen, FinalDrop, Ingest, PrimaryPartition, open_and_drop,
-    replay_of_corrupt,
 };
 use crate::refusals::{refusal, with_storage_timeout};
 use crate::registry::{Claimer, IfCorrupt, Registry, Replica};
@@ -130,7 +129,7 @@ impl OwnerRequests {
         };
         // A corrupt manifest cannot show that the partition has no owner, or which incarnation it is.
         let if_corrupt = match !unless_owned && incarnation == 0 && generation == fenced {
-            true => IfCorrupt::Drop(log_start.map(replay_of_corrupt)),
+            true => IfCorrupt::Drop(log_start.map(Replay::to_log_end)),
             false => IfCorrupt::Refuse,
         };
         let (incarnation, ceiling) = (Incarnation(incarnation), ceiling.map(Into::into));

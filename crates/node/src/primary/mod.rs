@@ -19,7 +19,7 @@ mod term;
 mod upload;
 
 pub(crate) use self::ingest::{CheckedAppend, Ingest, MemoryPressure};
-pub(crate) use self::open_rules::{CheckedOpen, FinalDrop, replay_of_corrupt};
+pub(crate) use self::open_rules::{CheckedOpen, FinalDrop};
 pub(crate) use self::partition::{PrimaryPartition, State};
 pub(crate) use self::term::TermRunner;
 pub(crate) use self::upload::spill_unfinished;

@@ -43,13 +43,23 @@ pub struct PartitionMeta {
 }
 
 /// The records that must be replayed to give back the rows of a partition that was dropped, or restored
-/// from an empty backup.
+/// from a backup without rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Replay {
     /// The log's start when it was found to cover the partition.
     pub start: Offset,
     /// The partition's offset at the drop.
     pub end: Offset,
+}
+
+impl Replay {
+    /// The `end` of a tombstone's replay if nothing is known of its log. The next open replaces it.
+    pub const UNKNOWN_END: Offset = Offset(i64::MAX.cast_unsigned());
+
+    /// Up to where the log ends at the next open.
+    pub fn to_log_end(start: Offset) -> Self {
+        Self { start, end: Self::UNKNOWN_END }
+    }
 }
 
 impl PartitionMeta {

@@ -114,17 +114,52 @@ async fn a_store_that_has_had_no_rows_since_it_was_made_begins_wherever_its_log_
     }
 }
 
-/// Expected to fail: see the README's known issues.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "Ok(1)")]
-async fn a_backup_of_a_dropped_store_does_not_skip_what_the_log_has_lost() {
-    let world = world_from(0).await;
-    begin_import(&world).await;
+/// Makes a store and drops it. Gives its tombstone.
+async fn drop_empty_store(world: &World, is_of_another_log: bool) -> Bytes {
+    world.log.state.lock().id = is_of_another_log.into();
+    begin_import(world).await;
+    world.log.state.lock().id = 0;
     world.client.drop_store(&world.partition).await.unwrap();
-    let dropped = world.storage.get(MANIFEST).await.unwrap().bytes;
-    assert_eq!(replay(&world).await, Ok(3));
-    world.log.state.lock().trim_to(2);
-    world.storage.put(MANIFEST, dropped).await.unwrap();
-    world.network.start(NODE, &world.storage).await;
-    assert_stops(replay(&world).await);
+    world.storage.get(MANIFEST).await.unwrap().bytes
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_of_a_dropped_store_does_not_skip_what_the_log_has_lost() {
+    for (is_of_another_log, restarts) in
+        [(false, false), (false, true), (true, false), (true, true)]
+    {
+        let world = world_from(0).await;
+        let dropped = drop_empty_store(&world, is_of_another_log).await;
+        assert_eq!(replay(&world).await, Ok(3));
+        let newer = world.storage.get(MANIFEST).await.unwrap().bytes;
+        world.log.state.lock().trim_to(2);
+        for _ in 0..2 {
+            world.storage.put(MANIFEST, dropped.clone()).await.unwrap();
+            if restarts {
+                world.network.start(NODE, &world.storage).await;
+            }
+            assert!(!world.client.refresh(&world.partition).await.unwrap().exists);
+            assert_stops(replay(&world).await);
+            assert_stops(world.rebuild().await);
+        }
+        world.storage.put(MANIFEST, newer).await.unwrap();
+        assert_eq!(world.verify().await.unwrap().rows, 3);
+        world.storage.put(MANIFEST, dropped).await.unwrap();
+        world.client.drop_store(&world.partition).await.unwrap();
+        world.network.start(NODE, &world.storage).await;
+        assert_eq!(replay(&world).await, Ok(1));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_is_replayed_if_the_log_starts_where_the_rows_began() {
+    for is_of_another_log in [false, true] {
+        let world = world_from(1).await;
+        let dropped = drop_empty_store(&world, is_of_another_log).await;
+        assert_eq!(replay(&world).await, Ok(2));
+        world.storage.put(MANIFEST, dropped).await.unwrap();
+        world.client.refresh(&world.partition).await.unwrap();
+        assert_eq!(replay(&world).await, Ok(2));
+        assert!(!world.client.describe(&world.partition).await.unwrap().has_predecessor);
+    }
 }

@@ -5,6 +5,7 @@ use tidemark_storage::Object;
 use super::*;
 
 const MANIFEST: &str = "manifests/job/store/0";
+const EMPTY_BACKUP: &str = "backups/empty";
 const PAST_GRACE: Duration = Duration::from_secs(300);
 
 async fn write_row(world: &World, key: u8) {
@@ -178,6 +179,7 @@ async fn restore_empty(world: &World, is_dropped: bool) -> (Object, Vec<(String,
     if is_dropped {
         world.client.drop_store(&world.partition).await.unwrap();
     }
+    world.storage.put(EMPTY_BACKUP, empty.clone()).await.unwrap();
     world.storage.put(MANIFEST, empty).await.unwrap();
     assert_eq!(world.client.refresh(&world.partition).await.unwrap().durable, 0);
     world.env.sleep(PAST_GRACE).await;
@@ -225,6 +227,19 @@ async fn so_it_does_a_rebuild_of_the_empty_version() {
         put_back_named(&world, &files).await;
         assert_eq!(world.verify().await.unwrap().rows, 1);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_empty_version_skips_nothing_if_it_is_restored_again_over_a_backup_that_is_set_aside() {
+    let world = World::new().await;
+    let (second, _) = restore_empty(&world, false).await;
+    let empty = world.storage.get(EMPTY_BACKUP).await.unwrap().bytes;
+    world.storage.put(MANIFEST, second.bytes).await.unwrap();
+    assert!(world.client.refresh(&world.partition).await.unwrap().has_set_aside);
+    world.storage.put(MANIFEST, empty).await.unwrap();
+    assert!(!world.client.refresh(&world.partition).await.unwrap().has_set_aside);
+    let opened = world.open(&world.log).await.err();
+    assert!(matches!(opened, Some(Error::Corrupt(_))), "{opened:?}");
 }
 
 #[tokio::test(start_paused = true)]
