@@ -14,8 +14,10 @@ A first attempt scanned without such a cause, and deleted five more times in 12 
 A second tester moved tasks to a new node after such a PUT had been repeated, and their files stayed. Only the node that deleted a file had noted it. Now the one that writes it does:
 `an_upload_that_had_to_be_repeated_is_noted_while_its_file_is_live`.
 
+If all nodes were stopped and `cluster/` was deleted, nothing showed that any had left. So a node that starts on a bucket with partitions scans in the same way: `not_even_if_the_cluster_is_founded_anew`.
+
 **Test.** `so_is_one_that_lands_minutes_later`, and `a_put_that_had_no_answer_leaves_no_file_of_a_dropped_store_however_late_it_lands` with the one after it.
 
 **Cost.** After such a fault, an idle or dropped partition takes a listing for each scan, and a GET if it has files. That is 7 scans in the first day, and 12 in a month. A restart counts as a node that has left.
 At S3's list prices, a scan of 100,000 partitions costs $0.54. Only a partition with orphans is claimed. A node keeps the name of each partition that has had such a PUT.
-If all nodes are stopped and `cluster/` is deleted, nothing shows that any has left, and only the scans of the first 45 s follow.
+A node lists the manifests once more as it starts, and one that is added to a cluster scans its partitions too.

@@ -5,7 +5,8 @@
 //! leaves, each node scans the partitions of the slots that it has gained since the last one left.
 //!
 //! Nothing tells when a PUT that had no answer can no longer land. So its partition is scanned again at
-//! doubling intervals, and so are all once a member has left. With no such fault, none is.
+//! doubling intervals, and so are all once a member has left, or a node has started on a bucket that
+//! is in use. Otherwise none is.
 //!
 //! The scan only reads. Where it finds orphans it asks the primary to delete them, so every delete
 //! still follows from a claim of a valid manifest.
@@ -83,7 +84,8 @@ impl OrphanScanner {
 
     async fn late_put_loop(&self) {
         // How many periods ago each partition last had such a PUT, and a member last left.
-        let (mut ages, mut departure_age) = (BTreeMap::<PartitionId, u64>::new(), None::<u64>);
+        let mut ages = BTreeMap::<PartitionId, u64>::new();
+        let mut departure_age = self.may_have_partitions().await.then_some(0_u64);
         let mut last_departure = 0;
         loop {
             self.env.sleep(LATE_PUT_SCAN_PERIOD).await;
@@ -100,6 +102,12 @@ impl OrphanScanner {
                 self.scan_listed(|id| self.is_in(&slots, id)).await;
             }
         }
+    }
+
+    /// Whether nodes may have run before this one. A placement that was made anew does not show that they left.
+    async fn may_have_partitions(&self) -> bool {
+        let list = self.forest.partitions(None, None).await;
+        list.map_or(true, |list| list.partitions().next().is_some())
     }
 
     fn is_in(&self, slots: &BTreeSet<u32>, id: &PartitionId) -> bool {

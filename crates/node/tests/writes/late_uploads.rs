@@ -27,13 +27,28 @@ async fn a_put_that_had_no_answer_leaves_no_file_of_a_dropped_store_however_late
 
 #[tokio::test(start_paused = true)]
 async fn nor_does_a_dead_nodes_put_leave_one_of_an_idle_store() {
+    let (rig, path) = idle_store().await;
+    expect_files_after_late_puts(&rig.crash().await, &path, 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn not_even_if_the_cluster_is_founded_anew() {
+    let (Rig { env, storage, node, .. }, path) = idle_store().await;
+    drop(node);
+    for object in storage.list("cluster").await.unwrap() {
+        storage.delete(&[object.path]).await.unwrap();
+    }
+    expect_files_after_late_puts(&Rig::start(env, storage).await, &path, 1).await;
+}
+
+/// A store of one file, and a path for an orphan beside it.
+async fn idle_store() -> (Rig, String) {
     let rig = Rig::new().await;
     rig.open(1, 0).await;
     rig.append(segment(1, 0, 1, &["a"], 1)).await;
     rig.open(2, 1).await;
     let live = rig.storage.list("files").await.unwrap().remove(0).path;
-    let path = format!("{}/1-00000000000000ff", live.rsplit_once('/').unwrap().0);
-    expect_files_after_late_puts(&rig.crash().await, &path, 1).await;
+    (rig, format!("{}/1-00000000000000ff", live.rsplit_once('/').unwrap().0))
 }
 
 /// The second lands after the scan that has found the first.
