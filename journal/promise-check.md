@@ -472,4 +472,4 @@ It reaches 144 promises. The others, most of them Kafka Streams', keep their ear
 - **On `c6b6e70f`,** Kafka 4.3 and 4.4, and Spring Boot: 31 passed. **Two cells of `faults-at_least_once` timed out,** with the classic protocol on 4.3.2 and 4.4.0. The one with the streams protocol on 4.4.0 was as slow, and was stopped with no verdict.
 
 Those jobs were not stuck, and no output was compared. That test fails one send in 8,000, and commits once a second. Since [each failed send](bugs/failed-output-loses-another-tasks-writes.md) costs all of a thread's tasks their input
-since the last commit, a job with a backlog throws most of its work away: on 4.4.0 it gave its tasks up 266 times in under six minutes. To commit sooner after such a failure should mend that, and has not been tried.
+since the last commit, a job with a backlog throws most of its work away: on 4.4.0 it gave its tasks up 266 times in under six minutes. A thread now [commits sooner after such a failure](bugs/failed-sends-make-a-backlog-start-over.md).

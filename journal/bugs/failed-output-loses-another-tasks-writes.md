@@ -11,7 +11,7 @@ a few in each run, and with the record cache over a hundred. RocksDB's changelog
 
 **Test.** `RevivedTaskTest.anotherTaskCommitsNoInputThatTheFailureHasCutShort`.
 
-**Cost.** The thread's other tasks repeat their input since their last commit. Each output record has one more callback.
+**Cost.** The thread's other tasks repeat their input since their last commit, which [could go on for ever](failed-sends-make-a-backlog-start-over.md) until that was fixed too. Each output record has one more callback.
 
 **At a stop.** A second tester lost one row in each of several runs by stopping the job just after the failure. If another send fails while Streams handles the first, it skips that commit, and only
 the next poll gives the tasks up. A stop commits before that poll. So the commit of a stop is now refused too, if a send has failed since the last one: `norDoesItIfTheJobStopsAfterASecondFailure`.

@@ -43,6 +43,9 @@ final class Constants {
   /** Without transactions, how often the producer is flushed. It is Streams' interval with them. */
   static final long FLUSH_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** After a failed send, each commit raises the limit of {@link EarlyCommits} by 1/8. */
+  static final int EARLY_COMMIT_GROWTH_DIVISOR = 8;
+
   /** How often an idle owner looks for a zombie's records. */
   static final long IDLE_CHECK_NANOS = TimeUnit.SECONDS.toNanos(5);
 

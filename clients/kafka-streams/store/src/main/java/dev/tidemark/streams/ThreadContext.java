@@ -46,6 +46,7 @@ final class ThreadContext {
   final Rehearsals rehearsals;
   final PollDeadline deadline;
   final WriteLimiter writes;
+  final EarlyCommits earlyCommits;
   final FencedProducers fencedProducers = new FencedProducers();
   final List<UndoableStore> undoables = new CopyOnWriteArrayList<>();
 
@@ -95,6 +96,7 @@ final class ThreadContext {
     rehearsals = new Rehearsals(worker);
     deadline = new PollDeadline(worker);
     writes = new WriteLimiter(this, worker);
+    earlyCommits = new EarlyCommits(writes);
   }
 
   /** Null on any but a stream thread of a job that was configured for Tidemark. */
@@ -277,6 +279,7 @@ final class ThreadContext {
       callback = ownership.fallback.sending(record, callback);
     }
     if (!worker.transactional) {
+      earlyCommits.noteWork();
       callback = notingFailure(callback);
     }
     return feeder == null
@@ -290,6 +293,7 @@ final class ThreadContext {
     return (metadata, error) -> {
       if (error != null) {
         hasFailedSend = true;
+        earlyCommits.noteFailedSend();
       }
       if (callback != null) {
         callback.onCompletion(metadata, error);
@@ -355,6 +359,7 @@ final class ThreadContext {
       throw new CommitFailedException("A send has failed, and any task may lack its records");
     }
     hasFailedSend = false;
+    earlyCommits.noteCommit();
   }
 
   /**
@@ -368,6 +373,7 @@ final class ThreadContext {
   /** The consumer has read these committed offsets. */
   void noteOffsets(Set<TopicPartition> partitions, Map<TopicPartition, OffsetAndMetadata> offsets) {
     fence.noteStart(partitions);
+    earlyCommits.noteStart();
     undoables.forEach(store -> store.noteOffsets(partitions, offsets));
     withFallbacks().forEach(store -> store.fallback.noteOffsets(store, partitions));
   }

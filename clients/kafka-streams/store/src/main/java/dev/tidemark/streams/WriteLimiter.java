@@ -152,7 +152,8 @@ final class WriteLimiter {
     TaskInternals.of(store.context).ifPresent(this::hold);
   }
 
-  private void hold(TaskInternals task) {
+  /** Until its next commit, or the next poll. */
+  void hold(TaskInternals task) {
     task.setHeld(true);
     held.add(task);
   }

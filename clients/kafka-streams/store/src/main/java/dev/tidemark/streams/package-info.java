@@ -24,9 +24,10 @@
  *       StreamsProtocolConsumer} and {@code RestoreConsumerWrapper} stand in for hooks that a group
  *       protocol or a {@code StreamsVersion} lacks.
  *   <li>A thread's limits: {@code PollDeadline} says how long it waits, and {@code WriteLimiter}
- *       how much it writes. {@code ProcessorGuard} lets it give a task up in {@code init}, and
- *       {@code CloseTransaction} commits what is written in {@code close}. They reach into Streams'
- *       tasks through {@code TaskInternals}.
+ *       how much it writes. {@code EarlyCommits} bounds what a failed send makes it repeat. {@code
+ *       ProcessorGuard} lets it give a task up in {@code init}, and {@code CloseTransaction}
+ *       commits what is written in {@code close}. They reach into Streams' tasks through {@code
+ *       TaskInternals}.
  *   <li>Files under {@code state.dir}: {@code CheckpointFiles}, {@code PlaceholderStore} and {@code
  *       FallbackOffset} leave them fit for a switch back. {@code UnloggedStores} finds the stores
  *       that have no other copy, and {@code UndoableStore} keeps them through an abort, with an

@@ -33,6 +33,8 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.streams.KafkaStreams;
 import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.kstream.Materialized;
+import org.apache.kafka.streams.processor.api.ContextualFixedKeyProcessor;
+import org.apache.kafka.streams.processor.api.FixedKeyRecord;
 import org.apache.kafka.streams.processor.internals.DefaultKafkaClientSupplier;
 import org.apache.kafka.streams.processor.internals.StreamThread;
 import org.junit.jupiter.api.Test;
@@ -267,6 +269,73 @@ class RevivedTaskTest {
     for (int task = 0; task < keys.size(); task++) {
       var logged = Broker.committed(job + "-t-changelog", task).stream().map(row -> row.key());
       assertEquals(List.of(keys.get(task), LAST + task), logged.distinct().toList());
+    }
+  }
+
+  /** Fails every hundredth output. */
+  public static final class TimesOutOften extends DefaultKafkaClientSupplier {
+    static final int ONE_IN = 100;
+    static final Map<String, Integer> SENDS = new ConcurrentHashMap<>();
+
+    @Override
+    public Producer<byte[], byte[]> getProducer(Map<String, Object> config) {
+      return new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer()) {
+        @Override
+        public Future<RecordMetadata> send(ProducerRecord<byte[], byte[]> record, Callback done) {
+          if (!record.topic().endsWith("-out")
+              || SENDS.merge(record.topic(), 1, Integer::sum) % ONE_IN != 0) {
+            return super.send(record, done);
+          }
+          var error = new TimeoutException("on purpose");
+          done.onCompletion(null, error);
+          return CompletableFuture.failedFuture(error);
+        }
+      };
+    }
+  }
+
+  /** Stands in for a commit interval that is longer than the time between two failures. */
+  private static final class CommitsAtTheEnd
+      extends ContextualFixedKeyProcessor<String, String, String> {
+    @Override
+    public void process(FixedKeyRecord<String, String> record) {
+      context().forward(record);
+      if (record.value().equals(LAST)) {
+        context().commit();
+      }
+    }
+  }
+
+  /** With the record cache, nothing is sent before a commit. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1 << 20})
+  void aBacklogIsWorkedOffThoughSendsFailMoreOftenThanStreamsCommits(int cacheBytes) {
+    Broker.create(2, job);
+    Broker.create(1, out);
+    int records = 4 * TimesOutOften.ONE_IN;
+    for (int at = 0; at < records; at++) {
+      var value = at < records - 2 ? "x" : LAST;
+      Broker.PRODUCER.send(new ProducerRecord<>(job, at % 2, "k" + at, value));
+    }
+    Broker.PRODUCER.flush();
+    var builder = new StreamsBuilder();
+    builder.<String, String>stream(job)
+        .processValues(CommitsAtTheEnd::new)
+        .toTable(Materialized.as("t"))
+        .toStream()
+        .to(out);
+    var settings = settings("-out");
+    settings.put("commit.interval.ms", 600_000);
+    settings.put("statestore.cache.max.bytes", cacheBytes);
+    settings.put(TidemarkConfig.CLIENT_SUPPLIER, TimesOutOften.class);
+    try (var instance = new Instance(builder.build(), settings)) {
+      instance.await(
+          "every output",
+          () -> {
+            int sends = TimesOutOften.SENDS.getOrDefault(out, 0);
+            assertTrue(sends < 5 * records, "the job starts over and over");
+            return written().size() == records;
+          });
     }
   }
 
