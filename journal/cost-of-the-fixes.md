@@ -120,6 +120,8 @@ At 15,640 payments a core-second it used 9.6 cores with the stand-ins and the ch
   That includes a job that wraps its producers, or has idempotence off.
   A task that moves [waits while the brokers refuse new logins](bugs/moved-task-waits-for-its-producer.md). A send that times out [costs a rebalance](bugs/input-is-skipped-after-a-failed-send.md).
   A stop just after a failed send [commits nothing](bugs/stop-commits-input-whose-output-has-failed.md), so the next run repeats that input. After a failed send a thread [commits more often for a while](bugs/failed-sends-make-a-backlog-start-over.md).
+  A stop just after a failed send [commits nothing](bugs/stop-commits-input-whose-output-has-failed.md), so the next run repeats that input.
+- Without transaction version 2, a stream thread's next transaction waits for a new producer epoch if [a connection closes during a commit](bugs/late-commit-counts-a-record-twice.md).
 - A Rust task on Kafka must be opened again after [a connection breaks as it ends a transaction](bugs/late-request-ends-the-next-transaction.md). A large transaction that stalls, or lasts 52 s, [is sent twice](bugs/blocked-commit-is-fenced.md).
 - `rebuild` and `import` stop for an operator if [the log starts above the store's offset](bugs/rebuild-hides-a-gap-in-the-log.md).
 - A Kafka Streams owner that [stands still after its open](bugs/paused-owner-misses-a-forgotten-delete.md) for longer than `delete.retention.ms` gives its task up if the changelog has gone on, and its store is replayed.

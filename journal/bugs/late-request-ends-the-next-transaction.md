@@ -17,4 +17,4 @@ That tester also delayed the other requests of a transaction. They lost nothing,
 
 **Cost.** An open after each connection that breaks just then, as when a coordinator is killed. About a dozen log events for each commit. The property `debug` cannot be set for a task's producer.
 
-**Still open for Kafka Streams on 3.9,** whose producer has the same flaw. A tester had a job count a record twice, on RocksDB and on Tidemark alike. The store agreed with its changelog. On 4.4.0 both counted right. No fix has been tried.
+Kafka Streams on 3.9 [had the same bug](late-commit-counts-a-record-twice.md).

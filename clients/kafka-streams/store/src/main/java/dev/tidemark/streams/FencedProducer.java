@@ -57,7 +57,7 @@ final class FencedProducer extends ForwardingProxy<Producer<byte[], byte[]>> {
     return manager(producer) != null;
   }
 
-  private static TransactionManager manager(KafkaProducer<?, ?> producer) {
+  static TransactionManager manager(KafkaProducer<?, ?> producer) {
     var field = TaskInternals.field(KafkaProducer.class, "transactionManager");
     return (TransactionManager) TaskInternals.get(field, producer);
   }

@@ -82,7 +82,8 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
   @Override
   public Producer<byte[], byte[]> getProducer(Map<String, Object> props) {
     config.checkProducer(props);
-    var producer = clients.getProducer(props);
+    var made = clients.getProducer(props);
+    var producer = config.isTransactional() ? EpochGuard.around(made) : made;
     var thread = NEW_THREAD.get();
     if (thread != null) {
       thread.context.thenAccept(context -> context.producer = producer);
