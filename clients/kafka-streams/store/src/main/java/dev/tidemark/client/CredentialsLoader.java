@@ -1,5 +1,6 @@
 package dev.tidemark.client;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.grpc.ChannelCredentials;
@@ -33,6 +34,10 @@ final class CredentialsLoader {
   private static final Pattern CUT_TOKEN = Pattern.compile(TOKEN_PREFIX + "[0-9a-f]{0,63}");
 
   private static final Pattern PEM_KEY = Pattern.compile("PRIVATE KEY-----([^-]+)-----END");
+
+  /** A whole block of a PEM file that is not a certificate, such as the certificate's key. */
+  private static final Pattern OTHER_PEM_BLOCK =
+      Pattern.compile("-----BEGIN (?!CERTIFICATE-)([^-]+)-----[^-]*-----END \\1-----\\s*");
 
   /** Each may be null. */
   record Contents(
@@ -124,7 +129,10 @@ final class CredentialsLoader {
   /** Of a chain of certificates, all of which must be whole. */
   private static PublicKey firstKey(byte[] pem) throws GeneralSecurityException {
     var factory = CertificateFactory.getInstance("X.509");
-    return factory.generateCertificates(new ByteArrayInputStream(pem)).stream()
+    var chain = OTHER_PEM_BLOCK.matcher(new String(pem, ISO_8859_1)).replaceAll("");
+    return factory
+        .generateCertificates(new ByteArrayInputStream(chain.getBytes(ISO_8859_1)))
+        .stream()
         .findFirst()
         .orElseThrow(() -> new GeneralSecurityException("a file has no certificate"))
         .getPublicKey();

@@ -96,6 +96,25 @@ class CredentialsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"client.pem client.key", "client.key client.pem"})
+  void oneFileMayHoldBothTheCertificateAndItsKey(String names, @TempDir Path folder)
+      throws Exception {
+    var pem = new StringBuilder();
+    for (var name : names.split(" ")) {
+      pem.append(Files.readString(SECRETS.resolve(name)));
+    }
+    var both = Files.writeString(folder.resolve("both.pem"), pem);
+    var token = Files.writeString(folder.resolve("token"), "first");
+    var loader =
+        new CredentialsLoader(new Credentials(SECRETS.resolve("ca.pem"), null, both, both, token));
+    loader.load();
+    Files.writeString(token, "");
+    assertEquals("first", loader.load().token());
+    Files.writeString(token, "second");
+    assertEquals("second", loader.load().token());
+  }
+
   @Test
   void aJobsTokenServesThatJobAlone() throws Exception {
     var token = SECRETS.resolve(job);
