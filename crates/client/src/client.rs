@@ -69,11 +69,16 @@ impl Shared {
         &self,
         partition: &PartitionId,
     ) -> Result<wire::Description, Error> {
+        let began = self.env.now();
         loop {
-            match self.describe_for_drop(partition).await? {
-                stored if stored.is_unloaded => self.env.sleep(UNLOADED_PAUSE).await,
-                description => return Ok(description),
+            let description = self.describe_for_drop(partition).await?;
+            if !description.is_unloaded {
+                return Ok(description);
             }
+            if self.env.now() - began >= self.config.timeout {
+                return Err(Error::Retry(format!("its node has no memory to load {partition}")));
+            }
+            self.env.sleep(UNLOADED_PAUSE).await;
         }
     }
 

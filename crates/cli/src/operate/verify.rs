@@ -89,8 +89,8 @@ async fn partitions(client: &Client, log: &Log, job: &Name) -> anyhow::Result<Ve
         #[cfg(feature = "kafka")]
         Log::Kafka(log) => {
             for partition in log.candidates(job).await? {
-                // One that is too corrupt to describe is checked too, and so its error is shown.
-                match client.refresh(&partition).await {
+                // One that is corrupt or too large to load is checked too, and so its error is shown.
+                match client.describe_for_drop(&partition).await {
                     Ok(store) if !store.exists && !store.has_predecessor => {}
                     Ok(_) | Err(tidemark_client::Error::Corrupt(_)) => found.push(partition),
                     Err(error) => return Err(error.into()),

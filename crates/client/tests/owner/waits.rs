@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use tidemark_client::{Error, Query, Range};
 use tidemark_env::Env;
-use tidemark_protocol::wire::reply;
 use tidemark_protocol::wire::request::Body;
+use tidemark_protocol::wire::{Description, reply};
 use tidemark_protocol::{PartitionId, Reason, Refusal};
 
 use crate::nodes::{Cue, FIRST};
@@ -70,6 +70,20 @@ async fn a_read_that_no_live_node_answers_gives_up_after_its_timeout() {
         let late = (world.env.now() - began).abs_diff(timeout);
         assert!(late < timeout / 20, "off {timeout:?} by {late:?}; prefetched: {is_prefetched}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_does_a_refresh_of_a_partition_that_its_node_cannot_load() {
+    let world = World::new(|config| config.timeout = Duration::from_secs(3));
+    let unloaded =
+        reply::Body::Description(Description { is_unloaded: true, ..Default::default() });
+    world.nodes.script(move |_, body| match body {
+        Body::Describe(_) => Cue::Reply(unloaded.clone()),
+        _ => Cue::Serve,
+    });
+    let partition = PartitionId::new("job", "store", 0).unwrap();
+    let found = world.env.timeout(Duration::from_secs(5), world.client.refresh(&partition)).await;
+    assert!(matches!(found, Ok(Err(Error::Retry(_)))), "{found:?}");
 }
 
 /// The node is busy for over a minute at a time. That is tried with or without the log's epochs.
