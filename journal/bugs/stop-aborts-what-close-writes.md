@@ -20,7 +20,7 @@ and so are those of the thread's later tasks, [but nothing else](failed-close-er
 
 **What is left.** Streams also flushes record caches after its last commit. That sends something only for a task that has written in `init`, and has had no input or punctuation since. If the transaction then also gets a record of
 a task that is not ours to commit, or whose `close` has thrown, or one that this flush forwards, it can be neither committed nor aborted: the first is the failed attempt above, and the second fails the idle task's store before its processors have closed. The tasks up to the idle one then lose their writes, with a warning.
-`soItDoesIfATaskWithoutARemoteStoreHasAddedToThat` is expected to fail.
+`soItDoesIfATaskWithoutARemoteStoreHasAddedToThat` and `orATaskWhoseCloseHasThrown` are expected to fail.
 
 On Streams 4 an emission on close has no offset to be noted in until its task has had input. So a task that has had none, and whose `close` closes such a window, commits nothing either.
 When it did commit, that window was emitted twice. `soItIsIfTheTaskHasHadOnlyAPunctuationSinceItsStart` is expected to fail.
