@@ -126,7 +126,7 @@ At 15,640 payments a core-second it used 9.6 cores with the stand-ins and the ch
 - `rebuild` and `import` stop for an operator if [the log starts above the store's offset](bugs/rebuild-hides-a-gap-in-the-log.md).
 - A Kafka Streams owner that [stands still after its open](bugs/paused-owner-misses-a-forgotten-delete.md) for longer than `delete.retention.ms` gives its task up if the changelog has gone on, and its store is replayed.
 - With `at_least_once`, [acknowledgements that are out of order](bugs/retry-puts-an-older-value-last.md) repeat input.
-- A commit after [a retry that the broker took for a duplicate](bugs/duplicate-retry-gives-up-all-tasks.md) reads the topic's settings, and one after [a split batch](bugs/split-batch-gives-up-all-tasks.md) may flush again.
+- A commit after [a retry that the broker took for a duplicate](bugs/duplicate-retry-gives-up-all-tasks.md) reads those records back, and one after [a split batch](bugs/split-batch-gives-up-all-tasks.md) may flush again.
 - A Kafka Streams store without a recent checkpoint [waits for an open transaction](bugs/hanging-transaction-hides-a-forgotten-delete.md) before it opens. It is replayed if it lacks one offset and [its last record is gone, or was not its last owner's own](bugs/lost-record-is-taken-for-a-marker.md).
 - So does [an import](bugs/hanging-transaction-hides-a-forgotten-delete.md#in-the-rust-client-and-in-imports), which also waits up to 10 s for open transactions when its checkpoint is due.
 - A window store of an earlier build is replayed once, when a late record needs rows that it has expired. To the job that is one more restart, which repeats input with `at_least_once`.

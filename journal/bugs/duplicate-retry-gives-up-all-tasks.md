@@ -7,10 +7,11 @@ Found by a tester who paused the broker under load. Fixed.
 **Cause.** The broker answers a duplicate with the batch's highest timestamp, and the producer reports that for every record.
 The client took it for [a changelog with `LogAppendTime`](store-differs-from-a-log-append-time-changelog.md).
 
-**Fix.** Records that are acknowledged in a row with one timestamp count if it is the highest of their own, and the topic's settings, read at that commit, still pass.
-The settings are needed because the broker's clock can equal a record's timestamp. Any other timestamp ends the ownership as before.
+**Fix.** Records that are acknowledged in a row with one timestamp count if it is the highest of their own, and the log shows that the broker has not stamped them.
+That commit reads them back, because the broker's clock can equal a record's timestamp. Any other timestamp ends the ownership as before.
 
-**Test.** `AtLeastOnceTest.aRetryThatIsAnsweredWithItsBatchsHighestTimestampIsCommitted` and the two after it.
+The first version of this fix read the topic's settings instead. It let a stamped batch pass if they had just been changed back, or came from a broker that lags.
 
-**Cost.** Such a commit waits for one request for the topic's settings, and gives the tasks up if that fails.
-A stamped batch would pass if the broker's clock equalled its highest timestamp to the millisecond, and the settings said `CreateTime` all the same: just changed back, or read from a broker that lags.
+**Test.** `AtLeastOnceTest.aRetryThatIsAnsweredWithItsBatchsHighestTimestampIsCommitted` and the two after it. On a real broker, `ChangelogSettingsTest.theAnswerToARetryIsNotTakenForThem`.
+
+**Cost.** Such a commit waits for that read, and gives the tasks up if it fails. With transactions, the read also waits for any earlier transaction that is still open in that partition, at most for `tidemark.request.timeout.ms`.

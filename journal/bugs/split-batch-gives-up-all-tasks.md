@@ -11,3 +11,6 @@ Found by a tester who ran a job with compression and a small `max.message.bytes`
 **Test.** `AtLeastOnceTest.aFlushThatReturnsBeforeASplitBatchIsAcknowledgedIsRepeated`.
 
 **Cost.** A pause of 2 ms before each repeat. None if the first flush was complete.
+
+**With transactions.** A reviewer saw that [the flush before a transaction's offsets](zombies-close-commits-after-its-task-has-moved.md) could return as early. The parts could then reach the log after the group had vouched for the thread,
+and after the next owner's records. No run showed it. That flush is now repeated in the same way: `FailureModesTest.theOffsetsWaitForABatchThatTheProducerHasSplit`.

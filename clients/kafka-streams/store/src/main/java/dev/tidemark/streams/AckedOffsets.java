@@ -11,7 +11,7 @@ import org.apache.kafka.common.errors.RecordTooLargeException;
 
 /** The offsets that Kafka acknowledged for one transaction's records in one partition. */
 final class AckedOffsets {
-  /** Offsets that all have a record of ours. */
+  /** Consecutive offsets. In those that {@link #take} returns, each has a record of ours. */
   record Run(long from, long until) {}
 
   private final List<Run> runs = new ArrayList<>();
@@ -34,8 +34,8 @@ final class AckedOffsets {
   /** Whether no record that was acknowledged with that timestamp was also sent with it. */
   private boolean isTimeUnmatched;
 
-  /** Whether any record was acknowledged with another timestamp than its own. */
-  private boolean hasOtherTimes;
+  /** Spans the records that were acknowledged with another timestamp than their own. Or null. */
+  private Run otherTimes;
 
   /** A send has failed. */
   synchronized void fail(Exception error) {
@@ -78,7 +78,7 @@ final class AckedOffsets {
    * already has with the batch's highest timestamp, for every record. Any other timestamp is the
    * broker's own, and then the record is not the row that we have.
    */
-  synchronized void addTime(long sent, long acked) {
+  synchronized void addTime(long offset, long sent, long acked) {
     if (acked != ackedTime) {
       broken |= isTimeUnmatched;
       ackedTime = acked;
@@ -86,12 +86,14 @@ final class AckedOffsets {
     }
     broken |= sent > acked;
     isTimeUnmatched &= sent != acked;
-    hasOtherTimes |= sent != acked;
+    if (sent != acked) {
+      otherTimes = new Run(otherTimes == null ? offset : otherTimes.from, offset + 1);
+    }
   }
 
-  /** Whether the acknowledgements look like a retry's. The broker's clock could give the same. */
-  synchronized boolean needsTimestampCheck() {
-    return hasOtherTimes && !isTimeUnmatched && !broken && !lacksRecord;
+  /** Null unless acknowledgements look like a retry's. The broker's clock could give the same. */
+  synchronized Run needsTimestampCheck() {
+    return isTimeUnmatched || broken || lacksRecord ? null : otherTimes;
   }
 
   /** The broker may have replaced a timestamp. */
@@ -133,7 +135,7 @@ final class AckedOffsets {
     var taken = List.copyOf(runs);
     runs.clear();
     count = 0;
-    hasOtherTimes = false;
+    otherTimes = null;
     return taken;
   }
 }

@@ -13,6 +13,7 @@ import static dev.tidemark.streams.Constants.RENEWALS_PER_CHECKPOINT;
 import static dev.tidemark.streams.Constants.REPLAY_SETTINGS_MS;
 import static dev.tidemark.streams.Constants.SHORTEST_RENEWAL_MS;
 import static dev.tidemark.streams.Constants.WARN_EVERY_NANOS;
+import static org.apache.kafka.common.record.TimestampType.LOG_APPEND_TIME;
 
 import dev.tidemark.client.Failure;
 import dev.tidemark.client.Failure.Kind;
@@ -227,7 +228,7 @@ final class SegmentFeeder {
     return (metadata, error) -> {
       if (error == null) {
         if (metadata.hasTimestamp()) {
-          ackedOffsets.addTime(record.timestamp(), metadata.timestamp());
+          ackedOffsets.addTime(metadata.offset(), record.timestamp(), metadata.timestamp());
         }
         ackedOffsets.add(send, metadata.offset());
       } else {
@@ -262,15 +263,23 @@ final class SegmentFeeder {
     }
   }
 
-  /** Only the topic's settings tell a retry from a broker whose clock matched a record's time. */
+  /** Only the log tells a retry from a broker whose clock matched a record's time. */
   private void checkTimestamps() {
-    if (ackedOffsets.needsTimestampCheck()) {
-      try {
-        log.checkSettings(changelog.topic());
-      } catch (Failure | KafkaException e) {
-        LOG.warn("Cannot confirm that {} keeps the timestamps that were sent", changelog, e);
-        ackedOffsets.distrust();
+    var doubtful = ackedOffsets.needsTimestampCheck();
+    if (doubtful == null) {
+      return;
+    }
+    try {
+      for (long from = doubtful.from(); from < doubtful.until(); ) {
+        var batch = log.read(changelog, from, doubtful.until());
+        if (batch.records().stream().anyMatch(it -> it.timestampType() == LOG_APPEND_TIME)) {
+          ackedOffsets.distrust();
+        }
+        from = batch.end();
       }
+    } catch (Failure | KafkaException e) {
+      LOG.warn("Cannot confirm that {} keeps the timestamps that were sent", changelog, e);
+      ackedOffsets.distrust();
     }
   }
 

@@ -384,6 +384,8 @@ final class ThreadContext {
     var offsets = new HashMap<>(streams);
     undoables.forEach(store -> store.sendingOffsets(streams.keySet(), offsets));
     fence.addTo(offsets, consumer, producer);
+    // The fence's flush may have left the parts of a split batch in the producer.
+    feeders().forEach(feeder -> feeder.awaitAcks(producer::flush));
     if (!offsets.isEmpty()) {
       withFallbacks().forEach(store -> store.fallback.relog(store, producer));
     }

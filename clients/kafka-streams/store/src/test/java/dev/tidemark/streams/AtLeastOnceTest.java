@@ -133,14 +133,14 @@ class AtLeastOnceTest {
 
   @Test
   void butNotIfThatWasTheBrokersClock() {
-    putAckedWith(30);
     log.hasLogAppendTime = true;
+    putAckedWith(30);
     assertThrows(CommitFailedException.class, this::commit);
   }
 
   @ParameterizedTest
   @ValueSource(longs = {20, 31})
-  void norWithAnyOtherTimestampWhateverTheSettingsSay(long timestamp) {
+  void norWithAnyOtherTimestampWhateverTheLogHas(long timestamp) {
     putAckedWith(timestamp);
     assertThrows(CommitFailedException.class, this::commit);
   }

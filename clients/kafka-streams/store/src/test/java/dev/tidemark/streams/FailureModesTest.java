@@ -108,6 +108,17 @@ class FailureModesTest {
     assertEquals(commitsAnyway ? "in doubt" : "saved", another().start(newStore()).get("k"));
   }
 
+  /** The group's word that the thread owns its task covers only what the log has by then. */
+  @Test
+  void theOffsetsWaitForABatchThatTheProducerHasSplit() {
+    thread.writer.retriesNext = true;
+    thread.writer.retriesAtFlush = 3;
+    store.put("k", "v");
+    thread.producer.flush();
+    thread.producer.sendOffsetsToTransaction(Map.of(), null);
+    assertEquals(1, thread.writer.writtenAtOffsets);
+  }
+
   /** Streams has closed the stores and made them anew by then, so none of them has failed. */
   @Test
   void aThreadWhoseCommitTimedOutGivesUpItsRevivedTasksOnce() {

@@ -1,6 +1,5 @@
 package dev.tidemark.streams;
 
-import dev.tidemark.client.Failure;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Callback;
@@ -53,7 +53,10 @@ final class MemoryChangelog implements Changelogs {
   /** Runs after each count. */
   volatile Runnable afterCount = () -> {};
 
-  /** Whether the topic's settings say {@code LogAppendTime}. */
+  /**
+   * Whether records get {@link Writer#ackedTime} in the log too. The topic's settings do not show
+   * it.
+   */
   volatile boolean hasLogAppendTime;
 
   /** Of the writers that are made from now on. */
@@ -88,6 +91,9 @@ final class MemoryChangelog implements Changelogs {
     /** The timestamp of every acknowledgement, or null for each record's own. */
     Long ackedTime;
 
+    /** Where the log ended when the transaction got its offsets. */
+    long writtenAtOffsets;
+
     private Runnable retry;
     private final boolean transactional = MemoryChangelog.this.transactional;
     private Transaction open;
@@ -114,8 +120,8 @@ final class MemoryChangelog implements Changelogs {
                 sent.topic(),
                 0,
                 entries.size(),
-                sent.timestamp(),
-                TimestampType.CREATE_TIME,
+                hasLogAppendTime ? ackedTime : sent.timestamp(),
+                hasLogAppendTime ? TimestampType.LOG_APPEND_TIME : TimestampType.CREATE_TIME,
                 0,
                 0,
                 sent.key(),
@@ -153,6 +159,12 @@ final class MemoryChangelog implements Changelogs {
       if (retriesAtFlush > 0 && --retriesAtFlush == 0) {
         runRetry();
       }
+    }
+
+    @Override
+    public void sendOffsetsToTransaction(
+        Map<TopicPartition, OffsetAndMetadata> offsets, ConsumerGroupMetadata group) {
+      writtenAtOffsets = writtenEnd(null);
     }
 
     @Override
@@ -211,13 +223,6 @@ final class MemoryChangelog implements Changelogs {
   public Extent extent(TopicPartition changelog) {
     long timeMs = System.currentTimeMillis();
     return new Extent(id, start, decidedEnd(changelog), keepsDeletesMs, timeMs);
-  }
-
-  @Override
-  public void checkSettings(String topic) {
-    if (hasLogAppendTime) {
-      throw new Failure(Failure.Kind.INVALID, "the broker would replace the timestamps");
-    }
   }
 
   @Override
