@@ -27,8 +27,19 @@ Such a store gets no benefit of the doubt: the missing offset counts as a record
 **Test.** `norIsTheLastRecordOfALogThatIsTrimmedToItsEnd`, and the tests before and after it.
 
 **Cost.** A new field in `Append`, `Description` and the manifest. An earlier build ignores it or drops it, and the open then decides as it did before.
-Twice a real marker is now taken for a record: if the owner stopped within about a second of a replay, before it had passed the marker, and if a killed owner's transaction was aborted before it had any record in this changelog.
+A real marker is now taken for a record if a killed owner's transaction was aborted before it had any record in this changelog.
 That matters only once the checkpoint is old or the log has expired. The store is then replayed, or stops for an operator.
+
+## A stop just after a replay
+
+That fix made a job stop for an operator that had lost nothing: one that was stopped within a second of a replay, and whose changelog was then trimmed to its end.
+A replay's last segment ends with a record, and expects no marker. The owner passed the marker only after a second without writes.
+
+**Fix.** Once a replay has read up to the log's end at the open, the store goes to that offset at once. A job that stops before then is behind, as after any part of a replay.
+
+**Test.** `butTheMarkerAtTheEndOfAReplayIsNotTakenForARecord`.
+
+**Cost.** At most one more empty segment for each open.
 
 ## What is left
 

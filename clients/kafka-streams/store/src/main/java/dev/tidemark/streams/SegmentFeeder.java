@@ -699,7 +699,20 @@ final class SegmentFeeder {
       replay(batch.records(), false);
       from = batch.end();
     }
-    readUntil = until;
+    noteRead(until);
+  }
+
+  /**
+   * A replay's last segment ends with a record, and cannot say whether a marker follows. So the
+   * store passes the markers up to the log's end at the open now: the job may stop before the
+   * verifier does that, and if Kafka then trims them, the next open takes them for lost records.
+   */
+  private synchronized void noteRead(long until) {
+    long start = partition.offsets().committed();
+    if (start > 0 && start < opened.end() && until >= opened.end()) {
+      partition.skip(opened.end());
+    }
+    readUntil = Math.max(readUntil, until);
   }
 
   /** Streams' restore consumer is about to be put at {@code start}. */
@@ -731,7 +744,7 @@ final class SegmentFeeder {
     if (restoreIsWhole && polledEnd <= next()) {
       try {
         checkPaceAfterRead();
-        readUntil = Math.max(readUntil, position);
+        noteRead(position);
       } catch (Failure readAgain) {
         // Then complete() reads the rest, and reports it if it fails too.
       }

@@ -25,6 +25,7 @@ import org.apache.kafka.streams.state.Stores;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Without transactions: what is acknowledged is committed. {@link ZombieTest} has more. */
@@ -250,6 +251,33 @@ class AtLeastOnceTest {
     DevCluster.await("the marker", () -> applied() == log.writtenEnd(null));
     owner.close();
     assertStopsIfOneMoreRecordIsTrimmed();
+  }
+
+  /** The owner stops before its verifier has looked. */
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true"})
+  void butTheMarkerAtTheEndOfAReplayIsNotTakenForARecord(boolean transactional, boolean reads) {
+    store.close();
+    log.transactional = true;
+    var writer = log.new Writer();
+    writer.send(new ProducerRecord<>("t", 0, 1L, "k".getBytes(), "1".getBytes()));
+    writer.commitTransaction();
+    log.transactional = transactional;
+    var owner = another();
+    var replayed = newStore();
+    owner.init(replayed, FakeStreamThread.mockContext());
+    owner.threadContext.worker.feeders.clear();
+    owner.ownership().restoreStart();
+    owner.restore(Long.MAX_VALUE);
+    if (reads) {
+      replayed.get("k");
+    } else {
+      owner.ownership().restoreEnded(1, 2);
+    }
+    DevCluster.flushAndEvict(owner.partition());
+    owner.close();
+    log.start = log.writtenEnd(null);
+    assertEquals("1", another().start(newStore()).get("k"));
   }
 
   /** Expected to fail: see the README's known issues. */
