@@ -1,5 +1,8 @@
 package dev.tidemark.streams;
 
+import static dev.tidemark.streams.Constants.REFLUSHES;
+import static dev.tidemark.streams.Constants.REFLUSH_PAUSE_NANOS;
+
 import dev.tidemark.client.Backoff;
 import dev.tidemark.client.Failure;
 import java.lang.reflect.Method;
@@ -8,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
@@ -156,11 +160,23 @@ final class FencedProducer extends ForwardingProxy<Producer<byte[], byte[]>> {
     }
   }
 
+  /** In some versions of Kafka a flush returns when a batch is split, before its parts are sent. */
+  private void flushAll() {
+    inner.flush();
+    for (int i = 0; i < REFLUSHES && !isStopped() && batches(kafkas).hasIncomplete(); i++) {
+      LockSupport.parkNanos(REFLUSH_PAUSE_NANOS);
+      inner.flush();
+    }
+  }
+
+  private static RecordAccumulator batches(Producer<?, ?> producer) {
+    var field = TaskInternals.field(KafkaProducer.class, "accumulator");
+    return (RecordAccumulator) TaskInternals.get(field, producer);
+  }
+
   static BufferPool pool(Producer<?, ?> producer) {
-    var batches =
-        TaskInternals.get(TaskInternals.field(KafkaProducer.class, "accumulator"), producer);
-    return (BufferPool)
-        TaskInternals.get(TaskInternals.field(RecordAccumulator.class, "free"), batches);
+    var field = TaskInternals.field(RecordAccumulator.class, "free");
+    return (BufferPool) TaskInternals.get(field, batches(producer));
   }
 
   boolean isStopped() {
@@ -170,7 +186,7 @@ final class FencedProducer extends ForwardingProxy<Producer<byte[], byte[]>> {
   /** Waits for what has been sent, as a flush does. */
   void close() {
     if (!isStopped()) {
-      Utils.closeQuietly(inner::flush, "the changelog's producer");
+      Utils.closeQuietly(this::flushAll, "the changelog's producer");
       stop(null);
     }
     if (inner != kafkas) {

@@ -1,5 +1,6 @@
 package dev.tidemark.streams;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -14,10 +15,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.internals.BufferPool;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.Topology;
@@ -235,6 +238,28 @@ class FencedProducerFailureTest {
             return pool.unallocatedMemory() == pool.totalMemory();
           });
     }
+  }
+
+  /** In some versions of Kafka a flush returns when a batch is split, before its parts are sent. */
+  @Test
+  void aProducerThatIsClosedSendsWhatItsFirstFlushHasLeft() {
+    Broker.create(1, job);
+    var config = new HashMap<String, Object>(Broker.config());
+    config.put("linger.ms", 60_000);
+    var flushes = new AtomicInteger();
+    var kafkas =
+        new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer()) {
+          @Override
+          public void flush() {
+            if (flushes.incrementAndGet() > 1) {
+              super.flush();
+            }
+          }
+        };
+    var producer = new FencedProducer(kafkas, null);
+    var acked = kafkas.send(new ProducerRecord<>(job, new byte[1]));
+    producer.close();
+    assertEquals(0, assertDoesNotThrow(() -> acked.get()).offset());
   }
 
   /** The job's {@code bootstrap.servers} answer only the clients that are made at its start. */
