@@ -131,6 +131,13 @@ impl Dialer {
         Ok((Box::new(socket), token))
     }
 
+    /// Whether the next connection would send another token than `sent`.
+    pub async fn has_replaced(&self, sent: Option<&Token>) -> bool {
+        let differs =
+            |now: Prepared| now.token.as_ref().map(Token::reveal) != sent.map(Token::reveal);
+        self.prepared().await.is_ok_and(differs)
+    }
+
     async fn prepared(&self) -> Result<Prepared, Error> {
         let paths = self.credentials.paths();
         let files = if paths.is_empty() {

@@ -55,13 +55,21 @@ impl Grpc {
         if let Some(bearer) = token.as_ref().and_then(bearer) {
             call.metadata_mut().insert("authorization", bearer);
         }
-        let replies = client.exchange(call).await.map_err(|status| match status.code() {
-            Code::Unauthenticated => Broken::Denied(status.message().into()),
+        let status = match client.exchange(call).await {
+            // A token that is revoked later leaves calls under way, and the next stream may have a new one.
+            Ok(replies) => return Ok(replies.into_inner().map_err(|status| failed(&status))),
+            Err(status) => status,
+        };
+        Err(match status.code() {
+            Code::Unauthenticated => self.denied(token.as_ref(), status.message().into()).await,
             Code::ResourceExhausted => failed(&status),
             _ => self.hinted(failed(&status)),
-        })?;
-        // A token that is revoked later leaves calls under way, and the next stream may have a new one.
-        Ok(replies.into_inner().map_err(|status| failed(&status)))
+        })
+    }
+
+    /// That is not final if `token` was replaced, and then revoked, while the stream was being opened.
+    pub(crate) async fn denied(&self, token: Option<&Token>, why: String) -> Broken {
+        if self.0.has_replaced(token).await { Broken::Lost(why) } else { Broken::Denied(why) }
     }
 
     /// Adds a hint about TLS: a plaintext client of a TLS port sees only a protocol error.

@@ -5,7 +5,9 @@ use std::fs;
 use tidemark_access::{ClientTls, Credentials};
 use tidemark_client::{Error, Timestamp};
 use tidemark_protocol::wire::{self, Replies, Reply, Request, request};
-use tidemark_rpc::Lane;
+use tidemark_rpc::{CallError, Lane};
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
 use tonic::Code;
 
 use crate::raw_grpc::{CALL, Connection, EXCHANGE, framed};
@@ -152,6 +154,29 @@ async fn certificates_and_their_authority_are_replaced_with_no_restart(transport
     world.until_standbys_are_warm().await;
 }
 
+async fn a_token_that_is_replaced_while_a_connection_stalls_is_not_denied(transport: Transport) {
+    let (world, proxy) =
+        (World::start(1, "").await, TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let (old, new) =
+        (world.token("old", "job", "read").await, world.token("new", "job", "read").await);
+    let (peers, address) = (transport.peers(&old), proxy.local_addr().unwrap().to_string());
+    world.token_command(&["revoke", "old"]).await;
+    world.until_known(&old, false).await;
+    let node = world.address();
+    tokio::spawn(async move {
+        let (mut caller, _) = proxy.accept().await.unwrap();
+        fs::rename(new.token_file.unwrap(), old.token_file.unwrap()).unwrap();
+        _ = copy_bidirectional(&mut caller, &mut TcpStream::connect(node).await.unwrap()).await;
+    });
+    let status = request::Body::Status(wire::Status {});
+    let failed = peers.call(&address, Lane::Quick, status, TIMEOUT).await;
+    assert!(
+        matches!(&failed, Err(CallError::Unreachable(why)) if why.contains("token")),
+        "{failed:?}"
+    );
+}
+
 on_each_transport! {
+    a_token_that_is_replaced_while_a_connection_stalls_is_not_denied,
     certificates_and_their_authority_are_replaced_with_no_restart,
 }

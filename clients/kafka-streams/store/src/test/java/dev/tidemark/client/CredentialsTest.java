@@ -1,14 +1,17 @@
 package dev.tidemark.client;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -67,6 +70,23 @@ class CredentialsTest {
       Files.write(token, Files.readAllBytes(SECRETS.resolve("admin.token")));
       assertEquals(0, client.describe(id).getEpoch());
     }
+  }
+
+  @Test
+  void butNotIfItWasReplacedWhileTheConnectionWasMade() throws Exception {
+    var token = Files.writeString(SECRETS.resolve(job), "revoked");
+    var good = Files.readString(SECRETS.resolve("admin.token"));
+    Resolver.Lookup replacing =
+        host -> {
+          assertDoesNotThrow(() -> Files.writeString(token, good));
+          return InetAddress.getAllByName(host);
+        };
+    var loader = new CredentialsLoader(credentials(null, token));
+    var connection = new Connection(DEV.nodes().get(0), loader, replacing);
+    var reply = connection.call(Wire.Request.newBuilder().setLocate(Wire.Locate.newBuilder()));
+    var error = CallError.of(assertThrows(CompletionException.class, reply::join));
+    assertTrue(error.getMessage().contains("token"), error::getMessage);
+    assertEquals(Failure.Kind.RETRY, error.failure().kind());
   }
 
   @ParameterizedTest
