@@ -3,15 +3,18 @@
 //! Some of those calls take no timeout, and some overrun the one that they are given, for ever. So
 //! each runs on a thread of its own, which neither its caller nor the runtime's shutdown waits for.
 
+use std::mem::replace;
 use std::ops::Deref;
 use std::sync::mpsc;
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
+use rdkafka::client::{Client, ClientContext};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use tidemark_client::LogError;
 use tokio::sync::oneshot;
 
+use crate::KafkaConfig;
 use crate::constants::{CALL_GRACE, CALL_RETRY_DELAY, CLOSE_TIMEOUT};
 
 pub(crate) fn invalid(error: impl ToString) -> LogError {
@@ -60,7 +63,30 @@ pub(crate) fn retry_for<T>(
     }
 }
 
-/// The same for work of many calls, any of which a broker that has just died may fail.
+/// Repeats a question about `topic` until a broker answers. `ask` is told how long it may wait.
+///
+/// The client sends it to the broker that it knows as the controller or the leader, and would wait for
+/// that one long after its death. It would also believe for minutes that a new topic does not exist. So
+/// its metadata is refreshed after each failure.
+pub(crate) fn look_up<T>(
+    (client, config): (&Client<impl ClientContext>, &KafkaConfig),
+    topic: &str,
+    ask: impl Fn(Duration) -> Result<T, LogError>,
+) -> Result<T, LogError> {
+    let (since, limit) = (Instant::now(), config.attempt_timeout());
+    let mut pause = Duration::ZERO;
+    loop {
+        match ask(limit) {
+            Err(LogError::Unavailable(_)) if since.elapsed() < config.timeout => {}
+            outcome => return outcome,
+        }
+        sleep(replace(&mut pause, CALL_RETRY_DELAY));
+        let left = config.timeout.saturating_sub(since.elapsed());
+        retry_for(left, || client.fetch_metadata(Some(topic), limit))?;
+    }
+}
+
+/// As [`retry_for`], for work of many calls, any of which a broker that has just died may fail.
 pub(crate) async fn retry_async<T, F: Future<Output = Result<T, LogError>>>(
     timeout: Duration,
     work: impl Fn() -> F,

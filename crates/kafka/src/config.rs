@@ -13,6 +13,7 @@ use rdkafka::producer::{ProducerContext, ThreadedProducer};
 use tidemark_client::LogError;
 
 use crate::blocking_calls::Disposable;
+use crate::constants::LOOKUP_ATTEMPTS;
 
 /// Defaults that the user's properties may override. Each keeps a reader from idling, or bounds its
 /// memory.
@@ -45,7 +46,8 @@ const CONSUMER_FIXED: [(&str, &str); 6] = [
 pub struct KafkaConfig {
     /// Passed to every client as they are: see librdkafka's `CONFIGURATION.md`.
     pub properties: BTreeMap<String, String>,
-    /// A call gives up with [`LogError::Unavailable`] after this long.
+    /// A call gives up with [`LogError::Unavailable`] after this long. A broker that is asked about a
+    /// topic has a fifth of it to answer.
     pub timeout: Duration,
 }
 
@@ -79,17 +81,34 @@ impl KafkaConfig {
     }
 
     pub(crate) fn admin(&self) -> Result<Disposable<AdminClient<DefaultClientContext>>, LogError> {
-        self.layered(&[], &[READ_COMMITTED]).create().map(Disposable::new).map_err(refusal)
+        self.admin_at(READ_COMMITTED)
     }
 
     pub(crate) fn uncommitted_admin(
         &self,
     ) -> Result<Disposable<AdminClient<DefaultClientContext>>, LogError> {
-        self.layered(&[], &[READ_UNCOMMITTED]).create().map(Disposable::new).map_err(refusal)
+        self.admin_at(READ_UNCOMMITTED)
+    }
+
+    fn admin_at(
+        &self,
+        isolation: (&str, &str),
+    ) -> Result<Disposable<AdminClient<DefaultClientContext>>, LogError> {
+        // The client goes on asking a broker that is frozen until this closes their connection.
+        let silence_ms = self.attempt_timeout().as_millis().clamp(1_000, 60_000).to_string();
+        // It also asks about topics that do not exist.
+        let fixed = [isolation, ("allow.auto.create.topics", "false")];
+        let config = self.layered(&[("socket.timeout.ms", &silence_ms)], &fixed);
+        config.create().map(Disposable::new).map_err(refusal)
+    }
+
+    /// How long a lookup waits for one broker.
+    pub(crate) fn attempt_timeout(&self) -> Duration {
+        self.timeout / LOOKUP_ATTEMPTS
     }
 
     pub(crate) fn admin_options(&self) -> AdminOptions {
-        AdminOptions::new().request_timeout(Some(self.timeout))
+        AdminOptions::new().request_timeout(Some(self.attempt_timeout()))
     }
 
     pub(crate) fn producer<C: ProducerContext>(

@@ -25,6 +25,9 @@ pub(crate) const LAST_EVENT_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) const MAX_BATCH_BYTES: u64 = 1_000_000;
 /// Delay between attempts while leaders and coordinators move.
 pub(crate) const CALL_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// One attempt at a lookup gets the timeout divided by this: 6 s by default. Kafka takes about 10 s to
+/// replace a broker that has died, and longer if that was its controller.
+pub(crate) const LOOKUP_ATTEMPTS: u32 = 5;
 /// How long past its timeout a call of Kafka's client has to return its own error.
 pub(crate) const CALL_GRACE: Duration = Duration::from_secs(1);
 /// How long a drop waits for a client to close. It takes about 100 ms unless it is stuck.

@@ -22,7 +22,7 @@ use tokio::time::sleep;
 
 use crate::fixture::{BINARY, TIMEOUT, eventually, example_script};
 
-const TASKS: u32 = 6;
+pub const TASKS: u32 = 6;
 /// In the order in which a task opens them.
 const STORES: [&str; 2] = ["sums", "recent"];
 const SUMS: Store = Store(0);
@@ -123,7 +123,7 @@ async fn all_go_on(workers: &[Arc<Worker>], running: &mut JoinSet<Infallible>) {
     }
 }
 
-async fn start_brokers(spec: &ClusterSpec, controllers: &[Port]) -> Vec<Process> {
+pub async fn start_brokers(spec: &ClusterSpec, controllers: &[Port]) -> Vec<Process> {
     let (script, ids) = (example_script().await, 1..=controllers.len());
     let controllers = Vec::from_iter(controllers.iter().map(|it| it.address.to_string())).join(",");
     let start = |id| {
@@ -135,7 +135,7 @@ async fn start_brokers(spec: &ClusterSpec, controllers: &[Port]) -> Vec<Process>
 }
 
 /// One is compacted, so that its store keeps checkpoints.
-async fn create_changelogs(brokers: &[Process]) {
+pub async fn create_changelogs(brokers: &[Process]) {
     let mut config = ClientConfig::new();
     let admin: AdminClient<_> = config.set("bootstrap.servers", servers(brokers)).create().unwrap();
     let options = AdminOptions::new().request_timeout(Some(TIMEOUT));
@@ -154,7 +154,7 @@ async fn create_changelogs(brokers: &[Process]) {
     }
 }
 
-fn servers(brokers: &[Process]) -> String {
+pub fn servers(brokers: &[Process]) -> String {
     Vec::from_iter(brokers.iter().map(|broker| broker.address().to_string())).join(",")
 }
 
