@@ -174,7 +174,7 @@ At 15,640 payments a core-second it used 9.6 cores with the stand-ins and the ch
 | Kafka Streams' input offsets | `tidemark.commit` in their metadata, if the task has a store with logging off | carries it along |
 | checkpoints | [earlier ones](bugs/recent-backup-is-taken-for-stale.md) after the last, in up to 2 KB of an offset's metadata. Each save reads them first | ignores them, and drops them when it saves |
 | a Rust job on Kafka | the topic `JOB-tidemark-positions` | **cannot take the job back** |
-| its positions | a header with [each changelog's last delete](bugs/forgotten-delete-takes-stream-time-back.md), of 32 bytes for each. A replay that ends in a gap reads it, as do `verify` and `rebuild` | ignores it, and drops it when it commits |
+| its positions | a header with [each changelog's last delete](bugs/forgotten-delete-takes-stream-time-back.md), of 32 bytes for each. An open raises it to the store's stream time, in a transaction of its own. A replay that ends in a gap reads it, as do `verify` and `rebuild` | ignores it, and drops it when it commits |
 | new window stores | keep their rows half as long again, or a minute | takes them as they are |
 
 [What an upgrade needs](../docs/configuration.md#from-c677d2f-or-e916ed7).

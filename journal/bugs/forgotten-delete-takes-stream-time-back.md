@@ -1,6 +1,6 @@
 # Expired rows came back once Kafka forgot the delete that last moved stream time
 
-Found by a tester who was trying to break [the logging of stream time](late-rows-expire-early-on-a-compacted-topic.md). Fixed.
+Found by a tester who was trying to break [the logging of stream time](late-rows-expire-early-on-a-compacted-topic.md). Fixed, but for [a case after an upgrade](#a-delete-that-an-earlier-build-has-logged).
 
 **How it showed.** A Rust store's last committed record was a delete, whose timestamp expired 100 rows. Only aborted transactions followed, for longer than `delete.retention.ms`, and Kafka forgot the delete.
 The next open dropped and replayed the store, which then had 99 rows. They went again with the first write that was as late as that delete.
@@ -16,4 +16,13 @@ To pass the dropped store's stream time on to its replay would not have helped a
 whose log was a model with no position records. `Changelog::read` now asks this of any log.
 
 **Cost.** A header of 32 bytes for each changelog that has had a delete. One more read of the position where a log ends in aborted or removed records. `verify` and `rebuild` need `Read` on the topic of positions.
-A delete that an earlier build has logged is not covered, nor one from before a position that was lost or written by hand.
+One more transaction at an open, if a store with retention on a compacted topic has moved its stream time since the header was written.
+
+## A delete that an earlier build has logged
+
+No position tells of it, nor of one from before a position that was lost or written by hand. But the store has its time. So an open puts the store's stream time in the header, as if its last offset had been a delete:
+before it drops a stale store, and again after its replay. The tests are `so_it_does_if_an_earlier_version_has_logged_that_delete` and `and_if_the_first_open_after_the_upgrade_drops_the_store`.
+
+**Still open** if Kafka has forgotten that delete, and no open by this build has seen a store that had it: an operator drops or rebuilds the store first, or the store never got the delete.
+The rows go again with the first write that is as late as the delete was. Once the store is gone or lacks it, the time is nowhere, so no fix is possible. A `rebuild` could still see it, but cannot write a position without fencing the job.
+`and_if_an_operator_drops_the_store_before_that_open` is expected to fail.

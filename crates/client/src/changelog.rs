@@ -173,6 +173,12 @@ pub trait Producer: Send + Sync + 'static {
 
     /// Succeeds only if this producer was still the owner at some moment during the call.
     async fn confirm(&mut self) -> Result<(), LogError>;
+
+    /// Tells of stores that have reached a stream time by an offset. A log that may forget a delete
+    /// which it knows nothing of keeps that for [`Changelog::read`]. No transaction is open.
+    async fn keep_stream_times(&mut self, _: &[(Name, Offset, Timestamp)]) -> Result<(), LogError> {
+        Ok(())
+    }
 }
 
 /// Why the log did not do what it was asked.

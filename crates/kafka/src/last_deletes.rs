@@ -2,7 +2,8 @@
 //!
 //! A replay works stream time out from the records, and log compaction removes a delete in the end even
 //! if nothing follows it. So the input position has that delete's time in a header, and a read that
-//! passes the delete's place gives the time back.
+//! passes the delete's place gives the time back. Earlier versions wrote no such header, so an open also
+//! puts a store's own stream time there, as if its last offset had been a delete.
 
 use std::collections::BTreeMap;
 use std::ffi::CStr;
@@ -25,6 +26,16 @@ pub(crate) struct LastDeletes(BTreeMap<[u8; 16], (Offset, Timestamp)>);
 impl LastDeletes {
     pub(crate) fn insert(&mut self, topic: &Topic, offset: Offset, timestamp: Timestamp) {
         self.0.insert(topic.id, (offset, timestamp));
+    }
+
+    /// Takes it that the changelog had reached `time` by `end`. Returns whether that is news.
+    pub(crate) fn raise(&mut self, topic: &Topic, end: Offset, time: Timestamp) -> bool {
+        let known = self.0.get(&topic.id).map_or(Timestamp(0), |&(_, known)| known);
+        let is_news = time > known && end > Offset::ZERO;
+        if is_news {
+            self.insert(topic, Offset(end.0 - 1), time);
+        }
+        is_news
     }
 
     /// For each changelog its id in 16 bytes, and then the offset and the timestamp in 8 each, big-endian.

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::future::Future;
+use std::panic::AssertUnwindSafe;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
-use futures::TryStreamExt;
+use futures::{FutureExt, TryStreamExt};
 use rdkafka::ClientConfig;
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
 use rdkafka::client::DefaultClientContext;
@@ -209,6 +210,13 @@ pub async fn eventually<F: Future<Output = bool>>(holds: impl Fn() -> F) {
         assert!(since.elapsed() < TIMEOUT, "it never came about");
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
+}
+
+/// As `#[should_panic]`, for a case that shows a known issue.
+pub async fn should_panic(expected: &str, case: impl Future<Output = ()>) {
+    let panic = AssertUnwindSafe(case).catch_unwind().await.expect_err("the known issue is gone");
+    let message = panic.downcast_ref::<String>().expect("it has a message");
+    assert!(message.contains(expected), "it failed for another reason: {message}");
 }
 
 /// Writes transactions to one topic.

@@ -7,11 +7,13 @@ use rdkafka::admin::{AdminOptions, AlterConfig, ResourceSpecifier};
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::error::KafkaError;
 use rdkafka::{ClientConfig, Message, TopicPartitionList};
-use tidemark_client::{Changelog, Error, PartitionId, Range, Store, StoreSpec, TaskId, Timestamp};
+use tidemark_client::{
+    Changelog, Error, PartitionId, Range, Store, StoreSpec, Task, TaskId, Timestamp,
+};
 use tidemark_protocol::{Record, RecordsBuilder};
 use tokio::task::block_in_place;
 
-use crate::fixture::{CLEANED_SOON, TIMEOUT, World, eventually};
+use crate::fixture::{CLEANED_SOON, TIMEOUT, World, eventually, should_panic};
 
 pub async fn a_task_commits_aborts_is_fenced_and_replays(world: &World) {
     let (cards, seen) = (Store(0), Store(1));
@@ -86,6 +88,76 @@ pub async fn a_row_stays_expired_if_the_delete_that_expired_it_is_forgotten(worl
     // An owner without that store keeps its time too.
     open(&specs[1..]).await.unwrap().commit(3).await.unwrap();
 
+    until_the_delete_is_forgotten(world, &cards).await;
+    world.client.drop_store(&cards).await.unwrap();
+    let mut task = open(&specs[..1]).await.unwrap();
+    let rows = task.range(Store(0), Range::all()).await.unwrap();
+    assert_eq!(Vec::from_iter(rows.iter().map(|row| &row.key[..])), [b"young"]);
+    task.flush().await.unwrap();
+    drop(task);
+    world.succeed("verify timed", "2 agree with the log").await;
+    world.succeed("rebuild timed/cards/0", "is rebuilt").await;
+    assert_eq!(world.client.describe(&cards).await.unwrap().stream_time_ms, 100);
+}
+
+/// Leaves a store whose row `old` was expired by a delete, and a position that does not tell of that
+/// delete, as an earlier version did.
+async fn as_an_earlier_version(world: &World, job: &str) -> PartitionId {
+    let cards = PartitionId::new(job, "cards", 0).unwrap();
+    world.create(&format!("{job}-cards-tidemark"), &[("cleanup.policy", "compact")]).await;
+    let mut task = open_with_retention(world, &cards).await;
+    task.put(Store(0), b"old", b"value", Timestamp(1)).unwrap();
+    task.put(Store(0), b"young", b"value", Timestamp(50)).unwrap();
+    task.delete(Store(0), b"other", Timestamp(100)).unwrap();
+    task.commit(3).await.unwrap();
+    task.flush().await.unwrap();
+    world.writer(&format!("{job}-tidemark-positions")).commit(&[("position", Some("3"))]);
+    cards
+}
+
+async fn open_with_retention(world: &World, cards: &PartitionId) -> Task {
+    let spec = StoreSpec::new("cards").retention(Duration::from_millis(60));
+    world.client.open(cards.task.clone(), Arc::new(world.log.clone()), &[spec]).await.unwrap()
+}
+
+async fn assert_a_replay_has_no_expired_row(world: &World, cards: &PartitionId) {
+    let before = world.client.describe(cards).await.unwrap();
+    let mut task = open_with_retention(world, cards).await;
+    let after = world.client.describe(cards).await.unwrap();
+    assert!(!before.exists || before.incarnation != after.incarnation, "it was not replayed");
+    assert_eq!(task.position(), Some(3));
+    let rows = task.range(Store(0), Range::all()).await.unwrap();
+    let keys = Vec::from_iter(rows.iter().map(|row| &row.key[..]));
+    assert_eq!(keys, [b"young"], "an expired row is back");
+}
+
+pub async fn so_it_does_if_an_earlier_version_has_logged_that_delete(world: &World) {
+    let cards = as_an_earlier_version(world, "upgraded").await;
+    drop(open_with_retention(world, &cards).await);
+    until_the_delete_is_forgotten(world, &cards).await;
+    world.client.drop_store(&cards).await.unwrap();
+    assert_a_replay_has_no_expired_row(world, &cards).await;
+}
+
+pub async fn and_if_the_first_open_after_the_upgrade_drops_the_store(world: &World) {
+    let cards = as_an_earlier_version(world, "stale-upgrade").await;
+    until_the_delete_is_forgotten(world, &cards).await;
+    world.log.limit_checkpoints(&cards, Some(Duration::ZERO)).await.unwrap();
+    assert_a_replay_has_no_expired_row(world, &cards).await;
+}
+
+/// A known issue: neither the log nor a store has that delete's time any more.
+pub async fn and_if_an_operator_drops_the_store_before_that_open(world: &World) {
+    let cards = as_an_earlier_version(world, "dropped-upgrade").await;
+    until_the_delete_is_forgotten(world, &cards).await;
+    world.client.drop_store(&cards).await.unwrap();
+    let check = assert_a_replay_has_no_expired_row(world, &cards);
+    should_panic("an expired row is back", check).await;
+}
+
+/// That of the key `other`. The task's position stays 3.
+async fn until_the_delete_is_forgotten(world: &World, cards: &PartitionId) {
+    let (log, topic) = (&world.log, &format!("{}-cards-tidemark", cards.task.job));
     // Aborted deletes roll the topic's segments, and move no time.
     keep_deletes_for(world, topic, "0").await;
     let mut owner = log.fence(&cards.task, std::slice::from_ref(&cards.store)).await.unwrap();
@@ -99,17 +171,8 @@ pub async fn a_row_stays_expired_if_the_delete_that_expired_it_is_forgotten(worl
         owner.producer.commit(3).await.unwrap();
     }
     keep_deletes_for(world, topic, "86400000").await;
-    eventually(|| async { log.delete_retention(&cards).await.unwrap() > Some(Duration::ZERO) })
+    eventually(|| async { log.delete_retention(cards).await.unwrap() > Some(Duration::ZERO) })
         .await;
-    world.client.drop_store(&cards).await.unwrap();
-    let mut task = open(&specs[..1]).await.unwrap();
-    let rows = task.range(Store(0), Range::all()).await.unwrap();
-    assert_eq!(Vec::from_iter(rows.iter().map(|row| &row.key[..])), [b"young"]);
-    task.flush().await.unwrap();
-    drop(task);
-    world.succeed("verify timed", "2 agree with the log").await;
-    world.succeed("rebuild timed/cards/0", "is rebuilt").await;
-    assert_eq!(world.client.describe(&cards).await.unwrap().stream_time_ms, 100);
 }
 
 async fn keep_deletes_for(world: &World, topic: &str, retention_ms: &str) {

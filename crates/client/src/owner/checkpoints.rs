@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use tidemark_protocol::wire::open::Proof;
-use tidemark_protocol::{LogEpoch, Offset, PartitionId};
+use tidemark_protocol::{LogEpoch, Offset, PartitionId, Timestamp};
 
 use super::{Opened, Owner, Target};
 use crate::admin::is_covered;
 use crate::checkpoint::wall_clock;
 use crate::client::Shared;
 use crate::constants::{LONGEST_RENEWAL, RENEWALS_PER_CHECKPOINT, SHORTEST_RENEWAL};
+use crate::future_timestamps::is_repeated;
 use crate::{Changelog, Checkpoint, Error, Producer};
 
 /// Whether a store may take up its log where it is.
@@ -83,6 +84,8 @@ pub(super) async fn start_over(
              `tidemark rebuild {id} --keep-rows`"
         )));
     }
+    let reached = (Offset(store.applied), Timestamp(store.stream_time_ms));
+    keep_stream_times(client, [(opened, reached)], producer).await?;
     tracing::warn!("{problem}: it is dropped and replayed");
     client.drop_as_owner(id, opened.epoch, extent.start()).await.map_err(|error| match error {
         Error::Denied(why) | Error::Invalid(why) => Error::Corrupt(format!(
@@ -90,6 +93,22 @@ pub(super) async fn start_over(
         )),
         error => error,
     })
+}
+
+/// Has the log keep the stream time that each store has reached, and by which offset. It may come from a
+/// delete that the log forgets without a trace, if an earlier version has logged that.
+pub(super) async fn keep_stream_times(
+    client: &Shared,
+    stores: impl IntoIterator<Item = (&Opened, (Offset, Timestamp))>,
+    producer: &mut dyn Producer,
+) -> Result<(), Error> {
+    let mut times = Vec::new();
+    for (store, (offset, time)) in stores {
+        if store.logs_stream_time && is_repeated(client, time) {
+            times.push((store.id.store.clone(), offset, time));
+        }
+    }
+    Ok(producer.keep_stream_times(&times).await?)
 }
 
 /// If log compaction overtook a replay, a row that was read earlier could outlive its delete.
