@@ -157,7 +157,7 @@ impl Extent {
     }
 }
 
-/// One owner's transactions, one after another. After any error it is of no more use.
+/// One owner's transactions, one after another. After any error it is of no more use, unless it is retired.
 #[async_trait]
 pub trait Producer: Send + Sync + 'static {
     /// Adds records for the store at index `store` to the open transaction, and starts one if there
@@ -173,6 +173,10 @@ pub trait Producer: Send + Sync + 'static {
 
     /// Succeeds only if this producer was still the owner at some moment during the call.
     async fn confirm(&mut self) -> Result<(), LogError>;
+
+    /// Says that there will be no more transactions. From now on [`Producer::confirm`] may be called
+    /// again after [`LogError::Unavailable`], and need only fail once a newer owner's has succeeded.
+    fn retire(&mut self) {}
 
     /// Tells of stores that have reached a stream time by an offset. A log that may forget a delete
     /// which it knows nothing of keeps that for [`Changelog::read`]. No transaction is open.

@@ -69,8 +69,11 @@ struct State {
     id: u8,
     hides_epochs: bool,
     is_away: bool,
-    /// A producer that has met an outage is of no more use, as in Kafka.
+    /// An outage begins as soon as a producer asks whether it is the owner.
+    goes_away_at_confirm: bool,
+    /// A producer that has met an outage is of no more use, as in Kafka, unless it was retired before.
     failed_epoch: Option<u64>,
+    retired_epoch: Option<u64>,
     epoch: u64,
     /// When the open transaction began, and its records.
     open: Option<(Instant, Vec<Records>)>,
@@ -181,11 +184,18 @@ impl Producer for Log {
 
     async fn confirm(&mut self) -> Result<(), LogError> {
         let mut state = self.state.lock();
+        state.is_away |= std::mem::take(&mut state.goes_away_at_confirm);
         if state.is_away || state.failed_epoch == Some(self.epoch) {
-            state.failed_epoch = Some(self.epoch);
+            if state.retired_epoch != Some(self.epoch) {
+                state.failed_epoch = Some(self.epoch);
+            }
             return Err(LogError::Unavailable("it was away".into()));
         }
         if state.epoch == self.epoch { Ok(()) } else { Err(LogError::Fenced) }
+    }
+
+    fn retire(&mut self) {
+        self.state.lock().retired_epoch = Some(self.epoch);
     }
 }
 
@@ -478,6 +488,19 @@ async fn so_it_does_if_the_log_was_away_meanwhile() {
         world.client.refresh(&world.partition).await.unwrap();
         world.env.sleep(away).await;
         world.log.state.lock().is_away = false;
+        world.assert_catches_up().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn and_if_it_goes_away_just_as_the_owner_asks_whether_it_still_is() {
+    for hides_epochs in [false, true] {
+        let (world, mut task) = World::with_owner(hides_epochs).await;
+        world.rebuild().await.unwrap();
+        world.log.state.lock().goes_away_at_confirm = true;
+        commit_a_row(&mut task).await;
+        world.env.sleep(HOUR).await;
+        assert!(std::mem::take(&mut world.log.state.lock().is_away));
         world.assert_catches_up().await;
     }
 }

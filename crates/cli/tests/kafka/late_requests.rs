@@ -1,15 +1,16 @@
-//! A request to end a transaction that reaches the broker after its retry has been answered.
+//! A producer's requests that reach the broker after their retries have been answered, or not at all.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use rdkafka::ClientConfig;
 use rdkafka::consumer::{BaseConsumer, Consumer};
-use tidemark_client::{Changelog, LogError, PartitionId, Timestamp};
+use tidemark_client::{Changelog, LogError, PartitionId, Producer, Timestamp};
 use tidemark_kafka::{KafkaConfig, KafkaLog};
-use tidemark_protocol::{Record, RecordsBuilder};
+use tidemark_protocol::{Record, Records, RecordsBuilder};
 use tokio::io::{self, AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::OwnedWriteHalf;
 use tokio::net::{TcpListener, TcpStream};
@@ -21,12 +22,34 @@ use crate::fixture::{TIMEOUT, World, eventually};
 /// The API key, with which a request begins after its length.
 const END_TXN: [u8; 2] = 26_u16.to_be_bytes();
 
-/// Stands before the broker. When armed, it keeps the next `EndTxn`, and cuts its sender off.
+/// Stands before the broker. When armed, it keeps the next request of one kind, and cuts its sender off.
 struct Proxy {
     broker: SocketAddr,
     address: SocketAddr,
-    is_armed: AtomicBool,
-    kept: mpsc::UnboundedSender<(Vec<u8>, TcpStream)>,
+    armed_for: Mutex<Option<[u8; 2]>>,
+    /// It closes each connection that carries a request.
+    is_down: AtomicBool,
+    kept: mpsc::UnboundedSender<Kept>,
+}
+
+/// A request, and a connection to the broker.
+type Kept = (Vec<u8>, TcpStream);
+
+async fn deliver(late: &mut mpsc::UnboundedReceiver<Kept>) {
+    let (request, mut connection) = late.recv().await.unwrap();
+    connection.write_all(&request).await.unwrap();
+    read_frame(&mut connection).await.unwrap();
+}
+
+async fn fence(log: &KafkaLog, cards: &PartitionId) -> Box<dyn Producer> {
+    log.fence(&cards.task, std::slice::from_ref(&cards.store)).await.unwrap().producer
+}
+
+fn a_row() -> Records {
+    let mut row = RecordsBuilder::default();
+    row.push(Record { key: b"a", value: Some(b"a value of a row"), timestamp: Timestamp(1) })
+        .unwrap();
+    row.finish()
 }
 
 async fn read_frame(from: &mut (impl AsyncRead + Unpin)) -> io::Result<Vec<u8>> {
@@ -42,13 +65,43 @@ fn as_advertised(address: SocketAddr) -> Vec<u8> {
 }
 
 impl Proxy {
+    async fn start(world: &World) -> (Arc<Self>, mpsc::UnboundedReceiver<Kept>) {
+        let (listener, (kept, late)) =
+            (TcpListener::bind("127.0.0.1:0").await.unwrap(), mpsc::unbounded_channel());
+        let (broker, address) = (world.broker.address(), listener.local_addr().unwrap());
+        let (armed_for, is_down) = Default::default();
+        let proxy = Arc::new(Self { broker, address, armed_for, is_down, kept });
+        let serving = proxy.clone();
+        tokio::spawn(async move {
+            while let Ok((client, _)) = listener.accept().await {
+                tokio::spawn(serving.clone().serve(client));
+            }
+        });
+        (proxy, late)
+    }
+
+    /// Makes a job's changelog, and a way to it that leads through here.
+    async fn job(&self, world: &World, job: &str) -> (KafkaLog, PartitionId) {
+        world.create(&format!("{job}-cards-tidemark"), &[]).await;
+        let config =
+            KafkaConfig { timeout: TIMEOUT, ..KafkaConfig::new(&self.address.to_string()) };
+        (KafkaLog::new(config).unwrap(), PartitionId::new(job, "cards", 0).unwrap())
+    }
+
+    fn keep_next(&self, key: [u8; 2]) {
+        *self.armed_for.lock().unwrap() = Some(key);
+    }
+
     async fn serve(self: Arc<Self>, client: TcpStream) -> io::Result<()> {
         let (mut requests, replies) = client.into_split();
         let (answers, mut broker) = TcpStream::connect(self.broker).await?.into_split();
         let forward = async {
             loop {
                 let request = read_frame(&mut requests).await?;
-                if request[4..6] == END_TXN && self.is_armed.swap(false, SeqCst) {
+                if self.is_down.load(SeqCst) {
+                    return Ok(());
+                }
+                if self.armed_for.lock().unwrap().take_if(|key| request[4..6] == *key).is_some() {
                     _ = self.kept.send((request, TcpStream::connect(self.broker).await?));
                     return Ok(());
                 }
@@ -80,31 +133,14 @@ impl Proxy {
 
 /// The broker cannot tell which of a producer's transactions a request is for.
 pub async fn a_late_abort_takes_no_confirmed_commit_back(world: &World) {
-    let (listener, (kept, mut late)) =
-        (TcpListener::bind("127.0.0.1:0").await.unwrap(), mpsc::unbounded_channel());
-    let (broker, address) = (world.broker.address(), listener.local_addr().unwrap());
-    let proxy = Arc::new(Proxy { broker, address, is_armed: AtomicBool::new(false), kept });
-    let serving = proxy.clone();
-    tokio::spawn(async move {
-        while let Ok((client, _)) = listener.accept().await {
-            tokio::spawn(serving.clone().serve(client));
-        }
-    });
-    let topic = "late-cards-tidemark";
-    world.create(topic, &[]).await;
-    let config = KafkaConfig { timeout: TIMEOUT, ..KafkaConfig::new(&address.to_string()) };
-    let (log, cards) =
-        (KafkaLog::new(config).unwrap(), PartitionId::new("late", "cards", 0).unwrap());
-    let open =
-        async || log.fence(&cards.task, std::slice::from_ref(&cards.store)).await.unwrap().producer;
-    let mut row = RecordsBuilder::default();
-    row.push(Record { key: b"a", value: Some(b"a value of a row"), timestamp: Timestamp(1) })
-        .unwrap();
-    let row = row.finish();
+    let (topic, broker, row) = ("late-cards-tidemark", world.broker.address(), a_row());
+    let (proxy, mut late) = Proxy::start(world).await;
+    let (log, cards) = proxy.job(world, "late").await;
+    let open = async || fence(&log, &cards).await;
 
     let mut producer = open().await;
     producer.send(0, row.clone()).await.unwrap();
-    proxy.is_armed.store(true, SeqCst);
+    proxy.keep_next(END_TXN);
     producer.abort().await.unwrap();
     // An owner that makes no further transaction may yet have to bring its stores up to the log.
     producer.confirm().await.unwrap();
@@ -119,10 +155,25 @@ pub async fn a_late_abort_takes_no_confirmed_commit_back(world: &World) {
     let bounds = || block_in_place(|| consumer.fetch_watermarks(topic, 0, TIMEOUT));
     // The first row, its marker, and the second row.
     eventually(|| async { bounds().is_ok_and(|(_, end)| end == 3) }).await;
-    let (abort, mut connection) = late.recv().await.unwrap();
-    connection.write_all(&abort).await.unwrap();
-    read_frame(&mut connection).await.unwrap();
+    deliver(&mut late).await;
     let end = producer.commit(1).await.unwrap()[0];
     assert!(log.extent_with(&cards, end).await.unwrap().end >= end);
     assert_eq!(world.records(&cards, 1 << 20).await.len(), 1, "the commit is lost");
+}
+
+/// A confirm that began a transaction would leave the producer in it.
+pub async fn a_retired_producer_outlasts_an_outage_and_knows_of_a_newer_owner(world: &World) {
+    let (proxy, _) = Proxy::start(world).await;
+    let (log, cards) = proxy.job(world, "retired").await;
+    let mut producer = fence(&log, &cards).await;
+    producer.commit(1).await.unwrap();
+    producer.retire();
+    proxy.is_down.store(true, SeqCst);
+    assert!(tokio::time::timeout(Duration::from_secs(1), producer.confirm()).await.is_err());
+    // In a long outage the broker ends a producer's epoch, as a fence does.
+    let mut newer = fence(&world.log, &cards).await;
+    proxy.is_down.store(false, SeqCst);
+    assert_eq!(producer.confirm().await, Ok(()));
+    newer.confirm().await.unwrap();
+    assert_eq!(producer.confirm().await, Err(LogError::Fenced));
 }

@@ -31,18 +31,19 @@ impl CatchUp {
             matches!(state.failure, Some(Error::Fenced(_) | Error::Corrupt(_) | Error::Denied(_)))
                 && state.partitions.iter().any(is_behind)
         };
+        producer.retire();
         // Each with the number of times that it has fenced this too.
         let mut stores = Vec::from_iter(self.owner.stores.iter().map(|store| (store, 0)));
         while is_needed && !stores.is_empty() {
             self.owner.client.env.sleep(FENCED_CATCH_UP_DELAY).await;
             for (store, fenced) in std::mem::take(&mut stores) {
-                // A producer is of no more use once a call has failed, so it is not the first to be asked.
+                // Not every producer outlasts an outage, so it is not the first to be asked.
                 let outcome = match self.describe_if_log_answers(store).await {
                     Ok(found) => match producer.confirm().await {
                         Ok(()) => self.catch_up(store, &found, producer).await,
                         // A newer owner replays the log itself.
                         Err(LogError::Fenced) => return,
-                        Err(error) => Err(Error::Invalid(format!("its producer failed: {error}"))),
+                        Err(error) => Err(error.into()),
                     },
                     Err(error) => Err(error),
                 };

@@ -95,7 +95,7 @@ impl Producer for LogProducer {
     async fn confirm(&mut self) -> Result<(), LogError> {
         self.health.clone()?;
         let query = Query::Confirm { task: self.task.clone(), epoch: self.epoch };
-        self.health = self.client.call(&self.task, Request::Query(query), &[]).await.map(drop);
-        self.health.clone()
+        // It changes nothing, so one that fails leaves no part of a transaction missing.
+        self.client.call(&self.task, Request::Query(query), &[]).await.map(drop)
     }
 }
