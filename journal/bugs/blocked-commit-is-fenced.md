@@ -11,7 +11,9 @@ Found by a tester who checked the promises on Kafka. Fixed.
 At first that was so for any transaction after 5 s. A tester then had a job that wrote steadily over a slow link, and committed every 45 s. Each commit had to send it all, timed out after 30 s, and the job never got on.
 Now such a transaction stays open, but for 52 s at most: a second tester had one grow for 75 s, and Kafka timed it out. The producer's queue is also bounded, at 10 MB, so that one which is sent again has a timeout for each batch and not one for all.
 
-**Test.** `a_large_transaction_commits_or_aborts_after_any_wait`, and `one_that_grows_steadily_is_sent_only_once` with the one after it.
+Those times were fixed at first, so a job that lowered `transaction.timeout.ms` was still fenced. The producer now tells its timeout, and the 30 s and the 52 s shrink in proportion.
+
+**Test.** `a_log_with_a_lower_timeout_times_none_out`, `a_large_transaction_commits_or_aborts_after_any_wait`, and `one_that_grows_steadily_is_sent_only_once` with the one after it.
 
 **Cost.** If a transaction has over 512 KiB for one store and then stalls after 30 s or more, the log gets what was written until then twice, and the commit waits until all is sent. That must take less than the log's own timeout.
-A job that lowers `transaction.timeout.ms` can still be fenced so, since the client does not know that setting.
+With a lower `transaction.timeout.ms` it is sent again sooner, and has less time for that.

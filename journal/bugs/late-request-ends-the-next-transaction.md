@@ -11,7 +11,7 @@ A late abort took back rows whose commit was then confirmed. A late commit saved
 We do not raise the epoch in silence, since a zombie would then fence the rightful owner.
 
 At first that also refused the probe by which an idle owner [catches up](last-commit-misses-a-rebuilt-store.md), as a second tester found. A probe has nothing to lose, and now goes ahead.
-That tester also delayed the other requests of a transaction. They lost nothing, but two of them can fence a task that has no other owner. Its job must open it again, as `Error::Fenced` now says.
+That tester also delayed the other requests of a transaction. They lost nothing, but two of them could [fence a task that had no other owner](late-request-fences-the-only-owner.md).
 
 **Test.** `a_late_abort_takes_no_confirmed_commit_back`. It also shows if a new librdkafka words its log otherwise.
 

@@ -174,6 +174,11 @@ pub trait Producer: Send + Sync + 'static {
     /// Succeeds only if this producer was still the owner at some moment during the call.
     async fn confirm(&mut self) -> Result<(), LogError>;
 
+    /// How long the log lets a transaction stay open, if it is known.
+    fn transaction_timeout(&self) -> Option<Duration> {
+        None
+    }
+
     /// Says that there will be no more transactions. From now on [`Producer::confirm`] may be called
     /// again after [`LogError::Unavailable`], and need only fail once a newer owner's has succeeded.
     fn retire(&mut self) {}

@@ -102,6 +102,12 @@ impl KafkaConfig {
         config.create().map(Disposable::new).map_err(refusal)
     }
 
+    /// If the user has set it.
+    pub(crate) fn transaction_timeout(&self) -> Option<Duration> {
+        let ms = self.properties.get("transaction.timeout.ms")?;
+        ms.trim().parse().ok().map(Duration::from_millis)
+    }
+
     /// How long a lookup waits for one broker.
     pub(crate) fn attempt_timeout(&self) -> Duration {
         self.timeout / LOOKUP_ATTEMPTS

@@ -16,23 +16,42 @@ pub(crate) struct ProducerEvents {
     pub(crate) acknowledged: Mutex<Vec<Option<Offset>>>,
     /// The first topic that has refused a record for its size.
     pub(crate) too_small: Mutex<Option<String>>,
-    unanswered_ends: AtomicI64,
+    unanswered_steps: AtomicI64,
+    unanswered_inits: AtomicI64,
 }
+
+/// The requests that begin, extend or end a transaction at its coordinator.
+const STEPS: [&str; 3] = ["AddOffsetsToTxn", "AddPartitionsToTxn", "EndTxn"];
 
 impl ProducerEvents {
     pub(crate) fn new(stores: usize) -> Self {
         Self {
             acknowledged: Mutex::new(vec![None; stores + 1]),
             too_small: Mutex::default(),
-            unanswered_ends: AtomicI64::new(0),
+            unanswered_steps: AtomicI64::new(0),
+            unanswered_inits: AtomicI64::new(0),
         }
     }
 
-    /// Whether a request to end a transaction was sent and never answered. librdkafka then sends
-    /// another, and reports its outcome. But it keeps one epoch for all transactions, so the first
-    /// would end whichever is open when it arrives.
-    pub(crate) fn has_unanswered_end(&self) -> bool {
-        self.unanswered_ends.load(SeqCst) != 0
+    /// Whether one of [`STEPS`] was sent and never answered. librdkafka then sends another, and
+    /// reports its outcome. But it keeps one epoch for all transactions, so the first would end
+    /// whichever is open when it arrives, or begin one that times out.
+    pub(crate) fn has_unanswered_step(&self) -> bool {
+        self.unanswered_steps.load(SeqCst) != 0
+    }
+
+    /// The same for the request for an epoch. The first would fence the producer that has sent it.
+    pub(crate) fn has_unanswered_init(&self) -> bool {
+        self.unanswered_inits.load(SeqCst) != 0
+    }
+
+    /// `name` begins with that of a request or a response.
+    fn count(&self, name: &str, change: i64) {
+        if STEPS.iter().any(|step| name.starts_with(step)) {
+            self.unanswered_steps.fetch_add(change, SeqCst);
+        } else if name.starts_with("InitProducerId") {
+            self.unanswered_inits.fetch_add(change, SeqCst);
+        }
     }
 }
 
@@ -40,13 +59,10 @@ impl ClientContext for ProducerEvents {
     /// Only its `protocol` log tells of retries as they happen.
     fn log(&self, level: RDKafkaLogLevel, facility: &str, line: &str) {
         use RDKafkaLogLevel::{Alert, Critical, Emerg};
+        let after = |verb| line.split_once(verb).map_or("", |(_, rest)| rest);
         match facility {
-            "SEND" if line.contains("Sent EndTxnRequest") => {
-                self.unanswered_ends.fetch_add(1, SeqCst);
-            }
-            "RECV" if line.contains("Received EndTxnResponse") => {
-                self.unanswered_ends.fetch_sub(1, SeqCst);
-            }
+            "SEND" => self.count(after(": Sent "), 1),
+            "RECV" => self.count(after(": Received "), -1),
             _ if matches!(level, Emerg | Alert | Critical) => {
                 tracing::error!("librdkafka: {facility} {line}");
             }

@@ -75,6 +75,8 @@ struct State {
     failed_epoch: Option<u64>,
     retired_epoch: Option<u64>,
     epoch: u64,
+    /// In place of [`TRANSACTION_TIMEOUT`].
+    transaction_timeout: Option<Duration>,
     /// When the open transaction began, and its records.
     open: Option<(Instant, Vec<Records>)>,
 }
@@ -167,7 +169,7 @@ impl Producer for Log {
             return Err(LogError::Fenced);
         }
         if let Some((began, records)) = state.open.take() {
-            if self.env.now() - began > TRANSACTION_TIMEOUT {
+            if self.env.now() - began > state.transaction_timeout.unwrap_or(TRANSACTION_TIMEOUT) {
                 return Err(LogError::Fenced);
             }
             state.records.extend(records);
@@ -192,6 +194,10 @@ impl Producer for Log {
             return Err(LogError::Unavailable("it was away".into()));
         }
         if state.epoch == self.epoch { Ok(()) } else { Err(LogError::Fenced) }
+    }
+
+    fn transaction_timeout(&self) -> Option<Duration> {
+        self.state.lock().transaction_timeout
     }
 
     fn retire(&mut self) {

@@ -10,6 +10,7 @@ use rdkafka::{ClientConfig, Message, TopicPartitionList};
 use tidemark_client::{
     Changelog, Error, PartitionId, Range, Store, StoreSpec, Task, TaskId, Timestamp,
 };
+use tidemark_kafka::{KafkaConfig, KafkaLog};
 use tidemark_protocol::{Record, RecordsBuilder};
 use tokio::task::block_in_place;
 
@@ -214,4 +215,15 @@ pub async fn a_topics_limit_on_its_records_stops_only_a_larger_row_and_is_named(
         refusal.contains("limited-cards-tidemark") && refusal.contains("max.message.bytes"),
         "{refusal}"
     );
+}
+
+pub async fn a_producer_tells_its_transaction_timeout(world: &World) {
+    world.create("brief-cards-tidemark", &[]).await;
+    let servers = world.broker.address().to_string();
+    let mut config = KafkaConfig { timeout: TIMEOUT, ..KafkaConfig::new(&servers) };
+    config.properties.insert("transaction.timeout.ms".into(), "50000".into());
+    let (log, cards) =
+        (KafkaLog::new(config).unwrap(), PartitionId::new("brief", "cards", 0).unwrap());
+    let owner = log.fence(&cards.task, &[cards.store]).await.unwrap();
+    assert_eq!(owner.producer.transaction_timeout(), Some(Duration::from_secs(50)));
 }

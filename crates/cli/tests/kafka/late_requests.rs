@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rdkafka::ClientConfig;
 use rdkafka::consumer::{BaseConsumer, Consumer};
@@ -17,9 +17,11 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::task::block_in_place;
 
-use crate::fixture::{TIMEOUT, World, eventually};
+use crate::fixture::{TIMEOUT, World, eventually, should_panic};
 
-/// The API key, with which a request begins after its length.
+// The API keys, with which a request begins after its length.
+const INIT_PRODUCER_ID: [u8; 2] = 22_u16.to_be_bytes();
+const ADD_PARTITIONS_TO_TXN: [u8; 2] = 24_u16.to_be_bytes();
 const END_TXN: [u8; 2] = 26_u16.to_be_bytes();
 
 /// Stands before the broker. When armed, it keeps the next request of one kind, and cuts its sender off.
@@ -39,6 +41,20 @@ async fn deliver(late: &mut mpsc::UnboundedReceiver<Kept>) {
     let (request, mut connection) = late.recv().await.unwrap();
     connection.write_all(&request).await.unwrap();
     read_frame(&mut connection).await.unwrap();
+}
+
+/// The broker refuses it while it writes the last transaction's markers.
+async fn deliver_init(late: &mut mpsc::UnboundedReceiver<Kept>) {
+    let ((request, mut connection), since) = (late.recv().await.unwrap(), Instant::now());
+    loop {
+        connection.write_all(&request).await.unwrap();
+        // The error code follows the length, the header and the throttle time.
+        if read_frame(&mut connection).await.unwrap()[13..15] == [0, 0] {
+            return;
+        }
+        assert!(since.elapsed() < TIMEOUT, "the broker gives no epoch");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
 }
 
 async fn fence(log: &KafkaLog, cards: &PartitionId) -> Box<dyn Producer> {
@@ -176,4 +192,46 @@ pub async fn a_retired_producer_outlasts_an_outage_and_knows_of_a_newer_owner(wo
     assert_eq!(producer.confirm().await, Ok(()));
     newer.confirm().await.unwrap();
     assert_eq!(producer.confirm().await, Err(LogError::Fenced));
+}
+
+/// It begins a transaction that nobody ends, and the broker fences the producer when that times out.
+pub async fn a_late_start_of_a_transaction_asks_for_another_open(world: &World) {
+    let (proxy, mut late) = Proxy::start(world).await;
+    let (log, cards) = proxy.job(world, "begun").await;
+    let mut producer = fence(&log, &cards).await;
+    proxy.keep_next(ADD_PARTITIONS_TO_TXN);
+    producer.commit(1).await.unwrap();
+    deliver(&mut late).await;
+    let outcome = producer.commit(2).await;
+    assert!(matches!(outcome, Err(LogError::Unavailable(_))), "{outcome:?}");
+    fence(&log, &cards).await.commit(2).await.unwrap();
+}
+
+pub async fn so_does_a_late_request_for_an_epoch_unless_there_is_a_newer_owner(world: &World) {
+    let (proxy, mut late) = Proxy::start(world).await;
+    let (log, cards) = proxy.job(world, "doubled").await;
+    for has_newer_owner in [false, true] {
+        proxy.keep_next(INIT_PRODUCER_ID);
+        let mut producer = fence(&log, &cards).await;
+        producer.commit(1).await.unwrap();
+        deliver_init(&mut late).await;
+        if has_newer_owner {
+            fence(&log, &cards).await.confirm().await.unwrap();
+        }
+        let error = producer.commit(2).await.unwrap_err();
+        assert_eq!(error == LogError::Fenced, has_newer_owner, "{error}");
+    }
+}
+
+/// A known issue: to the broker and to the owner, that request is the start of a newer open.
+pub async fn or_it_comes_from_an_earlier_open(world: &World) {
+    let (proxy, mut late) = Proxy::start(world).await;
+    let (log, cards) = proxy.job(world, "outlived").await;
+    proxy.keep_next(INIT_PRODUCER_ID);
+    drop(fence(&log, &cards).await);
+    let mut producer = fence(&world.log, &cards).await;
+    deliver_init(&mut late).await;
+    let outcome = producer.commit(1).await;
+    let check = async { assert_ne!(outcome, Err(LogError::Fenced), "it has no newer owner") };
+    should_panic("it has no newer owner", check).await;
 }

@@ -14,7 +14,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::catch_up::CatchUp;
 use super::{Owner, State};
-use crate::constants::{WITHDRAW_AFTER, WITHDRAW_PAUSE};
+use crate::constants::{TRANSACTION_TIMEOUT, WITHDRAW_AFTER, WITHDRAW_PAUSE};
 use crate::{Error, LogError, Producer};
 
 pub(crate) enum Command {
@@ -92,7 +92,9 @@ impl Committer {
     async fn until_overdue(&self) {
         match self.at_log {
             AtLog::Open(first, last) => {
-                let [earliest, latest] = WITHDRAW_AFTER.map(|after| first + after);
+                let timeout = self.producer.transaction_timeout().unwrap_or(TRANSACTION_TIMEOUT);
+                let share = timeout.div_duration_f64(TRANSACTION_TIMEOUT).min(1.0);
+                let [earliest, latest] = WITHDRAW_AFTER.map(|after| first + after.mul_f64(share));
                 let deadline = (last + WITHDRAW_PAUSE).clamp(earliest, latest);
                 self.owner.client.env.sleep_until(deadline).await;
             }

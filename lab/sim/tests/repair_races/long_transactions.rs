@@ -55,3 +55,18 @@ async fn unless_it_grows_for_longer_than_the_log_allows() {
     task.commit(1).await.unwrap();
     world.assert_catches_up().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_log_with_a_lower_timeout_times_none_out() {
+    // One stalls, and one grows steadily.
+    for (steps, pause) in [(1, 25), (9, 3)] {
+        let (world, mut task) = World::with_owner(false).await;
+        world.log.state.lock().transaction_timeout = Some(Duration::from_secs(20));
+        for step in 0..steps {
+            write_rows(&mut task, 3 * step);
+            world.env.sleep(Duration::from_secs(pause)).await;
+        }
+        task.commit(1).await.unwrap();
+        world.assert_catches_up().await;
+    }
+}
