@@ -473,3 +473,6 @@ It reaches 144 promises. The others, most of them Kafka Streams', keep their ear
 
 Those jobs were not stuck, and no output was compared. That test fails one send in 8,000, and commits once a second. Since [each failed send](bugs/failed-output-loses-another-tasks-writes.md) costs all of a thread's tasks their input
 since the last commit, a job with a backlog throws most of its work away: on 4.4.0 it gave its tasks up 266 times in under six minutes. A thread now [commits sooner after such a failure](bugs/failed-sends-make-a-backlog-start-over.md).
+
+On `5dc4de1c` those three cells then passed, in 343, 283 and 625 s, and so did `4.4.0-faults-exactly_once_v2-classic`. Each ran once, two at a time on 6 cores, at a load of 70 to 130.
+The last of the three threw away 7% of its work, and was slow because each failed send still costs a rebalance. Its comparison with RocksDB then took nearly four minutes, and that wait ends at five.
