@@ -35,6 +35,7 @@ impl Client {
     ) -> Result<Offset, Error> {
         let store = match self.refresh(partition).await {
             Ok(store) if !store.exists || store.applied == 0 => {
+                check_earlier_backup(partition, &store, log).await?;
                 return check_set_aside(partition, &store, log).await.map(|()| Offset::ZERO);
             }
             Ok(store) => Some(store),
@@ -157,6 +158,22 @@ async fn check_set_aside(
         return Err(Error::Corrupt(format!(
             "a backup of {partition} is set aside, and may have the only copy of some rows. To \
              restore that, run `tidemark verify`. To give it up, drop the store"
+        )));
+    }
+    Ok(())
+}
+
+/// An empty store of an earlier version may be a backup, and no fence tells of the rows that came after it.
+async fn check_earlier_backup(
+    partition: &PartitionId,
+    store: &wire::Description,
+    log: &dyn Changelog,
+) -> Result<(), Error> {
+    let is_unknown = store.exists && store.store_id == 0 && !store.has_predecessor;
+    if is_unknown && log.extent(partition).await?.start() > Offset::ZERO {
+        return Err(Error::Corrupt(format!(
+            "an earlier version made {partition}, it is empty, and its log was trimmed. If it is a \
+             backup, restore a newer one. To replay what is left, drop the store"
         )));
     }
     Ok(())

@@ -686,3 +686,18 @@ async fn a_full_transaction_refuses_writes_until_it_ends_and_loses_none() {
     task.flush().await.unwrap();
     assert_eq!((world.applied("b"), get(&mut task, "c").await), (Some(value.into()), None));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_trimmed_log_does_not_cover_an_empty_store_of_an_earlier_version() {
+    for (store_id, start, is_covered) in [(0, 0, true), (1, 1, true), (0, 1, false)] {
+        let (world, partition) = (World::new(|_| {}), PartitionId::new("job", "store", 0).unwrap());
+        let empty = wire::Description { exists: true, store_id, ..Default::default() };
+        world.nodes.script(move |_, body| match body {
+            Body::Describe(_) => Cue::Reply(reply::Body::Description(empty.clone())),
+            _ => Cue::Serve,
+        });
+        world.log.state.lock().start = Offset(start);
+        let checked = world.client.check_coverage(&partition, &world.log, Default::default()).await;
+        assert_eq!(checked.is_ok(), is_covered, "{checked:?}");
+    }
+}
