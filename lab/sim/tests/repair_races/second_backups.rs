@@ -158,9 +158,17 @@ async fn a_backup_that_is_set_aside_outlasts_an_open_that_puts_a_predecessor_bac
     }
 }
 
+/// What becomes of the fence, which knows of a row, before the manifest without it is restored.
+enum Fence {
+    Kept,
+    /// A drop makes it forget the row, and raises its epoch.
+    Dropped,
+    Lost,
+}
+
 /// An import writes a row, which the log then loses. Restores the manifest from before that row, and
-/// gives the one after it with its files. If the store `is_dropped` first, its fence forgets the row.
-async fn restore_empty(world: &World, is_dropped: bool) -> (Object, Vec<(String, Object)>) {
+/// gives the one after it with its files.
+async fn restore_empty(world: &World, fence: Fence) -> (Object, Vec<(String, Object)>) {
     let mut row = RecordsBuilder::default();
     let (value, timestamp) = (Some(&b"value"[..]), Timestamp(1));
     row.push(tidemark_protocol::Record { key: &[0], value, timestamp }).unwrap();
@@ -176,8 +184,10 @@ async fn restore_empty(world: &World, is_dropped: bool) -> (Object, Vec<(String,
 
     // Only a write that has lost to a claim can be late.
     world.network.start(NODE, &world.storage).await;
-    if is_dropped {
-        world.client.drop_store(&world.partition).await.unwrap();
+    match fence {
+        Fence::Kept => {}
+        Fence::Dropped => world.client.drop_store(&world.partition).await.unwrap(),
+        Fence::Lost => world.storage.delete(&["fences/job/store/0".into()]).await.unwrap(),
     }
     world.storage.put(EMPTY_BACKUP, empty.clone()).await.unwrap();
     world.storage.put(MANIFEST, empty).await.unwrap();
@@ -215,9 +225,9 @@ async fn so_it_does_an_open_that_finds_the_version_before_it_empty() {
 
 #[tokio::test(start_paused = true)]
 async fn so_it_does_a_rebuild_of_the_empty_version() {
-    for is_dropped in [false, true] {
+    for fence in [Fence::Kept, Fence::Dropped] {
         let world = World::new().await;
-        let (second, files) = restore_empty(&world, is_dropped).await;
+        let (second, files) = restore_empty(&world, fence).await;
         world.storage.put(MANIFEST, second.bytes).await.unwrap();
         let rebuilt = world.rebuild().await;
         assert!(
@@ -232,7 +242,7 @@ async fn so_it_does_a_rebuild_of_the_empty_version() {
 #[tokio::test(start_paused = true)]
 async fn the_empty_version_skips_nothing_if_it_is_restored_again_over_a_backup_that_is_set_aside() {
     let world = World::new().await;
-    let (second, _) = restore_empty(&world, false).await;
+    let (second, _) = restore_empty(&world, Fence::Kept).await;
     let empty = world.storage.get(EMPTY_BACKUP).await.unwrap().bytes;
     world.storage.put(MANIFEST, second.bytes).await.unwrap();
     assert!(world.client.refresh(&world.partition).await.unwrap().has_set_aside);
@@ -244,10 +254,12 @@ async fn the_empty_version_skips_nothing_if_it_is_restored_again_over_a_backup_t
 
 #[tokio::test(start_paused = true)]
 async fn so_it_does_a_replay_that_had_opened_the_empty_version_before_the_backup_came() {
-    for is_owner in [false, true] {
+    // Under a fence that is kept, the empty version could not be opened.
+    for (is_owner, fence) in
+        [(false, Fence::Dropped), (true, Fence::Dropped), (false, Fence::Lost), (true, Fence::Lost)]
+    {
         let world = World::new().await;
-        // Otherwise the empty version could not be opened.
-        let (second, files) = restore_empty(&world, true).await;
+        let (second, files) = restore_empty(&world, fence).await;
         let extent = world.log.state.lock().extent();
         let import = world.client.import(&world.partition, Settings::default(), &extent, None);
         let import = import.await.unwrap();
@@ -318,9 +330,9 @@ async fn a_reader_finds_a_store_that_is_restored_over_a_tombstone() {
 
 #[tokio::test(start_paused = true)]
 async fn a_drop_gives_it_up_and_lets_the_job_replay_what_is_left() {
-    for is_dropped in [false, true] {
+    for fence in [Fence::Kept, Fence::Dropped] {
         let world = World::new().await;
-        let (second, _) = restore_empty(&world, is_dropped).await;
+        let (second, _) = restore_empty(&world, fence).await;
         world.storage.put(MANIFEST, second.bytes).await.unwrap();
         let opened = world.open(&world.log).await.err();
         assert!(
