@@ -59,6 +59,8 @@ pub(crate) struct ClusterState {
     /// The member that it expects to found a cluster, while the placement is not its own.
     pub founder: Option<MemberId>,
     pub lease_ends: Instant,
+    /// When every stripe had last taken a heartbeat, if storage has several.
+    pub last_heartbeat: Option<Instant>,
     /// The node is the primary or the target of a slot that is being moved.
     pub moving: bool,
     pub planning: bool,

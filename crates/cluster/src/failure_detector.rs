@@ -100,9 +100,14 @@ impl FailureDetector {
         // Our own lease shows whether writes get through; reads may work while they do not.
         let writes_fail = self.entries.get(&me).is_none_or(Observation::is_late);
         if writes_fail || gap > (self.lease / 2).max(MIN_OUTAGE) {
-            let others = self.entries.iter_mut().filter(|(id, _)| **id != me);
-            others.for_each(|(_, entry)| entry.silence = Duration::ZERO);
+            self.restart_silences(me);
         }
+    }
+
+    /// For when storage is seen to fail, so that the others may have had no chance to renew.
+    pub fn restart_silences(&mut self, me: MemberId) {
+        let others = self.entries.iter_mut().filter(|(id, _)| **id != me);
+        others.for_each(|(_, entry)| entry.silence = Duration::ZERO);
     }
 
     /// Records the result of reading a lease's object.

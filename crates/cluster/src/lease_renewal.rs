@@ -14,7 +14,7 @@ use crate::lease::{Lease, MemberId, whole_ms};
 use crate::load::LoadTracker;
 use crate::overlapping_retry::retry_until_available;
 use crate::placement::{MemberEntry, Slot};
-use crate::{Host, Role};
+use crate::{Host, Role, stripe_heartbeat};
 
 /// Joins, and joins again as a new member after each revocation, until a drain has finished.
 pub(crate) async fn until_drained(shared: &Shared, host: &dyn Host) {
@@ -44,6 +44,10 @@ impl Renewer<'_> {
         let Shared { env, state, renew_now, .. } = self.shared;
         let mut extending = None;
         while !self.is_over(&state.read()) {
+            if stripe_heartbeat::is_late(self.shared) {
+                let _ = env.timeout(self.period(), renew_now.notified()).await;
+                continue;
+            }
             let lease = self.next_lease();
             let sent = env.now();
             if !join(self.write(&lease), OptionFuture::from(extending.take())).await.0 {

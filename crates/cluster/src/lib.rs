@@ -3,7 +3,8 @@
 //! [`Member`] polls it (`cluster_state`), and renews a lease object of its own (`lease_renewal`), in
 //! which it also reports its `load`. The senior members watch the leases (`failure_detector`). The
 //! most senior that is alive is the `planner`: it revokes expired leases and writes the next
-//! placement (`plan`). A member that drains watches its moves' `drain_progress`.
+//! placement (`plan`). A member that drains watches its moves' `drain_progress`. On striped storage
+//! a member renews and revokes only while every bucket takes its `stripe_heartbeat`.
 //!
 //! A slot gets a new primary only once the old one has released it or its lease is revoked. Neither
 //! can be undone, and the placement changes only by compare-and-swap, so two planners do no harm.
@@ -30,6 +31,7 @@ mod placement;
 mod placement_reset;
 mod plan;
 mod planner;
+mod stripe_heartbeat;
 mod windowed_mean;
 
 pub use crate::cluster_state::ClusterId;

@@ -16,7 +16,7 @@ use crate::constants::{
 };
 use crate::placement::{MAX_SLOTS, Phase};
 use crate::planner::Planner;
-use crate::{Host, Role, Term, drain_progress, lease_renewal};
+use crate::{Host, Role, Term, drain_progress, lease_renewal, stripe_heartbeat};
 
 /// How a node takes part in its cluster.
 #[derive(Clone, Debug)]
@@ -79,6 +79,7 @@ impl Member {
                 tokio::select! {
                     biased;
                     () = lease_renewal::until_drained(&shared, &*host) => {}
+                    () = stripe_heartbeat::run(&shared) => {}
                     () = shared.poll() => {}
                     () = Planner::new(&shared).run() => {}
                     () = time_drain => {}

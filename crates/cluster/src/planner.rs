@@ -16,6 +16,7 @@ use crate::overlapping_retry::{if_found, retry_until_available};
 use crate::placement::{self, MemberEntry, Placement};
 use crate::placement_reset::reset_placement;
 use crate::plan::{History, Report, plan};
+use crate::stripe_heartbeat;
 
 pub(crate) struct Planner<'a> {
     shared: &'a Shared,
@@ -89,6 +90,10 @@ impl<'a> Planner<'a> {
             (state.placement.clone(), state.tag.clone(), state.own_placement().is_some())
         };
         self.detector.observe(env.now(), listing, &placement, me);
+        // Our own renewals go on for a while after a stripe has failed, unlike those that go to it.
+        if stripe_heartbeat::is_late(self.shared) {
+            self.detector.restart_silences(me);
+        }
         let duty = self.detector.duty(me, &placement);
         let founder = if is_own { None } else { self.detector.founder(&placement) };
         {

@@ -143,6 +143,27 @@ async fn leases_run_without_a_lapse_while_each_request_takes_a_second_and_a_half
     }
 }
 
+/// The planner takes the time between its listings for an outage.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "nobody has taken over")]
+async fn a_death_is_noticed_while_each_request_takes_a_second_and_a_half() {
+    let mut world = World::running(1, 3, 12).await;
+    world.set_faults(Faults { answer_delay: Duration::from_millis(1390), ..Faults::default() });
+    world.nodes.remove(0);
+    world.run(120).await;
+    assert_eq!(world.primaries(), [6; 2], "nobody has taken over");
+}
+
+/// A node is judged by its renewals alone.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it keeps its tasks")]
+async fn a_node_that_can_write_but_not_read_loses_its_tasks() {
+    let mut world = World::running(1, 3, 12).await;
+    world.nodes[0].link.faults.lock().reads_fail = true;
+    world.run(90).await;
+    assert_eq!(world.primaries()[0], 0, "it keeps its tasks");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_renewal_whose_answer_is_slow_gives_no_longer_a_lease() {
     let mut world = World::running(1, 3, 12).await;

@@ -96,4 +96,8 @@ pub trait Bucket: Send + Sync + 'static {
     }
     /// Deletes those of `paths` that exist. An error for one does not stop the others.
     async fn delete(&self, paths: &[String]) -> Result<(), Error>;
+    /// How many buckets its objects are spread over. Each can fail by itself.
+    fn stripe_count(&self) -> usize {
+        1
+    }
 }

@@ -203,6 +203,10 @@ impl Bucket for MeteredBucket {
     async fn delete(&self, paths: &[String]) -> Result<(), Error> {
         self.bucket.delete(paths).await.inspect_err(|_| self.state.lock().failed_deletes += 1)
     }
+
+    fn stripe_count(&self) -> usize {
+        self.bucket.stripe_count()
+    }
 }
 
 #[cfg(test)]

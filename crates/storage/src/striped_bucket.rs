@@ -68,8 +68,27 @@ impl Striped {
     }
 
     fn index_of(&self, path: &str) -> usize {
-        (xxh3_64(path.as_bytes()) % self.stripes.len() as u64) as usize
+        stripe_of(path, self.stripes.len())
     }
+}
+
+impl Storage {
+    /// How many buckets its objects are spread over.
+    pub fn stripe_count(&self) -> usize {
+        self.bucket.stripe_count()
+    }
+
+    /// `name` with the first suffix that puts it in that stripe.
+    pub fn path_in_stripe(&self, name: &str, stripe: usize) -> String {
+        let count = self.stripe_count();
+        assert!(stripe < count);
+        let mut paths = (0u64..).map(|suffix| format!("{name}-{suffix}"));
+        paths.find(|path| stripe_of(path, count) == stripe).expect("the suffixes do not end")
+    }
+}
+
+fn stripe_of(path: &str, count: usize) -> usize {
+    (xxh3_64(path.as_bytes()) % count as u64) as usize
 }
 
 async fn read(stripe: &Storage, path: &str) -> Result<Option<String>, Error> {
@@ -144,5 +163,9 @@ impl Bucket for Striped {
         }
         let asked = self.stripes.iter().zip(&shares).filter(|(_, share)| !share.is_empty());
         join_all(asked.map(|(stripe, share)| stripe.delete(share))).await.into_iter().collect()
+    }
+
+    fn stripe_count(&self) -> usize {
+        self.stripes.len()
     }
 }

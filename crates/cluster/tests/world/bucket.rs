@@ -17,6 +17,7 @@ pub struct Faults {
     /// No request is answered.
     pub cut: bool,
     pub writes_fail: bool,
+    pub reads_fail: bool,
     /// Reads of the placement fail, and all else works.
     pub placement_hidden: bool,
     pub answer_delay: Duration,
@@ -53,6 +54,9 @@ impl Link {
         }
         if faults.writes_fail && kind == "PUT" {
             return Err(Error::Unavailable("writes fail".into()));
+        }
+        if faults.reads_fail && kind == "GET" {
+            return Err(Error::Unavailable("reads fail".into()));
         }
         let answer = apply(&mut self.store.lock());
         if flaw == Some(1) {
@@ -91,15 +95,17 @@ impl Bucket for Link {
 
     async fn put(&self, path: &str, bytes: Bytes, condition: Condition<'_>) -> Result<Tag, Error> {
         let expected = match condition {
-            Condition::Is(tag) => Some(tag.clone()),
-            Condition::Absent => None,
+            Condition::Is(tag) => Some(Some(tag.clone())),
+            Condition::Absent => Some(None),
+            Condition::None if bytes.is_empty() => None,
             Condition::None => unreachable!("leases and placements change only by swap"),
         };
         // As in S3, the same bytes get the same tag.
         let tag = Tag { etag: Some(xxh3_64(&bytes).to_string()), version: None };
         let (path, object) = (path.to_owned(), Object { bytes, tag });
         let put = move |store: &mut Store| {
-            if store.objects.get(&path).map(|object| &object.tag) != expected.as_ref() {
+            let found = store.objects.get(&path).map(|object| &object.tag);
+            if expected.as_ref().is_some_and(|expected| found != expected.as_ref()) {
                 return Err(Error::ConditionFailed);
             }
             store.objects.insert(path.clone(), object.clone());

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tidemark_cluster::{Config, Host, Member, Role, TaskReport, Term};
 use tidemark_env::{Env, Instant, Platform, Pool};
 use tidemark_protocol::TaskId;
-use tidemark_storage::Storage;
+use tidemark_storage::{Bucket, Storage};
 use tokio::sync::watch;
 
 pub use self::bucket::{Faults, Link, Store};
@@ -135,13 +135,19 @@ impl World {
     }
 
     pub fn start_at(&mut self, address: String) {
+        let (env, store) = (self.env.clone(), self.store.clone());
+        let link = Arc::new(Link { env, store, faults: Mutex::default() });
+        self.start_on(address, link.clone(), link);
+    }
+
+    /// `link` is `bucket`, or one of its stripes.
+    pub fn start_on(&mut self, address: String, link: Arc<Link>, bucket: Arc<dyn Bucket>) {
         let paused = watch::Sender::new(false);
         let percent = 100 - self.drift_percent + self.env.random() % 2 * 2 * self.drift_percent;
         let (env, clock_rate) = (self.env.clone(), percent as f64 / 100.0);
-        let link = Link { env: env.clone(), store: self.store.clone(), faults: Mutex::default() };
-        let (link, reports) = (Arc::new(link), Arc::new(Reports::default()));
+        let reports = Arc::new(Reports::default());
         let env = Env::new(Arc::new(Machine { env, clock_rate, paused: paused.subscribe() }));
-        let storage = Storage::new(env.clone(), link.clone());
+        let storage = Storage::new(env.clone(), bucket);
         let config = Config { slots: self.slots, ..Config::new(address.clone()) };
         let member = Arc::new(Member::join(env, storage, config, reports.clone()));
         self.nodes.push(Node {

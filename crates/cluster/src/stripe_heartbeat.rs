@@ -1,0 +1,45 @@
+//! Heartbeats to each bucket of striped storage, since a lease's renewals reach only one of them.
+//!
+//! While they fail, the node neither renews its lease nor times the silence of others. So to lose
+//! one stripe is to lose all storage, whether for one node or for all. Safety does not depend on this.
+
+use bytes::Bytes;
+use futures::future::join_all;
+
+use crate::cluster_state::Shared;
+use crate::constants::{HEARTBEAT_NAMES, LEASE_LATE_SHARE};
+use crate::overlapping_retry::retry_until_available;
+
+/// Of empty objects that nobody reads, and anybody may delete.
+const FOLDER: &str = "cluster/heartbeats";
+
+/// Writes to every stripe as often as a lease is renewed. With one bucket it does nothing.
+pub(crate) async fn run(shared: &Shared) {
+    let Shared { env, storage, config, state, renew_now, .. } = shared;
+    if storage.stripe_count() == 1 {
+        return std::future::pending().await;
+    }
+    let write = |stripe| async move {
+        let name = format!("{FOLDER}/{}", env.random() % HEARTBEAT_NAMES);
+        storage.put(&storage.path_in_stripe(&name, stripe), Bytes::new()).await
+    };
+    loop {
+        let began = env.now();
+        let until_written =
+            |stripe| retry_until_available(env, config.lease, move || write(stripe));
+        join_all((0..storage.stripe_count()).map(until_written)).await;
+        let was_late = is_late(shared);
+        state.write().last_heartbeat = Some(env.now());
+        if was_late {
+            renew_now.notify_one();
+        }
+        env.sleep_until(began + config.lease / 4).await;
+    }
+}
+
+/// Whether some stripe has missed a heartbeat, or has yet to take its first.
+pub(crate) fn is_late(shared: &Shared) -> bool {
+    let Shared { env, storage, config, state, .. } = shared;
+    let is_old = |last| env.now() - last > config.lease.mul_f64(LEASE_LATE_SHARE);
+    storage.stripe_count() > 1 && state.read().last_heartbeat.is_none_or(is_old)
+}

@@ -1,0 +1,106 @@
+//! Clusters whose storage is striped over two buckets, of which one fails.
+
+#[expect(dead_code, reason = "the rest is for other tests")]
+mod world;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidemark_storage::{Bucket, Striped};
+use world::{Faults, Link, World};
+
+/// A settled cluster with 12 tasks, and each node's links to the two buckets.
+async fn striped(seed: u64, nodes: usize) -> (World, Vec<[Arc<Link>; 2]>) {
+    let mut world = World::new(seed);
+    let (stores, mut links) = ([world.store.clone(), Arc::default()], Vec::new());
+    for node in 0..nodes {
+        let link = |store| Link { env: world.env.clone(), store, faults: Mutex::default() };
+        let pair = stores.clone().map(link).map(Arc::new);
+        let stripes = pair.iter().map(|link| link.clone() as Arc<dyn Bucket>).collect();
+        let bucket = Arc::new(Striped::join(&world.env, stripes).await.unwrap());
+        world.start_on(format!("node-{node}"), pair[0].clone(), bucket);
+        links.push(pair);
+    }
+    world.run(10).await;
+    world.open(12);
+    world.run(5).await;
+    (world, links)
+}
+
+/// Requests hang, or writes are refused.
+fn failures() -> [Faults; 2] {
+    [Faults { cut: true, ..Faults::default() }, Faults { writes_fail: true, ..Faults::default() }]
+}
+
+fn set_faults(links: &[[Arc<Link>; 2]], stripe: usize, faults: Faults) {
+    links.iter().for_each(|pair| *pair[stripe].faults.lock() = faults);
+}
+
+/// It may be the planner, and the bucket may have its lease, the placement, both or neither.
+#[tokio::test(start_paused = true)]
+async fn a_node_that_loses_one_bucket_has_no_task_until_that_is_back() {
+    for (seed, faults) in (0..12).flat_map(|seed| failures().map(|faults| (seed, faults))) {
+        let (node, stripe) = (seed as usize % 3, seed as usize % 2);
+        let (mut world, links) = striped(seed, 3).await;
+        let mut others = world.members();
+        others.remove(node);
+        set_faults(&links[node..=node], stripe, faults);
+        world.run(9).await;
+        for _ in 0..30 {
+            let primaries = world.primaries();
+            assert_eq!((primaries[node], primaries.iter().sum()), (0, 12), "seed {seed}");
+            world.run(1).await;
+        }
+        set_faults(&links, stripe, Faults::default());
+        world.run(30).await;
+        assert_eq!(world.primaries(), [4; 3]);
+        assert!(others.iter().all(|member| world.members().contains(member)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_of_one_bucket_revokes_nobody_and_moves_nothing() {
+    for (seed, seconds) in (0..32).zip([1, 2, 3, 4, 5, 6, 12, 30].into_iter().cycle()) {
+        let (mut world, links) = striped(seed, 5).await;
+        let members = world.members();
+        for (stripe, faults) in (0..2).flat_map(|stripe| failures().map(|it| (stripe, it))) {
+            set_faults(&links, stripe, faults);
+            world.run(seconds).await;
+            set_faults(&links, stripe, Faults::default());
+            world.run(10).await;
+            assert_eq!(world.members(), members, "seed {seed}");
+            assert!(world.tasks.iter().all(|task| task.writers.len() == 1));
+            assert_eq!(world.primaries().iter().sum::<usize>(), 12);
+        }
+    }
+}
+
+fn slow(answer_delay_ms: u64) -> Faults {
+    Faults { answer_delay: Duration::from_millis(answer_delay_ms), ..Faults::default() }
+}
+
+fn flaky() -> Faults {
+    Faults { flaky_percent: 5, ..Faults::default() }
+}
+
+#[tokio::test(start_paused = true)]
+async fn heartbeats_lapse_no_lease_on_storage_that_is_slow_or_flaky() {
+    for faults in [slow(1390), flaky()] {
+        let (mut world, links) = striped(1, 3).await;
+        (0..2).for_each(|stripe| set_faults(&links, stripe, faults));
+        world.run(120).await;
+        assert_eq!(world.longest_stall(), Duration::ZERO);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_do_they_hide_a_death() {
+    for (faults, limit_s) in [(Faults::default(), 6), (slow(700), 15), (flaky(), 15)] {
+        let (mut world, links) = striped(1, 3).await;
+        (0..2).for_each(|stripe| set_faults(&links, stripe, faults));
+        world.nodes.remove(0);
+        world.run(limit_s).await;
+        assert_eq!(world.primaries(), [6; 2]);
+    }
+}
