@@ -124,6 +124,7 @@ At 15,640 payments a core-second it used 9.6 cores with the stand-ins and the ch
 - Without transaction version 2, a stream thread's next transaction waits for a new producer epoch if [a connection closes during a commit](bugs/late-commit-counts-a-record-twice.md).
 - The Rust client and the tools give a broker [6 s to answer a lookup](bugs/lookup-waits-for-a-dead-broker.md), not 30, and then ask again.
 - A Rust task on Kafka must be opened again after [a connection breaks as it ends a transaction](bugs/late-request-ends-the-next-transaction.md), or [begins one](bugs/late-request-fences-the-only-owner.md). A large transaction that stalls, or lasts 52 s, [is sent twice](bugs/blocked-commit-is-fenced.md).
+- A Rust task that has failed [goes on sending its confirmed commits](bugs/failed-owner-keeps-its-last-commit.md) until they are durable, a store refuses it, or it is dropped.
 - `rebuild` and `import` stop for an operator if [the log starts above the store's offset](bugs/rebuild-hides-a-gap-in-the-log.md).
 - A Kafka Streams owner that [stands still after its open](bugs/paused-owner-misses-a-forgotten-delete.md) for longer than `delete.retention.ms` gives its task up if the changelog has gone on, and its store is replayed.
 - With `at_least_once`, [acknowledgements that are out of order](bugs/retry-puts-an-older-value-last.md) repeat input.

@@ -25,7 +25,7 @@ pub type PendingCommit = BoxFuture<'static, Result<(), Error>>;
 /// The owner of one task's stores. It sees its own writes, committed or not. Dropping it is like a
 /// crash: nothing committed is lost, and the next owner replays it.
 ///
-/// If a rebuild or a restore fences it, it brings its last commits to the stores until it is dropped.
+/// If it fails, or a rebuild or a restore fences it, it brings its last commits to the stores until it is dropped.
 ///
 /// Any call may be dropped before it completes. A commit has then either not begun, and the
 /// transaction is still open, or it goes on as after [`Task::start_commit`].

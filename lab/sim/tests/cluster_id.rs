@@ -236,3 +236,23 @@ async fn a_task_gets_an_error_if_only_another_cluster_answers_and_at_no_seed() {
     world.start_in_turn(&["a"], &storage).await;
     assert!(worker.describe(&partition()).await.unwrap().exists);
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_last_commit_of_such_a_task_reaches_the_store_once_a_seed_is_back() {
+    let world = World::new();
+    let storage = world.bucket();
+    world.start_in_turn(&["a", "b"], &storage).await;
+    let worker = world.client("worker", &["a"]);
+    let mut task = busy_once(&worker, "job", 0).await;
+    world.delete_cluster(&storage, &[]).await;
+    world.start_in_turn(&["b"], &storage).await;
+    world.env.sleep(TIMEOUT).await;
+    let (operator, committed) =
+        (world.client("operator", &["b"]), task.offsets(Store(0)).committed);
+    assert!(durable(&operator).await < committed);
+
+    world.start_in_turn(&["a"], &storage).await;
+    world.env.sleep(6 * TIMEOUT).await;
+    assert_eq!(durable(&operator).await, committed, "the store stays behind");
+    assert!(matches!(task.commit(9).await, Err(Error::Reopen(_))));
+}

@@ -77,6 +77,9 @@ struct State {
     epoch: u64,
     /// In place of [`TRANSACTION_TIMEOUT`].
     transaction_timeout: Option<Duration>,
+    /// How long a producer takes over each batch, and how long it then needs to empty its queue.
+    send_delay: Duration,
+    drain_delay: Duration,
     /// When the open transaction began, and its records.
     open: Option<(Instant, Vec<Records>)>,
 }
@@ -92,6 +95,13 @@ impl State {
             },
             end: Offset(self.records.len() as u64),
         }
+    }
+
+    /// As in Kafka, a transaction that times out fences its producer.
+    fn check_owner(&mut self, epoch: u64, now: Instant) -> Result<(), LogError> {
+        let timeout = self.transaction_timeout.unwrap_or(TRANSACTION_TIMEOUT);
+        self.epoch += u64::from(self.open.take_if(|(began, _)| now - *began > timeout).is_some());
+        if self.epoch == epoch { Ok(()) } else { Err(LogError::Fenced) }
     }
 
     /// Every key is deleted in the end, so log compaction leaves nothing.
@@ -150,9 +160,19 @@ impl Changelog for Log {
     }
 }
 
+impl Log {
+    async fn pause(&self, delay: fn(&State) -> Duration) {
+        let delay = delay(&self.state.lock());
+        if !delay.is_zero() {
+            self.env.sleep(delay).await;
+        }
+    }
+}
+
 #[async_trait]
 impl Producer for Log {
     async fn send(&mut self, _: usize, records: Records) -> Result<(), LogError> {
+        self.pause(|state| state.send_delay).await;
         let mut state = self.state.lock();
         let (_, open) = state.open.get_or_insert((self.env.now(), Vec::new()));
         for record in records.iter() {
@@ -165,20 +185,20 @@ impl Producer for Log {
 
     async fn commit(&mut self, _: u64) -> Result<Vec<Offset>, LogError> {
         let mut state = self.state.lock();
-        if state.epoch != self.epoch {
-            return Err(LogError::Fenced);
-        }
-        if let Some((began, records)) = state.open.take() {
-            if self.env.now() - began > state.transaction_timeout.unwrap_or(TRANSACTION_TIMEOUT) {
-                return Err(LogError::Fenced);
-            }
+        state.check_owner(self.epoch, self.env.now())?;
+        if let Some((_, records)) = state.open.take() {
             state.records.extend(records);
         }
         Ok(vec![state.extent().end])
     }
 
     async fn abort(&mut self) -> Result<Vec<Offset>, LogError> {
+        self.pause(|state| state.drain_delay).await;
         let mut state = self.state.lock();
+        if state.is_away {
+            return Err(LogError::Unavailable("it is away".into()));
+        }
+        state.check_owner(self.epoch, self.env.now())?;
         let (_, records) = state.open.take().expect("a transaction is open");
         state.records.extend(records.iter().map(|_| Records::default()));
         Ok(vec![state.extent().end])
@@ -193,7 +213,7 @@ impl Producer for Log {
             }
             return Err(LogError::Unavailable("it was away".into()));
         }
-        if state.epoch == self.epoch { Ok(()) } else { Err(LogError::Fenced) }
+        state.check_owner(self.epoch, self.env.now())
     }
 
     fn transaction_timeout(&self) -> Option<Duration> {

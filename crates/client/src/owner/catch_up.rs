@@ -25,13 +25,13 @@ pub(super) struct CatchUp {
 impl CatchUp {
     /// For an owner that has failed, and whose last commit the log has answered. The task stays failed.
     pub(super) async fn run(self, producer: &mut dyn Producer) {
-        let is_needed = {
-            let state = self.owner.state.lock();
-            let is_behind = |Partition { tail, .. }: &_| tail.durable() < tail.offsets().committed;
-            matches!(state.failure, Some(Error::Fenced(_) | Error::Corrupt(_) | Error::Denied(_)))
-                && state.partitions.iter().any(is_behind)
-        };
         producer.retire();
+        // Until then the senders do the work.
+        while self.owner.state.lock().refusal.is_none() {
+            self.owner.failed.notified().await;
+        }
+        let is_behind = |Partition { tail, .. }: &_| tail.durable() < tail.offsets().committed;
+        let is_needed = self.owner.state.lock().partitions.iter().any(is_behind);
         // Each with the number of times that it has fenced this too.
         let mut stores = Vec::from_iter(self.owner.stores.iter().map(|store| (store, 0)));
         while is_needed && !stores.is_empty() {

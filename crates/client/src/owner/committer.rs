@@ -82,6 +82,12 @@ impl Committer {
         while let Ok(command) = commands.try_recv() {
             self.carry_out(command).await;
         }
+        // It would hold up the log's readers until it timed out, and that would fence the catch-up.
+        if let AtLog::Open(..) = self.at_log
+            && let Err(error) = self.withdraw().await
+        {
+            tracing::debug!(%error, "the log is left to end a failed task's transaction");
+        }
         tokio::select! {
             biased;
             _dropped = commands.recv() => {}
@@ -92,9 +98,7 @@ impl Committer {
     async fn until_overdue(&self) {
         match self.at_log {
             AtLog::Open(first, last) => {
-                let timeout = self.producer.transaction_timeout().unwrap_or(TRANSACTION_TIMEOUT);
-                let share = timeout.div_duration_f64(TRANSACTION_TIMEOUT).min(1.0);
-                let [earliest, latest] = WITHDRAW_AFTER.map(|after| first + after.mul_f64(share));
+                let [earliest, latest] = self.withdrawal_times(first);
                 let deadline = (last + WITHDRAW_PAUSE).clamp(earliest, latest);
                 self.owner.client.env.sleep_until(deadline).await;
             }
@@ -102,9 +106,15 @@ impl Committer {
         }
     }
 
+    /// The earliest and the latest, for a transaction that began at `first`.
+    fn withdrawal_times(&self, first: Instant) -> [Instant; 2] {
+        let timeout = self.producer.transaction_timeout().unwrap_or(TRANSACTION_TIMEOUT);
+        let share = timeout.div_duration_f64(TRANSACTION_TIMEOUT).min(1.0);
+        WITHDRAW_AFTER.map(|after| first + after.mul_f64(share))
+    }
+
     async fn withdraw(&mut self) -> Result<(), Error> {
         self.at_log = AtLog::Withdrawn;
-        drop(self.owner.lock()?);
         let ends = self.producer.abort().await.map_err(lost_producer)?;
         self.owner.update(|state| self.confirm(state, ends, vec![Vec::new(); self.sent.len()]))
     }
@@ -129,10 +139,19 @@ impl Committer {
         let now = self.owner.client.env.now();
         self.at_log = match self.at_log {
             AtLog::Nothing => AtLog::Open(now, now),
-            AtLog::Open(first, _) => AtLog::Open(first, now),
+            AtLog::Open(first, _) => {
+                // While batches are queued, `run` does not look at the time.
+                let [_, latest] = self.withdrawal_times(first);
+                if now >= latest {
+                    return self.withdraw().await;
+                }
+                AtLog::Open(first, now)
+            }
             AtLog::Withdrawn => return Ok(()),
         };
-        self.producer.send(store, records).await.map_err(lost_producer)
+        let sent = self.producer.send(store, records).await;
+        // A producer that has failed is not asked to abort.
+        sent.map_err(lost_producer).inspect_err(|_| self.at_log = AtLog::Nothing)
     }
 
     async fn end(&mut self, ending: Ending) -> Result<(), Error> {

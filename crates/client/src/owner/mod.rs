@@ -3,7 +3,9 @@
 //! A task becomes the owner in `open`, and `replay` brings its stores up to the log's end. From then
 //! on the `committer` takes its writes to the log. Once the log confirms them they join the tail,
 //! and a `sender` takes them to the primary. `checkpoints` guards against deletes that the log forgets.
-//! If a rebuild or a restore fences the owner, `catch_up` delivers its last commits.
+//!
+//! What the log has confirmed reaches the stores even if the task fails. The senders go on until a store
+//! refuses the owner, as after a rebuild or a restore, and then `catch_up` delivers its last commits.
 
 mod catch_up;
 mod checkpoints;
@@ -40,7 +42,7 @@ pub(crate) struct Owner {
     pub(crate) is_import: bool,
     /// Wakes whoever waits in [`Owner::until`].
     changed: Notify,
-    /// Wakes the committer once the task has failed.
+    /// Wakes the committer once the task has failed, and again once a store has refused it.
     failed: Notify,
 }
 
@@ -81,6 +83,8 @@ pub(crate) struct State {
     busy_at: Instant,
     /// Once set, every call fails with it.
     failure: Option<Error>,
+    /// Why a store has refused this owner for good. Only that ends the senders.
+    refusal: Option<Error>,
 }
 
 impl State {
@@ -98,8 +102,15 @@ impl Owner {
         let (stores, partitions) = stores.into_iter().unzip();
         let prefetched = Prefetched::new(client.env.random());
         let busy_at = Instant::default();
-        let state =
-            State { partitions, position: None, unanswered: 0, prefetched, busy_at, failure: None };
+        let state = State {
+            partitions,
+            position: None,
+            unanswered: 0,
+            prefetched,
+            busy_at,
+            failure: None,
+            refusal: None,
+        };
         Self {
             client,
             router,
@@ -120,10 +131,26 @@ impl Owner {
         }
     }
 
-    /// Ends the task's ownership. Gives the first failure, which may be an earlier one.
+    /// The state, unless a store has refused this owner.
+    fn lock_to_send(&self) -> Result<MutexGuard<'_, State>, Error> {
+        let state = self.state.lock();
+        state.refusal.clone().map_or(Ok(state), Err)
+    }
+
+    /// Fails the task's calls from now on. Gives the first failure, which may be an earlier one.
+    ///
+    /// The senders go on: a tail has only confirmed records, and a store that has a newer owner refuses them.
     pub(crate) fn fail(&self, error: Error) -> Error {
         let failure = self.state.lock().failure.get_or_insert(error).clone();
         self.changed.notify_waiters();
+        self.failed.notify_one();
+        failure
+    }
+
+    /// As [`Owner::fail`], for a store's refusal. It also ends the senders.
+    pub(crate) fn fail_refused(&self, error: Error) -> Error {
+        let failure = self.fail(error.clone());
+        self.state.lock().refusal.get_or_insert(error);
         self.failed.notify_one();
         self.stores.iter().for_each(|store| store.work.notify_one());
         failure

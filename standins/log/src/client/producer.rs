@@ -21,6 +21,7 @@ pub struct LogProducer {
     payload_bytes: usize,
     /// Once part of a transaction may be missing, the rest must never commit.
     health: Result<(), LogError>,
+    is_retired: bool,
 }
 
 impl LogProducer {
@@ -36,6 +37,7 @@ impl LogProducer {
             payload,
             payload_bytes: 0,
             health,
+            is_retired: false,
         }
     }
 
@@ -93,9 +95,15 @@ impl Producer for LogProducer {
     }
 
     async fn confirm(&mut self) -> Result<(), LogError> {
-        self.health.clone()?;
+        if !self.is_retired {
+            self.health.clone()?;
+        }
         let query = Query::Confirm { task: self.task.clone(), epoch: self.epoch };
         // It changes nothing, so one that fails leaves no part of a transaction missing.
         self.client.call(&self.task, Request::Query(query), &[]).await.map(drop)
+    }
+
+    fn retire(&mut self) {
+        self.is_retired = true;
     }
 }
