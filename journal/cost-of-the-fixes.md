@@ -153,6 +153,7 @@ At 15,640 payments a core-second it used 9.6 cores with the stand-ins and the ch
   Each gRPC message has an allocation of its own, and a hot set lists fewer spans. What these later fixes of [its memory](memory-holes.md#every-request-and-reply) cost in speed was not measured.
 - With `exactly_once_v2`, a commit of writes by tasks that have had no input reads the group's offsets, and commits one of them again.
   A rebalance takes one more commit if a processor [writes in `close`](bugs/zombies-close-commits-after-its-task-has-moved.md), and [a clean stop](bugs/stop-aborts-what-close-writes.md) one for each such task, which also commits what that forwards.
+- With `at_least_once`, a task moves only when Kafka has acknowledged [what it wrote in `close`](bugs/rebalance-takes-last-writes-for-a-zombies.md). If that fails, its thread gives all tasks up.
 - While one long read of the disk cache is stuck, [the other long ones miss it](bugs/slow-disk-takes-a-node-past-memory.md). A node that is out of memory [sends a GET for each block](bugs/cold-gets-pass-memory.md),
   and a manifest that is larger than expected [takes two](bugs/manifests-of-long-keys-pass-memory.md).
 - A node has [fixed limits on its files](bugs/many-files-take-a-node-past-memory.md) and [its replicas](bugs/large-rows-take-a-full-node-past-memory.md). One of 128 MiB writes up to 11,000 files and keeps 1,024 replicas,

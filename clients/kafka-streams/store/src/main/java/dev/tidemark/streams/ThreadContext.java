@@ -354,8 +354,10 @@ final class ThreadContext {
     }
     // Streams throws a task's failed send from the next send or flush of any task, which drops the
     // record in hand. So it cannot tell which tasks are whole. Where it commits all or none, the
-    // failure has ended the commit before now, unless the job's handler chose to go on.
-    if (hasFailedSend && TaskInternals.isCommittingSurvivors()) {
+    // failure has ended the commit before now, unless the job's handler chose to go on, or the
+    // flush
+    // of a revoked task has caught it.
+    if (hasFailedSend && (mustRejoin || TaskInternals.isCommittingSurvivors())) {
       throw new CommitFailedException("A send has failed, and any task may lack its records");
     }
     hasFailedSend = false;
@@ -397,20 +399,46 @@ final class ThreadContext {
    * Commits what they have written since their last commit, as in a processor's {@code close}.
    */
   void tasksRevoked() {
-    if (!worker.transactional || mustRejoin) {
+    if (!worker.transactional) {
+      suspendedTasks().forEach(this::flushRevoked);
+      return;
+    }
+    if (mustRejoin) {
       return;
     }
     try {
-      ownerships.stream()
-          .flatMap(store -> TaskInternals.of(store.context).stream())
-          .filter(TaskInternals::isSuspended)
-          .distinct()
-          .forEach(task -> task.task().flush());
+      suspendedTasks().forEach(task -> task.task().flush());
       fence.handOver(TaskInternals::commitRunning);
     } catch (TimeoutException | TaskCorruptedException e) {
       LOG.warn("Cannot commit the last writes of the revoked tasks", e);
       mustRejoin = true;
     }
+  }
+
+  /** Without transactions, the next owner would take a record that came later for a zombie's. */
+  private void flushRevoked(TaskInternals task) {
+    // If a record cache throws in the first step, the second sends what the producer has.
+    List<Runnable> steps =
+        List.of(
+            task.task()::flush,
+            task::flushProducer,
+            () -> feeders().forEach(SegmentFeeder::checkSends));
+    for (var step : steps) {
+      try {
+        step.run();
+      } catch (RuntimeException e) {
+        // It may be any task's failed send, which Streams has now forgotten.
+        LOG.warn("Revoked task {} may have lost what it wrote in close", task.task().id(), e);
+        mustRejoin = true;
+      }
+    }
+  }
+
+  private Stream<TaskInternals> suspendedTasks() {
+    return ownerships.stream()
+        .flatMap(store -> TaskInternals.of(store.context).stream())
+        .filter(TaskInternals::isSuspended)
+        .distinct();
   }
 
   private Stream<StoreOwnership> withFallbacks() {
