@@ -159,6 +159,9 @@ At 15,640 payments a core-second it used 9.6 cores with the stand-ins and the ch
 - A node has [fixed limits on its files](bugs/many-files-take-a-node-past-memory.md) and [its replicas](bugs/large-rows-take-a-full-node-past-memory.md). One of 128 MiB writes up to 11,000 files and keeps 1,024 replicas,
   where it had room for about 55,000 or 3,700. Beyond that writes wait, standbys are evicted and tasks move. On a small node that is short of memory, a read of a row of several MiB may wait half a second.
   A job at that limit [compacts sooner](bugs/full-partition-cannot-shrink.md). `Description` has [a new field](bugs/partition-too-large-to-load-cannot-be-dropped.md), `is_unloaded`.
+- On a small node that is full of partitions, [reads of rows of over 3 MiB take turns with large messages](bugs/large-rows-and-a-flood-pass-memory.md): each waits 0.5 to 2.5 s, and then evicts the connections in its way.
+  Nodes of under 640 MiB refuse a burst of requests that wait up to 8 MiB sooner. With the longest names a node keeps a quarter fewer replicas and files.
+- A scan that is over 20 s old [ends with an error](bugs/open-scans-stop-another-jobs-writes.md) if it keeps replaced files while a segment is refused for lack of memory.
 - Without a disk cache, the first start after an upgrade is cold.
 - Without a disk cache, [loads of rows may take a quarter of the memory's reserve](bugs/no-recovery-after-a-freeze-without-disks.md#the-second-attempt). Reads that miss much have three quarters of the room to wait in, and a lower priority for GETs.
   The Rust client may need more round trips for a range whose pages are cut by their size, among rows that its task has deleted.

@@ -171,9 +171,12 @@ impl Shared {
         if self.ledger.free_bytes() < 0 { most.min(FEW_UNAUTHENTICATED) } else { most }
     }
 
-    /// Whether the process has no memory left for `buffer_bytes`. One message always fits.
+    /// Whether the process has no memory left for `buffer_bytes`. One message fits, unless a read of a huge
+    /// row has that room.
     fn is_out_of_memory(&self, buffer_bytes: &AtomicU64) -> bool {
-        self.ledger.urgent_bytes() < 0 && buffer_bytes.load(Relaxed) > MAX_MESSAGE_BYTES as u64
+        let least_bytes =
+            || self.ledger.connection_limit_bytes().unwrap_or(MAX_MESSAGE_BYTES as u64);
+        self.ledger.urgent_bytes() < 0 && buffer_bytes.load(Relaxed) > least_bytes()
     }
 
     fn are_buffers_full(&self) -> bool {
@@ -267,6 +270,11 @@ impl ConnectionLimiter {
         let held = |entry: &Arc<Entry>| entry.buffer_bytes.lock().unwrap_or(0);
         let principals = all.authenticated.principals.iter();
         principals.map(|(who, entries)| (who.clone(), entries.values().map(held).sum())).collect()
+    }
+
+    /// Evicts the connections with the largest buffers, if the limit on those has fallen below what they hold.
+    pub fn evict_until_buffers_fit(&self) {
+        self.0.evict_until_buffers_fit();
     }
 
     /// Evicts all connections of `principal`.

@@ -12,8 +12,21 @@ pub struct MemoryLedger {
     /// Entered, and not known to be allocated yet.
     promised_bytes: Arc<AtomicI64>,
     excess_bytes: Arc<AtomicU64>,
+    /// The part of what was entered that is connections' buffers, and the limit on that, or `u64::MAX`.
+    connection_bytes: Arc<AtomicU64>,
+    connection_limit_bytes: Arc<AtomicU64>,
     limit_bytes: i64,
     reserve_bytes: u64,
+}
+
+/// A limit on connections' buffers, until this is dropped.
+#[must_use]
+pub struct ConnectionLimit(Arc<AtomicU64>);
+
+impl Drop for ConnectionLimit {
+    fn drop(&mut self) {
+        self.0.store(u64::MAX, Relaxed);
+    }
 }
 
 /// One that never runs out.
@@ -28,8 +41,17 @@ impl MemoryLedger {
     pub fn new(limit_bytes: u64, reserve_bytes: u64) -> Self {
         let limit_bytes = limit_bytes as i64;
         let free_bytes = Arc::new(limit_bytes.into());
-        let (promised_bytes, excess_bytes) = Default::default();
-        Self { free_bytes, promised_bytes, excess_bytes, limit_bytes, reserve_bytes }
+        let (promised_bytes, excess_bytes, connection_bytes) = Default::default();
+        let connection_limit_bytes = Arc::new(u64::MAX.into());
+        Self {
+            free_bytes,
+            promised_bytes,
+            excess_bytes,
+            connection_bytes,
+            connection_limit_bytes,
+            limit_bytes,
+            reserve_bytes,
+        }
     }
 
     /// What work that can wait should leave free.
@@ -75,9 +97,27 @@ impl MemoryLedger {
         self.free_bytes.fetch_add(bytes as i64, Relaxed);
     }
 
-    /// For something whose size has changed.
+    /// For a connection's buffer whose size has changed.
     pub fn recharge(&self, before_bytes: u64, after_bytes: u64) {
         self.free_bytes.fetch_add(before_bytes as i64 - after_bytes as i64, Relaxed);
+        self.connection_bytes.fetch_add(after_bytes.wrapping_sub(before_bytes), Relaxed);
+    }
+
+    /// What connections' buffers hold.
+    pub fn connection_bytes(&self) -> u64 {
+        self.connection_bytes.load(Relaxed)
+    }
+
+    /// Has connections evicted while memory is short and their buffers hold more than `bytes`. One
+    /// caller at a time.
+    pub fn limit_connections(&self, bytes: u64) -> ConnectionLimit {
+        self.connection_limit_bytes.store(bytes, Relaxed);
+        ConnectionLimit(self.connection_limit_bytes.clone())
+    }
+
+    /// The limit of [`MemoryLedger::limit_connections`], while there is one.
+    pub fn connection_limit_bytes(&self) -> Option<u64> {
+        Some(self.connection_limit_bytes.load(Relaxed)).filter(|&bytes| bytes != u64::MAX)
     }
 
     /// Changes how much of what was entered may not be allocated yet, so that no measurement finds it.

@@ -10,6 +10,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::{Invalid, wire};
 
 const MAX_NAME_BYTES: usize = 249;
+/// A job's name and a store's usually have less than this between them.
+const USUAL_NAMES_BYTES: usize = 128;
 const MAX_CHANGELOG_ID_BYTES: usize = 256;
 
 /// The name of a job or a store. It is safe as one step of an object's path.
@@ -114,6 +116,11 @@ impl PartitionId {
     pub fn from_wire(partition: Option<&wire::Partition>) -> Result<Self, Invalid> {
         let partition = partition.ok_or_else(|| Invalid::new("the request names no partition"))?;
         Self::new(&partition.job, &partition.store, partition.task)
+    }
+
+    /// How much longer its names are than usual ones. A node's limits on replicas and files count that.
+    pub fn long_name_bytes(&self) -> usize {
+        (self.task.job.0.len() + self.store.0.len()).saturating_sub(USUAL_NAMES_BYTES)
     }
 
     /// The partition as a request names it.

@@ -15,6 +15,9 @@ const FAIR_SHARE_FACTOR: u64 = 3;
 /// However short of memory the node is, a pool has this part of the ledger's reserve. Owners always
 /// have some requests waiting, so with nothing it would refuse them all.
 const LEAST_RESERVE_PART: u64 = 4;
+/// Beyond that it leaves half of the reserve, or this much of it if that is more. Requests can wait for long, and
+/// meanwhile a message of the largest size, or a read of the largest row, must fit beside them.
+const LEFT_RESERVE_BYTES: u64 = 20 << 20;
 
 pub(crate) struct Pool {
     capacity_bytes: u64,
@@ -77,8 +80,10 @@ impl Pool {
 
     fn left_bytes(&self) -> u64 {
         let (used_bytes, ledger) = (self.used_bytes(), &self.ledger);
-        let room_bytes = used_bytes.saturating_add_signed(ledger.urgent_bytes());
-        let least_bytes = ledger.reserve_bytes() / LEAST_RESERVE_PART;
+        let reserve_bytes = ledger.reserve_bytes();
+        let leave_bytes = LEFT_RESERVE_BYTES.clamp(reserve_bytes / 2, reserve_bytes);
+        let room_bytes = used_bytes.saturating_add_signed(ledger.free_bytes() - leave_bytes as i64);
+        let least_bytes = reserve_bytes / LEAST_RESERVE_PART;
         room_bytes.max(least_bytes).min(self.capacity_bytes).saturating_sub(used_bytes)
     }
 }
@@ -120,6 +125,15 @@ mod tests {
         assert_eq!(held.each_ref().map(Vec::len), [4801, 1200, 0, 300]);
         drop(held);
         assert_eq!(pool.used_bytes(), 0);
+    }
+
+    #[test]
+    fn requests_that_wait_on_a_small_node_leave_room_for_the_largest_row() {
+        let ledger = MemoryLedger::new(28 << 20, 24 << 20);
+        let share = Pool::new(32 << 20, ledger.clone()).share(Principal::Host([1; 4].into()));
+        let _held: Vec<_> =
+            std::iter::from_fn(|| (!share.is_full()).then(|| share.charge(1 << 10))).collect();
+        assert!(ledger.free_bytes() >= 20 << 20, "they leave {} MiB", ledger.free_bytes() >> 20);
     }
 
     #[test]

@@ -55,7 +55,7 @@ fn spilled(
 ) -> UnflushedBatch {
     let (io, generation) = (&manifest.io, manifest.generation);
     let metas = runs.iter().flat_map(|run| &run.files).map(|file| &file.meta);
-    let list_bytes = io.resources.file_lists.bytes_of(metas);
+    let list_bytes = io.resources.file_lists.bytes_of(&io.paths.partition, metas);
     let files = Arc::new(io.resources.file_lists.charge(&io.paths.partition.task.job, list_bytes));
     UnflushedBatch(Arc::new(Contents::Spilled { runs, generation, size_bytes, kept, files }))
 }

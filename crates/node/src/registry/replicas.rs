@@ -14,8 +14,8 @@ use super::shortage::Shortage;
 use super::{Replica, UnknownPartitions};
 use crate::Config;
 use crate::constants::{
-    CROWDED_MEMORY_PER_REPLICA, FEW_REPLICAS, FEW_REPLICAS_PART, NEW_REPLICA_BYTES,
-    RECLAIMED_FILES_PART, RECLAIMED_REPLICAS,
+    CROWDED_MEMORY_PER_REPLICA, FEW_REPLICAS, FEW_REPLICAS_PART, NAME_BYTES_PER_REPLICA,
+    NEW_REPLICA_BYTES, RECLAIMED_FILES_PART, RECLAIMED_REPLICAS,
 };
 use crate::membership::Membership;
 use crate::primary::PrimaryPartition;
@@ -39,6 +39,8 @@ pub(crate) struct Registry {
     /// How many replicas `jobs` has, and the most that it had when some were made to give way.
     len: AtomicUsize,
     crowded_len: AtomicUsize,
+    /// The sum of their [`PartitionId::long_name_bytes`].
+    long_name_bytes: AtomicUsize,
     pub unknown: Mutex<UnknownPartitions>,
     pub(super) shortage: Mutex<Shortage>,
     /// Set once the node has one. It is weak, since the member reports on this.
@@ -48,7 +50,8 @@ pub(crate) struct Registry {
 impl Registry {
     pub fn new(forest: Forest, config: &Config) -> Self {
         let (memory_bytes, max_replicas) = (config.tree.memory_bytes, config.max_replicas);
-        let (jobs, len, crowded_len, unknown, shortage, member) = Default::default();
+        let (jobs, len, crowded_len, long_name_bytes, unknown, shortage, member) =
+            Default::default();
         Self {
             forest,
             address: config.cluster.address.clone(),
@@ -57,6 +60,7 @@ impl Registry {
             jobs,
             len,
             crowded_len,
+            long_name_bytes,
             unknown,
             shortage,
             member,
@@ -114,6 +118,7 @@ impl Registry {
                 among(stores).unwrap_or_else(|| {
                     unknown.add(&id.task.job);
                     self.len.fetch_add(1, Relaxed);
+                    self.long_name_bytes.fetch_add(id.long_name_bytes(), Relaxed);
                     let replica = Replica::new(id.clone(), self.forest.tree(id));
                     stores.push_mut(Arc::new(replica)).clone()
                 })
@@ -163,7 +168,7 @@ impl Registry {
         let size_bytes = new_replicas as u64 * NEW_REPLICA_BYTES;
         // The ledger cannot tell replicas from a flood that passes, so it lets them into the reserve. It is
         // their number that keeps them from staying there.
-        let len = self.len.load(Relaxed);
+        let len = self.counted_len();
         let spared = || {
             let firsts: usize =
                 self.jobs.read().values().map(|it| replicas(it).min(FEW_REPLICAS)).sum();
@@ -173,9 +178,14 @@ impl Registry {
             && self.forest.can_cede_memory(size_bytes, has_few || fills_holes)
     }
 
+    /// What counts toward the most replicas that the node keeps.
+    fn counted_len(&self) -> usize {
+        self.len.load(Relaxed) + self.long_name_bytes.load(Relaxed) / NAME_BYTES_PER_REPLICA
+    }
+
     /// What new replicas have only reserved does not count, since they may not exist.
     fn is_full(&self) -> bool {
-        self.len.load(Relaxed) >= self.max_replicas
+        self.counted_len() >= self.max_replicas
             || !self.forest.can_cede_memory(FEW_REPLICAS as u64 * NEW_REPLICA_BYTES, false)
     }
 
@@ -359,6 +369,7 @@ impl Registry {
         let Some(stores) = tasks.get_mut(&task.index) else { return true };
         let evicted = stores.extract_if(.., |other| Arc::ptr_eq(other, replica)).count();
         self.len.fetch_sub(evicted, Relaxed);
+        self.long_name_bytes.fetch_sub(evicted * replica.id.long_name_bytes(), Relaxed);
         if stores.is_empty() {
             tasks.remove(&task.index);
         }

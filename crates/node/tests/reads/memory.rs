@@ -8,12 +8,12 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt};
 use tidemark_protocol::wire::{self, request};
-use tidemark_protocol::{Parcel, Reason, Records};
+use tidemark_protocol::{MAX_VALUE_BYTES, Parcel, Reason, Records};
 use tidemark_storage::Bucket;
 
 use super::Store;
 use super::allocations::expect_within;
-use super::manifests::{checksummed, field, follow};
+use super::manifests::{checksummed, field, follow, leave_free};
 use crate::{partition, reason};
 
 /// An external read, which waits for up to 10 s.
@@ -254,4 +254,18 @@ async fn the_caches_give_way_to_a_large_manifest_update() {
     };
     let (reply, ()) = futures::join!(rig.call(follow(4000, 8)), measure);
     assert_eq!(reason(reply), None);
+}
+
+/// Its block, its page and the reply each have the row. The caches have no room for it.
+#[tokio::test(start_paused = true)]
+async fn a_range_holds_the_largest_row_only_twice_at_once() {
+    let store = Store::new().await;
+    store.write(once(0), Some(MAX_VALUE_BYTES)).await;
+    store.flush().await;
+    let store = store.cold().await;
+    store.rig.env.sleep(Duration::from_secs(60)).await;
+    leave_free(&store.rig, 0);
+    store.rig.node.fit_memory();
+    let read = store.read(store.ranges(once(0), 1));
+    expect_within(16, read.map(|it| assert!(it.unwrap().results.len() > MAX_VALUE_BYTES))).await;
 }

@@ -286,3 +286,23 @@ async fn a_node_keeps_only_so_many_replicas_and_another_job_gets_its_share_of_th
     rig.env.sleep(Duration::from_secs(4)).await;
     assert_eq!(rig.open("other", 16).await, None);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_keeps_fewer_replicas_whose_names_are_long() {
+    let env = Env::seeded(1);
+    let storage = Storage::new(env.clone(), Arc::new(Cloud::in_memory(env.clone())));
+    let config = Config { max_replicas: 256, ..Config::new("node".into()) };
+    let node = Node::start(env.clone(), storage.clone(), None, Arc::new(NoNetwork), config).await;
+    let rig = Crowded { env, storage, node: Arc::new(node.unwrap()), ledger: Default::default() };
+    rig.env.sleep(Duration::from_secs(10)).await;
+    for task in 0..300 {
+        let refusal = rig.open(&"j".repeat(249), task).await;
+        assert_eq!(refusal, (task >= 243).then_some(Reason::Busy), "task {task}");
+    }
+    // Another job still gets its share.
+    for task in 0..100 {
+        while rig.open("other", task).await.is_some() {
+            rig.env.sleep(Duration::from_secs(1)).await;
+        }
+    }
+}

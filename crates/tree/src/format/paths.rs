@@ -33,8 +33,9 @@ impl Paths {
         format!("{FENCES}/{}", self.partition)
     }
 
+    /// It has no spare capacity, since each open file keeps its path, and so does each that waits to be deleted.
     pub fn file(&self, id: SstId) -> String {
-        format!("{}/{id}", self.folder)
+        [self.folder.as_str(), &id.to_string()].join("/")
     }
 
     /// The inverse of [`Paths::file`].

@@ -136,8 +136,8 @@ impl VersionSet {
 
     /// Counts the files of a manifest that this replica is about to load, and returns their count in bytes.
     pub fn make_room_for(&self, manifest: &Manifest, need: Need) -> Result<u64, Error> {
-        let size_bytes =
-            self.io.resources.file_lists.manifest_bytes(manifest.objects(), manifest.kept_ssts());
+        let (budget, partition) = (&self.io.resources.file_lists, &self.io.paths.partition);
+        let size_bytes = budget.manifest_bytes(partition, manifest.objects(), manifest.kept_ssts());
         self.file_list.lock().raise(size_bytes, need).map(|()| size_bytes)
     }
 

@@ -256,6 +256,8 @@ impl<'a> Engine<'a> {
                         }
                         Stop::Yielded => return true,
                     };
+                    // Before the page is copied, or a huge row would be in memory three times.
+                    self.iters[iters.clone()].iter_mut().for_each(RunIter::close);
                     if source.caches_result(*has_missed) && source.is_durable() {
                         let (keys, page) = (range.keys.into(), merge.to_page(more));
                         source.version.offer_page(&keys, range.direction, range.limit, &page);

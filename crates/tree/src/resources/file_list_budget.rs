@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidemark_protocol::Name;
+use tidemark_protocol::{Name, PartitionId};
 
 use crate::constants::{
     FILE_LIST_ALLOWANCE_PARTS, FILE_LIST_JOB_SIXTEENTHS, FILE_LIST_NODE_SIXTEENTHS,
@@ -71,9 +71,14 @@ impl FileListBudget {
     }
 
     /// What `files` count for. One that a node with larger files wrote counts as those that a compaction
-    /// would make of it here, since nothing refuses that.
-    pub fn bytes_of<'a>(&self, files: impl Iterator<Item = &'a SstMeta>) -> u64 {
+    /// would make of it here, since nothing refuses that. Each has the partition's names in its path.
+    pub fn bytes_of<'a>(
+        &self,
+        partition: &PartitionId,
+        files: impl Iterator<Item = &'a SstMeta>,
+    ) -> u64 {
         let (for_file, key_copies) = LISTED_FILE_BYTES;
+        let for_file = for_file + partition.long_name_bytes() as u64;
         let bytes = |file: &SstMeta| {
             let count = (u64::from(file.blocks_bytes) / self.file_bytes).min(file.rows.into());
             count.max(1) * (for_file + key_copies * (file.first.len() + file.last.len()) as u64)
@@ -86,10 +91,11 @@ impl FileListBudget {
     /// larger counts, and a replay finds the room of its predecessor.
     pub fn manifest_bytes<'a>(
         &self,
+        partition: &PartitionId,
         open: impl Iterator<Item = &'a SstMeta>,
         kept: impl Iterator<Item = &'a SstMeta>,
     ) -> u64 {
-        self.bytes_of(open).max(self.bytes_of(kept))
+        self.bytes_of(partition, open).max(self.bytes_of(partition, kept))
     }
 
     /// For files that exist already, and so cannot be refused.
@@ -265,8 +271,19 @@ mod tests {
         let budget = FileListBudget::new(32 << 20, 1 << 20);
         let count = |(blocks_bytes, rows)| {
             let file = SstMeta { blocks_bytes, rows, ..SstMeta::default() };
-            budget.bytes_of([&file].into_iter()) / LISTED_FILE_BYTES.0
+            budget.bytes_of(&"job/store/0".parse().unwrap(), [&file].into_iter())
+                / LISTED_FILE_BYTES.0
         };
         assert_eq!([(100, 9), (32 << 20, 1000), (32 << 20, 4)].map(count), [1, 32, 4]);
+    }
+
+    #[test]
+    fn a_file_counts_for_more_only_if_its_names_are_long() {
+        let (budget, file) = (FileListBudget::new(32 << 20, 1 << 20), SstMeta::default());
+        let more_bytes = |len| {
+            let partition = PartitionId::new(&"j".repeat(len), &"s".repeat(len), 0).unwrap();
+            budget.bytes_of(&partition, [&file].into_iter()) - LISTED_FILE_BYTES.0
+        };
+        assert_eq!([1, 64, 249].map(more_bytes), [0, 0, 370]);
     }
 }

@@ -77,7 +77,7 @@ pub struct MemoryBudget {
     pub writers_go_first: AtomicBool,
     /// Wakes work that waits for a grant.
     pub(super) room_changed: Notify,
-    ledger: MemoryLedger,
+    pub(super) ledger: MemoryLedger,
     index_filter_shares: [f64; 2],
     unflushed_eighths: (u64, u64),
     has_disk: bool,
@@ -276,18 +276,23 @@ impl MemoryBudget {
     /// Whether the rest of the process could take `bytes` more: from the trees down to their least
     /// budget, and from the ledger down to half of its reserve, or to nothing if it `takes_reserve`.
     pub fn can_cede(&self, bytes: u64, takes_reserve: bool) -> bool {
+        self.cedable_bytes(takes_reserve) >= bytes as i64
+    }
+
+    /// The most that [`MemoryBudget::can_cede`] allows.
+    pub(super) fn cedable_bytes(&self, takes_reserve: bool) -> i64 {
         let used_bytes = self.all_used_bytes() + self.blocks.weight();
         let own_bytes = used_bytes.saturating_sub(self.budget_bytes / MIN_BUDGET_PART);
         let free_bytes =
             if takes_reserve { self.ledger.free_bytes() } else { self.ledger.urgent_bytes() };
-        own_bytes as i64 + free_bytes >= bytes as i64
+        own_bytes as i64 + free_bytes
     }
 
-    /// If `bytes` are much of the reserve, waits until others leave half of that. The caller has `own_bytes`.
-    pub(super) async fn room_to_overdraw(&self, bytes: u64, own_bytes: u64) {
-        while bytes > self.ledger.reserve_bytes() / 4 {
+    /// Waits until `has_room`. It looks after each measurement.
+    pub(super) async fn until(&self, has_room: impl Fn() -> bool) {
+        loop {
             let changed = self.room_changed.notified();
-            if self.ledger.urgent_bytes() + own_bytes as i64 >= 0 {
+            if has_room() {
                 break;
             }
             changed.await;

@@ -5,17 +5,25 @@
 //! of it: the caller asks again for the rest. Only a request's first lookup waits, so that each
 //! reply has a result. It cannot deadlock with others that wait while they hold loans, since one
 //! request at a time may overdraw the pool.
+//!
+//! A small node that is full of partitions has no room for both such an overdraft and a message of the
+//! largest size. There they take turns: see [`ReadPool::limit_connections`].
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 
 use tidemark_env::Env;
+use tidemark_limits::ConnectionLimit;
+use tidemark_protocol::MAX_MESSAGE_BYTES;
 use tokio::sync::{Mutex, OnceCell, OwnedMutexGuard};
 
 use super::background_buffer_limits::BufferLimit;
 use super::memory_budget::{Charge, Class, Grant, MemoryBudget, Purpose};
-use crate::constants::{MAX_REQUEST_BUFFER_BYTES, OVERDRAFT_WAIT, SMALL_READ_BYTES};
+use crate::constants::{
+    HUGE_LOAN_BYTES, HUGE_READ_BYTES, LARGE_MESSAGE_WAIT, MAX_REQUEST_BUFFER_BYTES,
+    MIN_CONNECTION_BYTES, OVERDRAFT_WAIT, SMALL_READ_BYTES,
+};
 use crate::error::Error;
 
 /// What all reads of a node share.
@@ -41,6 +49,8 @@ pub struct ReadMemory<'a> {
 struct Account {
     pool: Arc<ReadPool>,
     lent_bytes: AtomicU64,
+    /// Set by a huge overdraft on a crowded node. It is dropped first, so that it never lifts the next request's limit.
+    connection_limit: OnceCell<ConnectionLimit>,
     overdraft: OnceCell<OwnedMutexGuard<()>>,
 }
 
@@ -73,6 +83,35 @@ impl ReadPool {
     pub fn lent_bytes(&self) -> u64 {
         self.lent_bytes.load(Relaxed)
     }
+
+    /// What connections' buffers may hold beside a read of a huge row, up to one message of the largest size.
+    fn connection_room_bytes(&self) -> u64 {
+        (self.memory.ledger.connection_bytes())
+            .saturating_add_signed(self.memory.cedable_bytes(true))
+            .saturating_sub(HUGE_READ_BYTES)
+            .clamp(MIN_CONNECTION_BYTES, MAX_MESSAGE_BYTES as u64)
+    }
+
+    /// Whether a loan of `bytes` has to take turns with large messages. Only an overdraft does that.
+    fn is_crowded(&self, bytes: u64) -> bool {
+        bytes > HUGE_LOAN_BYTES && self.connection_room_bytes() < MAX_MESSAGE_BYTES as u64
+    }
+
+    /// Holds connections' buffers to their room. Messages that are under way get some time to finish, and
+    /// then their connections are evicted.
+    async fn limit_connections(&self) -> ConnectionLimit {
+        let Self { env, memory, .. } = self;
+        let held_bytes = || memory.ledger.connection_bytes();
+        let room_bytes = || self.connection_room_bytes();
+        // The reply of the last request to overdraw may not have reached its connection yet.
+        env.sleep(OVERDRAFT_WAIT).await;
+        let _ =
+            env.timeout(LARGE_MESSAGE_WAIT, memory.until(|| held_bytes() <= room_bytes())).await;
+        let limit_bytes = room_bytes();
+        let limit = memory.ledger.limit_connections(limit_bytes);
+        let _ = env.timeout(OVERDRAFT_WAIT, memory.until(|| held_bytes() <= limit_bytes)).await;
+        limit
+    }
 }
 
 impl<'a> ReadMemory<'a> {
@@ -104,8 +143,8 @@ impl<'a> ReadMemory<'a> {
 
     fn account(&self) -> &Arc<Account> {
         self.account.get_or_init(|| {
-            let (lent_bytes, overdraft) = Default::default();
-            Arc::new(Account { pool: self.pool.clone(), lent_bytes, overdraft })
+            let (lent_bytes, connection_limit, overdraft) = Default::default();
+            Arc::new(Account { pool: self.pool.clone(), lent_bytes, connection_limit, overdraft })
         })
     }
 
@@ -129,8 +168,8 @@ impl Allowance<'_> {
     /// A loan out of the pool, if this request and the pool have room for it now.
     pub(crate) fn try_borrow(self, bytes: u64) -> Option<Loan> {
         let has_share = self.request.account().lent_bytes.load(Relaxed) >= MAX_REQUEST_BUFFER_BYTES;
-        let grant =
-            (self.is_first || !has_share).then(|| self.request.pool.bytes.try_acquire(bytes))??;
+        let may_borrow = (self.is_first || !has_share) && !self.request.pool.is_crowded(bytes);
+        let grant = may_borrow.then(|| self.request.pool.bytes.try_acquire(bytes))??;
         Some(self.enter(bytes, Some(grant)))
     }
 
@@ -141,13 +180,19 @@ impl Allowance<'_> {
         let (account, pool) = (self.request.account(), self.request.pool);
         let grant = tokio::select! {
             biased;
-            grant = pool.bytes.acquire(bytes) => Some(grant),
+            grant = pool.bytes.acquire(bytes), if !pool.is_crowded(bytes) => Some(grant),
             _ = account.overdraft.get_or_init(|| pool.overdraft.clone().lock_owned()) => None,
         };
-        if grant.is_none() {
-            // The reply of the last request to overdraw may still be in memory, beside its encoding.
-            let room = pool.memory.room_to_overdraw(bytes, account.lent_bytes.load(Relaxed));
-            let _ = pool.env.timeout(OVERDRAFT_WAIT, room).await;
+        let ledger = &pool.memory.ledger;
+        if grant.is_none() && !account.connection_limit.initialized() {
+            if pool.is_crowded(bytes) {
+                account.connection_limit.get_or_init(|| pool.limit_connections()).await;
+            } else if bytes > ledger.reserve_bytes() / 4 {
+                // The reply of the last request to overdraw may still be in memory, beside its encoding.
+                let own_bytes = account.lent_bytes.load(Relaxed) as i64;
+                let room = pool.memory.until(|| ledger.urgent_bytes() + own_bytes >= 0);
+                let _ = pool.env.timeout(OVERDRAFT_WAIT, room).await;
+            }
         }
         Ok(self.enter(bytes, grant))
     }
@@ -186,6 +231,8 @@ impl Drop for Lent {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use futures::FutureExt;
     use tidemark_limits::MemoryLedger;
 
@@ -214,18 +261,66 @@ mod tests {
         assert!(matches!(borrow(&c, true, 3 * MIB), Some(Ok(_))));
     }
 
-    /// See journal/bugs/large-rows-and-a-flood-pass-memory.md.
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "it overdraws the margin too")]
-    async fn a_range_of_the_largest_row_stays_within_the_margin_while_a_flood_has_the_reserve() {
-        let (ledger, margin_bytes) = (MemoryLedger::new(24 * MIB, 24 * MIB), 8 * MIB);
+    /// A node of 128 MiB whose partitions leave its ledger `free_bytes`.
+    fn full_node(env: &Env, free_bytes: u64) -> (MemoryLedger, Arc<ReadPool>) {
+        let ledger = MemoryLedger::new(free_bytes, 24 * MIB);
         let memory = Arc::new(MemoryBudget::new(128 * MIB, ledger.clone(), false));
-        let pool = ReadPool::new(&Env::seeded(1), &memory);
+        (ledger.clone(), ReadPool::new(env, &memory))
+    }
+
+    /// See journal/bugs/large-rows-and-a-flood-pass-memory.md. The flood is 16 connections, which are evicted
+    /// as the connection limiter would.
+    #[tokio::test(start_paused = true)]
+    async fn a_range_of_the_largest_row_stays_within_the_margin_while_a_flood_has_the_reserve() {
+        let (env, margin_bytes) = (Env::seeded(1), 8 * MIB);
+        let (ledger, pool) = full_node(&env, 24 * MIB);
+        ledger.recharge(0, 16 * MIB);
+        let evict = async {
+            loop {
+                while ledger.connection_bytes()
+                    > ledger.connection_limit_bytes().unwrap_or(u64::MAX)
+                {
+                    ledger.recharge(MIB, 0);
+                }
+                env.sleep(Duration::from_millis(25)).await;
+                pool.memory.fit();
+            }
+        };
+        let read = async {
+            let request = ReadMemory::new(&pool);
+            let block = request.allowance(true).borrow(16 * MIB).await.unwrap();
+            assert!(ledger.free_bytes() + margin_bytes as i64 >= 0);
+            let _page = request.allowance(true).borrow(8 * MIB).await.unwrap();
+            assert!(ledger.free_bytes() + margin_bytes as i64 >= 0, "it overdraws the margin too");
+            drop(block);
+        };
+        tokio::select! {
+            () = evict => {}
+            () = read => {}
+        }
+        assert_eq!(ledger.connection_limit_bytes(), None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn connections_are_limited_only_for_lack_of_room_and_no_row_is_unreadable() {
+        for (free_bytes, limit_bytes) in [(38 * MIB, None), (0, Some(MIN_CONNECTION_BYTES))] {
+            let (ledger, pool) = full_node(&Env::seeded(1), free_bytes);
+            ledger.recharge(0, 16 * MIB);
+            let request = ReadMemory::new(&pool);
+            let block = request.allowance(true).borrow(16 * MIB).await.unwrap();
+            assert!(block.is_overdraft());
+            assert_eq!(ledger.connection_limit_bytes(), limit_bytes);
+        }
+    }
+
+    /// The pool has room for the loan, but a flood that began next would have none.
+    #[tokio::test(start_paused = true)]
+    async fn a_huge_loan_limits_connections_before_any_flood_has_begun() {
+        let (ledger, pool) = full_node(&Env::seeded(1), 30 * MIB);
         let request = ReadMemory::new(&pool);
-        ledger.take(16 * MIB);
-        let _block = request.allowance(true).borrow(16 * MIB).await;
-        let _page = request.allowance(true).borrow(8 * MIB).await;
-        assert!(ledger.free_bytes() + margin_bytes as i64 >= 0, "it overdraws the margin too");
+        assert!(matches!(borrow(&request, false, 16 * MIB), Some(Err(Error::NoRoom))));
+        let _block = request.allowance(true).borrow(16 * MIB).await.unwrap();
+        assert_eq!(ledger.connection_limit_bytes(), Some(8 * MIB));
     }
 
     #[tokio::test(start_paused = true)]
