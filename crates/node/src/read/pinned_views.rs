@@ -6,11 +6,12 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use tidemark_env::{Env, Instant, Spawned};
 use tidemark_protocol::{Name, PartitionId, Reason, Refusal};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use super::source::Source;
 use crate::constants::{
-    MAX_VIEWS, MAX_VIEWS_PER_STREAM, VIEW_EVICTABLE_AFTER, VIEW_FAIR_SHARE, VIEW_IDLE_TIMEOUT,
+    MAX_VIEWS, MAX_VIEWS_PER_STREAM, OLD_FILES_INTERVAL, VIEW_EVICTABLE_AFTER, VIEW_FAIR_SHARE,
+    VIEW_IDLE_TIMEOUT,
 };
 use crate::primary::MemoryPressure;
 
@@ -30,6 +31,7 @@ struct PinnedView {
 pub(crate) struct ViewQuota {
     env: Env,
     pressure: Arc<MemoryPressure>,
+    no_room_to_commit: Arc<Notify>,
     /// Each view holds a clone of its job's `Arc`, so the reference count is the number of views.
     by_job: Mutex<BTreeMap<Name, Arc<()>>>,
     /// Each view's expiry task holds a receiver.
@@ -37,8 +39,9 @@ pub(crate) struct ViewQuota {
 }
 
 impl ViewQuota {
-    pub fn new(env: Env, pressure: Arc<MemoryPressure>) -> Self {
-        Self { env, pressure, by_job: Mutex::default(), open: watch::Sender::default() }
+    pub fn new(env: Env, pressure: Arc<MemoryPressure>, no_room_to_commit: Arc<Notify>) -> Self {
+        let (by_job, open) = Default::default();
+        Self { env, pressure, no_room_to_commit, by_job, open }
     }
 
     pub fn count(&self) -> usize {
@@ -75,10 +78,21 @@ impl ViewQuota {
             env.sleep(VIEW_EVICTABLE_AFTER).await;
             self.pressure.exhausted.notified().await;
         };
+        let blocks_commits = async {
+            let keeps_old_files =
+                || Some(views.upgrade()?.0.lock().get(&id)?.source.view.keeps_old_files());
+            env.sleep(VIEW_EVICTABLE_AFTER).await;
+            self.no_room_to_commit.notified().await;
+            while keeps_old_files() == Some(false) {
+                env.sleep(OLD_FILES_INTERVAL).await;
+                self.no_room_to_commit.notified().await;
+            }
+        };
         tokio::select! {
             biased;
             () = idle => {}
             () = blocks_writers, if holds_batches => {}
+            () = blocks_commits => {}
         }
         views.upgrade().inspect(|views| views.unpin(id));
     }

@@ -9,6 +9,7 @@ use parking_lot::{Mutex, RwLock};
 use tidemark_cluster::Role;
 use tidemark_protocol::{Invalid, Name, PartitionId, Reason, Records, Refusal, TaskId, wire};
 use tidemark_tree::{Error, Forest};
+use tokio::sync::Notify;
 
 use super::shortage::Shortage;
 use super::{Replica, UnknownPartitions};
@@ -43,6 +44,8 @@ pub(crate) struct Registry {
     long_name_bytes: AtomicUsize,
     pub unknown: Mutex<UnknownPartitions>,
     pub(super) shortage: Mutex<Shortage>,
+    /// A segment was refused, since there is no memory to commit its partition's list of files.
+    pub no_room_to_commit: Arc<Notify>,
     /// Set once the node has one. It is weak, since the member reports on this.
     pub member: OnceLock<Weak<Membership>>,
 }
@@ -63,6 +66,7 @@ impl Registry {
             long_name_bytes,
             unknown,
             shortage,
+            no_room_to_commit: Arc::default(),
             member,
         }
     }
@@ -204,6 +208,9 @@ impl Registry {
             return Err(Refusal::new(Reason::Busy, "the node's memory is full of partitions"));
         }
         let checked = replica.tree.check_room_for_files(records);
+        if checked == Err(Error::NoRoom) {
+            self.no_room_to_commit.notify_waiters();
+        }
         checked.inspect_err(|error| self.note_failure(task, error)).map_err(refusal)
     }
 

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use tidemark_env::Env;
 use tidemark_node::{Config, Node};
 use tidemark_protocol::wire::{self, reply, request};
@@ -227,6 +228,42 @@ async fn a_full_partition_shrinks_as_its_rows_expire() {
     assert!(is_taken(&rig, row_at(20_000)).await, "stream time cannot move on");
     wait(&rig, 10).await;
     assert!(metric(&rig, "file_list_bytes").await < 10_000);
+}
+
+/// Both scans are read all the time, so neither is ever idle.
+#[tokio::test(start_paused = true)]
+async fn a_scan_that_keeps_expired_files_gives_way_to_a_writer_and_another_stays() {
+    let rig = start(empty_storage(), "node", u64::MAX).await;
+    wait(&rig, 10).await;
+    let settings = Some(wire::Settings { retention_ms: 10_000, ..Default::default() });
+    open_with(&rig, wire::Open { settings, ..Default::default() }).await;
+    let files_at = |index: u64| {
+        let row = |number| {
+            (key(number), Some((0..525).flat_map(|_| rig.env.random().to_le_bytes()).collect()))
+        };
+        changes(
+            index,
+            &Vec::from_iter((900 * index..900 * index + 900).map(row)),
+            100_000 * (index + 1),
+        )
+    };
+    let mut views = Vec::new();
+    for index in 0..2 {
+        assert!(is_taken(&rig, files_at(index)).await);
+        wait(&rig, 10).await;
+        let pin = wire::StoreRead { pin: true, ..Default::default() };
+        views.push(rig.read("", pin).await.unwrap().view);
+    }
+    let reasons = async || {
+        let read = |&view| rig.read("", wire::StoreRead { view, ..Default::default() });
+        Vec::from_iter(join_all(views.iter().map(read)).await.into_iter().map(reason))
+    };
+    wait(&rig, 21).await;
+    assert_eq!(reasons().await, [None, None]);
+    leave_free(&rig, 0);
+    assert_eq!(rig.append(files_at(2)).await, Some(Reason::Busy));
+    wait(&rig, 1).await;
+    assert_eq!(reasons().await, [Some(Reason::ViewLost), None]);
 }
 
 #[tokio::test(start_paused = true)]
