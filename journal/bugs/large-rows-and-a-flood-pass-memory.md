@@ -34,6 +34,7 @@ Also `a_huge_loan_limits_connections_before_any_flood_has_begun`, `an_unfinished
 `a_range_holds_the_largest_row_only_twice_at_once`, `a_node_keeps_fewer_replicas_whose_names_are_long` and `a_file_counts_for_more_only_if_its_names_are_long`. No test runs the whole attack on a real process.
 
 **Cost.** On a small node that is nearly full of partitions, reads of rows of over 3 MiB go one at a time, and each waits 0.5 to 2.5 s. One took 0.7 s, where it took 0.2, and up to 30 s behind an attacker's.
+They go one at a time on a node of 128 MiB that is only half full, too.
 It evicts a large message that is slower than that, or that begins while it runs, even an honest one. So two readers of the largest rows, on links of under 32 Mbit/s, can keep evicting each other's replies.
 
 A node of under 640 MiB refuses a burst of requests that wait up to 8 MiB sooner. With the longest names one of 128 MiB keeps 762 replicas, and not 1,038, and about a fifth fewer files.

@@ -388,3 +388,43 @@ async fn is_primary(rig: &Rig, task: u32) -> bool {
     let reply = rig.call(request::Body::Locate(wire::Locate { job: "large".into(), task })).await;
     matches!(reply, Ok(reply::Body::Route(route)) if route.primary == "node")
 }
+
+/// Writes to a partition of 900 files, after connections have taken all `free_bytes` that the node had.
+async fn write_during_flood(free_bytes: u64) {
+    let rig = start_and_open(u64::MAX).await;
+    assert_eq!(flush_files(&rig, 0..900).await, None);
+    wait(&rig, 10).await;
+    leave_free(&rig, free_bytes);
+    assert!(is_taken(&rig, segment(1, 900, 901, &["a"], 1)).await);
+    rig.ledger.recharge(0, free_bytes);
+    let is_taken = is_taken(&rig, segment(1, 901, 902, &["a"], 1)).await;
+    assert!(is_taken, "the flood keeps the segment out");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_partition_is_written_while_other_callers_buffers_have_the_free_memory() {
+    write_during_flood(32 << 20).await;
+}
+
+/// See journal/bugs/flood-stops-the-writes-of-large-partitions.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the flood keeps the segment out")]
+async fn so_it_is_on_a_node_that_is_full() {
+    write_during_flood(4 << 20).await;
+}
+
+/// A drop begins with such a description. See journal/bugs/huge-partition-cannot-be-dropped-on-a-small-node.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "76000 files cannot be described")]
+async fn a_partition_is_described_for_a_drop_however_many_files_it_has() {
+    for files in [20_000, 76_000] {
+        let rig = start(empty_storage(), "node", SMALL_LIMIT_BYTES).await;
+        let stored = manifest("job/store/0", files, 64).into();
+        rig.storage.put("manifests/job/store/0", stored).await.unwrap();
+        wait(&rig, 10).await;
+        leave_free(&rig, 50 << 20);
+        let describe = wire::Describe { partition: partition(), refresh: true };
+        let refused = reason(rig.call(request::Body::Describe(describe)).await);
+        assert_eq!(refused, None, "{files} files cannot be described");
+    }
+}

@@ -84,6 +84,15 @@ impl ReadPool {
         self.lent_bytes.load(Relaxed)
     }
 
+    /// Whether there would be room for `bytes` beside a read of a huge row, if connections and reads held nothing.
+    /// Those are evicted or held back as memory runs out, so a writer need not give way to them.
+    pub fn has_room_but_for_callers(&self, bytes: u64) -> bool {
+        let ledger = &self.memory.ledger;
+        let room_bytes = (ledger.connection_bytes() + self.lent_bytes())
+            .saturating_add_signed(self.memory.cedable_bytes(true));
+        ledger.excess_bytes() == 0 && room_bytes >= bytes + HUGE_READ_BYTES + MIN_CONNECTION_BYTES
+    }
+
     /// What connections' buffers may hold beside a read of a huge row, up to one message of the largest size.
     fn connection_room_bytes(&self) -> u64 {
         (self.memory.ledger.connection_bytes())
@@ -103,8 +112,10 @@ impl ReadPool {
         let Self { env, memory, .. } = self;
         let held_bytes = || memory.ledger.connection_bytes();
         let room_bytes = || self.connection_room_bytes();
-        // The reply of the last request to overdraw may not have reached its connection yet.
-        env.sleep(OVERDRAFT_WAIT).await;
+        // The reply of the last request to overdraw may not have reached its connection yet. On a node that
+        // is not full, there is room again once it has left.
+        let has_room = || room_bytes() == MAX_MESSAGE_BYTES as u64;
+        let _ = env.timeout(OVERDRAFT_WAIT, memory.until(has_room)).await;
         let _ =
             env.timeout(LARGE_MESSAGE_WAIT, memory.until(|| held_bytes() <= room_bytes())).await;
         let limit_bytes = room_bytes();
