@@ -499,6 +499,26 @@ async fn so_it_does_if_the_manifest_was_corrupt_for_an_hour_before_that() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn so_it_does_if_the_store_was_dropped_for_an_hour_before_that() {
+    for hides_epochs in [false, true] {
+        let ((world, mut task), path) =
+            (World::with_owner(hides_epochs).await, "manifests/job/store/0");
+        let (backup, mut files) = (world.storage.get(path).await.unwrap().bytes, Vec::new());
+        for file in world.storage.list("files").await.unwrap() {
+            files.push((world.storage.get(&file.path).await.unwrap().bytes, file.path));
+        }
+        world.client.drop_store(&world.partition).await.unwrap();
+        commit_a_row(&mut task).await;
+        world.env.sleep(HOUR).await;
+        for (bytes, path) in files.into_iter().chain([(backup, path.into())]) {
+            world.storage.put(&path, bytes).await.unwrap();
+        }
+        world.client.verify(&world.partition, &world.log, 1 << 20).await.unwrap();
+        world.assert_catches_up().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn so_it_does_if_the_log_was_away_meanwhile() {
     // The store is mended during the outage, or at its end.
     for (hides_epochs, away) in [(false, HOUR), (true, HOUR), (true, Duration::ZERO)] {

@@ -39,6 +39,8 @@ impl CatchUp {
             for (store, fenced) in std::mem::take(&mut stores) {
                 // Not every producer outlasts an outage, so it is not the first to be asked.
                 let outcome = match self.describe_if_log_answers(store).await {
+                    // A drop is not undone here. But a rebuild or a restore may follow it at any time.
+                    Ok(found) if !found.exists => Err(Error::Retry("it was dropped".into())),
                     Ok(found) => match producer.confirm().await {
                         Ok(()) => self.catch_up(store, &found, producer).await,
                         // A newer owner replays the log itself.
@@ -77,10 +79,6 @@ impl CatchUp {
         producer: &mut dyn Producer,
     ) -> Result<(), Error> {
         let (client, id) = (&Client(self.owner.client.clone()), &store.id);
-        // A drop is not undone. It may be the start of a rebuild, so this is worth another look.
-        if !found.exists {
-            return Err(Error::Fenced("it was dropped".into()));
-        }
         if self.epoch.is_some() && !found.owned {
             return self.import(client, store, found.applied).await;
         }

@@ -355,8 +355,7 @@ final class ThreadContext {
     // Streams throws a task's failed send from the next send or flush of any task, which drops the
     // record in hand. So it cannot tell which tasks are whole. Where it commits all or none, the
     // failure has ended the commit before now, unless the job's handler chose to go on, or the
-    // flush
-    // of a revoked task has caught it.
+    // flush of a revoked task has caught it.
     if (hasFailedSend && (mustRejoin || TaskInternals.isCommittingSurvivors())) {
       throw new CommitFailedException("A send has failed, and any task may lack its records");
     }
