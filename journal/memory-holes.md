@@ -126,3 +126,5 @@ This is what else each can make a node hold. Three of the last four holes were w
 | `Locate`, `Route`; `Unpin`, `Drain`, `LimitCompactions`, `Done`; `Refusal` | nothing | names are checked, and quoted only in part |
 
 The listing of one partition's files, and a loaded tree's next manifest if it has not grown much, are part of [what each file counts for](bugs/many-files-take-a-node-past-memory.md).
+
+By reading only: the deletion queue holds up to 262,144 paths, and as many for retries. They are measured with the rest of the heap, but no limit is set by `--memory`. No run has filled them on a small node.

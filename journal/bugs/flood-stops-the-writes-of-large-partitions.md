@@ -19,4 +19,4 @@ A small node that is full of partitions has no room for both. There the segment 
 `so_it_is_on_a_node_that_is_full` is expected to fail.
 
 Such a node also evicts a connection that sends it a row of 8 MiB, nearly every time, and did so before these fixes. The message and its copies count as over 16 MiB of buffers.
-We saw that in a release build, with 1,038 written partitions and no flood. It has no test.
+We saw that in a release build, with 1,038 written partitions and no flood. `a_node_that_rests_in_its_reserve_takes_the_largest_row` is expected to fail. No fix was tried.

@@ -515,3 +515,21 @@ async fn an_unfinished_message_gives_way_to_the_ledgers_limit_on_connections() {
     };
     env.timeout(TIMEOUT, trickle).await.expect("the message stays");
 }
+
+/// Expected to fail: see the README's known issues.
+#[tokio::test]
+#[should_panic(expected = "a row of 8 MiB does not arrive")]
+async fn a_node_that_rests_in_its_reserve_takes_the_largest_row() {
+    let (env, listener) = (Env::system(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let address = listener.local_addr().unwrap().to_string();
+    let limits = Limits { ledger: MemoryLedger::new(16 << 20, 24 << 20), ..Limits::default() };
+    let server = Server::new(env.clone(), Authenticator::default(), limits);
+    env.detach(server.serve(Arc::new(Echo), listener).map(drop));
+    for mib in [4, 8] {
+        let append = wire::Append { records: vec![0; mib << 20].into(), ..Default::default() };
+        let reply =
+            frames().call(&address, Lane::Bulk, request::Body::Append(append), TIMEOUT).await;
+        let has_arrived = matches!(&reply, Err(CallError::Refused(it)) if it.message == "no");
+        assert!(has_arrived, "a row of {mib} MiB does not arrive: {reply:?}");
+    }
+}
