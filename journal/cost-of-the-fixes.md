@@ -148,6 +148,7 @@ At 15,640 payments a core-second it used 9.6 cores with the stand-ins and the ch
 - Once a node has left or been added, idle and dropped partitions are no longer wholly silent: [each is scanned for orphans](bugs/very-late-put-leaves-an-orphan.md) 7 times in the next day, and 12 times in a month. So is one that had a PUT with no answer.
 - After slow requests, [a client waits longer](bugs/segments-time-each-other-out.md) for a node that is alive and stuck. A new segment waits behind the other requests of its connection.
 - With several buckets, [all leases lapse while one takes no writes](bugs/node-that-loses-one-bucket-keeps-its-tasks.md). Each node sends each bucket one more PUT a second, and each bucket keeps up to 1,024 empty objects.
+- While requests to storage take a second or more, [a node that misses five listings is revoked](bugs/slow-storage-hides-a-death.md). Nobody used to be, dead or alive.
 - After a throttled node's relief, loads may stay uneven for a day.
 - A node refuses a partition or a manifest update whose files it has no memory for, and a list of more stores than fit: about 14,000 on the smallest. It reads only so many manifests at once.
   Each gRPC message has an allocation of its own, and a hot set lists fewer spans. What these later fixes of [its memory](memory-holes.md#every-request-and-reply) cost in speed was not measured.

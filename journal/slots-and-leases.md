@@ -47,7 +47,8 @@ just as often. When the planner dies, its successor has been counting since the 
 election would have cost one lease to win, and one more to watch the dead node.
 
 Silence is counted between one's own listings, at most a quarter of a lease for each. It starts over
-after a gap of half a lease, and while one's own renewals do not show up. The second rule is for
+after a gap of half a lease that [slow requests](bugs/slow-storage-hides-a-death.md) do not explain,
+and while one's own renewals do not show up. The second rule is for
 storage that reads but does not write. Listings must be strongly consistent, as they are on S3, GCS
 and Azure.
 

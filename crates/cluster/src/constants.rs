@@ -23,6 +23,9 @@ pub(crate) const LEASE_REVOKE_SHARE: f64 = 1.05;
 pub(crate) const LEASE_LATE_SHARE: f64 = 0.6;
 /// A shorter gap between two listings is never taken for a storage outage, however short the lease.
 pub(crate) const MIN_OUTAGE: Duration = Duration::from_secs(1);
+/// Nor is a gap that this many slow requests fill. A planner lists the leases, reads them and writes
+/// the placement, one after another; the fourth allows for requests that are slower than the listing.
+pub(crate) const REQUESTS_PER_ROUND: u32 = 4;
 /// How many members list the leases all the time, the planner included. When the planner dies, its
 /// successor has been timing its silence from the start.
 pub(crate) const WATCHERS: usize = 3;

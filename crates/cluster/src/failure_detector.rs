@@ -9,7 +9,9 @@ use std::time::Duration;
 use tidemark_env::Instant;
 use tidemark_storage::{Listed, Object, Tag};
 
-use crate::constants::{LEASE_LATE_SHARE, LEASE_REVOKE_SHARE, MIN_OUTAGE, WATCHERS};
+use crate::constants::{
+    LEASE_LATE_SHARE, LEASE_REVOKE_SHARE, MIN_OUTAGE, REQUESTS_PER_ROUND, WATCHERS,
+};
 use crate::format::decode;
 use crate::lease::{Lease, MemberId};
 use crate::placement::Placement;
@@ -27,6 +29,8 @@ pub(crate) struct FailureDetector {
     /// The length of the observer's own lease.
     lease: Duration,
     listed_at: Instant,
+    /// How long the request that gave the last listing took.
+    round_trip: Duration,
     pub entries: BTreeMap<MemberId, Observation>,
 }
 
@@ -59,13 +63,20 @@ enum Reading {
 
 impl FailureDetector {
     pub fn new(lease: Duration) -> Self {
-        Self { lease, listed_at: Instant::default(), entries: BTreeMap::new() }
+        Self {
+            lease,
+            listed_at: Instant::default(),
+            round_trip: Duration::ZERO,
+            entries: BTreeMap::new(),
+        }
     }
 
     /// Takes in a listing that was asked for after every reading so far, and answered at `now`.
+    /// `round_trip` is the time of the attempt that was answered, without those that failed.
     pub fn observe(
         &mut self,
         now: Instant,
+        round_trip: Duration,
         listing: Vec<Listed>,
         placement: &Placement,
         me: MemberId,
@@ -99,9 +110,19 @@ impl FailureDetector {
         }
         // Our own lease shows whether writes get through; reads may work while they do not.
         let writes_fail = self.entries.get(&me).is_none_or(Observation::is_late);
-        if writes_fail || gap > (self.lease / 2).max(MIN_OUTAGE) {
+        if writes_fail || self.is_outage(gap, round_trip) {
             self.restart_silences(me);
         }
+        self.round_trip = round_trip;
+    }
+
+    /// Whether the `gap` between two listings is too long for storage that works. Slow storage
+    /// explains a longer one, unless it is so slow that no lease can run.
+    fn is_outage(&self, gap: Duration, round_trip: Duration) -> bool {
+        let limit = (self.lease / 2).max(MIN_OUTAGE);
+        // The faster of the two, since an outage or a pause may have held up the other.
+        let slow_round = round_trip.min(self.round_trip) * REQUESTS_PER_ROUND;
+        round_trip > limit || gap > limit.max(slow_round)
     }
 
     /// For when storage is seen to fail, so that the others may have had no chance to renew.

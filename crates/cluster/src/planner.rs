@@ -82,14 +82,17 @@ impl<'a> Planner<'a> {
     async fn round(&mut self, me: MemberId) -> Duration {
         let Shared { env, storage, config, state, .. } = self.shared;
         let began = env.now();
-        let listing =
-            retry_until_available(env, config.lease, || storage.list(lease::FOLDER)).await;
+        let list = || async {
+            let sent = env.now();
+            Ok((storage.list(lease::FOLDER).await?, env.now() - sent))
+        };
+        let (listing, round_trip) = retry_until_available(env, config.lease, list).await;
         let latency = env.now() - began;
         let (placement, tag, is_own) = {
             let state = state.read();
             (state.placement.clone(), state.tag.clone(), state.own_placement().is_some())
         };
-        self.detector.observe(env.now(), listing, &placement, me);
+        self.detector.observe(env.now(), round_trip, listing, &placement, me);
         // Our own renewals go on for a while after a stripe has failed, unlike those that go to it.
         if stripe_heartbeat::is_late(self.shared) {
             self.detector.restart_silences(me);

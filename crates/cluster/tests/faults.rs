@@ -143,15 +143,54 @@ async fn leases_run_without_a_lapse_while_each_request_takes_a_second_and_a_half
     }
 }
 
-/// The planner takes the time between its listings for an outage.
+/// The planner must not take the time between its listings for an outage.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "nobody has taken over")]
 async fn a_death_is_noticed_while_each_request_takes_a_second_and_a_half() {
     let mut world = World::running(1, 3, 12).await;
     world.set_faults(Faults { answer_delay: Duration::from_millis(1390), ..Faults::default() });
     world.nodes.remove(0);
     world.run(120).await;
     assert_eq!(world.primaries(), [6; 2], "nobody has taken over");
+}
+
+fn slow(answer_delay_ms: u64) -> Faults {
+    Faults { answer_delay: Duration::from_millis(answer_delay_ms), ..Faults::default() }
+}
+
+/// The one, two or three most senior members die, so the planner does, and at last all the watchers.
+#[tokio::test(start_paused = true)]
+async fn so_is_the_death_of_the_planner_and_the_watchers() {
+    for (seed, delay_ms) in (0..12).zip([800, 1000, 1300, 1550].into_iter().cycle()) {
+        let mut world = World::running(seed, 5, 10).await;
+        world.set_faults(slow(delay_ms));
+        let seniors = &world.nodes[0].member.status().members[..=seed as usize % 3];
+        world.nodes.retain(|node| !seniors.contains(&node.address));
+        let members = world.members();
+        world.run(60).await;
+        assert_eq!(world.members(), members, "seed {seed}");
+        assert_eq!(world.primaries().iter().sum::<usize>(), 10, "seed {seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_storage_revokes_nobody_even_after_an_outage_or_a_pause_of_all() {
+    for (seed, delay_ms) in (0..12).zip([700, 1000, 1400, 1850, 2500, 3850].into_iter().cycle()) {
+        let mut world = World::running(seed, 5, 5).await;
+        let (members, slow) = (world.members(), slow(delay_ms));
+        for seconds in [1, 2, 3, 5, 9, 20] {
+            for faults in [Faults { cut: true, ..slow }, Faults { writes_fail: true, ..slow }] {
+                world.set_faults(faults);
+                world.run(seconds).await;
+                world.set_faults(slow);
+                world.run(10 + seed as u32).await;
+            }
+            world.nodes.iter().for_each(|node| _ = node.paused.send_replace(true));
+            world.run(seconds).await;
+            world.nodes.iter().for_each(|node| _ = node.paused.send_replace(false));
+            world.run(10 + seed as u32).await;
+            assert_eq!(world.members(), members, "seed {seed}");
+        }
+    }
 }
 
 /// A node is judged by its renewals alone.
