@@ -28,5 +28,15 @@ To lose one bucket is then to lose all storage: the node is revoked, and does no
 A node whose small writes succeed keeps its tasks, whatever becomes of its other requests. The tester showed that on one bucket, with a node whose PUTs of files fail, and one whose GETs fail.
 SIGTERM moves the first one's tasks. The second cannot read the placement, so it must be killed. `a_node_that_can_write_but_not_read_loses_its_tasks` is expected to fail.
 
-No fix was built. The node could stop renewing once such requests have failed for long. But if they fail for all nodes, no renewal shows the planner an outage, and one damaged or forbidden object could
-take one node after another out. A fix must compare the nodes' reports, and take slots from a node that cannot learn of it.
+One fix was built, and dropped: a node did not renew while it had not read the placement for five leases. We ran three nodes for 180 s in virtual time, with five seeds for each fault.
+
+| GETs that fail | as it is | with that fix |
+| --- | --- | --- |
+| all of one node's | it keeps its tasks | the others take them over |
+| all of every node's | every lease runs | every lease lapses, and no task can write for 158 s |
+| 95% of every node's, at random | every lease runs | in one run a healthy node was revoked, and tasks stalled for 10 s |
+
+So it made an outage of all writes from one of reads, and moved tasks to colder nodes just when storage throttled. A node cannot tell alone whether the fault is its own, and it takes a read to learn how the others fare.
+
+A safe fix must have the planner compare the nodes' reports, and take slots from a node that cannot learn of it. But a lease that is still renewed cannot be revoked at once, since its node may write until it ends.
+The planner would have to stop the renewals, wait the lease out, and only then move the slots. That is a new state of a lease, on which safety would depend and which earlier builds do not know. It was not built.
