@@ -207,6 +207,21 @@ pub async fn a_late_start_of_a_transaction_asks_for_another_open(world: &World) 
     fence(&log, &cards).await.commit(2).await.unwrap();
 }
 
+/// It would open again, and fence the rightful owner.
+pub async fn but_not_of_an_owner_that_has_a_successor(world: &World) {
+    let (proxy, _late) = Proxy::start(world).await;
+    let (log, cards) = proxy.job(world, "succeeded").await;
+    for request in [ADD_PARTITIONS_TO_TXN, END_TXN] {
+        let mut producer = fence(&log, &cards).await;
+        proxy.keep_next(request);
+        producer.commit(1).await.unwrap();
+        let mut newer = fence(&log, &cards).await;
+        newer.commit(2).await.unwrap();
+        newer.commit(3).await.unwrap();
+        assert_eq!(producer.commit(2).await, Err(LogError::Fenced));
+    }
+}
+
 pub async fn so_does_a_late_request_for_an_epoch_unless_there_is_a_newer_owner(world: &World) {
     let (proxy, mut late) = Proxy::start(world).await;
     let (log, cards) = proxy.job(world, "doubled").await;
