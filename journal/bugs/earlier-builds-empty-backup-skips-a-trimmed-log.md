@@ -8,6 +8,8 @@ Found by a tester of the operator's tools. Fixed, but open for records from befo
 
 **Fix.** Such a manifest has no store id, and says where the log ended at its open. If the log now starts above that, records were logged and lost since, and the open stops. A rebuild does not know that offset, and stops after any trim.
 
+At first that also stopped an earlier build's import of windows that had found its changelog empty, as a second tester found. Such an import may fall behind by itself, and is now left out: `but_its_import_of_rows_that_expire_may_fall_behind`.
+
 **Test.** `an_earlier_versions_empty_store_skips_nothing_that_was_logged_after_its_open`, and `a_trimmed_log_does_not_cover_an_empty_store_of_an_earlier_version`.
 
 **Cost.** An earlier build's store that never had a flush stops for `tidemark drop` too, if its records have expired from the log before its first open by this build.
@@ -15,4 +17,4 @@ Found by a tester of the operator's tools. Fixed, but open for records from befo
 ## What is left
 
 Such a manifest does not say where the log began. So a trim goes unseen if it removes only records from before that open, as those of an import that had just begun. Nothing that an earlier build saved tells that from a log which was trimmed before the import.
-To stop at any trim would stop every upgraded job with an empty window store whose changelog has expired. `nor_what_was_logged_before_that` is expected to fail.
+To stop at any trim would stop every upgraded job with an empty window store whose changelog has expired. `an_earlier_versions_empty_store_skips_nothing_from_before_its_open` is expected to fail.

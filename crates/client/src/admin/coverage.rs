@@ -76,8 +76,7 @@ impl Client {
         extent: &Extent,
     ) -> Result<(), Error> {
         let start = extent.replay_from.unwrap_or(Offset::ZERO);
-        let expires = store.settings.is_some_and(|settings| settings.retention_ms > 0);
-        if Offset(store.applied) >= start || expires && !store.owned {
+        if Offset(store.applied) >= start || may_fall_behind(store) {
             return Ok(());
         }
         // An owner may have gone on, and its log have been trimmed, since `store` was described.
@@ -163,6 +162,11 @@ async fn check_set_aside(
     Ok(())
 }
 
+/// Whether it is an import of rows that expire.
+fn may_fall_behind(store: &wire::Description) -> bool {
+    !store.owned && store.settings.is_some_and(|settings| settings.retention_ms > 0)
+}
+
 /// An empty store of an earlier version may be a backup, and no fence tells of the rows that came after it.
 async fn check_earlier_backup(
     partition: &PartitionId,
@@ -170,7 +174,8 @@ async fn check_earlier_backup(
     log: &dyn Changelog,
 ) -> Result<(), Error> {
     let is_unknown = store.exists && store.store_id == 0 && !store.has_predecessor;
-    if is_unknown && log.extent(partition).await?.start() > Offset::ZERO {
+    if is_unknown && !may_fall_behind(store) && log.extent(partition).await?.start() > Offset::ZERO
+    {
         return Err(Error::Corrupt(format!(
             "an earlier version made {partition}, it is empty, and its log was trimmed. If it is a \
              backup, restore a newer one. To replay what is left, drop the store"
