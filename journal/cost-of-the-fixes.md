@@ -130,6 +130,7 @@ At 15,640 payments a core-second it used 9.6 cores with the stand-ins and the ch
 - With `at_least_once`, [acknowledgements that are out of order](bugs/retry-puts-an-older-value-last.md) repeat input.
 - A commit after [a retry that the broker took for a duplicate](bugs/duplicate-retry-gives-up-all-tasks.md) reads those records back, and one after [a split batch](bugs/split-batch-gives-up-all-tasks.md) may flush again.
 - A Kafka Streams store without a recent checkpoint [waits for an open transaction](bugs/hanging-transaction-hides-a-forgotten-delete.md) before it opens. It is replayed if it lacks one offset and [its last record is gone, or was not its last owner's own](bugs/lost-record-is-taken-for-a-marker.md).
+- A Kafka Streams restore that has waited for an open transaction [ends with three more requests to Kafka](bugs/lost-record-is-taken-for-a-marker.md#a-stop-just-after-taking-over-from-a-killed-owner), to pass its marker.
 - So does [an import](bugs/hanging-transaction-hides-a-forgotten-delete.md#in-the-rust-client-and-in-imports), which also waits up to 10 s for open transactions when its checkpoint is due.
 - A window store of an earlier build is replayed once, when a late record needs rows that it has expired. To the job that is one more restart, which repeats input with `at_least_once`.
 - If a record after a restart finds a row that was itself late, the stream thread reads the changelog's last records, once.

@@ -41,6 +41,17 @@ A replay's last segment ends with a record, and expects no marker. The owner pas
 
 **Cost.** At most one more empty segment for each open.
 
+## A stop just after taking over from a killed owner
+
+A tester found that the job still stopped if a killed owner's transaction was open when the store was opened. The log's end at the open is then that transaction's start. Streams waits for its outcome, and reads on to its marker.
+
+**Fix.** When Streams ends a restore beyond the end at the open, the store makes the verifier's check at once, and not after a quiet second.
+That check reads the changelog itself, and passes offsets only if they are decided and hold no committed record. Streams' position only says when to look.
+
+**Test.** `norIsThatOfATransactionWhichEndsDuringTheReplay`, and `theEndOfAReplayPassesNoRecordThatTheStoreLacks` for the opposite mistake.
+
+**Cost.** Such a restore ends with two offset lookups and a short read, and one more empty segment. If Kafka does not answer, the restore waits for that request's timeout, and the marker is left to the verifier.
+
 ## What is left
 
 A store whose last segment came from an earlier library, or whose manifest an earlier node has written since, does not have the field. `norIfAnEarlierBuildWroteTheStoresLastSegment` is expected to fail.

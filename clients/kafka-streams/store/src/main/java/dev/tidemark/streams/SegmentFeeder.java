@@ -137,10 +137,10 @@ final class SegmentFeeder {
   private boolean atLogEnd;
   private long lastActive = System.nanoTime();
 
-  /** The last stable offset at the verifier's last look. Only that thread uses these two. */
-  private long lastDecided = -1;
+  /** The last stable offset at the last look for markers. These two serve only a warning. */
+  private volatile long lastDecided = -1;
 
-  private long quietUntil = System.nanoTime();
+  private volatile long quietUntil = System.nanoTime();
 
   SegmentFeeder(
       StoreOpener opening, Partition partition, Extent opened, RetentionCheckpoint checkpoint) {
@@ -745,8 +745,12 @@ final class SegmentFeeder {
       try {
         checkPaceAfterRead();
         noteRead(position);
+        // Streams has waited for a transaction, whose marker is beyond the end at the open.
+        if (position > opened.end()) {
+          passMarkers();
+        }
       } catch (Failure readAgain) {
-        // Then complete() reads the rest, and reports it if it fails too.
+        // Then complete() or the verifier reads the rest, and reports it if it fails too.
       }
     }
     restoreIsWhole = false;

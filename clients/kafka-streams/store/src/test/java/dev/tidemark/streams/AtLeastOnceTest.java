@@ -280,6 +280,58 @@ class AtLeastOnceTest {
     assertEquals("1", another().start(newStore()).get("k"));
   }
 
+  /** It has one record, and then a killed owner's transaction that is open. No verifier runs. */
+  private FakeStreamThread takeOverFrom(MemoryChangelog.Writer killed) {
+    killed.send(new ProducerRecord<>("t", 0, 1L, "k".getBytes(), "1".getBytes()));
+    killed.commitTransaction();
+    killed.send(new ProducerRecord<>("t", 0, 1L, "k".getBytes(), "2".getBytes()));
+    var owner = another();
+    owner.init(newStore(), FakeStreamThread.mockContext());
+    owner.threadContext.worker.feeders.clear();
+    owner.ownership().restoreStart();
+    owner.restore(Long.MAX_VALUE);
+    return owner;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void norIsThatOfATransactionWhichEndsDuringTheReplay(boolean transactional, boolean commits) {
+    store.close();
+    log.transactional = true;
+    var killed = log.new Writer();
+    log.transactional = transactional;
+    var owner = takeOverFrom(killed);
+    if (commits) {
+      killed.commitTransaction();
+    } else {
+      killed.abortTransaction();
+    }
+    owner.restore(Long.MAX_VALUE);
+    owner.ownership().restoreEnded(commits ? 3 : 1, 4);
+    DevCluster.flushAndEvict(owner.partition());
+    owner.close();
+    log.start = log.writtenEnd(null);
+    assertEquals(commits ? "2" : "1", another().start(newStore()).get("k"));
+  }
+
+  /** Streams' position is no proof that the store has been given each record below it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theEndOfAReplayPassesNoRecordThatTheStoreLacks(boolean hasCommitted) {
+    store.close();
+    log.transactional = true;
+    var killed = log.new Writer();
+    var owner = takeOverFrom(killed);
+    if (hasCommitted) {
+      killed.commitTransaction();
+    }
+    owner.ownership().restoreEnded(1, log.writtenEnd(null));
+    assertEquals(2, owner.partition().offsets().committed());
+    owner.close();
+    killed.commitTransaction();
+    assertEquals("2", another().start(newStore()).get("k"));
+  }
+
   /** Expected to fail: see the README's known issues. */
   @Test
   void norIfAnEarlierBuildWroteTheStoresLastSegment() {
