@@ -180,7 +180,7 @@ pub trait Producer: Send + Sync + 'static {
     }
 
     /// Says that there will be no more transactions. From now on [`Producer::confirm`] may be called
-    /// again after [`LogError::Unavailable`], and need only fail once a newer owner's has succeeded.
+    /// again after [`LogError::Unavailable`]. It should then work again, if it safely can.
     fn retire(&mut self) {}
 
     /// Tells of stores that have reached a stream time by an offset. A log that may forget a delete

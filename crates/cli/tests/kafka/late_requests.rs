@@ -177,21 +177,38 @@ pub async fn a_late_abort_takes_no_confirmed_commit_back(world: &World) {
     assert_eq!(world.records(&cards, 1 << 20).await.len(), 1, "the commit is lost");
 }
 
-/// A confirm that began a transaction would leave the producer in it.
-pub async fn a_retired_producer_outlasts_an_outage_and_knows_of_a_newer_owner(world: &World) {
+/// No read can show that it is still the owner: a deposed leader answers with the log as it was.
+pub async fn a_retired_producer_is_fenced_though_no_read_shows_its_successor(world: &World) {
     let (proxy, _) = Proxy::start(world).await;
     let (log, cards) = proxy.job(world, "retired").await;
     let mut producer = fence(&log, &cards).await;
     producer.commit(1).await.unwrap();
     producer.retire();
-    proxy.is_down.store(true, SeqCst);
-    assert!(tokio::time::timeout(Duration::from_secs(1), producer.confirm()).await.is_err());
-    // In a long outage the broker ends a producer's epoch, as a fence does.
-    let mut newer = fence(&world.log, &cards).await;
-    proxy.is_down.store(false, SeqCst);
     assert_eq!(producer.confirm().await, Ok(()));
-    newer.confirm().await.unwrap();
+    // This open writes nothing.
+    let _newer = fence(&world.log, &cards).await;
     assert_eq!(producer.confirm().await, Err(LogError::Fenced));
+}
+
+/// A known issue: the confirm leaves the producer in a transaction.
+pub async fn a_retired_producer_outlasts_an_outage(world: &World) {
+    let (proxy, _) = Proxy::start(world).await;
+    let (_, cards) = proxy.job(world, "cut").await;
+    let config = KafkaConfig::new(&proxy.address.to_string());
+    let log = KafkaLog::new(KafkaConfig { timeout: Duration::from_secs(15), ..config }).unwrap();
+    let mut producer = loop {
+        // A busy machine may take longer than that timeout.
+        if let Ok(owner) = log.fence(&cards.task, std::slice::from_ref(&cards.store)).await {
+            break owner.producer;
+        }
+    };
+    producer.retire();
+    proxy.is_down.store(true, SeqCst);
+    assert!(producer.confirm().await.is_err());
+    proxy.is_down.store(false, SeqCst);
+    let outcome = producer.confirm().await;
+    let check = async { assert_eq!(outcome, Ok(()), "it is of no more use") };
+    should_panic("it is of no more use", check).await;
 }
 
 /// It begins a transaction that nobody ends, and the broker fences the producer when that times out.

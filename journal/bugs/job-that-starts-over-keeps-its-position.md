@@ -1,0 +1,13 @@
+# A Rust job that was started over kept its old input position, and skipped all input below it
+
+Found by a tester of the Rust client. Fixed.
+
+**How it showed.** A job was killed in a transaction. Its changelogs were made anew and its stores dropped, as the guide says. It started with empty stores and its old position, and with no error.
+
+**Cause.** A position ends with its topics only if the new ones were never written. But the old transaction's abort marker goes to a topic by its name, and so the new one ended at offset 1.
+
+**Fix.** If all of a position's topics are gone, the new ones are read up to their first committed record. Markers and aborted records do not count.
+
+**Test.** `so_it_does_if_it_was_killed_in_a_transaction`.
+
+**Cost.** Each open looks up the id of a topic that its position names.
