@@ -12,3 +12,4 @@ It waits for that broker until its metadata is refreshed, which can take 5 minut
 **Test.** `lookups_are_answered_while_a_broker_is_dead_or_frozen`. Without the fix, half of the clients failed beside a frozen broker. With one attempt, a sixth failed beside a stopped one.
 
 **Cost.** A Kafka that takes over 6 s for every such answer needs a higher `KafkaConfig::timeout`. The command line has no flag for it.
+That includes the wait behind the process's other lookups, which share a connection. A tester had a broker take 200 ms over each, and opened 32 tasks at once: 8 or 9 got `Reopen`, where none had before. At 300 ms it was 17, against 1.

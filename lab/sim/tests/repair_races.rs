@@ -71,8 +71,10 @@ struct State {
     is_away: bool,
     /// An outage begins as soon as a producer asks whether it is the owner.
     goes_away_at_confirm: bool,
-    /// A producer that has met an outage is of no more use, as in Kafka, unless it was retired before.
+    /// A producer that has met an outage is of no more use, as in Kafka.
     failed_epoch: Option<u64>,
+    /// Unless it was retired before, as in the log's stand-in.
+    spares_retired: bool,
     retired_epoch: Option<u64>,
     epoch: u64,
     /// In place of [`TRANSACTION_TIMEOUT`].
@@ -208,7 +210,7 @@ impl Producer for Log {
         let mut state = self.state.lock();
         state.is_away |= std::mem::take(&mut state.goes_away_at_confirm);
         if state.is_away || state.failed_epoch == Some(self.epoch) {
-            if state.retired_epoch != Some(self.epoch) {
+            if !state.spares_retired || state.retired_epoch != Some(self.epoch) {
                 state.failed_epoch = Some(self.epoch);
             }
             return Err(LogError::Unavailable("it was away".into()));
@@ -543,6 +545,7 @@ async fn and_if_it_goes_away_just_as_the_owner_asks_whether_it_still_is() {
     for hides_epochs in [false, true] {
         let (world, mut task) = World::with_owner(hides_epochs).await;
         world.rebuild().await.unwrap();
+        world.log.state.lock().spares_retired = true;
         world.log.state.lock().goes_away_at_confirm = true;
         commit_a_row(&mut task).await;
         world.env.sleep(HOUR).await;
