@@ -19,7 +19,7 @@ If that has grown and the epoch has not, the producer asks for a new epoch, and 
 **Test.** `LateRequestTest`, with the clients of 3.9.2 and of 4.4.0.
 
 **Cost.** Two reads of a metric for each commit. Without transaction version 2, one more request if any connection closes during a commit.
-If that gets no answer within `max.block.ms` of the next transaction's start, the thread gives its tasks up, as it does when a commit times out.
+If that gets no answer within `max.block.ms` of the next transaction's start, the thread gives its tasks up, as it does when a commit times out. So it does if [that request itself arrives late](late-epoch-request-gives-up-all-tasks.md).
 
 ## What is left
 

@@ -8,18 +8,20 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.utils.Utils;
 
-/** Stands before the tests' broker, and can hold one {@code EndTxn} request back. */
+/** Stands before the tests' broker, and can hold a request back. */
 final class LateRequestProxy implements AutoCloseable {
   private static final String HOST = Utils.getHost(Broker.ADDRESS);
   private static final int PORT = Utils.getPort(Broker.ADDRESS);
 
+  /** The next {@code EndTxn} request. */
   final AtomicBoolean holdsNext = new AtomicBoolean();
+
+  final AtomicBoolean holdsNextEpochRequest = new AtomicBoolean();
 
   /** Whether the held request's connection is closed. If not, its producer times it out. */
   volatile boolean cuts = true;
@@ -28,7 +30,7 @@ final class LateRequestProxy implements AutoCloseable {
   volatile boolean dropsEpochRequests;
 
   final AtomicInteger epochRequests = new AtomicInteger();
-  private final CompletableFuture<byte[]> held = new CompletableFuture<>();
+  private volatile byte[] held;
   private final ServerSocket server = new ServerSocket(0, 0, InetAddress.getByName(HOST));
 
   LateRequestProxy() throws IOException {
@@ -47,10 +49,10 @@ final class LateRequestProxy implements AutoCloseable {
     return HOST + ":" + server.getLocalPort();
   }
 
-  /** Returns once the broker has answered the held request. */
+  /** Returns once the broker has answered the request that was held last. */
   void deliver() {
     try (var broker = new Socket(HOST, PORT)) {
-      write(broker, held.getNow(null));
+      write(broker, held);
       read(broker);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -66,8 +68,9 @@ final class LateRequestProxy implements AutoCloseable {
         if (api == ApiKeys.INIT_PRODUCER_ID) {
           epochRequests.incrementAndGet();
         }
-        if (api == ApiKeys.END_TXN && holdsNext.getAndSet(false)) {
-          held.complete(request);
+        if ((api == ApiKeys.END_TXN && holdsNext.getAndSet(false))
+            || (api == ApiKeys.INIT_PRODUCER_ID && holdsNextEpochRequest.getAndSet(false))) {
+          held = request;
           if (cuts) {
             return;
           }

@@ -36,6 +36,9 @@ class LateRequestTest {
   /** The late request is to arrive just before the next commit, which then fails. */
   private static final AtomicBoolean FAILS_NEXT_COMMIT = new AtomicBoolean();
 
+  /** The same, but it is left to the broker whether that commit fails. */
+  private static final AtomicBoolean DELIVERS_AT_NEXT_COMMIT = new AtomicBoolean();
+
   /** Its producers go through the proxy. */
   public static class Proxied extends DefaultKafkaClientSupplier {
     @Override
@@ -50,6 +53,11 @@ class LateRequestTest {
             inner.flush();
             proxy.deliver();
             throw new CommitFailedException("on purpose");
+          }
+          if (method.getName().equals("sendOffsetsToTransaction")
+              && DELIVERS_AT_NEXT_COMMIT.getAndSet(false)) {
+            inner.flush();
+            proxy.deliver();
           }
           return forward(method, args);
         }
@@ -241,5 +249,45 @@ class LateRequestTest {
   @Test
   void aThreadThatGetsNoEpochGoesOnWithANewProducer() throws Exception {
     assertEquals("ab, started again", OlderStreams.run("3.9.2", NoEpoch.class));
+  }
+
+  /** The first commit is cut off, and so is the request for an epoch, which then arrives late. */
+  public record LateEpoch(List<String> args) implements Callable<String> {
+    @Override
+    public String call() throws Exception {
+      var job = DevCluster.newJob();
+      var out = job + "-out";
+      Broker.create(1, job, out);
+      var hooks = new Hooks();
+      var props = Instance.onTidemark(job, Map.of("default.client.supplier", Proxied.class));
+      try (var opened = new LateRequestProxy()) {
+        proxy = opened;
+        opened.holdsNext.set(true);
+        hooks.process =
+            (store, record) -> {
+              store.put(record.key(), new byte[1]);
+              if (record.key().equals("a")) {
+                opened.holdsNextEpochRequest.set(true);
+              } else if (hooks.starts.get() == 1) {
+                DELIVERS_AT_NEXT_COMMIT.set(true);
+              }
+            };
+        try (var instance = new Instance(hooks.topology(job, out), props)) {
+          for (var key : List.of("a", "b")) {
+            Broker.PRODUCER.send(new ProducerRecord<>(job, key, ""));
+            instance.await(key, () -> keys(out).contains(key));
+          }
+        }
+      }
+      return keys(out) + (hooks.starts.get() > 1 ? ", started again" : "");
+    }
+  }
+
+  /** Expected to fail: see the README's known issues. */
+  @Test
+  void aThreadKeepsItsTasksIfItsRequestForAnEpochArrivesLate() throws Exception {
+    var outcome = OlderStreams.run("3.9.2", LateEpoch.class);
+    var failure = assertThrows(AssertionError.class, () -> assertEquals("ab", outcome));
+    UnsupportedSettingsTest.assertSays("<ab, started again>", failure);
   }
 }
