@@ -120,13 +120,10 @@ At 15,640 payments a core-second it used 9.6 cores with the stand-ins and the ch
   That includes a job that wraps its producers, or has idempotence off.
   A task that moves [waits while the brokers refuse new logins](bugs/moved-task-waits-for-its-producer.md). A send that times out [costs a rebalance](bugs/input-is-skipped-after-a-failed-send.md).
   A stop just after a failed send [commits nothing](bugs/stop-commits-input-whose-output-has-failed.md), so the next run repeats that input. After a failed send a thread [commits more often for a while](bugs/failed-sends-make-a-backlog-start-over.md).
-- Without transaction version 2, a stream thread's next transaction waits for a new producer epoch if [a connection closes during a commit](bugs/late-commit-counts-a-record-twice.md).
+- Without transaction version 2, a stream thread's next transaction waits for a new producer epoch if [a connection closes during a commit](bugs/late-commit-counts-a-record-twice.md). If [that request arrives late](bugs/late-epoch-request-gives-up-all-tasks.md), the thread gives its tasks up.
 - The Rust client and the tools give a broker [6 s to answer a lookup](bugs/lookup-waits-for-a-dead-broker.md), not 30, and then ask again. On a slow broker, some of many opens at once must be repeated.
 - More restores stop for an operator if the log is trimmed: that of [a dropped store's manifest](bugs/backup-of-a-dropped-store-skips-a-trimmed-log.md), and [an earlier build's empty one](bugs/earlier-builds-empty-backup-skips-a-trimmed-log.md). So can an earlier build's store that was never flushed.
 - A command [gives up after its timeout](bugs/commands-wait-for-ever-on-an-unloaded-partition.md) on a partition that its node has no memory to load.
-  A stop just after a failed send [commits nothing](bugs/stop-commits-input-whose-output-has-failed.md), so the next run repeats that input.
-- Without transaction version 2, a stream thread's next transaction waits for a new producer epoch if [a connection closes during a commit](bugs/late-commit-counts-a-record-twice.md). If [that request arrives late](bugs/late-epoch-request-gives-up-all-tasks.md), the thread gives its tasks up.
-- The Rust client and the tools give a broker [6 s to answer a lookup](bugs/lookup-waits-for-a-dead-broker.md), not 30, and then ask again.
 - A Rust task on Kafka must be opened again after [a connection breaks as it ends a transaction](bugs/late-request-ends-the-next-transaction.md), or [begins one](bugs/late-request-fences-the-only-owner.md). A large transaction that stalls, or lasts 52 s, [is sent twice](bugs/blocked-commit-is-fenced.md).
 - A Rust task that has failed [goes on sending its confirmed commits](bugs/failed-owner-keeps-its-last-commit.md) until they are durable, a store refuses it, or it is dropped.
 - `rebuild` and `import` stop for an operator if [the log starts above the store's offset](bugs/rebuild-hides-a-gap-in-the-log.md).
