@@ -11,3 +11,4 @@ Found by a tester who was trying to break [the fix for an empty backup](empty-ba
 **Test.** `a_backup_of_a_dropped_store_does_not_skip_what_the_log_has_lost`, and the one after it.
 
 **Cost.** To restore a tombstone no longer gives a store's rows up. If its log is trimmed, that takes `tidemark drop`.
+A tester left out the `verify` that ends a restore, and `tidemark drop JOB` then passed over the tombstone, since only a claim marks it. The job stopped, and a second drop mended that.

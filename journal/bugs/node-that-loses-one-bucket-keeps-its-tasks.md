@@ -11,6 +11,7 @@ None of them flushed, and an open by another worker ended in `Retry`. Nothing wa
 To lose one bucket is then to lose all storage: the node is revoked, and does not join again until every bucket takes its writes. Heartbeats can only withhold a renewal or [a revocation](outage-of-one-bucket-revokes-healthy-nodes.md), so safety does not depend on them.
 
 - They run beside the renewals. A write before each renewal would double its latency, and leases would lapse on slow storage where they now run.
+- Up to four rounds overlap. With one at a time, a bucket that took 2.8 s for a write made each round late for a moment, and no dead node was taken over, as a second tester found: `not_even_if_each_takes_most_of_a_lease`.
 - Each goes to one of 1,024 names, at random. One name for all would pass the providers' limits on writes to one object, and a name for each member would need deleting.
 - The node could report its trouble in its lease, and have the planner move its slots. But a move needs the node to read the placement, which may be in the bucket that it has lost.
 

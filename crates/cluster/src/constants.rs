@@ -45,6 +45,8 @@ pub(crate) const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// Each heartbeat to a stripe overwrites one of this many objects, at random. So none needs deleting,
 /// and a thousand members write each about once a second, which is GCS's limit.
 pub(crate) const HEARTBEAT_NAMES: u64 = 1024;
+/// Under way at once: as many as begin within a lease.
+pub(crate) const MAX_HEARTBEAT_ROUNDS: usize = 4;
 /// Enough to read a thousand members' leases in two round trips.
 pub(crate) const MAX_LEASE_READS_IN_FLIGHT: usize = 512;
 /// The least time that a planner's round allows for reading leases, and for deleting old ones.

@@ -4,10 +4,11 @@
 //! one stripe is to lose all storage, whether for one node or for all. Safety does not depend on this.
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{join_all, ready};
+use futures::{StreamExt, stream};
 
 use crate::cluster_state::Shared;
-use crate::constants::{HEARTBEAT_NAMES, LEASE_LATE_SHARE};
+use crate::constants::{HEARTBEAT_NAMES, LEASE_LATE_SHARE, MAX_HEARTBEAT_ROUNDS};
 use crate::overlapping_retry::retry_until_available;
 
 /// Of empty objects that nobody reads, and anybody may delete.
@@ -23,18 +24,19 @@ pub(crate) async fn run(shared: &Shared) {
         let name = format!("{FOLDER}/{}", env.random() % HEARTBEAT_NAMES);
         storage.put(&storage.path_in_stripe(&name, stripe), Bytes::new()).await
     };
-    loop {
-        let began = env.now();
-        let until_written =
-            |stripe| retry_until_available(env, config.lease, move || write(stripe));
+    let until_written = |stripe| retry_until_available(env, config.lease, move || write(stripe));
+    // Rounds overlap. One at a time, each slow one would be late for a moment, and hide a death.
+    let ticks =
+        stream::once(ready(())).chain(stream::repeat(()).then(|()| env.sleep(config.lease / 4)));
+    let round = |()| async {
         join_all((0..storage.stripe_count()).map(until_written)).await;
         let was_late = is_late(shared);
         state.write().last_heartbeat = Some(env.now());
         if was_late {
             renew_now.notify_one();
         }
-        env.sleep_until(began + config.lease / 4).await;
-    }
+    };
+    ticks.for_each_concurrent(MAX_HEARTBEAT_ROUNDS, round).await;
 }
 
 /// Whether some stripe has missed a heartbeat, or has yet to take its first.

@@ -104,3 +104,14 @@ async fn nor_do_they_hide_a_death() {
         assert_eq!(world.primaries(), [6; 2]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn not_even_if_each_takes_most_of_a_lease() {
+    let (mut world, links) = striped(1, 3).await;
+    let heartbeat_delay = Duration::from_millis(2700);
+    set_faults(&links, 1, Faults { heartbeat_delay, ..Faults::default() });
+    world.run(10).await;
+    world.nodes.remove(0);
+    world.run(8).await;
+    assert_eq!(world.primaries(), [6; 2]);
+}

@@ -21,6 +21,8 @@ pub struct Faults {
     /// Reads of the placement fail, and all else works.
     pub placement_hidden: bool,
     pub answer_delay: Duration,
+    /// Only heartbeats wait this long, as for a bucket that has no lease.
+    pub heartbeat_delay: Duration,
     /// This many requests in a hundred hang, lose their answer, or are applied again much later.
     pub flaky_percent: u64,
 }
@@ -94,6 +96,10 @@ impl Bucket for Link {
     }
 
     async fn put(&self, path: &str, bytes: Bytes, condition: Condition<'_>) -> Result<Tag, Error> {
+        let delay = self.faults.lock().heartbeat_delay;
+        if path.starts_with("cluster/heartbeats/") && !delay.is_zero() {
+            self.env.sleep(delay).await;
+        }
         let expected = match condition {
             Condition::Is(tag) => Some(Some(tag.clone())),
             Condition::Absent => Some(None),

@@ -272,6 +272,17 @@ mod tests {
         assert!(matches!(borrow(&c, true, 3 * MIB), Some(Ok(_))));
     }
 
+    /// Expected to fail: see journal/bugs/small-scans-wait-behind-huge-reads.md.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "it waits for the huge reads")]
+    async fn a_small_loan_does_not_wait_behind_huge_ones() {
+        let memory = MemoryBudget::new(BUFFERS_PART * 8 * MIB, Default::default(), false);
+        let pool = ReadPool::new(&Env::seeded(1), &Arc::new(memory));
+        let [a, b, c] = [(); 3].map(|()| ReadMemory::new(&pool));
+        let _held = [&a, &b].map(|request| borrow(request, true, 8 * MIB).unwrap().unwrap());
+        assert!(borrow(&c, true, 2 * SMALL_READ_BYTES).is_some(), "it waits for the huge reads");
+    }
+
     /// A node of 128 MiB whose partitions leave its ledger `free_bytes`.
     fn full_node(env: &Env, free_bytes: u64) -> (MemoryLedger, Arc<ReadPool>) {
         let ledger = MemoryLedger::new(free_bytes, 24 * MIB);
