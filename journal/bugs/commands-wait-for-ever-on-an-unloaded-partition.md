@@ -7,6 +7,7 @@ Found by a tester of the operator's tools. Fixed.
 **Cause.** A client that wants the manifest read again asked once a second until the partition was loaded, with no deadline.
 
 **Fix.** After its timeout it fails with `Retry`, and says why. `verify` lists a job's partitions without loading them.
+A second tester saw `import` still wait: after each failure it asks whether an owner has opened. That question no longer needs the partition loaded either. Only that tester's script checks this part.
 
 **Test.** `so_does_a_refresh_of_a_partition_that_its_node_cannot_load`.
 

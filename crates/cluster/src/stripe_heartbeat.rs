@@ -3,6 +3,8 @@
 //! While they fail, the node neither renews its lease nor times the silence of others. So to lose
 //! one stripe is to lose all storage, whether for one node or for all. Safety does not depend on this.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::future::{join_all, ready};
 use futures::{StreamExt, stream};
@@ -10,6 +12,7 @@ use futures::{StreamExt, stream};
 use crate::cluster_state::Shared;
 use crate::constants::{HEARTBEAT_NAMES, LEASE_LATE_SHARE, MAX_HEARTBEAT_ROUNDS};
 use crate::overlapping_retry::retry_until_available;
+use crate::placement::MemberEntry;
 
 /// Of empty objects that nobody reads, and anybody may delete.
 const FOLDER: &str = "cluster/heartbeats";
@@ -26,8 +29,8 @@ pub(crate) async fn run(shared: &Shared) {
     };
     let until_written = |stripe| retry_until_available(env, config.lease, move || write(stripe));
     // Rounds overlap. One at a time, each slow one would be late for a moment, and hide a death.
-    let ticks =
-        stream::once(ready(())).chain(stream::repeat(()).then(|()| env.sleep(config.lease / 4)));
+    let ticks = stream::once(ready(()))
+        .chain(stream::repeat(()).then(|()| env.sleep(shortest_lease(shared) / 4)));
     let round = |()| async {
         join_all((0..storage.stripe_count()).map(until_written)).await;
         let was_late = is_late(shared);
@@ -41,7 +44,15 @@ pub(crate) async fn run(shared: &Shared) {
 
 /// Whether some stripe has missed a heartbeat, or has yet to take its first.
 pub(crate) fn is_late(shared: &Shared) -> bool {
-    let Shared { env, storage, config, state, .. } = shared;
-    let is_old = |last| env.now() - last > config.lease.mul_f64(LEASE_LATE_SHARE);
-    storage.stripe_count() > 1 && state.read().last_heartbeat.is_none_or(is_old)
+    let Shared { env, storage, state, .. } = shared;
+    storage.stripe_count() > 1 && {
+        let limit = shortest_lease(shared).mul_f64(LEASE_LATE_SHARE);
+        state.read().last_heartbeat.is_none_or(|last| env.now() - last > limit)
+    }
+}
+
+/// A planner must notice a failed stripe no later than any member stops renewing for it.
+fn shortest_lease(shared: &Shared) -> Duration {
+    let state = shared.state.read();
+    state.placement.members.iter().map(MemberEntry::lease).fold(shared.config.lease, Duration::min)
 }

@@ -12,6 +12,15 @@ use world::{Faults, Link, World};
 
 /// A settled cluster with 12 tasks, and each node's links to the two buckets.
 async fn striped(seed: u64, nodes: usize) -> (World, Vec<[Arc<Link>; 2]>) {
+    striped_under(None, seed, nodes).await
+}
+
+/// The first node plans, and has `planners_lease` if that is given.
+async fn striped_under(
+    planners_lease: Option<Duration>,
+    seed: u64,
+    nodes: usize,
+) -> (World, Vec<[Arc<Link>; 2]>) {
     let mut world = World::new(seed);
     let (stores, mut links) = ([world.store.clone(), Arc::default()], Vec::new());
     for node in 0..nodes {
@@ -19,7 +28,11 @@ async fn striped(seed: u64, nodes: usize) -> (World, Vec<[Arc<Link>; 2]>) {
         let pair = stores.clone().map(link).map(Arc::new);
         let stripes = pair.iter().map(|link| link.clone() as Arc<dyn Bucket>).collect();
         let bucket = Arc::new(Striped::join(&world.env, stripes).await.unwrap());
+        world.lease = planners_lease.filter(|_| node == 0);
         world.start_on(format!("node-{node}"), pair[0].clone(), bucket);
+        if let Some(lease) = world.lease {
+            world.run(3 * lease.as_secs() as u32).await;
+        }
         links.push(pair);
     }
     world.run(10).await;
@@ -74,6 +87,20 @@ async fn an_outage_of_one_bucket_revokes_nobody_and_moves_nothing() {
             assert_eq!(world.primaries().iter().sum::<usize>(), 12);
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn not_even_if_the_planner_has_a_much_longer_lease() {
+    let (mut world, links) = striped_under(Some(Duration::from_secs(20)), 1, 3).await;
+    world.run(60).await;
+    let members = world.members();
+    // No heartbeat is answered in that time, and all else works.
+    let heartbeat_delay = Duration::from_secs(60);
+    set_faults(&links, 1, Faults { heartbeat_delay, ..Faults::default() });
+    world.run(20).await;
+    set_faults(&links, 1, Faults::default());
+    world.run(60).await;
+    assert_eq!((members.len(), world.members()), (3, members));
 }
 
 fn slow(answer_delay_ms: u64) -> Faults {

@@ -138,9 +138,13 @@ impl Importer {
     /// An owner's open fences the import before it is durable, and shows only after. So an import
     /// that `is_fenced` waits for it to show.
     async fn is_owned(&self, partition: &PartitionId, is_fenced: bool) -> bool {
+        if !is_fenced {
+            // A plain description would wait for as long as the node cannot load the partition.
+            return self.client.describe_for_drop(partition).await.is_ok_and(|store| store.owned);
+        }
         let since = Instant::now();
         while !self.client.describe(partition).await.is_ok_and(|store| store.owned) {
-            if !is_fenced || since.elapsed() >= self.log.shared.config.timeout {
+            if since.elapsed() >= self.log.shared.config.timeout {
                 return false;
             }
             tokio::time::sleep(PROGRESS_POLL_INTERVAL).await;

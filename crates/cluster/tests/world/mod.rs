@@ -106,6 +106,8 @@ pub struct World {
     pub tasks: Vec<Task>,
     pub slots: u32,
     /// Clocks run up to this much fast or slow.
+    /// Of the nodes that start from now on, in place of the default.
+    pub lease: Option<Duration>,
     pub drift_percent: u64,
     started: usize,
 }
@@ -114,7 +116,7 @@ impl World {
     pub fn new(seed: u64) -> Self {
         let (store, nodes, tasks) = Default::default();
         let (env, slots) = (Env::seeded(seed), Config::new(String::new()).slots);
-        Self { env, store, nodes, tasks, slots, drift_percent: 0, started: 0 }
+        Self { env, store, nodes, tasks, slots, lease: None, drift_percent: 0, started: 0 }
     }
 
     /// A cluster that has settled, and then opened its tasks.
@@ -149,6 +151,7 @@ impl World {
         let env = Env::new(Arc::new(Machine { env, clock_rate, paused: paused.subscribe() }));
         let storage = Storage::new(env.clone(), bucket);
         let config = Config { slots: self.slots, ..Config::new(address.clone()) };
+        let config = Config { lease: self.lease.unwrap_or(config.lease), ..config };
         let member = Arc::new(Member::join(env, storage, config, reports.clone()));
         self.nodes.push(Node {
             address,
