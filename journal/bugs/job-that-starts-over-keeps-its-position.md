@@ -8,6 +8,8 @@ Found by a tester of the Rust client. Fixed.
 
 **Fix.** If all of a position's topics are gone, the new ones are read up to their first committed record. Markers and aborted records do not count.
 
-**Test.** `so_it_does_if_it_was_killed_in_a_transaction`.
+At first every open looked up the topics that its position names. A second tester removed a store from a job, and its right on that topic, and no task could open. They are now looked up only if the task's own changelogs are new and have no record.
 
-**Cost.** Each open looks up the id of a topic that its position names.
+**Test.** `so_it_does_if_it_was_killed_in_a_transaction`. The case with ACLs is checked only by that tester's script, since our tests' Kafka client cannot make any.
+
+**Cost.** One read of each changelog, if the position names none of them. If the topic of positions was deleted too, that marker still makes the open say that its position is lost, until `none` is written there.
