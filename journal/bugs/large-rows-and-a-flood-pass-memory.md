@@ -1,6 +1,6 @@
 # Reads of the largest rows and a flood together take a full node past `--memory`
 
-Found by a tester who was trying to break [the limits on replicas](large-rows-take-a-full-node-past-memory.md). Fixed.
+Found by a tester who was trying to break [the limits on replicas](large-rows-take-a-full-node-past-memory.md). Partly fixed: [another flood still does it](#what-is-left).
 
 **How it showed.** One job filled a node of 128 MiB with 1,038 written partitions. Its `read` token then sent eight scans of rows of 8 MiB, reads that wait and unfinished messages, all at once.
 The node reached 138 to 140 MiB, and came back by itself. Scans alone took it to 126, and the same attack on a node without the partitions to 109. An honest job beside it got right answers.
@@ -29,7 +29,7 @@ That leaves only 2 MiB. It is a measurement, and no proof: a flood still reaches
 **What failed.** Without the turns the node reached 131, and without the last change to requests that wait 129. Earlier, we refused an overdraft that would pass the margin, which made the rows
 unreadable for good on a node with long names. And we stopped at 500 partitions, which still let it reach 135.
 
-**Test.** `a_range_of_the_largest_row_stays_within_the_margin_while_a_flood_has_the_reserve` was expected to fail. Its flood is now connections' buffers, which can be evicted, and its bound is the same.
+**Test.** `a_range_of_the_largest_row_stays_within_the_margin_beside_buffers_that_are_evicted`.
 Also `a_huge_loan_limits_connections_before_any_flood_has_begun`, `an_unfinished_message_gives_way_to_the_ledgers_limit_on_connections`, `requests_that_wait_on_a_small_node_leave_room_for_the_largest_row`,
 `a_range_holds_the_largest_row_only_twice_at_once`, `a_node_keeps_fewer_replicas_whose_names_are_long` and `a_file_counts_for_more_only_if_its_names_are_long`. No test runs the whole attack on a real process.
 
@@ -39,3 +39,13 @@ It evicts a large message that is slower than that, or that begins while it runs
 
 A node of under 640 MiB refuses a burst of requests that wait up to 8 MiB sooner. With the longest names one of 128 MiB keeps 762 replicas, and not 1,038, and about a fifth fewer files.
 So several jobs with such names, which had filled it with files under an earlier build, may need more memory to load them all.
+
+A tester measured more of this cost. From 600 partitions, two readers of rows of 8 MiB at 24 Mbit/s had no success in 64 to 98 tries, where the earlier build had one. On a full node, a reader of rows of 4 MiB evicted a writer at 10 Mbit/s
+in 4 of 6 tries, and never before. And [other scans wait longer](small-scans-wait-behind-huge-reads.md).
+
+## What is left
+
+That tester took a full node without a disk to between 128 and 134 MiB in seven rounds. Its flood really sends all but a byte of each message of 16 MiB, and its reads that wait have a token of their own. With a disk it reached 124.
+By reading, the limit on connections ends before a reply is encoded, and the next read sets it only half a second later. Nothing more was tried.
+
+`a_range_of_the_largest_row_stays_within_the_margin_while_a_flood_has_the_reserve` is expected to fail. The fix had changed it to a flood that is evicted. The tester found that less strict, so it is back as it was.

@@ -1,5 +1,5 @@
 # Reads of the largest rows take a node that is full of partitions past `--memory`
-Found by a developer who was attacking a node's memory anew. Fixed, and later [beside a flood too](large-rows-and-a-flood-pass-memory.md).
+Found by a developer who was attacking a node's memory anew. Fixed, but [not beside every flood](large-rows-and-a-flood-pass-memory.md).
 
 **How it showed.** A `write` token opened partitions on a node of 128 MiB until it refused more. Scans of rows of 8 MiB then took it to 134 and 136. An honest job beside them got right answers.
 

@@ -7,6 +7,6 @@ No read of that other job failed, its gets of small rows never waited, and no an
 
 **Cause.** Every loan of over 16 KiB, a scan's read-ahead too, waits in one queue for the pool or for the one overdraft. Since that fix, each huge read on a crowded node keeps the overdraft for half a second longer.
 
-**Not fixed.** Nothing was built. Small loans could have an overdraft of their own, but such a node has only 2 MiB to spare under attack. We kept that fix, since to pass `--memory` can kill the node.
+**Not fixed.** Nothing was built. Small loans could have an overdraft of their own, but such a node has nothing to spare under attack. We kept that fix, since it stops most of the floods that took a node past `--memory`, which can kill it.
 
 **Test.** `a_small_loan_does_not_wait_behind_huge_ones` is expected to fail.

@@ -290,10 +290,23 @@ mod tests {
         (ledger.clone(), ReadPool::new(env, &memory))
     }
 
-    /// See journal/bugs/large-rows-and-a-flood-pass-memory.md. The flood is 16 connections, which are evicted
-    /// as the connection limiter would.
+    /// See journal/bugs/large-rows-and-a-flood-pass-memory.md.
     #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "it overdraws the margin too")]
     async fn a_range_of_the_largest_row_stays_within_the_margin_while_a_flood_has_the_reserve() {
+        let (ledger, margin_bytes) = (MemoryLedger::new(24 * MIB, 24 * MIB), 8 * MIB);
+        let memory = Arc::new(MemoryBudget::new(128 * MIB, ledger.clone(), false));
+        let pool = ReadPool::new(&Env::seeded(1), &memory);
+        let request = ReadMemory::new(&pool);
+        ledger.take(16 * MIB);
+        let _block = request.allowance(true).borrow(16 * MIB).await;
+        let _page = request.allowance(true).borrow(8 * MIB).await;
+        assert!(ledger.free_bytes() + margin_bytes as i64 >= 0, "it overdraws the margin too");
+    }
+
+    /// The flood is 16 connections, which are evicted as the connection limiter would.
+    #[tokio::test(start_paused = true)]
+    async fn a_range_of_the_largest_row_stays_within_the_margin_beside_buffers_that_are_evicted() {
         let (env, margin_bytes) = (Env::seeded(1), 8 * MIB);
         let (ledger, pool) = full_node(&env, 24 * MIB);
         ledger.recharge(0, 16 * MIB);
