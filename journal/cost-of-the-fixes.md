@@ -4,10 +4,24 @@ Each file in [bugs](bugs) has its own cost. This adds them up. All were kept.
 
 ## Speed
 
-**`peak` does 3 to 6% less for each core, and its tail was worse in two of three comparisons.** `tidemark bench peak --scale 0.5 --cache-on-tmpfs --seconds 30 --warm-up 15` ran in turn with
+**`peak` does 3 to 6% less for each core, and its tail was clearly worse in the two oldest of four comparisons.** `tidemark bench peak --scale 0.5 --cache-on-tmpfs --seconds 30 --warm-up 15` ran in turn with
 `c677d2f`, on 32 cores that ran nothing else. These are all the runs. Each held its rate.
 
-| the latest, each run with a new seed | `c677d2f` | `f8a1c39` |
+| the latest, each run with a new seed | `c677d2f` | `58da8189` |
+| --- | --- | --- |
+| seeds | 3152157323, 3002525307, 3124591015 | 3549921736, 849332716, 180662401 |
+| payments a core-second | 16,855, 17,092, 17,162 | **16,446, 16,172, 16,384** |
+| the nodes' cores | 7.8, 7.7, 7.6 | 8.0, 8.2, 8.0 |
+| read p99, ms | 5.9, 5.9, 6.0 | 5.9, 6.5, 6.2 |
+| the same in the worst 5 s | 7.9, 8.1, **46** | **10.2**, 8.6, **36** |
+| read p99.9, ms | 9.3, **26, 67** | **33**, 10, **63** |
+| resident size over `--memory` | 0.95, 0.96, 0.96 | 0.96, 0.95, 0.96 |
+| the cores' wait for their host, s | 18, 96, 6 | 32, 152, 6 |
+
+That is 4% less by the medians, and each of its runs is below all of `c677d2f`'s. The workers took more too: 7.4 cores for 7.1 to 7.2.
+Each build missed a target for the tail in two of its three runs. No answer was wrong, and no update lost.
+
+| before that, each run with a new seed | `c677d2f` | `f8a1c39` |
 | --- | --- | --- |
 | payments a core-second | 17,577, 17,161, 17,916 | **17,249, 14,936, 17,019** |
 | the nodes' cores | 7.4, 7.6, 7.2 | 7.6, 8.9, 7.7 |
@@ -36,8 +50,8 @@ That is 3% less by the medians, and 13% in the worst pair. Two earlier commits, 
 | read p99.9, ms | 11, 12, 15 | 9.9, **43, 58** |
 | the cores' wait for their host, s | 2, 10, 83 | 104, 58, 41 |
 
-The cores waited for their host much longer in the newer build's turns. We have not found out whether that is chance or its own doing, nor which fix costs the CPU.
-Only `f8a1c39` has the later changes for nodes without a disk, and the fixes that followed it were not measured. The Java client's speed was not measured.
+The cores waited for their host longer in most of the newer builds' turns. We have not found out whether that is chance or its own doing, nor which fix costs the CPU.
+Only `f8a1c39` and `58da8189` have the later changes for nodes without a disk, and the fixes that followed `58da8189` were not measured. The Java client's speed was not measured.
 
 In return, [a backlog no longer lowers a node's capacity](bugs/backlog-lowers-read-capacity.md). On 8 cores, half a minute after a pause of 2 s, `c677d2f` held 0.86, 0.80 and 0.79 of the rate, and `665993e` all of it in all three runs.
 `rebalance --scale 0.5 --cache-on-tmpfs`, which used to collapse, held its rate in its three runs on `8543489`, and was steady again after 2 s. Its move p99 was **1.37, 1.18 and 1.27 s**, where the target is 1.
@@ -153,7 +167,7 @@ At 15,640 payments a core-second it used 9.6 cores with the stand-ins and the ch
 - While requests to storage take a second or more, [a node that misses five listings is revoked](bugs/slow-storage-hides-a-death.md). Nobody used to be, dead or alive.
 - After a throttled node's relief, loads may stay uneven for a day.
 - A node refuses a partition or a manifest update whose files it has no memory for, and a list of more stores than fit: about 14,000 on the smallest. It reads only so many manifests at once.
-  Each gRPC message has an allocation of its own, and a hot set lists fewer spans. What these later fixes of [its memory](memory-holes.md#every-request-and-reply) cost in speed was not measured.
+  Each gRPC message has an allocation of its own, and a hot set lists fewer spans. What these later fixes of [its memory](memory-holes.md#every-request-and-reply) cost in speed was not measured apart from the others.
 - With `exactly_once_v2`, a commit of writes by tasks that have had no input reads the group's offsets, and commits one of them again.
   A rebalance takes one more commit if a processor [writes in `close`](bugs/zombies-close-commits-after-its-task-has-moved.md), and [a clean stop](bugs/stop-aborts-what-close-writes.md) one for each such task, which also commits what that forwards.
 - With `at_least_once`, a task moves only when Kafka has acknowledged [what it wrote in `close`](bugs/rebalance-takes-last-writes-for-a-zombies.md). If that fails, its thread gives all tasks up.
