@@ -196,17 +196,25 @@ pub async fn a_retired_producer_outlasts_an_outage(world: &World) {
     let (_, cards) = proxy.job(world, "cut").await;
     let config = KafkaConfig::new(&proxy.address.to_string());
     let log = KafkaLog::new(KafkaConfig { timeout: Duration::from_secs(15), ..config }).unwrap();
+    let since = Instant::now();
     let mut producer = loop {
         // A busy machine may take longer than that timeout.
-        if let Ok(owner) = log.fence(&cards.task, std::slice::from_ref(&cards.store)).await {
-            break owner.producer;
+        match log.fence(&cards.task, std::slice::from_ref(&cards.store)).await {
+            Ok(owner) => break owner.producer,
+            Err(error) => assert!(since.elapsed() < TIMEOUT, "{error}"),
         }
     };
     producer.retire();
     proxy.is_down.store(true, SeqCst);
-    assert!(producer.confirm().await.is_err());
+    // The second waits until the first has given up, which may be after its caller has.
+    for _ in 0..2 {
+        assert!(producer.confirm().await.is_err());
+    }
     proxy.is_down.store(false, SeqCst);
     let outcome = producer.confirm().await;
+    assert_ne!(outcome, Err(LogError::Fenced), "it has no newer owner");
+    fence(&world.log, &cards).await.confirm().await.unwrap();
+    assert!(producer.confirm().await.is_err(), "it has a newer owner");
     let check = async { assert_eq!(outcome, Ok(()), "it is of no more use") };
     should_panic("it is of no more use", check).await;
 }
