@@ -65,8 +65,10 @@ final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte[]>> {
         threadContext.mustRejoin |=
             !threadContext.worker.transactional && TaskInternals.isReviving();
       }
+      case "unsubscribe" -> threadContext.leavingGroup();
       case "close" -> {
         try {
+          threadContext.leavingGroup();
           threadContext.rehearsals.close();
           return forward(method, args);
         } finally {

@@ -416,20 +416,35 @@ final class ThreadContext {
 
   /** Without transactions, the next owner would take a record that came later for a zombie's. */
   private void flushRevoked(TaskInternals task) {
-    // If a record cache throws in the first step, the second sends what the producer has.
+    try {
+      task.task().flush();
+    } catch (RuntimeException e) {
+      LOG.warn("Revoked task {} may have lost what it wrote in close", task.task().id(), e);
+      // It may be any task's failed send, which Streams has now forgotten. Otherwise it is a
+      // record cache that has forwarded to a closed processor, and the other tasks are whole.
+      mustRejoin |= hasFailedSend;
+    }
     List<Runnable> steps =
-        List.of(
-            task.task()::flush,
-            task::flushProducer,
-            () -> feeders().forEach(SegmentFeeder::checkSends));
+        List.of(task::flushProducer, () -> feeders().forEach(SegmentFeeder::checkSends));
     for (var step : steps) {
       try {
         step.run();
       } catch (RuntimeException e) {
-        // It may be any task's failed send, which Streams has now forgotten.
         LOG.warn("Revoked task {} may have lost what it wrote in close", task.task().id(), e);
         mustRejoin = true;
       }
+    }
+  }
+
+  /**
+   * Tasks that were closed without a flush, as when a {@code close} has thrown, are about to get
+   * new owners. Those would take a record that came later for a zombie's.
+   */
+  void leavingGroup() {
+    try {
+      fencedProducers.flush();
+    } catch (RuntimeException e) {
+      LOG.warn("The thread's tasks may have lost what they wrote in close", e);
     }
   }
 

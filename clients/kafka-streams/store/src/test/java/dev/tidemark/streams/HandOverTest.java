@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -157,6 +158,58 @@ class HandOverTest {
     assertEquals("1", OlderStreams.run(version, Saves.class, protocol, isCached));
   }
 
+  /** Returns how many rows are in the changelog when the dying thread leaves its group. */
+  public record Throws(List<String> args) implements Callable<String> {
+    @Override
+    public String call() {
+      var job = new Job("classic");
+      NotesLeaving.job = job;
+      job.settings.put("default.client.supplier", NotesLeaving.class);
+      var hooks = new Hooks();
+      var closes = new AtomicInteger();
+      hooks.close =
+          store -> {
+            store.put("saved" + closes.incrementAndGet(), new byte[1]);
+            if (!job.hasClosed.getAndSet(true)) {
+              throw new IllegalStateException("on purpose");
+            }
+          };
+      var topology = hooks.topology(job.name + "-in", job.name + "-out");
+      try (var first = new Instance(topology, Instance.onTidemark(job.name, job.settings))) {
+        job.feed(first, "before");
+        try (var second = new Instance(topology, Instance.onTidemark(job.name, job.settings))) {
+          second.await("the first to leave", NotesLeaving.LOGGED::isDone);
+        }
+      }
+      return String.valueOf(NotesLeaving.LOGGED.join());
+    }
+  }
+
+  public static final class NotesLeaving extends DefaultKafkaClientSupplier {
+    static final CompletableFuture<Long> LOGGED = new CompletableFuture<>();
+    static volatile Job job;
+
+    @Override
+    public org.apache.kafka.clients.consumer.Consumer<byte[], byte[]> getConsumer(
+        Map<String, Object> config) {
+      return new ForwardingProxy<>(super.getConsumer(config)) {
+        @Override
+        public Object invoke(Object proxy, Method method, Object[] args) throws Throwable {
+          if (method.getName().matches("unsubscribe|close") && job.hasClosed.get()) {
+            LOGGED.complete(job.count("-s-changelog", "saved"));
+          }
+          return forward(method, args);
+        }
+      }.as(org.apache.kafka.clients.consumer.Consumer.class);
+    }
+  }
+
+  /** One row is the revoked task's, and the other that of the task that was to stay. */
+  @Test
+  void alsoIfTheCloseThenThrows() throws Exception {
+    assertEquals("2", OlderStreams.run("3.9.2", Throws.class));
+  }
+
   public record FailsToSave(List<String> args) implements Callable<String> {
     @Override
     public String call() {
@@ -267,5 +320,34 @@ class HandOverTest {
   void norDoesACacheThatForwardsToAClosedProcessor(String version, String protocol)
       throws Exception {
     assertEquals("4", OlderStreams.run(version, Forwards.class, protocol));
+  }
+
+  /** A revoked task that becomes a standby drops its cache, so on RocksDB nothing is forwarded. */
+  @Test
+  void andWithStandbysThatCostsTheTaskThatStaysNothing() {
+    var job = new Job("classic");
+    job.settings.put("num.standby.replicas", 1);
+    var closes = new AtomicInteger();
+    var builder = new StreamsBuilder();
+    var rows =
+        builder.<String, String>stream(job.name + "-in").toTable(Materialized.as("t")).toStream();
+    rows.to(job.name + "-out");
+    Consumer<ProcessorContext<?, ?>> save =
+        context -> {
+          if (closes.getAndIncrement() == 0) {
+            TimestampedKeyValueStore<String, String> table = context.getStateStore("t");
+            table.put("saved", ValueAndTimestamp.make("1", 0));
+          }
+        };
+    rows.process(() -> new Closes(save), "t");
+    var topology = builder.build();
+    try (var first = new Instance(topology, Instance.onTidemark(job.name, job.settings))) {
+      job.feed(first, "before");
+      try (var second = new Instance(topology, Instance.onTidemark(job.name, job.settings))) {
+        first.await("a close", () -> closes.get() > 0);
+        job.feed(second, "after");
+        assertEquals(1, closes.get());
+      }
+    }
   }
 }
