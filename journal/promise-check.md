@@ -476,3 +476,64 @@ since the last commit, a job with a backlog throws most of its work away: on 4.4
 
 On `5dc4de1c` those three cells then passed, in 343, 283 and 625 s, and so did `4.4.0-faults-exactly_once_v2-classic`. Each ran once, two at a time on 6 cores, at a load of 70 to 130.
 The last of the three threw away 7% of its work, and was slow because each failed send still costs a rebalance. Its comparison with RocksDB then took nearly four minutes, and that wait ends at five.
+
+## The seventh check
+
+A new tester ran that set on `0a5280e0`, where all 105 runs held. It then added 41 runs: for promises that nothing had reached, for five known issues, and for its own finds.
+A few of those first failed or missed their trigger through their own faults, and were mended. It found six bugs, none of which lost data:
+
+- An idle owner's last commit [never reached the store](bugs/failed-owner-keeps-its-last-commit.md) if the one node that it knew came back late. Nor did it after an outage of the log during a large transaction.
+- Nor after [a drop that was undone](bugs/last-commit-misses-a-drop-that-is-undone.md) over a minute later.
+- A node that lost one of its buckets [kept its tasks](bugs/node-that-loses-one-bucket-keeps-its-tasks.md).
+- An outage of one bucket [cost healthy nodes their membership](bugs/outage-of-one-bucket-revokes-healthy-nodes.md).
+- A token that was [replaced while a connection stalled](bugs/token-replaced-during-a-handshake-is-denied.md) ended a job.
+
+After the fixes, another tester ran all 146 once on `0691778f`, on fresh seeds and at a load of 85 to 130. **143 held, and three failed on known issues.** None was repeated, changed or left out.
+
+| run | seed | operations, calls, events or inputs | faults |
+| --- | --- | --- | --- |
+| chaos | 266579988 | 1,150,913 | 29 |
+| chaos with `--streams --secure` | 1131992390 | 996,296 | 27 |
+| chaos with restores | 1502540126 | 845,992 | 19 |
+| chaos with side jobs | 1086149091 | 1,111,824 | 17 |
+| chaos with copied buckets | 1683882505 | 824,879 | 38 |
+| chaos with long outages | 315905123 | 626,761, and 150 too old to check | 6 |
+| audit with `exactly_once_v2` | 1690587662 | 121,163 | 15 |
+| audit with `at_least_once` | 2115404862 | 139,964 | 15 |
+| audit with an import | 1806199565 | 44,696 | 24 |
+| audit with long outages | 1868606351 | 14,776 | 14 |
+| the comparison | 1877261239 | 51,063 | 27 |
+| `kafka_chaos` | 1243071239 | 172,405 | |
+| `scripts/upgrade` from `c677d2f`, the old job | 1641374058 | 1,154,945 | 42 |
+| `scripts/upgrade` from `e916ed7`, the old job | 430689174 | 1,246,415 | 38 |
+
+The recorder made 29 histories, with 280,695 commits, 10,972,372 reads of owners and 464 faults. Their profiles and seeds:
+big 1956003393, churn 2114965273, deaths 1853469580, default 1268852856, diskless 525958189, fast 1603931436, five-nodes 1772648752, flaky 1837442025, hot 557030353, large 682755880, long 1717164159, orphans 255242093, owners 955293706, rebalance 230914169, repair 116933385, restores 1141320862, rolling 985164056, scans 245023998, sleepy 1898486505, stripes 554616580, tiny 1331853544, two-nodes 1050848864, weather-churn 903710448, weather-default 244483786, weather-diskless 1043212775, weather-fast 479817450, weather-owners 92453523, weather-repair 660442032, weather-tiny 587279310.
+
+In one more, with seed 1699548994, its checker caught all 12 violations that were planted. The rest were 82 cases and 20 scripts of known bugs.
+
+### The three failures
+
+Each is a case that aims at one of the README's known issues, and showed just that.
+
+| promise | seed | what happened |
+| --- | --- | --- |
+| P145 | 1218964154 | A changelog's log compaction was hurried while its store was behind, and [that was undone](bugs/settings-changed-back-hide-a-forgotten-delete.md) before the next open. All 50 deleted rows were back. |
+| P64 | 476465429 | One node's uploads of files failed, while it renewed its lease. 60 s later it [still had its 8 tasks](bugs/node-that-loses-one-bucket-keeps-its-tasks.md#what-is-left), and an open waited. SIGTERM moved them in 5 s. |
+| P47 | 363835342 | A drop was refused with `in_doubt`, and [took effect](bugs/drop-that-says-try-again-deletes-the-rows.md). |
+
+### What is fixed, and what is broken
+
+The second of those is what is left of the six bugs. Their other seven cases now pass. So do those of [a restored tombstone](bugs/backup-of-a-dropped-store-skips-a-trimmed-log.md) and of [a very late PUT](bugs/very-late-put-leaves-an-orphan.md), so P83 and P84 hold again.
+The case of large rows and a flood passed too, at 114 of 128 MiB, where it had reached 136. But [a harder flood](bugs/large-rows-and-a-flood-pass-memory.md#what-is-left) still passes the limit, and P78 stays broken.
+
+[The list](../docs/promises.md) now has 161 promises that held, 25 that are broken and 2 that were not checked. Nine were reached for the first time, and held.
+Seven are newly broken, by the README's known issues: P23, P43, P64, P91, P103, P115 and P120. A run showed only P64. P23 and P91 are broken by the issue that breaks P155, which the sixth check counted against that one alone.
+
+### What it did not reach
+
+- **23 promises.** P11 and P13 need machines of their own. These keep their earlier verdicts: P132 to P139, P146, P148, P151, P159, P160, P162, P164, P165, P173, P174 and P177 to P179.
+- **Fixes that landed after `0691778f`.** They have their own tests.
+- **Most known issues,** and most fixes since the sixth check to how either client uses Kafka. No run aims at a request that reaches a broker late, or at a Rust job whose stores are added or removed.
+- **Any Streams but 4.4.0,** Spring Boot, or an audit across an upgrade. The audit with `at_least_once` had no late write of a zombie.
+- **The full size and rate,** and any real cloud. Chaos was limited to 12,000 operations a second, and the Streams jobs to 500 records.
