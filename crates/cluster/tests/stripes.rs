@@ -15,7 +15,7 @@ async fn striped(seed: u64, nodes: usize) -> (World, Vec<[Arc<Link>; 2]>) {
     striped_under(None, seed, nodes).await
 }
 
-/// The first node plans, and has `planners_lease` if that is given.
+/// The first node plans. All but the last two have `planners_lease`, if that is given.
 async fn striped_under(
     planners_lease: Option<Duration>,
     seed: u64,
@@ -28,7 +28,7 @@ async fn striped_under(
         let pair = stores.clone().map(link).map(Arc::new);
         let stripes = pair.iter().map(|link| link.clone() as Arc<dyn Bucket>).collect();
         let bucket = Arc::new(Striped::join(&world.env, stripes).await.unwrap());
-        world.lease = planners_lease.filter(|_| node == 0);
+        world.lease = planners_lease.filter(|_| node + 2 < nodes);
         world.start_on(format!("node-{node}"), pair[0].clone(), bucket);
         if let Some(lease) = world.lease {
             world.run(3 * lease.as_secs() as u32).await;
@@ -141,4 +141,19 @@ async fn not_even_if_each_takes_most_of_a_lease() {
     world.nodes.remove(0);
     world.run(8).await;
     assert_eq!(world.primaries(), [6; 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_if_many_hang_and_the_planner_has_a_much_longer_lease() {
+    for seed in 0..4 {
+        let (mut world, links) = striped_under(Some(Duration::from_secs(20)), seed, 4).await;
+        world.run(60).await;
+        (0..2).for_each(|stripe| {
+            set_faults(&links, stripe, Faults { heartbeat_hang_percent: 55, ..Faults::default() })
+        });
+        world.run(10).await;
+        world.nodes.remove(1);
+        world.run(30).await;
+        assert_eq!(world.primaries().iter().sum::<usize>(), 12, "seed {seed}");
+    }
 }

@@ -23,6 +23,8 @@ pub struct Faults {
     pub answer_delay: Duration,
     /// Only heartbeats wait this long, as for a bucket that has no lease.
     pub heartbeat_delay: Duration,
+    /// This many heartbeats in a hundred hang.
+    pub heartbeat_hang_percent: u64,
     /// This many requests in a hundred hang, lose their answer, or are applied again much later.
     pub flaky_percent: u64,
 }
@@ -96,9 +98,15 @@ impl Bucket for Link {
     }
 
     async fn put(&self, path: &str, bytes: Bytes, condition: Condition<'_>) -> Result<Tag, Error> {
-        let delay = self.faults.lock().heartbeat_delay;
-        if path.starts_with("cluster/heartbeats/") && !delay.is_zero() {
-            self.env.sleep(delay).await;
+        let Faults { heartbeat_delay: delay, heartbeat_hang_percent: percent, .. } =
+            *self.faults.lock();
+        if path.starts_with("cluster/heartbeats/") {
+            if percent > 0 && self.env.random() % 100 < percent {
+                std::future::pending::<()>().await;
+            }
+            if !delay.is_zero() {
+                self.env.sleep(delay).await;
+            }
         }
         let expected = match condition {
             Condition::Is(tag) => Some(Some(tag.clone())),
