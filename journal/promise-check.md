@@ -527,8 +527,8 @@ Each is a case that aims at one of the README's known issues, and showed just th
 The second of those is what is left of the six bugs. Their other seven cases now pass. So do those of [a restored tombstone](bugs/backup-of-a-dropped-store-skips-a-trimmed-log.md) and of [a very late PUT](bugs/very-late-put-leaves-an-orphan.md), so P83 and P84 hold again.
 The case of large rows and a flood passed too, at 114 of 128 MiB, where it had reached 136. But [a harder flood](bugs/large-rows-and-a-flood-pass-memory.md#what-is-left) still passes the limit, and P78 stays broken.
 
-[The list](../docs/promises.md) now has 161 promises that held, 25 that are broken and 2 that were not checked. Nine were reached for the first time, and held.
-Seven are newly broken, by the README's known issues: P23, P43, P64, P91, P103, P115 and P120. A run showed only P64. P23 and P91 are broken by the issue that breaks P155, which the sixth check counted against that one alone.
+[The list](../docs/promises.md) now has 159 promises that held, 27 that are broken and 2 that were not checked. Nine were reached for the first time, and held.
+Nine are newly broken, by the README's known issues: P23, P43, P64, P91, P103, P115, P120, P144 and P152. A run showed only P64. P23 and P91 are broken by the issue that breaks P155, which the sixth check counted against that one alone.
 
 ### What it did not reach
 
@@ -537,3 +537,21 @@ Seven are newly broken, by the README's known issues: P23, P43, P64, P91, P103, 
 - **Most known issues,** and most fixes since the sixth check to how either client uses Kafka. No run aims at a request that reaches a broker late, or at a Rust job whose stores are added or removed.
 - **Any Streams but 4.4.0,** Spring Boot, or an audit across an upgrade. The audit with `at_least_once` had no late write of a zombie.
 - **The full size and rate,** and any real cloud. Chaos was limited to 12,000 operations a second, and the Streams jobs to 500 records.
+
+### The other checks
+
+- **The review's cases.** All 69 that run by a script on a shared machine passed: those in Java on `2100a75d`, and the others on `58da8189`. Three more are by hand, and have tests in the project.
+  The two of a collapse want 8 quiet cores. At a load of over 100, on `7cf1244b`, `collapse-1` was not steady before its pause, and `collapse-3` failed: it ended 13.7 s behind, where 10 is allowed, and one node was missing from its last sample.
+  We did not keep that run's data. On a machine that ran nothing else both passed on `44a2c0dd`, and so did `collapse-3` with a second seed.
+- **The simulation.** 21,000 fresh seeds passed on `58da8189`: 7,000 each from 5100000, 1000051000000 and 2000051000000.
+- **The matrix.** All 66 cells ran once: those with `exactly_once_v2` on `11f39a70`, and the others on `78f43f5d`. **65 passed.** `3.9.2-compare-exactly_once_v2-classic` failed, since [a broker tore a transaction](bugs/broker-tears-a-transaction.md), and was not run again.
+  After the last fix in Java, 24 cells ran on `b8b8d00b`, and all passed: the faults and the audit with `at_least_once` on every version, and on 3.9.2 and 4.4.0 also those with `exactly_once_v2`, and the library.
+- **The mutants.** MUTANTS
+
+Each batch of fixes then had a new tester, who reran its first cases and tried to break it. Nearly each found something, and most of that had been caused by the fix. These leads had no time:
+
+- With `at_least_once`, a record that is too large, written in `close` under a handler that goes on, also drops that task's other rows from `close`. A tester saw that once, and RocksDB kept them.
+- With `at_least_once`, a `close` that throws in a thread's last task may leave its store behind its log. That is by reading.
+- With `at_least_once`, the flush before a thread leaves its group is not repeated for a split batch. And if `close` writes several rows to a cache that forwards, only the first may be logged. Both are by reading.
+- A Rust task whose topics are mirrored to another cluster may lose its position, if log compaction has left its changelogs no record. That is by reading.
+- Heartbeats to striped storage were not tried under heavy uploads, or in a cluster of mixed builds.

@@ -11,3 +11,4 @@ Found by a tester who was trying to break [the flush before a move](rebalance-ta
 **Test.** `HandOverTest.alsoIfTheCloseThenThrows`.
 
 **Cost.** A thread leaves its group only after that flush: up to `delivery.timeout.ms` later while no broker answers.
+What `close` writes is still lost if that flush times out, or in a task that was given up since its own read failed. Such a task has in effect crashed.
