@@ -533,7 +533,7 @@ Nine are newly broken, by the README's known issues: P23, P43, P64, P91, P103, P
 ### What it did not reach
 
 - **23 promises.** P11 and P13 need machines of their own. These keep their earlier verdicts: P132 to P139, P146, P148, P151, P159, P160, P162, P164, P165, P173, P174 and P177 to P179.
-- **Fixes that landed after `0691778f`.** They have their own tests.
+- **Fixes that landed after `0691778f`,** but for [a smaller run](#the-other-checks). They have their own tests.
 - **Most known issues,** and most fixes since the sixth check to how either client uses Kafka. No run aims at a request that reaches a broker late, or at a Rust job whose stores are added or removed.
 - **Any Streams but 4.4.0,** Spring Boot, or an audit across an upgrade. The audit with `at_least_once` had no late write of a zombie.
 - **The full size and rate,** and any real cloud. Chaos was limited to 12,000 operations a second, and the Streams jobs to 500 records.
@@ -546,7 +546,9 @@ Nine are newly broken, by the README's known issues: P23, P43, P64, P91, P103, P
 - **The simulation.** 21,000 fresh seeds passed on `58da8189`: 7,000 each from 5100000, 1000051000000 and 2000051000000.
 - **The matrix.** All 66 cells ran once: those with `exactly_once_v2` on `11f39a70`, and the others on `78f43f5d`. **65 passed.** `3.9.2-compare-exactly_once_v2-classic` failed, since [a broker tore a transaction](bugs/broker-tears-a-transaction.md), and was not run again.
   After the last fix in Java, 24 cells ran on `b8b8d00b`, and all passed: the faults and the audit with `at_least_once` on every version, and on 3.9.2 and 4.4.0 also those with `exactly_once_v2`, and the library.
-- **The mutants.** MUTANTS
+- **The mutants.** All 48 were caught on `2a3aa35b`.
+- **After the last fixes.** Another tester ran 27 of the set once more on `2a3aa35b`, on fresh seeds, and all held: six of chaos, four audits, `kafka_chaos`, 13 cases on a real broker, and three with striped storage.
+  Only one change of behaviour came later, to the timeout of heartbeats where leases differ.
 
 Each batch of fixes then had a new tester, who reran its first cases and tried to break it. Nearly each found something, and most of that had been caused by the fix. These leads had no time:
 
@@ -554,4 +556,5 @@ Each batch of fixes then had a new tester, who reran its first cases and tried t
 - With `at_least_once`, a `close` that throws in a thread's last task may leave its store behind its log. That is by reading.
 - With `at_least_once`, the flush before a thread leaves its group is not repeated for a split batch. And if `close` writes several rows to a cache that forwards, only the first may be logged. Both are by reading.
 - A Rust task whose topics are mirrored to another cluster may lose its position, if log compaction has left its changelogs no record. That is by reading.
+- A longer `--lease` does not help if each PUT takes over 3 s, which is when storage gives an attempt up. A tester saw that with striped storage.
 - Heartbeats to striped storage were not tried under heavy uploads, or in a cluster of mixed builds.

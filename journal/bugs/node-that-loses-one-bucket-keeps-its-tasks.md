@@ -14,6 +14,7 @@ To lose one bucket is then to lose all storage: the node is revoked, and does no
 - Up to four rounds overlap. With one at a time, a bucket that took 2.8 s for a write made each round late for a moment, and no dead node was taken over, as a second tester found: `not_even_if_each_takes_most_of_a_lease`.
 - They go by the cluster's shortest lease. A planner with a much longer one noticed a failed bucket only after it had revoked the others, as that tester found too: `not_even_if_the_planner_has_a_much_longer_lease`.
   So do their retries, or writes that hang would hide a death, as a third tester found: `nor_if_many_hang_and_the_planner_has_a_much_longer_lease`.
+  That at first cut each attempt short too, so that one lease of 2 s stopped all nodes on slow storage, as a fourth found: `a_member_whose_lease_is_too_short_for_a_heartbeat_stops_no_other`. No tester has tried this last change.
 - Each goes to one of 1,024 names, at random. One name for all would pass the providers' limits on writes to one object, and a name for each member would need deleting.
 - The node could report its trouble in its lease, and have the planner move its slots. But a move needs the node to read the placement, which may be in the bucket that it has lost.
 

@@ -47,6 +47,8 @@ pub(crate) const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 pub(crate) const HEARTBEAT_NAMES: u64 = 1024;
 /// Under way at once: as many as begin within a lease.
 pub(crate) const MAX_HEARTBEAT_ROUNDS: usize = 4;
+/// Another member's short lease never cuts an attempt at a heartbeat below this. Storage gives up sooner.
+pub(crate) const MIN_HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(4);
 /// Enough to read a thousand members' leases in two round trips.
 pub(crate) const MAX_LEASE_READS_IN_FLIGHT: usize = 512;
 /// The least time that a planner's round allows for reading leases, and for deleting old ones.

@@ -10,7 +10,9 @@ use futures::future::{join_all, ready};
 use futures::{StreamExt, stream};
 
 use crate::cluster_state::Shared;
-use crate::constants::{HEARTBEAT_NAMES, LEASE_LATE_SHARE, MAX_HEARTBEAT_ROUNDS};
+use crate::constants::{
+    HEARTBEAT_NAMES, LEASE_LATE_SHARE, MAX_HEARTBEAT_ROUNDS, MIN_HEARTBEAT_TIMEOUT,
+};
 use crate::overlapping_retry::retry_until_available;
 use crate::placement::MemberEntry;
 
@@ -19,7 +21,7 @@ const FOLDER: &str = "cluster/heartbeats";
 
 /// Writes to every stripe as often as a lease is renewed. With one bucket it does nothing.
 pub(crate) async fn run(shared: &Shared) {
-    let Shared { env, storage, state, renew_now, .. } = shared;
+    let Shared { env, storage, config, state, renew_now, .. } = shared;
     if storage.stripe_count() == 1 {
         return std::future::pending().await;
     }
@@ -27,8 +29,8 @@ pub(crate) async fn run(shared: &Shared) {
         let name = format!("{FOLDER}/{}", env.random() % HEARTBEAT_NAMES);
         storage.put(&storage.path_in_stripe(&name, stripe), Bytes::new()).await
     };
-    let until_written =
-        |stripe| retry_until_available(env, shortest_lease(shared), move || write(stripe));
+    let timeout = || shortest_lease(shared).max(config.lease.min(MIN_HEARTBEAT_TIMEOUT));
+    let until_written = |stripe| retry_until_available(env, timeout(), move || write(stripe));
     // Rounds overlap. One at a time, each slow one would be late for a moment, and hide a death.
     let ticks = stream::once(ready(()))
         .chain(stream::repeat(()).then(|()| env.sleep(shortest_lease(shared) / 4)));

@@ -157,3 +157,12 @@ async fn nor_if_many_hang_and_the_planner_has_a_much_longer_lease() {
         assert_eq!(world.primaries().iter().sum::<usize>(), 12, "seed {seed}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_member_whose_lease_is_too_short_for_a_heartbeat_stops_no_other() {
+    let (mut world, links) = striped_under(Some(Duration::from_secs(2)), 1, 3).await;
+    let heartbeat_delay = Duration::from_millis(2200);
+    set_faults(&links, 1, Faults { heartbeat_delay, ..Faults::default() });
+    world.run(40).await;
+    assert_eq!(world.primaries().iter().sum::<usize>(), 12);
+}
