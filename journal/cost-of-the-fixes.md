@@ -58,13 +58,30 @@ In return, [a backlog no longer lowers a node's capacity](bugs/backlog-lowers-re
 
 ## The failure scenarios
 
-We wanted each to end with its rate held and no task left behind, in the first three runs of one commit. **All six did on `74b794ce`,** though `cold-cache` ended up to 0.8 s behind, and four miss targets for latency.
+We wanted each to end with its rate held and no task left behind, in the first three runs of one commit. **Four did on `58da8189`, the latest, where `failover` and `compaction-debt` were not run.** Three of the four miss targets for latency.
+**All six did on `74b794ce`,** though `cold-cache` ended up to 0.8 s behind, and four miss targets for latency.
 **On `f8a1c39`, with fewer cores, `compaction-debt` did not.** No scenario was changed or tuned for, and no run gave a wrong answer.
 
 These are release builds, on machines of 32 cores that ran nothing else, with `--cache-on-tmpfs` but for `cold-cache`. Each run drew a new seed, and none was repeated or left out.
 "Behind" is the longest that a read, or the p99 of commits, took in any of the last 5 seconds. A job that keeps up has 0.1 s, its commit interval.
 
-For `74b794ce` we chose the layout beforehand. `failover`, `rebalance` and `compaction-debt` each ran alone. The other three ran side by side, each pinned to 10 cores.
+For `58da8189` and `74b794ce` we chose the layout beforehand. `failover`, `rebalance` and `compaction-debt` each run alone. The other three run side by side, each pinned to 10 cores.
+On `58da8189` there was time for only one of those that run alone, and only `rebalance` was short enough. It followed each turn of the three.
+
+| `58da8189` | seeds | committed, of those offered a second | behind at the end, s | longest pause, s | read p99 | recovery, s | resident over `--memory` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `failover --scale 0.5` | not run | | | | | | |
+| `rebalance --scale 0.5` | 2217810694, 3924067343, 3831678774 | 252,551, 252,552, 252,550 of 252,550 | 0.1 | 1.5, 1.4, 1.5 | 7.5, 10, 8.5 ms | 2, 2, 2 | 0.96 |
+| `outage --scale 0.25` | 3934312706, 1600994626, 3516047144 | 31,569, 31,568, 31,569 of 31,568 | 0.1 | 54, 54, 53 | 34, 34, 33 s | 12, 12, 12 | 0.95, 0.96, 0.96 |
+| `compaction-debt --scale 0.25` | not run | | | | | | |
+| `rolling-restart --scale 0.25` | 3449012288, 2254918067, 1546480203 | 94,706, 94,705, 94,706 of 94,706 | 0.1 | 0.145, **0.34, 0.63** | **12, 12, 11 ms; 32, 43, 34** in the worst 5 s | 5, 9, 11 from the last restart, and **87, none, 63** from the first | 0.95, 0.96, 0.95 |
+| `cold-cache --scale 0.12` | 941082109, 2998305528, 2483420526 | 45,460, 45,461, 45,460 of 45,460 | 0.29, 0.28, 0.40 | **72, 70, 71** | 56, 57, 51 s | **13, 17, 12** from the kill; **48, 81, 55** from the frozen node's return | 0.94, 0.93, 0.94 |
+
+- Every run exited with 0. No update was lost, and no read went unchecked. Later commits were not measured.
+- In `rebalance` the move p99 was **1.43, 1.36 and 1.38 s**, a little worse than on `74b794ce`, which ran on another machine. All 96 stale segments of each run were refused.
+- `cold-cache` was never steady during the freeze. `rolling-restart` used about 9 of its 10 cores.
+- State was only **5.2 times** the memory that held rows in `outage`, and **2.1 to 2.4 times** in `cold-cache`.
+- The cores waited 67, 140 and 67 s for their host in the three turns of all four.
 
 | `74b794ce` | seeds | committed, of those offered a second | behind at the end, s | longest pause, s | read p99 | recovery, s | resident over `--memory` |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -75,7 +92,7 @@ For `74b794ce` we chose the layout beforehand. `failover`, `rebalance` and `comp
 | `rolling-restart --scale 0.25` | 4085067015, 1456234274, 2806946691 | 94,706, 94,709, 94,705 of 94,706 | 0.1 | **1.5**, 0.21, **1.8** | **55, 14, 55 ms; 1,368, 55, 1,638** in the worst 5 s | 8, 14, 8 from the last restart, and **none** during the restarts | 0.96, 0.95, 0.95 |
 | `cold-cache --scale 0.12` | 3725273170, 1488071866, 1980047715 | 45,459, 45,460, 45,461 of 45,460 | 0.77, 0.23, 0.23 | **69, 74, 71** | 53, 58, 57 s | **16, 12, 17** from the kill; **never, 50, 74** from the frozen node's return | 0.94 |
 
-- No update was lost, and no read went unchecked. Later commits were not measured.
+- No update was lost, and no read went unchecked.
 - `compaction-debt` met every target. It used 9.3 to 9.6 cores with the stand-ins and the checker, so this does not show that it would now keep up on 8.
 - In `rebalance` the move p99 was **1.34, 1.28 and 1.35 s**, and all 96 stale segments of each run were refused. Two runs had a worse read p99 than any on `f8a1c39`. Their control's p99 was 3.8 and 3.3 ms, and the first run's 1.5.
 - `cold-cache` was never steady during the freeze. Its first run was within 0.8 s of its input when it ended, 90 s after the node's return, but its read p99 had not settled under 10 ms.
