@@ -1,6 +1,6 @@
 # The check of every promise, after the review's fixes
 
-Someone who wrote none of the fixes checked [the list of promises](../docs/promises.md), which has the verdicts. Every node, worker and
+Someone who wrote none of the fixes checked [the list of promises](promises.md), which has the verdicts. Every node, worker and
 stand-in was a process of its own. Each seed was drawn at random and run once, and every run is here. Fixes were still
 landing, so the runs are on several commits. The machine's load was 150 to 260 on 32 cores, so the rates are low: chaos was limited to 30,000 operations a second.
 
@@ -378,7 +378,7 @@ The audits ran with `e70dde21`, which a reviewer then found less strict than the
 
 ### What is broken all the same
 
-[The list](../docs/promises.md) counts a promise as broken if a known issue breaks it, though no run failed. It is stricter in this than it was. P47 had been given a limit, for an open or a drop
+[The list](promises.md) counts a promise as broken if a known issue breaks it, though no run failed. It is stricter in this than it was. P47 had been given a limit, for an open or a drop
 that takes effect after its refusal. The limit is gone, and P47 counts as broken. P171 to P188 are new to the list: the documents already made them.
 
 Testers who were trying to break the last fixes showed four more bugs, which `91aaf029` has and these runs did not meet:
@@ -527,7 +527,7 @@ Each is a case that aims at one of the README's known issues, and showed just th
 The second of those is what is left of the six bugs. Their other seven cases now pass. So do those of [a restored tombstone](bugs/backup-of-a-dropped-store-skips-a-trimmed-log.md) and of [a very late PUT](bugs/very-late-put-leaves-an-orphan.md), so P83 and P84 hold again.
 The case of large rows and a flood passed too, at 114 of 128 MiB, where it had reached 136. But [a harder flood](bugs/large-rows-and-a-flood-pass-memory.md#what-is-left) still passes the limit, and P78 stays broken.
 
-[The list](../docs/promises.md) now has 159 promises that held, 27 that are broken and 2 that were not checked. Nine were reached for the first time, and held.
+[The list](promises.md) now has 159 promises that held, 27 that are broken and 2 that were not checked. Nine were reached for the first time, and held.
 Nine are newly broken, by the README's known issues: P23, P43, P64, P91, P103, P115, P120, P144 and P152. A run showed only P64. P23 and P91 are broken by the issue that breaks P155, which the sixth check counted against that one alone.
 
 ### What it did not reach

@@ -1,23 +1,23 @@
 # Every promise, and its latest verdict
 
 Everything that the brief and the documents promised at commit `c677d2f`, one line each, and what the fixes since then
-have added. [guarantees.md](guarantees.md) explains them, and names the tests that guard them. Numbers are stable: a new
+have added. [guarantees.md](../docs/guarantees.md) explains them, and names the tests that guard them. Numbers are stable: a new
 promise goes at the end, none leaves, and none gets a further limit. A limit is removed once its bug is fixed. A limit
 does not make a promise of the brief hold.
 
-After [the latest check](../journal/promise-check.md#the-seventh-check), 159 of the 188 have held.
+After [the latest check](promise-check.md#the-seventh-check), 159 of the 188 have held.
 27 are broken: P1, P9, P20, P23, P35, P43, P47, P64, P65, P78, P91, P103, P115, P120, P121, P126, P130, P133, P134, P135, P138, P140, P144, P145, P152, P155, P164.
 2 were not checked: P11, P13.
-A promise is *broken* if a run or one of the README's [known issues](../README.md#known-issues) breaks it, or if the documents admit an exception that it lacks. Its line says how.
+A promise is *broken* if a run or one of the [known issues](../docs/known-issues.md) breaks it, or if the documents admit an exception that it lacks. Its line says how.
 *Held* means that the runs below reached the promise and found no violation. They were small, and a note says if they reached only a part.
 *Not checked* means by these runs: most of those have a test. The commit is the newest on which the promise was checked.
 
 | checked by | what that is |
 | --- | --- |
-| chaos, the audit | [The project's own checks](guarantees.md#who-checks) of Rust clients and of a Kafka Streams job. |
+| chaos, the audit | [The project's own checks](../docs/guarantees.md#who-checks) of Rust clients and of a Kafka Streams job. |
 | histories | An outside recorder, written from the documents alone. It records what Rust clients send and get back under faults, and compares that with the log. |
 | cases | That recorder's directed checks on real processes, most with no load. Some have a real broker, and a Streams job or a Rust job that was written from the guide. |
-| the comparison | The project's DSL job, which moves between RocksDB and Tidemark under faults. Its output is [compared with RocksDB's](../journal/audit.md#the-comparison-with-rocksdb). |
+| the comparison | The project's DSL job, which moves between RocksDB and Tidemark under faults. Its output is [compared with RocksDB's](audit.md#the-comparison-with-rocksdb). |
 | Kafka chaos | The project's Rust job on three real brokers, under faults. |
 | Java tests | The project's tests on real nodes and a real broker. They are weaker evidence, since their job is no process of its own. |
 | upgrades | An earlier version's chaos as the job, while its nodes are replaced one at a time, killed and paused. |
@@ -33,7 +33,7 @@ A disk cache may come back old, corrupt or full. Wall clocks may say anything. N
 
 | | promise | source | stated limit | verdict | checked by | commit |
 | --- | --- | --- | --- | --- | --- | --- |
-| P1 | An update is saved once its changelog transaction commits. It is never lost, even if every node crashes and loses its disk. | brief; guarantees: 1 | After an error from `commit` it may or may not be in the log. | **broken** | histories, chaos, the audit, cases. No run failed, but with `at_least_once`, where the broker cannot refuse a zombie, [its stale value can replace a committed row](../journal/bugs/zombie-overwrites-the-new-owners-rows.md), or the row is gone | `0691778f` |
+| P1 | An update is saved once its changelog transaction commits. It is never lost, even if every node crashes and loses its disk. | brief; guarantees: 1 | After an error from `commit` it may or may not be in the log. | **broken** | histories, chaos, the audit, cases. No run failed, but with `at_least_once`, where the broker cannot refuse a zombie, [its stale value can replace a committed row](bugs/zombie-overwrites-the-new-owners-rows.md), or the row is gone | `0691778f` |
 | P2 | The store always holds an exact prefix of the committed records, up to an offset that it reports: no gap. | brief; guarantees: 2 | The prefix may end inside a committed transaction while an owner replays. | held | histories, chaos, the audit. Where log compaction has removed records above the offset, see P133 and P140 | `0691778f` |
 | P3 | The store never holds an aborted record, and no read ever shows one to anybody but its own open transaction. | brief; guarantees: 2 | | held | histories, chaos, the audit | `0691778f` |
 | P4 | A segment that does not start at the reported offset is refused, and changes nothing. | brief; protocol: rule 4 | | held | histories, chaos | `0691778f` |
@@ -41,9 +41,9 @@ A disk cache may come back old, corrupt or full. Wall clocks may say anything. N
 | P6 | A reader that names an offset sees state at least that fresh, or it waits. | brief; guarantees: 3 | One that names none may see state go back to the durable offset. | held | histories, chaos, the audit, cases | `0691778f` |
 | P7 | A flush (segment) from a superseded owner is rejected, never applied. | brief; guarantees: 4 | Between the log's fence and the new open, committed records of the old owner may still be taken. No monotonic clock runs a sixth faster than another. | held | histories, chaos | `0691778f` |
 | P8 | When object storage is slow or down, writes are delayed or pushed back, never silently dropped. | brief; guarantees: 5 | | held | histories, chaos, the audit | `0691778f` |
-| P9 | Any task moves to any worker in seconds, whatever its size, with no state copied. The README says "about a second". | brief; README; guarantees: What is measured | guarantees.md calls it measured, not promised. | **broken** | histories, cases. No run failed, but a Streams task that emits on close [scans its store after each move](../journal/bugs/emit-on-close-never-commits-after-a-move.md), which takes minutes for tens of gigabytes | `0691778f` |
+| P9 | Any task moves to any worker in seconds, whatever its size, with no state copied. The README says "about a second". | brief; README; guarantees: What is measured | guarantees.md calls it measured, not promised. | **broken** | histories, cases. No run failed, but a Streams task that emits on close [scans its store after each move](bugs/emit-on-close-never-commits-after-a-move.md), which takes minutes for tens of gigabytes | `0691778f` |
 | P10 | Must not happen: in a rebalance of 600 tasks, a paused old owner wakes 30 s later and flushes a stale segment over the new owner's writes. | brief | | held | histories. One run, with 600 small tasks | `0691778f` |
-| P11 | Must not happen: compaction falls behind at 1.5 million updates a second, reads touch dozens of runs, and latency passes 10 ms. | brief | guarantees: "nodes that were short of CPU before get slow"; README: read p99 of 15 ms or more at the full rate. | not checked | It needs the full rate on machines of its own. The bound on runs held (P76). The latency was missed when [last measured](performance.md) | |
+| P11 | Must not happen: compaction falls behind at 1.5 million updates a second, reads touch dozens of runs, and latency passes 10 ms. | brief | guarantees: "nodes that were short of CPU before get slow"; README: read p99 of 15 ms or more at the full rate. | not checked | It needs the full rate on machines of its own. The bound on runs held (P76). The latency was missed when [last measured](../docs/performance.md) | |
 | P12 | Must not happen: a node fails over with a cold cache, thousands of tasks miss on every read, and storage gets 50,000 GETs a second. | brief | guarantees: the GETs are bounded, but tasks have waited for minutes after a second fault. | held | cases. Only the budget, on one node. Not at full size | `0691778f` |
 | P13 | It carries 600 tasks on 150 workers, 20 TB, 1.5 million updates a second, with point and range reads on every record. | brief; sizing | Measured on 32 GB only. | not checked | One machine cannot carry it, and it has never run at 20 TB | |
 | P14 | Nodes are stateless: killing, pausing, cutting off, wiping or replacing anything costs time, never a right answer. | brief; guarantees: top; operations: top | | held | histories, chaos, the audit | `0691778f` |
@@ -57,7 +57,7 @@ A disk cache may come back old, corrupt or full. Wall clocks may say anything. N
 | P17 | A commit whose outcome nobody heard is there whole or not at all, and the next open's position tells which. | guarantees: 1, 2 | | held | histories, chaos | `0691778f` |
 | P18 | A durable offset never falls. | guarantees: 1; proto: `Description` | Unless the store is dropped, or an older manifest is restored. | held | histories, chaos, the audit | `0691778f` |
 | P19 | The log may be trimmed up to the durable offset, and nothing is lost. | guarantees: assumptions | It cannot then be rebuilt after a drop or corruption. | held | histories, chaos | `0691778f` |
-| P20 | If the log has lost records that the store lacks, the open stops with `Corrupt`, and never skips. | guarantees: assumptions; protocol: Opening | | **broken** | cases. No run failed, but if a manifest is restored that [`c677d2f` or an earlier build wrote as a replay began](../journal/bugs/earlier-builds-empty-backup-skips-a-trimmed-log.md#what-is-left), the open can skip lost records of that replay | `0691778f` |
+| P20 | If the log has lost records that the store lacks, the open stops with `Corrupt`, and never skips. | guarantees: assumptions; protocol: Opening | | **broken** | cases. No run failed, but if a manifest is restored that [`c677d2f` or an earlier build wrote as a replay began](bugs/earlier-builds-empty-backup-skips-a-trimmed-log.md#what-is-left), the open can skip lost records of that replay | `0691778f` |
 | P21 | An open is durable before it is answered: it flushes what is applied, and the epoch survives a crash. | protocol: rule 1 | | held | histories, chaos. As far as it shows: no epoch or durable offset fell | `0691778f` |
 | P22 | Once `Task::flush` returns, all that is committed is durable, and the next owner replays nothing. | api: `Task::flush` | | held | histories, cases | `0691778f` |
 | P23 | With owners idle and asking for nothing, each durable offset reaches the end of its log, also after all nodes were wiped. | guarantees: 5, Recovery 2 and 4 | Once faults stop. | **broken** | histories, chaos, cases. No run failed, but after a rebuild or a restore, an idle owner's last commit can wait for its next open, as in P155 | `0691778f` |
@@ -77,7 +77,7 @@ A disk cache may come back old, corrupt or full. Wall clocks may say anything. N
 | P32 | The task's cache (known ranges) and the file bounds change no answer, whatever `cache_bytes` and `tail_bytes` are. | caches: What a task knows; protocol: Writing | | held | histories, cases | `0691778f` |
 | P33 | A node's cached rows, hot sets and prefills change no answer. A corrupt, missing or old hot set costs only a cold start. | guarantees: What else; caches: The hot set | | held | histories, chaos. The histories are known to miss a mutant of the hot set | `0691778f` |
 | P34 | A cache disk that is old, corrupt, full or gone changes no answer. Its folder may be deleted at any time. | guarantees: What else; configuration: The disk cache | | held | histories, chaos | `0691778f` |
-| P35 | A row expires exactly when stream time says, the open transaction's included. Its age counts from the stream time of its writing. | guarantees: 2, 3; protocol: Reading | | **broken** | histories, chaos. No run failed, but expired rows are back after a replay if Kafka has forgotten [the delete that last moved stream time](../journal/bugs/forgotten-delete-takes-stream-time-back.md), and an earlier build logged it | `0691778f` |
+| P35 | A row expires exactly when stream time says, the open transaction's included. Its age counts from the stream time of its writing. | guarantees: 2, 3; protocol: Reading | | **broken** | histories, chaos. No run failed, but expired rows are back after a replay if Kafka has forgotten [the delete that last moved stream time](bugs/forgotten-delete-takes-stream-time-back.md), and an earlier build logged it | `0691778f` |
 | P36 | `abort` discards the open transaction, for every kind of read, and takes back its stream time. | api: `Task::abort`; guarantees: 2 | | held | histories, chaos | `0691778f` |
 | P37 | A superseded owner's read gives its own view or an error, never the new owner's rows. | guarantees: 3 | | held | histories, chaos | `0691778f` |
 | P38 | Each external read equals the log's state at the one offset that it reports, and the log reaches that offset. | guarantees: 2; api: `At` | | held | histories, chaos | `0691778f` |
@@ -85,11 +85,11 @@ A disk cache may come back old, corrupt or full. Wall clocks may say anything. N
 | P40 | A reader that names the log's end gets an answer: markers and aborts are sent as empty segments. | protocol: Writing | While an owner runs. | held | histories | `0691778f` |
 | P41 | A store that is made anew answers no external reader until it has reached the end that the log had at the open. | guarantees: 3; protocol: Opening | | held | histories | `0691778f` |
 | P42 | A segment applies whole or not at all, also one in parts that is larger than memory. One that holds only each key's last record gives the same state. | protocol: rule 4, Writing | | held | histories, chaos, cases | `0691778f` |
-| P43 | Keys of 16 KiB and values of 8 MiB work, by every kind of read. Larger ones are refused as `Invalid`. | guarantees: What else; protocol: Limits | | **broken** | histories, cases. No run failed, but on a small node that is full of partitions, [a row of 8 MiB can hardly be written](../journal/bugs/flood-stops-the-writes-of-large-partitions.md#what-is-left), and slow readers of such rows can keep evicting each other | `0691778f` |
+| P43 | Keys of 16 KiB and values of 8 MiB work, by every kind of read. Larger ones are refused as `Invalid`. | guarantees: What else; protocol: Limits | | **broken** | histories, cases. No run failed, but on a small node that is full of partitions, [a row of 8 MiB can hardly be written](bugs/flood-stops-the-writes-of-large-partitions.md#what-is-left), and slow readers of such rows can keep evicting each other | `0691778f` |
 | P44 | A transaction may be larger than the tail and than a node's memory. | guarantees: What else | A write beyond `max_transaction_bytes` is refused, changes nothing, and the job can still commit. | held | cases | `0691778f` |
 | P45 | A replay of any length, streamed or not, gives the log's state, also if the primary changes on the way. | protocol: Writing | | held | histories, chaos | `0691778f` |
 | P46 | A replay into an empty store may use a compacted log, and brings back no deleted row. | guarantees: What else | If log compaction overtakes it, the open fails with `Corrupt`. Not for a store with retention. | held | Kafka chaos, cases | `0691778f` |
-| P47 | The errors `Retry`, `Invalid` and `Denied`, and any refusal, mean that nothing changed. After a failed commit, every later call fails. | api: `Error`, `start_commit`; proto: `Refusal` | | **broken** | histories, cases. An open that ends in `Retry` may have fenced the earlier owner, and [an open or a drop whose refusal has `in_doubt`](../journal/bugs/drop-that-says-try-again-deletes-the-rows.md) may still take effect, as a case showed for a drop. For such a drop the client says `Reopen` | `0691778f` |
+| P47 | The errors `Retry`, `Invalid` and `Denied`, and any refusal, mean that nothing changed. After a failed commit, every later call fails. | api: `Error`, `start_commit`; proto: `Refusal` | | **broken** | histories, cases. An open that ends in `Retry` may have fenced the earlier owner, and [an open or a drop whose refusal has `in_doubt`](bugs/drop-that-says-try-again-deletes-the-rows.md) may still take effect, as a case showed for a drop. For such a drop the client says `Reopen` | `0691778f` |
 | P48 | gRPC and frames give the same answers, and a client falls back to gRPC by itself. Listed and packed queries do too. | protocol: Frames, Reading | | held | histories, cases | `0691778f` |
 | P49 | A read of any number of keys and ranges is answered: the client splits it, and each reply has at least one result. | protocol: Reading, Limits | 4,096 for an external `multi_get`. | held | cases | `0691778f` |
 
@@ -116,8 +116,8 @@ A disk cache may come back old, corrupt or full. Wall clocks may say anything. N
 | P61 | A rolling restart under load fails no request. | guarantees: What else; operations: Adding | An external scan gets 20 s more, or less if a file is compacted away. Reads have waited 3 s. | held | histories, cases | `0691778f` |
 | P62 | A planned move's target is at or above the floor when it takes over, and the floor never waits for it. | guarantees: What else | Segments wait up to 2 s. Not a target that is silent for 3 s. | held | cases. The floor rose all through a slow warm-up, and no read found the target behind. Its offset does not show from outside | `0691778f` |
 | P63 | An outage of storage costs no node its membership, and moves no task. Tasks read from the caches meanwhile. | guarantees: What else; concepts | Segments and external readers wait. A node cannot start meanwhile. | held | cases | `0691778f` |
-| P64 | If one node loses its way to storage, the others take over its tasks. | operations: TidemarkStorageFailing | | **broken** | cases. It held for all of storage, and for one of two buckets. But a node that can still write its lease [keeps its tasks](../journal/bugs/node-that-loses-one-bucket-keeps-its-tasks.md#what-is-left) while its uploads of files fail, as a case showed, or its reads | `0691778f` |
-| P65 | Once faults stop, every task commits again, and every row can be read, with nobody's help. | guarantees: Recovery 1 and 5 | The log, storage and nodes with room for the load are up. | **broken** | histories, chaos, the audit, cases. No run failed, but a Streams job that was killed and stays down for over a day [may stop for an operator](../journal/bugs/killed-job-stops-after-a-weekend.md). And a Rust task with no other owner can get `Fenced`, after [requests that reach Kafka late](../journal/bugs/late-request-fences-the-only-owner.md#what-is-left) or [a large transaction on a slow link](../journal/bugs/burst-outlasts-the-transaction-timeout.md#what-is-left) | `0691778f` |
+| P64 | If one node loses its way to storage, the others take over its tasks. | operations: TidemarkStorageFailing | | **broken** | cases. It held for all of storage, and for one of two buckets. But a node that can still write its lease [keeps its tasks](bugs/node-that-loses-one-bucket-keeps-its-tasks.md#what-is-left) while its uploads of files fail, as a case showed, or its reads | `0691778f` |
+| P65 | Once faults stop, every task commits again, and every row can be read, with nobody's help. | guarantees: Recovery 1 and 5 | The log, storage and nodes with room for the load are up. | **broken** | histories, chaos, the audit, cases. No run failed, but a Streams job that was killed and stays down for over a day [may stop for an operator](bugs/killed-job-stops-after-a-weekend.md). And a Rust task with no other owner can get `Fenced`, after [requests that reach Kafka late](bugs/late-request-fences-the-only-owner.md#what-is-left) or [a large transaction on a slow link](bugs/burst-outlasts-the-transaction-timeout.md#what-is-left) | `0691778f` |
 | P66 | No process ends or panics by itself, and no `Corrupt` error comes unless an object is corrupt. | guarantees: Recovery | | held | histories, chaos, the audit | `0691778f` |
 | P67 | A node that refuses as busy blocks a task's reads, opens and commits, and fails none. | guarantees: What else | A read refused because too many wait for storage, and an external read, end in `Retry` after `timeout`. | held | cases. Opens only | `0691778f` |
 | P68 | A read, an open or an external call gives up with `Retry` after `timeout`. It does not hang. | api: `Config::timeout` | Unless the node says that it is busy. | held | cases | `0691778f` |
@@ -135,7 +135,7 @@ A disk cache may come back old, corrupt or full. Wall clocks may say anything. N
 | --- | --- | --- | --- | --- | --- | --- |
 | P76 | A tree never has more than 12 runs. | concepts: In the bucket; guarantees: What is measured | At 12 its writer is slowed. | held | histories, chaos, cases | `0691778f` |
 | P77 | A node keeps to `--storage-get-rate`, and jobs share it alike. Each kind of GET has one turn in eight. | guarantees: What else; caches: The GET budget | Leases and the placement are outside it. | held | cases. Not the turns of kinds | `0691778f` |
-| P78 | A node's resident size stays within `--memory`, whatever its callers do. | guarantees: What else; configuration: Memory | Kept by a ledger and by measuring. Socket buffers are outside it. | **broken** | histories, cases. No run failed, but rows of several MiB [take a small node past it](../journal/bugs/large-rows-and-a-flood-pass-memory.md#what-is-left) if it is full of partitions, and under a harder flood than these runs had | `0691778f` |
+| P78 | A node's resident size stays within `--memory`, whatever its callers do. | guarantees: What else; configuration: Memory | Kept by a ledger and by measuring. Socket buffers are outside it. | **broken** | histories, cases. No run failed, but rows of several MiB [take a small node past it](bugs/large-rows-and-a-flood-pass-memory.md#what-is-left) if it is full of partitions, and under a harder flood than these runs had | `0691778f` |
 | P79 | Reads of large rows hold at most an eighth of `--memory`, and one lookup more. One read cannot kill a node. | guarantees: What else | Rows over 16 KiB then wait. | held | histories, cases. Only the resident size. The eighth was not measured | `0691778f` |
 | P80 | The disk cache holds at most `--cache-size`. The default one leaves a tenth of its disk free, and ignores names that it did not make. | configuration: settings, The disk cache | | held | histories, cases. Not the free tenth | `0691778f` |
 | P81 | A task's committed and unflushed writes stay within `tail_bytes`, and its client's cache within `cache_bytes`. | sizing: Large transactions; caches | Beside twice what it writes between two commits. | held | cases. The tail only | `0691778f` |
@@ -156,7 +156,7 @@ A disk cache may come back old, corrupt or full. Wall clocks may say anything. N
 | P91 | A restored manifest changes no answer. Its owner replays, earlier owners stay fenced, and no generation or epoch is used twice. The durable offset falls once, no lower than the backup's. | guarantees: 1, What else; repair: Restoring | It needs its files, and the log from its offset. An idle owner with no tail must be opened again. | **broken** | histories, chaos, cases. No run failed, and no answer changes. But an idle owner with a tail may not replay until its next open, as in P155 | `0691778f` |
 | P92 | While a manifest is corrupt or missing, none of its partition's files is deleted. A file's backup can be put back under its name. | repair: Restoring | | held | histories, cases | `0691778f` |
 | P93 | A timestamp far in the future empties no store. A write is refused before the log, and the transaction goes on. A replay, `import` and `rebuild` stop, and name the offset. | guarantees: What else; repair: Stream time | An hour ahead of the worker's clock. | held | cases | `0691778f` |
-| P94 | A timestamp ceiling brings back the rows that such a record expired, and outlives opens, restarts, rebuilds and drops. | guarantees: What else; repair: Stream time | The log must have them. A corrupt manifest loses it. | held | cases. A Rust store on a compacted topic [is refused a ceiling](../journal/bugs/ceiling-misdates-a-compacted-topic.md) once the bad timestamp is under an hour ahead | `0691778f` |
+| P94 | A timestamp ceiling brings back the rows that such a record expired, and outlives opens, restarts, rebuilds and drops. | guarantees: What else; repair: Stream time | The log must have them. A corrupt manifest loses it. | held | cases. A Rust store on a compacted topic [is refused a ceiling](bugs/ceiling-misdates-a-compacted-topic.md) once the bad timestamp is under an hour ahead | `0691778f` |
 | P95 | An import holds an exact prefix, goes on after an interruption, brings back no deleted row, and yields to the first owner. | guarantees: What else; kafka-streams: The import | Clocks differ by well under half of `delete.retention.ms`. | held | the audit | `0691778f` |
 | P96 | What an earlier version stored stays readable. An unknown format is refused and left alone. | guarantees: What else; configuration: Formats | Nodes are upgraded first. | held | histories, upgrades, cases. From `e916ed7` and `c677d2f`, under load. No unknown format | `0691778f` |
 
@@ -170,7 +170,7 @@ A disk cache may come back old, corrupt or full. Wall clocks may say anything. N
 | P100 | A flag wins over a variable, and that over the file. An unknown key stops the node. A named cache folder that another node uses stops it too. | configuration | | held | cases | `0691778f` |
 | P101 | Commands exit with the documented codes, 0 to 7. With `--json` each result is one line. `drop` asks first. | operations: Commands | | held | cases | `0691778f` |
 | P102 | `get --at-least` waits for state that fresh, and `scan` prints rows of one offset. | operations: Commands | | held | cases | `0691778f` |
-| P103 | `status`, the page and the alerts name what is wrong: storage failing, a silent node, a corrupt object, a lost placement, future time. `stores` lists all that are in the bucket. | operations: Status, Runbooks | `status` shows only loaded partitions. | **broken** | cases. Not the page or the alerts. No run failed, but on a node of 128 MiB, `stores` fails if a partition has [over 70,000 files](../journal/bugs/huge-partition-cannot-be-dropped-on-a-small-node.md), and so does its drop | `0691778f` |
+| P103 | `status`, the page and the alerts name what is wrong: storage failing, a silent node, a corrupt object, a lost placement, future time. `stores` lists all that are in the bucket. | operations: Status, Runbooks | `status` shows only loaded partitions. | **broken** | cases. Not the page or the alerts. No run failed, but on a node of 128 MiB, `stores` fails if a partition has [over 70,000 files](bugs/huge-partition-cannot-be-dropped-on-a-small-node.md), and so does its drop | `0691778f` |
 | P104 | `drain` says that a node has left only once it has, and exits with 4 if it cannot tell. | operations: Adding | | held | cases | `0691778f` |
 | P105 | `demo`, `dev`, the example and `scripts/test` run as the README says. | README | The Dockerfile and the Kubernetes manifests are untested. | held | cases. `demo` only | `0691778f` |
 | P106 | `assign_by_primary` gives no worker over a tenth more than the mean, and moves no task without need. | sizing: Assigning | Unless tasks are too large. | held | cases | `0691778f` |
@@ -187,7 +187,7 @@ A disk cache may come back old, corrupt or full. Wall clocks may say anything. N
 | P112 | TLS and tokens change no answer, and no fault gets a good token denied. | guarantees: What else | Tested for the Rust client only. | held | chaos, cases | `0691778f` |
 | P113 | Keys, values and tokens appear in no log, metric or error, at any level. `inspect` prints no key. | guarantees: What else; security: The threat model | Names do appear. The Java client's logs are untested. | held | chaos, cases. Not the Java client's logs | `0691778f` |
 | P114 | A job's token sees no other job on the page or in the status. No HTTP request changes anything. | guarantees: What else; operations: The HTTP port | It sees the nodes' addresses, states and read times. | held | cases | `0691778f` |
-| P115 | A greedy or hostile caller cannot lock the others out: at each limit, the token that holds most loses. | security: Limits | No quotas on CPU, bandwidth, unflushed segments or stored bytes. | **broken** | cases. No run failed, but on a small node that is full of partitions, [a flood holds up another job's writes](../journal/bugs/flood-stops-the-writes-of-large-partitions.md#what-is-left) to a large partition. And reads of huge rows make [another job's scans wait](../journal/bugs/small-scans-wait-behind-huge-reads.md) for up to 30 s | `0691778f` |
+| P115 | A greedy or hostile caller cannot lock the others out: at each limit, the token that holds most loses. | security: Limits | No quotas on CPU, bandwidth, unflushed segments or stored bytes. | **broken** | cases. No run failed, but on a small node that is full of partitions, [a flood holds up another job's writes](bugs/flood-stops-the-writes-of-large-partitions.md#what-is-left) to a large partition. And reads of huge rows make [another job's scans wait](bugs/small-scans-wait-behind-huge-reads.md) for up to 30 s | `0691778f` |
 | P116 | No name can leave its place in the bucket. | security: What a token allows | | held | cases | `0691778f` |
 | P117 | With `--tls-client-ca` nobody connects to either port without a certificate. Nobody on the network can listen or pose as a node. | security: Setting it up, The threat model | | held | cases. No attempt to listen | `0691778f` |
 | P118 | Cached files are readable by the node's user only. A node keeps only tokens' digests. A connection with no good token is closed after 10 s. | security; protocol: Tokens | Cached files are not encrypted. | held | cases | `0691778f` |
@@ -198,37 +198,37 @@ P1 to P8 hold for such a job too. With `at_least_once`, *committed* means acknow
 
 | | promise | source | stated limit | verdict | checked by | commit |
 | --- | --- | --- | --- | --- | --- | --- |
-| P119 | A stock job of 3.9 to 4.4 switches with one dependency and one call, or one property with Spring Boot. Its tests need no change. | README; kafka-streams: Switching | `group.protocol=streams` needs 4.3. | held | the comparison. On 4.4, in an earlier check on 3.9.2, and not with Spring Boot. Some stock jobs are refused at their start ([journal](../journal/promise-check.md#sentences-that-were-made-weaker-since-c677d2f)) | `0691778f` |
-| P120 | With `exactly_once_v2`, each input's writes are committed exactly once. | guarantees: Kafka Streams | | **broken** | the audit. No run failed, but without transaction version 2, [a late commit counts a record twice](../journal/bugs/late-commit-counts-a-record-twice.md#what-is-left) if the job's wrapper hides Kafka's producer. So does [a broker that tears a transaction](../journal/bugs/broker-tears-a-transaction.md), which breaks the first assumption | `0691778f` |
-| P121 | With `at_least_once`, each input's writes are in the changelogs, and a task begins with all that they had. A zombie's records force a new open. | guarantees: Kafka Streams | An idle owner looks every 5 s. | **broken** | the audit. No run failed, but after a zombie that the broker could not refuse, a task [can begin without a row](../journal/bugs/zombie-overwrites-the-new-owners-rows.md). And a zombie's records no longer force a new open: P140 has replaced that. | `0691778f` |
+| P119 | A stock job of 3.9 to 4.4 switches with one dependency and one call, or one property with Spring Boot. Its tests need no change. | README; kafka-streams: Switching | `group.protocol=streams` needs 4.3. | held | the comparison. On 4.4, in an earlier check on 3.9.2, and not with Spring Boot. Some stock jobs are refused at their start ([journal](promise-check.md#sentences-that-were-made-weaker-since-c677d2f)) | `0691778f` |
+| P120 | With `exactly_once_v2`, each input's writes are committed exactly once. | guarantees: Kafka Streams | | **broken** | the audit. No run failed, but without transaction version 2, [a late commit counts a record twice](bugs/late-commit-counts-a-record-twice.md#what-is-left) if the job's wrapper hides Kafka's producer. So does [a broker that tears a transaction](bugs/broker-tears-a-transaction.md), which breaks the first assumption | `0691778f` |
+| P121 | With `at_least_once`, each input's writes are in the changelogs, and a task begins with all that they had. A zombie's records force a new open. | guarantees: Kafka Streams | An idle owner looks every 5 s. | **broken** | the audit. No run failed, but after a zombie that the broker could not refuse, a task [can begin without a row](bugs/zombie-overwrites-the-new-owners-rows.md). And a zombie's records no longer force a new open: P140 has replaced that. | `0691778f` |
 | P122 | A task reads what was committed before it, and its own writes. A superseded one does too, or gets an error. Cache, prefetch and rehearsal change no answer. | guarantees: Kafka Streams; kafka-streams: Speed | A rehearsal repeats the job's other side effects. | held | the audit. With no rehearsal | `0691778f` |
 | P123 | Only what the producer was seen to commit ever leaves for the store. | guarantees: Kafka Streams | | held | the audit | `0691778f` |
 | P124 | The stores hold an exact prefix of the changelogs, in the form of kafka-rows.md. | guarantees: Kafka Streams | | held | the audit, cases. Where log compaction has removed records above the offset, see P133 and P140 | `0691778f` |
 | P125 | A superseded owner is refused, and one that opens late loses. A standby fences nobody, and is right once it is active. | guarantees: Kafka Streams | | held | the audit. Refusals only by their effect | `0691778f` |
-| P126 | A window or a session expires just when it does in Kafka's own stores, and stays hidden after a restart. | guarantees: Kafka Streams | | **broken** | the audit. No run failed, but after two restarts, a late record [can find a window that RocksDB has dropped](../journal/bugs/late-record-joins-a-window-that-rocksdb-has-dropped.md) | `0691778f` |
+| P126 | A window or a session expires just when it does in Kafka's own stores, and stays hidden after a restart. | guarantees: Kafka Streams | | **broken** | the audit. No run failed, but after two restarts, a late record [can find a window that RocksDB has dropped](bugs/late-record-joins-a-window-that-rocksdb-has-dropped.md) | `0691778f` |
 | P127 | A task's iterator does not show later writes. | guarantees: Kafka Streams | But for scans of all keys by time, and interactive queries. | held | the audit. Key-value stores | `0691778f` |
 | P128 | Reading or deleting the rows of a scan waits for a node by the page, not by the row. | guarantees: Kafka Streams | | held | cases, Java tests | `0691778f` |
 | P129 | Full tails, and reads that no node answers, cost time but no thread. The instance stays in its group while storage is away. | guarantees: Kafka Streams; kafka-streams: When things fail | | held | the audit, cases, Java tests | `0691778f` |
-| P130 | The DSL's operators, duplicates, timestamped stores and Streams' cache work as on RocksDB. | guarantees: Kafka Streams | The list in "Where answers differ". | **broken** | the comparison, Java tests. No run failed, but after a restart, a late record can [reset a window of an older store](../journal/bugs/late-record-resets-a-window-of-an-older-store.md), or [be added to one that RocksDB has dropped](../journal/bugs/late-record-joins-a-window-that-rocksdb-has-dropped.md). And [what a processor writes in `close`](../journal/bugs/stop-aborts-what-close-writes.md) can be gone after a clean stop | `0691778f` |
+| P130 | The DSL's operators, duplicates, timestamped stores and Streams' cache work as on RocksDB. | guarantees: Kafka Streams | The list in "Where answers differ". | **broken** | the comparison, Java tests. No run failed, but after a restart, a late record can [reset a window of an older store](bugs/late-record-resets-a-window-of-an-older-store.md), or [be added to one that RocksDB has dropped](bugs/late-record-joins-a-window-that-rocksdb-has-dropped.md). And [what a processor writes in `close`](bugs/stop-aborts-what-close-writes.md) can be gone after a clean stop | `0691778f` |
 | P131 | A job moves to Tidemark, and back to RocksDB, by rolling restarts. | guarantees: Kafka Streams; kafka-streams: Moving | Delete the old local files first. | held | the comparison. On 4.4, and in an earlier check on 3.9.2. For stores with logging off, see P135 | `0691778f` |
 | P132 | An interactive query sees the open transaction. | guarantees: Kafka Streams | Not at `READ_COMMITTED`, nor on a standby. | held | cases, Java tests | `91aaf029` |
-| P133 | A changelog that is new, has lost records or may have forgotten a delete is never taken for whole. | guarantees: Kafka Streams | | **broken** | cases, Java tests. No run failed, but a forgotten delete is missed if the topic's settings are [changed and changed back](../journal/bugs/settings-changed-back-hide-a-forgotten-delete.md) while the store is behind. And a store that an earlier build wrote last [can miss one trimmed record](../journal/bugs/lost-record-is-taken-for-a-marker.md), or more after a restore, as in P20 | `91aaf029` |
-| P134 | What is not supported, and any setting with which Kafka could lose a committed record, stops the job at its start. | guarantees: Kafka Streams; kafka-streams: What is not supported | | **broken** | cases, Java tests. No run failed, but [one kind of query at `READ_COMMITTED`](../journal/bugs/read-committed-query-misses-the-store.md) is not refused | `91aaf029` |
-| P135 | Global, unlogged, versioned and source-topic stores stay local, with their rows. | guarantees: Kafka Streams; kafka-streams: What stays local | | **broken** | Java tests. No run failed, but [going back](../journal/bugs/going-back-erases-unlogged-stores.md) erases stores with logging off if some placeholders were deleted. And with `tidemark.allow.unlogged.loss`, [a late request for an epoch](../journal/bugs/late-epoch-request-gives-up-all-tasks.md) can erase one | `91aaf029` |
+| P133 | A changelog that is new, has lost records or may have forgotten a delete is never taken for whole. | guarantees: Kafka Streams | | **broken** | cases, Java tests. No run failed, but a forgotten delete is missed if the topic's settings are [changed and changed back](bugs/settings-changed-back-hide-a-forgotten-delete.md) while the store is behind. And a store that an earlier build wrote last [can miss one trimmed record](bugs/lost-record-is-taken-for-a-marker.md), or more after a restore, as in P20 | `91aaf029` |
+| P134 | What is not supported, and any setting with which Kafka could lose a committed record, stops the job at its start. | guarantees: Kafka Streams; kafka-streams: What is not supported | | **broken** | cases, Java tests. No run failed, but [one kind of query at `READ_COMMITTED`](bugs/read-committed-query-misses-the-store.md) is not refused | `91aaf029` |
+| P135 | Global, unlogged, versioned and source-topic stores stay local, with their rows. | guarantees: Kafka Streams; kafka-streams: What stays local | | **broken** | Java tests. No run failed, but [going back](bugs/going-back-erases-unlogged-stores.md) erases stores with logging off if some placeholders were deleted. And with `tidemark.allow.unlogged.loss`, [a late request for an epoch](bugs/late-epoch-request-gives-up-all-tasks.md) can erase one | `91aaf029` |
 | P136 | In a key-value store with retention, a processor never reads an expired row, and expired rows are deleted through the changelog. One future record cannot empty it. | kafka-streams: Retention | Caching must be off. Queries and `init` may still see the row. | held | cases, Java tests | `91aaf029` |
 | P137 | A window or a session that is over an hour in the future is refused before it is logged. A record that Kafka refuses for good stops the job. | kafka-streams: When things fail | | held | cases, Java tests | `91aaf029` |
-| P138 | Caches and tails stay within `tidemark.memory.bytes`, and instances keep nothing on disk. | kafka-streams: top, Settings | | **broken** | cases. No run failed, but what one record or one call of a punctuator writes [comes on top](../journal/bugs/caches-and-tails-pass-the-memory.md), and the guide says that an emission may use the disk | `91aaf029` |
+| P138 | Caches and tails stay within `tidemark.memory.bytes`, and instances keep nothing on disk. | kafka-streams: top, Settings | | **broken** | cases. No run failed, but what one record or one call of a punctuator writes [comes on top](bugs/caches-and-tails-pass-the-memory.md), and the guide says that an emission may use the disk | `91aaf029` |
 | P139 | A task that moves replays only what its last owner had not sent. When an instance leaves, only its tasks move. | kafka-streams: top, Which instance | After a kill, Kafka's own timeouts come first. | held | cases, Java tests | `91aaf029` |
 
 ## K. Promised since `c677d2f`
 
 | | promise | source | stated limit | verdict | checked by | commit |
 | --- | --- | --- | --- | --- | --- | --- |
-| P140 | With `at_least_once`, a zombie's records replace none of a later owner's rows, in the store or in the changelog. | guarantees: Kafka Streams | | **broken** | the audit, Java tests. No run failed, though the audit had no late write of a zombie. But [a zombie's row wins](../journal/bugs/zombie-overwrites-the-new-owners-rows.md) where the broker cannot refuse it, if it or the next owner is on RocksDB, or if log compaction has removed the rightful record of a row that the store lacks | `0691778f` |
+| P140 | With `at_least_once`, a zombie's records replace none of a later owner's rows, in the store or in the changelog. | guarantees: Kafka Streams | | **broken** | the audit, Java tests. No run failed, though the audit had no late write of a zombie. But [a zombie's row wins](bugs/zombie-overwrites-the-new-owners-rows.md) where the broker cannot refuse it, if it or the next owner is on RocksDB, or if log compaction has removed the rightful record of a row that the store lacks | `0691778f` |
 | P141 | An import or an open drops a store only if its log covers it, and a superseded owner drops nothing. | guarantees: What else | | held | cases, Java tests. Not a superseded owner | `0691778f` |
 | P142 | A range ends, however many deleted or expired rows it has to pass. | guarantees: What else | | held | chaos, cases | `0691778f` |
 | P143 | Uploads, downloads and deletes end, however many share the link to storage and however slow it is. | guarantees: What else | | held | histories, chaos, cases. As far as it shows: all became durable afterwards | `0691778f` |
-| P144 | A Rust task's input position on Kafka lasts as long as its state, whichever stores it has. | guarantees: What else | | **broken** | cases. No run failed, but an idle task [can lose it if its stores change and changelogs are deleted](../journal/bugs/removed-store-keeps-the-position-through-a-reset.md#what-is-left) | `0691778f` |
+| P144 | A Rust task's input position on Kafka lasts as long as its state, whichever stores it has. | guarantees: What else | | **broken** | cases. No run failed, but an idle task [can lose it if its stores change and changelogs are deleted](bugs/removed-store-keeps-the-position-through-a-reset.md#what-is-left) | `0691778f` |
 | P145 | A Rust task on a compacted topic gets no deleted row back. | guarantees: What else | | **broken** | Kafka chaos, cases. As a case showed, a deleted row is back if the topic's settings are changed and changed back, as in P133 | `0691778f` |
 | P146 | A Streams job's uncommitted writes are bounded, and no failure of a prefetch reaches it. | guarantees: Kafka Streams | | held | cases, Java tests | `91aaf029` |
 | P147 | A Rust job on Kafka counts each input once, and goes on, while its brokers are restarted or killed one at a time. | guarantees: What else | | held | Kafka chaos | `0691778f` |
@@ -236,10 +236,10 @@ P1 to P8 hold for such a job too. With `at_least_once`, *committed* means acknow
 | P149 | A store that is behind and not covered stops its open. `rebuild --keep-rows` lets it go on with all its rows. | repair: When a log covers | It must be opened within half of `delete.retention.ms`. | held | cases. A Rust job | `0691778f` |
 | P150 | A changelog that is given unclean elections stops a running job within about 10 s, and opens and `rebuild` refuse it. So does `LogAppendTime` stop a Streams job. | kafka-streams: What is not supported, A Rust job | | held | cases | `0691778f` |
 | P151 | A record that is too large for a row stops the replay, which names its offset. Once it is deleted and Kafka has removed it, the job can switch. | kafka-streams: When things fail | | held | cases: a key | `6cd04c5` |
-| P152 | A Rust task whose position is gone fails with `Corrupt`, and takes one that is written by hand. With new changelogs and dropped stores, a job starts over. A stranger's open transaction fails the open with `Reopen`. | kafka-streams: A Rust job | | **broken** | cases. No run failed, but a job that opens with other stores in the middle of a reset [can keep its position](../journal/bugs/removed-store-keeps-the-position-through-a-reset.md#what-is-left) | `0691778f` |
+| P152 | A Rust task whose position is gone fails with `Corrupt`, and takes one that is written by hand. With new changelogs and dropped stores, a job starts over. A stranger's open transaction fails the open with `Reopen`. | kafka-streams: A Rust job | | **broken** | cases. No run failed, but a job that opens with other stores in the middle of a reset [can keep its position](bugs/removed-store-keeps-the-position-through-a-reset.md#what-is-left) | `0691778f` |
 | P153 | A job that has filled a node with partitions gives way to another's opens, within some seconds. | guarantees: Where it falls short; security: Limits | | held | cases | `0691778f` |
 | P154 | A node goes on if its stderr is full, closed or not read. | operations | It loses lines. | held | cases | `0691778f` |
-| P155 | If a rebuild or a restore fences a Rust owner, its last commits reach the store with no further call. | guarantees: 4 | | **broken** | cases. No run failed, but the catch-up ends if [Kafka goes away just as it asks](../journal/bugs/outage-ends-an-idle-owners-catch-up.md) whether it is still the owner | `0691778f` |
+| P155 | If a rebuild or a restore fences a Rust owner, its last commits reach the store with no further call. | guarantees: 4 | | **broken** | cases. No run failed, but the catch-up ends if [Kafka goes away just as it asks](bugs/outage-ends-an-idle-owners-catch-up.md) whether it is still the owner | `0691778f` |
 | P156 | While a file is missing, opens and segments are refused, and the durable offset stands still. | repair; protocol: Opening | Once a claim or an orphan scan has found it. | held | cases | `0691778f` |
 | P157 | A time of over a century is taken as a century, and `threads` is held to 64 or the cores. | configuration | | held | cases | `0691778f` |
 | P158 | Tasks that wait because a node has no memory for partitions move to one that has room, within seconds. | operations: Runbooks | | held | cases | `0691778f` |
