@@ -154,9 +154,9 @@ class LongStopTest {
     assertEquals("day 1, null, day 3", on(1, store) + ", " + on(2, store) + ", " + on(3, store));
   }
 
-  /** Expected to fail: a record that log compaction has removed may have been a delete. */
+  /** A record that log compaction has removed may have been a delete. */
   @Test
-  void evenIfKafkaHasCompactedThem() {
+  void aKilledJobStopsIfKafkaHasCompactedTheTransactionsThatItsStoreLacks() {
     fallBehind(
         true,
         store -> {
@@ -170,7 +170,7 @@ class LongStopTest {
   /** The delete is the first, the second or the last record of one of two transactions. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5})
-  void butNotIfADeleteAmongThemIsForgotten(int deletesAt) {
+  void aKilledJobStopsIfKafkaHasForgottenADeleteThatItsStoreLacks(int deletesAt) {
     fallBehind(
         true,
         store -> {
