@@ -32,9 +32,6 @@ final class WriteLimiter {
   /** Whether the producer has sent anything, to any topic, in its present transaction. */
   private boolean isInTransaction;
 
-  /** Whether any of that is neither a remote store's nor an idle task's changelog record. */
-  private boolean hasOtherRecords;
-
   private long openBytes;
 
   /** The part of that which {@link #memory} has been told. */
@@ -55,7 +52,7 @@ final class WriteLimiter {
 
   void noteSend(ProducerRecord<byte[], byte[]> record, boolean isOfStore) {
     isInTransaction = worker.transactional;
-    hasOtherRecords = hasOtherRecords || (!isOfStore && !isFromIdleCache(record));
+
     if (isOfStore) {
       var value = record.value();
       long bytes = WRITE_BYTES + 2L * (record.key().length + (value == null ? 0 : value.length));
@@ -64,25 +61,14 @@ final class WriteLimiter {
     }
   }
 
-  /** At a stop, Streams flushes an idle task's caches only after its last commit. */
-  private boolean isFromIdleCache(ProducerRecord<byte[], byte[]> record) {
-    return threadContext.deadline.isStopping()
-        && record.topic().endsWith("-changelog")
-        && TaskInternals.isAfterCommit();
-  }
-
   boolean isInTransaction() {
     return isInTransaction;
-  }
-
-  boolean hasOtherRecords() {
-    return hasOtherRecords;
   }
 
   /** What was sent has been committed, or is lost. */
   void noteEnd() {
     isInTransaction = false;
-    hasOtherRecords = false;
+
     openBytes = 0;
     report();
   }
