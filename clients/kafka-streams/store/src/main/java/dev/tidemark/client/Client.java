@@ -68,6 +68,11 @@ public final class Client implements AutoCloseable {
     if (opened.getApplied() != opened.getDurable() || opened.getIncarnation() == 0) {
       throw Failure.malformed("it does not describe a store that has just been opened");
     }
+    if (opened.getStoreId() == 0) {
+      // Such a node would also ignore an owner's drop, and answer as if it had dropped.
+      throw new Failure(
+          Failure.Kind.INVALID, "its node is older than Tidemark 0.1.0: upgrade the nodes first");
+    }
     var partition = new Partition(this, open.getPartition(), opened, counters);
     partition.start();
     return partition;
@@ -92,10 +97,6 @@ public final class Client implements AutoCloseable {
   public void dropAsOwner(Wire.Partition id, long epoch, long logStart) {
     var drop = DropStore.newBuilder().setPartition(id).setOwnerEpoch(epoch).setLogStart(logStart);
     request(id, Request.newBuilder().setDropStore(drop));
-    if (describe(id).getEpoch() == epoch) {
-      throw new Failure(
-          Failure.Kind.INVALID, "its node is of a version that lets no owner drop it");
-    }
   }
 
   /** Whether {@code test} holds for the key of every durable row. It needs no open. */

@@ -1,7 +1,10 @@
 package dev.tidemark.client;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.US_ASCII;
+import static dev.tidemark.client.Credentials.TLS_CA_FILE;
+import static dev.tidemark.client.Credentials.TLS_CERTIFICATE_FILE;
+import static dev.tidemark.client.Credentials.TLS_KEY_FILE;
+import static dev.tidemark.client.Credentials.TOKEN_FILE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.grpc.ChannelCredentials;
 import io.grpc.InsecureChannelCredentials;
@@ -12,12 +15,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyFactory;
-import java.security.PublicKey;
-import java.security.Signature;
-import java.security.cert.CertificateFactory;
-import java.security.spec.PKCS8EncodedKeySpec;
-import java.util.Base64;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,16 +25,11 @@ final class CredentialsLoader {
   private static final Metadata.Key<String> AUTHORIZATION =
       Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
 
+  private static final String BYTE_ORDER_MARK = "\uFEFF";
   private static final String TOKEN_PREFIX = "tidemark_";
 
   /** The start of a token from {@code tidemark token add}, which has 64 digits. */
   private static final Pattern CUT_TOKEN = Pattern.compile(TOKEN_PREFIX + "[0-9a-f]{0,63}");
-
-  private static final Pattern PEM_KEY = Pattern.compile("PRIVATE KEY-----([^-]+)-----END");
-
-  /** A whole block of a PEM file that is not a certificate, such as the certificate's key. */
-  private static final Pattern OTHER_PEM_BLOCK =
-      Pattern.compile("-----BEGIN (?!CERTIFICATE-)([^-]+)-----[^-]*-----END \\1-----\\s*");
 
   /** Each may be null. */
   record Contents(
@@ -74,21 +66,22 @@ final class CredentialsLoader {
     this.files = files;
   }
 
-  /**
-   * With nothing to fall back on, it gives invalid contents too. The connection says what fails.
-   */
+  /** See {@link Credentials#needsLoopback}. */
+  boolean needsLoopback() {
+    return files.needsLoopback();
+  }
+
+  /** Throws only if the files have never been valid. The error names the setting. */
   synchronized Contents load() throws IOException {
     try {
-      var contents = read();
-      check(contents);
-      lastValid = contents;
+      lastValid = read();
       hasWarned = false;
-    } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
+    } catch (IOException e) {
       if (lastValid == null) {
-        return read();
+        throw e;
       }
       if (!hasWarned) {
-        LOG.warn("Reload failed; keeping the previous credentials: {}", e.toString());
+        LOG.warn("Reload failed; keeping the previous credentials: {}", e.getMessage());
       }
       hasWarned = true;
     }
@@ -96,64 +89,43 @@ final class CredentialsLoader {
   }
 
   private Contents read() throws IOException {
-    var token = files.token() == null ? null : Files.readString(files.token()).strip();
-    return new Contents(
-        read(files.authority()),
-        files.serverName(),
-        read(files.certificate()),
-        read(files.key()),
-        token);
+    var authority = read(TLS_CA_FILE, files.authority(), pem -> Pem.encode(Pem.certificates(pem)));
+    var chain = read(TLS_CERTIFICATE_FILE, files.certificate(), Pem::certificates);
+    // A certificate and its key are seldom replaced in the same instant, so they may not match.
+    var key = read(TLS_KEY_FILE, files.key(), pem -> Pem.encode(Pem.key(pem, chain.get(0))));
+    var token = read(TOKEN_FILE, files.token(), CredentialsLoader::token);
+    var certificate = chain == null ? null : Pem.encode(chain);
+    return new Contents(authority, files.serverName(), certificate, key, token);
   }
 
-  private static byte[] read(Path file) throws IOException {
-    return file == null ? null : Files.readAllBytes(file);
+  private interface Parser<T> {
+    T parse(String text) throws GeneralSecurityException;
   }
 
-  private void check(Contents contents) throws GeneralSecurityException {
-    var token = contents.token;
-    if (token != null
-        && (TOKEN_PREFIX.startsWith(token)
-            || CUT_TOKEN.matcher(token).matches()
-            || !token.matches("\\p{Graph}+"))) {
-      throw new GeneralSecurityException(files.token() + " has no whole token");
+  /** Null if there is no {@code file}. */
+  private static <T> T read(String setting, Path file, Parser<T> parser) throws IOException {
+    if (file == null) {
+      return null;
     }
-    if (contents.authority != null) {
-      firstKey(contents.authority);
+    String why;
+    try {
+      return parser.parse(new String(Files.readAllBytes(file), UTF_8));
+    } catch (IOException e) {
+      why = "the file cannot be read: " + e;
+    } catch (GeneralSecurityException | IllegalArgumentException e) {
+      why = e.getMessage();
     }
-    // A certificate and its key are seldom replaced in the same instant.
-    if (contents.certificate != null && !isPair(firstKey(contents.certificate), contents.key)) {
-      throw new GeneralSecurityException(files.key() + " is not the key of " + files.certificate());
-    }
+    throw new IOException(setting + " is " + file + ", but " + why);
   }
 
-  /** Of a chain of certificates, all of which must be whole. */
-  private static PublicKey firstKey(byte[] pem) throws GeneralSecurityException {
-    var factory = CertificateFactory.getInstance("X.509");
-    var chain = OTHER_PEM_BLOCK.matcher(new String(pem, ISO_8859_1)).replaceAll("");
-    return factory
-        .generateCertificates(new ByteArrayInputStream(chain.getBytes(ISO_8859_1)))
-        .stream()
-        .findFirst()
-        .orElseThrow(() -> new GeneralSecurityException("a file has no certificate"))
-        .getPublicKey();
-  }
-
-  private static boolean isPair(PublicKey key, byte[] pem) throws GeneralSecurityException {
-    var found = PEM_KEY.matcher(new String(pem, US_ASCII));
-    if (!found.find()) {
-      return false;
+  private static String token(String text) throws GeneralSecurityException {
+    var token = text.replace(BYTE_ORDER_MARK, "").strip();
+    if (TOKEN_PREFIX.startsWith(token) || CUT_TOKEN.matcher(token).matches()) {
+      throw new GeneralSecurityException("it has no whole token");
     }
-    var encoded = new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(found.group(1)));
-    var signature =
-        Signature.getInstance(
-            switch (key.getAlgorithm()) {
-              case "RSA" -> "SHA256withRSA";
-              case "EC" -> "SHA256withECDSA";
-              default -> key.getAlgorithm();
-            });
-    signature.initSign(KeyFactory.getInstance(key.getAlgorithm()).generatePrivate(encoded));
-    var signed = signature.sign();
-    signature.initVerify(key);
-    return signature.verify(signed);
+    if (!token.matches("\\p{Graph}+")) {
+      throw new GeneralSecurityException("it must hold one token and nothing else, in UTF-8");
+    }
+    return token;
   }
 }

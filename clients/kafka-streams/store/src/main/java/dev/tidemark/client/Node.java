@@ -61,7 +61,9 @@ final class Node {
     try {
       reply = connection(lane).call(request);
     } catch (IOException | IllegalArgumentException e) {
-      reply = CompletableFuture.failedFuture(new CallError("cannot reach " + address + ": " + e));
+      reply =
+          CompletableFuture.failedFuture(
+              new CallError("cannot reach " + address + ": " + e.getMessage()));
     }
     reply.whenComplete((body, thrown) -> note(lane, thrown));
     return reply;

@@ -2,6 +2,7 @@ package dev.tidemark.client;
 
 import io.grpc.EquivalentAddressGroup;
 import io.grpc.NameResolver;
+import io.grpc.ProxyDetector;
 import io.grpc.Status;
 import io.grpc.StatusOr;
 import java.io.IOException;
@@ -27,21 +28,26 @@ final class Resolver extends NameResolver.Factory {
     InetAddress[] all(String host) throws UnknownHostException;
   }
 
-  private final String address;
-  private final String host;
-  private final int port;
-  private final Lookup lookup;
+  /** The token would have gone unencrypted beyond loopback. */
+  static final class TokenExposed extends IOException {
+    private static final long serialVersionUID = 1;
 
-  /** Throws {@link IllegalArgumentException} unless it is {@code host:port}. */
-  Resolver(String address, Lookup lookup) {
-    int colon = address.lastIndexOf(':');
-    if (colon <= 0) {
-      throw new IllegalArgumentException("it is not host:port");
+    TokenExposed(Address address) {
+      super(
+          "refusing to send the token unencrypted to %s, which is not a loopback address: set %s to use TLS, or %s=true if the network is trusted"
+              .formatted(address, Credentials.TLS_CA_FILE, Credentials.INSECURE));
     }
+  }
+
+  private final Address address;
+  private final Lookup lookup;
+  private final boolean needsLoopback;
+
+  /** See {@link Credentials#needsLoopback}. */
+  Resolver(Address address, Lookup lookup, boolean needsLoopback) {
     this.address = address;
     this.lookup = lookup;
-    host = address.substring(0, colon);
-    port = Integer.parseInt(address.substring(colon + 1));
+    this.needsLoopback = needsLoopback;
   }
 
   @Override
@@ -54,7 +60,7 @@ final class Resolver extends NameResolver.Factory {
     return new NameResolver() {
       @Override
       public String getServiceAuthority() {
-        return address;
+        return address.toString();
       }
 
       /** Once, since a connection that fails is replaced. */
@@ -64,7 +70,7 @@ final class Resolver extends NameResolver.Factory {
             .execute(
                 () -> {
                   try {
-                    var found = StatusOr.fromValue(find(args));
+                    var found = StatusOr.fromValue(find(args.getProxyDetector()));
                     listener.onResult(
                         ResolutionResult.newBuilder().setAddressesOrError(found).build());
                   } catch (IOException | RuntimeException e) {
@@ -78,14 +84,21 @@ final class Resolver extends NameResolver.Factory {
     };
   }
 
-  private List<EquivalentAddressGroup> find(NameResolver.Args args) throws IOException {
-    var proxy = args.getProxyDetector().proxyFor(InetSocketAddress.createUnresolved(host, port));
-    if (proxy != null) {
+  /** Every connection goes to what this returns, so here the token is kept on this machine. */
+  List<EquivalentAddressGroup> find(ProxyDetector proxies) throws IOException {
+    var proxy =
+        proxies.proxyFor(InetSocketAddress.createUnresolved(address.host(), address.port()));
+    if (proxy != null && needsLoopback) {
+      throw new TokenExposed(address);
+    } else if (proxy != null) {
       return List.of(new EquivalentAddressGroup(proxy));
     }
     var found = new ArrayList<EquivalentAddressGroup>();
-    for (var one : lookup.all(host)) {
-      found.add(new EquivalentAddressGroup(new InetSocketAddress(one, port)));
+    for (var one : lookup.all(address.host())) {
+      if (needsLoopback && !one.isLoopbackAddress()) {
+        throw new TokenExposed(address);
+      }
+      found.add(new EquivalentAddressGroup(new InetSocketAddress(one, address.port())));
     }
     Collections.shuffle(found);
     return found;

@@ -24,15 +24,6 @@ record RetentionCheckpoint(Store store, long offset, long timeMs, long keepsDele
    * @param id random, or 0 if an earlier version, which knew no such id, has told it
    */
   record Store(long incarnation, long id) {
-    /**
-     * As its owner names it. If the node is too old to give an id, that still tells it from any
-     * import. Otherwise a crash before the first renewal would need a drop, which that node
-     * refuses.
-     */
-    static Store owned(long incarnation, long id) {
-      return new Store(incarnation, id == 0 ? 1 : id);
-    }
-
     /** A store that is put back keeps its random id in a new incarnation. */
     boolean sharesIdWith(Store other) {
       return id == other.id && (id > 1 || (id == 1 && incarnation == other.incarnation));

@@ -93,7 +93,7 @@ record StoreOpener(
         partition.close();
         return null;
       }
-      var store = Store.owned(partition.incarnation(), partition.storeId());
+      var store = new Store(partition.incarnation(), partition.storeId());
       var checkpoint =
           findCheckpoint(
               store,

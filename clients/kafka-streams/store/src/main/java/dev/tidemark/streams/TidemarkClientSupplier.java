@@ -58,6 +58,7 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
   public void configure(Map<String, ?> props) {
     StreamsVersion.check();
     config = new TidemarkConfig(props);
+    config.checkClient();
     config.checkStreams();
     if (!config.isTransactional()) {
       LOG.warn(

@@ -1,14 +1,17 @@
 package dev.tidemark.streams;
 
+import static java.util.function.Predicate.not;
 import static org.apache.kafka.common.config.ConfigDef.Importance.HIGH;
 import static org.apache.kafka.common.config.ConfigDef.Importance.LOW;
 import static org.apache.kafka.common.config.ConfigDef.Range.atLeast;
 
 import dev.tidemark.client.ClientConfig;
 import dev.tidemark.client.Credentials;
-import java.nio.file.Files;
+import dev.tidemark.client.Failure;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -24,7 +27,7 @@ import org.apache.kafka.streams.processor.internals.DefaultKafkaClientSupplier;
 
 /** The properties that Tidemark reads, and its checks on those of Streams. */
 public final class TidemarkConfig extends AbstractConfig {
-  public static final String NODES = "tidemark.nodes";
+  public static final String NODES = ClientConfig.NODES;
   public static final String MEMORY_BYTES = "tidemark.memory.bytes";
   public static final String PREFETCH = "tidemark.prefetch";
 
@@ -57,12 +60,19 @@ public final class TidemarkConfig extends AbstractConfig {
    * cluster's certificates. Set it if the nodes use TLS. That and tokens cost a Rust job about 6%
    * for each core, and were not measured for this client. See journal/access.md.
    */
-  public static final String TLS_CA_FILE = "tidemark.tls.ca.file";
+  public static final String TLS_CA_FILE = Credentials.TLS_CA_FILE;
 
-  public static final String TLS_SERVER_NAME = "tidemark.tls.server.name";
-  public static final String TLS_CERTIFICATE_FILE = "tidemark.tls.certificate.file";
-  public static final String TLS_KEY_FILE = "tidemark.tls.key.file";
-  public static final String TOKEN_FILE = "tidemark.token.file";
+  public static final String TLS_SERVER_NAME = Credentials.TLS_SERVER_NAME;
+  public static final String TLS_CERTIFICATE_FILE = Credentials.TLS_CERTIFICATE_FILE;
+  public static final String TLS_KEY_FILE = Credentials.TLS_KEY_FILE;
+  public static final String TOKEN_FILE = Credentials.TOKEN_FILE;
+
+  /**
+   * Lets the token go to other machines without TLS, which spares its cost. Off since anyone on the
+   * network could then read the token. Turn it on only if the network is encrypted already, as by a
+   * service mesh.
+   */
+  public static final String INSECURE = Credentials.INSECURE;
 
   static final String CONSUMER_WRAPPER = StreamsConfig.InternalConfig.INTERNAL_CONSUMER_WRAPPER;
 
@@ -115,7 +125,8 @@ public final class TidemarkConfig extends AbstractConfig {
           .define(TLS_SERVER_NAME, Type.STRING, null, LOW, "The name in nodes' certificates.")
           .define(TLS_CERTIFICATE_FILE, Type.STRING, null, LOW, "The worker's own PEM chain.")
           .define(TLS_KEY_FILE, Type.STRING, null, LOW, "Its PEM key.")
-          .define(TOKEN_FILE, Type.STRING, null, HIGH, "Holds the job's token.");
+          .define(TOKEN_FILE, Type.STRING, null, HIGH, "Holds the job's token.")
+          .define(INSECURE, Type.BOOLEAN, false, LOW, "Send it beyond loopback without TLS.");
 
   /** Streams' default, which it does not publish. */
   private static final String STREAMS_TRANSACTION_TIMEOUT_MS = "10000";
@@ -123,45 +134,61 @@ public final class TidemarkConfig extends AbstractConfig {
   final ClientConfig client;
 
   TidemarkConfig(Map<String, ?> props) {
-    super(DEFINITIONS, props, false);
+    super(DEFINITIONS, asMeant(props), false);
     for (var name : props.keySet()) {
       boolean isTopology = name.equals(REHEARSED_TOPOLOGY) && props.get(name) instanceof Topology;
       if (name.startsWith("tidemark.") && !isTopology && !DEFINITIONS.names().contains(name)) {
         throw new ConfigException(name + " is not one of " + DEFINITIONS.names());
       }
     }
-    var nodes = getList(NODES);
-    if (nodes.isEmpty() || !nodes.stream().allMatch(node -> node.matches("[^/\\s]+:\\d{1,5}"))) {
-      throw new ConfigException(NODES, nodes, "write one address or more as host:port");
-    }
+    var nodes = getList(NODES).stream().map(String::strip).filter(not(String::isEmpty)).toList();
     var hedgeAfter = Duration.ofMillis(getInt(HEDGE_AFTER_MS));
     var timeout = Duration.ofMillis(getInt(REQUEST_TIMEOUT_MS));
     client = new ClientConfig(nodes, getLong(MEMORY_BYTES), hedgeAfter, timeout, credentials());
   }
 
-  private Credentials credentials() {
-    var files =
-        new Credentials(
-            file(TLS_CA_FILE),
-            getString(TLS_SERVER_NAME),
-            file(TLS_CERTIFICATE_FILE),
-            file(TLS_KEY_FILE),
-            file(TOKEN_FILE));
-    if ((files.certificate() == null) != (files.key() == null)
-        || (files.key() != null && files.authority() == null)) {
-      throw new ConfigException(
-          "Set %s and %s together, and %s with them"
-              .formatted(TLS_CERTIFICATE_FILE, TLS_KEY_FILE, TLS_CA_FILE));
+  /** An empty setting of ours is unset, as when a template has no value for it. */
+  private static Map<String, ?> asMeant(Map<String, ?> props) {
+    var meant = new HashMap<String, Object>(props);
+    for (var name : props.keySet()) {
+      // Properties.load keeps a file's byte order mark in the first name, in either encoding.
+      if (name.matches("(\uFEFF|\u00EF\u00BB\u00BF)tidemark\\..*")) {
+        throw new ConfigException(
+            name.substring(name.indexOf("tidemark."))
+                + " follows a byte order mark: save its file as UTF-8 without one");
+      }
+      if (name.startsWith("tidemark.") && props.get(name) instanceof String it && it.isBlank()) {
+        meant.remove(name);
+      }
     }
-    return files;
+    return meant;
+  }
+
+  private Credentials credentials() {
+    return new Credentials(
+        file(TLS_CA_FILE),
+        getString(TLS_SERVER_NAME),
+        file(TLS_CERTIFICATE_FILE),
+        file(TLS_KEY_FILE),
+        file(TOKEN_FILE),
+        getBoolean(INSECURE));
   }
 
   private Path file(String name) {
-    var path = getString(name) == null ? null : Path.of(getString(name));
-    if (path != null && !Files.isReadable(path)) {
-      throw new ConfigException(name, path, "the file cannot be read");
+    try {
+      return getString(name) == null ? null : Path.of(getString(name));
+    } catch (InvalidPathException e) {
+      throw new ConfigException(name, getString(name), e.getReason());
     }
-    return path;
+  }
+
+  /** Only at the start, since the files may be half replaced later. */
+  void checkClient() {
+    try {
+      client.check();
+    } catch (Failure failure) {
+      throw new ConfigException(failure.getMessage());
+    }
   }
 
   static String job(Map<String, ?> props) {

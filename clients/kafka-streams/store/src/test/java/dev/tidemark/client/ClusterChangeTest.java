@@ -41,8 +41,7 @@ class ClusterChangeTest {
   private static TestOwner owner(Duration timeout, ScriptedNode... seeds) {
     var addresses = Stream.of(seeds).map(seed -> seed.address).toList();
     return new TestOwner(
-        new ClientConfig(addresses, 64 << 20, DevCluster.LIMIT, timeout, DevCluster.NO_CREDENTIALS),
-        "j");
+        new ClientConfig(addresses, 64 << 20, DevCluster.LIMIT, timeout, Credentials.NONE), "j");
   }
 
   @ParameterizedTest

@@ -1,5 +1,6 @@
 package dev.tidemark.client;
 
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -106,6 +107,20 @@ class ConnectionTest {
     }
   }
 
+  @Test
+  void aNodeFromBeforeTheFirstReleaseIsRefused() {
+    try (var node = new ScriptedNode();
+        var client = client(node.address)) {
+      node.storeId = 0;
+      DevCluster.await("an answer", () -> isAnswered(client));
+      var open = Wire.Open.newBuilder();
+      open.getPartitionBuilder().setJob("job").setStore("s");
+      var failure =
+          assertThrows(Failure.class, () -> client.open(open.build(), new PartitionCounters()));
+      assertTrue(failure.isFatal() && failure.getMessage().contains("upgrade the nodes"));
+    }
+  }
+
   private static int port(String address) {
     return Integer.parseInt(address.substring(address.indexOf(':') + 1));
   }
@@ -118,8 +133,7 @@ class ConnectionTest {
     try {
       while (connections.size() < tries) {
         var connection =
-            new Connection(
-                name, new CredentialsLoader(DevCluster.NO_CREDENTIALS), host -> addresses);
+            new Connection(name, new CredentialsLoader(Credentials.NONE), host -> addresses);
         connections.add(connection);
         replies.add(connection.call(Wire.Request.newBuilder().setLocate(Wire.Locate.newBuilder())));
       }
@@ -137,8 +151,7 @@ class ConnectionTest {
   private static Client client(String seed) {
     var timeout = Duration.ofSeconds(3);
     return new Client(
-        new ClientConfig(
-            List.of(seed), 1 << 20, Duration.ofMillis(10), timeout, DevCluster.NO_CREDENTIALS));
+        new ClientConfig(List.of(seed), 1 << 20, Duration.ofMillis(10), timeout, Credentials.NONE));
   }
 
   private static boolean isAnswered(Client client) {

@@ -9,6 +9,7 @@ import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletionException;
@@ -133,6 +134,22 @@ class CredentialsTest {
     assertEquals("first", loader.load().token());
     Files.writeString(token, "second");
     assertEquals("second", loader.load().token());
+  }
+
+  @Test
+  void filesWithAByteOrderMarkWindowsLineEndsAndASec1KeyServe(@TempDir Path folder)
+      throws Exception {
+    var certificate = Pem.certificates(Files.readString(SECRETS.resolve("client.pem"))).get(0);
+    var paths = new ArrayList<Path>();
+    for (var name : List.of("ca.pem", "client.pem", "client.key", "admin.token")) {
+      var text = Files.readString(SECRETS.resolve(name));
+      text = name.endsWith(".key") ? PemTest.pem(Pem.key(text, certificate)) : text;
+      paths.add(Files.writeString(folder.resolve(name), "\uFEFF" + text.replace("\n", "\r\n")));
+    }
+    var files = new Credentials(paths.get(0), null, paths.get(1), paths.get(2), paths.get(3));
+    try (var owner = new TestOwner(config(DevCluster.LIMIT, files), job)) {
+      assertEquals(1, owner.partition.epoch());
+    }
   }
 
   @Test

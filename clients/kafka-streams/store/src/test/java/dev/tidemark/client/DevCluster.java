@@ -19,8 +19,6 @@ public final class DevCluster implements AutoCloseable {
   /** Only a test that has hung waits this long. */
   public static final Duration LIMIT = Duration.ofMinutes(3);
 
-  static final Credentials NO_CREDENTIALS = new Credentials(null, null, null, null, null);
-
   private static DevCluster shared;
   private static DevCluster sharedWithDisk;
 
@@ -82,7 +80,7 @@ public final class DevCluster implements AutoCloseable {
   }
 
   public ClientConfig config(long memoryBytes) {
-    return new ClientConfig(nodes(), memoryBytes, Duration.ofMillis(10), LIMIT, NO_CREDENTIALS);
+    return new ClientConfig(nodes(), memoryBytes, Duration.ofMillis(10), LIMIT, Credentials.NONE);
   }
 
   /** Sends a signal, such as STOP, to the node at {@code address}. */

@@ -31,8 +31,7 @@ class OverloadTest {
   private TestOwner owner(Duration hedgeAfter) {
     var seeds = List.of(primary.address);
     return new TestOwner(
-        new ClientConfig(seeds, 64 << 20, hedgeAfter, DevCluster.LIMIT, DevCluster.NO_CREDENTIALS),
-        "job");
+        new ClientConfig(seeds, 64 << 20, hedgeAfter, DevCluster.LIMIT, Credentials.NONE), "job");
   }
 
   private List<Long> ends() {
@@ -60,8 +59,7 @@ class OverloadTest {
   void requestsThatWereGivenUpDoNotPileUpForANodeThatTakesNone() throws IOException {
     primary.reading = new CompletableFuture<>();
     var megabyte = Append.newBuilder().setRecords(ByteString.copyFrom(new byte[1 << 20]));
-    var connection =
-        new Connection(primary.address, new CredentialsLoader(DevCluster.NO_CREDENTIALS));
+    var connection = new Connection(primary.address, new CredentialsLoader(Credentials.NONE));
     try {
       for (int tries = 0; tries < 50; tries++) {
         var reply = connection.call(Request.newBuilder().setAppend(megabyte));
@@ -81,8 +79,7 @@ class OverloadTest {
   void aSegmentThatIsUnderWayGoesAheadOfThoseThatWaitForTheLink() throws IOException {
     primary.reading = new CompletableFuture<>();
     var megabyte = Append.newBuilder().setRecords(ByteString.copyFrom(new byte[1 << 20]));
-    var connection =
-        new Connection(primary.address, new CredentialsLoader(DevCluster.NO_CREDENTIALS));
+    var connection = new Connection(primary.address, new CredentialsLoader(Credentials.NONE));
     try {
       for (int segments = 0; segments < 20; segments++) {
         connection.call(Request.newBuilder().setAppend(megabyte));

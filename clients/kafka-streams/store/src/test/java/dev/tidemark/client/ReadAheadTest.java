@@ -33,7 +33,7 @@ class ReadAheadTest {
             4 << 20,
             Duration.ofMinutes(1),
             DevCluster.LIMIT,
-            DevCluster.NO_CREDENTIALS);
+            Credentials.NONE);
     owner = new TestOwner(config, DevCluster.newJob());
     IntStream.range(0, ROWS).forEach(at -> put(key(at)));
     DevCluster.flushAndEvict(owner.commit().partition);

@@ -27,6 +27,7 @@ final class ScriptedNode implements AutoCloseable {
   /** A new stream is not read until this completes. */
   volatile CompletableFuture<Void> reading = CompletableFuture.completedFuture(null);
 
+  volatile long storeId = 7;
   volatile Wire.Route route;
   final List<Request> heard = new CopyOnWriteArrayList<>();
 
@@ -75,7 +76,7 @@ final class ScriptedNode implements AutoCloseable {
     var reply = Reply.newBuilder();
     switch (request.getBodyCase()) {
       case LOCATE -> reply.setRoute(route);
-      case DESCRIBE, OPEN -> reply.getDescriptionBuilder().setIncarnation(1);
+      case DESCRIBE, OPEN -> reply.getDescriptionBuilder().setIncarnation(1).setStoreId(storeId);
       case WATCH -> {
         return new CompletableFuture<>();
       }

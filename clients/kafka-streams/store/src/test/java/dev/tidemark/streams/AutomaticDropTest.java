@@ -377,15 +377,6 @@ class AutomaticDropTest {
     assertEquals(1, described().getIncarnation());
   }
 
-  @Test
-  void onANodeThatGivesNoIdAnOwnerGoesByItsOwnFirstCheckpointAndNoImports() {
-    var owned = RetentionCheckpoint.Store.owned(1, 0);
-    var extent = log.extent(CHANGELOG);
-    assertTrue(extent.checkpoint(owned, 0).allowsResuming(owned, 5, extent.timeMs()));
-    var imported = new RetentionCheckpoint.Store(1, 0);
-    assertFalse(extent.checkpoint(imported, 0).allowsResuming(owned, 5, extent.timeMs()));
-  }
-
   /** As an import into another cluster saves it when it begins, or one of an earlier version. */
   @ParameterizedTest
   @ValueSource(longs = {7, 0})
