@@ -15,7 +15,7 @@ pub enum Right {
     Read,
     /// Also own tasks: open, and so fence, and write.
     Write,
-    /// Also drop and verify. For all jobs, also drain a node and limit its compactions.
+    /// Also drop and verify. For all jobs, also drain a node, limit its compactions and raise the format.
     Admin,
     /// See status and metrics, but no row.
     Monitor,
@@ -84,7 +84,7 @@ fn need(request: &request::Body) -> Need<'_> {
         // It reaches only the views of the caller's own stream.
         Body::Unpin(_) => Need::Nothing,
         Body::Status(_) => Need::Cluster(Monitor),
-        Body::Drain(_) | Body::LimitCompactions(_) => Need::Cluster(Admin),
+        Body::Drain(_) | Body::LimitCompactions(_) | Body::RaiseFormat(_) => Need::Cluster(Admin),
         Body::Follow(_) | Body::ScanForOrphans(_) => Need::Cluster(Node),
     }
 }

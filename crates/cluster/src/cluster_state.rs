@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use parking_lot::RwLock;
 use tidemark_env::{Env, Instant};
+use tidemark_protocol::Format;
 use tidemark_storage::{Object, Storage, Tag};
 use tokio::sync::{Notify, watch};
 
 use crate::Config;
 use crate::constants::MAX_POLLS_PER_S;
+use crate::format::UNKNOWN_FORMAT;
 use crate::lease::MemberId;
 use crate::overlapping_retry::{if_found, retry_until_available};
 use crate::placement::{self, Placement};
@@ -46,6 +48,8 @@ pub(crate) struct ClusterState {
     /// The newest seen. It never goes back.
     pub placement: Arc<Placement>,
     pub tag: Option<Tag>,
+    /// The highest of any placement or marker that it has seen.
+    pub format: Format,
     /// Set while the node has a lease object that it has not lost.
     pub id: Option<MemberId>,
     /// The node's index among the placement's members, once it is admitted.
@@ -86,6 +90,7 @@ impl Shared {
     pub fn update(&self, change: impl FnOnce(&mut ClusterState)) {
         let mut state = self.state.write();
         change(&mut state);
+        state.format = state.format.max(state.placement.format());
         let member = state.id.and_then(|id| state.placement.index_of(id));
         let mut moving = state.placement.slots.iter().filter(|slot| slot.moving.is_some());
         let involved = moving.any(|slot| Some(slot.primary) == member || slot.target() == member);
@@ -114,15 +119,21 @@ impl Shared {
     pub fn apply_placement(&self, object: Object, seen: u64) -> bool {
         let placement = match Placement::read(&object.bytes) {
             Ok(placement) => placement,
+            Err(UNKNOWN_FORMAT) => {
+                self.report_loss(
+                    "the cluster's format is unknown to this release; upgrade this node",
+                );
+                return false;
+            }
             Err(corruption) => {
-                self.report_loss(&format!("the placement is corrupt: {corruption}"));
+                self.report_loss(&format!("the placement is corrupt: {corruption}; {REPAIR}"));
                 return false;
             }
         };
         // The node joins all the same, so that its lease tells a reset which version to pass.
         let went_back = placement.version < seen;
         if went_back {
-            self.report_loss("the placement has gone back to an older version");
+            self.report_loss(&format!("the placement has gone back to an older version; {REPAIR}"));
         }
         self.update(|state| {
             state.is_lost = went_back;
@@ -152,7 +163,7 @@ impl Shared {
         match retry_until_available(&self.env, self.config.lease, get).await {
             Some(Some(object)) => self.apply_placement(object, seen),
             None if known.is_some() => {
-                self.report_loss("the placement has been deleted");
+                self.report_loss(&format!("the placement has been deleted; {REPAIR}"));
                 false
             }
             Some(None) | None => {
@@ -164,7 +175,7 @@ impl Shared {
 
     fn report_loss(&self, how: &str) {
         if !std::mem::replace(&mut self.state.write().is_lost, true) {
-            tracing::error!(path = placement::PATH, "{how}; {REPAIR}");
+            tracing::error!(path = placement::PATH, "{how}");
         }
     }
 

@@ -1,10 +1,12 @@
 //! How leases and the placement are stored: a format byte, a protobuf message, and a checksum of both.
+//!
+//! Leases have format 1 in any cluster. The placement has the cluster's.
 
 use bytes::Bytes;
 use prost::Message;
+use tidemark_protocol::Format;
 use xxhash_rust::xxh3::xxh3_64;
 
-const FORMAT: u8 = 1;
 /// Twice the largest placement. Decoded, an object may be dozens of times as large.
 const MAX_BYTES: usize = 4 << 20;
 
@@ -16,7 +18,11 @@ pub(crate) struct Corrupt(pub &'static str);
 pub(crate) const UNKNOWN_FORMAT: Corrupt = Corrupt("its format is unknown to this version");
 
 pub(crate) fn encode(message: &impl Message) -> Bytes {
-    let mut bytes = vec![FORMAT];
+    encode_in(Format::V1, message)
+}
+
+pub(crate) fn encode_in(format: Format, message: &impl Message) -> Bytes {
+    let mut bytes = vec![u8::try_from(format.number()).expect("there are few formats")];
     message.encode(&mut bytes).expect("a vector grows");
     bytes.extend(xxh3_64(&bytes).to_le_bytes());
     bytes.into()
@@ -31,7 +37,9 @@ pub(crate) fn decode<M: Message + Default>(bytes: &[u8]) -> Result<M, Corrupt> {
         return Err(Corrupt("its checksum does not match"));
     }
     match body.split_first() {
-        Some((&FORMAT, message)) => M::decode(message).map_err(|_| Corrupt("it does not parse")),
+        Some((&format, message)) if (1..=Format::NEWEST.number()).contains(&format.into()) => {
+            M::decode(message).map_err(|_| Corrupt("it does not parse"))
+        }
         _ => Err(UNKNOWN_FORMAT),
     }
 }

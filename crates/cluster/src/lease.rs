@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
+use tidemark_protocol::Format;
+
 pub(crate) const FOLDER: &str = "cluster/leases";
 
 /// A node draws a new id each time it joins. An id is admitted to the placement at most once.
@@ -85,9 +87,17 @@ pub(crate) struct Lease {
     /// Its slots with a task that it has no memory for, in order.
     #[prost(uint32, repeated, tag = "18")]
     pub refused: Vec<u32>,
+    /// See [`Lease::newest_format`].
+    #[prost(uint32, tag = "19")]
+    pub newest_format_number: u32,
 }
 
 impl Lease {
+    /// The highest format that its node can read.
+    pub fn newest_format(&self) -> Format {
+        Format::new(self.newest_format_number)
+    }
+
     pub fn duration(&self) -> Duration {
         Duration::from_millis(self.duration_ms)
     }

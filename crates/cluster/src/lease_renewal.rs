@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::future::{OptionFuture, join};
 use tidemark_env::Instant;
+use tidemark_protocol::Format;
 use tidemark_storage::{Swap, Tag};
 
 use crate::cluster_state::{ClusterState, Shared};
@@ -107,6 +108,7 @@ impl Renewer<'_> {
             founder: state.read().founder,
             draining,
             revoked: false,
+            newest_format_number: Format::NEWEST.number(),
             loads: self.tracker.loads(),
             sizes: self.tracker.sizes(),
             idle: self.tracker.idle(),

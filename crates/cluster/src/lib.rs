@@ -12,6 +12,8 @@
 //! A node that restarts, or whose lease is revoked, joins as a new *member*. The placement lists
 //! members in the order of their admission, the most *senior* first, and slots name them by index.
 //!
+//! The placement also has the cluster's `format_version`, which keeps nodes out that are too old.
+//!
 //! The bucket may be a copy, whose placement and leases are those of another, live cluster. So a node
 //! uses a placement's addresses only once that cluster has admitted it. Until then it can only wait
 //! for every member to be revoked, and then found a cluster with a new id.
@@ -21,6 +23,7 @@ mod constants;
 mod drain_progress;
 mod failure_detector;
 mod format;
+mod format_version;
 mod host;
 mod lease;
 mod lease_renewal;

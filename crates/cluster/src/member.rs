@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_env::{Env, Spawned};
-use tidemark_protocol::{TaskId, wire};
+use tidemark_protocol::{Format, Refusal, TaskId, wire};
 use tidemark_storage::Storage;
 use tokio::sync::{Notify, watch};
 
@@ -76,6 +76,10 @@ impl Member {
                     shared.renew_now.notify_one();
                     std::future::pending().await
                 };
+                let read_format_markers = async {
+                    shared.read_format_markers().await;
+                    std::future::pending().await
+                };
                 tokio::select! {
                     biased;
                     () = lease_renewal::until_drained(&shared, &*host) => {}
@@ -83,6 +87,7 @@ impl Member {
                     () = shared.poll() => {}
                     () = Planner::new(&shared).run() => {}
                     () = time_drain => {}
+                    () = read_format_markers => {}
                 }
                 shared.update(|state| (state.left, state.planning) = (true, false));
             }
@@ -113,6 +118,16 @@ impl Member {
     /// The id that requests to this node, and from it to other members, must carry.
     pub fn cluster(&self) -> &ClusterId {
         &self.shared.cluster
+    }
+
+    /// Which fields this node may write to the bucket. It never falls.
+    pub fn format(&self) -> Format {
+        self.shared.state.read().format
+    }
+
+    /// Raises the cluster's format for good, unless a node that has a lease cannot read `format`.
+    pub async fn raise_format(&self, format: Format) -> Result<(), Refusal> {
+        self.shared.raise_format(format).await
     }
 
     /// By the newest placement seen, whether or not the lease runs.
@@ -231,6 +246,8 @@ impl Member {
             members: members.map(|member| member.address.clone()).collect(),
             metrics: Default::default(),
             cluster: state.cluster.unwrap_or(0),
+            format: state.format.number(),
+            newest_format: Format::NEWEST.number(),
         }
     }
 

@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidemark_protocol::TaskId;
+use bytes::Bytes;
+use tidemark_protocol::{Format, TaskId};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::format::{Corrupt, decode};
+use crate::format::{Corrupt, UNKNOWN_FORMAT, decode, encode_in};
 use crate::lease::MemberId;
 use crate::{Role, Term};
 
@@ -33,6 +34,9 @@ pub(crate) struct Placement {
     /// The cluster's id, drawn by its founder. 0 after a reset, and from versions that had no ids.
     #[prost(fixed64, tag = "6")]
     pub cluster: u64,
+    /// See [`Placement::format`]. Format 1 has no such field.
+    #[prost(uint32, tag = "7")]
+    pub format_number: u32,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -140,7 +144,23 @@ impl Placement {
         placement.check().map(|()| placement)
     }
 
+    pub fn encode(&self) -> Bytes {
+        assert_eq!(self.check(), Ok(()));
+        encode_in(self.format(), self)
+    }
+
+    pub fn format(&self) -> Format {
+        Format::new(self.format_number)
+    }
+
+    pub fn with_format(self, format: Format) -> Self {
+        Self { format_number: if format > Format::V1 { format.number() } else { 0 }, ..self }
+    }
+
     pub fn check(&self) -> Result<(), Corrupt> {
+        if self.format() > Format::NEWEST {
+            return Err(UNKNOWN_FORMAT);
+        }
         // It would refuse every new id, and nodes would draw one after another without a pause.
         if self.admits_from > self.version {
             return Err(Corrupt("it admits members only from a later version"));

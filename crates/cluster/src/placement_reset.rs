@@ -6,11 +6,13 @@
 
 use futures::future::try_join_all;
 use tidemark_env::Env;
+use tidemark_protocol::Format;
 use tidemark_storage::{Error, Storage, Swap, Tag};
 
 use crate::Config;
 use crate::constants::RESET_VERSION_GAP;
 use crate::format::{UNKNOWN_FORMAT, decode, encode};
+use crate::format_version::marked_format;
 use crate::lease::{self, Lease, MemberId};
 use crate::overlapping_retry::if_found;
 use crate::placement::{self, MemberEntry, Placement, Slot};
@@ -20,7 +22,7 @@ use crate::placement::{self, MemberEntry, Placement, Slot};
 pub enum Stored {
     /// Nothing is wrong with it.
     Sound,
-    /// Its checksum is right, so a later version of Tidemark wrote it.
+    /// The cluster has the format of a later release.
     Unknown,
     /// It is corrupt, missing, or older than one that a member has seen.
     Lost(Loss),
@@ -36,6 +38,9 @@ pub struct Loss {
 
 /// Reads the placement, and changes nothing.
 pub async fn examine_placement(storage: &Storage) -> Result<Stored, Error> {
+    if marked_format(storage).await? > Format::NEWEST {
+        return Ok(Stored::Unknown);
+    }
     // In this order, so that no lease can be of a later time than the placement.
     let paths: Vec<_> = members(storage).await?.into_iter().map(MemberId::path).collect();
     let leases =
@@ -80,8 +85,8 @@ impl Loss {
         let ids = members(storage).await?;
         let ended = try_join_all(ids.iter().map(|&id| revoke(env, storage, id))).await?;
         let next = reset_placement(env, config, ids.into_iter().zip(&ended));
-        assert_eq!(next.check(), Ok(()));
-        storage.swap(placement::PATH, self.tag.as_ref(), encode(&next)).await.map(drop)
+        let next = next.with_format(marked_format(storage).await?.min(Format::NEWEST));
+        storage.swap(placement::PATH, self.tag.as_ref(), next.encode()).await.map(drop)
     }
 }
 
@@ -104,7 +109,7 @@ pub(crate) fn reset_placement<'a>(
     };
     let slots = vec![Slot { since: version, ..Slot::default() }; config.slots as usize];
     let (nonce, members) = (env.random(), vec![nobody]);
-    Placement { version, nonce, admits_from: version, members, slots, cluster: 0 }
+    Placement { version, nonce, admits_from: version, members, slots, ..Placement::default() }
 }
 
 async fn members(storage: &Storage) -> Result<Vec<MemberId>, Error> {

@@ -1,10 +1,12 @@
 //! Watching the leases and, when elected, revoking them and writing the placement.
 
+use std::borrow::Cow;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
+use tidemark_protocol::Format;
 use tidemark_storage::{Object, Swap, Tag};
 
 use crate::cluster_state::Shared;
@@ -111,9 +113,16 @@ impl<'a> Planner<'a> {
             return config.lease / 16;
         }
         self.revoke_overdue(me, &placement).await;
-        match self.recover(me, &placement).or_else(|| self.next_placement(me, &placement, is_own)) {
+        let next = match self.recover(me, &placement) {
+            Some(reset) => self.with_founding_format(reset, &placement).await,
+            None => self.next_placement(me, &placement, is_own).await,
+        };
+        match next {
             Some(next) => self.publish(next, tag).await,
             None => self.collect_garbage(&placement).await,
+        }
+        if !is_own && state.read().own_placement().is_some() {
+            self.shared.mark_format().await;
         }
         // Segments stall while a slot is being released.
         let releasing = state.read().placement.slots.iter().any(|slot| slot.release().is_some());
@@ -142,7 +151,7 @@ impl<'a> Planner<'a> {
 
     /// A planner that is not of the placement's cluster may be on a copy of its bucket. It must never
     /// share a placement with those members, so it waits until all are revoked.
-    fn next_placement(
+    async fn next_placement(
         &mut self,
         me: MemberId,
         present: &Placement,
@@ -155,6 +164,10 @@ impl<'a> Planner<'a> {
         if !is_own && !present.members.iter().all(has_left) {
             return None;
         }
+        let present = &match is_own {
+            true => Cow::Borrowed(present),
+            false => Cow::Owned(self.with_founding_format(present.clone(), present).await?),
+        };
         let reports = entries.iter().filter_map(|(&id, entry)| {
             let lease = entry.lease.as_ref()?;
             // Challenge and response: it repeats a random number that only this bucket holds.
@@ -172,6 +185,16 @@ impl<'a> Planner<'a> {
             tracing::info!("founding cluster {cluster:016x}");
         }
         Some(Placement { cluster, ..next })
+    }
+
+    /// `None` if this node is too old for the cluster whose placement was lost.
+    async fn with_founding_format(
+        &self,
+        next: Placement,
+        present: &Placement,
+    ) -> Option<Placement> {
+        let format = self.shared.founding_format(present).await;
+        (format <= Format::NEWEST).then(|| next.with_format(format))
     }
 
     /// A watcher reads only the leases that tell it when to take over, and that it would then revoke.
@@ -216,14 +239,13 @@ impl<'a> Planner<'a> {
     }
 
     async fn publish(&self, mut next: Placement, expected: Option<Tag>) {
-        assert_eq!(next.check(), Ok(()));
         next.nonce = self.shared.env.random();
         tracing::debug!(
             version = next.version,
             members = next.members.len(),
             "writing a placement"
         );
-        if let Some(object) = self.swap(placement::PATH, expected.as_ref(), encode(&next)).await {
+        if let Some(object) = self.swap(placement::PATH, expected.as_ref(), next.encode()).await {
             self.shared.apply_placement(object, 0);
         }
     }

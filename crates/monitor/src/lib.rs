@@ -16,6 +16,7 @@ mod metric_defs;
 mod metrics;
 mod node_state;
 mod overview;
+mod raise_format;
 mod rates;
 
 pub use crate::admin_client::AdminClient;

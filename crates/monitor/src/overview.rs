@@ -3,11 +3,12 @@
 use std::cmp::Reverse;
 
 use serde::Serialize;
-use tidemark_protocol::Name;
 use tidemark_protocol::wire::{self, Activity, Health, NodeReport};
+use tidemark_protocol::{Format, Name};
 
 use crate::collect_reports::ClusterReports;
 use crate::findings::{Finding, findings, trouble};
+use crate::raise_format::newest_format;
 use crate::{NodeState, Rates, Severity};
 
 /// What an overview should hold.
@@ -26,6 +27,8 @@ pub struct Detail {
 pub struct Overview {
     /// The job that it is limited to, if any.
     pub job: Option<Name>,
+    /// The cluster's format.
+    pub format: Format,
     /// The worst first.
     pub findings: Vec<Finding>,
     /// Of all that it covers.
@@ -66,6 +69,8 @@ pub struct NodeSummary {
     pub page: String,
     /// The version of its binary.
     pub version: String,
+    /// The highest format that it can read.
+    pub newest_format: Format,
     /// Since its process started.
     pub uptime_s: u64,
     /// Its resident size. Omitted if the overview is limited to one job.
@@ -132,6 +137,7 @@ impl Overview {
         });
         let mut nodes: Vec<_> = reports().map(node).chain(silent).collect();
         nodes.sort_by(|a, b| a.address.cmp(&b.address));
+        let statuses = reports().filter_map(|node| node.status.as_ref());
         let jobs = collected.by_job().into_iter().map(|(job, parts)| JobSummary {
             job: job.into(),
             figures: Figures {
@@ -143,6 +149,7 @@ impl Overview {
         });
         Self {
             job: detail.job.clone(),
+            format: Format::new(statuses.map(|status| status.format).max().unwrap_or(0)),
             findings: findings(collected),
             total: Figures {
                 health: nodes.iter().map(|node| &node.figures.health).sum(),
@@ -169,6 +176,7 @@ fn node(report: &NodeReport) -> NodeSummary {
         planner: status.is_some_and(|status| status.planner),
         page: report.page.clone(),
         version: report.version.clone(),
+        newest_format: newest_format(report),
         uptime_s: report.uptime_s,
         rss_bytes: status.and_then(|status| status.metrics.get("rss_bytes").copied()),
         memory_bytes: report.memory_bytes,

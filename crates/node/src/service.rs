@@ -7,16 +7,17 @@ use futures::{FutureExt, TryFutureExt};
 use tidemark_cluster::ClusterId;
 use tidemark_env::{Env, Pool, Spawned};
 use tidemark_protocol::wire::{self, reply, request};
-use tidemark_protocol::{Reason, Refusal, TaskId};
+use tidemark_protocol::{Format, Reason, Refusal, TaskId};
 use tidemark_tree::Forest;
 
-use crate::constants::READ_TIMING_INTERVAL;
+use crate::constants::{RAISE_FORMAT_TIMEOUT, READ_TIMING_INTERVAL};
 use crate::counters::Counter;
 use crate::lifecycle_phase::{Lifecycle, Phase};
 use crate::membership::Membership;
 use crate::orphan_scan::OrphanScanner;
 use crate::owner_requests::OwnerRequests;
 use crate::read::{Reader, StreamViews};
+use crate::refusals::with_storage_timeout;
 use crate::registry::Registry;
 use crate::report::{History, Metrics, Reporter, StoreLister};
 use crate::standby::follow;
@@ -136,6 +137,10 @@ impl tidemark_rpc::Session for Session {
                 node.lifecycle.enter(Phase::Draining);
                 ready(Ok(DONE)).boxed()
             }
+            Request::RaiseFormat(it) => reply(|()| DONE, async move {
+                let raise = node.member.raise_format(Format::new(it.format));
+                with_storage_timeout(&node.env, RAISE_FORMAT_TIMEOUT, raise).await
+            }),
             Request::LimitCompactions(it) => {
                 node.forest.limit_compactions(it.bytes_per_s);
                 ready(Ok(DONE)).boxed()

@@ -1,6 +1,7 @@
 //! The types that all of Tidemark shares, the protocol's limits, and the gRPC schema.
 
 mod activity_totals;
+mod format_version;
 mod grpc_codec;
 mod health_totals;
 mod ids;
@@ -14,6 +15,7 @@ mod refusal;
 mod store_settings;
 mod timestamp_ceiling;
 
+pub use crate::format_version::Format;
 pub use crate::grpc_codec::{Parcel, UNCOUNTED_MESSAGE_BYTES, sum_fields};
 pub use crate::ids::{Epoch, Generation, Incarnation, LogEpoch, Offset, Timestamp};
 pub use crate::key_prefix::Prefix;

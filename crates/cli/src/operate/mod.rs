@@ -9,6 +9,7 @@ mod get;
 mod import;
 mod inspect;
 mod key_format;
+mod raise_format;
 #[cfg(any(feature = "kafka", feature = "lab"))]
 mod rebuild;
 mod reset_placement;
@@ -48,6 +49,8 @@ pub enum Command {
     /// Rebuild a corrupt partition from a log that still covers it
     #[cfg(any(feature = "kafka", feature = "lab"))]
     Rebuild(rebuild::Args),
+    /// Let the cluster use this release's format, once all its nodes are upgraded
+    RaiseFormat(raise_format::Args),
     /// Replace a placement that is corrupt or missing. The nodes can keep running
     ResetPlacement(reset_placement::Args),
 }
@@ -68,6 +71,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Verify(args) => verify::run(args),
         #[cfg(any(feature = "kafka", feature = "lab"))]
         Command::Rebuild(args) => rebuild::run(args),
+        Command::RaiseFormat(args) => raise_format::run(args),
         Command::ResetPlacement(args) => reset_placement::run(args),
     }
 }

@@ -88,6 +88,7 @@ fn requests_of_no_job() -> Vec<(request::Body, &'static str)> {
         (List(none()), FOR_ALL_JOBS),
         (Report(none()), FOR_ALL_JOBS),
         (LimitCompactions(none()), "admin-all"),
+        (RaiseFormat(none()), "admin-all"),
         (Drain(none()), "admin-all"),
     ]
 }

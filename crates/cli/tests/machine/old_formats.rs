@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use bytes::Bytes;
 use tempfile::TempDir;
@@ -74,6 +75,23 @@ async fn a_node_takes_over_the_bucket_of_each_earlier_version_and_ignores_its_ho
         assert_eq!(metrics(&node).await["hot_sets_loaded"], 0);
         assert!(!logged(&node.spec().log, "corrupt"));
     }
+}
+
+#[tokio::test]
+async fn a_bucket_keeps_its_format_until_an_operator_raises_it() {
+    let dir = TempDir::new().unwrap();
+    let mut cluster = restore(&fixtures().join("0.1"), &dir).await;
+    let address = cluster.add_node().await.unwrap().address().to_string();
+    let run = |args: &[&str]| {
+        let output = Command::new(BINARY).args(args).args(["--nodes", &address]).output().unwrap();
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+    };
+    assert!(run(&["raise-format"]).contains("nothing was changed"));
+    assert!(run(&["status"]).contains("format 1. `tidemark raise-format` raises it to 2.\n"));
+    assert_eq!(run(&["raise-format", "--yes"]), "the cluster's format is now 2\n");
+    assert_eq!(run(&["raise-format"]), "the cluster's format is 2 already\n");
+    assert!(run(&["status"]).contains("The cluster has format 2.\n"));
+    job::check(&address, Offset(0), ROWS).await;
 }
 
 #[tokio::test]

@@ -255,7 +255,9 @@ impl World {
         assert!(statuses.iter().all(|status| status.members.len() == self.nodes.len()));
         assert_eq!(statuses.iter().filter(|status| status.planner).count(), 1);
         assert_eq!(self.primaries().iter().sum::<usize>(), self.tasks.len());
-        assert_eq!(self.store.lock().objects.len(), self.nodes.len() + 1);
+        let is_marker = |path: &String| path.starts_with("formats/");
+        let objects = self.store.lock().objects.keys().filter(|path| !is_marker(path)).count();
+        assert_eq!(objects, self.nodes.len() + 1);
         let followers = self.nodes.len().min(2) - 1;
         for task in &self.tasks {
             assert_eq!(self.nodes[0].member.followers(&task.id).len(), followers);

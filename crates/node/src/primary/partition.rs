@@ -26,7 +26,7 @@ pub(crate) struct PrimaryPartition {
     /// The replica's work counter when the term began. The planner is told only of later work.
     pub work_before: u64,
     pub(super) env: Env,
-    member: Arc<Membership>,
+    pub(super) member: Arc<Membership>,
     state: Mutex<State>,
     /// Wakes requests that wait for an offset.
     pub(super) changed: Notify,

@@ -51,6 +51,7 @@ impl StoreLister {
             with_storage_timeout(&self.env, LIST_TIMEOUT, reading).await?.unwrap_or_default();
         let meta = summary.meta.clone().unwrap_or_default();
         Ok(wire::Description {
+            format: 0,
             exists: meta.exists(),
             epoch: meta.epoch.0,
             incarnation: meta.incarnation.0,

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use prost::Message;
 use tidemark_protocol::{
-    Ceiling, ChangelogId, Epoch, Generation, Incarnation, LogEpoch, Offset, PartitionId, Prefix,
-    Settings, Timestamp, sum_fields, wire,
+    Ceiling, ChangelogId, Epoch, Format, Generation, Incarnation, LogEpoch, Offset, PartitionId,
+    Prefix, Settings, Timestamp, sum_fields, wire,
 };
 
 use super::checksum::{CHECKSUM_BYTES, encode_with_checksum, verify_checksum};
@@ -18,7 +18,6 @@ use crate::error::Problem;
 
 /// No manifest has more runs, whatever the compaction debt.
 pub const MAX_RUNS: usize = 12;
-const MANIFEST_FORMAT: u32 = 1;
 /// A hot set of any other revision is ignored. Raise it with each fix of a wrong cached row: hot sets
 /// pass such a row from node to node, for as long as it is read.
 pub const HOT_SET_REVISION: u32 = 1;
@@ -116,9 +115,7 @@ pub struct RunInfo {
     /// The last flush whose changes it contains.
     #[prost(uint64, tag = 3)]
     pub flush_id: u64,
-    /// Written only for earlier builds, which lack `whole_before`.
-    #[prost(uint64, optional, tag = 4)]
-    pub partial_from: Option<u64>,
+    // Tag 4 is retired.
     /// If a compaction has left it half done, the stream time from which it has only some rows. Or else
     /// `u64::MAX`. Earlier builds could lose track of that. They drop this field, which then reads as 0.
     #[prost(uint64, tag = 5)]
@@ -296,10 +293,16 @@ impl Manifest {
         check(&self.runs)
     }
 
+    /// The lowest format that has all the fields that it uses. A node that would drop one refuses it.
+    fn format(&self) -> Format {
+        let kept = self.predecessor.iter().map(|it| &it.meta);
+        self.meta.iter().chain(kept).map(PartitionMeta::format).max().unwrap_or_default()
+    }
+
     pub fn encode(self, partition: &PartitionId, nonce: u64) -> Bytes {
         assert_eq!(self.check(), Ok(()));
         let stored = StoredManifest {
-            format: MANIFEST_FORMAT,
+            format: self.format().number(),
             partition: partition.to_string(),
             generation: self.generation.0,
             version: self.version,
@@ -336,7 +339,7 @@ impl Manifest {
     pub fn parse(bytes: &[u8], partition: &PartitionId) -> Result<Self, Problem> {
         let stored = StoredManifest::decode(verify_checksum(bytes, MANIFEST_SEED)?)
             .map_err(|_| MALFORMED)?;
-        if stored.format != MANIFEST_FORMAT {
+        if !(1..=Format::NEWEST.number()).contains(&stored.format) {
             return Err("its format is unknown to this version of Tidemark");
         }
         if stored.partition != partition.to_string() {

@@ -1,5 +1,5 @@
 use tidemark_protocol::{
-    Ceiling, ChangelogId, Epoch, Incarnation, LogEpoch, Offset, Settings, Timestamp,
+    Ceiling, ChangelogId, Epoch, Format, Incarnation, LogEpoch, Offset, Settings, Timestamp,
 };
 
 /// What a manifest says beside its files. The primary decides it; the tree stores it.
@@ -63,6 +63,31 @@ impl Replay {
 }
 
 impl PartitionMeta {
+    /// The lowest format that can store it. The primary must not publish it in a cluster of a lower one.
+    pub fn format(&self) -> Format {
+        // No `..`, so that a new field does not compile until it has been given its format.
+        let Self {
+            incarnation: _,
+            store_id: _,
+            dropped: _,
+            epoch: _,
+            log_epoch: _,
+            owned: _,
+            changelog: _,
+            settings: Settings { retention_ms: _, prefix: _ },
+            offset: _,
+            log_start: _,
+            stream_time: _,
+            expects_no_marker: _,
+            ready_at: _,
+            ceiling: _,
+            replay: _,
+            is_put_back: _,
+            compacted_until: _,
+        } = self;
+        Format::V1
+    }
+
     /// See [`PartitionMeta::ready_at`].
     pub fn is_filling(&self) -> bool {
         self.offset < self.ready_at

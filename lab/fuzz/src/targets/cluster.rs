@@ -101,7 +101,9 @@ async fn overwrite(round: &mut Round, mutate: fn(&mut Rng, &mut Vec<u8>), check:
             {
                 objects.insert(path, good);
             }
-            let at = if random.bool() { objects.len() - 1 } else { random.usize(..objects.len()) };
+            // The leases, and then the placement.
+            let count = objects.keys().filter(|path| path.starts_with("cluster/")).count();
+            let at = if random.bool() { count - 1 } else { random.usize(..count) };
             let (path, object) = objects.iter_mut().nth(at).unwrap();
             let mut bytes = object.to_vec();
             mutate(random, &mut bytes);
