@@ -18,25 +18,9 @@
       <scope>provided</scope>
     </dependency>
     <dependency>
-      <groupId>io.grpc</groupId>
-      <artifactId>grpc-netty-shaded</artifactId>
-      <version>${grpc.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.grpc</groupId>
-      <artifactId>grpc-protobuf-lite</artifactId>
-      <version>${grpc.version}</version>
-      <exclusions>
-        <exclusion>
-          <groupId>com.google.protobuf</groupId>
-          <artifactId>protobuf-javalite</artifactId>
-        </exclusion>
-      </exclusions>
-    </dependency>
-    <dependency>
-      <groupId>com.google.protobuf</groupId>
-      <artifactId>protobuf-java</artifactId>
-      <version>${protobuf.version}</version>
+      <groupId>dev.tidemark</groupId>
+      <artifactId>tidemark-client</artifactId>
+      <version>${project.version}</version>
     </dependency>
     <dependency>
       <!-- Kafka brings it. A newer one would silence a job whose logger was made for Kafka's. -->
@@ -45,6 +29,13 @@
       <scope>provided</scope>
     </dependency>
 
+    <dependency>
+      <groupId>dev.tidemark</groupId>
+      <artifactId>tidemark-client</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
     <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka-streams</artifactId>
@@ -106,10 +97,6 @@
 
   <build>
     <plugins>
-      <plugin>
-        <groupId>io.github.ascopes</groupId>
-        <artifactId>protobuf-maven-plugin</artifactId>
-      </plugin>
       <plugin>
         <!-- For the tests that run on the jars of older versions. -->
         <artifactId>maven-dependency-plugin</artifactId>

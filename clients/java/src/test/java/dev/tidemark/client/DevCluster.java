@@ -8,11 +8,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
-import org.apache.kafka.common.utils.Utils;
 
 /** A real {@code tidemark dev}. */
 public final class DevCluster implements AutoCloseable {
@@ -139,9 +139,9 @@ public final class DevCluster implements AutoCloseable {
     all.add(0, process.toHandle());
     all.forEach(ProcessHandle::destroyForcibly);
     await("the cluster's end", () -> !process.isAlive());
-    try {
-      Utils.delete(folder.toFile());
-    } catch (IOException e) {
+    try (var files = Files.walk(folder)) {
+      files.sorted(Comparator.reverseOrder()).forEach(file -> file.toFile().delete());
+    } catch (IOException | UncheckedIOException e) {
       // A process that was still dying has written there. It is in the temporary folder.
     }
   }
