@@ -16,7 +16,7 @@ public final class Backoff {
   }
 
   /** Waits for between half of {@code longestMs} and all of it. */
-  static void pause(long longestMs) {
+  public static void pause(long longestMs) {
     try {
       Thread.sleep(ThreadLocalRandom.current().nextLong(longestMs / 2, longestMs + 1));
     } catch (InterruptedException e) {
@@ -24,7 +24,7 @@ public final class Backoff {
     }
   }
 
-  void reset() {
+  public void reset() {
     nextMs = FIRST_BACKOFF_MS;
   }
 }

@@ -1,5 +1,8 @@
 package dev.tidemark.client;
 
+import static dev.tidemark.client.read.Constants.MAX_DEAD_ROWS;
+import static dev.tidemark.client.route.Constants.LOCATE_TIMEOUT_NANOS;
+
 import com.google.protobuf.ByteString;
 import dev.tidemark.client.Wire.Describe;
 import dev.tidemark.client.Wire.Description;
@@ -8,6 +11,11 @@ import dev.tidemark.client.Wire.Locate;
 import dev.tidemark.client.Wire.Open;
 import dev.tidemark.client.Wire.Reply;
 import dev.tidemark.client.Wire.Request;
+import dev.tidemark.client.route.NodeDirectory;
+import dev.tidemark.client.route.Router;
+import dev.tidemark.client.state.PartitionState;
+import dev.tidemark.client.transport.CallError;
+import dev.tidemark.client.transport.ConfigCheck;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +36,7 @@ public final class Client implements AutoCloseable {
   private final Map<Locate, Router> routers = new ConcurrentHashMap<>();
 
   /** Tests lower it, since their stores are small. */
-  volatile int maxDeadRows = Constants.MAX_DEAD_ROWS;
+  volatile int maxDeadRows = MAX_DEAD_ROWS;
 
   /** Connects to nothing yet. */
   public Client(ClientConfig config) {
@@ -41,6 +49,11 @@ public final class Client implements AutoCloseable {
     this.retries = retries;
     memory = new MemoryBudget(config.memoryBytes());
     nodes = new NodeDirectory(config);
+  }
+
+  /** Throws if an address or a file cannot work, so that a job can stop at its start. */
+  public static void check(ClientConfig config) {
+    ConfigCheck.check(config);
   }
 
   public ClientConfig config() {
@@ -127,7 +140,7 @@ public final class Client implements AutoCloseable {
   public Map<Integer, String> primaries(String job, List<Integer> tasks) {
     var located = tasks.stream().map(task -> router(job, task).refresh());
     var all = CompletableFuture.allOf(located.toArray(CompletableFuture[]::new));
-    if (!CallError.await(all, Constants.LOCATE_TIMEOUT_NANOS) || all.isCompletedExceptionally()) {
+    if (!CallError.await(all, LOCATE_TIMEOUT_NANOS) || all.isCompletedExceptionally()) {
       return Map.of();
     }
     var addresses = new HashMap<Integer, String>();
@@ -143,7 +156,7 @@ public final class Client implements AutoCloseable {
 
   /** As {@code job/store/number}. */
   public static String show(Wire.Partition id) {
-    return id.getJob() + "/" + id.getStore() + "/" + id.getTask();
+    return PartitionState.show(id);
   }
 
   Router router(Wire.Partition id) {
@@ -170,7 +183,7 @@ public final class Client implements AutoCloseable {
 
   @Override
   public void close() {
-    memory.partitions().forEach(Partition::close);
+    memory.closeAll();
     nodes.close();
   }
 }

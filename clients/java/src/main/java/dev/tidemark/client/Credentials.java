@@ -31,7 +31,7 @@ public record Credentials(
   }
 
   /** Whether a connection to another machine would show the token to the network. */
-  boolean needsLoopback() {
+  public boolean needsLoopback() {
     return token != null && authority == null && !insecure;
   }
 }

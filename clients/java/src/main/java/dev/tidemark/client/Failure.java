@@ -34,7 +34,7 @@ public final class Failure extends RuntimeException {
     return kind == Kind.INVALID || kind == Kind.CORRUPT;
   }
 
-  static Failure malformed(String what) {
+  public static Failure malformed(String what) {
     return new Failure(Kind.CORRUPT, "a node's reply is malformed: " + what);
   }
 

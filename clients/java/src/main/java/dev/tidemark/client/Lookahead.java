@@ -1,8 +1,10 @@
 package dev.tidemark.client;
 
-import static dev.tidemark.client.Constants.FIRST_SCAN_ROWS;
-import static dev.tidemark.client.Constants.PREFIX_PAGE_ROWS;
+import static dev.tidemark.client.read.Constants.FIRST_SCAN_ROWS;
+import static dev.tidemark.client.read.Constants.PREFIX_PAGE_ROWS;
 
+import dev.tidemark.client.read.CacheFill;
+import dev.tidemark.client.read.Prefetch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -81,14 +83,15 @@ public final class Lookahead implements RowReader {
       owner.reader.awaitPrefetch(range.start(), awaited);
     }
     Slice known;
-    synchronized (owner) {
+    synchronized (owner.state) {
       known =
-          owner.cache.peek(() -> owner.cache.read(range, reverse, PREFIX_PAGE_ROWS, owner.dead()));
+          owner.state.cache.peek(
+              () -> owner.state.cache.read(range, reverse, PREFIX_PAGE_ROWS, owner.reader.dead()));
     }
     var rows = known == null ? List.<Row>of() : known.rows();
     var rest = known == null ? range : range.rest(known.range(), reverse);
-    var prefix = owner.overlay.prefix(range.start());
-    if (rest != null && !owner.overlay.isSingle(prefix) && prefix.contains(range)) {
+    var prefix = owner.state.overlay.prefix(range.start());
+    if (rest != null && !owner.state.overlay.isSingle(prefix) && prefix.contains(range)) {
       starts.add(range.start());
     } else if (rest != null && rows.size() < FIRST_SCAN_ROWS) {
       scans.add(new CacheFill.Scan(rest, reverse, FIRST_SCAN_ROWS, null, false));

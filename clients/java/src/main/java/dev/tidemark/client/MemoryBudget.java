@@ -22,13 +22,26 @@ import java.util.function.BooleanSupplier;
  * the open transactions leave half of that quarter. Caches have whatever is left.
  */
 public final class MemoryBudget {
+  /** A partition, as the budget sees it. */
+  public interface User {
+    /** The memory that stays in use until its floor rises. */
+    long tailBytes();
+
+    /** While an earlier flush is under way, only if {@code nextBytes} have been committed since. */
+    void askForFlush(long nextBytes);
+
+    /** Moves its cache's clock hand by 1/{@code share} of what would empty the cache. */
+    void evict(int share);
+
+    void close();
+  }
 
   private final long budgetBytes;
 
   /** What full tails leave. */
   private final long reserveBytes;
 
-  private final List<Partition> partitions = new CopyOnWriteArrayList<>();
+  private final List<User> partitions = new CopyOnWriteArrayList<>();
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicLong cacheBytes = new AtomicLong();
   private final AtomicLong tailBytes = new AtomicLong();
@@ -88,7 +101,7 @@ public final class MemoryBudget {
    * Waits until {@code partition} may replay more, and returns false on timeout. Replays pause
    * before the tails are full, so that they never stall running tasks.
    */
-  public synchronized boolean awaitMemoryToReplay(Partition partition, Duration limit) {
+  synchronized boolean awaitMemoryToReplay(User partition, Duration limit) {
     return await(() -> !holdsUpReplays() || partition.tailBytes() < worthwhileBytes(), limit);
   }
 
@@ -117,23 +130,23 @@ public final class MemoryBudget {
     return true;
   }
 
-  void add(Partition partition) {
+  public void add(User partition) {
     partitions.add(partition);
   }
 
-  void remove(Partition partition) {
+  public void remove(User partition) {
     partitions.remove(partition);
     wake();
   }
 
   /** {@code cached} is the part of {@code bytes} that can be evicted. */
-  void addBytes(long bytes, long cached) {
+  public void addBytes(long bytes, long cached) {
     usedBytes.addAndGet(bytes);
     cacheBytes.addAndGet(cached);
   }
 
   /** What caches may still take. Negative if they must evict. */
-  long freeBytes() {
+  public long freeBytes() {
     long leastBytes = reserveBytes / LEAST_CACHE_SHARE;
     if (isOverrun()) {
       leastBytes = Math.max(leastBytes, Math.min(reserveBytes, MIN_CACHE_BYTES));
@@ -157,24 +170,24 @@ public final class MemoryBudget {
   }
 
   /** How much of one page to cache. */
-  long pageRoomBytes() {
+  public long pageRoomBytes() {
     return Math.min(Math.max(freeBytes(), MAX_ADMITTED_PAGE_BYTES), largestPageBytes());
   }
 
-  long largestPageBytes() {
+  public long largestPageBytes() {
     return budgetBytes / LARGEST_PAGE_SHARE;
   }
 
   /** How much one reader may prefetch ahead. */
-  long prefetchBytes() {
+  public long prefetchBytes() {
     return reserveBytes / PREFETCH_SHARE;
   }
 
-  void addIndexBytes(long bytes) {
+  public void addIndexBytes(long bytes) {
     indexBytes.addAndGet(bytes);
   }
 
-  void addTailBytes(long bytes) {
+  public void addTailBytes(long bytes) {
     tailBytes.addAndGet(bytes);
   }
 
@@ -190,7 +203,7 @@ public final class MemoryBudget {
   /**
    * Asks for flushes once tails have a quarter of the budget, and evicts what is over the budget.
    */
-  void balance() {
+  public void balance() {
     if (tailBytes.get() >= budgetBytes / 4) {
       long worthwhileBytes = worthwhileBytes();
       // Before they are full, the next flush is to start as soon as the one under way has ended.
@@ -212,7 +225,7 @@ public final class MemoryBudget {
     }
   }
 
-  List<Partition> partitions() {
-    return partitions;
+  void closeAll() {
+    partitions.forEach(User::close);
   }
 }

@@ -2,6 +2,9 @@ package dev.tidemark.client;
 
 import static dev.tidemark.client.Constants.MAX_PAGE_ROWS;
 
+import dev.tidemark.client.read.PageAhead;
+import dev.tidemark.client.read.PartitionReader;
+import dev.tidemark.client.state.PartitionState;
 import java.util.List;
 
 /**
@@ -9,15 +12,17 @@ import java.util.List;
  * each page has the rows as they are when it is taken.
  */
 public final class PageCursor {
-  private final Partition owner;
+  private final PartitionReader reader;
+  private final PartitionState owner;
 
   /** Null at the end. */
   private Range unread;
 
   private PageAhead ahead;
 
-  PageCursor(Partition owner, Range range) {
-    this.owner = owner;
+  PageCursor(PartitionReader reader, Range range) {
+    this.reader = reader;
+    owner = reader.owner;
     unread = range;
   }
 
@@ -33,11 +38,11 @@ public final class PageCursor {
       expired = owner.overlay.expired();
       // Between small spans, each gap would cost a round trip.
       if (ahead == null && owner.cache.skipKnown(unread, false) == null) {
-        page = owner.cache.read(unread, false, MAX_PAGE_ROWS, owner.dead());
+        page = owner.cache.read(unread, false, MAX_PAGE_ROWS, reader.dead());
       }
     }
     if (page == null) {
-      ahead = ahead == null ? new PageAhead(owner, unread, false) : ahead;
+      ahead = ahead == null ? new PageAhead(reader, unread, false) : ahead;
       page = ahead.take(none -> {});
     }
     unread = unread.rest(page.range(), false);

@@ -6,17 +6,17 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** The first bytes of a key, or all of them, as the key of a hash table. */
-class Prefix implements Comparable<Prefix> {
+public class Prefix implements Comparable<Prefix> {
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
 
-  final byte[] key;
-  final int length;
+  public final byte[] key;
+  public final int length;
   private final int hash;
 
-  Prefix(byte[] key, int length) {
+  public Prefix(byte[] key, int length) {
     this.key = key;
     this.length = length;
     // Arrays.hashCode gives big-endian numbers few distinct values.
@@ -39,7 +39,7 @@ class Prefix implements Comparable<Prefix> {
   }
 
   /** Up to and with the first bytes 00 01, or else the whole key. */
-  static Prefix escaped(byte[] key) {
+  public static Prefix escaped(byte[] key) {
     for (int at = 1; at < key.length; at++) {
       if (key[at] == 1 && key[at - 1] == 0) {
         return new Prefix(key, at + 1);
@@ -49,12 +49,12 @@ class Prefix implements Comparable<Prefix> {
   }
 
   /** Whether longer keys can have this prefix, if it was made by {@link #escaped}. */
-  final boolean isClosed() {
+  public final boolean isClosed() {
     return length >= 2 && key[length - 2] == 0 && key[length - 1] == 1;
   }
 
   /** The first key beyond all that have this prefix, or null. */
-  final byte[] end() {
+  public final byte[] end() {
     return Range.beyond(key, length);
   }
 
@@ -62,18 +62,18 @@ class Prefix implements Comparable<Prefix> {
    * Behind the next key of the same length, or null. Kafka's ranges include their ends, so that is
    * where a scan of a prefix by {@code range} ends.
    */
-  final byte[] scanEnd() {
+  public final byte[] scanEnd() {
     var end = end();
     return end == null ? null : Arrays.copyOf(end, length + 1);
   }
 
   /** Whether all keys of {@code range} have this prefix. */
-  final boolean contains(Range range) {
+  public final boolean contains(Range range) {
     return contains(range, end());
   }
 
   /** The same, up to {@link #scanEnd}. */
-  final boolean coversScan(Range range) {
+  public final boolean coversScan(Range range) {
     return contains(range, scanEnd());
   }
 

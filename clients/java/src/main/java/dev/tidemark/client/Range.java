@@ -39,25 +39,25 @@ public record Range(byte[] start, byte[] end) {
     return isWhole ? start : Arrays.copyOf(start, length);
   }
 
-  static int compare(byte[] left, byte[] right) {
+  public static int compare(byte[] left, byte[] right) {
     return Arrays.compareUnsigned(left, right);
   }
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return end != null && compare(end, start) <= 0;
   }
 
-  boolean contains(byte[] key) {
+  public boolean contains(byte[] key) {
     return compare(key, start) >= 0 && (end == null || compare(key, end) < 0);
   }
 
   /** Whether it goes on at least up to {@code bound}, which is null for no end. */
-  boolean reaches(byte[] bound) {
+  public boolean reaches(byte[] bound) {
     return end == null || (bound != null && compare(bound, end) <= 0);
   }
 
   /** Whether it has an end, and that is {@code bound}. */
-  boolean endsAt(byte[] bound) {
+  public boolean endsAt(byte[] bound) {
     return end != null && Arrays.equals(end, bound);
   }
 
@@ -67,21 +67,21 @@ public record Range(byte[] start, byte[] end) {
   }
 
   /** What a scan has covered when it has {@code rest} left, which is null for nothing. */
-  Range before(Range rest, boolean reverse) {
+  public Range before(Range rest, boolean reverse) {
     if (rest == null) {
       return this;
     }
     return reverse ? new Range(rest.end, end) : new Range(start, rest.start);
   }
 
-  Range intersection(Range other) {
+  public Range intersection(Range other) {
     boolean endsFirst = other.end == null || (end != null && compare(end, other.end) < 0);
     return new Range(
         compare(start, other.start) > 0 ? start : other.start, endsFirst ? end : other.end);
   }
 
   /** What a scan has left after its first {@code part}. Null if nothing. */
-  Range rest(Range part, boolean reverse) {
+  public Range rest(Range part, boolean reverse) {
     if (!reverse && part.end == null) {
       return null;
     }
@@ -89,7 +89,7 @@ public record Range(byte[] start, byte[] end) {
     return rest.isEmpty() ? null : rest;
   }
 
-  Wire.Range toWire(boolean reverse, int limit) {
+  public Wire.Range toWire(boolean reverse, int limit) {
     var range = Wire.Range.newBuilder().setStart(UnsafeByteOperations.unsafeWrap(start));
     if (end != null) {
       range.setEnd(UnsafeByteOperations.unsafeWrap(end));
@@ -98,7 +98,7 @@ public record Range(byte[] start, byte[] end) {
   }
 
   /** What {@code page} covers. Throws unless it is a valid first page of this range. */
-  Slice slice(Wire.Page page, boolean reverse) {
+  public Slice slice(Wire.Page page, boolean reverse) {
     var rows = RecordPacker.unpack(page.getPacked());
     page.getRowsList().forEach(row -> rows.add(new Row(row)));
     for (int at = 1; at < rows.size(); at++) {

@@ -9,7 +9,7 @@ import java.util.zip.CRC32C;
 
 /** Packs records as an {@code Append} carries them, in batches that each fit one message. */
 public final class RecordPacker {
-  static final int TARGET_MESSAGE_BYTES = 1 << 20;
+  public static final int TARGET_MESSAGE_BYTES = 1 << 20;
 
   /** Small enough that Java's collectors take a batch for an ordinary object. */
   private static final int BATCH_BYTES = 256 << 10;
@@ -73,24 +73,24 @@ public final class RecordPacker {
   }
 
   /** Steps through the records of one batch. */
-  static final class Cursor {
+  public static final class Cursor {
     private final byte[] batch;
     private int at;
 
     /** Where the key is. The value follows it. */
-    int start;
+    public int start;
 
-    int keyBytes;
+    public int keyBytes;
 
     /** -1 for a delete. */
-    int valueBytes;
+    public int valueBytes;
 
-    Cursor(byte[] batch) {
+    public Cursor(byte[] batch) {
       this.batch = batch;
     }
 
     /** Returns false at the end. */
-    boolean next() {
+    public boolean next() {
       if (at == batch.length) {
         return false;
       }
@@ -131,7 +131,7 @@ public final class RecordPacker {
     return rows;
   }
 
-  static int checksum(ByteString packed) {
+  public static int checksum(ByteString packed) {
     var crc = new CRC32C();
     packed.asReadOnlyByteBufferList().forEach(crc::update);
     return (int) crc.getValue();

@@ -6,7 +6,7 @@ public final class Row {
   private static final int OVERHEAD_BYTES = 80;
 
   /** Stands for any key that is known to have no row. */
-  static final Row ABSENT = new Row(new byte[0], null, 0);
+  public static final Row ABSENT = new Row(new byte[0], null, 0);
 
   public final byte[] key;
 
@@ -16,7 +16,7 @@ public final class Row {
   /** Stream time when it was written. */
   public final long written;
 
-  Row(byte[] key, byte[] value, long written) {
+  public Row(byte[] key, byte[] value, long written) {
     this.key = key;
     this.value = value;
     this.written = written;
@@ -36,7 +36,7 @@ public final class Row {
   }
 
   /** Whether a read shows it, when rows written up to {@code expired} are gone. */
-  boolean isLive(long expired) {
+  public boolean isLive(long expired) {
     return value != null && written > expired;
   }
 

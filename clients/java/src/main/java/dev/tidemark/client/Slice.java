@@ -3,9 +3,9 @@ package dev.tidemark.client;
 import java.util.List;
 
 /** The first part of a scan: all the rows of {@code range}, in the scan's order. */
-record Slice(Range range, boolean reverse, List<Row> rows) {
+public record Slice(Range range, boolean reverse, List<Row> rows) {
   /** The part that ends with the first {@code count} rows, of which there is at least one. */
-  Slice first(int count) {
+  public Slice first(int count) {
     return new Slice(
         range.through(rows.get(count - 1).key, reverse), reverse, rows.subList(0, count));
   }

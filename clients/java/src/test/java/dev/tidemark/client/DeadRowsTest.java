@@ -63,7 +63,7 @@ class DeadRowsTest {
   @Test
   void soDoesACheckOfAllKeys() {
     try (var owner = ownerOfMostlyDeletedRows()) {
-      var id = owner.partition.id;
+      var id = owner.partition.state.id;
       var keys = new ArrayList<String>();
       owner.client.allKeysMatch(
           id, owner.client.describe(id), key -> key[0] == 'k' && keys.add(new String(key)));

@@ -121,15 +121,15 @@ public final class DevCluster implements AutoCloseable {
     if (!partition.flush(LIMIT)) {
       throw new AssertionError("No flush", partition.failure());
     }
-    partition.evict(1);
-    partition.evict(1);
+    partition.state.evict(1);
+    partition.state.evict(1);
   }
 
   /** As {@code tidemark rebuild} does before it replays. */
   public static void dropWithCeiling(Partition partition, Wire.Ceiling ceiling) {
-    var drop = Wire.DropStore.newBuilder().setPartition(partition.id).setCeiling(ceiling);
+    var drop = Wire.DropStore.newBuilder().setPartition(partition.state.id).setCeiling(ceiling);
     var request =
-        Wire.Request.newBuilder().setDropStore(drop.setIncarnation(partition.incarnation));
+        Wire.Request.newBuilder().setDropStore(drop.setIncarnation(partition.state.incarnation));
     partition.router.retryFor(LIMIT, left -> partition.router.call(request, left));
   }
 

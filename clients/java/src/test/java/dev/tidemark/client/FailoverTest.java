@@ -3,6 +3,7 @@ package dev.tidemark.client;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.tidemark.client.transport.CallError;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -65,7 +66,7 @@ class FailoverTest {
       assertEquals(0, partition.offsets().durable());
       dev.signalNode("KILL", partition.router.route().primary().address);
       DevCluster.await(
-          "the next primary", () -> owner.client.describe(partition.id).getApplied() == 1);
+          "the next primary", () -> owner.client.describe(partition.state.id).getApplied() == 1);
       assertTrue(partition.counters().resentSegments.sum() > 0);
       try (var next = new TestOwner(dev.config(64 << 20), job)) {
         assertEquals("1", next.get("a"));

@@ -1,6 +1,8 @@
 package dev.tidemark.client;
 
 import static dev.tidemark.client.TestOwner.bytes;
+import static dev.tidemark.client.route.Constants.READ_ATTEMPT_NANOS;
+import static dev.tidemark.client.send.Constants.SEND_TIMEOUT_NANOS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -8,6 +10,10 @@ import com.google.protobuf.ByteString;
 import dev.tidemark.client.Wire.Append;
 import dev.tidemark.client.Wire.Refusal.Reason;
 import dev.tidemark.client.Wire.Request;
+import dev.tidemark.client.transport.AdaptiveTimeout;
+import dev.tidemark.client.transport.CallError;
+import dev.tidemark.client.transport.Connection;
+import dev.tidemark.client.transport.CredentialsLoader;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -97,7 +103,7 @@ class OverloadTest {
 
   @Test
   void aPartThatTimesOutGetsLongerUntilItsSegmentHasArrived() {
-    var timeout = new AdaptiveTimeout(Constants.SEND_TIMEOUT_NANOS);
+    var timeout = new AdaptiveTimeout(SEND_TIMEOUT_NANOS);
     long usual = timeout.nanos();
     timeout.note(usual, false);
     timeout.note(2 * usual, false);
@@ -114,9 +120,7 @@ class OverloadTest {
     try (var owner = owner(DevCluster.LIMIT)) {
       IntStream.range(0, 8).forEach(at -> owner.put("k" + at, "v".repeat(3 << 20)).commit());
       assertTrue(owner.partition.drain(DevCluster.LIMIT));
-      var memory = owner.client.memory();
-      var replay =
-          new Thread(() -> memory.awaitMemoryToReplay(owner.partition, Duration.ofDays(1)));
+      var replay = new Thread(() -> owner.partition.awaitMemoryToReplay(Duration.ofDays(1)));
       replay.setDaemon(true);
       replay.start();
       DevCluster.await("the wait", () -> replay.getState() == Thread.State.TIMED_WAITING);
@@ -151,7 +155,7 @@ class OverloadTest {
   void aReadThatNeedsLongerThanItsFirstAttemptIsAnswered() {
     try (var owner = owner(Duration.ofMillis(10))) {
       DevCluster.flushAndEvict(owner.partition);
-      long needsNanos = Constants.READ_ATTEMPT_NANOS * 6 / 5;
+      long needsNanos = READ_ATTEMPT_NANOS * 6 / 5;
       var later = CompletableFuture.delayedExecutor(needsNanos, TimeUnit.NANOSECONDS);
       primary.script = request -> ScriptedNode.serve(request).thenApplyAsync(reply -> reply, later);
       assertEquals("k", owner.get("k"));

@@ -8,8 +8,8 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.protobuf.ByteString;
-import dev.tidemark.client.Node.Lane;
 import dev.tidemark.client.Wire.StoreRead;
+import dev.tidemark.client.transport.Node.Lane;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,7 +77,7 @@ class PartitionTest {
             }
           }
           case 5 -> owner.put("x", null).commit().partition.flush(Duration.ZERO);
-          case 6 -> owner.partition.evict(1 + random.nextInt(4));
+          case 6 -> owner.partition.state.evict(1 + random.nextInt(4));
           default -> {
             var from = "%04d".formatted(first);
             var to = random.nextBoolean() ? null : "%04d".formatted(first + 2 * length);
@@ -104,12 +104,12 @@ class PartitionTest {
     try (var owner = new TestOwner(roomy, job)) {
       DevCluster.flushAndEvict(owner.put("k", "old").commit().partition);
       var read = StoreRead.newBuilder().addKeys(ByteString.copyFromUtf8("k"));
-      var stale = owner.partition.reader.ask(Lane.QUICK, read, answer -> answer);
+      var stale = owner.partition.reader.trips.ask(Lane.QUICK, read, answer -> answer);
       var reply =
           Wire.Reply.newBuilder().setAnswers(Wire.Answers.newBuilder().addStores(stale)).build();
-      assertEquals(stale, owner.partition.reader.current(reply));
+      assertEquals(stale, owner.partition.reader.trips.current(reply));
       DevCluster.flushAndEvict(owner.put("k", "new").commit().partition);
-      assertNull(owner.partition.reader.current(reply));
+      assertNull(owner.partition.reader.trips.current(reply));
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.tidemark.client;
 
 import static dev.tidemark.client.TestOwner.bytes;
+import static dev.tidemark.client.read.Constants.MAX_DEAD_ROWS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -45,7 +46,7 @@ class RandomHistoryTest {
   private long time;
   private long serial;
   private int found;
-  private int maxDeadRows = Constants.MAX_DEAD_ROWS;
+  private int maxDeadRows = MAX_DEAD_ROWS;
 
   @ParameterizedTest
   @CsvSource({"32768,true,300,40", "262144,false,0,15", "67108864,true,300,1"})
@@ -126,7 +127,7 @@ class RandomHistoryTest {
       case 7 -> prefetch(keys.limit(50).toList());
       case 8 -> owner.partition.prefetchShared(List.of(bytes(prefix(first).substring(0, 3))));
       case 9 -> commit();
-      case 10 -> owner.partition.evict(2 + random.nextInt(30));
+      case 10 -> owner.partition.state.evict(2 + random.nextInt(30));
       case 11, 12 -> scans.removeIf(scan -> !advance(scan, length));
       case 13 -> takeHead(first, length);
       default -> {

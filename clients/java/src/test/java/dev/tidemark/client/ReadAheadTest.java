@@ -1,5 +1,6 @@
 package dev.tidemark.client;
 
+import static dev.tidemark.client.Constants.MAX_CREDIT_PASSES;
 import static dev.tidemark.client.TestOwner.bytes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -95,7 +96,7 @@ class ReadAheadTest {
         }
       }
       assertTrue(!expected.hasNext());
-      assertTrue(owner.partition.pageBounds.firstPart(Range.ALL, false).end() != null);
+      assertTrue(owner.partition.reader.pageBounds.firstPart(Range.ALL, false).end() != null);
       // One part empties, and another outgrows its page.
       int from = random.nextInt(ROWS - 4000);
       IntStream.range(from, from + 4000).forEach(at -> delete(key(at)));
@@ -111,7 +112,7 @@ class ReadAheadTest {
     owner.partition.peek(bytes(key(0)));
     owner.partition.prefetch(List.of(bytes(key(7919))));
     // Two passes of the clock's hand.
-    IntStream.range(0, 2).forEach(pass -> owner.partition.evict(Constants.MAX_CREDIT_PASSES));
+    IntStream.range(0, 2).forEach(pass -> owner.partition.state.evict(MAX_CREDIT_PASSES));
     long misses = owner.partition.counters().misses.sum();
     owner.get(key(0));
     owner.get(key(7919));

@@ -5,6 +5,7 @@ import dev.tidemark.client.Wire.Replies;
 import dev.tidemark.client.Wire.Reply;
 import dev.tidemark.client.Wire.Request;
 import dev.tidemark.client.Wire.Requests;
+import dev.tidemark.client.transport.Connection;
 import io.grpc.Metadata;
 import io.grpc.Server;
 import io.grpc.ServerCall;
@@ -20,24 +21,24 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
 /** A node for the replies that a real one cannot be made to give. Its one store starts empty. */
-final class ScriptedNode implements AutoCloseable {
+public final class ScriptedNode implements AutoCloseable {
   /** Answers reads and segments, which are also noted in {@link #heard}. */
   volatile Function<Request, CompletableFuture<Reply.Builder>> script = ScriptedNode::serve;
 
   /** A new stream is not read until this completes. */
   volatile CompletableFuture<Void> reading = CompletableFuture.completedFuture(null);
 
-  volatile long storeId = 7;
-  volatile Wire.Route route;
+  public volatile long storeId = 7;
+  public volatile Wire.Route route;
   final List<Request> heard = new CopyOnWriteArrayList<>();
 
   /** How many requests have named another cluster than that of {@link #route}. */
   final AtomicInteger refused = new AtomicInteger();
 
-  final String address;
+  public final String address;
   private final Server server;
 
-  ScriptedNode() {
+  public ScriptedNode() {
     var service = ServerServiceDefinition.builder(Connection.EXCHANGE.getServiceName());
     var builder = NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0));
     builder.addService(service.addMethod(Connection.EXCHANGE, this::listen).build());

@@ -5,13 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.List;
 
 /** An owner of one partition, whose log has one offset for each write. */
-final class TestOwner implements AutoCloseable {
+public final class TestOwner implements AutoCloseable {
   final Client client;
-  final Partition partition;
+  public final Partition partition;
   private final RecordPacker records = new RecordPacker();
   private long end;
 
-  TestOwner(ClientConfig config, String job, Wire.Settings settings) {
+  public TestOwner(ClientConfig config, String job, Wire.Settings settings) {
     client = new Client(config);
     try {
       var id = Wire.Partition.newBuilder().setJob(job).setStore("s").build();
@@ -26,7 +26,7 @@ final class TestOwner implements AutoCloseable {
     end = partition.offsets().committed();
   }
 
-  TestOwner(ClientConfig config, String job) {
+  public TestOwner(ClientConfig config, String job) {
     this(config, job, Wire.Settings.getDefaultInstance());
   }
 
@@ -34,23 +34,23 @@ final class TestOwner implements AutoCloseable {
     return text == null ? null : text.getBytes(UTF_8);
   }
 
-  TestOwner put(String key, String value) {
+  public TestOwner put(String key, String value) {
     return put(key, value, 0);
   }
 
-  TestOwner put(String key, String value, long timestamp) {
+  public TestOwner put(String key, String value, long timestamp) {
     partition.put(bytes(key), bytes(value), timestamp);
     records.add(bytes(key), bytes(value), timestamp);
     end++;
     return this;
   }
 
-  TestOwner commit() {
+  public TestOwner commit() {
     partition.commit(end, false, records);
     return this;
   }
 
-  String get(String key) {
+  public String get(String key) {
     var value = partition.get(bytes(key));
     return value == null ? null : new String(value, UTF_8);
   }

@@ -486,7 +486,7 @@ final class SegmentFeeder {
     deadline.await(
         limit -> {
           makeRoom.run();
-          return memory.awaitMemoryToReplay(partition, limit);
+          return partition.awaitMemoryToReplay(limit);
         },
         "Tidemark takes no more of its replay");
     batch.stream().filter(zombies::needsHistory).findFirst().ifPresent(this::lookBack);

@@ -5,6 +5,7 @@ import static org.apache.kafka.common.config.ConfigDef.Importance.HIGH;
 import static org.apache.kafka.common.config.ConfigDef.Importance.LOW;
 import static org.apache.kafka.common.config.ConfigDef.Range.atLeast;
 
+import dev.tidemark.client.Client;
 import dev.tidemark.client.ClientConfig;
 import dev.tidemark.client.Credentials;
 import dev.tidemark.client.Failure;
@@ -185,7 +186,7 @@ public final class TidemarkConfig extends AbstractConfig {
   /** Only at the start, since the files may be half replaced later. */
   void checkClient() {
     try {
-      client.check();
+      Client.check(client);
     } catch (Failure failure) {
       throw new ConfigException(failure.getMessage());
     }

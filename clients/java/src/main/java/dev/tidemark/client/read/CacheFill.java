@@ -1,0 +1,168 @@
+package dev.tidemark.client.read;
+
+import static dev.tidemark.client.Constants.MAX_READ_AHEAD_BYTES;
+import static dev.tidemark.client.read.Constants.MAX_QUICK_ROWS;
+import static dev.tidemark.client.read.Constants.MAX_READ_AHEAD_ROWS;
+
+import com.google.protobuf.UnsafeByteOperations;
+import dev.tidemark.client.Failure;
+import dev.tidemark.client.Prefix;
+import dev.tidemark.client.Range;
+import dev.tidemark.client.Row;
+import dev.tidemark.client.Slice;
+import dev.tidemark.client.Wire;
+import dev.tidemark.client.Wire.Answer;
+import dev.tidemark.client.Wire.StoreRead;
+import dev.tidemark.client.cache.KnownRanges;
+import dev.tidemark.client.cache.SpanIndex;
+import dev.tidemark.client.state.PartitionState;
+import dev.tidemark.client.transport.Node.Lane;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One request for keys and ranges that are not known. It needs the partition's lock. */
+public final class CacheFill {
+  /** It {@code continues} a page that a limit cut, and that has been read to its end. */
+  public record Scan(Range range, boolean reverse, int limit, Prefix prefix, boolean continues) {}
+
+  private final PartitionReader reader;
+  private final PartitionState owner;
+  private final KnownRanges cache;
+  private final boolean isPrefetch;
+  private final List<byte[]> keys = new ArrayList<>();
+  private final List<Scan> scans = new ArrayList<>();
+
+  /** The answer for the first key, once there is one. It has no value if the key is absent. */
+  Row firstRow;
+
+  /** The answer for the first range, once there is one. */
+  Slice firstPage;
+
+  CacheFill(PartitionReader reader, boolean isPrefetch) {
+    this.reader = reader;
+    owner = reader.owner;
+    this.isPrefetch = isPrefetch;
+    cache = owner.cache;
+  }
+
+  void addKey(byte[] key) {
+    keys.add(key);
+  }
+
+  /** {@code prefix} is null unless it has all of {@code range}. */
+  void addRange(Range range, boolean reverse, int limit, Prefix prefix) {
+    add(new Scan(range, reverse, limit, prefix, false));
+  }
+
+  void add(Scan scan) {
+    scans.add(scan);
+  }
+
+  /** Asks for the gap that a scan starts in, and a little more, so that the next read is known. */
+  void addGap(Range range, boolean reverse, int limit, Prefix prefix) {
+    var spans = cache.spansFor(prefix);
+    var gap = spans.gap(range, reverse);
+    var lower = spans.endingAt(gap.start());
+    var upper = spans.startingAt(gap.end());
+    int rowsAbove = lower == null ? 0 : lower.rowsAbove;
+    int rowsBelow = upper == null ? 0 : upper.rowsBelow;
+    int rowsAhead = reverse ? rowsBelow : rowsAbove;
+    add(new Scan(gap, reverse, limit + rowsAhead, prefix, rowsAhead > 0));
+    // Where time follows the key, a read's end keeps rising, and beyond it lie only the owner's
+    // next writes. With no prefix, only an end that has been seen to move is worth a second range.
+    // In reverse, the span below may be any that was ever read, and far beyond a small limit.
+    boolean mayBeFar = prefix == null && reverse;
+    boolean hasMoved = lower != null && !(mayBeFar && range.start().length == 0);
+    if (gap.endsAt(range.end()) && upper == null && (prefix != null || hasMoved)) {
+      int rows = mayBeFar && limit <= MAX_QUICK_ROWS ? 0 : rowsAbove;
+      var beyond = new Range(range.end(), prefix == null ? null : prefix.end());
+      if (!beyond.isEmpty()) {
+        add(new Scan(beyond, false, rows + 1, prefix, rows > 0));
+      }
+    }
+  }
+
+  Lane lane() {
+    return scans.stream().anyMatch(scan -> scan.limit > MAX_QUICK_ROWS) ? Lane.BULK : Lane.QUICK;
+  }
+
+  StoreRead.Builder toWire() {
+    var read = StoreRead.newBuilder();
+    keys.forEach(key -> read.addKeys(UnsafeByteOperations.unsafeWrap(key)));
+    scans.forEach(scan -> read.addRanges(scan.range.toWire(scan.reverse, scan.limit)));
+    return read;
+  }
+
+  /** Caches an answer that is at or above the floor. It may cover only the first results. */
+  CacheFill learn(Answer answer) {
+    if (answer.getLookupsCount() > keys.size()
+        || answer.getPagesCount() > scans.size()
+        || answer.getLookupsCount() + answer.getPagesCount() == 0) {
+      throw Failure.malformed("it does not answer what was asked");
+    }
+    long bytesBefore = cache.sizeBytes();
+    for (int at = 0; at < answer.getLookupsCount(); at++) {
+      var row = learn(keys.get(at), answer.getLookups(at));
+      firstRow = at == 0 ? row : firstRow;
+    }
+    for (int at = 0; at < answer.getPagesCount(); at++) {
+      var page = learn(scans.get(at), answer.getPages(at));
+      firstPage = at == 0 ? page : firstPage;
+    }
+    if (isPrefetch && (scans.isEmpty() || !scans.get(0).continues)) {
+      reader.notePrefetched(
+          answer.getLookupsCount() + answer.getPagesCount(), cache.sizeBytes() - bytesBefore);
+    }
+    owner.report();
+    return this;
+  }
+
+  private Row learn(byte[] key, Wire.Lookup lookup) {
+    var row = owner.overlay.layOver(key, lookup);
+    cache.learn(row, isPrefetch);
+    return row;
+  }
+
+  private Slice learn(Scan scan, Wire.Page page) {
+    var stored = scan.range.slice(page, scan.reverse);
+    var present = owner.overlay.layOver(stored);
+    var kept = shorten(present, owner.memory.pageRoomBytes());
+    var spans = cache.learn(kept, scan.prefix, isPrefetch);
+    if (scan.range.rest(kept.range(), scan.reverse) != null) {
+      int rows = noteCut(spans, kept, stored.rows());
+      if (rows > 0 && scan.continues && scan.prefix == null) {
+        reader.ahead.mark(kept, rows);
+      }
+    }
+    return present;
+  }
+
+  /** Its first rows, up to the one that exceeds {@code roomBytes}. */
+  static Slice shorten(Slice page, long roomBytes) {
+    for (int count = 1; count < page.rows().size(); count++) {
+      roomBytes -= page.rows().get(count - 1).sizeBytes();
+      if (roomBytes < 0) {
+        return page.first(count);
+      }
+    }
+    return page;
+  }
+
+  /**
+   * A read that runs off {@code kept} will ask for twice as many more rows as the node sent.
+   * Returns that number.
+   */
+  private static int noteCut(SpanIndex spans, Slice kept, List<Row> sent) {
+    long sentBytes = 1 + sent.stream().mapToLong(row -> row.key.length + row.value.length).sum();
+    long fitting = Math.max(1, MAX_READ_AHEAD_BYTES * sent.size() / sentBytes);
+    int rows = (int) Math.min(Math.min(2 * sent.size(), MAX_READ_AHEAD_ROWS), fitting);
+    var range = kept.range();
+    var span = kept.reverse() ? spans.startingAt(range.start()) : spans.endingAt(range.end());
+    if (span != null && kept.reverse()) {
+      span.rowsBelow = rows;
+    } else if (span != null) {
+      span.rowsAbove = rows;
+    }
+    return rows;
+  }
+}

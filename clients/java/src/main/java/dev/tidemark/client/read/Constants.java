@@ -1,0 +1,57 @@
+package dev.tidemark.client.read;
+
+/** This package's tunable choices. */
+public final class Constants {
+  /** A page ends once its node has passed this many dead rows, or has taken too long before. */
+  public static final int MAX_DEAD_ROWS = 1 << 22;
+
+  /** Larger pages use the bulk connection, so that they do not delay small reads. */
+  static final int MAX_QUICK_ROWS = 256;
+
+  /**
+   * A prefetch is split into requests of growing size, so that the first record need not wait for
+   * the last.
+   */
+  static final int FIRST_PREFETCH_KEYS = 32;
+
+  /** The largest of those requests. */
+  static final int MAX_PREFETCH_KEYS = 256;
+
+  /** And what its rows are expected to take at most. A node cuts an answer at about twice this. */
+  static final int MAX_PREFETCH_BYTES = 512 << 10;
+
+  /** The first page of a range within a prefix, which is usually read to its end. */
+  public static final int PREFIX_PAGE_ROWS = 1024;
+
+  /** Any other scan's first page is small, since many scans stop early. */
+  public static final int FIRST_SCAN_ROWS = 64;
+
+  /** Each further page of a scan is this many times as long. */
+  static final int PAGE_GROWTH = 4;
+
+  /** A scan that has needed a node for this many pages in a row asks for each next one ahead. */
+  static final int PAGES_BEFORE_READ_AHEAD = 3;
+
+  /** A long scan, or a read of many keys, has this many requests under way. */
+  static final int READS_IN_FLIGHT = 4;
+
+  /** For the keys at which a partition's long scans are split: those of about 1 GB of rows. */
+  static final long MAX_PAGE_BOUNDS_BYTES = 128 << 10;
+
+  /** A partition's rows are counted up to this many, and estimated beyond. */
+  public static final int SAMPLED_ROWS = 4096;
+
+  /** Misses are sequential after this many steps one way. Random keys do that twice in 13!. */
+  static final int SEQUENTIAL_MISSES = 12;
+
+  /** Read-ahead doubles from this many rows. */
+  static final int FIRST_READ_AHEAD_ROWS = 16;
+
+  /** The most rows that are read ahead. */
+  static final int MAX_READ_AHEAD_ROWS = 2048;
+
+  /** This many queues in one partition are read ahead without a wait. */
+  static final int MAX_READ_AHEAD_MARKS = 4;
+
+  private Constants() {}
+}

@@ -1,0 +1,80 @@
+package dev.tidemark.client.read;
+
+import static dev.tidemark.client.Constants.MAX_PAGE_ROWS;
+import static dev.tidemark.client.read.Constants.READS_IN_FLIGHT;
+
+import dev.tidemark.client.Failure;
+import dev.tidemark.client.Range;
+import dev.tidemark.client.Slice;
+import dev.tidemark.client.Wire.StoreRead;
+import dev.tidemark.client.state.PartitionState;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+
+/**
+ * The pages of a long scan, asked for ahead. Where {@link PageBounds} knows how to split the range,
+ * several are under way at once. The overlay is laid over each only when it is taken.
+ */
+public final class PageAhead {
+  private record Part(Range range, EarlyRead read) {}
+
+  private final PartitionReader reader;
+  private final PartitionState owner;
+  private final boolean reverse;
+
+  /** In the scan's order, with no gaps between them. */
+  private final Deque<Part> asked = new ArrayDeque<>();
+
+  /** What follows those. Null at the end. */
+  private Range unasked;
+
+  public PageAhead(PartitionReader reader, Range range, boolean reverse) {
+    this.reader = reader;
+    owner = reader.owner;
+    this.reverse = reverse;
+    unasked = range;
+    askAhead();
+  }
+
+  private Part ask(Range range) {
+    var read = StoreRead.newBuilder().addRanges(range.toWire(reverse, MAX_PAGE_ROWS));
+    return new Part(range, new EarlyRead(reader, read));
+  }
+
+  private void askAhead() {
+    while (unasked != null && asked.size() < READS_IN_FLIGHT) {
+      var range = reader.pageBounds.firstPart(unasked, reverse);
+      unasked = unasked.rest(range, reverse);
+      asked.addLast(ask(range));
+    }
+  }
+
+  /** The next page. {@code use} gets it first, while no write can come between. */
+  public Slice take(Consumer<Slice> use) {
+    var part = asked.getFirst();
+    var page =
+        part.read.take(
+            answer -> {
+              if (answer.getPagesCount() != 1) {
+                throw Failure.malformed("it does not answer what was asked");
+              }
+              var stored = part.range.slice(answer.getPages(0), reverse);
+              reader.pageBounds.note(part.range, stored);
+              var present = owner.overlay.layOver(stored);
+              use.accept(present);
+              return present;
+            });
+    asked.removeFirst();
+    var rest = part.range.rest(page.range(), reverse);
+    if (rest != null) {
+      asked.addFirst(ask(rest));
+    }
+    askAhead();
+    return page;
+  }
+
+  void cancel() {
+    asked.forEach(part -> part.read.cancel());
+  }
+}

@@ -1,0 +1,359 @@
+package dev.tidemark.client.read;
+
+import static dev.tidemark.client.read.Constants.FIRST_PREFETCH_KEYS;
+import static dev.tidemark.client.read.Constants.MAX_PREFETCH_BYTES;
+import static dev.tidemark.client.read.Constants.MAX_PREFETCH_KEYS;
+import static dev.tidemark.client.read.Constants.PREFIX_PAGE_ROWS;
+
+import dev.tidemark.client.Failure;
+import dev.tidemark.client.PartitionCounters;
+import dev.tidemark.client.Prefix;
+import dev.tidemark.client.Range;
+import dev.tidemark.client.RecordPacker;
+import dev.tidemark.client.Row;
+import dev.tidemark.client.RowIterator;
+import dev.tidemark.client.Slice;
+import dev.tidemark.client.Wire.Reply;
+import dev.tidemark.client.cache.KnownRanges;
+import dev.tidemark.client.state.PartitionState;
+import dev.tidemark.client.tail.Overlay;
+import dev.tidemark.client.transport.CallError;
+import dev.tidemark.client.transport.Node.Lane;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
+
+/** The read path of one partition: what it knows first, then a prefetch, and then a node. */
+public final class PartitionReader {
+
+  public final PartitionState owner;
+  public final RoundTrips trips;
+  public final PageBounds pageBounds = new PageBounds();
+  final List<ScanCursor> cursors = new CopyOnWriteArrayList<>();
+  private final Overlay overlay;
+  private final KnownRanges cache;
+  private final PartitionCounters counters;
+  private final SequenceDetector sequence = new SequenceDetector();
+  final ReadAhead ahead = new ReadAhead();
+
+  /** The prefetches that are under way, by each key that they ask for. */
+  private final Map<Prefix, Prefetch> comingKeys = new HashMap<>();
+
+  /** The same by each prefix, which may have the same bytes as a key. */
+  private final Map<Prefix, Prefetch> comingPrefixes = new HashMap<>();
+
+  private final Set<Prefetch> underWay = ConcurrentHashMap.newKeySet();
+
+  /** A moving average of what a prefetched key or prefix adds to the cache. */
+  private volatile double prefetchedBytes = 1;
+
+  public PartitionReader(PartitionState owner, RoundTrips trips) {
+    this.owner = owner;
+    this.trips = trips;
+    overlay = owner.overlay;
+    cache = owner.cache;
+    counters = owner.counters;
+  }
+
+  public byte[] get(byte[] key) {
+    if (!RecordPacker.fits(key)) {
+      return null;
+    }
+    var row = row(key);
+    synchronized (owner) {
+      return row.isLive(overlay.expired()) ? row.value : null;
+    }
+  }
+
+  /** The row of {@code key}, which may have expired. It has no value if the key is absent. */
+  Row row(byte[] key) {
+    var prefix = overlay.prefix(key);
+    var coming = overlay.isSingle(prefix) ? comingKeys : comingPrefixes;
+    var row = known(() -> knownRow(key), () -> coming.get(prefix));
+    if (row != null) {
+      return row;
+    }
+    if (!overlay.isSingle(prefix)) {
+      // As a range, so that the prefix's later keys become known too.
+      var rows = fetchPage(new Range(key, Range.after(key)), false, 1, prefix, false).rows();
+      return rows.isEmpty() ? Row.ABSENT : rows.get(0);
+    }
+    var fill = new CacheFill(this, false);
+    fill.addKey(key);
+    synchronized (owner) {
+      sequence.noteMiss(prefix, fill);
+    }
+    owner.settle();
+    while (fill.firstRow == null) {
+      trips.ask(fill.lane(), fill.toWire(), fill::learn);
+    }
+    return fill.firstRow;
+  }
+
+  /** Null if that needs a node. Needs the lock. */
+  public Row knownRow(byte[] key) {
+    var row = cache.get(key);
+    if (row == null && (row = overlay.get(key)) != null) {
+      cache.learn(row, false);
+    }
+    return row;
+  }
+
+  public RowIterator range(Range range, boolean reverse) {
+    var prefix = overlay.prefix(range.start());
+    return range(range, reverse, overlay.isSingle(prefix) ? null : prefix);
+  }
+
+  /** {@code prefix} may be null. */
+  public RowIterator range(Range range, boolean reverse, Prefix prefix) {
+    if (range.isEmpty()) {
+      return RowIterator.of(List.of());
+    }
+    boolean isWithin =
+        prefix != null
+            && (overlay.isSingle(prefix) ? prefix.coversScan(range) : prefix.contains(range));
+    return new ScanCursor(this, range, reverse, isWithin ? prefix : null);
+  }
+
+  /** The first part of a scan, or null if that needs a node. */
+  Slice knownPage(Range range, boolean reverse, int limit, Prefix prefix) {
+    Supplier<Slice> lookup = () -> cache.read(range, reverse, limit, dead());
+    if (prefix != null) {
+      return known(lookup, () -> comingPrefixes.get(prefix));
+    }
+    var page = known(lookup, () -> ahead.coming(range));
+    Prefetch next;
+    synchronized (owner) {
+      next = page == null ? null : ahead.next(this, page);
+    }
+    if (next != null) {
+      counters.prefetches.increment();
+      send(next);
+      owner.settle();
+    }
+    return page;
+  }
+
+  /**
+   * What {@code lookup} finds, if need be after the prefetch that is {@code coming}. Or else null.
+   */
+  private <T> T known(Supplier<T> lookup, Supplier<Prefetch> coming) {
+    for (boolean waited = false; ; waited = true) {
+      Prefetch prefetch;
+      synchronized (owner) {
+        owner.check();
+        var found = lookup.get();
+        if (found != null) {
+          counters.hits.increment();
+          return found;
+        }
+        prefetch = waited ? null : coming.get();
+      }
+      if (prefetch == null) {
+        return null;
+      }
+      await(prefetch);
+    }
+  }
+
+  /**
+   * The first part of a scan, from a node. One that {@code hasAskedNode} before asks for all that
+   * it has left, or many small spans would cost it a round trip each.
+   */
+  Slice fetchPage(Range range, boolean reverse, int limit, Prefix prefix, boolean hasAskedNode) {
+    // Eviction comes first, so that the new page stays until its rows have been used.
+    owner.settle();
+    var fill = new CacheFill(this, false);
+    int rows = prefix == null ? limit : Math.max(limit, PREFIX_PAGE_ROWS);
+    synchronized (owner) {
+      // Another thread may have filled the gap meanwhile.
+      var known = cache.read(range, reverse, limit, dead());
+      if (known != null) {
+        return known;
+      } else if (hasAskedNode) {
+        fill.addRange(range, reverse, rows, prefix);
+      } else {
+        fill.addGap(range, reverse, rows, prefix);
+        if (prefix != null) {
+          sequence.noteMiss(prefix, fill);
+        }
+      }
+    }
+    var lane = prefix != null && !hasAskedNode ? Lane.QUICK : fill.lane();
+    return trips.ask(lane, fill.toWire(), fill::learn).firstPage;
+  }
+
+  /** Saves the old row of {@code key}, which is about to be written, for the open cursors. */
+  public void preserve(byte[] key) {
+    if (!cursors.isEmpty()) {
+      cursors.forEach(cursor -> cursor.preserve(key));
+    }
+  }
+
+  public long preservedBytes() {
+    return cursors.isEmpty() ? 0 : cursors.stream().mapToLong(ScanCursor::preservedBytes).sum();
+  }
+
+  /** Rows written up to this stream time have expired for every open cursor too. Needs the lock. */
+  public long dead() {
+    long dead = overlay.expired();
+    if (!cursors.isEmpty()) {
+      for (var cursor : cursors) {
+        dead = Math.min(dead, cursor.expired);
+      }
+    }
+    return dead;
+  }
+
+  public long prefetchRoom() {
+    return (long) (owner.memory.prefetchBytes() / prefetchedBytes);
+  }
+
+  /** How many fit one answer, at their recent size. */
+  int keysPerRequest() {
+    return (int) Math.max(1, Math.min(MAX_PREFETCH_KEYS, MAX_PREFETCH_BYTES / prefetchedBytes));
+  }
+
+  /** Needs the lock. */
+  void notePrefetched(int keys, long bytes) {
+    double weight = (double) keys / (keys + MAX_PREFETCH_KEYS);
+    prefetchedBytes += weight * (Math.max(1, bytes / keys) - prefetchedBytes);
+  }
+
+  /** Each of {@code starts} is a key, or if they {@code areShared}, a prefix. */
+  public void prefetch(List<byte[]> starts, boolean areShared) {
+    int most = keysPerRequest();
+    for (int next = 0, piece = Math.min(FIRST_PREFETCH_KEYS, most); next < starts.size(); ) {
+      var prefetch = new Prefetch(this);
+      synchronized (owner) {
+        for (; next < starts.size() && prefetch.prefixes.size() < piece; next++) {
+          var start = starts.get(next);
+          var prefix = areShared ? new Prefix(start, start.length) : overlay.prefix(start);
+          boolean isKey = !areShared && overlay.isSingle(prefix);
+          var coming = isKey ? comingKeys : comingPrefixes;
+          boolean isNew = RecordPacker.fits(start) && !coming.containsKey(prefix);
+          if (isNew && (isKey ? addKey(prefetch, start) : addPrefix(prefetch, start, prefix))) {
+            coming.put(prefix, prefetch);
+            prefetch.prefixes.add(prefix);
+          }
+        }
+      }
+      if (!prefetch.prefixes.isEmpty()) {
+        counters.prefetches.add(prefetch.prefixes.size());
+        send(prefetch);
+      }
+      piece = Math.min(2 * piece, most);
+    }
+  }
+
+  /** For ranges within no prefix. A read that comes before the answer asks again. */
+  public void prefetchScans(List<CacheFill.Scan> scans) {
+    for (int from = 0; from < scans.size(); from += MAX_PREFETCH_KEYS) {
+      var prefetch = new Prefetch(this);
+      var piece = scans.subList(from, Math.min(scans.size(), from + MAX_PREFETCH_KEYS));
+      piece.forEach(prefetch.fill::add);
+      counters.prefetches.add(piece.size());
+      send(prefetch);
+    }
+  }
+
+  /** Those that no key names, as for ranges within no prefix, are waited for at once. */
+  public Set<Prefetch> prefetchesUnderWay() {
+    var all = Set.copyOf(underWay);
+    all.stream().filter(prefetch -> prefetch.prefixes.isEmpty()).forEach(this::await);
+    return all;
+  }
+
+  /** Waits for the prefetch that has {@code key}, if it is one of {@code these}. */
+  public void awaitPrefetch(byte[] key, Set<Prefetch> these) {
+    var prefix = overlay.prefix(key);
+    Prefetch prefetch;
+    synchronized (owner) {
+      prefetch = (overlay.isSingle(prefix) ? comingKeys : comingPrefixes).get(prefix);
+    }
+    if (prefetch != null && these.contains(prefetch)) {
+      await(prefetch);
+    }
+  }
+
+  /** It gives up if the node is silent or slow. */
+  private void await(Prefetch prefetch) {
+    long started = System.nanoTime();
+    if (prefetch.await()) {
+      abandon(prefetch);
+    }
+    counters.waitNanos.add(System.nanoTime() - started);
+  }
+
+  /** Returns false if there is nothing to ask for. */
+  private boolean addKey(Prefetch prefetch, byte[] key) {
+    // This also caches a write, which the floor may pass before its key is read.
+    if (cache.peek(() -> knownRow(key)) != null) {
+      return false;
+    }
+    prefetch.fill.addKey(key);
+    return true;
+  }
+
+  /** The same for the last gap from {@code start} to the end of its prefix, newest rows first. */
+  private boolean addPrefix(Prefetch prefetch, byte[] start, Prefix prefix) {
+    // The spans of a declared prefix have no other keys.
+    var end = overlay.isSingle(prefix) ? prefix.scanEnd() : prefix.end();
+    var unknown = end == null ? null : cache.skipKnown(new Range(start, end), true);
+    if (end != null && (unknown == null || unknown.end() != end)) {
+      cache.peek(() -> cache.read(new Range(start, end), true, 1, dead()));
+    }
+    if (unknown == null) {
+      return false;
+    }
+    // What did not fit the last page is left to the reads that need it.
+    var upper = cache.spansFor(prefix).startingAt(unknown.end());
+    if (upper != null && upper.rowsBelow > 0) {
+      return false;
+    }
+    prefetch.fill.addRange(unknown, true, PREFIX_PAGE_ROWS, prefix);
+    return true;
+  }
+
+  /** A prefetch is tried once. If it fails, the reads ask for themselves. */
+  private void send(Prefetch prefetch) {
+    underWay.add(prefetch);
+    try {
+      prefetch.hedge = trips.hedge(Lane.QUICK, prefetch.fill.toWire());
+      prefetch.hedge.reply.whenComplete((reply, thrown) -> finish(prefetch, reply));
+    } catch (CallError | Failure e) {
+      finish(prefetch, null);
+    }
+  }
+
+  private void finish(Prefetch prefetch, Reply reply) {
+    synchronized (owner) {
+      try {
+        var answer = reply == null ? null : trips.current(reply);
+        if (answer != null) {
+          prefetch.fill.learn(answer);
+        }
+      } catch (Failure failure) {
+        owner.fail(failure);
+      } finally {
+        abandon(prefetch);
+      }
+    }
+  }
+
+  /** No read waits for it any more. Its answer is still cached if it arrives. */
+  private void abandon(Prefetch prefetch) {
+    synchronized (owner) {
+      for (var prefix : prefetch.prefixes) {
+        comingKeys.remove(prefix, prefetch);
+        comingPrefixes.remove(prefix, prefetch);
+      }
+      underWay.remove(prefetch);
+      prefetch.done.complete(null);
+    }
+  }
+}

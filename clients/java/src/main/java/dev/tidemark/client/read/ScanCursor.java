@@ -1,0 +1,179 @@
+package dev.tidemark.client.read;
+
+import static dev.tidemark.client.Constants.MAX_PAGE_ROWS;
+import static dev.tidemark.client.read.Constants.FIRST_SCAN_ROWS;
+import static dev.tidemark.client.read.Constants.PAGES_BEFORE_READ_AHEAD;
+import static dev.tidemark.client.read.Constants.PAGE_GROWTH;
+
+import dev.tidemark.client.Prefix;
+import dev.tidemark.client.Range;
+import dev.tidemark.client.Row;
+import dev.tidemark.client.RowIterator;
+import dev.tidemark.client.Slice;
+import dev.tidemark.client.state.PartitionState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.ListIterator;
+import java.util.TreeMap;
+
+/**
+ * A range that is read page by page.
+ *
+ * <p>It does not show what its own thread writes while it is open. It may show what others write.
+ */
+final class ScanCursor implements RowIterator {
+
+  private final PartitionReader reader;
+  private final PartitionState owner;
+  private final boolean reverse;
+  private final Thread thread = Thread.currentThread();
+
+  /** The prefix that has all of the range, or null. */
+  private final Prefix prefix;
+
+  /** Rows written up to this stream time were gone when it was opened. */
+  final long expired;
+
+  /** The old rows of keys in {@link #unread} that were written since the cursor was opened. */
+  private final TreeMap<byte[], Row> before = new TreeMap<>(Range::compare);
+
+  private volatile long beforeBytes;
+
+  /** Null at the end. */
+  private volatile Range unread;
+
+  private List<Row> rowsOfPage;
+  private ListIterator<Row> page;
+  private int pageRows = FIRST_SCAN_ROWS;
+  private int fetchedPages;
+
+  /** Null until the scan has turned out to be long. */
+  private PageAhead ahead;
+
+  /** What was cached of the page in use only so that its rows can be deleted. May be null. */
+  private Range lent;
+
+  /** Reads the first page. Most ranges end there, and then no write needs to know of the cursor. */
+  ScanCursor(PartitionReader reader, Range range, boolean reverse, Prefix prefix) {
+    this.reader = reader;
+    owner = reader.owner;
+    this.reverse = reverse;
+    this.prefix = prefix;
+    unread = range;
+    synchronized (owner) {
+      expired = owner.overlay.expired();
+    }
+    readPage();
+    if (unread != null) {
+      reader.cursors.add(this);
+    }
+  }
+
+  /** Saves the old row of {@code key}, which is about to be written. */
+  void preserve(byte[] key) {
+    var range = unread;
+    if (thread == Thread.currentThread() && range != null && range.contains(key)) {
+      var old = reader.row(key);
+      synchronized (owner) {
+        var kept = new Row(key, old.value, old.written);
+        beforeBytes += before.putIfAbsent(key, kept) == null ? kept.sizeBytes() : 0;
+      }
+    }
+  }
+
+  long preservedBytes() {
+    return beforeBytes;
+  }
+
+  @Override
+  public boolean hasNext() {
+    while (!page.hasNext() && unread != null) {
+      pageRows = Math.min(PAGE_GROWTH * pageRows, MAX_PAGE_ROWS);
+      readPage();
+      if (unread == null) {
+        reader.cursors.remove(this);
+      }
+    }
+    return page.hasNext();
+  }
+
+  @Override
+  public Row next() {
+    hasNext();
+    return page.next();
+  }
+
+  @Override
+  public List<Row> upcoming() {
+    return rowsOfPage.subList(page.nextIndex(), rowsOfPage.size());
+  }
+
+  @Override
+  public void close() {
+    if (!reader.cursors.isEmpty()) {
+      reader.cursors.remove(this);
+    }
+    if (ahead != null) {
+      ahead.cancel();
+    }
+  }
+
+  private Slice nextSlice() {
+    if (ahead != null) {
+      returnLent();
+      owner.settle();
+      return ahead.take(this::cache);
+    }
+    var slice = reader.knownPage(unread, reverse, pageRows, prefix);
+    if (slice == null) {
+      return reader.fetchPage(unread, reverse, pageRows, prefix, fetchedPages++ > 0);
+    }
+    fetchedPages = Math.min(fetchedPages, 1);
+    return slice;
+  }
+
+  /** A full cache keeps a long scan's page only while it is in use. */
+  private void cache(Slice page) {
+    var memory = owner.memory;
+    var kept = CacheFill.shorten(page, memory.largestPageBytes());
+    boolean hasRoom = CacheFill.shorten(page, memory.freeBytes()) == page;
+    lent = hasRoom ? null : kept.range();
+    owner.cache.learn(kept, prefix, false);
+    owner.report();
+  }
+
+  private void returnLent() {
+    if (lent != null) {
+      synchronized (owner) {
+        owner.cache.forget(lent, prefix);
+      }
+    }
+  }
+
+  private void readPage() {
+    var slice = nextSlice();
+    var range = slice.range();
+    var rows = slice.rows();
+    synchronized (owner) {
+      unread = unread.rest(range, reverse);
+      if (!before.isEmpty()) {
+        var changed =
+            range.end() == null
+                ? before.tailMap(range.start())
+                : before.subMap(range.start(), range.end());
+        rows = new ArrayList<>(rows);
+        rows.removeIf(row -> before.containsKey(row.key));
+        rows.addAll(changed.values());
+        rows.sort((left, right) -> (reverse ? -1 : 1) * Range.compare(left.key, right.key));
+        beforeBytes -= changed.values().stream().mapToLong(Row::sizeBytes).sum();
+        changed.clear();
+      }
+    }
+    if (ahead == null && unread != null && fetchedPages >= PAGES_BEFORE_READ_AHEAD) {
+      ahead = new PageAhead(reader, unread, reverse);
+    }
+    rows.removeIf(row -> !row.isLive(expired));
+    rowsOfPage = rows;
+    page = rows.listIterator();
+  }
+}

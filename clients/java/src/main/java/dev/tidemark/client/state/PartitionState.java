@@ -1,0 +1,246 @@
+package dev.tidemark.client.state;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.tidemark.client.Failure;
+import dev.tidemark.client.MemoryBudget;
+import dev.tidemark.client.PartitionCounters;
+import dev.tidemark.client.Range;
+import dev.tidemark.client.Slice;
+import dev.tidemark.client.Wire;
+import dev.tidemark.client.Wire.Description;
+import dev.tidemark.client.Wire.Progress;
+import dev.tidemark.client.cache.KnownRanges;
+import dev.tidemark.client.tail.Overlay;
+import dev.tidemark.client.tail.Tail;
+import dev.tidemark.client.tail.Tail.Segment;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/**
+ * What an owner has of one partition: its tail, its overlay and its cache, and their share of the
+ * worker's memory. It calls no node.
+ *
+ * <p>Its monitor is the partition's lock. That guards all three, and is never held during a call.
+ */
+public final class PartitionState implements MemoryBudget.User {
+  private static final Overlay.Sealed NO_ROWS = new Overlay.Sealed(0, 0, 0);
+
+  public final Wire.Partition id;
+  public final long epoch;
+  public final long incarnation;
+  public final Tail tail;
+  public final Overlay overlay;
+  public final KnownRanges cache;
+  public final MemoryBudget memory;
+  public final PartitionCounters counters;
+
+  private Runnable wakeSender = () -> {};
+  private volatile Failure failure;
+  private volatile long tailBytes;
+  private long indexBytes;
+  private long packedBytes;
+
+  /** The sizes last reported to the worker's memory budget: of all, and of the cache alone. */
+  private long reportedBytes;
+
+  private long reportedCacheBytes;
+
+  public PartitionState(
+      Wire.Partition id, Description opened, MemoryBudget memory, PartitionCounters counters) {
+    this.id = id;
+    this.memory = memory;
+    this.counters = counters;
+    epoch = opened.getEpoch();
+    incarnation = opened.getIncarnation();
+    overlay = new Overlay(opened.getSettings(), opened.getStreamTimeMs());
+    cache = new KnownRanges(opened.getSettings(), counters);
+    if (opened.getDurable() == 0) {
+      // An empty store is wholly known, until something is evicted.
+      cache.learn(new Slice(Range.ALL, false, List.of()), null, false);
+    }
+    tail = new Tail(opened.getDurable());
+  }
+
+  /** Joins the budget. {@code wakeSender} runs under the lock whenever the sender may have work. */
+  public synchronized void start(Runnable wakeSender) {
+    this.wakeSender = wakeSender;
+    memory.add(this);
+  }
+
+  /** Moves the open transaction, whose packed records are {@code batches}, into the tail. */
+  public void commit(long end, boolean markerFollows, List<byte[]> batches) {
+    synchronized (this) {
+      add(
+          end,
+          markerFollows,
+          batches.stream().map(UnsafeByteOperations::unsafeWrap).toList(),
+          overlay.seal(batches));
+    }
+    settle();
+  }
+
+  /** Adds a segment with no records. */
+  public synchronized void skip(long end) {
+    add(end, false, List.of(), NO_ROWS);
+  }
+
+  private void add(long end, boolean markerFollows, List<ByteString> batches, Overlay.Sealed rows) {
+    check();
+    var segment = new Segment(end, markerFollows, batches, rows);
+    tail.add(segment);
+    account(segment, 1);
+    wakeSender.run();
+  }
+
+  private void account(Segment segment, int sign) {
+    long bytes = sign * (segment.packedBytes() + segment.rows().pinnedBytes());
+    packedBytes += sign * segment.packedBytes();
+    tailBytes += bytes;
+    memory.addTailBytes(bytes);
+  }
+
+  /** See {@link Tail#limitSending}. */
+  public synchronized void limitSending(long offset) {
+    tail.limitSending(offset);
+    wakeSender.run();
+  }
+
+  /** See {@link Tail#join}. */
+  public synchronized void joinSegments(long offset) {
+    check();
+    long freedBytes = tail.join(offset);
+    packedBytes -= freedBytes;
+    tailBytes -= freedBytes;
+    memory.addTailBytes(-freedBytes);
+  }
+
+  /** Asks for a flush, and returns whether the tail was empty in time. */
+  public synchronized boolean flush(Duration limit) {
+    tail.flush();
+    wakeSender.run();
+    return await(() -> tailBytes == 0, limit);
+  }
+
+  /** Returns whether all that may be sent was applied in time. */
+  public synchronized boolean drain(Duration limit) {
+    return await(() -> !tail.hasUnsent(), limit);
+  }
+
+  private boolean await(BooleanSupplier ready, Duration limit) {
+    long deadline = System.nanoTime() + limit.toNanos();
+    try {
+      while (failure == null && !ready.getAsBoolean() && deadline - System.nanoTime() > 0) {
+        TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    return failure == null && ready.getAsBoolean();
+  }
+
+  /** Takes in the primary's offsets, and frees what the floor has passed. */
+  public void progress(Progress progress) {
+    List<Segment> left;
+    synchronized (this) {
+      check();
+      left = tail.progress(progress);
+      if (!left.isEmpty()) {
+        overlay.release(left.stream().map(Segment::rows).toList());
+        left.forEach(segment -> account(segment, -1));
+      }
+      notifyAll();
+    }
+    if (!left.isEmpty()) {
+      settle();
+    }
+  }
+
+  /** Counts memory that the caller keeps for this partition. */
+  public void setIndexBytes(long bytes) {
+    synchronized (this) {
+      bytes = failure == null ? bytes : 0;
+      memory.addIndexBytes(bytes - indexBytes);
+      indexBytes = bytes;
+    }
+    settle();
+  }
+
+  /** Reports this partition's size to the memory budget, which may evict. Needs no lock. */
+  public void settle() {
+    report();
+    memory.balance();
+  }
+
+  public synchronized void report() {
+    long cacheBytes = failure == null ? cache.sizeBytes() : 0;
+    long sizeBytes =
+        failure == null ? cacheBytes + overlay.sizeBytes() + packedBytes + indexBytes : 0;
+    memory.addBytes(sizeBytes - reportedBytes, cacheBytes - reportedCacheBytes);
+    reportedBytes = sizeBytes;
+    reportedCacheBytes = cacheBytes;
+  }
+
+  @Override
+  public synchronized void evict(int share) {
+    cache.evict(share);
+    report();
+  }
+
+  @Override
+  public synchronized void askForFlush(long nextBytes) {
+    if (tail.askForFlush(nextBytes)) {
+      wakeSender.run();
+    }
+  }
+
+  @Override
+  public long tailBytes() {
+    return tailBytes;
+  }
+
+  /** What ended this ownership, or null. */
+  public Failure failure() {
+    return failure;
+  }
+
+  /** Throws if the ownership has ended. */
+  public void check() {
+    if (failure != null) {
+      throw new Failure(failure.kind(), failure.getMessage());
+    }
+  }
+
+  /** Ends the ownership. Returns the first failure, which may be an earlier one. */
+  public synchronized Failure fail(Failure cause) {
+    if (failure == null) {
+      failure = cause;
+      memory.addTailBytes(-tailBytes);
+      tailBytes = 0;
+      memory.addIndexBytes(-indexBytes);
+      indexBytes = 0;
+      memory.remove(this);
+      report();
+      wakeSender.run();
+      notifyAll();
+    }
+    return failure;
+  }
+
+  @Override
+  public void close() {
+    fail(new Failure(Failure.Kind.REOPEN, this + " is closed"));
+  }
+
+  /** As {@code job/store/number}. */
+  public static String show(Wire.Partition id) {
+    return id.getJob() + "/" + id.getStore() + "/" + id.getTask();
+  }
+
+  @Override
+  public String toString() {
+    return show(id);
+  }
+}

@@ -1,0 +1,18 @@
+package dev.tidemark.client.tail;
+
+/** This package's tunable choices. */
+final class Constants {
+  /**
+   * A new primary is sent the tail in this many slices. All of a dead node's owners send at once,
+   * and reads would queue behind whole tails.
+   */
+  static final int CATCH_UP_SLICES = 40;
+
+  /** A slice may always have this much, which costs a node no more than a few reads. */
+  static final int MIN_SLICE_BYTES = 16 << 10;
+
+  /** An overlay has room for this many writes at least. A power of two. */
+  static final int MIN_LOGGED_WRITES = 16;
+
+  private Constants() {}
+}

@@ -1,0 +1,210 @@
+package dev.tidemark.client.tail;
+
+import static dev.tidemark.client.Constants.MAX_PAGE_ROWS;
+
+import dev.tidemark.client.Prefix;
+import dev.tidemark.client.Range;
+import dev.tidemark.client.RecordPacker;
+import dev.tidemark.client.Row;
+import dev.tidemark.client.Slice;
+import dev.tidemark.client.Wire;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/**
+ * The owner's writes above the floor, deletes included. A node may lack them, so the newest of each
+ * key is laid over each of its answers. No I/O.
+ *
+ * <p>Committed writes are read from the tail's packed records. The tail's size limits how much can
+ * be written while a flush is under way, so they are not kept twice.
+ */
+public final class Overlay {
+  /**
+   * A transaction whose writes end before number {@code end}, and what they pin beside the tail.
+   */
+  public record Sealed(long end, long pinnedBytes, long copiedBytes) {
+    Sealed and(Sealed other) {
+      return new Sealed(
+          Math.max(end, other.end),
+          pinnedBytes + other.pinnedBytes,
+          copiedBytes + other.copiedBytes);
+    }
+  }
+
+  /** The header of a write's own array. */
+  private static final int ARRAY_BYTES = 20;
+
+  private final boolean escaped;
+  public final long retentionMs;
+
+  /** Hashed by prefix. */
+  private final WriteLog log = new WriteLog();
+
+  /** The writes before {@link #orderedEnd}. It grows only when a range crosses prefixes. */
+  private final WriteOrder ordered = new WriteOrder(log);
+
+  private long orderedEnd;
+
+  /** The open transaction's first write. */
+  private long open = log.end;
+
+  /** Of the writes that have a copy of their own. */
+  private long copiedBytes;
+
+  private long openBytes;
+  public long time;
+
+  public Overlay(Wire.Settings settings, long time) {
+    escaped = settings.getEscapedPrefix();
+    retentionMs = settings.getRetentionMs();
+    this.time = time;
+  }
+
+  public long sizeBytes() {
+    return log.sizeBytes() + ordered.sizeBytes() + copiedBytes;
+  }
+
+  public Prefix prefix(byte[] key) {
+    return escaped ? Prefix.escaped(key) : new Prefix(key, key.length);
+  }
+
+  /** Whether {@code prefix} is a whole key. */
+  public boolean isSingle(Prefix prefix) {
+    return !escaped || !prefix.isClosed();
+  }
+
+  /** Rows written up to this stream time are gone. */
+  public long expired() {
+    // The retention is unsigned, so a negative one is longer than any stream time.
+    return retentionMs <= 0 ? -1 : time - retentionMs;
+  }
+
+  /** Null if {@code key} has not been written above the floor. */
+  public Row get(byte[] key) {
+    long write = log.newest(prefix(key).hashCode());
+    while (write != WriteLog.NONE && log.compare(write, key) != 0) {
+      write = log.older(write);
+    }
+    return write == WriteLog.NONE ? null : log.row(write);
+  }
+
+  /** Adds a write to the open transaction, and returns its row. */
+  public Row put(byte[] key, byte[] value, long timestamp) {
+    time = Math.max(time, timestamp);
+    var row = new Row(key, value, time);
+    log.add(row, prefix(key).hashCode());
+    long bytes = ARRAY_BYTES + log.sizeBytes(log.end - 1);
+    copiedBytes += bytes;
+    openBytes += bytes;
+    return row;
+  }
+
+  /**
+   * Ends the open transaction, whose records are in {@code batches}. A write keeps its copy unless
+   * the record in the same place is its own.
+   */
+  public Sealed seal(List<byte[]> batches) {
+    long writes = log.end - open;
+    long sharedBytes = 0;
+    for (var batch : batches) {
+      for (var record = new RecordPacker.Cursor(batch); open < log.end && record.next(); open++) {
+        if (log.share(open, batch, record.start, record.keyBytes, record.valueBytes)) {
+          sharedBytes += ARRAY_BYTES + log.sizeBytes(open);
+        }
+      }
+    }
+    long keptBytes = openBytes - sharedBytes;
+    copiedBytes -= sharedBytes;
+    openBytes = 0;
+    open = log.end;
+    return new Sealed(open, keptBytes + writes * WriteLog.SLOT_BYTES, keptBytes);
+  }
+
+  /** The floor has passed these transactions, which are the oldest. */
+  public void release(List<Sealed> passed) {
+    for (var sealed : passed) {
+      copiedBytes -= sealed.copiedBytes;
+    }
+    log.forget(passed.stream().mapToLong(Sealed::end).max().orElse(0));
+    ordered.trim();
+  }
+
+  /** The present row of a key that a node has looked up. The owner may have written it since. */
+  public Row layOver(byte[] key, Wire.Lookup lookup) {
+    var row = get(key);
+    if (row != null) {
+      return row;
+    }
+    var value = lookup.hasValue() ? lookup.getValue().toByteArray() : null;
+    return new Row(key, value, lookup.getWrittenMs());
+  }
+
+  /**
+   * Applies the owner's writes to what a node returned at or above the floor. The result has no
+   * deletes. It ends sooner than {@code stored} if the writes alone fill a page.
+   */
+  public Slice layOver(Slice stored) {
+    var own = scan(stored.range(), stored.reverse());
+    if (own.rows().isEmpty()) {
+      return stored;
+    }
+    int sign = stored.reverse() ? -1 : 1;
+    var writes = own.rows();
+    var rows = new ArrayList<Row>(writes.size() + stored.rows().size());
+    int next = 0;
+    for (var row : stored.rows()) {
+      while (next < writes.size() && sign * Range.compare(writes.get(next).key, row.key) < 0) {
+        rows.add(writes.get(next++));
+      }
+      boolean isReplaced =
+          next < writes.size() && Range.compare(writes.get(next).key, row.key) == 0;
+      if (!isReplaced && own.range().contains(row.key)) {
+        rows.add(row);
+      }
+    }
+    rows.addAll(writes.subList(next, writes.size()));
+    rows.removeIf(row -> row.value == null);
+    return new Slice(own.range(), stored.reverse(), rows);
+  }
+
+  /** The writes in {@code range}, up to a page of puts. */
+  private Slice scan(Range range, boolean reverse) {
+    var writes = new Slice(range, reverse, new ArrayList<>());
+    var order = orderOf(range);
+    int from = order == null ? 0 : order.position(range.start());
+    int to = order == null ? 0 : order.position(range.end());
+    for (int puts = 0; from < to; ) {
+      var row = log.row(order.at(reverse ? --to : from++));
+      writes.rows().add(row);
+      if (row.value != null && ++puts == MAX_PAGE_ROWS) {
+        return writes.first(writes.rows().size());
+      }
+    }
+    return writes;
+  }
+
+  /**
+   * It has all the writes in {@code range}, and may have others. It may be null if there are none.
+   */
+  private WriteOrder orderOf(Range range) {
+    var prefix = prefix(range.start());
+    if (isSingle(prefix) || !prefix.contains(range)) {
+      if (orderedEnd < log.end) {
+        ordered.add(LongStream.range(Math.max(orderedEnd, log.first), log.end));
+        orderedEnd = log.end;
+      }
+      return ordered;
+    }
+    long newest = log.newest(prefix.hashCode());
+    if (newest == WriteLog.NONE) {
+      return null;
+    }
+    var own = new WriteOrder(log);
+    own.add(
+        LongStream.iterate(newest, write -> write != WriteLog.NONE, log::older)
+            .filter(write -> log.compare(write, range.start()) >= 0)
+            .filter(write -> log.compare(write, range.end()) < 0));
+    return own;
+  }
+}

@@ -1,0 +1,232 @@
+package dev.tidemark.client.tail;
+
+import static dev.tidemark.client.tail.Constants.CATCH_UP_SLICES;
+import static dev.tidemark.client.tail.Constants.MIN_SLICE_BYTES;
+
+import com.google.protobuf.ByteString;
+import dev.tidemark.client.Failure;
+import dev.tidemark.client.Failure.Kind;
+import dev.tidemark.client.RecordPacker;
+import dev.tidemark.client.Wire.Progress;
+import dev.tidemark.client.Wire.Watch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+
+/** What the owner has committed above its floor, and what to tell the primary next. No I/O. */
+public final class Tail {
+  /** The overhead charged for each segment, so that the number of empty ones is bounded too. */
+  private static final long SEGMENT_BYTES = 192;
+
+  /** The records of one transaction, or of one read from the log. It starts where the last ends. */
+  public record Segment(
+      long end, boolean markerFollows, List<ByteString> batches, Overlay.Sealed rows) {
+    public long packedBytes() {
+      return SEGMENT_BYTES + batches.stream().mapToLong(ByteString::size).sum();
+    }
+  }
+
+  /** One or more segments, joined. {@code again} says that some of it has been sent before. */
+  public record Outgoing(
+      long start,
+      long end,
+      boolean markerFollows,
+      List<ByteString> batches,
+      boolean flush,
+      boolean flushNext,
+      boolean again) {}
+
+  /** By their ends. */
+  private final TreeMap<Long, Segment> segments = new TreeMap<>();
+
+  public long committed;
+  public long applied;
+  public long durable;
+  public long floor;
+
+  /** Nothing above this offset may be sent yet. */
+  private long sendLimit = Long.MAX_VALUE;
+
+  /** Nothing at or above this offset has been sent yet. */
+  private long sent;
+
+  /** The primary is asked to flush until this is durable. */
+  private long flushTo;
+
+  /** And not to wait for the floor, or to ignore that while a flush is under way. */
+  private boolean isUrgent;
+
+  /** What has been committed since that was asked. */
+  private long unaskedBytes;
+
+  /** The last request was refused, or got no answer. */
+  private boolean wasRefused;
+
+  /** What the primary lacks is spread over this many more messages. */
+  private int slicesLeft;
+
+  /** For a store that was opened at {@code offset}. */
+  public Tail(long offset) {
+    committed = applied = durable = floor = sent = flushTo = offset;
+  }
+
+  public void add(Segment segment) {
+    if (segment.end <= committed) {
+      throw new Failure(
+          Kind.CORRUPT, "the log went back from offset " + committed + " to " + segment.end);
+    }
+    segments.put(segment.end, segment);
+    committed = segment.end;
+    unaskedBytes += segment.packedBytes();
+  }
+
+  /** Delays sending segments that end above {@code offset}. */
+  public void limitSending(long offset) {
+    sendLimit = offset;
+  }
+
+  /**
+   * Makes one of the segments that end above {@code offset}, none of which has been sent. Returns
+   * how much less they are charged.
+   */
+  public long join(long offset) {
+    var later = segments.tailMap(offset, false);
+    if (later.size() < 2) {
+      return 0;
+    }
+    var parts = List.copyOf(later.values());
+    var batches = parts.stream().flatMap(part -> part.batches.stream()).toList();
+    var rows = parts.stream().map(Segment::rows).reduce(Overlay.Sealed::and).orElseThrow();
+    boolean markerFollows = segments.get(committed).markerFollows;
+    later.clear();
+    segments.put(committed, new Segment(committed, markerFollows, batches, rows));
+    return (parts.size() - 1) * SEGMENT_BYTES;
+  }
+
+  /** Asks for all that is committed to be made durable. */
+  public void flush() {
+    flushTo = committed;
+    unaskedBytes = 0;
+    isUrgent = false;
+  }
+
+  /**
+   * As {@link #flush}. While an earlier request is not yet durable, only if {@code nextBytes} have
+   * been committed since. Returns whether it asked.
+   */
+  public boolean askForFlush(long nextBytes) {
+    boolean due = flushTo <= durable ? durable < committed : unaskedBytes >= nextBytes;
+    if (due) {
+      flush();
+      isUrgent = nextBytes != Long.MAX_VALUE;
+    }
+    return due;
+  }
+
+  /**
+   * The primary is busy, silent or has no lease. Until it accepts one, retry with a single segment.
+   * If it {@code mayBeReplaced}, the rest then goes in slices.
+   */
+  public void noteRefused(boolean mayBeReplaced) {
+    wasRefused = true;
+    if (mayBeReplaced) {
+      slicesLeft = CATCH_UP_SLICES;
+    }
+  }
+
+  /** Whether to pause before the next slice. Nothing holds up a flush that was asked for. */
+  public boolean isPaced() {
+    return slicesLeft > 0 && durable >= flushTo;
+  }
+
+  public boolean hasUnsent() {
+    var next = segments.higherKey(applied);
+    return next != null && next <= sendLimit;
+  }
+
+  /** What to send now, or null. */
+  public Outgoing next() {
+    var batches = new ArrayList<ByteString>();
+    long end = applied;
+    long sizeBytes = 0;
+    var unsent = segments.tailMap(applied, false).values();
+    int left = isPaced() ? (unsent.size() - 1) / slicesLeft + 1 : segments.size();
+    for (var segment : unsent) {
+      sizeBytes += segment.packedBytes();
+      int limitBytes = left-- > 0 ? RecordPacker.TARGET_MESSAGE_BYTES : MIN_SLICE_BYTES;
+      boolean enough = wasRefused || sizeBytes > limitBytes;
+      if (segment.end > sendLimit || (enough && end > applied)) {
+        break;
+      }
+      batches.addAll(segment.batches);
+      end = segment.end;
+    }
+    if (end == applied) {
+      return null;
+    }
+    boolean flush = durable < flushTo && flushTo <= end;
+    var outgoing =
+        new Outgoing(
+            applied,
+            end,
+            segments.get(end).markerFollows,
+            batches,
+            flush,
+            flush && isUrgent,
+            applied < sent);
+    isUrgent &= !flush;
+    sent = Math.max(sent, end);
+    return outgoing;
+  }
+
+  /** What to wait for while there is nothing to send, or null if all that was sent is safe. */
+  public Watch.Builder watch() {
+    if (floor >= applied) {
+      return null;
+    }
+    boolean flush = durable < flushTo && durable < applied;
+    return Watch.newBuilder().setApplied(applied).setFloor(floor).setFlush(flush);
+  }
+
+  /** The primary is at {@code offset}, which may be lower than before if it is a new one. */
+  public void resumeFrom(long offset) {
+    checkBoundary(offset);
+    applied = offset;
+    // A restore may take back what was durable, and still stay above the floor.
+    durable = Math.min(durable, offset);
+  }
+
+  /** Applies the primary's offsets, and returns the segments that have left the tail. */
+  public List<Segment> progress(Progress progress) {
+    if (progress.getFloor() > progress.getDurable()
+        || progress.getDurable() > progress.getApplied()) {
+      throw Failure.malformed("its offsets are out of order");
+    }
+    resumeFrom(progress.getApplied());
+    long risen = Math.max(floor, progress.getFloor());
+    checkBoundary(risen);
+    durable = Math.max(durable, progress.getDurable());
+    floor = risen;
+    wasRefused = false;
+    slicesLeft = hasUnsent() ? Math.max(slicesLeft - 1, 0) : 0;
+    var below = segments.headMap(floor, true);
+    var left = List.copyOf(below.values());
+    below.clear();
+    return left;
+  }
+
+  /**
+   * Only this owner's segments advance the store, so the primary's offset must be a segment
+   * boundary.
+   */
+  private void checkBoundary(long offset) {
+    if (offset < floor) {
+      throw new Failure(
+          Kind.FENCED,
+          "the store was restored to offset " + offset + ", below the floor of " + floor);
+    }
+    if (offset > sent || (offset != floor && !segments.containsKey(offset))) {
+      throw new Failure(Kind.FENCED, "another writer took the store to offset " + offset);
+    }
+  }
+}

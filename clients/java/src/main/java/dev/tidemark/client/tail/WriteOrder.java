@@ -1,0 +1,146 @@
+package dev.tidemark.client.tail;
+
+import java.util.Arrays;
+import java.util.stream.LongStream;
+
+/**
+ * The newest of some writes for each key, in key order. Each has the first 16 bytes of its key
+ * beside it, since the keys are scattered, and a search of them would miss the processor's cache at
+ * every step.
+ */
+final class WriteOrder {
+  private static final long[] EMPTY = {};
+
+  /** For each write: its number, and its abbreviated key in two words. */
+  private static final int WORDS = 3;
+
+  private record Entry(long write, long high, long low) {}
+
+  private final WriteLog log;
+  private long[] entries = EMPTY;
+  private int count;
+
+  WriteOrder(WriteLog log) {
+    this.log = log;
+  }
+
+  long sizeBytes() {
+    return (long) entries.length * Long.BYTES;
+  }
+
+  long at(int position) {
+    return entries[position * WORDS];
+  }
+
+  /** The position of the first write at or above {@code bound}, which is null for no end. */
+  int position(byte[] bound) {
+    if (bound == null) {
+      return count;
+    }
+    long boundHigh = word(bound, 0, bound.length);
+    long boundLow = word(bound, Long.BYTES, bound.length);
+    int low = 0;
+    for (int high = count; low < high; ) {
+      int middle = (low + high) >>> 1;
+      int order = compareAbbreviated(middle, boundHigh, boundLow);
+      if ((order != 0 ? order : log.compare(at(middle), bound)) < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** The 8 bytes from {@code from} on, big-endian, with zeros from {@code end} on. */
+  static long word(byte[] bytes, int from, int end) {
+    long word = 0;
+    for (int at = from; at < from + Long.BYTES; at++) {
+      word = word << Byte.SIZE | (at < end ? bytes[at] & 0xff : 0);
+    }
+    return word;
+  }
+
+  /** Merges in writes that are newer than all that it has. */
+  void add(LongStream newer) {
+    var added =
+        newer
+            .mapToObj(write -> new Entry(write, log.word(write, 0), log.word(write, Long.BYTES)))
+            .toArray(Entry[]::new);
+    Arrays.sort(added, this::byKeyAndAge);
+    if ((count + added.length) * WORDS > entries.length) {
+      entries = Arrays.copyOf(entries, (count + count / 4 + added.length) * WORDS);
+    }
+    // From the top down, so that each old write is moved once.
+    int unmoved = count;
+    int top = count + added.length;
+    for (int next = added.length - 1; next >= 0; next--) {
+      var entry = added[next];
+      if (next == added.length - 1 || byKey(entry, added[next + 1]) != 0) {
+        int above = firstAbove(entry, unmoved);
+        top -= unmoved - above;
+        move(above, top, unmoved - above);
+        unmoved = above > 0 && compare(above - 1, entry) == 0 ? above - 1 : above;
+        top--;
+        entries[top * WORDS] = entry.write;
+        entries[top * WORDS + 1] = entry.high;
+        entries[top * WORDS + 2] = entry.low;
+      }
+    }
+    int moved = count + added.length - top;
+    move(top, unmoved, moved);
+    count = unmoved + moved;
+  }
+
+  private void move(int from, int to, int length) {
+    System.arraycopy(entries, from * WORDS, entries, to * WORDS, length * WORDS);
+  }
+
+  private int byKeyAndAge(Entry entry, Entry other) {
+    int order = byKey(entry, other);
+    return order != 0 ? order : Long.compare(entry.write, other.write);
+  }
+
+  private int byKey(Entry entry, Entry other) {
+    int order = Long.compareUnsigned(entry.high, other.high);
+    order = order != 0 ? order : Long.compareUnsigned(entry.low, other.low);
+    return order != 0 ? order : log.compare(entry.write, other.write);
+  }
+
+  private int compare(int position, Entry entry) {
+    int order = compareAbbreviated(position, entry.high, entry.low);
+    return order != 0 ? order : log.compare(at(position), entry.write);
+  }
+
+  private int compareAbbreviated(int position, long high, long low) {
+    int order = Long.compareUnsigned(entries[position * WORDS + 1], high);
+    return order != 0 ? order : Long.compareUnsigned(entries[position * WORDS + 2], low);
+  }
+
+  private int firstAbove(Entry entry, int high) {
+    int low = 0;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (compare(middle, entry) <= 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** Drops the writes that have left the log. */
+  void trim() {
+    int kept = 0;
+    for (int position = 0; position < count; position++) {
+      if (at(position) >= log.first) {
+        move(position, kept++, 1);
+      }
+    }
+    count = kept;
+    if (count * WORDS < entries.length / 4 || count == 0) {
+      entries = Arrays.copyOf(entries, count * WORDS);
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package dev.tidemark.client.transport;
+
+import dev.tidemark.client.Failure;
+import dev.tidemark.client.Failure.Kind;
+import dev.tidemark.client.Wire.Refusal;
+import dev.tidemark.client.Wire.Refusal.Reason;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** One request got a refusal, or no answer. */
+public final class CallError extends Exception {
+  private static final long serialVersionUID = 1;
+
+  /** Null if there was no answer. */
+  public final Refusal refusal;
+
+  public CallError(Refusal refusal) {
+    super(refusal.getMessage(), null, false, false);
+    this.refusal = refusal;
+  }
+
+  public CallError(String why) {
+    super(why, null, false, false);
+    this.refusal = null;
+  }
+
+  public static CallError of(Throwable thrown) {
+    var cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
+    return cause instanceof CallError error ? error : new CallError("no node answered in time");
+  }
+
+  /** Waits for at most {@code nanos}, and says whether {@code future} is done. */
+  public static boolean await(CompletableFuture<?> future, long nanos) {
+    try {
+      future.get(nanos, TimeUnit.NANOSECONDS);
+    } catch (ExecutionException | TimeoutException | CancellationException e) {
+      // Its outcome is for the caller to read.
+    } catch (InterruptedException e) {
+      throw Failure.interrupted();
+    }
+    return future.isDone();
+  }
+
+  public static <T> T outcome(CompletableFuture<T> done) throws CallError {
+    try {
+      return done.join();
+    } catch (CompletionException | CancellationException e) {
+      throw of(e);
+    }
+  }
+
+  public Reason reason() {
+    return refusal == null ? Reason.REASON_UNSPECIFIED : refusal.getReason();
+  }
+
+  public boolean isWrongCluster() {
+    return reason() == Reason.WRONG_CLUSTER;
+  }
+
+  /** Whether a retry cannot help. */
+  public boolean isFinal() {
+    return kind() != Kind.RETRY;
+  }
+
+  public Failure failure() {
+    return new Failure(kind(), getMessage());
+  }
+
+  private Kind kind() {
+    return switch (reason()) {
+      case INVALID, DENIED -> Kind.INVALID;
+      // A store that this owner opened is unknown only if it has been dropped.
+      case FENCED, UNKNOWN_STORE -> Kind.FENCED;
+      case CORRUPT, MISMATCH -> Kind.CORRUPT;
+      default -> Kind.RETRY;
+    };
+  }
+}

@@ -1,0 +1,66 @@
+package dev.tidemark.client.transport;
+
+import static dev.tidemark.client.transport.Constants.MAX_TIMEOUT_DOUBLINGS;
+import static dev.tidemark.client.transport.Constants.STUCK_HEDGE_PAUSE_NANOS;
+import static dev.tidemark.client.transport.Constants.TIMEOUT_HALF_LIFE_NANOS;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * What the failure detector knows of one node. The threads that wait for the node do its ticking.
+ *
+ * <p>When all nodes are busy each looks silent, and hedges would double the load just then. So each
+ * hedge that loses doubles the node's timeout.
+ */
+public final class Liveness {
+
+  /** It was silent or unreachable, and has answered nothing since. */
+  public volatile boolean suspect;
+
+  private final AtomicLong replies = new AtomicLong();
+  private int doublings;
+  private long doubledAt = System.nanoTime();
+  private long nextStuckHedge = System.nanoTime();
+
+  /** How many replies have arrived on the connection for small requests. */
+  public long replies() {
+    return replies.get();
+  }
+
+  void noteReply() {
+    replies.incrementAndGet();
+    suspect = false;
+  }
+
+  /** How often its timeout is doubled at present. */
+  public synchronized int doublings() {
+    return (int) Math.max(0, doublings - (System.nanoTime() - doubledAt) / TIMEOUT_HALF_LIFE_NANOS);
+  }
+
+  /**
+   * The node was passed over when it had {@code before} doublings, and answered first all the same.
+   * Many reads may report one silence, and it counts once.
+   */
+  public synchronized void noteLostHedge(int before) {
+    if (before >= doublings()) {
+      doublings = Math.min(before + 1, MAX_TIMEOUT_DOUBLINGS);
+      doubledAt = System.nanoTime();
+    }
+  }
+
+  /**
+   * Whether a read that is stuck at this node may be hedged now. If so, the next may not, until
+   * that hedge has won or a pause has passed.
+   */
+  public synchronized boolean tryStuckHedge() {
+    boolean isDue = System.nanoTime() - nextStuckHedge >= 0;
+    if (isDue) {
+      nextStuckHedge = System.nanoTime() + STUCK_HEDGE_PAUSE_NANOS;
+    }
+    return isDue;
+  }
+
+  public synchronized void noteWonStuckHedge() {
+    nextStuckHedge = System.nanoTime();
+  }
+}

@@ -1,0 +1,99 @@
+package dev.tidemark.client.transport;
+
+import dev.tidemark.client.Wire.Reply;
+import dev.tidemark.client.Wire.Request;
+import java.io.IOException;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
+
+/** One node: the connections to it, and whether it seems alive. */
+public final class Node {
+  /**
+   * A class of traffic. Each has its own connection, to avoid head-of-line blocking behind
+   * segments.
+   */
+  public enum Lane {
+    QUICK,
+    BULK
+  }
+
+  public final String address;
+  public final Liveness liveness = new Liveness();
+
+  /** A liveness probe is in flight. */
+  public final AtomicBoolean probed = new AtomicBoolean();
+
+  /** Its last route said that its lease had expired. */
+  public volatile boolean lapsed;
+
+  private final CredentialsLoader credentials;
+  private final LongSupplier cluster;
+  private final Map<Lane, Connection> connections = new EnumMap<>(Lane.class);
+  private boolean closed;
+
+  public Node(String address, CredentialsLoader credentials, LongSupplier cluster) {
+    this.address = address;
+    this.credentials = credentials;
+    this.cluster = cluster;
+  }
+
+  /** Sends one request, without retries. A node of a different cluster refuses it. */
+  public CompletableFuture<Reply> call(Lane lane, Request.Builder request, long limitNanos) {
+    return call(lane, request).orTimeout(limitNanos, TimeUnit.NANOSECONDS);
+  }
+
+  /** The same with no timer, for a caller that keeps its own deadline. */
+  public CompletableFuture<Reply> call(Lane lane, Request.Builder request) {
+    return send(lane, request.setCluster(cluster.getAsLong()));
+  }
+
+  /** Sends the request without the cluster's id. */
+  public CompletableFuture<Reply> callAnyCluster(
+      Lane lane, Request.Builder request, long limitNanos) {
+    return send(lane, request).orTimeout(limitNanos, TimeUnit.NANOSECONDS);
+  }
+
+  private CompletableFuture<Reply> send(Lane lane, Request.Builder request) {
+    CompletableFuture<Reply> reply;
+    try {
+      reply = connection(lane).call(request);
+    } catch (IOException | IllegalArgumentException e) {
+      reply =
+          CompletableFuture.failedFuture(
+              new CallError("cannot reach " + address + ": " + e.getMessage()));
+    }
+    reply.whenComplete((body, thrown) -> note(lane, thrown));
+    return reply;
+  }
+
+  private void note(Lane lane, Throwable thrown) {
+    boolean refused =
+        thrown instanceof CallError error && error.refusal != null && !error.isWrongCluster();
+    if (lane == Lane.QUICK && (thrown == null || refused)) {
+      liveness.noteReply();
+    } else if (thrown instanceof CallError && !refused) {
+      liveness.suspect = true;
+    }
+  }
+
+  private synchronized Connection connection(Lane lane) throws IOException {
+    if (closed) {
+      throw new IOException("the client is closed");
+    }
+    var connection = connections.get(lane);
+    if (connection == null || !connection.isOpen()) {
+      connection = new Connection(address, credentials);
+      connections.put(lane, connection);
+    }
+    return connection;
+  }
+
+  public synchronized void close() {
+    closed = true;
+    connections.values().forEach(Connection::close);
+  }
+}

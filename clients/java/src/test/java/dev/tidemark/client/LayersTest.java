@@ -1,0 +1,54 @@
+package dev.tidemark.client;
+
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The layers that ARCHITECTURE.md lists for the Java client. */
+class LayersTest {
+  private static final String ROOT = "dev.tidemark.client";
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages(ROOT);
+
+  @Test
+  void packagesUseOnlyTheLayersBelowThem() {
+    var handles = belongToAnyOf(Client.class, Partition.class, Lookahead.class, PageCursor.class);
+    var layers = layeredArchitecture().consideringOnlyDependenciesInLayers();
+    layers = layers.layer("handles").definedBy(handles);
+    layers = layers.layer("words").definedBy(resideInAPackage(ROOT).and(not(handles)));
+    for (var name : List.of("transport", "route", "tail", "cache", "state", "send", "read")) {
+      layers = layers.layer(name).definedBy(ROOT + "." + name + "..");
+    }
+    layers = layers.whereLayer("words").mayNotAccessAnyLayer();
+    layers = layers.whereLayer("transport").mayOnlyAccessLayers("words");
+    layers = layers.whereLayer("route").mayOnlyAccessLayers("words", "transport");
+    layers = layers.whereLayer("tail").mayOnlyAccessLayers("words");
+    layers = layers.whereLayer("cache").mayOnlyAccessLayers("words");
+    layers = layers.whereLayer("state").mayOnlyAccessLayers("words", "tail", "cache");
+    layers = layers.whereLayer("send").mayOnlyBeAccessedByLayers("handles");
+    layers = layers.whereLayer("read").mayOnlyBeAccessedByLayers("handles");
+    layers = layers.whereLayer("handles").mayNotBeAccessedByAnyLayer();
+    layers.ensureAllClassesAreContainedInArchitecture().check(CLASSES);
+  }
+
+  @Test
+  void onlyTheTransportKnowsGrpc() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage(ROOT + ".transport..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("io.grpc..")
+        .check(CLASSES);
+  }
+}
