@@ -20,7 +20,7 @@ use crate::constants::{
     SORT_BYTES_PER_RECORD, SPILL_FAN_IN,
 };
 use crate::error::Error;
-use crate::format::{Entry, FlushId, PartitionMeta, SstMeta};
+use crate::format::{Entry, FlushId, Kept, PartitionMeta, SstMeta};
 use crate::manifest::ManifestWriter;
 use crate::resources::{BufferLimit, Priority};
 use crate::row_cache::{FlushBase, apply_flush};
@@ -99,7 +99,7 @@ pub async fn publish(
         assert!(!run.as_ref().is_some_and(|run| run.is_local()), "a flush is not in storage");
     }
     let puts_back = starts_empty && meta.is_put_back;
-    if let Some(kept) = manifest.version().predecessor.as_ref().filter(|_| puts_back) {
+    if let Some(kept) = manifest.version().kept.predecessor.as_ref().filter(|_| puts_back) {
         // It may have been dropped for a missing file, so they count as missing until they are listed.
         manifest.missing.update(&[], kept.ssts().map(SstMeta::id).collect()).await;
     }
@@ -113,13 +113,14 @@ pub async fn publish(
         }
         let predecessor = match meta.replay {
             Some(_) if starts_empty => base.kept_through_drop(),
-            Some(_) => base.predecessor.clone(),
+            Some(_) => base.kept.predecessor.clone(),
             None => None,
         };
         let gives_rows_up = starts_empty && !puts_back && meta.replay.is_none();
         let set_aside =
-            base.set_aside.clone().filter(|it| !gives_rows_up && meta.offset.0 < it.offset);
-        let mut next = Version { predecessor, set_aside, ..base.next(Some(meta), runs) };
+            base.kept.set_aside.clone().filter(|it| !gives_rows_up && meta.offset.0 < it.offset);
+        let mut next =
+            Version { kept: Kept { predecessor, set_aside }, ..base.next(Some(meta), runs) };
         next.flush_id = FlushId(next.number);
         if puts_back {
             next.runs = base.predecessors_runs(next.flush_id);

@@ -8,7 +8,9 @@ use tidemark_protocol::{Generation, Name, PartitionId, TaskId, Timestamp};
 
 use crate::constants::{LISTED_BYTES, PARTITION_LIST_BYTES};
 use crate::error::Error;
-use crate::format::{Manifest, PartitionMeta, Paths, SstMeta, partition_of, verify_file};
+use crate::format::{
+    Manifest, NamesFiles, PartitionMeta, Paths, SstMeta, live_files, partition_of, verify_file,
+};
 use crate::manifest::{fetch_manifest, list_files, read_manifest};
 use crate::resources::{Priority, Resources};
 
@@ -151,15 +153,15 @@ pub async fn has_orphans(resources: &Resources, paths: &Paths) -> Result<bool, E
     let Some(manifest) = read_manifest(resources, paths, Priority::Read).await? else {
         return Ok(false);
     };
-    let named: BTreeSet<_> = manifest.files().map(|meta| meta.id()).collect();
-    Ok(listed.iter().any(|id| !named.contains(id)))
+    let live = live_files(&manifest);
+    Ok(listed.iter().any(|id| !live.contains(id)))
 }
 
 /// See [`Forest::check_file`](crate::Forest::check_file).
 pub async fn check_file(resources: &Resources, path: &str) -> Result<Option<FileSummary>, Error> {
     let Some(paths) = partition_of(path).map(Paths::new) else { return Ok(None) };
     let manifest = read_manifest(resources, &paths, Priority::Read).await?;
-    let mut files = manifest.iter().flat_map(Manifest::files);
+    let mut files = manifest.iter().flat_map(Manifest::named_files);
     let Some(meta) = files.find(|meta| paths.file(meta.id()) == path) else { return Ok(None) };
     // One byte more shows an object that is too long.
     let read = resources.storage.get_range(path, 0..meta.size_bytes() + 1, || async { true });

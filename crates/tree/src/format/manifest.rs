@@ -11,6 +11,7 @@ use tidemark_protocol::{
 };
 
 use super::checksum::{CHECKSUM_BYTES, encode_with_checksum, verify_checksum};
+use super::live_files::{Kept, NamesFiles};
 use super::manifest_lineage::{Claim, Lineage};
 use super::partition_meta::{PartitionMeta, Replay};
 use super::sst_meta::SstMeta;
@@ -50,8 +51,7 @@ pub struct Manifest {
     pub undo: Option<Undo>,
     /// The nonces of the SSTs that were uploaded for it, and so are of its own generation.
     pub added: Vec<u64>,
-    pub predecessor: Option<Arc<Predecessor>>,
-    pub set_aside: Option<Arc<SetAside>>,
+    pub kept: Kept,
 }
 
 /// A manifest that a claim has undone for lack of a file. It may have been no late write, but a backup with
@@ -216,23 +216,17 @@ struct StoredMeta {
     log_start: u64,
 }
 
-impl Manifest {
-    /// The files of its runs, the parts of its hot set, and the files of its predecessor and of what it has set aside.
-    pub fn files(&self) -> impl Iterator<Item = &SstMeta> {
-        self.objects().chain(self.kept_ssts())
-    }
-
-    /// The files of its runs, and the parts of its hot set.
-    pub fn objects(&self) -> impl Iterator<Item = &SstMeta> {
+impl NamesFiles for Manifest {
+    fn current_files(&self) -> impl Iterator<Item = &SstMeta> {
         self.ssts().chain(self.hot_set.iter().flat_map(|hot_set| &hot_set.parts))
     }
 
-    /// The files of its predecessor, and of what it has set aside.
-    pub fn kept_ssts(&self) -> impl Iterator<Item = &SstMeta> {
-        let kept = self.predecessor.iter().flat_map(|it| it.ssts());
-        kept.chain(self.set_aside.iter().flat_map(|it| &it.ssts))
+    fn kept(&self) -> &Kept {
+        &self.kept
     }
+}
 
+impl Manifest {
     pub fn offset(&self) -> Offset {
         self.meta.as_ref().map(|meta| meta.offset).unwrap_or_default()
     }
@@ -257,7 +251,7 @@ impl Manifest {
             *file = file.only_id();
         }
         let (meta, flush_id) = (base.meta.map(StoredMeta::new), base.flush_id.0);
-        let released = base.predecessor.filter(|_| self.predecessor.is_none());
+        let released = base.kept.predecessor.filter(|_| self.kept.predecessor.is_none());
         let (purged, predecessor) = (base.purged.0, released.map(StoredPredecessor::new));
         Self { undo: Some(Undo { meta, runs: base.runs, flush_id, purged, predecessor }), ..self }
     }
@@ -283,9 +277,11 @@ impl Manifest {
             purged: FlushId(purged),
             hot_set: None,
             undo: None,
-            predecessor: released.or(self.predecessor.clone()),
             added: Vec::new(),
-            set_aside: self.set_aside.clone(),
+            kept: Kept {
+                predecessor: released.or(self.kept.predecessor.clone()),
+                ..self.kept.clone()
+            },
         })
     }
 
@@ -295,7 +291,7 @@ impl Manifest {
 
     /// The lowest format that has all the fields that it uses. A node that would drop one refuses it.
     fn format(&self) -> Format {
-        let kept = self.predecessor.iter().map(|it| &it.meta);
+        let kept = self.kept.predecessor.iter().map(|it| &it.meta);
         self.meta.iter().chain(kept).map(PartitionMeta::format).max().unwrap_or_default()
     }
 
@@ -314,9 +310,9 @@ impl Manifest {
             hot_set: self.hot_set,
             claims: self.lineage.into_claims(),
             undo: self.undo,
-            predecessor: self.predecessor.map(StoredPredecessor::new),
+            predecessor: self.kept.predecessor.map(StoredPredecessor::new),
             added: self.added,
-            set_aside: self.set_aside.map(Arc::unwrap_or_clone),
+            set_aside: self.kept.set_aside.map(Arc::unwrap_or_clone),
         };
         encode_with_checksum(&stored, MANIFEST_SEED)
     }
@@ -356,9 +352,11 @@ impl Manifest {
             purged: FlushId(stored.purged),
             hot_set: stored.hot_set,
             undo: stored.undo,
-            predecessor: stored.predecessor.map(StoredPredecessor::parse).transpose()?,
             added: stored.added,
-            set_aside: stored.set_aside.map(Arc::new),
+            kept: Kept {
+                predecessor: stored.predecessor.map(StoredPredecessor::parse).transpose()?,
+                set_aside: stored.set_aside.map(Arc::new),
+            },
         })
     }
 }

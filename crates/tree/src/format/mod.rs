@@ -12,6 +12,7 @@ mod fuse_filter;
 mod hot_set;
 mod index;
 mod index_filter;
+mod live_files;
 mod lz4_prefix;
 mod manifest;
 mod manifest_lineage;
@@ -32,6 +33,7 @@ pub(crate) use self::fuse_filter::Filter;
 pub(crate) use self::hot_set::{BundledIndex, HotSetPart, StoredEntry};
 pub(crate) use self::index::{BlockHandle, Index};
 pub(crate) use self::index_filter::IndexFilter;
+pub(crate) use self::live_files::{Kept, NamesFiles, live_files};
 pub(crate) use self::manifest::{
     FlushId, HOT_SET_REVISION, HotSetInfo, MAX_RUNS, Manifest, Predecessor, RunInfo, SetAside,
     StoredManifestUpdate,

@@ -13,7 +13,7 @@ use crate::constants::{
     DELETE_RETRY_BATCHES, DELETE_WARNING_INTERVAL, DELETION_QUEUE_FILES, SLOW_DELETE,
 };
 use crate::error::Error;
-use crate::format::{Manifest, Paths, partition_of};
+use crate::format::{Paths, live_files, partition_of};
 use crate::manifest::read_manifest;
 use crate::resources::{Deletion, Priority, Resources};
 
@@ -145,10 +145,11 @@ async fn retry_loop(queue: Arc<DeletionQueue>, resources: Weak<Resources>) {
     }
 }
 
-/// Deletes those of `paths` that their manifests do not name. Returns those to retry, and why.
+/// Deletes those of `paths` that are not among the [`live_files`] of their manifests in storage. Returns
+/// those to retry, and why.
 ///
-/// No manifest that a node writes names an obsolete file, but one that an operator restores may.
-/// For the same reason a partition keeps all its files while its manifest is corrupt.
+/// No file is deleted anywhere else. No manifest that a node writes names an obsolete file, but one that an
+/// operator restores may. For the same reason a partition keeps all its files while its manifest is corrupt.
 async fn delete(
     resources: &Weak<Resources>,
     paths: &[String],
@@ -190,7 +191,7 @@ async fn named_among(
     files: &[String],
 ) -> Result<BTreeSet<String>, Error> {
     let manifest = read_manifest(resources, &paths, Priority::Background).await?;
-    let named = manifest.iter().flat_map(Manifest::files).map(|meta| paths.file(meta.id()));
-    let files = BTreeSet::from_iter(files);
-    Ok(named.filter(|path| files.contains(path)).collect())
+    let live = manifest.as_ref().map(live_files).unwrap_or_default();
+    let is_live = |path: &&String| paths.file_id(path).is_some_and(|id| live.contains(&id));
+    Ok(files.iter().filter(is_live).cloned().collect())
 }

@@ -1,6 +1,7 @@
 //! Deletes files that no manifest names.
 //!
-//! Most reach the `deletion_queue` when their last handle is dropped. The `orphan_scan` finds the rest.
+//! A file is queued when a commit takes it out of the [`live_files`](crate::format::live_files), or when its
+//! upload is abandoned. The `orphan_scan` finds the rest. The `deletion_queue` checks each once more.
 
 mod deletion_queue;
 mod orphan_scan;

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tidemark_env::{Instant, Spawned};
 
 use crate::constants::{LATE_PUT_WINDOW, MAX_ORPHAN_SCAN_INTERVAL, MIN_ORPHAN_SCAN_INTERVAL};
-use crate::format::SstId;
+use crate::format::{SstId, live_files};
 use crate::manifest::{ManifestWriter, list_files, unlisted};
 use crate::resources::Resources;
 use crate::version::Version;
@@ -98,22 +98,14 @@ pub async fn scan_for_orphans(manifest: &ManifestWriter) -> bool {
     is_done
 }
 
-/// Every later manifest is made of `version`'s files, of this primary's uploads, which it has open,
+/// Every later manifest is made of `version`'s live files, of this primary's uploads, which it has open,
 /// and of files of later generations. So this is safe even long after a takeover.
 fn delete_orphans(version: &Version, listed: &[SstId]) {
-    let (io, named) = (&version.io, version.file_ids());
+    let (io, live) = (&version.io, live_files(version));
     for &id in listed {
-        if id.generation > version.generation || named.contains(&id) {
-            continue;
-        }
-        match io.open_sst(id) {
-            Some(_) if id.generation == version.generation => {}
-            Some(file) => file.set_obsolete(true),
-            None => {
-                let path = io.paths.file(id);
-                io.resources.disk.iter().for_each(|disk| disk.remove(&path));
-                io.resources.obsolete_files.delete(path);
-            }
+        let is_own_upload = id.generation == version.generation && io.open_sst(id).is_some();
+        if id.generation <= version.generation && !is_own_upload && !live.contains(&id) {
+            io.delete_once_unused(id);
         }
     }
 }

@@ -16,7 +16,7 @@ use super::version_set::VersionSet;
 use crate::constants::CLAIM_LISTING_TIMEOUT;
 use crate::error::Error;
 use crate::format::{
-    Fence, FlushId, Manifest, PartitionMeta, Predecessor, Replay, SetAside, SstId, SstMeta,
+    Fence, FlushId, Kept, Manifest, PartitionMeta, Predecessor, Replay, SetAside, SstId, SstMeta,
 };
 use crate::resources::Priority;
 use crate::version::Version;
@@ -144,20 +144,21 @@ fn claimed(versions: &VersionSet, old: Manifest, fence: &FenceWriter, version: u
     let replay = old.meta.as_ref().and_then(|meta| meta.replay);
     let mut meta = fences.iter().fold(old.meta, raise);
     // A backup that is set aside guards an empty store by itself, and must stay within reach of `verify`.
-    if let Some(meta) = meta.as_mut().filter(|_| old.set_aside.is_some()) {
+    if let Some(meta) = meta.as_mut().filter(|_| old.kept.set_aside.is_some()) {
         meta.replay = replay;
     }
     // Imports share an epoch, so no restore fences one. It may have begun above the rows that are set aside.
     if let Some(meta) = meta.as_mut().filter(|it| it.offset == Offset::ZERO && !it.owned)
-        && old.set_aside.is_some()
+        && old.kept.set_aside.is_some()
     {
         meta.epoch = meta.epoch.next();
     }
     // An empty backup has nothing to put back. Otherwise a drop for a replay would keep it for that.
     let is_replayed = meta.as_ref().is_some_and(|it| it.exists() && it.replay.is_some());
     let nothing = || Arc::new(Predecessor { meta: PartitionMeta::default(), runs: Vec::new() });
+    let predecessor = old.kept.predecessor.or_else(|| is_replayed.then(nothing));
     Manifest {
-        predecessor: old.predecessor.or_else(|| is_replayed.then(nothing)),
+        kept: Kept { predecessor, ..old.kept },
         generation,
         version,
         lineage: old.lineage.claimed(versions.io.resources.env.random(), version),
@@ -219,9 +220,10 @@ async fn check_files(
     {
         let partition = &io.paths.partition;
         tracing::warn!(%partition, "undoing a late write that has landed on a restored manifest");
-        let kept_offset = restored.set_aside.as_ref().map_or(restored.offset().0, |it| it.offset);
+        let kept_offset =
+            restored.kept.set_aside.as_ref().map_or(restored.offset().0, |it| it.offset);
         if let Some(stored) = stored.filter(|_| kept_offset < found.offset().0) {
-            restored.set_aside = Some(set_aside(&found, stored, &(&missing - &still_missing)));
+            restored.kept.set_aside = Some(set_aside(&found, stored, &(&missing - &still_missing)));
         }
         return Ok((restored, MissingFiles::new(still_missing), Copies::new()));
     }

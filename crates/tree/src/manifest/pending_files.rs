@@ -6,7 +6,7 @@ use tidemark_storage::Object;
 
 use super::fence_writer::FenceWriter;
 use super::fetch::read_manifest_with_retries;
-use crate::format::Manifest;
+use crate::format::{Manifest, live_files};
 use crate::row_cache::SuperVersion;
 use crate::sst::Sst;
 use crate::version::Version;
@@ -60,8 +60,8 @@ impl Drop for PendingFiles {
 async fn mark_unnamed_obsolete(base: &Version, mut added: Vec<Arc<Sst>>, found: Option<Manifest>) {
     let found = found.map(|manifest| Version::load(&base.io, manifest));
     let Some(found) = found.filter(|it| !base.descends_from(it)) else { return };
-    let (io, named) = (&base.io, found.file_ids());
-    added.retain(|file| !named.contains(&file.meta.id()));
+    let (io, live) = (&base.io, live_files(&found));
+    added.retain(|file| !live.contains(&file.meta.id()));
     if !added.is_empty()
         && let Ok(mut fence) = io.retry_until_available(|| FenceWriter::fetch(io)).await
         && fence.save(&found).await.is_ok()

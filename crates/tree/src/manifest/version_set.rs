@@ -137,7 +137,7 @@ impl VersionSet {
     /// Counts the files of a manifest that this replica is about to load, and returns their count in bytes.
     pub fn make_room_for(&self, manifest: &Manifest, need: Need) -> Result<u64, Error> {
         let (budget, partition) = (&self.io.resources.file_lists, &self.io.paths.partition);
-        let size_bytes = budget.manifest_bytes(partition, manifest.objects(), manifest.kept_ssts());
+        let size_bytes = budget.manifest_bytes(partition, manifest);
         self.file_list.lock().raise(size_bytes, need).map(|()| size_bytes)
     }
 

@@ -2,10 +2,9 @@
 //!
 //! An upload is marked obsolete from its start, so that abandoning it deletes it. The mark is
 //! cleared just before a commit that names it, since from then on a manifest may. It is set again
-//! only on proof that no manifest will name the file: our commit dropped it, or a later manifest
-//! lacks it.
+//! only on proof that no manifest will name the file: it is not among the [`live_files`] of our
+//! commit, or of a later manifest.
 
-use std::cell::LazyCell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 
@@ -25,7 +24,7 @@ use super::update_feed::UpdateFeed;
 use super::version_set::VersionSet;
 use crate::constants::{COMMIT_COPIES_PART, SLOW_COMMIT, SMALL_UPDATE_BYTES};
 use crate::error::Error;
-use crate::format::{Manifest, SstId, SstMeta};
+use crate::format::{Manifest, SstId, SstMeta, live_files};
 use crate::row_cache::SuperVersion;
 use crate::sst::{PartitionIo, Sst};
 use crate::version::Version;
@@ -161,8 +160,9 @@ impl ManifestWriter {
                 if self.has_stray_write.swap(attempts.load(Relaxed) > 1, Relaxed) {
                     self.fence.lock().await.save_committed(&next).await?;
                 }
-                base.files_not_in(&next).iter().for_each(|file| file.set_obsolete(true));
-                delete_released(&base, &next);
+                for &id in live_files(&base.version).difference(&live_files(&next.version)) {
+                    io.delete_once_unused(id);
+                }
                 self.check_fence(&next, io.resources.env.now() - began >= SLOW_COMMIT).await?;
                 *etag = EtagState::Ours(tag);
                 Ok(())
@@ -223,10 +223,10 @@ impl ManifestWriter {
     /// as an operator would, and gives up.
     pub async fn restore_set_aside(&self) -> Result<(), Error> {
         let (io, storage) = (&self.io, &self.io.resources.storage);
-        let Some(kept) = self.version().set_aside.clone() else { return Ok(()) };
+        let Some(kept) = self.version().kept.set_aside.clone() else { return Ok(()) };
         let missing = unlisted(kept.ssts.iter(), &list_files(&io.resources, &io.paths).await?);
         let mut etag = self.etag.lock().await;
-        if self.version().set_aside.is_none() {
+        if self.version().kept.set_aside.is_none() {
             return Ok(());
         }
         if let Some(id) = kept.ssts.iter().map(SstMeta::id).find(|id| missing.contains(id)) {
@@ -283,22 +283,6 @@ impl ManifestWriter {
             self.updates.announce_manifest(meta, bytes);
         }
         version
-    }
-}
-
-/// Deletes the files of a predecessor, or of a manifest that was set aside, that `next` neither keeps nor has
-/// put back. The deletion queue has passed over them so far, since the manifest named them.
-fn delete_released(base: &Version, next: &Version) {
-    let is_kept = |old| next.predecessor.as_ref().is_some_and(|new| Arc::ptr_eq(old, new));
-    let predecessor = base.predecessor.iter().filter(|&old| !is_kept(old));
-    let set_aside = base.set_aside.iter().filter(|_| next.set_aside.is_none());
-    let released = predecessor.flat_map(|it| it.ssts()).chain(set_aside.flat_map(|it| &it.ssts));
-    let (io, named) = (&base.io, LazyCell::new(|| next.file_ids()));
-    for id in released.map(SstMeta::id).filter(|id| !named.contains(id)) {
-        match io.open_sst(id) {
-            Some(file) => file.set_obsolete(true),
-            None => io.resources.obsolete_files.delete(io.paths.file(id)),
-        }
     }
 }
 

@@ -19,7 +19,7 @@ use crate::constants::{
     FILE_LIST_SHRINK_SIXTEENTHS, LISTED_FILE_BYTES,
 };
 use crate::error::Error;
-use crate::format::SstMeta;
+use crate::format::{NamesFiles, SstMeta};
 
 /// Each job's first files count against a small allowance beside the limit, so that large jobs do not stop
 /// small ones.
@@ -86,15 +86,10 @@ impl FileListBudget {
         files.map(bytes).sum()
     }
 
-    /// What a manifest counts for, with the files that are `open` and those that are only `kept` for a replay
-    /// or a restore. Those take little memory, but either kind may replace the other at any time. So the
-    /// larger counts, and a replay finds the room of its predecessor.
-    pub fn manifest_bytes<'a>(
-        &self,
-        partition: &PartitionId,
-        open: impl Iterator<Item = &'a SstMeta>,
-        kept: impl Iterator<Item = &'a SstMeta>,
-    ) -> u64 {
+    /// What a manifest counts for. The files that it only keeps take little memory, but may replace the open
+    /// ones at any time. So the larger of the two counts, and a replay finds the room of its predecessor.
+    pub fn manifest_bytes(&self, partition: &PartitionId, manifest: &impl NamesFiles) -> u64 {
+        let (open, kept) = (manifest.current_files(), manifest.kept().ssts());
         self.bytes_of(partition, open).max(self.bytes_of(partition, kept))
     }
 
