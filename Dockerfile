@@ -10,7 +10,8 @@ FROM debian:bookworm-slim
 RUN apt-get update && apt-get install -y --no-install-recommends ca-certificates \
     && rm -rf /var/lib/apt/lists/*
 COPY --from=build /tidemark /usr/local/bin/tidemark
-# The disk cache goes in /cache/tidemark. Mount a local disk there, and set TIDEMARK_CACHE_SIZE.
+# The disk cache goes in /cache/tidemark, and is emptied when the node stops. Mount a local disk at
+# /cache, and set TIDEMARK_CACHE_SIZE. With TIDEMARK_CACHE_DIR=/cache/files it outlasts a restart.
 RUN install -d -o 7400 -g 7400 /cache
 VOLUME /cache
 ENV XDG_CACHE_HOME=/cache

@@ -3,6 +3,8 @@
 **Decision.** A node with no flags caches up to 10 GiB in `~/.cache/tidemark/port-PORT`, and leaves a tenth of that
 disk free, up to 10 GiB. `--cache-dir none` turns it off. A default folder that cannot be used costs a warning.
 
+**Later:** a node empties that folder when it stops. See [safe-defaults](safe-defaults.md).
+
 **The problem.** The default was no disk cache, and every read that missed memory then cost a GET. Nearly all our figures are from nodes that
 have one, so a user who gave no flags met a slower store than the one we describe.
 

@@ -5,12 +5,15 @@
         tidemark/v1/tidemark.proto
     PYTHONPATH=. python clients/python/read_at_offset.py NODE JOB/STORE/TASK KEY OFFSET
 
-Like the `tidemark` command, it uses TIDEMARK_TOKEN_FILE and TIDEMARK_TLS_CA if they are set.
+Like the `tidemark` command, it uses TIDEMARK_TOKEN_FILE and TIDEMARK_TLS_CA if they are set, and
+sends a token without TLS only to loopback, unless TIDEMARK_INSECURE is true.
 """
 
 import os
+import socket
 import sys
 import time
+from ipaddress import ip_address
 from pathlib import Path
 
 import grpc
@@ -22,14 +25,21 @@ Refusal = wire.Refusal
 PASSING = (Refusal.NOT_PRIMARY, Refusal.BEHIND, Refusal.BUSY, Refusal.UNAVAILABLE)
 
 
+def is_loopback(address: str) -> bool:
+    host = address.rpartition(":")[0].strip("[]")
+    return all(ip_address(found[4][0]).is_loopback for found in socket.getaddrinfo(host, None))
+
+
 def call(address, **body):
     ca, token = os.environ.get("TIDEMARK_TLS_CA"), os.environ.get("TIDEMARK_TOKEN_FILE")
     options = [("grpc.max_receive_message_length", 16 << 20)]
     if ca:
         tls = grpc.ssl_channel_credentials(Path(ca).read_bytes())
         channel = grpc.secure_channel(address, tls, options)
+    elif token and os.environ.get("TIDEMARK_INSECURE") != "true" and not is_loopback(address):
+        sys.exit(f"refusing to send the token unencrypted to {address}: set TIDEMARK_TLS_CA")
     else:
-        channel = grpc.insecure_channel(address, options)
+        channel = grpc.insecure_channel(address, [*options, ("grpc.enable_http_proxy", 0)])
     metadata = [("authorization", "Bearer " + Path(token).read_text().strip())] if token else []
     with channel:
         return TidemarkStub(channel).Call(wire.Request(**body), metadata=metadata, timeout=30)

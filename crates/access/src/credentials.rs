@@ -4,7 +4,7 @@ use std::io;
 use std::path::PathBuf;
 
 use parking_lot::Mutex;
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, lookup_host};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::pki_types::ServerName;
 
@@ -24,12 +24,15 @@ pub struct Credentials {
     pub token: Option<Token>,
     /// Whether and how to use TLS.
     pub tls: Option<ClientTls>,
+    /// Sends the token without TLS to addresses other than loopback, where anyone on the network
+    /// can read it. Otherwise such a call is denied before it connects.
+    pub insecure: bool,
 }
 
 impl Credentials {
     /// From the variables that the `tidemark` command reads too: `TIDEMARK_TOKEN_FILE` or
-    /// `TIDEMARK_TOKEN`, `TIDEMARK_TLS_CA`, `TIDEMARK_TLS_CERT` with `TIDEMARK_TLS_KEY`, and
-    /// `TIDEMARK_TLS_SERVER_NAME`. Fails if a file cannot be used.
+    /// `TIDEMARK_TOKEN`, `TIDEMARK_TLS_CA`, `TIDEMARK_TLS_CERT` with `TIDEMARK_TLS_KEY`,
+    /// `TIDEMARK_TLS_SERVER_NAME`, and `TIDEMARK_INSECURE`. Fails if a file cannot be used.
     pub fn from_env() -> Result<Self, Error> {
         let text =
             |name| std::env::var(format!("TIDEMARK_{name}")).ok().filter(|it| !it.is_empty());
@@ -40,7 +43,10 @@ impl Credentials {
             _ => return Err(Error("give TIDEMARK_TLS_CERT, _KEY and _CA together".into())),
         };
         let server_name = text("TLS_SERVER_NAME");
+        let insecure = text("INSECURE").map(|text| text.parse()).transpose();
+        let insecure = insecure.map_err(|_| Error("TIDEMARK_INSECURE is true or false".into()))?;
         let credentials = Self {
+            insecure: insecure.unwrap_or(false),
             token_file: path("TOKEN_FILE"),
             token: text("TOKEN").map(|text| text.parse()).transpose()?,
             tls: path("TLS_CA").map(|ca| ClientTls { ca, identity, server_name }),
@@ -96,6 +102,21 @@ pub enum Alpn {
     None,
 }
 
+/// Why there is no connection.
+#[derive(Debug, thiserror::Error)]
+pub enum DialError {
+    /// Nothing was sent, and trying again cannot help.
+    #[error(
+        "refusing to send the token unencrypted to an address that is not loopback: give --tls-ca \
+         (TIDEMARK_TLS_CA) to use TLS, or --insecure (TIDEMARK_INSECURE=true) if the network is \
+         trusted"
+    )]
+    Unencrypted,
+    /// The lookup, the connection or the handshake failed.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
 /// Connects to nodes with the latest credentials that were valid.
 #[derive(Default)]
 pub struct Dialer {
@@ -115,9 +136,19 @@ impl Dialer {
     }
 
     /// A connection to `address`, which is `host:port`, and the token to send on it.
-    pub async fn dial(&self, address: &str, alpn: Alpn) -> io::Result<(Socket, Option<Token>)> {
+    pub async fn dial(
+        &self,
+        address: &str,
+        alpn: Alpn,
+    ) -> Result<(Socket, Option<Token>), DialError> {
         let Prepared { token, connector } = self.prepared().await.map_err(io::Error::other)?;
-        let socket = TcpStream::connect(address).await?;
+        // Resolved once, so that the addresses that are checked are those that are connected to.
+        let targets: Vec<_> = lookup_host(address).await?.collect();
+        let is_exposed = token.is_some() && connector.is_none() && !self.credentials.insecure;
+        if is_exposed && !targets.iter().all(|it| it.ip().to_canonical().is_loopback()) {
+            return Err(DialError::Unencrypted);
+        }
+        let socket = TcpStream::connect(&targets[..]).await?;
         socket.set_nodelay(true)?;
         let (Some(connector), Some(tls)) = (connector, &self.credentials.tls) else {
             return Ok((Box::new(socket), token));

@@ -31,7 +31,7 @@ pub use crate::connection_limiter::{
     Buffer, ConnectionHandle, ConnectionLimiter, ConnectionLimits, Principal, Rejected, keeping,
 };
 pub use crate::constants::{HTTP2_FRAME_BYTES, HTTP2_TABLE_BYTES};
-pub use crate::credentials::{Alpn, Credentials, Dialer};
+pub use crate::credentials::{Alpn, Credentials, DialError, Dialer};
 pub use crate::duplex::{Duplex, Socket};
 pub use crate::grant::{Grant, Jobs, Right};
 pub use crate::http_socket::{HttpMemory, HttpSocket, RequestBody};

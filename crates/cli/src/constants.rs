@@ -8,8 +8,9 @@ use bytesize::ByteSize;
 
 /// A node that starts during an outage waits this long for object storage before it exits.
 pub(crate) const STARTUP_STORAGE_TIMEOUT: Duration = Duration::from_secs(120);
-/// A node runs without its disk cache if opening that takes longer than this.
-pub(crate) const DISK_OPEN_TIMEOUT: Duration = Duration::from_secs(30);
+/// A node runs without its disk cache if opening that takes longer than this, and waits no longer
+/// to empty it.
+pub(crate) const DISK_TIMEOUT: Duration = Duration::from_secs(30);
 /// For the call to itself with which a node checks its certificate.
 pub(crate) const SELF_CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// A hot set is saved once in this many times `--flush-age`, so that it adds little to the PUTs of

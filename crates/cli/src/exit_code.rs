@@ -14,8 +14,9 @@ Exit codes:
   3  there is no such key, store, job or object
   4  a node or the storage did not answer in time: try again
   5  an object is corrupt
-  6  the token is missing, or does not allow this
-  7  `status` has found something wrong";
+  6  the token is missing, does not allow this, or would be sent unencrypted
+  7  `status` has found something wrong
+  8  `verify` found no fault, but left a partition uncompared";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Exit {
@@ -26,6 +27,8 @@ pub enum Exit {
     Corrupt = 5,
     Denied = 6,
     Unhealthy = 7,
+    #[cfg(any(feature = "kafka", feature = "lab"))]
+    Uncompared = 8,
 }
 
 /// An error with a code of its own.

@@ -30,7 +30,11 @@ pub struct Config {
     /// this long. A task's read or open waits on for as long as the node says that it is busy.
     pub timeout: Duration,
     /// In a store with retention, a write whose timestamp is further than this ahead of the wall
-    /// clock is refused, and a replay stops before such a record. `Duration::MAX` allows any.
+    /// clock is refused, and a replay stops before such a record. A record expires rows early by as
+    /// much as it is ahead. `Duration::MAX` allows any.
+    ///
+    /// The default, zero, goes by each store's retention: a tenth of it, and at most an hour. A
+    /// retention under 50 s allows 5 s for clocks that differ, or half of itself if that is less.
     pub max_timestamp_ahead: Duration,
 }
 
@@ -46,7 +50,7 @@ impl Config {
             send_bytes: 512 << 10,
             hedge_after: Duration::from_millis(10),
             timeout: Duration::from_secs(30),
-            max_timestamp_ahead: Duration::from_secs(3600),
+            max_timestamp_ahead: Duration::ZERO,
         }
     }
 }

@@ -1,16 +1,29 @@
 //! Keeps timestamps that are far ahead of the wall clock from moving stream time, which would expire
 //! every row at once. The clock only ever refuses: what is accepted is applied as it is.
 
-use tidemark_protocol::{Ceiling, Offset, PartitionId, Segment, Timestamp};
+use std::time::Duration;
+
+use tidemark_protocol::{Ceiling, Offset, PartitionId, Segment, Settings, Timestamp};
 
 use crate::client::Shared;
 use crate::owner::read_log;
-use crate::{Changelog, Error};
+use crate::{Changelog, Config, Error};
 
 /// A timestamp over this many times the clock's reading is taken to be in the wrong unit.
 const WRONG_UNIT_FACTOR: u64 = 100;
 /// It is no setting, since a rebuild must know it for every owner.
 const MAX_REPEATED_LEAD_MS: u64 = 3_600_000;
+/// By default a record may be ahead by one part in this many of its store's retention.
+const RETENTION_PART: u64 = 10;
+/// But never by more than this.
+const MAX_DEFAULT_LEAD_MS: u64 = 3_600_000;
+/// A short retention still allows this much for clocks that differ, up to half of itself.
+const CLOCK_SKEW_MS: u64 = 5_000;
+
+/// How far ahead of the clock a record may be, unless the job says otherwise.
+fn default_lead_ms(retention_ms: u64) -> u64 {
+    (retention_ms / RETENTION_PART).clamp(CLOCK_SKEW_MS.min(retention_ms / 2), MAX_DEFAULT_LEAD_MS)
+}
 
 /// Whether a late record on a compacted log is dated by `stream_time`. Not if that is plainly bad, so
 /// that it stops no later replay, and a ceiling can still mend it.
@@ -18,7 +31,7 @@ pub(crate) fn is_repeated(client: &Shared, stream_time: Timestamp) -> bool {
     stream_time.0.saturating_sub(client.env.wall_clock_ms()) <= MAX_REPEATED_LEAD_MS
 }
 
-/// The highest timestamp that is accepted, by one reading of the wall clock.
+/// The highest timestamp that a store accepts, by one reading of the wall clock.
 #[derive(Clone, Copy)]
 pub(crate) struct TimeLimit {
     now_ms: u64,
@@ -26,9 +39,17 @@ pub(crate) struct TimeLimit {
 }
 
 impl TimeLimit {
-    pub(crate) fn now(client: &Shared) -> Self {
-        let ahead_ms = client.config.max_timestamp_ahead.as_millis().try_into();
-        Self { now_ms: client.env.wall_clock_ms(), ahead_ms: ahead_ms.unwrap_or(u64::MAX) }
+    pub(crate) fn now(client: &Shared, settings: Settings) -> Self {
+        Self::at(client.env.wall_clock_ms(), &client.config, settings)
+    }
+
+    pub(crate) fn at(now_ms: u64, config: &Config, settings: Settings) -> Self {
+        let ahead_ms = match (config.max_timestamp_ahead, settings.retention_ms) {
+            (Duration::ZERO, 0) => MAX_DEFAULT_LEAD_MS,
+            (Duration::ZERO, retention_ms) => default_lead_ms(retention_ms),
+            (given, _) => given.as_millis().try_into().unwrap_or(u64::MAX),
+        };
+        Self { now_ms, ahead_ms }
     }
 
     pub(crate) fn accepts(self, timestamp: Timestamp) -> bool {
@@ -88,5 +109,17 @@ impl TimeLimit {
              max_timestamp_ahead",
             self.explain(timestamp)
         )))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_default_lead_is_a_tenth_of_the_retention_within_its_bounds() {
+        let retentions_s = [1, 20, 600, 36_000, 86_400];
+        let leads_ms = retentions_s.map(|seconds| default_lead_ms(seconds * 1000));
+        assert_eq!(leads_ms, [500, 5_000, 60_000, 3_600_000, 3_600_000]);
     }
 }

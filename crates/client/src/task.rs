@@ -39,8 +39,8 @@ pub struct Task {
     /// A read has begun and not completed.
     is_reading: bool,
     node_reads: u64,
-    /// By the clock as it was last read: at a commit, or for a timestamp beyond the limit before.
-    time_limit: TimeLimit,
+    /// The wall clock as it was last read: at a commit, or for a timestamp that seemed too far ahead.
+    clock_ms: u64,
     /// For the calls that are given no batch.
     spare: ReadBatch,
 }
@@ -52,7 +52,7 @@ impl Task {
         owner: Arc<Owner>,
     ) -> Self {
         Self {
-            time_limit: TimeLimit::now(&owner.client),
+            clock_ms: owner.client.env.wall_clock_ms(),
             owner,
             committer,
             _senders: senders,
@@ -257,12 +257,13 @@ impl Task {
     fn write(&mut self, store: Store, mut record: Record<'_>) -> Result<(), Error> {
         self.check_store(store)?;
         let opened = &self.owner.stores[store.0];
-        if opened.settings.retention_ms != 0 && !self.time_limit.accepts(record.timestamp) {
-            self.time_limit = TimeLimit::now(&self.owner.client);
-            self.time_limit.check_write(&opened.id, record.timestamp)?;
+        let config = &self.owner.client.config;
+        let limit = |clock_ms| TimeLimit::at(clock_ms, config, opened.settings);
+        if opened.settings.retention_ms != 0 && !limit(self.clock_ms).accepts(record.timestamp) {
+            self.clock_ms = self.owner.client.env.wall_clock_ms();
+            limit(self.clock_ms).check_write(&opened.id, record.timestamp)?;
         }
         let partition = &mut self.owner.lock()?.partitions[store.0];
-        let config = &self.owner.client.config;
         let transaction_bytes = self.transaction_bytes + record.size_bytes() as u64;
         if transaction_bytes > config.max_transaction_bytes {
             let most_bytes = config.max_transaction_bytes;
@@ -303,7 +304,7 @@ impl Task {
             }
             partition.settle();
         }
-        (self.has_sent, self.time_limit) = (false, TimeLimit::now(&self.owner.client));
+        (self.has_sent, self.clock_ms) = (false, self.owner.client.env.wall_clock_ms());
         self.transaction_bytes = 0;
         Ok(self.end(&mut state, Ending::Commit { position }))
     }

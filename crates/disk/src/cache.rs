@@ -66,6 +66,11 @@ impl DiskCache {
         }
     }
 
+    /// Deletes every cached file, and caches no more. Other files are left alone. This blocks.
+    pub fn erase(&self) -> io::Result<()> {
+        self.shared.folder.erase()
+    }
+
     fn start(
         folder: Folder,
         path: &Path,

@@ -7,8 +7,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
+use parking_lot::Mutex;
 use quick_cache::sync::Cache;
-use rustix::fs::{AtFlags, Mode, OFlags, fstatvfs, openat, unlinkat};
+use rustix::fs::{AtFlags, Dir, Mode, OFlags, fstatvfs, openat, unlinkat};
 use rustix::process::{Resource, getrlimit};
 
 use crate::aligned_buffer::{Buffer, PAGE_BYTES};
@@ -38,6 +39,8 @@ pub(crate) struct Folder {
     /// How much of the disk the cache must leave free.
     pub reserve_bytes: u64,
     open_files: Cache<Name, Arc<File>>,
+    /// Held while a file is created, so that [`Folder::erase`] misses none.
+    is_erased: Mutex<bool>,
 }
 
 impl Folder {
@@ -81,7 +84,8 @@ impl Folder {
                     let allowed = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 4;
                     let open_files = Cache::new(allowed.min(MAX_OPEN_FILES) as usize);
                     let in_memory = is_in_memory(&handle);
-                    return Ok(Self { handle, in_memory, reserve_bytes: 0, open_files });
+                    let is_erased = Mutex::new(false);
+                    return Ok(Self { handle, in_memory, reserve_bytes: 0, open_files, is_erased });
                 }
                 Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_RETRY_DELAY),
                 Err(TryLockError::Error(error)) => return Err(error.into()),
@@ -142,7 +146,10 @@ impl Folder {
 
     /// Nothing is synced: readers verify checksums.
     pub fn write(&self, name: Name, bytes: &[u8]) -> io::Result<()> {
-        let file = self.open_with(name, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?;
+        let file = match *self.is_erased.lock() {
+            true => return Err(io::Error::other("the node is stopping")),
+            false => self.open_with(name, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?,
+        };
         let written =
             if self.in_memory { write_in_slices(file, bytes) } else { write_aligned(file, bytes) };
         written.inspect_err(|_| self.delete(name))
@@ -153,6 +160,17 @@ impl Folder {
         if let Err(error) = unlinkat(&self.handle, name.to_string(), AtFlags::empty()) {
             tracing::debug!(file = %name, %error, "cannot delete a cached file");
         }
+    }
+
+    /// Deletes all the cache's files, finished or not, and takes no more.
+    pub fn erase(&self) -> io::Result<()> {
+        *self.is_erased.lock() = true;
+        for item in Dir::read_from(&self.handle)? {
+            if let Some(name) = item?.file_name().to_str().ok().and_then(Name::parse) {
+                self.delete(name);
+            }
+        }
+        Ok(())
     }
 
     fn open_with(&self, name: Name, flags: OFlags) -> io::Result<File> {

@@ -7,7 +7,7 @@ use std::task::{Context, Poll};
 use futures::stream::BoxStream;
 use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt, future};
 use hyper_util::rt::TokioIo;
-use tidemark_access::{Alpn, Credentials, Dialer, Socket, Token};
+use tidemark_access::{Alpn, Credentials, DialError, Dialer, Socket, Token};
 use tidemark_env::Env;
 use tidemark_protocol::MAX_MESSAGE_BYTES;
 use tidemark_protocol::wire::tidemark_client::TidemarkClient;
@@ -38,7 +38,10 @@ impl Grpc {
     ) -> Result<(Socket, Option<Token>), Broken> {
         let dialled = Env::system().timeout(CONNECT_TIMEOUT, self.0.dial(address, alpn)).await;
         let dialled = dialled.map_err(|_| Broken::Lost("timed out while connecting".into()))?;
-        dialled.map_err(|error| lost(&error))
+        dialled.map_err(|error| match error {
+            DialError::Unencrypted => Broken::Denied(error.to_string()),
+            DialError::Io(error) => lost(&error),
+        })
     }
 
     async fn open(

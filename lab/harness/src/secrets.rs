@@ -72,7 +72,7 @@ impl Secrets {
     pub fn credentials(&self) -> Credentials {
         let identity = Some(self.identity("client"));
         let tls = Some(ClientTls { identity, ..ClientTls::new(self.path("ca.pem")) });
-        Credentials { token_file: Some(self.path("admin.token")), token: None, tls }
+        Credentials { token_file: Some(self.path("admin.token")), tls, ..Credentials::default() }
     }
 
     pub(crate) fn node_args(&self) -> [String; 5] {
@@ -88,7 +88,8 @@ impl Secrets {
 }
 
 /// The environment variables from which [`Credentials::from_env`] makes these.
-pub fn variables(Credentials { token_file, token, tls }: &Credentials) -> Vec<(String, String)> {
+pub fn variables(credentials: &Credentials) -> Vec<(String, String)> {
+    let Credentials { token_file, token, tls, insecure } = credentials;
     let text = |path: &Path| path.display().to_string();
     let identity = tls.as_ref().and_then(|tls| tls.identity.as_ref());
     let all = [
@@ -98,6 +99,7 @@ pub fn variables(Credentials { token_file, token, tls }: &Credentials) -> Vec<(S
         ("TLS_CERT", identity.map(|identity| text(&identity.cert))),
         ("TLS_KEY", identity.map(|identity| text(&identity.key))),
         ("TLS_SERVER_NAME", tls.as_ref().and_then(|tls| tls.server_name.clone())),
+        ("INSECURE", insecure.then(|| "true".into())),
     ];
     all.into_iter().filter_map(|(name, value)| Some((format!("TIDEMARK_{name}"), value?))).collect()
 }

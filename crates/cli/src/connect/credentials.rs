@@ -30,6 +30,13 @@ pub struct CredentialArgs {
     /// The name that the nodes' certificates must have [default: the host of each address]
     #[arg(long, env = "TIDEMARK_TLS_SERVER_NAME", value_name = "NAME", requires = "tls_ca")]
     tls_server_name: Option<String>,
+    // Spares the set-up of certificates and tokens, and about 6% of the payments for each core. Off
+    // since anyone on the network could then read tokens, or read or drop any store. Turn it on
+    // only if the network keeps others out. See journal/access.md.
+    /// Trust the network beyond loopback: send the token without TLS, and as a node, listen without
+    /// TLS or without a keyring
+    #[arg(long, env = "TIDEMARK_INSECURE")]
+    pub insecure: bool,
 }
 
 impl CredentialArgs {
@@ -39,7 +46,8 @@ impl CredentialArgs {
         let token = token.map(|text| text.parse()).transpose().context(TOKEN_VARIABLE)?;
         let (identity, server_name) = (self.identity(), self.tls_server_name.clone());
         let tls = self.tls_ca.clone().map(|ca| ClientTls { ca, identity, server_name });
-        let credentials = Credentials { token_file: self.token_file.clone(), token, tls };
+        let (token_file, insecure) = (self.token_file.clone(), self.insecure);
+        let credentials = Credentials { token_file, token, tls, insecure };
         credentials.check()?;
         Ok(credentials)
     }

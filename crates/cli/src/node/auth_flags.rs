@@ -32,25 +32,36 @@ pub struct AuthArgs {
     /// Mutual TLS: require a client certificate from these authorities (PEM)
     #[arg(long, env = "TIDEMARK_TLS_CLIENT_CA", value_name = "FILE", requires = "tls_cert")]
     tls_client_ca: Option<PathBuf>,
-    // Spares the set-up of certificates and tokens, and about 6% of the payments for each core. Off
-    // since anyone who reaches the node could then read or drop any store. Turn it on only if the
-    // network keeps others out. See journal/access.md.
-    /// Listen beyond loopback even without TLS or without authentication
-    #[arg(long, env = "TIDEMARK_INSECURE")]
-    insecure: bool,
 }
 
 impl AuthArgs {
-    /// Refuses an address other than loopback, unless traffic to it is encrypted and authenticated.
+    /// Refuses an address other than loopback, unless traffic to it is encrypted and needs a token.
+    /// A client certificate is not enough: it says nothing of which jobs its bearer may touch.
     pub fn check_exposure(&self, address: SocketAddr) -> anyhow::Result<()> {
-        if self.insecure || address.ip().to_canonical().is_loopback() {
+        if self.caller.insecure || address.ip().to_canonical().is_loopback() {
             return Ok(());
         }
         ensure!(
-            self.keyring.is_some() || self.tls_client_ca.is_some(),
-            "anyone who reaches {address} could read and change every job's state: give --keyring \
-             or --tls-client-ca, or else --insecure"
+            self.keyring.is_some(),
+            "any caller who is let in at {address} could read and change every job's state: give \
+             --keyring, or else --insecure"
         );
+        self.check_encrypted(&address.to_string())
+    }
+
+    /// Other nodes would refuse to send their token to such an address, and leave standbys cold.
+    pub fn check_advertised(&self, address: &str) -> anyhow::Result<()> {
+        let is_loopback = match address.parse::<SocketAddr>() {
+            Ok(address) => address.ip().to_canonical().is_loopback(),
+            Err(_) => address.starts_with("localhost:"),
+        };
+        if self.caller.insecure || is_loopback || self.keyring.is_none() {
+            return Ok(());
+        }
+        self.check_encrypted(address)
+    }
+
+    fn check_encrypted(&self, address: &str) -> anyhow::Result<()> {
         ensure!(
             self.caller.identity().is_some(),
             "tokens and rows would reach {address} unencrypted: give --tls-cert, --tls-key and \

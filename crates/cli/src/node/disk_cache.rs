@@ -1,23 +1,48 @@
-//! Where a node's disk cache goes, and opening it.
+//! Where a node's disk cache goes, opening it, and emptying the default folder at the exit.
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::bail;
 use tidemark_disk::{DiskCache, OpenError};
 use tidemark_tree::FileCache;
 
 use super::Args;
-use crate::constants::DISK_OPEN_TIMEOUT;
+use crate::constants::DISK_TIMEOUT;
 
 /// The value of `--cache-dir` that turns the disk cache off.
 const NONE: &str = "none";
 /// For a user who has no home folder.
 const SYSTEM_CACHES: &str = "/var/cache";
 
+/// The cache in the default folder, once it is open. Its files hold rows, and nobody chose that
+/// place for them, so they must not outlast the node.
+#[derive(Default)]
+pub(super) struct DefaultCache(OnceLock<Arc<DiskCache>>);
+
+impl DefaultCache {
+    pub(super) async fn erase(self) {
+        let Some(cache) = self.0.into_inner() else { return };
+        if let Err(error) = on_disk(move || cache.erase()).await {
+            tracing::error!("cannot empty the disk cache, whose files hold rows: {error}");
+        }
+    }
+}
+
+/// Runs `work` on a thread that a hung disk may keep.
+async fn on_disk<T: Send + 'static, E: From<io::Error> + Send + 'static>(
+    work: impl FnOnce() -> Result<T, E> + Send + 'static,
+) -> Result<T, E> {
+    let done = tokio::time::timeout(DISK_TIMEOUT, tokio::task::spawn_blocking(work)).await;
+    done.map_err(io::Error::from)?.map_err(io::Error::from)?
+}
+
 /// A failed disk only loses a cache, so the node runs without it.
-pub(super) async fn open(args: &Args) -> anyhow::Result<Option<Arc<dyn FileCache>>> {
+pub(super) async fn open(
+    args: &Args,
+    default: &DefaultCache,
+) -> anyhow::Result<Option<Arc<dyn FileCache>>> {
     let (size_bytes, is_default) = (args.cache_size.as_u64(), args.cache_dir.is_none());
     let path = args.cache_dir.clone().unwrap_or_else(default_parent);
     if path == Path::new(NONE) || size_bytes == 0 {
@@ -25,17 +50,14 @@ pub(super) async fn open(args: &Args) -> anyhow::Result<Option<Arc<dyn FileCache
     }
     // The port outlasts a restart, and tells apart the nodes of one machine.
     let (folder, name) = (path.clone(), format!("port-{}", args.listen.port()));
-    let opening = tokio::task::spawn_blocking(move || match is_default {
+    let opened = on_disk(move || match is_default {
         true => Ok(DiskCache::open_on_shared_disk(&folder, &name, size_bytes)?),
         false => DiskCache::open(&folder, size_bytes),
     });
-    let opened = match tokio::time::timeout(DISK_OPEN_TIMEOUT, opening).await {
-        Ok(opened) => opened?,
-        Err(elapsed) => Err(OpenError::Io(io::Error::from(elapsed))),
-    };
     let path = path.display();
-    match opened {
-        Ok(cache) => return Ok(Some(Arc::new(cache))),
+    match opened.await.map(Arc::new) {
+        Ok(cache) if is_default => return Ok(Some(default.0.get_or_init(|| cache).clone())),
+        Ok(cache) => return Ok(Some(cache)),
         Err(error) if is_default => tracing::warn!(
             "running without a disk cache: {path}: {error}; \
              set --cache-dir to a folder on a local disk, or to `{NONE}`"

@@ -43,8 +43,9 @@ pub struct Args {
     /// For tests, whose state is tiny: holds the trees to less than --memory leaves for them
     #[arg(long, hide = true, value_name = "SIZE")]
     tree_memory: Option<ByteSize>,
-    /// A folder for the disk cache, or `none` to run without one [default: tidemark/port-PORT in
-    /// $XDG_CACHE_HOME or ~/.cache, with the port of --listen]
+    /// A folder for the disk cache, which keeps it for the next start, or `none` to run without one
+    /// [default: tidemark/port-PORT in $XDG_CACHE_HOME or ~/.cache, with the port of --listen,
+    /// emptied when the node stops]
     #[arg(long, value_name = "DIR")]
     pub(super) cache_dir: Option<PathBuf>,
     /// The most that the disk cache may hold. In the default folder it also leaves a tenth of the
@@ -115,7 +116,9 @@ impl Args {
             "nobody can connect to {}: give --advertise too",
             self.listen
         );
-        self.auth.check_exposure(self.listen).and(self.auth.check_exposure(self.http()))
+        self.auth.check_exposure(self.listen)?;
+        self.auth.check_exposure(self.http())?;
+        self.advertise.as_ref().map_or(Ok(()), |address| self.auth.check_advertised(address))
     }
 
     pub(super) fn http(&self) -> SocketAddr {

@@ -13,15 +13,16 @@ pub struct TimestampArgs {
     #[arg(long = "timestamp-ceiling", value_parser = parse_ceiling, value_name = "TIME")]
     pub ceiling: Option<Timestamp>,
     /// In a store with retention, stop before a record that is dated further than this ahead of
-    /// this machine's clock [default: 1h]
+    /// this machine's clock [default: a tenth of the retention, and at most 1h]
     #[arg(long, value_parser = parse_duration, value_name = "TIME")]
     max_timestamp_ahead: Option<Duration>,
 }
 
 impl TimestampArgs {
     pub fn config(&self, config: Config) -> Config {
-        let max_timestamp_ahead = self.max_timestamp_ahead.unwrap_or(config.max_timestamp_ahead);
-        Config { max_timestamp_ahead, ..config }
+        // In `Config`, zero stands for the default.
+        let given = self.max_timestamp_ahead.map(|lead| lead.max(Duration::from_nanos(1)));
+        Config { max_timestamp_ahead: given.unwrap_or(config.max_timestamp_ahead), ..config }
     }
 }
 

@@ -30,7 +30,8 @@ pub struct Args {
     #[command(flatten)]
     kafka: KafkaArgs,
     /// A store to import, as in cards or seen.window=2h. The ending and the retention are for stores
-    /// of windows and sessions, and are otherwise taken from the topic [default: all]
+    /// of windows and sessions, and are otherwise taken from the topic [default: all, if
+    /// neither the job's name nor a store's has a hyphen]
     #[arg(long = "store", value_parser = parse_store, value_name = "NAME[=RETENTION]")]
     stores: Vec<Wanted>,
     // Leaves each task next to nothing to replay at the switch; the time that it saves was not

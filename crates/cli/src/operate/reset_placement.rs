@@ -11,14 +11,15 @@ use tidemark_env::Env;
 
 use crate::connect::BucketArgs;
 use crate::console_io::{Confirmation, Output, waiting};
+use crate::exit_code::Exit;
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     bucket: BucketArgs,
-    /// The longest --lease of any node. It matters only if their lease objects are lost too
-    #[arg(long, env = "TIDEMARK_LEASE", default_value = "4s", value_parser = parse_duration, value_name = "TIME")]
-    lease: Duration,
+    /// The longest --lease of any node. A reset needs it, and waits that long for former primaries
+    #[arg(long, env = "TIDEMARK_LEASE", value_parser = parse_duration, value_name = "TIME")]
+    lease: Option<Duration>,
     /// The --slots that the cluster was made with
     #[arg(long, env = "TIDEMARK_SLOTS", default_value = "5040", value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..=32_768))]
@@ -47,6 +48,15 @@ pub async fn run(
             )?;
             return Ok(ExitCode::SUCCESS);
         }
+    };
+    // The leases in the bucket do not tell: without the placement, nothing shows that one is missing.
+    let Some(lease) = lease else {
+        return Err(Exit::Usage.because(format!(
+            "the placement cannot be used: {}. To reset it, give --lease with the longest --lease \
+             of any node that may still run, which is 4s for a node that was given none. With less, \
+             a task could have two primaries",
+            loss.problem
+        )));
     };
     let effect = "A reset loses no data. It stalls writes for about two lease durations, and reassigns all tasks.";
     confirmation

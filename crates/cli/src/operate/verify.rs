@@ -1,5 +1,6 @@
 //! `tidemark verify`.
 
+use std::collections::BTreeSet;
 use std::num::NonZeroUsize;
 use std::process::ExitCode;
 
@@ -9,6 +10,7 @@ use serde_json::json;
 use tidemark_client::{Client, PartitionId, Verified};
 use tidemark_protocol::Name;
 
+use super::stores;
 use crate::connect::{Log, LogArgs, NodeArgs};
 use crate::console_io::{Output, progress};
 use crate::exit_code::{Exit, log_work_error};
@@ -36,14 +38,14 @@ pub async fn run(
     Args { job, output, log, memory, parallel, nodes }: Args,
 ) -> anyhow::Result<ExitCode> {
     let (client, log) = (nodes.client()?, log.connect()?);
-    let partitions = partitions(&client, &log, &job).await?;
+    let Partitions { paired, unpaired } = partitions(&client, &nodes, &log, &job).await?;
     let log = log.changelog();
-    let memory_bytes = memory.as_u64() / parallel.get().min(partitions.len()) as u64;
-    let mut outcomes = stream::iter(&partitions)
+    let memory_bytes = memory.as_u64() / paired.len().clamp(1, parallel.get()) as u64;
+    let mut outcomes = stream::iter(&paired)
         .map(async |partition| (partition, client.verify(partition, log, memory_bytes).await))
         .buffered(parallel.get());
-    let (mut agreed, mut uncompared, mut failures) = (0, 0, Vec::new());
-    let bar = progress("verifying", Some(partitions.len() as u64));
+    let (mut agreed, mut uncompared, mut failures) = (0, unpaired.len(), Vec::new());
+    let bar = progress("verifying", Some(paired.len() as u64));
     while let Some((partition, outcome)) = outcomes.next().await {
         let mut facts = match &outcome {
             Ok(Verified { files, stored_bytes, offset, rows, compared }) => json!({
@@ -67,39 +69,90 @@ pub async fn run(
         bar.inc(1);
     }
     bar.finish_and_clear();
+    for (partition, why) in unpaired {
+        let facts = json!({"partition": partition.to_string(), "compared": false, "reason": why});
+        output.print(&facts, || format!("{partition} not compared, since {why}"))?;
+    }
     let failed = failures.len();
     let text =
         || format!("{agreed} agree with the log, {uncompared} not compared, {failed} failed");
     output.print(&json!({"agreed": agreed, "uncompared": uncompared, "failed": failed}), text)?;
-    Ok(failures.iter().map(Exit::of).max().map_or(ExitCode::SUCCESS, Into::into))
+    let worst = failures.iter().map(Exit::of).max();
+    Ok(worst.or((uncompared > 0).then_some(Exit::Uncompared)).map_or(ExitCode::SUCCESS, Into::into))
+}
+
+/// A job's partitions, from both the log and the store.
+#[derive(Default)]
+struct Partitions {
+    /// Those to compare.
+    paired: Vec<PartitionId>,
+    /// Those that only one side has, each with the reason.
+    unpaired: Vec<(PartitionId, &'static str)>,
 }
 
 #[cfg_attr(
     not(feature = "kafka"),
     expect(unused_variables, reason = "only Kafka needs the client")
 )]
-async fn partitions(client: &Client, log: &Log, job: &Name) -> anyhow::Result<Vec<PartitionId>> {
-    let mut found = Vec::new();
-    let absent = match log {
+async fn partitions(
+    client: &Client,
+    nodes: &NodeArgs,
+    log: &Log,
+    job: &Name,
+) -> anyhow::Result<Partitions> {
+    // Listed first: a partition that is made meanwhile then has its changelog in the later answer.
+    let stored = stores::list(nodes, Some(job), None).await?;
+    let (mut found, absent) = match log {
         #[cfg(feature = "lab")]
         Log::StandIn(log) => {
-            found.extend(log.partitions(job).await?.into_iter().map(|(partition, _)| partition));
-            format!("the log knows no job named {job}")
+            let paired = log.partitions(job).await?.into_iter().map(|(id, _)| id).collect();
+            (
+                Partitions { paired, ..Partitions::default() },
+                format!("the log knows no job named {job}"),
+            )
         }
         #[cfg(feature = "kafka")]
-        Log::Kafka(log) => {
-            for partition in log.candidates(job).await? {
-                // One that is corrupt or too large to load is checked too, and so its error is shown.
-                match client.describe_for_drop(&partition).await {
-                    Ok(store) if !store.exists && !store.has_predecessor => {}
-                    Ok(_) | Err(tidemark_client::Error::Corrupt(_)) => found.push(partition),
-                    Err(error) => return Err(error.into()),
-                }
-            }
-            format!("no changelog of a job named {job} is in the store")
-        }
+        Log::Kafka(log) => (
+            partitions_in_kafka(client, log, job).await?,
+            format!("no changelog of a job named {job} is in the store"),
+        ),
     };
-    if found.is_empty() { Err(Exit::Absent.because(absent)) } else { Ok(found) }
+    let logged: BTreeSet<_> = found.paired.iter().collect();
+    for store in stored {
+        let unlogged = store.partitions()?.into_iter().filter(|id| !logged.contains(id));
+        found.unpaired.extend(unlogged.map(|id| (id, "it has no changelog")));
+    }
+    if found.paired.is_empty() && found.unpaired.is_empty() {
+        return Err(Exit::Absent.because(absent));
+    }
+    Ok(found)
+}
+
+/// A topic of which the store has no partition at all is left out. It may be another job's, or
+/// that of a store which stays local.
+#[cfg(feature = "kafka")]
+async fn partitions_in_kafka(
+    client: &Client,
+    log: &tidemark_kafka::KafkaLog,
+    job: &Name,
+) -> anyhow::Result<Partitions> {
+    use tidemark_client::{Changelog, Error, Offset};
+    let (mut found, mut absent) = (Partitions::default(), Vec::new());
+    for partition in log.candidates(job).await? {
+        // One that is corrupt or too large to load is checked too, and so its error is shown.
+        match client.describe_for_drop(&partition).await {
+            Ok(store) if !store.exists && !store.has_predecessor => absent.push(partition),
+            Ok(_) | Err(Error::Corrupt(_)) => found.paired.push(partition),
+            Err(error) => return Err(error.into()),
+        }
+    }
+    let moved: BTreeSet<_> = found.paired.iter().map(|partition| &partition.store).collect();
+    for partition in absent {
+        if moved.contains(&partition.store) && log.extent(&partition).await?.end > Offset::ZERO {
+            found.unpaired.push((partition, "it is not in the store"));
+        }
+    }
+    Ok(found)
 }
 
 fn summary(Verified { files, stored_bytes, offset, rows, .. }: Verified) -> String {

@@ -320,7 +320,8 @@ async fn a_node_listens_beyond_loopback_only_with_tls_and_authentication_or_if_t
         (keyring, "unencrypted"),
         ("--insecure", "cannot listen"),
         (&format!("{tls} {keyring}"), "cannot listen"),
-        (&format!("{tls} --tls-client-ca ca.pem"), "cannot listen"),
+        (&format!("{tls} --tls-client-ca ca.pem"), "give --keyring"),
+        (&format!("{tls} --tls-client-ca ca.pem {keyring}"), "cannot listen"),
         (&format!("{tls} --keyring keyring.toml"), "the right `node`"),
         (&format!("{tls} --keyring keyring.toml --token-file admin.token"), "the right `node`"),
         (

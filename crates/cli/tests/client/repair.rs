@@ -145,7 +145,7 @@ async fn a_partition_that_the_log_no_longer_covers_is_left_as_it_is() {
     let end = world.log.extent(&id).await.unwrap().end;
     world.log.trim(&id, end).await.unwrap();
     world.expect("rebuild job/cards/0", false, "no longer covers").await;
-    world.expect("verify job", true, "1 agree with the log, 1 not compared").await;
+    world.expect("verify job", false, "1 agree with the log, 1 not compared").await;
     world.expect("verify nothing", false, "no job named").await;
     let rows = world.open(&client, &specs()).await.range(STORE, Range::all()).await.unwrap();
     assert_eq!(rows.len(), ROWS as usize);

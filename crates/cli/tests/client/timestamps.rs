@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use tidemark_client::{Changelog, Client, Error, Offset, Range, Store, StoreSpec, Task, Timestamp};
+use tidemark_client::{
+    Changelog, Client, Config, Error, Offset, Range, Store, StoreSpec, Task, Timestamp,
+};
 use tidemark_protocol::{Record, RecordsBuilder};
 
 use crate::{World, partition, task_id};
@@ -70,6 +72,27 @@ async fn a_write_in_microseconds_is_refused_and_never_reaches_the_log() {
     let (id, end) = (partition("seen"), task.offsets(STORE).committed);
     let logged = world.log.read(&id, Offset::ZERO, end, 1 << 20).await.unwrap();
     assert_eq!((logged.end, logged.records.len()), (end, 2));
+}
+
+#[tokio::test]
+async fn a_record_15_minutes_ahead_does_not_empty_a_store_that_keeps_10() {
+    let (world, now) = (World::start(1, "").await, now_ms());
+    let (client, ahead) = (Client::new(world.config()), now + 15 * MINUTE_MS);
+    let mut task = world.open(&client, &specs()).await;
+    save(&mut task, "kept", now).await;
+    let written = task.put(STORE, b"ahead", b"value", Timestamp(ahead));
+    assert_eq!(keys(&mut task).await, ["kept"]);
+    assert!(matches!(written, Err(Error::Invalid(why)) if why.contains("more than 60000 ms")));
+
+    // Nor does it if another writer has put it in the log.
+    task.flush().await.unwrap();
+    let offset = format!("offset {} ", world.log_directly(&[("ahead", ahead)]).await);
+    world.expect("rebuild job/seen/0", false, &offset).await;
+    world.open_fails(&client, &offset).await;
+
+    // A bound that the job has set counts as it is.
+    let config = Config { max_timestamp_ahead: Duration::from_secs(3600), ..world.config() };
+    assert_eq!(keys(&mut world.open(&Client::new(config), &specs()).await).await, ["ahead"]);
 }
 
 #[tokio::test]

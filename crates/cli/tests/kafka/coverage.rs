@@ -71,7 +71,7 @@ pub async fn rows_that_a_trimmed_changelog_has_lost_are_dropped_only_by_an_opera
     world.succeed("import trimmed", "1 filled").await;
     let imported = writer.rows.clone();
     trim(world, topic, first_end).await;
-    world.succeed("verify trimmed", "0 agree with the log, 1 not compared").await;
+    world.exit_with(8, "verify trimmed", "0 agree with the log, 1 not compared").await;
     fail(world, "rebuild trimmed/cards/0", "no longer covers").await;
 
     writer.rows.retain(|key, _| key == "c");
@@ -186,7 +186,7 @@ pub async fn trimmed_windows_matter_until_stream_time_has_passed_them(world: &Wo
     writer.rows.clear();
     world.succeed(import, "1 filled").await;
     trim(world, topic, first_end).await;
-    world.succeed("verify aged", "1 not compared").await;
+    world.exit_with(8, "verify aged", "1 not compared").await;
     // The store keeps its rows for half of the retention more.
     for (minute, is_covered) in [(14, false), (16, true)] {
         writer.commit(&[window(minute)]);
@@ -293,7 +293,7 @@ pub async fn verify_tells_a_difference_from_what_log_compaction_has_removed(worl
         writer.commit(&[("filler", Some("1"))]);
         tokio::time::sleep(Duration::from_millis(200)).await;
     }
-    world.succeed("verify behind", "0 agree with the log, 1 not compared").await;
+    world.exit_with(8, "verify behind", "0 agree with the log, 1 not compared").await;
     forge(world, cards, "other", second_end).await;
     fail(world, "verify behind", "differ").await;
 }

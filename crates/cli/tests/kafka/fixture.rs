@@ -111,11 +111,13 @@ impl World {
 
     /// Whether it succeeded, and all that it printed.
     pub async fn run(&self, args: &str) -> (bool, String) {
+        let (code, said) = self.output(args).await;
+        (code == Some(0), said)
+    }
+
+    async fn output(&self, args: &str) -> (Option<i32>, String) {
         let output = Command::new(BINARY).args(self.spec("", args).args).output().await.unwrap();
-        (
-            output.status.success(),
-            String::from_utf8([output.stdout, output.stderr].concat()).unwrap(),
-        )
+        (output.status.code(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
     }
 
     /// Each line that it prints with `--json`.
@@ -126,8 +128,12 @@ impl World {
     }
 
     pub async fn succeed(&self, args: &str, saying: &str) {
-        let (succeeded, said) = self.run(args).await;
-        assert!(succeeded && said.contains(saying), "{args}: {said}");
+        self.exit_with(0, args, saying).await;
+    }
+
+    pub async fn exit_with(&self, expected: i32, args: &str, saying: &str) {
+        let (code, said) = self.output(args).await;
+        assert!(code == Some(expected) && said.contains(saying), "{args}: {code:?}: {said}");
     }
 
     /// Once the log shows `writer`'s commits.

@@ -2,12 +2,16 @@
 
 use std::num::NonZeroUsize;
 
+use rdkafka::ClientConfig;
+use rdkafka::admin::{AdminOptions, NewPartitions};
+use rdkafka::producer::{BaseRecord, DefaultProducerContext, Producer, ThreadedProducer};
 use serde_json::json;
 use tidemark_client::{Changelog, Error, Offset, PartitionId, Prefix, Settings};
 use tidemark_harness::Process;
 use tidemark_kafka::{Importer, Progress};
 use tidemark_protocol::wire::{self, open::Proof, request};
 use tidemark_rpc::{Frames, Lane, Peers};
+use tokio::task::block_in_place;
 
 use crate::fixture::{CLEANED_SOON, TIMEOUT, World, eventually, now_ms};
 
@@ -34,6 +38,52 @@ pub async fn it_skips_the_delete_of_a_key_that_is_too_long(world: &World) {
     eventually(|| async { world.log.extent(cards).await.unwrap().end == Offset(5) }).await;
     let (imported, said) = world.run("import long").await;
     assert!(!imported && said.contains("at 3: a key of") && said.contains("on RocksDB"), "{said}");
+}
+
+pub async fn it_takes_no_topic_that_may_be_another_jobs_unless_its_store_is_named(world: &World) {
+    // The second is `cards` of the job `near-eu`, or `eu-cards` of the job `near`.
+    for store in ["cards", "eu-cards"] {
+        let topic = format!("near-{store}-changelog");
+        world.create(&topic, &COMPACTED).await;
+        let mut writer = world.writer(&topic);
+        writer.commit(&[("a", Some("1"))]);
+        world.end(&partition("near", store), &writer).await;
+    }
+    let doubt = "near-eu-cards-changelog may belong to another job";
+    for (job, store) in [("near", "eu-cards"), ("near-eu", "cards")] {
+        world.exit_with(2, &format!("import {job}"), doubt).await;
+        assert!(!world.client.describe(&partition(job, store)).await.unwrap().exists);
+        world.succeed(&format!("import {job} --store cards"), "1 filled").await;
+    }
+    world.succeed("verify near", "1 agree with the log, 0 not compared").await;
+}
+
+pub async fn verify_names_partitions_that_only_the_log_or_only_the_store_has(world: &World) {
+    let (topic, options) = ("half-cards-changelog", AdminOptions::new());
+    world.create(topic, &COMPACTED).await;
+    let mut writer = world.writer(topic);
+    writer.commit(&[("a", Some("1"))]);
+    world.end(&partition("half", "cards"), &writer).await;
+    world.succeed("import half", "1 filled").await;
+    world.succeed("verify half", "1 agree with the log, 0 not compared").await;
+
+    // Partition 1 gets records, and partition 2 has nothing to compare.
+    let grown = world.admin.create_partitions([&NewPartitions::new(topic, 3)], &options).await;
+    grown.unwrap().remove(0).unwrap();
+    let mut config = ClientConfig::new();
+    config.set("bootstrap.servers", world.broker.address().to_string());
+    let producer: ThreadedProducer<DefaultProducerContext> = config.create().unwrap();
+    producer.send(BaseRecord::to(topic).partition(1).key("b").payload("1")).unwrap();
+    let has_record = || producer.client().fetch_watermarks(topic, 1, TIMEOUT) == Ok((0, 1));
+    eventually(|| async { block_in_place(has_record) }).await;
+    let absent = "half/cards/1 not compared, since it is not in the store\n\
+                  1 agree with the log, 1 not compared";
+    world.exit_with(8, "verify half", absent).await;
+
+    world.admin.delete_topics(&[topic], &options).await.unwrap().remove(0).unwrap();
+    eventually(|| async { world.log.candidates(&"half".parse().unwrap()).await == Ok(vec![]) })
+        .await;
+    world.exit_with(8, "verify half", "half/cards/0 not compared, since it has no changelog").await;
 }
 
 pub async fn each_kind_is_found_filled_verified_and_rebuilt(world: &World) {
@@ -115,7 +165,7 @@ pub async fn it_stops_at_a_window_in_microseconds_until_it_is_given_a_ceiling(wo
     writer.commit(&[window(now + 960_000)]);
     world.end(&partition("ahead", "seen"), &writer).await;
     for args in [import, "rebuild ahead/seen.window/0"] {
-        world.succeed(args, "up to offset 11").await;
+        world.succeed(&format!("{args} --max-timestamp-ahead 1h"), "up to offset 11").await;
         assert_eq!(world.client.describe(seen).await.unwrap().ceiling, repaired.ceiling);
         assert_eq!(world.stored(seen).await.len(), 1);
         world.succeed("verify ahead", "ahead/seen.window/0 ok: 1 rows").await;

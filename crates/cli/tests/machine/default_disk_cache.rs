@@ -40,7 +40,7 @@ fn log_of(node: &Process) -> String {
 }
 
 #[tokio::test]
-async fn each_node_of_a_machine_has_its_own_folder_and_finds_it_again_after_a_restart() {
+async fn each_node_of_a_machine_has_its_own_folder_and_finds_it_again_after_a_kill() {
     let (home, cluster) = stand_ins().await;
     let nodes =
         tokio::join!(start(&cluster, 0, home.path(), &[]), start(&cluster, 1, home.path(), &[]));
@@ -59,6 +59,26 @@ async fn each_node_of_a_machine_has_its_own_folder_and_finds_it_again_after_a_re
         assert!(opened.contains(&folder) && !opened.contains("found_bytes=0"), "{opened}");
     }
     assert_eq!(list(&home.path().join(".cache/tidemark")), folders);
+}
+
+#[tokio::test]
+async fn a_node_that_stops_empties_the_default_folder_and_keeps_one_that_was_named() {
+    let (home, cluster) = stand_ins().await;
+    let named = home.path().join("named");
+    let flags = [&format!("--cache-dir={}", named.display())[..]];
+    let nodes =
+        tokio::join!(start(&cluster, 0, home.path(), &[]), start(&cluster, 1, home.path(), &flags));
+    write_and_check(&cluster, &nodes.0).await;
+    let default = list(&home.path().join(".cache/tidemark")).remove(0);
+    let has_files = async || !list(&default).is_empty() && !list(&named).is_empty();
+    eventually("both nodes cache the file", has_files).await;
+    let not_ours = default.join("notes.txt");
+    fs::write(&not_ours, "").unwrap();
+
+    nodes.0.terminate(job::TIMEOUT).await;
+    nodes.1.terminate(job::TIMEOUT).await;
+    assert_eq!(list(&default), [not_ours]);
+    assert!(!list(&named).is_empty());
 }
 
 #[tokio::test]

@@ -30,12 +30,20 @@ async fn python_reads_at_an_offset_with_nothing_but_the_schema() {
     let mut task = client.open(id, log, &stores).await.unwrap();
     task.put(Store(0), b"card", b"old", Timestamp::ZERO).unwrap();
     task.commit(1).await.unwrap();
-    let start = |node: &str, key: &str, offset: u64| {
+    let example = |node: &str, key: &str, offset: u64| {
         let mut example = interpreter();
         example.arg(root.join("clients/python/read_at_offset.py")).env("PYTHONPATH", dir.path());
         example.args([node, "job/rows/0", key, &offset.to_string()]).envs(variables(&credentials));
-        example.env("no_grpc_proxy", "127.0.0.1").stdout(Stdio::piped()).spawn().unwrap()
+        example.env("no_grpc_proxy", "127.0.0.1");
+        example
     };
+    let start =
+        |node, key, offset| example(node, key, offset).stdout(Stdio::piped()).spawn().unwrap();
+
+    // 0.0.0.0 is not a loopback address, but it leads to this machine's own port.
+    let mut plain = example(&nodes[0].replace("127.0.0.1", "0.0.0.0"), "card", 0);
+    let said = plain.env_remove("TIDEMARK_TLS_CA").output().await.unwrap().stderr;
+    assert!(said.starts_with(b"refusing to send the token unencrypted"));
 
     // It names an offset that is yet to come, so it must wait, and must not see the old value.
     let waiting = start(&nodes[0], "card", task.offsets(Store(0)).committed.0 + 1);

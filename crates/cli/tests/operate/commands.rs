@@ -196,6 +196,17 @@ async fn a_rebuild_that_is_refused_does_not_blame_its_arguments() {
 }
 
 #[tokio::test]
+async fn verify_exits_with_8_if_it_leaves_a_partition_uncompared() {
+    let (world, task) = filled(1).await;
+    let log = world.cluster.logs[0].address();
+    let verify = format!("verify fraud --logs {log}");
+    world.run(&verify).await.expect(0, "0 not compared");
+    let (id, end) = ("fraud/cards/0".parse().unwrap(), task.offsets(Store(0)).committed);
+    LogClient::new([log.to_string()]).trim(&id, end).await.unwrap();
+    world.run(&verify).await.expect(8, "1 not compared");
+}
+
+#[tokio::test]
 async fn bash_completes_commands_and_flags() {
     let script = r#"source <("$0" completions bash); COMP_WORDS=(tidemark "$@"); COMP_CWORD=$#
         _tidemark tidemark "${COMP_WORDS[-1]}" "${COMP_WORDS[-2]}"; echo "${COMPREPLY[@]}""#;

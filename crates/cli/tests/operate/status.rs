@@ -219,8 +219,10 @@ async fn a_corrupt_placement_is_named_and_reset_under_load() {
     world.cluster.storage().put("cluster/placement", "noise noise noise".into()).await.unwrap();
     let effect = "so no node can join or take over: run `tidemark reset-placement`";
     world.until_status(&format!("critical: the placement is corrupt or missing, {effect}")).await;
-    world.answer("reset-placement", "no\n").await.expect(1, "nothing was changed");
-    world.answer("reset-placement", "reset\n").await.expect(0, "the placement is reset");
+    // Nothing in the bucket shows whether a node with a longer lease has lost its lease object.
+    world.run("reset-placement --yes").await.expect(2, "give --lease");
+    world.answer("reset-placement --lease 4s", "no\n").await.expect(1, "nothing was changed");
+    world.answer("reset-placement --lease 4s", "reset\n").await.expect(0, "the placement is reset");
     world.until_status("fraud * * * * 0 * * * * 4/4 *").await;
     world.until_status(WELL).await;
     load.stop().await;

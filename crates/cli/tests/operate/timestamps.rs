@@ -68,7 +68,9 @@ async fn a_store_that_one_timestamp_has_emptied_is_repaired_as_documented_and_go
     world.run(verify).await.expect(0, "fraud/seen/0 ok: 4 rows");
     world.until_status("Nothing is wrong.").await;
     assert!(matches!(save(&mut old, "d", now).await, Err(Error::Fenced(_))));
-    let mut task = open(&world, world.config()).await;
+    // The rest moves stream time 5 minutes ahead, which is more than this retention allows by default.
+    let lenient = || Config { max_timestamp_ahead: Duration::from_secs(3600), ..world.config() };
+    let mut task = open(&world, lenient()).await;
     assert_eq!(keys(&mut task).await, "a b bad c d");
 
     // Stream time passes the ceiling. The bad row is as old as the one before it.
@@ -86,10 +88,11 @@ async fn a_store_that_one_timestamp_has_emptied_is_repaired_as_documented_and_go
     for node in &world.cluster.nodes {
         node.restart().await.unwrap();
     }
-    for command in [&rebuild.replace(" --timestamp-ceiling now", ""), "drop fraud/seen --yes"] {
+    let rebuild = rebuild.replace("--timestamp-ceiling now", "--max-timestamp-ahead 1h");
+    for command in [&rebuild, "drop fraud/seen --yes"] {
         world.run(command).await.expect(0, "fraud/seen");
         // It lives on, since the store has yet to get what it has replayed.
-        let mut task = open(&world, world.config()).await;
+        let mut task = open(&world, lenient()).await;
         assert_eq!(keys(&mut task).await, "c d e f");
         world.run(verify).await.expect(0, "fraud/seen/0 ok: 4 rows");
         assert_eq!(ceiling().await, first);

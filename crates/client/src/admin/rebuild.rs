@@ -122,7 +122,7 @@ impl Client {
         let kept = found.filter(|found| found.changelog_id == extent.id.bytes());
         let next = ceiling.or(kept.and_then(|found| found.ceiling).map(Ceiling::from));
         if is_timed {
-            self.check_timestamps(log, (partition, next), start, extent.end).await?;
+            self.check_timestamps(log, (partition, next), settings, start, extent.end).await?;
         }
         // The log may have been trimmed while its timestamps were checked.
         if start > Offset::ZERO || is_timed {
@@ -163,13 +163,16 @@ impl Client {
         &self,
         log: &dyn Changelog,
         source: (&PartitionId, Option<Ceiling>),
+        settings: Settings,
         mut from: Offset,
         until: Offset,
     ) -> Result<(), Error> {
         while from < until {
             from = match read_log(&self.0, log, source, from, until).await {
                 Ok(segment) => {
-                    TimeLimit::now(&self.0).check_logged(&self.0, log, source, &segment).await?;
+                    TimeLimit::now(&self.0, settings)
+                        .check_logged(&self.0, log, source, &segment)
+                        .await?;
                     segment.end
                 }
                 // Until the drop, the log is free to move its start past this scan.

@@ -83,8 +83,13 @@ final class ChildProcess {
 
   /** Waits until it ends, and gives its output if it has succeeded. */
   String result() throws Exception {
+    return resultAllowing(0);
+  }
+
+  /** As {@link #result}, but this exit code is no failure either. */
+  String resultAllowing(int exitCode) throws Exception {
     Wait.until("the end of " + log, () -> !isAlive());
-    if (process.exitValue() != 0) {
+    if (process.exitValue() != 0 && process.exitValue() != exitCode) {
       throw new IOException("it has failed, and " + log + " says:\n" + output());
     }
     return output();

@@ -41,9 +41,10 @@ final class Demo {
     watch(cluster);
 
     step("Its state is imported while it runs.");
-    ChildProcess importer = cluster.operate("import " + JOB + " --follow");
+    String command = "import " + JOB + " --follow" + FraudTopology.STORE_FLAGS;
+    ChildProcess importer = cluster.operate(command);
     importer.await("caught up");
-    System.out.print("$ tidemark import " + JOB + " --follow\n" + importer.output());
+    System.out.print("$ tidemark " + command + "\n" + importer.output());
 
     step("It is restarted with Tidemark.configure, and an empty disk.");
     old.stop();

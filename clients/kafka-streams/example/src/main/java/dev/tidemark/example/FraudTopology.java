@@ -31,6 +31,11 @@ final class FraudTopology {
   static final String CARDS = "cards";
   static final int STORES = 6;
 
+  /** Names all those stores for {@code tidemark import}. */
+  static final String STORE_FLAGS =
+      " --store seen --store cards --store minutes --store sprees"
+          + " --store logins-this-join-store --store logins-other-join-store";
+
   private static final Duration GRACE = Duration.ofSeconds(10);
   private static final Duration REMEMBERED = Duration.ofMinutes(30);
 

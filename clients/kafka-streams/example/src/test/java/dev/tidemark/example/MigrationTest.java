@@ -19,7 +19,9 @@ class MigrationTest {
       run.catchUp("the start on RocksDB");
       run.cluster.await(ComparedRun.JOB, 2000);
 
-      ChildProcess importer = run.cluster.operate("import " + ComparedRun.JOB + " --follow");
+      ChildProcess importer =
+          run.cluster.operate(
+              "import " + ComparedRun.JOB + " --follow" + FraudTopology.STORE_FLAGS);
       importer.await("caught up");
       run.assertVerified();
       roll(run, instances, true);
