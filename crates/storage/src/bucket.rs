@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -68,6 +69,17 @@ pub enum Error {
     /// There was no good answer. A write may have been applied, or may yet be.
     #[error("object storage is unavailable: {0}")]
     Unavailable(String),
+    /// As [`Error::Unavailable`], but waiting will not help: the address, the credentials, the region
+    /// or a right is wrong. A running node goes on trying, since those can be put right meanwhile.
+    #[error("cannot use this object storage: {0}")]
+    Refused(String),
+}
+
+impl Error {
+    /// Whether the request has failed, rather than learned something about its object.
+    pub fn is_failure(&self) -> bool {
+        matches!(self, Self::Unavailable(_) | Self::Refused(_))
+    }
 }
 
 /// Single attempts at requests to object storage. Paths are relative, with `/` between steps.
@@ -99,5 +111,9 @@ pub trait Bucket: Send + Sync + 'static {
     /// How many buckets its objects are spread over. Each can fail by itself.
     fn stripe_count(&self) -> usize {
         1
+    }
+    /// The least time that it wants between two writes of one object.
+    fn write_interval(&self) -> Duration {
+        Duration::ZERO
     }
 }

@@ -1,5 +1,6 @@
 //! The policy constants of this crate: tunable choices, with their units and reasons.
 
+use std::ops::Range;
 use std::time::Duration;
 
 // Timeouts and retries
@@ -45,9 +46,25 @@ pub(crate) const MAX_CONCURRENT_WRITES: usize = 512;
 pub(crate) const SILENCE_EXPIRY: Duration = Duration::from_secs(5);
 /// An outage is logged once it has lasted this long.
 pub(crate) const SILENCE_WARN_AFTER: Duration = Duration::from_secs(2);
+/// Requests that keep being refused are logged this often.
+pub(crate) const REFUSAL_WARN_INTERVAL: Duration = Duration::from_secs(60);
+/// How much of a failed request's answer its error quotes.
+pub(crate) const QUOTED_CHARS: usize = 240;
+
+// Storage that takes one write a second to an object
+
+/// Between the starts of two writes. The tenth allows for the first to travel longer than the second.
+pub(crate) const WRITE_INTERVAL: Duration = Duration::from_millis(1100);
+/// Writes are spaced for this long after a 429. Not for ever, since some servers send that when overloaded.
+pub(crate) const WRITE_LIMIT_REMEMBERED: Duration = Duration::from_secs(30);
 
 // Connection pools
 
+/// A request with no answer for this long casts doubt on idle connections. The start leaves a default
+/// lease over a second for a renewal on a new one. The end is for slow storage, and comes before
+/// [`ATTEMPT_TIMEOUT`] drops the request.
+pub(crate) const SILENT_CONNECTION_AFTER: Range<Duration> =
+    Duration::from_secs(1)..Duration::from_millis(2500);
 /// A connection that has carried a long response keeps a buffer of up to 400 kB. So ranged GETs
 /// above this size use a separate, smaller pool.
 pub(crate) const LONG_RANGE_BYTES: u64 = 32 << 10;

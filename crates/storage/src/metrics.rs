@@ -10,7 +10,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_env::{Env, Instant};
 
-use crate::constants::{ATTEMPT_TIMEOUT, SILENCE_EXPIRY, SILENCE_WARN_AFTER};
+use crate::constants::{
+    ATTEMPT_TIMEOUT, REFUSAL_WARN_INTERVAL, SILENCE_EXPIRY, SILENCE_WARN_AFTER,
+};
 use crate::{Bucket, Condition, Error, Listed, Object, Storage, Tag, TooLarge, Visitor};
 
 /// How many attempts were made, by what they cost.
@@ -43,6 +45,7 @@ struct State {
     writes: Silence,
     /// Counted apart from accounts and outages: a bucket that refuses only deletes stops no job.
     failed_deletes: u64,
+    refusal_logged_at: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -96,10 +99,21 @@ impl MeteredBucket {
         let mut attempt = Attempt::begin(self, kind, (self.account_of)(path).unwrap_or_default());
         let result = request.await;
         attempt.outcome = Some(match &result {
-            Err(Error::Unavailable(why)) => Err(why.clone()),
+            Err(Error::Unavailable(why) | Error::Refused(why)) => Err(why.clone()),
             _ => Ok(()),
         });
-        result
+        result.inspect_err(|error| self.log_refusal(error))
+    }
+
+    /// A missing right fails only some requests, so it may never show as an outage.
+    fn log_refusal(&self, error: &Error) {
+        let Error::Refused(error) = error else { return };
+        let (now, mut state) = (self.env.now(), self.state.lock());
+        if state.refusal_logged_at.is_none_or(|at| now - at >= REFUSAL_WARN_INTERVAL) {
+            state.refusal_logged_at = Some(now);
+            drop(state);
+            tracing::warn!(error, "object storage refuses requests");
+        }
     }
 }
 
@@ -201,11 +215,18 @@ impl Bucket for MeteredBucket {
     }
 
     async fn delete(&self, paths: &[String]) -> Result<(), Error> {
-        self.bucket.delete(paths).await.inspect_err(|_| self.state.lock().failed_deletes += 1)
+        self.bucket.delete(paths).await.inspect_err(|error| {
+            self.state.lock().failed_deletes += 1;
+            self.log_refusal(error);
+        })
     }
 
     fn stripe_count(&self) -> usize {
         self.bucket.stripe_count()
+    }
+
+    fn write_interval(&self) -> Duration {
+        self.bucket.write_interval()
     }
 }
 

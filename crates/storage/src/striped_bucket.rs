@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -13,6 +14,7 @@ use crate::{
     Bucket, Condition, Error, Listed, Object, ProbeError, Storage, Swap, Tag, TooLarge, Visitor,
 };
 
+const FOLDER: &str = "stripes";
 /// In each stripe: `CLUSTER stripe 2 of 3`.
 const MARKER: &str = "stripes/place";
 /// In each stripe, once every stripe has its marker. From then on an empty bucket is not a new
@@ -64,6 +66,8 @@ impl Striped {
             stripes.iter().map(|stripe| Storage::new(env.clone(), stripe.clone())).collect();
         let markers = try_join_all(each.iter().map(|stripe| read(stripe, MARKER))).await?;
         check(&markers)?;
+        // So that a command names a missing right at once, and does not take it for an outage later.
+        try_join_all(each.iter().map(|stripe| stripe.list(FOLDER))).await?;
         Ok((!markers.is_empty() && !markers.contains(&None)).then_some(Self { stripes }))
     }
 
@@ -167,5 +171,9 @@ impl Bucket for Striped {
 
     fn stripe_count(&self) -> usize {
         self.stripes.len()
+    }
+
+    fn write_interval(&self) -> Duration {
+        self.stripes.iter().map(|stripe| stripe.write_interval()).max().unwrap_or_default()
     }
 }

@@ -11,6 +11,9 @@ mod old_formats;
 mod python_example;
 mod s3;
 mod storage;
+mod storage_front;
+mod storage_mistakes;
+mod storage_traits;
 mod unwritable_log;
 
 use std::fs::File;

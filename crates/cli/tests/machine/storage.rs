@@ -34,7 +34,7 @@ fn spec(dir: &TempDir) -> ClusterSpec {
 }
 
 /// Writes, kills the node, and finds everything in storage again. Twice, to replace manifests too.
-async fn survive_a_lost_node(node: &Process, log: &Process) {
+pub async fn survive_a_lost_node(node: &Process, log: &Process) {
     let (address, log) = (node.address().to_string(), log.address().to_string());
     for rows in [0..1000, 1000..2000] {
         let end = job::write(&address, &log, rows.clone()).await;

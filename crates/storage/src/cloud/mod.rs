@@ -1,30 +1,39 @@
 //! S3, GCS and Azure, through the `object_store` crate.
+//!
+//! `providers` reads the URL and the variables. `credential_refresh` renews the keys in the background,
+//! which may come from an `aws_profile`. Requests go through `http` to a `connection_pool`, and
+//! `diagnosis` names the cause of each failure.
+
+mod aws_profile;
+mod connection_pool;
+mod credential_refresh;
+mod diagnosis;
+mod etag_quoting;
+mod http;
+mod providers;
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, AwsCredentialProvider};
-use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
-use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{
-    ClientConfigKey, GetOptions, GetResult, ObjectStore, ObjectStoreExt, PutMode, PutPayload,
-    RetryConfig, UpdateVersion,
+    GetOptions, GetResult, ObjectStore, ObjectStoreExt, PutMode, PutPayload, UpdateVersion,
 };
 use tidemark_env::{Env, Pool};
-use url::Url;
 
-use crate::aws_profile::{self, variable};
+use self::etag_quoting::EtagQuoting;
+use self::http::Http;
+use self::providers::{AnyError, Location, Provider};
 use crate::constants::{
-    BODY_PIECE_BYTES, CLIENT_TIMEOUT, IDLE_LONG_CONNECTIONS, IDLE_SHORT_CONNECTIONS,
-    LONG_CONNECTION_BYTES, LONG_RANGE_BYTES,
+    BODY_PIECE_BYTES, IDLE_LONG_CONNECTIONS, IDLE_SHORT_CONNECTIONS, LONG_CONNECTION_BYTES,
+    LONG_RANGE_BYTES,
 };
-use crate::credential_refresh::Refreshing;
 use crate::{Bucket, Condition, Error, Listed, Object, Tag, TooLarge, Visitor};
 
 /// A [`Bucket`] at a cloud provider, or at anything that speaks S3.
@@ -32,6 +41,10 @@ pub struct Cloud {
     /// For each thread of [`Pool::Storage`], since a connection runs on the thread that opened it.
     clients: Arc<[Client]>,
     io: Env,
+    provider: Provider,
+    http: Http,
+    quoting: Arc<EtagQuoting>,
+    versions_warning: Once,
 }
 
 struct Client {
@@ -59,28 +72,47 @@ impl Cloud {
     /// As [`Cloud::open`], with about `idle_bytes` at most in the large buffers of idle connections.
     pub fn open_within(url: &str, io: Env, idle_bytes: u64) -> Result<Self, OpenError> {
         let idle_long = (idle_bytes / LONG_CONNECTION_BYTES).clamp(1, IDLE_LONG_CONNECTIONS);
-        let url = Url::parse(url)
-            .map_err(|error| OpenError(format!("{error}; try s3://bucket/prefix")))?;
-        let open = || {
-            let (connect, prefix) = connector(&url, &io)?;
+        let open = || -> Result<_, AnyError> {
+            let location = Location::parse(url)?;
+            let http = Http::new(io.clone(), location.provider);
+            let connect = location.connector(&http, &io)?;
             let open = |idle_connections: usize| -> Result<_, AnyError> {
                 let store = connect(idle_connections.div_ceil(io.storage_threads()).to_string())?;
-                Ok(Arc::new(PrefixStore::new(store, Path::from_url_path(prefix)?)))
+                Ok(Arc::new(PrefixStore::new(store, location.prefix.clone())))
             };
             let client = |_| {
                 Ok(Client { store: open(IDLE_SHORT_CONNECTIONS)?, bulk: open(idle_long as usize)? })
             };
-            (0..io.storage_threads()).map(client).collect::<Result<_, _>>()
+            let clients = (0..io.storage_threads()).map(client).collect::<Result<_, AnyError>>()?;
+            Ok(Self::new(clients, io.clone(), location.provider, http))
         };
-        let clients = open().map_err(|error: AnyError| OpenError(error.to_string()))?;
-        Ok(Self { clients, io })
+        open().map_err(|error| OpenError(error.to_string()))
     }
 
     /// An empty bucket in this process's memory, for tests.
     pub fn in_memory(io: Env) -> Self {
         let store = Arc::new(InMemory::new());
         let client = |_| Client { store: store.clone(), bulk: store.clone() };
-        Self { clients: (0..io.storage_threads()).map(client).collect(), io }
+        let http = Http::new(io.clone(), Provider::S3);
+        Self::new((0..io.storage_threads()).map(client).collect(), io, Provider::S3, http)
+    }
+
+    fn new(clients: Arc<[Client]>, io: Env, provider: Provider, http: Http) -> Self {
+        Self { clients, io, provider, http, quoting: Arc::default(), versions_warning: Once::new() }
+    }
+
+    /// GCS gives every object a version, so there this cannot be seen.
+    fn warn_if_versions_are_kept(&self, written: &Tag) {
+        let is_kept = written.version.as_ref().is_some_and(|version| version != "null");
+        if is_kept && self.provider != Provider::Gcs {
+            self.versions_warning.call_once(|| {
+                tracing::warn!(
+                    "this bucket keeps old versions, and each node rewrites its lease every second: \
+                     it needs a lifecycle rule that expires old versions under cluster/ \
+                     (see docs/storage.md)"
+                );
+            });
+        }
     }
 
     async fn request<T, F>(
@@ -103,103 +135,10 @@ impl Cloud {
         T: Send + 'static,
         F: Future<Output = object_store::Result<T>> + Send,
     {
-        use object_store::Error::{AlreadyExists, NotFound, NotModified, Precondition};
         let (clients, io) = (self.clients.clone(), self.io.clone());
         let request = async move { request(pick(&clients[io.storage_thread()]).clone()).await };
-        self.io.spawn_on(Pool::Storage, request.boxed()).await.map_err(|error| match error {
-            NotFound { .. } => Error::NotFound,
-            AlreadyExists { .. } | NotModified { .. } | Precondition { .. } => {
-                Error::ConditionFailed
-            }
-            other => Error::Unavailable(other.to_string()),
-        })
+        self.io.spawn_on(Pool::Storage, request.boxed()).await.map_err(diagnosis::of_request)
     }
-}
-
-type AnyError = Box<dyn std::error::Error>;
-
-/// Makes a store that keeps this many idle connections. All that it makes share their credentials.
-type Connector = Box<dyn Fn(String) -> object_store::Result<Box<dyn ObjectStore>>>;
-
-const POOL: ClientConfigKey = ClientConfigKey::PoolMaxIdlePerHost;
-const TIMEOUT: ClientConfigKey = ClientConfigKey::Timeout;
-
-/// How to reach the store, and the folder in it. `object_store` chooses the source of credentials as
-/// it builds a store, so one is built first for only that.
-fn connector<'a>(url: &'a Url, io: &Env) -> Result<(Connector, &'a str), AnyError> {
-    if url.password().is_some() {
-        return Err("it may hold no user or password, since errors quote it".into());
-    }
-    // `Storage` retries, on the clock that it was given.
-    let once = RetryConfig { max_retries: 0, ..RetryConfig::default() };
-    let connector: Connector = match url.scheme() {
-        "s3" => {
-            let (builder, keys) = aws_profile::apply(s3(once)?, io)?;
-            s3_connector(builder.with_url(url.as_str()), keys, io)?
-        }
-        "gs" => {
-            let builder =
-                GoogleCloudStorageBuilder::from_env().with_retry(once).with_url(url.as_str());
-            let keys = Refreshing::around(io, builder.clone().build()?.credentials());
-            let builder = builder.with_config(GoogleConfigKey::Client(TIMEOUT), CLIENT_TIMEOUT);
-            let (builder, pool) = (builder.with_credentials(keys), GoogleConfigKey::Client(POOL));
-            Box::new(move |idle| Ok(Box::new(builder.clone().with_config(pool, idle).build()?)))
-        }
-        "az" => {
-            let builder = MicrosoftAzureBuilder::from_env().with_retry(once).with_url(url.as_str());
-            let keys = Refreshing::around(io, builder.clone().build()?.credentials());
-            let builder = builder.with_config(AzureConfigKey::Client(TIMEOUT), CLIENT_TIMEOUT);
-            let (builder, pool) = (builder.with_credentials(keys), AzureConfigKey::Client(POOL));
-            Box::new(move |idle| Ok(Box::new(builder.clone().with_config(pool, idle).build()?)))
-        }
-        "http" | "https" => {
-            let path = url.path().trim_start_matches('/');
-            let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
-            if bucket.is_empty() {
-                return Err("it names no bucket; try http://host:port/bucket".into());
-            }
-            let endpoint = &url[..url::Position::BeforePath];
-            let builder = s3(once)?
-                .with_config(AmazonS3ConfigKey::S3Endpoint, endpoint)
-                .with_bucket_name(bucket)
-                .with_allow_http(true);
-            // The default profile's keys are AWS's, and not for whatever server this is.
-            let (builder, keys) = match variable("AWS_PROFILE") {
-                Some(_) => aws_profile::apply(builder, io)?,
-                None => (builder, None),
-            };
-            let anonymous = keys.is_none()
-                && builder.get_config_value(&AmazonS3ConfigKey::AccessKeyId).is_none();
-            return Ok((s3_connector(builder.with_skip_signature(anonymous), keys, io)?, prefix));
-        }
-        other => return Err(format!("{other}:// is not one of s3, gs, az, http and https").into()),
-    };
-    Ok((connector, url.path()))
-}
-
-fn s3_connector(
-    builder: AmazonS3Builder,
-    profile_keys: Option<AwsCredentialProvider>,
-    io: &Env,
-) -> Result<Connector, AnyError> {
-    let keys = match profile_keys {
-        Some(keys) => keys,
-        None => Refreshing::around(io, builder.clone().build()?.credentials()),
-    };
-    let builder = builder.with_config(AmazonS3ConfigKey::Client(TIMEOUT), CLIENT_TIMEOUT);
-    let (builder, pool) = (builder.with_credentials(keys), AmazonS3ConfigKey::Client(POOL));
-    Ok(Box::new(move |idle| Ok(Box::new(builder.clone().with_config(pool, idle).build()?))))
-}
-
-fn s3(retry: RetryConfig) -> Result<AmazonS3Builder, String> {
-    const KIND: &str = "AWS_SERVER_SIDE_ENCRYPTION";
-    for key in ["AWS_SSE_KMS_KEY_ID", "AWS_SSE_CUSTOMER_KEY_BASE64"] {
-        if variable(key).is_some() && variable(KIND).is_none() {
-            return Err(format!("{key} would be ignored, since {KIND} is not set"));
-        }
-    }
-    // Every object carries checksums of our own, so hashing each body again to sign it buys little.
-    Ok(AmazonS3Builder::from_env().with_retry(retry).with_unsigned_payload(true))
 }
 
 async fn whole(result: GetResult) -> object_store::Result<Object> {
@@ -267,9 +206,18 @@ impl Bucket for Cloud {
         };
         let pieces = bytes.chunks(BODY_PIECE_BYTES).map(|piece| bytes.slice_ref(piece));
         let body = PutPayload::from_iter(pieces);
-        let put =
-            self.request(|store| async move { store.put_opts(&path, body, mode.into()).await });
-        put.await.map(|result| Tag { etag: result.e_tag, version: result.version })
+        let quoting = (self.provider == Provider::S3).then(|| self.quoting.clone());
+        let put = self.request(|store| async move {
+            match (mode, quoting) {
+                (PutMode::Update(expected), Some(quoting)) => {
+                    quoting.replace(&store, &path, body, expected).await
+                }
+                (mode, _) => store.put_opts(&path, body, mode.into()).await,
+            }
+        });
+        let tag = put.await.map(|result| Tag { etag: result.e_tag, version: result.version })?;
+        self.warn_if_versions_are_kept(&tag);
+        Ok(tag)
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<Listed>, Error> {
@@ -313,5 +261,9 @@ impl Bucket for Cloud {
             outcome
         })
         .await
+    }
+
+    fn write_interval(&self) -> Duration {
+        self.http.write_interval()
     }
 }

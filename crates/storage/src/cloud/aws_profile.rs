@@ -13,10 +13,12 @@ use serde::Deserialize;
 use tidemark_env::Env;
 use tokio::process::Command;
 
+use super::credential_refresh::Refreshing;
+use super::providers::variable;
+use crate::Error;
 use crate::constants::{
     CREDENTIAL_PROCESS_INTERVAL, MIN_CREDENTIAL_PROCESS_INTERVAL, PROFILE_RELOAD_INTERVAL,
 };
-use crate::credential_refresh::Refreshing;
 
 /// One profile's settings, from both files.
 struct Profile {
@@ -32,10 +34,6 @@ struct Printed {
     secret_access_key: String,
     session_token: Option<String>,
     expiration: Option<String>,
-}
-
-pub(crate) fn variable(name: &str) -> Option<String> {
-    std::env::var(name).ok().filter(|value| !value.is_empty())
 }
 
 /// Fills in from the profile what the variables have left open. Gives its keys too, if they are
@@ -64,11 +62,12 @@ pub(crate) fn apply(
     Ok((builder, Some(Refreshing::provider(io, Arc::new(fetch)))))
 }
 
-async fn fetch(name: String) -> Result<(Arc<AwsCredential>, Duration), String> {
+async fn fetch(name: String) -> Result<(Arc<AwsCredential>, Duration), Error> {
     let no_keys = format!("the AWS profile {name} gives no keys");
+    let refused = |why: String| Error::Refused(format!("{no_keys}: {why}"));
     let profile = tokio::task::spawn_blocking(move || Profile::read(&name)).await;
-    let keys = profile.map_err(|error| format!("{no_keys}: {error}"))?.keys().await;
-    keys.map(|(keys, lasts)| (Arc::new(keys), lasts)).map_err(|why| format!("{no_keys}: {why}"))
+    let keys = profile.map_err(|error| refused(error.to_string()))?.keys().await;
+    keys.map(|(keys, lasts)| (Arc::new(keys), lasts)).map_err(refused)
 }
 
 impl Profile {
@@ -136,15 +135,48 @@ fn half_way_to(time: &str) -> Duration {
         .max(MIN_CREDENTIAL_PROCESS_INTERVAL)
 }
 
-/// The settings under `[name]` or `[profile name]`. Indented ones belong to one service.
+/// The settings under `[name]` or `[profile name]`, as AWS's own tools read them: `key = value` or
+/// `key: value`. One that is indented further than the setting before it belongs to that setting.
 fn section(text: &str, name: &str) -> impl Iterator<Item = (String, String)> {
-    let mut is_inside = false;
-    text.lines().filter_map(move |line| {
+    let (mut is_inside, mut last_indent) = (false, usize::MAX);
+    text.trim_start_matches('\u{feff}').lines().filter_map(move |indented| {
+        let line = indented.trim();
+        let indent = indented.len() - indented.trim_start().len();
         if let Some((title, _)) = line.strip_prefix('[').and_then(|rest| rest.split_once(']')) {
-            is_inside = title.strip_prefix("profile ").unwrap_or(title).trim() == name;
+            let title = title.trim();
+            let title = title.strip_prefix("profile ").unwrap_or(title);
+            (is_inside, last_indent) = (title.trim().trim_matches('"') == name, usize::MAX);
         }
         let is_setting = is_inside && line.starts_with(|first: char| first.is_ascii_alphabetic());
-        let (key, value) = line.split_once('=').filter(|_| is_setting)?;
+        let (key, value) =
+            line.split_once(['=', ':']).filter(|_| is_setting && indent <= last_indent)?;
+        last_indent = indent;
         Some((key.trim().to_lowercase(), value.trim().to_owned()))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_profile_is_read_however_it_is_indented_separated_or_saved() {
+        let expected = [("region", "here"), ("endpoint_url", "http://a:1/?b=c")];
+        for text in [
+            "[p]\nregion = here\nendpoint_url=http://a:1/?b=c",
+            "[profile p]\n  region = here\n\tendpoint_url = http://a:1/?b=c\n[q]\nregion = there",
+            "[q]\nregion = there\n  [p]\n  Region: here\n\n# a: b\n  endpoint_url: http://a:1/?b=c",
+            "\u{feff}[profile \"p\"]\r\nregion = here\r\nendpoint_url = http://a:1/?b=c\r\n",
+        ] {
+            let read = Vec::from_iter(section(text, "p"));
+            assert_eq!(read, expected.map(|(key, value)| (key.into(), value.into())), "{text}");
+        }
+    }
+
+    #[test]
+    fn the_settings_of_one_service_are_not_the_profiles() {
+        let text = "[p]\n  s3 =\n    region = nested\n  region = here";
+        let regions = section(text, "p").filter(|(key, _)| key == "region");
+        assert_eq!(Vec::from_iter(regions), [("region".into(), "here".into())]);
+    }
 }

@@ -16,15 +16,18 @@ use object_store::CredentialProvider;
 use tidemark_env::{Backoff, Env, Spawned};
 use tokio::sync::watch;
 
+use super::diagnosis;
+use super::providers::Provider;
+use crate::Error;
 use crate::constants::{
     CREDENTIAL_FETCH_TIMEOUT, CREDENTIAL_POLL_INTERVAL, CREDENTIAL_WARN_INTERVAL,
 };
 
-type Provider<T> = Arc<dyn CredentialProvider<Credential = T>>;
+type Source<T> = Arc<dyn CredentialProvider<Credential = T>>;
 /// The keys and when to fetch them again, or an error that quotes no secret.
-type Fetch<T> = dyn Fn() -> BoxFuture<'static, Result<(Arc<T>, Duration), String>> + Send + Sync;
+type Fetch<T> = dyn Fn() -> BoxFuture<'static, Result<(Arc<T>, Duration), Error>> + Send + Sync;
 /// `None` until the first fetch has ended. Keys are never replaced by an error.
-type Latest<T> = Option<Result<Arc<T>, String>>;
+type Latest<T> = Option<Result<Arc<T>, Error>>;
 
 pub(crate) struct Refreshing<T> {
     io: Env,
@@ -35,17 +38,18 @@ pub(crate) struct Refreshing<T> {
 }
 
 impl<T: Send + Sync + 'static> Refreshing<T> {
-    pub fn provider(io: &Env, fetch: Arc<Fetch<T>>) -> Provider<T> {
+    pub fn provider(io: &Env, fetch: Arc<Fetch<T>>) -> Source<T> {
         let (latest, task) = Default::default();
         Arc::new(Self { io: io.clone(), fetch, latest, task })
     }
 
     /// For one of `object_store`'s own sources.
-    pub fn around(io: &Env, source: &Provider<T>) -> Provider<T> {
+    pub fn around(io: &Env, provider: Provider, source: &Source<T>) -> Source<T> {
         let source = source.clone();
         let fetch = move || {
             let source = source.clone();
-            let keys = async move { source.get_credential().await.map_err(|it| it.to_string()) };
+            let diagnose = move |error| diagnosis::of_credentials(provider, &error);
+            let keys = async move { source.get_credential().await.map_err(diagnose) };
             keys.map(|keys| Ok((keys?, CREDENTIAL_POLL_INTERVAL))).boxed()
         };
         Self::provider(io, Arc::new(fetch))
@@ -56,7 +60,11 @@ async fn refresh<T>(io: Env, fetch: Arc<Fetch<T>>, latest: watch::Sender<Latest<
     let mut backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(5));
     let mut warned_at = None;
     loop {
-        let timed_out = |_| format!("their source gave no answer in {CREDENTIAL_FETCH_TIMEOUT:?}");
+        let timed_out = |_| {
+            Error::Unavailable(format!(
+                "no credentials: their source gave no answer in {CREDENTIAL_FETCH_TIMEOUT:?}"
+            ))
+        };
         match io.timeout(CREDENTIAL_FETCH_TIMEOUT, fetch()).await.map_err(timed_out).flatten() {
             Ok((keys, interval)) => {
                 latest.send_replace(Some(Ok(keys)));
@@ -69,7 +77,7 @@ async fn refresh<T>(io: Env, fetch: Arc<Fetch<T>>, latest: watch::Sender<Latest<
             Err(error) => {
                 if warned_at.is_none_or(|at| io.now() - at >= CREDENTIAL_WARN_INTERVAL) {
                     warned_at = Some(io.now());
-                    tracing::warn!(error, "cannot refresh credentials; keeping any earlier ones");
+                    tracing::warn!(%error, "cannot refresh credentials; keeping any earlier ones");
                 }
                 if !matches!(*latest.borrow(), Some(Ok(_))) {
                     latest.send_replace(Some(Err(error)));
@@ -115,7 +123,7 @@ mod tests {
         let (env, fetches) = (Env::seeded(1), Arc::new(AtomicU32::new(0)));
         let counted = fetches.clone();
         let fetch = move || match counted.fetch_add(1, Relaxed) {
-            0 | 2 => async { Err("refused".to_owned()) }.boxed(),
+            0 | 2 => async { Err(Error::Refused("refused".into())) }.boxed(),
             1 => async { Ok((Arc::new("old"), CREDENTIAL_POLL_INTERVAL)) }.boxed(),
             3 => std::future::pending().boxed(),
             _ => async { Ok((Arc::new("new"), CREDENTIAL_POLL_INTERVAL)) }.boxed(),
