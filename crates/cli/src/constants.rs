@@ -78,5 +78,8 @@ pub(crate) const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
 pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 /// For each call of `drain`. It gives up once no node has answered for this long.
 pub(crate) const DRAIN_CALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// Tasks or partitions that `position` and `upgrade` work on at once.
+#[cfg(any(feature = "kafka", feature = "lab"))]
+pub(crate) const MAX_CONCURRENT_TASKS: usize = 32;
 /// Partitions that `drop` drops at once.
 pub(crate) const MAX_CONCURRENT_DROPS: usize = 32;

@@ -54,6 +54,11 @@ pub trait Changelog: Send + Sync + 'static {
         Ok(settings.retention_ms != 0 || self.key_time(partition).await?.is_some())
     }
 
+    /// Whether an owner's segments end just before their transaction markers, as the Java client's do.
+    async fn segments_omit_markers(&self, _partition: &PartitionId) -> Result<bool, LogError> {
+        Ok(false)
+    }
+
     /// For how long the log keeps a delete, if it has log compaction that does not show in its
     /// [`Extent`]. Such a log must also keep a [`Checkpoint`] for each partition.
     async fn delete_retention(
@@ -183,6 +188,12 @@ pub trait Producer: Send + Sync + 'static {
     /// again after [`LogError::Unavailable`]. It should then work again, if it safely can.
     fn retire(&mut self) {}
 
+    /// Whether the log may have forgotten deletes without keeping their stream time, as it may if an
+    /// earlier version has logged them. [`Producer::keep_stream_times`] ends that.
+    fn lacks_stream_times(&self) -> bool {
+        false
+    }
+
     /// Tells of stores that have reached a stream time by an offset. A log that may forget a delete
     /// which it knows nothing of keeps that for [`Changelog::read`]. No transaction is open.
     async fn keep_stream_times(&mut self, _: &[(Name, Offset, Timestamp)]) -> Result<(), LogError> {
@@ -199,8 +210,9 @@ pub enum LogError {
     /// There was no answer. A commit may or may not have happened: only opening again can tell.
     #[error("the log is unavailable: {0}")]
     Unavailable(String),
-    /// The log no longer has the records that were asked for, or they are corrupt.
-    #[error("the log has lost records: {0}")]
+    /// The log no longer has the records that were asked for, they are corrupt, or it is not the log
+    /// that the task's input position goes with.
+    #[error("the log has lost records or has changed: {0}")]
     Lost(String),
     /// The request is wrong, and would be wrong again.
     #[error("the log refused the request: {0}")]

@@ -30,11 +30,9 @@ impl From<&wire::Description> for StoreIdentity {
 }
 
 impl StoreIdentity {
-    /// A store that is put back keeps its id in a new incarnation. 1 is no random id: the Java client
-    /// gives it to every store on a node that tells none.
+    /// A store that is put back keeps its id in a new incarnation.
     fn shares_id_with(self, other: Self) -> bool {
-        self.store_id == other.store_id
-            && (self.store_id > 1 || self.store_id == 1 && self.incarnation == other.incarnation)
+        self.store_id == other.store_id && self.store_id != 0
     }
 }
 
@@ -158,7 +156,7 @@ mod tests {
         };
         for offset in [0, 10] {
             assert!(covers(7, 7, offset));
-            assert!(!covers(7, 8, offset) && !covers(0, 0, offset) && !covers(1, 1, offset));
+            assert!(!covers(7, 8, offset) && !covers(0, 0, offset));
         }
     }
 

@@ -130,11 +130,6 @@ impl Shared {
         router
             .request(request::Body::DropStore(drop), self.config.timeout, IfBusy::TimeOut)
             .await?;
-        if self.describe(id).await?.epoch == epoch.0 {
-            return Err(Error::Invalid(
-                "its node is of a version that lets no owner drop it".into(),
-            ));
-        }
         Ok(())
     }
 

@@ -38,7 +38,7 @@ pub use tidemark_protocol::{
     Ceiling, Direction, Epoch, KeyRange, Offset, PartitionId, Prefix, Settings, TaskId, Timestamp,
 };
 
-pub use crate::admin::{Import, Verified};
+pub use crate::admin::{Doubt, Import, StoreTime, Verified};
 pub use crate::assignor::{TaskLoad, assign_by_primary};
 pub use crate::changelog::{Changelog, Extent, KeyTime, LogError, Ownership, Producer};
 pub use crate::checkpoint::{Checkpoint, StoreIdentity};

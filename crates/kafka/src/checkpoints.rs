@@ -24,7 +24,7 @@ pub(crate) fn load(
     timeout: Duration,
 ) -> Result<Vec<Checkpoint>, LogError> {
     let found = committed(group, &[topic.into()], partition, timeout)?.pop();
-    Ok(found.and_then(|(offset, text)| parse(Offset(offset), &text)).unwrap_or_default())
+    Ok(found.and_then(|(_, offset, text)| parse(Offset(offset), &text)).unwrap_or_default())
 }
 
 /// Of two that save at once, one's may be lost. Those that stay are true all the same.

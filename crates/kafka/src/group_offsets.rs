@@ -22,20 +22,21 @@ pub(crate) fn add_offset(
     entry.set_offset(rdkafka::Offset::Offset(offset.cast_signed()))
 }
 
-/// The group's offsets and their metadata, for those of `topics` that have one in `partition`.
+/// The topic, the offset and its metadata, for those of `topics` that the group has an offset for in
+/// `partition`.
 pub(crate) fn committed(
     group: &BaseConsumer,
     topics: &[String],
     partition: i32,
     timeout: Duration,
-) -> Result<Vec<(u64, String)>, LogError> {
+) -> Result<Vec<(String, u64, String)>, LogError> {
     retry_for(timeout, || {
         let (mut list, mut found) = (TopicPartitionList::new(), Vec::new());
         topics.iter().for_each(|topic| _ = list.add_partition(topic, partition));
         for entry in group.committed_offsets(list, timeout)?.elements() {
             entry.error()?;
             if let rdkafka::Offset::Offset(offset) = entry.offset() {
-                found.push((offset.cast_unsigned(), entry.metadata().into()));
+                found.push((entry.topic().into(), offset.cast_unsigned(), entry.metadata().into()));
             }
         }
         Ok(found)

@@ -159,6 +159,7 @@ impl Importer {
         settings: Option<Settings>,
     ) -> Result<Outcome, Error> {
         self.check_rightful_rows(partition).await?;
+        self.log.check_stream_time_kept(&self.client, partition, settings).await?;
         let next =
             self.client.drop_for_rebuild(partition, &self.log, settings, self.ceiling).await?;
         let outcome = self.import_under(partition, next, false, &Progress::default()).await;

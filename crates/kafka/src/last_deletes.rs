@@ -2,8 +2,10 @@
 //!
 //! A replay works stream time out from the records, and log compaction removes a delete in the end even
 //! if nothing follows it. So the input position has that delete's time in a header, and a read that
-//! passes the delete's place gives the time back. Earlier versions wrote no such header, so an open also
-//! puts a store's own stream time there, as if its last offset had been a delete.
+//! passes the delete's place gives the time back.
+//!
+//! Earlier versions wrote no such header. A position stays without one until the stream times have been
+//! taken from the task's stores, each as if its last offset had been a delete.
 
 use std::collections::BTreeMap;
 use std::ffi::CStr;
@@ -14,7 +16,7 @@ use tidemark_protocol::{Offset, PartitionId, Record, RecordsBuilder, Segment, Ta
 use crate::StoreFormat;
 use crate::blocking_calls::invalid;
 use crate::changelog::{Shared, Topic};
-use crate::positions::{SavedPosition, positions_name};
+use crate::positions::{Found, SavedPosition, positions_name};
 
 /// The header of a position's record that holds [`LastDeletes`]. Earlier versions ignore it.
 pub(crate) const LAST_DELETES_HEADER: &CStr = c"tidemark-last-deletes";
@@ -82,10 +84,9 @@ impl Shared {
     fn last_deletes(&self, task: &TaskId) -> Result<LastDeletes, LogError> {
         let topic = self.describe(positions_name(&task.job), StoreFormat::Plain)?;
         let topic = topic.filter(|topic| task.index < topic.partitions);
-        match topic.map_or(Ok(None), |topic| SavedPosition::load(self, &topic, task.index)) {
-            Ok(Some(saved)) => Ok(saved.last_deletes),
-            Ok(None) | Err(LogError::Lost(_)) => Ok(LastDeletes::default()),
-            Err(error) => Err(error),
-        }
+        Ok(match topic.map(|topic| SavedPosition::load(self, &topic, task.index)).transpose()? {
+            Some(Found::Saved(saved)) => saved.last_deletes.unwrap_or_default(),
+            _ => LastDeletes::default(),
+        })
     }
 }

@@ -9,6 +9,8 @@ mod get;
 mod import;
 mod inspect;
 mod key_format;
+#[cfg(feature = "kafka")]
+mod position;
 mod raise_format;
 #[cfg(any(feature = "kafka", feature = "lab"))]
 mod rebuild;
@@ -17,6 +19,8 @@ mod scan;
 mod status;
 mod stores;
 mod token;
+#[cfg(any(feature = "kafka", feature = "lab"))]
+mod upgrade;
 #[cfg(any(feature = "kafka", feature = "lab"))]
 mod verify;
 
@@ -39,6 +43,12 @@ pub enum Command {
     Scan(scan::Args),
     /// Delete a job's stores, one store or one partition, after asking
     Drop(drop::Args),
+    /// Show the input positions of a Rust job on Kafka, or keep, set or end them
+    #[cfg(feature = "kafka")]
+    Position(position::Args),
+    /// List the partitions whose data from an earlier version may lack something, or accept them
+    #[cfg(any(feature = "kafka", feature = "lab"))]
+    Upgrade(upgrade::Args),
     /// Hand a node's partitions over to the others, and wait until it exits
     Drain(drain::Args),
     /// Show a manifest, or check an SST, straight from the bucket
@@ -65,6 +75,10 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Get(args) => get::run(args),
         Command::Scan(args) => scan::run(args),
         Command::Drop(args) => drop::run(args),
+        #[cfg(feature = "kafka")]
+        Command::Position(args) => position::run(args),
+        #[cfg(any(feature = "kafka", feature = "lab"))]
+        Command::Upgrade(args) => upgrade::run(args),
         Command::Drain(args) => drain::run(args),
         Command::Inspect(args) => inspect::run(args),
         #[cfg(any(feature = "kafka", feature = "lab"))]

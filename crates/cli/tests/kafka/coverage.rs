@@ -23,20 +23,20 @@ fn partition(job: &str, store: &str) -> PartitionId {
     PartitionId::new(job, store, 0).unwrap()
 }
 
-async fn trim(world: &World, topic: &str, start: Offset) {
+pub async fn trim(world: &World, topic: &str, start: Offset) {
     let mut list = TopicPartitionList::new();
     list.add_partition_offset(topic, 0, rdkafka::Offset::Offset(start.0.cast_signed())).unwrap();
     world.admin.delete_records(&list, &AdminOptions::new()).await.unwrap();
 }
 
 /// As if a day had passed since it was saved.
-async fn age_checkpoint(world: &World, partition: &PartitionId) {
+pub async fn age_checkpoint(world: &World, partition: &PartitionId) {
     let saved = world.log.checkpoint(partition).await.unwrap().unwrap();
     let aged = Checkpoint { time: saved.time - DAY, ..saved };
     world.log.save_checkpoint(partition, aged).await.unwrap();
 }
 
-async fn fail(world: &World, args: &str, saying: &str) {
+pub async fn fail(world: &World, args: &str, saying: &str) {
     let (succeeded, said) = world.run(args).await;
     assert!(!succeeded && said.contains(saying), "{args}: {said}");
 }

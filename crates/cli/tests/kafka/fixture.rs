@@ -104,9 +104,9 @@ impl World {
         let (nodes, kafka) = (self.cluster.nodes[0].address(), self.broker.address());
         let kafka =
             if args.contains("--kafka ") { String::new() } else { format!("--kafka {kafka}") };
-        self.cluster
-            .spec
-            .process(name, format!("{args} --nodes {nodes} {kafka}").split_whitespace())
+        let nodes =
+            if args.starts_with("position ") { String::new() } else { format!("--nodes {nodes}") };
+        self.cluster.spec.process(name, format!("{args} {nodes} {kafka}").split_whitespace())
     }
 
     /// Whether it succeeded, and all that it printed.

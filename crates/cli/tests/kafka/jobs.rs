@@ -14,7 +14,7 @@ use tidemark_kafka::{KafkaConfig, KafkaLog};
 use tidemark_protocol::{Record, RecordsBuilder};
 use tokio::task::block_in_place;
 
-use crate::fixture::{CLEANED_SOON, TIMEOUT, World, eventually, should_panic};
+use crate::fixture::{CLEANED_SOON, TIMEOUT, World, eventually};
 
 pub async fn a_task_commits_aborts_is_fenced_and_replays(world: &World) {
     let (cards, seen) = (Store(0), Store(1));
@@ -87,7 +87,9 @@ pub async fn a_row_stays_expired_if_the_delete_that_expired_it_is_forgotten(worl
     task.commit(2).await.unwrap();
     drop(task);
     // An owner without that store keeps its time too.
+    world.succeed("position timed --keep", " 2 ").await;
     open(&specs[1..]).await.unwrap().commit(3).await.unwrap();
+    world.succeed("position timed --keep", " 3 ").await;
 
     until_the_delete_is_forgotten(world, &cards).await;
     world.client.drop_store(&cards).await.unwrap();
@@ -117,8 +119,12 @@ async fn as_an_earlier_version(world: &World, job: &str) -> PartitionId {
 }
 
 async fn open_with_retention(world: &World, cards: &PartitionId) -> Task {
+    try_with_retention(world, cards).await.unwrap()
+}
+
+async fn try_with_retention(world: &World, cards: &PartitionId) -> Result<Task, Error> {
     let spec = StoreSpec::new("cards").retention(Duration::from_millis(60));
-    world.client.open(cards.task.clone(), Arc::new(world.log.clone()), &[spec]).await.unwrap()
+    world.client.open(cards.task.clone(), Arc::new(world.log.clone()), &[spec]).await
 }
 
 async fn assert_a_replay_has_no_expired_row(world: &World, cards: &PartitionId) {
@@ -134,26 +140,65 @@ async fn assert_a_replay_has_no_expired_row(world: &World, cards: &PartitionId) 
 
 pub async fn so_it_does_if_an_earlier_version_has_logged_that_delete(world: &World) {
     let cards = as_an_earlier_version(world, "upgraded").await;
+    world.succeed("upgrade upgraded", "No partition").await;
+    let (rebuilt, said) = world.run("rebuild upgraded/cards/0").await;
+    assert!(!rebuilt && said.contains("open the task once"), "{said}");
     drop(open_with_retention(world, &cards).await);
     until_the_delete_is_forgotten(world, &cards).await;
     world.client.drop_store(&cards).await.unwrap();
     assert_a_replay_has_no_expired_row(world, &cards).await;
 }
 
-pub async fn and_if_the_first_open_after_the_upgrade_drops_the_store(world: &World) {
+/// Twice, since the first open must change nothing. A rebuild must not get round it either.
+async fn assert_stops_until_accepted(world: &World, cards: &PartitionId) {
+    let job = &cards.task.job;
+    let command = format!("`tidemark upgrade {job} --accept`");
+    for _ in 0..2 {
+        let stopped = try_with_retention(world, cards).await.map(drop);
+        assert!(
+            matches!(&stopped, Err(Error::Corrupt(why)) if why.contains(&command)),
+            "{stopped:?}"
+        );
+    }
+    let (rebuilt, said) =
+        world.run(&format!("rebuild {cards} --retention 60ms --prefix-bytes 0")).await;
+    assert!(!rebuilt && said.contains(&command), "{said}");
+    let (is_settled, said) = world.run(&format!("upgrade {job}")).await;
+    assert!(!is_settled && said.contains(&format!("{cards} may lack the stream time")), "{said}");
+    world.succeed(&format!("upgrade {job} --accept"), "Accepted 1 partition").await;
+    world.succeed(&format!("upgrade {job}"), "No partition").await;
+}
+
+/// It may lack a delete too. If not, the replay keeps its stream time.
+pub async fn an_earlier_versions_store_with_retention_stops_if_it_is_behind(world: &World) {
     let cards = as_an_earlier_version(world, "stale-upgrade").await;
     until_the_delete_is_forgotten(world, &cards).await;
     world.log.limit_checkpoints(&cards, Some(Duration::ZERO)).await.unwrap();
+    assert_stops_until_accepted(world, &cards).await;
     assert_a_replay_has_no_expired_row(world, &cards).await;
 }
 
-/// A known issue: neither the log nor a store has that delete's time any more.
-pub async fn and_if_an_operator_drops_the_store_before_that_open(world: &World) {
+/// Neither the log nor a store has that delete's time any more.
+pub async fn an_earlier_versions_store_with_retention_stops_if_it_was_dropped(world: &World) {
     let cards = as_an_earlier_version(world, "dropped-upgrade").await;
     until_the_delete_is_forgotten(world, &cards).await;
     world.client.drop_store(&cards).await.unwrap();
-    let check = assert_a_replay_has_no_expired_row(world, &cards);
-    should_panic("an expired row is back", check).await;
+    assert_stops_until_accepted(world, &cards).await;
+    let mut task = open_with_retention(world, &cards).await;
+    assert!(task.get(Store(0), b"young").await.unwrap().is_some());
+}
+
+pub async fn a_store_with_retention_that_this_version_has_made_is_never_in_doubt(world: &World) {
+    let cards = PartitionId::new("modern", "cards", 0).unwrap();
+    world.create("modern-cards-tidemark", &[("cleanup.policy", "compact")]).await;
+    let mut task = open_with_retention(world, &cards).await;
+    task.put(Store(0), b"young", b"value", Timestamp(50)).unwrap();
+    task.commit(3).await.unwrap();
+    drop(task);
+    world.client.drop_store(&cards).await.unwrap();
+    world.succeed("position modern --keep", " 3 ").await;
+    world.succeed("upgrade modern", "No partition").await;
+    assert_a_replay_has_no_expired_row(world, &cards).await;
 }
 
 /// That of the key `other`. The task's position stays 3.

@@ -5,11 +5,16 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use tempfile::TempDir;
 use tidemark_client::{Error, Offset, PartitionId, Reader};
+use tidemark_env::Env;
 use tidemark_harness::{BUCKET, Cluster, ClusterSpec, Process};
+use tidemark_protocol::wire::open::Proof;
+use tidemark_protocol::wire::{self, request};
+use tidemark_rpc::{Frames, Lane, Peers};
 
 use crate::job::{self, TIMEOUT, client, row};
 use crate::{BINARY, eventually};
@@ -110,6 +115,32 @@ async fn a_node_reads_from_the_disk_cache_of_each_earlier_version() {
         assert!(metrics(&node).await["disk_hits"] > 0);
         // A file that it had to fetch again would have a new name.
         assert_eq!(files(&cache).collect::<BTreeMap<_, _>>(), kept);
+    }
+}
+
+#[tokio::test]
+async fn an_operators_word_keeps_every_row_of_each_earlier_version_and_outlasts_a_restart() {
+    let partition = PartitionId::new("job", "rows", 0).unwrap();
+    for fixture in versions() {
+        let dir = TempDir::new().unwrap();
+        let mut cluster = restore(&fixture, &dir).await;
+        let node = cluster.add_node().await.unwrap();
+        let address = node.address().to_string();
+        let before = client(&address).describe(&partition).await.unwrap();
+        let accept = wire::Accept { epoch: before.epoch, offset: before.applied };
+        let open = request::Body::Open(wire::Open {
+            partition: Some(partition.to_wire()),
+            settings: before.settings,
+            changelog_id: before.changelog_id,
+            proof: Some(Proof::Accept(accept)),
+            ..Default::default()
+        });
+        let peers = Peers::new(Env::system(), Arc::new(Frames::default()));
+        peers.call(&address, Lane::Bulk, open, TIMEOUT).await.unwrap();
+        node.restart().await.unwrap();
+        let after = client(&address).describe(&partition).await.unwrap();
+        assert!(!before.expects_marker && after.expects_marker != before.expects_no_marker);
+        job::check(&address, Offset(before.applied), ROWS).await;
     }
 }
 

@@ -11,6 +11,7 @@ use tidemark_protocol::{Ceiling, Offset, PartitionId, Settings, Timestamp};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::key_share::KeyShare;
+use super::upgrade::trim_doubt;
 use super::verify::check_log;
 use crate::checkpoint::wall_clock;
 use crate::client::Shared;
@@ -35,7 +36,9 @@ impl Client {
     ) -> Result<Offset, Error> {
         let store = match self.refresh(partition).await {
             Ok(store) if !store.exists || store.applied == 0 => {
-                check_earlier_backup(partition, &store, log).await?;
+                if let Some(doubt) = trim_doubt(partition, &store, log).await? {
+                    return Err(doubt.error(partition));
+                }
                 return check_set_aside(partition, &store, log).await.map(|()| Offset::ZERO);
             }
             Ok(store) => Some(store),
@@ -130,18 +133,28 @@ impl Client {
             true => Proof::AfterEpoch(store.epoch),
             false => Proof::Import(wire::Done {}),
         };
-        let open = wire::Open {
-            partition: Some(partition.to_wire()),
-            settings: store.settings,
-            changelog_id: store.changelog_id.clone(),
-            log_start: extent.start().0,
-            log_end: extent.end.0,
-            must_exist: true,
-            renews_store_id: true,
-            proof: Some(proof),
-            ..Default::default()
-        };
+        let open =
+            wire::Open { renews_store_id: true, ..open_as_it_is(partition, store, extent, proof) };
         self.0.description(&partition.task, request::Body::Open(open)).await
+    }
+}
+
+/// An operator's open of a `store` that exists, with the log and the settings that it has.
+pub(super) fn open_as_it_is(
+    partition: &PartitionId,
+    store: &wire::Description,
+    extent: &Extent,
+    proof: Proof,
+) -> wire::Open {
+    wire::Open {
+        partition: Some(partition.to_wire()),
+        settings: store.settings,
+        changelog_id: store.changelog_id.clone(),
+        log_start: extent.start().0,
+        log_end: extent.end.0,
+        must_exist: true,
+        proof: Some(proof),
+        ..Default::default()
     }
 }
 
@@ -163,25 +176,8 @@ async fn check_set_aside(
 }
 
 /// Whether it is an import of rows that expire.
-fn may_fall_behind(store: &wire::Description) -> bool {
+pub(super) fn may_fall_behind(store: &wire::Description) -> bool {
     !store.owned && store.settings.is_some_and(|settings| settings.retention_ms > 0)
-}
-
-/// An empty store of an earlier version may be a backup, and no fence tells of the rows that came after it.
-async fn check_earlier_backup(
-    partition: &PartitionId,
-    store: &wire::Description,
-    log: &dyn Changelog,
-) -> Result<(), Error> {
-    let is_unknown = store.exists && store.store_id == 0 && !store.has_predecessor;
-    if is_unknown && !may_fall_behind(store) && log.extent(partition).await?.start() > Offset::ZERO
-    {
-        return Err(Error::Corrupt(format!(
-            "an earlier version made {partition}, it is empty, and its log was trimmed. If it is a \
-             backup, restore a newer one. To replay what is left, drop the store"
-        )));
-    }
-    Ok(())
 }
 
 /// The rule. A trimmed log does not cover a store that is too corrupt to be read.

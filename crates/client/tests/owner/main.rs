@@ -701,3 +701,16 @@ async fn a_trimmed_log_does_not_cover_an_empty_store_of_an_earlier_version() {
         assert_eq!(checked.is_ok(), is_covered, "{checked:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_open_refuses_a_node_that_gives_its_stores_no_id() {
+    let world = World::new(|_| {});
+    let nameless = wire::Description { epoch: 1, incarnation: 1, ..Default::default() };
+    world.nodes.script(move |_, body| match body {
+        Body::Open(_) => Cue::Reply(reply::Body::Description(nameless.clone())),
+        _ => Cue::Serve,
+    });
+    let refused = world.open().await.map(drop);
+    let says_why = |why: &str| why.contains("upgrade the nodes first");
+    assert!(matches!(&refused, Err(Error::Invalid(why)) if says_why(why)), "{refused:?}");
+}

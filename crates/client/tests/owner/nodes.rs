@@ -124,8 +124,14 @@ impl State {
 
     fn description(&self) -> reply::Body {
         let (epoch, applied, durable) = (self.epoch, self.applied.offset, self.durable.offset);
-        let description =
-            wire::Description { epoch, incarnation: 1, applied, durable, ..Default::default() };
+        let description = wire::Description {
+            epoch,
+            incarnation: 1,
+            store_id: 7,
+            applied,
+            durable,
+            ..Default::default()
+        };
         reply::Body::Description(description)
     }
 

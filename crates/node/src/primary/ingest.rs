@@ -48,7 +48,7 @@ pub(crate) struct CheckedAppend {
     pub(super) part: wire::Part,
     flush: bool,
     flush_next: bool,
-    expects_no_marker: bool,
+    expects_marker: Option<bool>,
     /// The owner's tails are full.
     is_blocked: bool,
 }
@@ -72,7 +72,8 @@ impl CheckedAppend {
             part: append.part.unwrap_or(wire::Part { upload: 0, index: 0, last: true }),
             flush: append.flush,
             flush_next: append.flush_next,
-            expects_no_marker: append.expects_no_marker,
+            expects_marker: (append.expects_marker || append.expects_no_marker)
+                .then_some(!append.expects_no_marker),
             is_blocked: append.backlog.is_some_and(|backlog| backlog.blocked),
         })
     }
@@ -288,7 +289,7 @@ impl Ingest {
         let size_bytes = batches().map(UnflushedBatch::size_bytes).sum();
         state.offsets.apply(batches().cloned(), append.end, upload.stream_time);
         if append.end > append.start {
-            state.offsets.set_expects_no_marker(append.expects_no_marker);
+            state.offsets.set_expects_marker(append.expects_marker);
         }
         // An owner that asks for flushes keeps its replay in its tail, and cannot wait for large ones.
         let streams = state.is_replaying(append.end) && !append.flush;

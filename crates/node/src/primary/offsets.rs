@@ -145,8 +145,8 @@ impl<B: Clone> Offsets<B> {
     }
 
     /// What the segment that was just applied says of the offset after it.
-    pub fn set_expects_no_marker(&mut self, expects_no_marker: bool) {
-        self.applied.expects_no_marker = expects_no_marker;
+    pub fn set_expects_marker(&mut self, expects_marker: Option<bool>) {
+        self.applied.expects_marker = expects_marker;
     }
 
     /// Begins an open or a drop. It counts only once [`Offsets::is_settled`].

@@ -72,7 +72,8 @@ impl StoreLister {
             is_unloaded: false,
             is_put_back: meta.is_put_back,
             compacted_until: meta.compacted_until.0,
-            expects_no_marker: meta.expects_no_marker,
+            expects_marker: meta.expects_marker == Some(true),
+            expects_no_marker: meta.expects_marker == Some(false),
         })
     }
 }

@@ -214,6 +214,8 @@ struct StoredMeta {
     expects_no_marker: bool,
     #[prost(uint64, tag = 20)]
     log_start: u64,
+    #[prost(bool, tag = 21)]
+    expects_marker: bool,
 }
 
 impl NamesFiles for Manifest {
@@ -411,7 +413,8 @@ impl StoredMeta {
             offset: meta.offset.0,
             log_start: meta.log_start.0,
             stream_time: meta.stream_time.0,
-            expects_no_marker: meta.expects_no_marker,
+            expects_marker: meta.expects_marker == Some(true),
+            expects_no_marker: meta.expects_marker == Some(false),
             ready_at: meta.ready_at.0,
             ceiling: meta.ceiling.map(Ceiling::into),
             replay_start: meta.replay.map_or(0, |replay| replay.start.0),
@@ -437,7 +440,8 @@ impl StoredMeta {
             offset: Offset(self.offset),
             log_start: Offset(self.log_start),
             stream_time: Timestamp(self.stream_time),
-            expects_no_marker: self.expects_no_marker,
+            expects_marker: (self.expects_marker || self.expects_no_marker)
+                .then_some(!self.expects_no_marker),
             ready_at: Offset(self.ready_at),
             ceiling: self.ceiling.map(Ceiling::from),
             replay: (self.replay_end)

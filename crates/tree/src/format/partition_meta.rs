@@ -28,8 +28,9 @@ pub struct PartitionMeta {
     pub log_start: Offset,
     /// Stream time at `offset`.
     pub stream_time: Timestamp,
-    /// The segment that ended at `offset` knew of no transaction marker there.
-    pub expects_no_marker: bool,
+    /// Whether a transaction marker is due at `offset`, as the segment that ended there has said.
+    /// `None` if an earlier version has sent that segment, or has written the manifest since.
+    pub expects_marker: Option<bool>,
     /// Below this offset the partition is still being filled, and serves no external reader.
     pub ready_at: Offset,
     /// Which of the log's timestamps do not count. A tombstone keeps it for the next incarnation.
@@ -78,7 +79,8 @@ impl PartitionMeta {
             offset: _,
             log_start: _,
             stream_time: _,
-            expects_no_marker: _,
+            // A node of format 1 drops `Some(true)`. That leaves `None`, which an open distrusts.
+            expects_marker: _,
             ready_at: _,
             ceiling: _,
             replay: _,

@@ -28,14 +28,17 @@ public final class Partition implements RowReader, AutoCloseable {
 
   private final Client client;
   private final long storeId;
-  private final boolean expectsNoMarker;
+  private final Marker marker;
   private final Wire.Ceiling ceiling;
   private volatile long time;
 
   Partition(Client client, Wire.Partition id, Description opened, PartitionCounters counters) {
     this.client = client;
     storeId = opened.getStoreId();
-    expectsNoMarker = opened.getExpectsNoMarker();
+    marker =
+        opened.getExpectsNoMarker()
+            ? Marker.NOT_DUE
+            : opened.getExpectsMarker() ? Marker.DUE : Marker.UNKNOWN;
     ceiling = opened.getCeiling();
     time = opened.getStreamTimeMs();
     state = new PartitionState(id, opened, client.memory, counters);
@@ -238,9 +241,17 @@ public final class Partition implements RowReader, AutoCloseable {
     return storeId;
   }
 
-  /** Whether its last writer knew of no transaction marker at the offset where it was opened. */
-  public boolean expectsNoMarker() {
-    return expectsNoMarker;
+  /** Whether a transaction marker is due at an offset, as the segment that ended there has said. */
+  public enum Marker {
+    DUE,
+    NOT_DUE,
+    /** An earlier version has sent that segment, or has written the manifest since. */
+    UNKNOWN
+  }
+
+  /** At the offset where it was opened. */
+  public Marker marker() {
+    return marker;
   }
 
   public Offsets offsets() {

@@ -2,6 +2,7 @@ package dev.tidemark.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -131,6 +132,25 @@ public final class DevCluster implements AutoCloseable {
     var request =
         Wire.Request.newBuilder().setDropStore(drop.setIncarnation(partition.state.incarnation));
     partition.router.retryFor(LIMIT, left -> partition.router.call(request, left));
+  }
+
+  /** Sends the first segment as an earlier version did, which said nothing of a marker. */
+  public static void appendAsAnEarlierVersion(Partition partition, long end, RecordPacker packer) {
+    var records = ByteString.copyFrom(packer.take().get(0));
+    var append =
+        Wire.Append.newBuilder().setPartition(partition.state.id).setEpoch(partition.epoch());
+    append.setEnd(end).setRecords(records).setChecksum(RecordPacker.checksum(records));
+    var request = Wire.Request.newBuilder().setAppend(append);
+    partition.router.retryFor(LIMIT, left -> partition.router.call(request, left));
+  }
+
+  /** As {@code tidemark upgrade --accept} does for a partition that it lists. */
+  public static void accept(Client client, Wire.Partition id) {
+    var store = client.describe(id);
+    var open = Wire.Open.newBuilder().setPartition(id).setSettings(store.getSettings());
+    open.setChangelogId(store.getChangelogId());
+    open.getAcceptBuilder().setEpoch(store.getEpoch()).setOffset(store.getApplied());
+    client.open(open.build(), new PartitionCounters()).close();
   }
 
   @Override

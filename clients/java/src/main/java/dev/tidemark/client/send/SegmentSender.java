@@ -183,7 +183,7 @@ public final class SegmentSender implements Runnable {
       var append = Append.newBuilder().setPartition(owner.id).setEpoch(owner.epoch);
       append.setStart(segment.start()).setEnd(segment.end()).setFlush(segment.flush() && last);
       append.setFlushNext(segment.flushNext() && last);
-      append.setExpectsNoMarker(!segment.markerFollows());
+      append.setExpectsMarker(segment.markerFollows()).setExpectsNoMarker(!segment.markerFollows());
       append.setRecords(records).setChecksum(RecordPacker.checksum(records));
       backlog(segment.end()).ifPresent(append::setBacklog);
       if (index > 0 || !last) {

@@ -6,6 +6,7 @@ import dev.tidemark.client.Client;
 import dev.tidemark.client.Failure;
 import dev.tidemark.client.Failure.Kind;
 import dev.tidemark.client.Partition;
+import dev.tidemark.client.Partition.Marker;
 import dev.tidemark.client.PartitionCounters;
 import dev.tidemark.client.Wire;
 import dev.tidemark.streams.Changelogs.Extent;
@@ -85,9 +86,11 @@ record StoreOpener(
     var partition = worker.client.open(open.build(), counters);
     try {
       long applied = partition.offsets().committed();
-      boolean mayLackMarker = found.getOwned() && !partition.expectsNoMarker();
-      if (!mayLackMarker || !lacksOnlyAMarker(applied, extent)) {
+      var marker = found.getOwned() && worker.transactional ? partition.marker() : Marker.NOT_DUE;
+      if (marker == Marker.NOT_DUE || !lacksOnlyTheLastOffset(applied, extent)) {
         check(applied, extent);
+      } else if (marker == Marker.UNKNOWN) {
+        throw unknownMarker(applied);
       }
       if (dropsToKeepRowsLonger(partition)) {
         partition.close();
@@ -98,7 +101,7 @@ record StoreOpener(
           findCheckpoint(
               store,
               applied,
-              mayLackMarker,
+              marker == Marker.DUE,
               extent,
               found,
               () -> worker.log.checkpoints(changelog));
@@ -109,8 +112,10 @@ record StoreOpener(
         return new SegmentFeeder(this, partition, extent, checkpoint);
       }
       long epoch = partition.epoch();
-      if (!drop(epoch, start -> worker.client.dropAsOwner(id, epoch, start))) {
-        return resumeUncovered(partition, store, extent);
+      boolean isDoubted = marker == Marker.UNKNOWN && applied + 1 == extent.end();
+      String hint = isDoubted ? ". If it lacks only a transaction marker, " + upgrade() : "";
+      if (!drop(epoch, hint, start -> worker.client.dropAsOwner(id, epoch, start))) {
+        return resumeUncovered(partition, store, marker, extent);
       }
     } catch (RuntimeException e) {
       partition.close();
@@ -170,7 +175,8 @@ record StoreOpener(
     if (now.getSettings().getRetentionMs() == 0 && !now.getCanBePutBack()) {
       check(now.getApplied(), extent);
     }
-    if (!drop(now.getEpoch(), start -> worker.client.dropImport(id, now.getIncarnation(), start))) {
+    if (!drop(
+        now.getEpoch(), "", start -> worker.client.dropImport(id, now.getIncarnation(), start))) {
       throw uncovered();
     }
     return false;
@@ -180,7 +186,8 @@ record StoreOpener(
    * A store that has no recent checkpoint and cannot be dropped may still go on, if the offsets
    * that it lacks leave no room for a forgotten delete. That is usual after a job was killed.
    */
-  private SegmentFeeder resumeUncovered(Partition partition, Store store, Extent extent) {
+  private SegmentFeeder resumeUncovered(
+      Partition partition, Store store, Marker marker, Extent extent) {
     long applied = partition.offsets().committed();
     // A whole changelog fails to cover a store only by a zombie's record, which an operator must
     // see.
@@ -188,8 +195,11 @@ record StoreOpener(
       throw uncovered();
     }
     long end = worker.transactional ? readWhole(applied, extent, records -> {}) : extent.end();
-    if (worker.transactional ? !isUncommitted(applied, end, extent) : !isWhole(applied, extent)) {
-      throw uncovered();
+    if (worker.transactional
+        ? !isUncommitted(end, end > applied || marker == Marker.DUE, extent)
+        : !isWhole(applied, extent)) {
+      boolean isDoubted = marker == Marker.UNKNOWN && isUncommitted(end, true, extent);
+      throw isDoubted ? unknownMarker(applied) : uncovered();
     }
     var checkpoint = extent.checkpoint(store, end);
     var feeder = new SegmentFeeder(this, partition, extent, checkpoint);
@@ -231,12 +241,12 @@ record StoreOpener(
 
   /**
    * Whether nothing was ever committed from {@code end} on, where no committed record is now. Only
-   * two offsets may lack a record: the marker of the records before, and that of aborted ones. A
-   * forgotten delete would be one more.
+   * two offsets may lack a record: the marker of the records before, if that is due, and the marker
+   * of aborted ones. A forgotten delete would be one more.
    */
-  private boolean isUncommitted(long applied, long end, Extent extent) {
+  private boolean isUncommitted(long end, boolean isMarkerDue, Extent extent) {
     long aborted = worker.log.countWritten(changelog, end, extent.end());
-    int markers = aborted > 0 ? 2 : end > applied ? 1 : 0;
+    int markers = (isMarkerDue ? 1 : 0) + (aborted > 0 ? 1 : 0);
     return extent.end() - end - aborted <= markers
         && worker.log.writtenEnd(changelog) == extent.end();
   }
@@ -248,12 +258,24 @@ record StoreOpener(
             .formatted(changelog, this));
   }
 
+  private Failure unknownMarker(long applied) {
+    return new Failure(
+        Kind.CORRUPT,
+        "it may lack one record: %s has none at offset %d, and an earlier version has not noted whether that was a transaction marker. It was one if the job has always had exactly_once_v2. Then %s"
+            .formatted(changelog, applied, upgrade()));
+  }
+
+  private String upgrade() {
+    return "run `tidemark upgrade %s` to list all such partitions, and `tidemark upgrade %<s --accept` to let them go on with every row"
+        .formatted(id.getJob());
+  }
+
   /**
    * A job that stops leaves its last transaction marker unsent, and retention may then empty a
-   * window changelog. With no transaction open, the log's last offset can only have been a marker.
+   * window changelog.
    */
-  private boolean lacksOnlyAMarker(long applied, Extent extent) {
-    return worker.transactional
+  private boolean lacksOnlyTheLastOffset(long applied, Extent extent) {
+    return applied > 0
         && applied + 1 == extent.start()
         && extent.start() == worker.log.writtenEnd(changelog);
   }
@@ -280,7 +302,7 @@ record StoreOpener(
   private RetentionCheckpoint findCheckpoint(
       Store store,
       long applied,
-      boolean mayLackMarker,
+      boolean isMarkerDue,
       Extent extent,
       Wire.Description found,
       Supplier<List<RetentionCheckpoint>> load) {
@@ -293,29 +315,14 @@ record StoreOpener(
     if (saved != null) {
       return saved;
     }
-    if (applied >= written
-        || (applied + 1 == written && mayLackMarker && mayBeMarker(applied, extent))) {
+    // A forgotten delete looks like a marker, so only one that the last segment announced counts.
+    if (applied >= written || (isMarkerDue && applied + 1 == written && applied < extent.end())) {
       return extent.checkpoint(store, applied);
     }
     if (applied + 1 >= extent.end() && extent.end() < written) {
       throw new Failure(Kind.RETRY, openTransaction(extent.end()));
     }
     return null;
-  }
-
-  /**
-   * An owner's last segment may end just before its transaction marker. But a forgotten delete
-   * looks the same, and an earlier version has not said if it had no transactions. The record
-   * before tells.
-   */
-  private boolean mayBeMarker(long offset, Extent extent) {
-    if (!worker.transactional || offset >= extent.end()) {
-      return false;
-    }
-    int log = extent.id().hashCode();
-    return offset <= extent.start()
-        || worker.log.read(changelog, offset - 1, offset).records().stream()
-            .anyMatch(record -> WriterHeader.of(record, WriterHeader.UNFENCED, log) == null);
   }
 
   String openTransaction(long offset) {
@@ -359,9 +366,9 @@ record StoreOpener(
   /**
    * Sends {@code request} with the log's start, if the store is still at {@code epoch} and a replay
    * from there gives it back. Should the log be trimmed first, the next open undoes the drop.
-   * Returns false if the log does not cover the store.
+   * Returns false if the log does not cover the store. The {@code hint} ends what is said of it.
    */
-  private boolean drop(long epoch, LongConsumer request) {
+  private boolean drop(long epoch, String hint, LongConsumer request) {
     long start = worker.log.extent(changelog).start();
     if (!isCovered(epoch)) {
       return false;
@@ -369,13 +376,14 @@ record StoreOpener(
     checkUntrimmed(start);
     LOG.warn(
         "{} has been behind for so long that log compaction may have removed deletes that it needs."
-            + " It is dropped, and replayed from the start of its changelog",
-        this);
+            + " It is dropped, and replayed from the start of its changelog{}",
+        this,
+        hint);
     try {
       request.accept(start);
     } catch (Failure failure) {
       var why = "it may lack deletes that its changelog has forgotten, and cannot be dropped: ";
-      throw new Failure(failure.kind(), why + failure.getMessage());
+      throw new Failure(failure.kind(), why + failure.getMessage() + hint);
     }
     return true;
   }

@@ -332,18 +332,59 @@ class AtLeastOnceTest {
     assertEquals("2", another().start(newStore()).get("k"));
   }
 
-  /** Expected to fail: see the README's known issues. */
-  @Test
-  void norIfAnEarlierBuildWroteTheStoresLastSegment() {
-    logAsZombie("k", "older".getBytes());
+  /** The store has the log's first record, and does not tell whether a marker follows. */
+  private void leaveAsAnEarlierVersion() {
     var records = new RecordPacker();
     records.add("k".getBytes(), RowLayout.stamp(1, "older".getBytes()), 1);
-    // On the wire, that is a segment which says nothing of a marker.
-    thread.partition().commit(1, true, records);
-    DevCluster.await("the segment", () -> applied() == 1);
+    DevCluster.appendAsAnEarlierVersion(thread.partition(), 1, records);
     store.close();
-    var failure = assertThrows(AssertionError.class, this::assertStopsIfOneMoreRecordIsTrimmed);
-    UnsupportedSettingsTest.assertSays("nothing was thrown", failure);
+  }
+
+  /** Twice, since the first open must leave the store as it was. */
+  private void assertStopsForAnUpgrade() {
+    log.transactional = true;
+    for (int open = 0; open < 2; open++) {
+      var stopped = assertThrows(StreamsException.class, () -> another().start(newStore()));
+      UnsupportedSettingsTest.assertSays("`tidemark upgrade " + job + " --accept`", stopped);
+    }
+  }
+
+  @Test
+  void anEarlierVersionsStoreDoesNotTakeATrimmedRecordForAMarker() {
+    logAsZombie("k", "older".getBytes());
+    leaveAsAnEarlierVersion();
+    logAsZombie("k", "newer".getBytes());
+    log.start = log.writtenEnd(null);
+    assertStopsForAnUpgrade();
+  }
+
+  /** No record has a header that would tell, as if RocksDB had written them. */
+  @Test
+  void anEarlierVersionsStoreDoesNotTakeAForgottenDeleteForAMarker() {
+    logAsZombie("k", "older".getBytes());
+    leaveAsAnEarlierVersion();
+    logAsZombie("k", null);
+    log.compact();
+    log.ageCheckpoint(2 * log.keepsDeletesMs);
+    log.transactional = true;
+    assertNull(another().start(newStore()).get("k"));
+  }
+
+  /** The log is trimmed to its end, or to just before the marker. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void anEarlierVersionsStoreWithTransactionsOpensWholeOnceItIsAccepted(long logStart) {
+    log.transactional = true;
+    var writer = log.new Writer();
+    writer.send(new ProducerRecord<>("t", 0, 1L, "k".getBytes(), "older".getBytes()));
+    writer.commitTransaction();
+    leaveAsAnEarlierVersion();
+    log.ageCheckpoint(2 * log.keepsDeletesMs);
+    log.start = logStart;
+    assertStopsForAnUpgrade();
+    var id = Wire.Partition.newBuilder().setJob(job).setStore("s").build();
+    DevCluster.accept(thread.threadContext.worker.client, id);
+    assertEquals("older", another().start(newStore()).get("k"));
   }
 
   @ParameterizedTest
