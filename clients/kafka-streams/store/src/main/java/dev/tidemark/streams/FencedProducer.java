@@ -22,6 +22,7 @@ import org.apache.kafka.clients.producer.internals.RecordAccumulator;
 import org.apache.kafka.clients.producer.internals.TransactionManager;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.InvalidProducerEpochException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.utils.Utils;
 
 /**
@@ -116,9 +117,18 @@ final class FencedProducer extends ForwardingProxy<Producer<byte[], byte[]>> {
   }
 
   private Future<RecordMetadata> send(ProducerRecord<byte[], byte[]> record, Callback callback) {
+    var caller = Thread.currentThread();
     try {
       return inner.send(
-          record, (metadata, e) -> callback.onCompletion(metadata, e == null ? null : stop(e)));
+          record,
+          (metadata, e) -> {
+            // The producer refuses a record by its own limits before that has a sequence number.
+            // Its epoch stays, so the records around that one can still go.
+            boolean goesOn =
+                e == null
+                    || (e instanceof RecordTooLargeException && Thread.currentThread() == caller);
+            callback.onCompletion(metadata, goesOn ? e : stop(e));
+          });
     } catch (IllegalStateException | KafkaException e) {
       if (!isStopped()) {
         throw e;
@@ -145,7 +155,7 @@ final class FencedProducer extends ForwardingProxy<Producer<byte[], byte[]>> {
    * {@code buffer.memory}, and a thread may have a producer for each store.
    */
   void flush() {
-    inner.flush();
+    flushAll();
     var pool = pool(kafkas);
     var lock = (Lock) TaskInternals.get(TaskInternals.field(BufferPool.class, "lock"), pool);
     lock.lock();

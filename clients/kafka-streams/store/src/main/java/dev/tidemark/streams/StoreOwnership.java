@@ -418,12 +418,18 @@ final class StoreOwnership {
     return closed;
   }
 
+  /** At a clean stop it throws if Kafka has refused a record, which no later commit can report. */
   void close() {
     threadContext.flushAtStop();
+    var open = feeder;
     synchronized (this) {
       closed = true;
       threadContext.remove(this);
       release();
+    }
+    var refusal = open == null || threadContext.worker.transactional ? null : open.refusal();
+    if (refusal != null && TaskInternals.isStoppingCleanly()) {
+      throw forStreams(refusal, this);
     }
   }
 

@@ -69,6 +69,9 @@ final class ThreadContext {
   /** Without transactions: a send has failed since the input's offsets were last committed. */
   private volatile boolean hasFailedSend;
 
+  /** Why Kafka has refused a record that a revoked task wrote in close. It stops the job. */
+  private Failure refusedInClose;
+
   /** Without transactions: the producer, if it has sent anything since it was last flushed. */
   Producer<byte[], byte[]> unflushed;
 
@@ -201,6 +204,9 @@ final class ThreadContext {
   }
 
   void checkRejoin() {
+    if (refusedInClose != null) {
+      throw StoreOwnership.forStreams(refusedInClose, "a task that has closed");
+    }
     if (mustRejoin) {
       mustRejoin = false;
       var why = "a commit or a send has failed, or a task was lost as it started or stopped";
@@ -400,6 +406,7 @@ final class ThreadContext {
   void tasksRevoked() {
     if (!worker.transactional) {
       suspendedTasks().forEach(this::flushRevoked);
+      refusal().ifPresent(refusal -> refusedInClose = refusal);
       return;
     }
     if (mustRejoin) {

@@ -241,8 +241,9 @@ class FencedProducerFailureTest {
   }
 
   /** In some versions of Kafka a flush returns when a batch is split, before its parts are sent. */
-  @Test
-  void aProducerThatIsClosedSendsWhatItsFirstFlushHasLeft() {
+  @ParameterizedTest
+  @CsvSource({"close", "flush"})
+  void aCloseOrAFlushSendsWhatKafkasFirstFlushHasLeft(String call) {
     Broker.create(1, job);
     var config = new HashMap<String, Object>(Broker.config());
     config.put("linger.ms", 60_000);
@@ -258,7 +259,12 @@ class FencedProducerFailureTest {
         };
     var producer = new FencedProducer(kafkas, null);
     var acked = kafkas.send(new ProducerRecord<>(job, new byte[1]));
-    producer.close();
+    if (call.equals("flush")) {
+      producer.flush();
+      kafkas.close(Duration.ZERO);
+    } else {
+      producer.close();
+    }
     assertEquals(0, assertDoesNotThrow(() -> acked.get()).offset());
   }
 

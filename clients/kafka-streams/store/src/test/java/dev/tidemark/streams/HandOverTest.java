@@ -1,6 +1,7 @@
 package dev.tidemark.streams;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.DevCluster;
 import java.lang.reflect.Method;
@@ -21,6 +22,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.common.utils.Bytes;
+import org.apache.kafka.common.utils.LogCaptureAppender;
 import org.apache.kafka.streams.KafkaStreams;
 import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.Topology;
@@ -224,6 +226,54 @@ class HandOverTest {
   void aSendThatTimesOutThenCostsNoThread(String version, String protocol, String isCached)
       throws Exception {
     assertEquals("4", OlderStreams.run(version, FailsToSave.class, protocol, isCached));
+  }
+
+  /** The first close puts a row that is too large between two others, and the handler goes on. */
+  private static Topology savingTooMuch(Job job) {
+    job.settings.put(
+        "default.production.exception.handler", FencedProducerFailureTest.GoesOn.class);
+    var hooks = new Hooks();
+    hooks.close =
+        store -> {
+          if (!job.hasClosed.getAndSet(true)) {
+            store.put("saved before", new byte[1]);
+            store.put("too large", new byte[2 << 20]);
+            store.put("saved after", new byte[1]);
+          }
+        };
+    return hooks.topology(job.name + "-in", job.name + "-out");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"classic", "streams"})
+  void aRecordThatIsTooLargeInARevokedTasksCloseStopsTheJobAndCostsNoOtherRow(String protocol) {
+    var job = new Job(protocol);
+    var topology = savingTooMuch(job);
+    try (var first = new Instance(topology, Instance.onTidemark(job.name, job.settings))) {
+      job.feed(first, "before");
+      first.streams.addStreamThread();
+      DevCluster.await("its end", () -> first.death != null);
+      UnsupportedSettingsTest.assertSays("Kafka has refused a changelog record", first.death);
+    }
+    assertEquals(2, job.count("-s-changelog", "saved"));
+  }
+
+  /** Streams only logs what fails as its thread stops. */
+  @Test
+  void aRecordThatIsTooLargeInTheCloseOfAStopIsInTheLogAndCostsNoOtherRow() {
+    var job = new Job("classic");
+    var topology = savingTooMuch(job);
+    try (var logs = LogCaptureAppender.createAndRegister()) {
+      try (var instance = new Instance(topology, Instance.onTidemark(job.name, job.settings))) {
+        job.feed(instance, "before");
+      }
+      assertTrue(
+          logs.getEvents().stream()
+              .filter(event -> event.getLevel().equals("ERROR"))
+              .flatMap(event -> event.getThrowableInfo().stream())
+              .anyMatch(thrown -> thrown.contains("Kafka has refused a changelog record")));
+    }
+    assertEquals(2, job.count("-s-changelog", "saved"));
   }
 
   /** The job's first output times out, which shows only in the flush of a revoked task. */
