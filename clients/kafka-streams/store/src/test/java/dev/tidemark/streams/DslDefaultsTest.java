@@ -322,7 +322,7 @@ class DslDefaultsTest {
 
   /** Expected to fail: see the README's known issues. Nothing has the order of those writes. */
   @Test
-  void aWindowStartsOverTooIfKafkaHasDeletedTheChangelogsLastRecords() {
+  void aLateRecordJoinsADroppedWindowIfKafkaHasDeletedTheChangelogsLastRecords() {
     var job = DevCluster.newJob();
     var stops = new AtomicLong();
     Runnable trim =
@@ -436,7 +436,7 @@ class DslDefaultsTest {
    * issues. The late window is then nowhere.
    */
   @Test
-  void norIfItsChangelogHasLostItsRows() {
+  void aLateRecordResetsAnExpiredWindowOfAStoreThatCannotBeReplayed() {
     var job = DevCluster.newJob();
     Runnable trim = () -> trimCounts(job);
     var bursts =

@@ -59,15 +59,8 @@ class LogCompactionTest {
     return Broker.committed(changelog).stream().anyMatch(record -> record.key().equals(key));
   }
 
-  @Test
-  void aRowThatWasDeletedOnRocksDbStaysDeletedThoughARecordIsDatedInTheFuture() throws Exception {
-    Broker.create(1, job);
-    send("future", "1", Duration.ofMinutes(30));
-    send("deleted", "2", Duration.ZERO);
-    try (var instance = start(Instance.onTidemark(job, Map.of()))) {
-      instance.await(
-          "the rows", () -> isLogged("deleted") && instance.total("applied-offset") >= 2);
-    }
+  /** An instance on RocksDB deletes the row, and runs until Kafka has forgotten that. */
+  private void forgetTheDelete() {
     send("deleted", null, Duration.ZERO);
     try (var instance = start(Instance.onRocksDb(job, Map.of()))) {
       instance.await(
@@ -77,13 +70,46 @@ class LogCompactionTest {
             return !isLogged("deleted");
           });
     }
+  }
+
+  private static String row(Instance instance, String key) {
+    var type = QueryableStoreTypes.<String, String>keyValueStore();
+    return instance.streams.store(StoreQueryParameters.fromNameAndType("s", type)).get(key);
+  }
+
+  /** The control, with no Tidemark in the job, for a topic whose settings are changed back. */
+  @Test
+  void onRocksDbADeletedRowIsBackIfLogCompactionWasHurriedWhileItsStoreWasBehind()
+      throws Exception {
+    Broker.create(1, job);
+    send("deleted", "2", Duration.ZERO);
+    var behind = Instance.onRocksDb(job, Map.of());
+    try (var instance = start(behind)) {
+      instance.await("the row", () -> isLogged("deleted"));
+    }
+    forgetTheDelete();
+    Broker.set(Type.TOPIC, changelog, "delete.retention.ms", "86400000");
+    try (var instance = start(behind)) {
+      assertEquals("2", row(instance, "deleted"));
+    }
+  }
+
+  @Test
+  void aRowThatWasDeletedOnRocksDbStaysDeletedThoughARecordIsDatedInTheFuture() throws Exception {
+    Broker.create(1, job);
+    send("future", "1", Duration.ofMinutes(30));
+    send("deleted", "2", Duration.ZERO);
+    try (var instance = start(Instance.onTidemark(job, Map.of()))) {
+      instance.await(
+          "the rows", () -> isLogged("deleted") && instance.total("applied-offset") >= 2);
+    }
+
+    forgetTheDelete();
     // This brings no delete back, and lets a slow machine take its time over the replay.
     Broker.set(Type.TOPIC, changelog, "delete.retention.ms", "86400000");
     try (var instance = start(Instance.onTidemark(job, Map.of()))) {
-      var type = QueryableStoreTypes.<String, String>keyValueStore();
-      var store = instance.streams.store(StoreQueryParameters.fromNameAndType("s", type));
-      assertNull(store.get("deleted"));
-      assertEquals("1", store.get("future"));
+      assertNull(row(instance, "deleted"));
+      assertEquals("1", row(instance, "future"));
     }
   }
 }

@@ -120,7 +120,7 @@ class RefusedCallsTest {
 
   /** Expected to fail: see the README's known issues. Streams tells no store of this level. */
   @Test
-  void soIsAViewWithoutTimestampsOfAStoreThatHasThem() {
+  void aViewWithoutTimestampsEscapesTheRefusalOfReadCommitted() {
     withCount(
         streams -> {
           Executable check =
