@@ -1,7 +1,7 @@
 package dev.tidemark.streams;
 
-import java.util.HashMap;
-import java.util.Map;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * The stores from Tidemark's suppliers that this thread has built and not started. Streams builds
@@ -9,21 +9,20 @@ import java.util.Map;
  * are before it has tasks.
  */
 final class BuiltStores {
-  private static final ThreadLocal<Map<String, StoreSpec>> BUILT =
-      ThreadLocal.withInitial(HashMap::new);
+  private static final ThreadLocal<Set<String>> BUILT = ThreadLocal.withInitial(HashSet::new);
 
   private BuiltStores() {}
 
   static void add(StoreSpec spec) {
-    BUILT.get().put(spec.name(), spec);
+    BUILT.get().add(spec.name());
   }
 
   static void remove(StoreSpec spec) {
     BUILT.get().remove(spec.name());
   }
 
-  /** Removes and returns all, by name. */
-  static Map<String, StoreSpec> take() {
+  /** Removes all, and returns their names. */
+  static Set<String> take() {
     var built = BUILT.get();
     BUILT.remove();
     return built;

@@ -1,7 +1,6 @@
 package dev.tidemark.streams;
 
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -10,8 +9,6 @@ import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.apache.kafka.streams.StreamsConfig;
 import org.apache.kafka.streams.internals.generated.SubscriptionInfoData;
-import org.apache.kafka.streams.internals.generated.SubscriptionInfoData.TaskOffsetSum;
-import org.apache.kafka.streams.processor.TaskId;
 import org.apache.kafka.streams.processor.internals.StreamsPartitionAssignor;
 import org.apache.kafka.streams.processor.internals.Task;
 import org.apache.kafka.streams.processor.internals.assignment.SubscriptionInfo;
@@ -21,12 +18,10 @@ import org.apache.kafka.streams.processor.internals.assignment.SubscriptionInfo;
  * a task as caught up wherever it has a folder, as {@link StockAssignment} takes it to be.
  *
  * <p>A remote store has no offset until its task runs. So a leader that is still on RocksDB would
- * keep the task on another instance, without its rows, until a probing rebalance. After an abort
- * its rows are in {@link KeptFolders}, and any leader would prefer an instance that has a standby.
+ * keep the task on another instance, without its rows, until a probing rebalance.
  */
 public final class CaughtUpSubscription extends StreamsPartitionAssignor {
   private static final String SUBTOPOLOGIES = "__tidemark.unlogged.subtopologies__";
-  private static final String STATE_FOLDER = "__tidemark.state.folder__";
 
   /** The assignor takes this for no lag. The latest offset would claim that the task runs here. */
   private static final long CAUGHT_UP = SubscriptionInfo.UNKNOWN_OFFSET_SUM;
@@ -35,14 +30,12 @@ public final class CaughtUpSubscription extends StreamsPartitionAssignor {
   private static final int FIRST_VERSION = 10;
 
   private Set<?> subtopologies;
-  private Path stateFolder;
 
   /**
    * The main consumer's settings. An assignor of the job's own is told the truth: it might take
    * each instance that is caught up for the task's last owner.
    */
-  static Map<String, Object> configure(
-      Map<String, Object> consumer, Set<Integer> subtopologies, Path stateFolder) {
+  static Map<String, Object> configure(Map<String, Object> consumer, Set<Integer> subtopologies) {
     var assignor = consumer.get(StreamsConfig.TASK_ASSIGNOR_CLASS_CONFIG);
     var name = assignor instanceof Class<?> type ? type.getName() : assignor;
     if (subtopologies.isEmpty()
@@ -53,7 +46,7 @@ public final class CaughtUpSubscription extends StreamsPartitionAssignor {
     changed.put(
         ConsumerConfig.PARTITION_ASSIGNMENT_STRATEGY_CONFIG, CaughtUpSubscription.class.getName());
     changed.put(SUBTOPOLOGIES, subtopologies);
-    changed.put(STATE_FOLDER, stateFolder);
+
     return changed;
   }
 
@@ -61,7 +54,6 @@ public final class CaughtUpSubscription extends StreamsPartitionAssignor {
   public void configure(Map<String, ?> settings) {
     super.configure(settings);
     subtopologies = (Set<?>) settings.get(SUBTOPOLOGIES);
-    stateFolder = (Path) settings.get(STATE_FOLDER);
   }
 
   @Override
@@ -71,15 +63,6 @@ public final class CaughtUpSubscription extends StreamsPartitionAssignor {
     var data = new SubscriptionInfoData(new ByteBufferAccessor(encoded.duplicate()), version);
     if (version < FIRST_VERSION) {
       return encoded;
-    }
-    var waiting = KeptFolders.waitingTasks(stateFolder);
-    data.taskOffsetSums()
-        .forEach(task -> waiting.remove(new TaskId(task.topicGroupId(), task.partition())));
-    for (var task : waiting) {
-      if (subtopologies.contains(task.subtopology())) {
-        var sum = new TaskOffsetSum().setTopicGroupId(task.subtopology());
-        data.taskOffsetSums().add(sum.setPartition(task.partition()).setNamedTopology(null));
-      }
     }
     for (var task : data.taskOffsetSums()) {
       if (subtopologies.contains(task.topicGroupId()) && task.offsetSum() != Task.LATEST_OFFSET) {

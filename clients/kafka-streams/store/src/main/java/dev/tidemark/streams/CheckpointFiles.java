@@ -26,17 +26,10 @@ import org.apache.kafka.streams.state.internals.OffsetCheckpoint;
  * line at all, {@code exactly_once_v2} would wipe the task's folder, with its local stores.
  *
  * <p>Before 4.3 a task has one such file. Since then a store has one of its own if it does not say
- * that it manages its offsets, as behind a job's wrapper. The task's file is then only read, and
- * may have a {@link FallbackOffset}.
+ * that it manages its offsets, as behind a job's wrapper. The task's file is then only read.
  */
 final class CheckpointFiles {
   private static final String NAME = ".checkpoint";
-
-  /**
-   * A fallback has a second line, for "changelog@id", which Streams ignores. That tells it from an
-   * offset of RocksDB's, and from one of an earlier topic with the same name.
-   */
-  private static final String ID_SEPARATOR = "@";
 
   private CheckpointFiles() {}
 
@@ -52,11 +45,7 @@ final class CheckpointFiles {
         try {
           var offsets = new HashMap<>(read(checkpoint));
           var before = Map.copyOf(offsets);
-          offsets.replaceAll(
-              (log, at) ->
-                  topics.contains(log.topic()) && fallback(before, log) == null
-                      ? OFFSET_UNKNOWN
-                      : at);
+          offsets.replaceAll((log, at) -> topics.contains(log.topic()) ? OFFSET_UNKNOWN : at);
           if (!offsets.equals(before)) {
             checkpoint.write(offsets);
           }
@@ -81,51 +70,7 @@ final class CheckpointFiles {
     }
   }
 
-  /** Null if the task's file has none for this changelog. */
-  static FallbackOffset.Entry fallback(File task, TopicPartition changelog) {
-    return fallback(read(new OffsetCheckpoint(new File(task, NAME))), changelog);
-  }
-
-  private static FallbackOffset.Entry fallback(
-      Map<TopicPartition, Long> offsets, TopicPartition changelog) {
-    var prefix = changelog.topic() + ID_SEPARATOR;
-    for (var line : offsets.entrySet()) {
-      var topic = line.getKey().topic();
-      if (topic.startsWith(prefix) && line.getValue().equals(offsets.get(changelog))) {
-        return new FallbackOffset.Entry(topic.substring(prefix.length()), line.getValue());
-      }
-    }
-    return null;
-  }
-
-  static void leaveFallback(File task, TopicPartition changelog, FallbackOffset.Entry entry) {
-    var checkpoint = new OffsetCheckpoint(new File(task, NAME));
-    var prefix = changelog.topic() + ID_SEPARATOR;
-    var offsets = new HashMap<>(read(checkpoint));
-    offsets.keySet().removeIf(line -> line.topic().startsWith(prefix));
-    offsets.put(changelog, entry.offset());
-    offsets.put(
-        new TopicPartition(prefix + entry.topicId(), changelog.partition()), entry.offset());
-    try {
-      checkpoint.write(offsets);
-    } catch (IOException e) {
-      throw new ProcessorStateException("Cannot write " + checkpoint, e);
-    }
-  }
-
-  /** The store has no files, and is to be restored from its changelog's start. */
-  static void leaveUnknown(InternalProcessorContext<?, ?> context, StateStore root)
-      throws IOException {
-    var store = root.name();
-    var file = new File(context.stateDir(), hasOwnFile(root) ? NAME + "_" + store : NAME);
-    var checkpoint = new OffsetCheckpoint(file);
-    var offsets = new HashMap<>(read(checkpoint));
-    var changelog = new TopicPartition(context.changelogFor(store), context.taskId().partition());
-    offsets.put(changelog, OFFSET_UNKNOWN);
-    checkpoint.write(offsets);
-  }
-
-  static boolean hasOwnFile(StateStore root) {
+  private static boolean hasOwnFile(StateStore root) {
     return root.getClass().getSimpleName().equals("LegacyCheckpointingStateStore");
   }
 

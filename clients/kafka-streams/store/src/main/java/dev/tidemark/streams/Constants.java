@@ -91,9 +91,6 @@ final class Constants {
   /** To see whether a trimmed changelog covers a store takes this part of the memory, on top. */
   static final int COVERAGE_MEMORY_DIVISOR = 4;
 
-  /** How often an instance looks for {@link KeptFolders} whose tasks have not come back. */
-  static final long CHECK_FOLDERS_MS = 60_000;
-
   /** A replay reads {@code delete.retention.ms} again if it last did so longer ago than this. */
   static final long REPLAY_SETTINGS_MS = 100;
 

@@ -6,12 +6,10 @@ import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
-import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
@@ -88,9 +86,8 @@ final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte[]>> {
   private Object committed(Method method, Object[] args) throws Throwable {
     threadContext.ownerships().forEach(ProcessorGuard::install);
     try {
-      var partitions = (Set<TopicPartition>) args[0];
-      var offsets = (Map<TopicPartition, OffsetAndMetadata>) forward(method, args);
-      threadContext.noteOffsets(partitions, offsets);
+      var offsets = forward(method, args);
+      threadContext.noteStart((Set<TopicPartition>) args[0]);
       return offsets;
     } catch (UnknownMemberIdException e) {
       // As in a poll. After a timeout Streams polls, and so gives its tasks up.

@@ -3,19 +3,15 @@ package dev.tidemark.streams;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.function.Supplier;
-import org.apache.kafka.common.utils.Bytes;
 import org.apache.kafka.streams.errors.StreamsException;
 import org.apache.kafka.streams.processor.StateStore;
 import org.apache.kafka.streams.processor.StateStoreContext;
 import org.apache.kafka.streams.processor.internals.InternalProcessorContext;
-import org.apache.kafka.streams.processor.internals.ProcessorContextImpl;
 import org.apache.kafka.streams.processor.internals.ProcessorContextUtils;
 import org.apache.kafka.streams.processor.internals.Task.TaskType;
-import org.apache.kafka.streams.state.KeyValueStore;
 import org.apache.kafka.streams.state.StoreSupplier;
 import org.apache.kafka.streams.state.TimestampedBytesStore;
 import org.apache.kafka.streams.state.WindowBytesStoreSupplier;
-import org.apache.kafka.streams.state.internals.InMemoryKeyValueStore;
 import org.apache.kafka.streams.state.internals.RocksDbIndexedTimeOrderedWindowBytesStoreSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,47 +67,8 @@ final class LocalFallbackStore extends ForwardingProxy<StateStore> {
       if (why != null) {
         fallBack((StateStore) args[1], why);
       }
-      if (args[0] instanceof ProcessorContextImpl context) {
-        guardUnloggedStores(context);
-      } else if (why != null && isWaitingAtStartup((StateStoreContext) args[0])) {
-        // An empty RocksDB in its place would look like the rows of a later run without Tidemark.
-        inner = new InMemoryKeyValueStore(spec.name());
-      }
     }
     return forward(method, args);
-  }
-
-  /** Since 4.3, Streams opens the stores in each task's folder once as the instance starts. */
-  private boolean isWaitingAtStartup(StateStoreContext context) {
-    return context.getClass().getSimpleName().equals("StartupContext")
-        && spec.layout() == RowLayout.KEY_VALUE
-        && KeptFolders.isWaiting(context.stateDir().toPath(), spec.name());
-  }
-
-  /** See {@link UnloggedStores}. */
-  @SuppressWarnings("unchecked")
-  private void guardUnloggedStores(ProcessorContextImpl context) {
-    var threadContext = ThreadContext.current();
-    if (threadContext == null
-        || CopyContext.rehearsed(context, spec.name()) != null
-        || !threadContext.worker.unloggedSubtopologies.contains(context.taskId().subtopology())) {
-      return;
-    }
-    if (inner instanceof RemoteStore) {
-      if (StreamsVersion.asksForOffsets()) {
-        PlaceholderStore.leave(stock.get(), spec, context);
-        threadContext.worker.stoppedTasks.noteRemote(spec.name(), stock);
-        if (threadContext.worker.localStores.add(spec.name())) {
-          LOG.warn(
-              "The store {} has an empty RocksDB under state.dir. Do not delete that: after a switch"
-                  + " back, Streams would erase its task's stores that have logging off",
-              spec.name());
-        }
-      }
-    } else if (spec.layout() == RowLayout.KEY_VALUE && context.changelogFor(spec.name()) == null) {
-      var store = (KeyValueStore<Bytes, byte[]>) inner;
-      inner = new UndoableStore(store, threadContext, context).as(KeyValueStore.class);
-    }
   }
 
   /** Null if it can live in Tidemark. */

@@ -129,26 +129,22 @@ final class ProducerWrapper extends ForwardingProxy<Producer<byte[], byte[]>> {
   @SuppressWarnings("unchecked")
   private void commitStep(ThreadContext threadContext, Method method, Object[] args)
       throws Throwable {
-    boolean mayHaveCommitted = false;
+
     try {
       if (isInDoubt || threadContext.closes.hasFailed()) {
         throw fenced();
       }
-      boolean isCommit = method.getName().equals("commitTransaction");
-      if (!isCommit) {
+      if (method.getName().equals("sendOffsetsToTransaction")) {
         args[0] =
             threadContext.sendingOffsets(inner, (Map<TopicPartition, OffsetAndMetadata>) args[0]);
       }
       threadContext.checkReads();
-      mayHaveCommitted = isCommit;
+
       forward(method, args);
     } catch (RuntimeException | Error e) {
       isInDoubt = true;
       threadContext.lose("its commit failed, or its outcome is unknown");
       threadContext.mustRejoin = true;
-      if (mayHaveCommitted) {
-        threadContext.undoables.forEach(UndoableStore::commitFailed);
-      }
       throw e;
     }
   }

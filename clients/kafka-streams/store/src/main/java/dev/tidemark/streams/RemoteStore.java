@@ -46,9 +46,6 @@ abstract class RemoteStore implements StateStore {
 
   private volatile boolean open;
 
-  /** Null for most stores. */
-  private FallbackOffset fallback;
-
   /** Whether Streams' record cache is above this store. */
   boolean cached;
 
@@ -74,11 +71,11 @@ abstract class RemoteStore implements StateStore {
           "The store %s cannot live in Tidemark, which cannot see the job's producer. %s"
               .formatted(name(), TidemarkClientSupplier.HOW_TO_CONFIGURE));
     }
-    fallback = FallbackOffset.of(context, root, spec);
+
     if (threadContext != null) {
       var changelog =
           new TopicPartition(context.changelogFor(name()), context.taskId().partition());
-      ownership = new StoreOwnership(threadContext, spec, context, changelog, fallback);
+      ownership = new StoreOwnership(threadContext, spec, context, changelog);
       ownership.isCached = cached;
       ownership.prepare = this::prepare;
       StoreMetrics.add(context.metrics(), context.taskId(), name(), ownership);
@@ -165,15 +162,7 @@ abstract class RemoteStore implements StateStore {
     dropIndex();
     if (closing != null && lookahead == null) {
       CheckpointFiles.noteClose(context, spec);
-      if (fallback == null) {
-        closing.close();
-      } else {
-        fallback.end(closing);
-      }
-    }
-    if (fallback != null) {
-      fallback.close();
-      fallback = null;
+      closing.close();
     }
   }
 

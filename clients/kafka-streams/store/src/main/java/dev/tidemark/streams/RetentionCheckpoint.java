@@ -26,7 +26,7 @@ record RetentionCheckpoint(Store store, long offset, long timeMs, long keepsDele
   record Store(long incarnation, long id) {
     /** A store that is put back keeps its random id in a new incarnation. */
     boolean sharesIdWith(Store other) {
-      return id == other.id && (id > 1 || (id == 1 && incarnation == other.incarnation));
+      return id == other.id && id != 0;
     }
   }
 

@@ -51,9 +51,6 @@ final class StoreOwnership {
   final InternalProcessorContext<?, ?> context;
   private final Wire.Partition id;
 
-  /** Null for most stores. */
-  final FallbackOffset fallback;
-
   /** Whether Streams' record cache is above the store. */
   boolean isCached;
 
@@ -84,13 +81,12 @@ final class StoreOwnership {
       ThreadContext threadContext,
       StoreSpec spec,
       InternalProcessorContext<?, ?> context,
-      TopicPartition changelog,
-      FallbackOffset fallback) {
+      TopicPartition changelog) {
     this.threadContext = threadContext;
     this.spec = spec;
     this.context = context;
     this.changelog = changelog;
-    this.fallback = fallback;
+
     var name = spec.layout().storeName(spec.name());
     var partition = Wire.Partition.newBuilder().setJob(context.applicationId()).setStore(name);
     id = partition.setTask(changelog.partition()).build();
@@ -153,15 +149,6 @@ final class StoreOwnership {
             attempt,
             () -> {
               opened.catchUp(catchUpTo);
-              return opened;
-            });
-      }
-      if (fallback != null) {
-        retry(
-            plan,
-            attempt,
-            () -> {
-              fallback.open(opened.opened);
               return opened;
             });
       }

@@ -48,7 +48,6 @@ final class ThreadContext {
   final WriteLimiter writes;
   final EarlyCommits earlyCommits;
   final FencedProducers fencedProducers = new FencedProducers();
-  final List<UndoableStore> undoables = new CopyOnWriteArrayList<>();
 
   /** The iterator that has last given a punctuator a row, since the last poll. May be null. */
   ScannedRows scanned;
@@ -108,19 +107,18 @@ final class ThreadContext {
   }
 
   /**
-   * Whether the caller is to repeat a request that has timed out. A stream thread gives its tasks
-   * up instead, so that the others can run, unless Streams would then erase their local stores.
+   * Whether the caller is to repeat a request that has timed out. A stream thread waits on if it
+   * would cost anything to give its tasks up: without transactions they would repeat input, and
+   * with them Streams would erase their local stores.
    */
   static boolean retriesRequest() {
     var current = CURRENT.get();
     boolean retries =
         current != null
-            && current.worker.transactional
-            && current.hasLocalStores()
+            && (!current.worker.transactional || current.hasLocalStores())
             && current.deadline.keepsWaiting();
     if (retries) {
-      LOG.warn(
-          "No node has answered a read in time: this thread waits on, to keep its local stores");
+      LOG.warn("No node has answered a read in time: waiting on, until max.poll.interval.ms");
     }
     return retries;
   }
@@ -235,7 +233,7 @@ final class ThreadContext {
     scanned = null;
     polledRecords += records.count();
     searches.refill();
-    undoables.forEach(store -> store.polled(records));
+
     fence.polled(records);
     if (!records.isEmpty() && worker.prefetches) {
       try {
@@ -280,9 +278,6 @@ final class ThreadContext {
     writes.noteSend(record, feeder != null);
     if (feeder != null && worker.transactional) {
       fence.noteSend(ownership);
-    }
-    if (feeder != null && ownership.fallback != null) {
-      callback = ownership.fallback.sending(record, callback);
     }
     if (!worker.transactional) {
       earlyCommits.noteWork();
@@ -377,25 +372,20 @@ final class ThreadContext {
     return feeders().map(SegmentFeeder::refusal).filter(Objects::nonNull).findFirst();
   }
 
-  /** The consumer has read these committed offsets. */
-  void noteOffsets(Set<TopicPartition> partitions, Map<TopicPartition, OffsetAndMetadata> offsets) {
-    fence.noteStart(partitions);
+  /** The task of these inputs starts from its committed offsets. */
+  void noteStart(Set<TopicPartition> inputs) {
+    fence.noteStart(inputs);
     earlyCommits.noteStart();
-    undoables.forEach(store -> store.noteOffsets(partitions, offsets));
-    withFallbacks().forEach(store -> store.fallback.noteOffsets(store, partitions));
   }
 
   /** Streams is about to add these offsets to the transaction. Returns those to add. */
   Map<TopicPartition, OffsetAndMetadata> sendingOffsets(
       Producer<byte[], byte[]> producer, Map<TopicPartition, OffsetAndMetadata> streams) {
     var offsets = new HashMap<>(streams);
-    undoables.forEach(store -> store.sendingOffsets(streams.keySet(), offsets));
+
     fence.addTo(offsets, consumer, producer);
     // The fence's flush may have left the parts of a split batch in the producer.
     feeders().forEach(feeder -> feeder.awaitAcks(producer::flush));
-    if (!offsets.isEmpty()) {
-      withFallbacks().forEach(store -> store.fallback.relog(store, producer));
-    }
     return offsets;
   }
 
@@ -462,16 +452,10 @@ final class ThreadContext {
         .distinct();
   }
 
-  private Stream<StoreOwnership> withFallbacks() {
-    return ownerships.stream().filter(store -> store.fallback != null);
-  }
-
   void committed() {
     feeders().forEach(SegmentFeeder::committed);
     writes.noteEnd();
     fence.noteEnd();
-    undoables.forEach(UndoableStore::committed);
-    withFallbacks().forEach(store -> store.fallback.ended(true));
     lastCommit = System.nanoTime();
   }
 
@@ -524,7 +508,7 @@ final class ThreadContext {
     if (!closes.isCommitting()) {
       feeders().forEach(feeder -> feeder.lose(why));
     }
-    withFallbacks().forEach(store -> store.fallback.ended(false));
+
     writes.noteEnd();
     fence.noteEnd();
   }

@@ -38,7 +38,7 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
   private KafkaClientSupplier clients;
   private Map<String, Object> adminConfig;
   private Map<String, Object> restoreConfig;
-  private Map<String, StoreSpec> stores = Map.of();
+  private Set<String> stores = Set.of();
 
   /** Null until the instance's first thread is made. */
   private Set<Integer> unloggedSubtopologies;
@@ -60,6 +60,7 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
     config = new TidemarkConfig(props);
     config.checkClient();
     config.checkStreams();
+    UnloggedStores.refuseKeptRows(config.stateFolder());
     if (!config.isTransactional()) {
       LOG.warn(
           "With at_least_once, a store keeps the writes of input that is processed again after a"
@@ -74,8 +75,8 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
   @Override
   public synchronized Admin getAdmin(Map<String, Object> props) {
     stores = BuiltStores.take();
-    CheckpointFiles.resetAll(config, stores.keySet());
-    KeptFolders.forgetOpened(config.stateFolder());
+    CheckpointFiles.resetAll(config, stores);
+
     adminConfig = props;
     return clients.getAdmin(props);
   }
@@ -113,8 +114,7 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
 
   @Override
   public Consumer<byte[], byte[]> getConsumer(Map<String, Object> props) {
-    var changed =
-        CaughtUpSubscription.configure(props, unloggedSubtopologies(props), config.stateFolder());
+    var changed = CaughtUpSubscription.configure(props, unloggedSubtopologies(props));
     return wrapMainConsumer(clients.getConsumer(changed), props);
   }
 

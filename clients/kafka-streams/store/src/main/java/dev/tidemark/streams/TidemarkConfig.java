@@ -13,6 +13,7 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -48,9 +49,9 @@ public final class TidemarkConfig extends AbstractConfig {
   public static final String MAX_TIMESTAMP_AHEAD_MS = "tidemark.max.timestamp.ahead.ms";
 
   /**
-   * Lets a job start that is otherwise refused, and gains no speed. Off since an outage of Tidemark
-   * could then erase a store that has no other copy. Turn it on only if the job can do without
-   * those rows. See journal/bugs/outage-erases-unlogged-stores.md.
+   * The names of stores with logging off. It lets a job start that is otherwise refused, and gains
+   * no speed. Empty since an outage of Tidemark could erase such a store, which has no other copy.
+   * Name one only if the job can do without its rows. See journal/weaker-modes-are-chosen.md.
    */
   public static final String ALLOW_UNLOGGED_LOSS = "tidemark.allow.unlogged.loss";
 
@@ -112,10 +113,10 @@ public final class TidemarkConfig extends AbstractConfig {
               "How far ahead of the clock a window may start or a session end.")
           .define(
               ALLOW_UNLOGGED_LOSS,
-              Type.BOOLEAN,
-              false,
+              Type.LIST,
+              List.of(),
               LOW,
-              "Start although an outage could erase a store that has logging off.")
+              "The stores with logging off whose rows the job can do without.")
           .define(
               CLIENT_SUPPLIER,
               Type.CLASS,
@@ -153,15 +154,17 @@ public final class TidemarkConfig extends AbstractConfig {
     var meant = new HashMap<String, Object>(props);
     for (var name : props.keySet()) {
       // Properties.load keeps a file's byte order mark in the first name, in either encoding.
-      if (name.matches("(\uFEFF|\u00EF\u00BB\u00BF)tidemark\\..*")) {
+      if (name.matches("(\uFEFF|\u00EF\u00BB\u00BF)(tidemark\\..*|processing\\.guarantee)")) {
         throw new ConfigException(
-            name.substring(name.indexOf("tidemark."))
+            name.replaceFirst("[^a-z]+", "")
                 + " follows a byte order mark: save its file as UTF-8 without one");
       }
       if (name.startsWith("tidemark.") && props.get(name) instanceof String it && it.isBlank()) {
         meant.remove(name);
       }
     }
+    // So that true in place of stores' names gets the refusal that lists those names.
+    meant.computeIfPresent(ALLOW_UNLOGGED_LOSS, (name, it) -> it instanceof Boolean ? "" + it : it);
     return meant;
   }
 
@@ -201,10 +204,6 @@ public final class TidemarkConfig extends AbstractConfig {
     return Path.of(streamsOrDefault(StreamsConfig.STATE_DIR_CONFIG), job(originals()));
   }
 
-  long cleanupDelayMs() {
-    return Long.parseLong(streamsOrDefault(StreamsConfig.STATE_CLEANUP_DELAY_MS_CONFIG));
-  }
-
   /** The topic that Streams makes for a store. */
   String changelog(String store) {
     return job(originals()) + "-" + store + "-changelog";
@@ -218,8 +217,7 @@ public final class TidemarkConfig extends AbstractConfig {
   }
 
   boolean isTransactional() {
-    var guarantee = streams(StreamsConfig.PROCESSING_GUARANTEE_CONFIG);
-    return guarantee != null && !guarantee.equals(StreamsConfig.AT_LEAST_ONCE);
+    return !StreamsConfig.AT_LEAST_ONCE.equals(streams(StreamsConfig.PROCESSING_GUARANTEE_CONFIG));
   }
 
   /** That of a stream thread's consumer. */
@@ -251,6 +249,11 @@ public final class TidemarkConfig extends AbstractConfig {
 
   /** Refuses the settings of Streams with which a promise would not hold. */
   void checkStreams() {
+    if (streams(StreamsConfig.PROCESSING_GUARANTEE_CONFIG) == null) {
+      throw new ConfigException(
+          "Set processing.guarantee: a job on Tidemark must choose one. With exactly_once_v2 each record counts once, whatever fails. With at_least_once, which is Streams' default, input is processed again after a crash or a long outage of Tidemark: a count can then be too high, and a job that drops duplicates can lose output");
+    }
+
     if ("exactly_once".equals(streams(StreamsConfig.PROCESSING_GUARANTEE_CONFIG))) {
       refuse(
           StreamsConfig.PROCESSING_GUARANTEE_CONFIG,

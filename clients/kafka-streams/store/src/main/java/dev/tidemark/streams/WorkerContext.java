@@ -1,6 +1,5 @@
 package dev.tidemark.streams;
 
-import static dev.tidemark.streams.Constants.CHECK_FOLDERS_MS;
 import static dev.tidemark.streams.Constants.CHECK_SETTINGS_MS;
 import static dev.tidemark.streams.Constants.OPEN_WRITES_HEAP_BYTES;
 import static dev.tidemark.streams.Constants.REHEARSALS_PER_TIMEOUT;
@@ -56,13 +55,11 @@ final class WorkerContext implements AutoCloseable {
   /** Held while a {@link LogCoverage} reads a changelog. */
   final Object coverageLock = new Object();
 
-  /** The stores that were left local or have a placeholder, so that each is logged once. */
+  /** The stores that were left local, so that each is logged once. */
   final Set<String> localStores = ConcurrentHashMap.newKeySet();
 
   /** Those of {@link UnloggedStores}, if Streams would erase them. */
   volatile Set<Integer> unloggedSubtopologies = Set.of();
-
-  final StoppedTasks stoppedTasks = new StoppedTasks();
 
   /** Null unless the job has opted in to rehearsals. */
   final Topology rehearsed;
@@ -106,12 +103,6 @@ final class WorkerContext implements AutoCloseable {
     verifier.scheduleWithFixedDelay(this::verify, 0, VERIFY_EVERY_MS, TimeUnit.MILLISECONDS);
     verifier.scheduleWithFixedDelay(
         this::checkSettings, CHECK_SETTINGS_MS, CHECK_SETTINGS_MS, TimeUnit.MILLISECONDS);
-    // As Streams' cleaner does, it gives the tasks time to come back after a restart.
-    verifier.scheduleWithFixedDelay(
-        () -> KeptFolders.deleteStale(config, log),
-        config.cleanupDelayMs(),
-        CHECK_FOLDERS_MS,
-        TimeUnit.MILLISECONDS);
   }
 
   private static Thread thread(Runnable task, String name) {
@@ -156,7 +147,7 @@ final class WorkerContext implements AutoCloseable {
   @Override
   public void close() {
     verifier.shutdownNow();
-    stoppedTasks.putBack();
+
     opener.shutdownNow();
     client.close();
     log.close();

@@ -28,10 +28,8 @@
  *       ProcessorGuard} lets it give a task up in {@code init}, and {@code CloseTransaction}
  *       commits what is written in {@code close}. They reach into Streams' tasks through {@code
  *       TaskInternals}.
- *   <li>Files under {@code state.dir}: {@code CheckpointFiles}, {@code PlaceholderStore} and {@code
- *       FallbackOffset} leave them fit for a switch back. {@code UnloggedStores} finds the stores
- *       that have no other copy, and {@code UndoableStore} keeps them through an abort, with an
- *       {@code UndoLog} and {@code KeptOffsets}.
+ *   <li>Files under {@code state.dir}: {@code CheckpointFiles} leaves them fit for a switch back.
+ *       {@code UnloggedStores} refuses the stores that have no other copy.
  *   <li>Assignment: {@code TidemarkAssignor} asks {@code TaskPlacement}, or {@code
  *       StockAssignment}, with {@code CaughtUpSubscription}.
  *   <li>Prefetch: a {@code Prefetcher} learns {@code KeyExtractionRule}s, and applies them to the

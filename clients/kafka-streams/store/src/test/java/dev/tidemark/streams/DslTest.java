@@ -126,7 +126,11 @@ class DslTest {
     cached.put("statestore.cache.max.bytes", 1 << 20);
     var expected = drive(Instance.onRocksDb("job", cached));
     assertEquals(9, expected.stream().map(output -> output.key).distinct().count());
-    assertEquals(expected, drive(Tidemark.configure(Instance.onRocksDb("job", cached), "none:1")));
+    var props = Tidemark.configure(Instance.onRocksDb("job", cached), "none:1");
+    assertEquals(expected, drive(props));
+    // Only a real job must choose one.
+    props.remove("processing.guarantee");
+    assertEquals(expected, drive(props));
   }
 
   @Test

@@ -27,7 +27,10 @@ import org.apache.kafka.streams.state.Stores;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Whatever fails as one task closes in a clean stop, every task keeps its unlogged store. */
+/**
+ * Whatever fails as one task closes in a clean stop, the other tasks keep their unlogged stores.
+ * Streams erases that of a task whose own close throws, as it does on RocksDB.
+ */
 class FailedCloseTest {
   private static final int TASKS = 3;
 
@@ -64,7 +67,11 @@ class FailedCloseTest {
       for (int task = 0; task < TASKS; task++) {
         Broker.PRODUCER.send(new ProducerRecord<>(job, task, "k", "v"));
       }
-      var props = Instance.onTidemark(job, Map.of("default.client.supplier", Fails.class));
+      var props =
+          Instance.onTidemark(
+              job,
+              Map.of(
+                  "default.client.supplier", Fails.class, TidemarkConfig.ALLOW_UNLOGGED_LOSS, "u"));
       try (var instance = start(job, props, faults, new ConcurrentSkipListMap<>())) {
         instance.await("the input", () -> Broker.committed(job + "-seen").size() == TASKS);
       } finally {
@@ -137,7 +144,7 @@ class FailedCloseTest {
   @CsvSource({"3.9.2", "built"})
   void ifOneCloseThrowsTheOtherTasksCommitTheirs(String version) throws Exception {
     assertEquals(
-        "kept running | kept closed | kept closed", OlderStreams.run(version, Stop.class, "job"));
+        "null running | kept closed | kept closed", OlderStreams.run(version, Stop.class, "job"));
   }
 
   @ParameterizedTest
@@ -149,8 +156,9 @@ class FailedCloseTest {
     "built, commitTransaction"
   })
   void ifKafkaFailsOnlyTheWritesInCloseAreLost(String version, String faults) throws Exception {
+    var first = faults.contains("job") ? "null" : "kept";
     assertEquals(
-        "kept running | kept running | kept running",
+        first + " running | kept running | kept running",
         OlderStreams.run(version, Stop.class, faults.split(" ")));
   }
 }

@@ -131,6 +131,18 @@ class OutageTest {
   @ValueSource(strings = {"init", "process"})
   void aThreadWithLocalStoresWaitsOnForARead(String where) {
     hasLocalStore = true;
+    assertWaitsOn(where);
+  }
+
+  /** It would repeat its input since the last commit, on stores that have that input's writes. */
+  @ParameterizedTest
+  @ValueSource(strings = {"init", "process", "punctuate", "close"})
+  void aThreadWithoutTransactionsWaitsOnForARead(String where) {
+    settings.putAll(Map.of("processing.guarantee", "at_least_once", "commit.interval.ms", 100));
+    assertWaitsOn(where);
+  }
+
+  private void assertWaitsOn(String where) {
     var isAnswered = new AtomicBoolean();
     runWithOneRead(
         where,
@@ -149,7 +161,7 @@ class OutageTest {
   }
 
   @Test
-  void withLocalStoresItDoesSoOnceTheGroupHasTakenThem() {
+  void aThreadWithLocalStoresGivesUpAReadOnceTheGroupHasTakenItsTasks() {
     hasLocalStore = true;
     settings.put("max.poll.interval.ms", OUTAGE_MS);
     assertIsGivenUp("init");
@@ -203,6 +215,8 @@ class OutageTest {
   @ValueSource(strings = {"init", "process"})
   void whatAProcessorWritesOnceItHasCaughtAFailedReadIsNotLogged(String where) {
     settings.putAll(Map.of("processing.guarantee", "at_least_once", "commit.interval.ms", 100));
+    // Without transactions a read fails only after this long.
+    settings.put("max.poll.interval.ms", OUTAGE_MS);
     fillStores();
     var isDue = new AtomicBoolean(true);
     Consumer<KeyValueStore<String, byte[]>> guess =

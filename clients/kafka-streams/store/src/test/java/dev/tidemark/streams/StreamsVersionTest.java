@@ -59,6 +59,7 @@ class StreamsVersionTest {
     @Override
     public void accept(String version) {
       var props = new Properties();
+      props.put("processing.guarantee", "exactly_once_v2");
       props.putAll(
           Map.of("application.id", "job", "bootstrap.servers", "a:1", "group.protocol", "streams"));
       var config = new StreamsConfig(Tidemark.configure(props, "localhost:1"));

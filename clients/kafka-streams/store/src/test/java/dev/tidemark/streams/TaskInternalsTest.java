@@ -14,7 +14,7 @@ class TaskInternalsTest {
       new UncommittedWritesTest().aBacklogIsCommittedBySize("exactly_once_v2");
       var outage = new OutageTest();
       try {
-        outage.withLocalStoresItDoesSoOnceTheGroupHasTakenThem();
+        outage.aThreadWithLocalStoresGivesUpAReadOnceTheGroupHasTakenItsTasks();
       } finally {
         outage.stop();
       }

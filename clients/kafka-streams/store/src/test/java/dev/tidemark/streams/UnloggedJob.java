@@ -3,7 +3,6 @@ package dev.tidemark.streams;
 import dev.tidemark.client.DevCluster;
 import java.lang.reflect.Method;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,45 +10,30 @@ import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.Consumer;
-import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.streams.KafkaStreams;
 import org.apache.kafka.streams.TaskMetadata;
 import org.apache.kafka.streams.Topology;
-import org.apache.kafka.streams.errors.TaskCorruptedException;
-import org.apache.kafka.streams.processor.PunctuationType;
 import org.apache.kafka.streams.processor.api.ContextualProcessor;
-import org.apache.kafka.streams.processor.api.ProcessorContext;
 import org.apache.kafka.streams.processor.api.Record;
 import org.apache.kafka.streams.processor.internals.DefaultKafkaClientSupplier;
 import org.apache.kafka.streams.state.KeyValueStore;
 import org.apache.kafka.streams.state.Stores;
 
 /**
- * A job that reads a pattern of topics. The stores "a" and "b" have logging off, and "moved" has it
- * on. A record counts in each store that its value names, and is answered with those counts.
+ * A job whose stores "a" and "b" have logging off, and "moved" has it on. A record counts in each
+ * store that its value names, and is answered with those counts.
  */
-class UnloggedJob {
+final class UnloggedJob {
   static final String ALL = "a b moved";
 
   final String job = DevCluster.newJob();
   final String in = job + "-in";
-  final AtomicInteger records = new AtomicInteger();
 
-  /** The store in which the next punctuator of task 0 counts. It asks for no commit. */
-  final AtomicReference<String> punctuated = new AtomicReference<>();
-
-  final AtomicBoolean corrupts = new AtomicBoolean();
-  final AtomicBoolean dies = new AtomicBoolean();
   volatile boolean writesOnClose;
-  String pattern = in + ".*";
 
   UnloggedJob(int tasks) {
     Broker.create(tasks, in);
@@ -58,31 +42,13 @@ class UnloggedJob {
 
   /** Its clients do what the fields ask. */
   public static final class Clients extends DefaultKafkaClientSupplier {
-    static final AtomicBoolean FENCES = new AtomicBoolean();
+
     static final AtomicBoolean REBALANCES = new AtomicBoolean();
 
     /** While it is set, no task gets beyond its restore. */
     static final AtomicBoolean HIDES_OFFSETS = new AtomicBoolean();
 
     static final Set<Object> HIDDEN = ConcurrentHashMap.newKeySet();
-
-    /** The instance that does not poll, so that no rebalance ends, and whether it has stopped. */
-    static volatile String held;
-
-    static volatile boolean isHolding;
-
-    @Override
-    public Producer<byte[], byte[]> getProducer(Map<String, Object> config) {
-      return new ForwardingProxy<>(super.getProducer(config)) {
-        @Override
-        public Object invoke(Object proxy, Method method, Object[] args) throws Throwable {
-          if (method.getName().equals("sendOffsetsToTransaction") && FENCES.getAndSet(false)) {
-            throw new ProducerFencedException("on purpose");
-          }
-          return forward(method, args);
-        }
-      }.as(Producer.class);
-    }
 
     @Override
     public Consumer<byte[], byte[]> getConsumer(Map<String, Object> config) {
@@ -91,11 +57,6 @@ class UnloggedJob {
         public Object invoke(Object proxy, Method method, Object[] args) throws Throwable {
           if (method.getName().equals("poll") && REBALANCES.getAndSet(false)) {
             inner.enforceRebalance();
-          }
-          while (method.getName().equals("poll")
-              && (held + ":1").equals(config.get("application.server"))) {
-            isHolding = true;
-            Thread.sleep(10);
           }
           if (method.getName().equals("committed") && HIDES_OFFSETS.get()) {
             HIDDEN.addAll((Set<?>) args[0]);
@@ -113,6 +74,7 @@ class UnloggedJob {
     settings.put("application.server", instance + ":1");
     settings.put("default.client.supplier", Clients.class);
     settings.put("commit.interval.ms", 100);
+    settings.put(TidemarkConfig.ALLOW_UNLOGGED_LOSS, "a,b");
     settings.putAll(more);
     return Instance.onRocksDb(job, settings);
   }
@@ -129,7 +91,7 @@ class UnloggedJob {
   Instance start(Properties props) {
     var topology =
         new Topology()
-            .addSource("in", Pattern.compile(pattern))
+            .addSource("in", in)
             .addProcessor("count", Count::new, "in")
             .addSink("out", job + "-out", "count");
     for (var name : ALL.split(" ")) {
@@ -140,12 +102,9 @@ class UnloggedJob {
       var store = Stores.keyValueStoreBuilder(supplier, Serdes.String(), Serdes.Integer());
       topology.addStateStore(name.equals("moved") ? store : store.withLoggingDisabled(), "count");
     }
-    more(topology, props.containsKey(TidemarkConfig.NODES));
+
     return new Instance(topology, props);
   }
-
-  /** Gives the processor "count" other stores. */
-  void more(Topology topology, boolean onTidemark) {}
 
   static List<TaskMetadata> tasks(Instance instance, boolean active) {
     var threads = instance.streams.metadataForLocalThreads().stream();
@@ -174,21 +133,6 @@ class UnloggedJob {
   }
 
   private final class Count extends ContextualProcessor<String, String, String, String> {
-    @Override
-    public void init(ProcessorContext<String, String> context) {
-      super.init(context);
-      context.schedule(
-          Duration.ofMillis(20),
-          PunctuationType.WALL_CLOCK_TIME,
-          now -> {
-            var store = context.taskId().partition() == 0 ? punctuated.getAndSet(null) : null;
-            if (store != null) {
-              count(store, "k");
-              // So that a transaction is open.
-              count("moved", "punctuated");
-            }
-          });
-    }
 
     private int count(String name, String key) {
       KeyValueStore<String, Integer> store = context().getStateStore(name);
@@ -200,15 +144,9 @@ class UnloggedJob {
 
     @Override
     public void process(Record<String, String> record) {
-      records.incrementAndGet();
+
       var counts = List.of(record.value().split(" ")).stream().map(it -> "" + count(it, "k"));
       var answer = String.join(" ", counts.toList());
-      if (corrupts.getAndSet(false)) {
-        throw new TaskCorruptedException(Set.of(context().taskId()));
-      }
-      if (dies.getAndSet(false)) {
-        throw new IllegalStateException("on purpose");
-      }
       context().forward(record.withValue(answer));
       context().commit();
     }

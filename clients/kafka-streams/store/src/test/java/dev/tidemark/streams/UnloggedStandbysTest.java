@@ -7,11 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import dev.tidemark.streams.UnloggedJob.Clients;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.streams.processor.TaskId;
 import org.apache.kafka.streams.processor.assignment.ApplicationState;
@@ -25,61 +22,9 @@ import org.apache.kafka.streams.processor.internals.assignment.ClientState;
 import org.apache.kafka.streams.processor.internals.assignment.FallbackPriorTaskAssignor;
 import org.apache.kafka.streams.processor.internals.assignment.RackAwareTaskAssignor;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Several instances have a folder of a task with logging off, and only one has its rows. */
 class UnloggedStandbysTest {
-  @ParameterizedTest
-  @ValueSource(strings = {"3.9.2", OlderStreams.BUILT})
-  void afterAnAbortATaskComesBackToItsRowsAndNotToItsStandby(String version) throws Exception {
-    assertEquals("5 5 5", OlderStreams.run(version, Abort.class));
-  }
-
-  public static final class Abort extends UnloggedJob implements Callable<String> {
-    public Abort(List<String> args) {
-      super(2);
-    }
-
-    @Override
-    public String call() throws Exception {
-      // As in a job of real size, a whole changelog is too much lag for Kafka's assignor.
-      Map<String, Object> more = Map.of("num.standby.replicas", 1, "acceptable.recovery.lag", 4);
-      try (var first = start("first", more);
-          var second = start("second", more)) {
-        for (var instance : List.of(first, second)) {
-          instance.await(
-              "a task and a standby",
-              () -> tasks(instance, true).size() == 1 && tasks(instance, false).size() == 1);
-        }
-        for (int round = 0; round < 4; round++) {
-          ask(first);
-        }
-        // The other must not take the task while its owner is out of the group.
-        Clients.held = tasks(first, true).get(0).taskId().partition() == 0 ? "second" : "first";
-        try {
-          first.await("the hold", () -> Clients.isHolding);
-          var before = members();
-          Clients.FENCES.set(true);
-          send(in, 0, ALL);
-          first.await(
-              "the return",
-              () -> {
-                var now = members();
-                return now.size() == 2 && !now.equals(before);
-              });
-        } finally {
-          Clients.held = null;
-        }
-        return answer(first, 4);
-      }
-    }
-
-    private Set<String> members() throws Exception {
-      var group = Broker.ADMIN.describeConsumerGroups(List.of(job)).all().get().get(job);
-      return group.members().stream().map(it -> it.consumerId()).collect(Collectors.toSet());
-    }
-  }
 
   /** Kafka's assignor when it cannot read the changelogs' ends. It leaves tasks where they ran. */
   public static final class Fallback extends FallbackPriorTaskAssignor {

@@ -1,54 +1,52 @@
 package dev.tidemark.streams;
 
+import static dev.tidemark.streams.UnsupportedSettingsTest.assertSays;
 import static java.time.Duration.ofHours;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.DevCluster;
 import java.io.File;
 import java.io.IOException;
-import java.lang.reflect.Method;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.clients.admin.TransactionState;
-import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.utils.Bytes;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.streams.KafkaStreams;
 import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.Topology;
-import org.apache.kafka.streams.errors.TaskCorruptedException;
 import org.apache.kafka.streams.kstream.EmitStrategy;
 import org.apache.kafka.streams.kstream.JoinWindows;
 import org.apache.kafka.streams.kstream.Materialized;
 import org.apache.kafka.streams.kstream.SessionWindows;
 import org.apache.kafka.streams.kstream.TimeWindows;
-import org.apache.kafka.streams.processor.TaskId;
-import org.apache.kafka.streams.processor.internals.DefaultKafkaClientSupplier;
-import org.apache.kafka.streams.state.BuiltInDslStoreSuppliers;
 import org.apache.kafka.streams.state.KeyValueStore;
+import org.apache.kafka.streams.state.Stores;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * A store with logging off has no other copy than its files, and Tidemark must not cost it those.
+ * A store with logging off has no other copy than its files. A job must accept that it can lose
+ * those, and still keeps them where RocksDB would.
  */
 class UnloggedStoresTest {
+  private static final String ACCEPTS = TidemarkConfig.ALLOW_UNLOGGED_LOSS;
   private static final int TASKS = 16;
   private static final long TIME_MS = 1_000_000_000_000L;
 
@@ -62,84 +60,98 @@ class UnloggedStoresTest {
   /** The leader's assignor is Kafka's then, which goes by the offsets that an instance reports. */
   @ParameterizedTest
   @CsvSource({"3.9.2, exactly_once_v2", "built, exactly_once_v2", "built, at_least_once"})
-  void soItDoesAtOnceWhileTheLeaderIsStillOnRocksDb(String version, String guarantee)
+  void aTaskReturnsToItsFilesWhileTheLeaderIsStillOnRocksDb(String version, String guarantee)
       throws Exception {
     var rows = OlderStreams.run(version, FirstRestart.class, guarantee);
     assertEquals(Collections.nCopies(TASKS, "vvvvvvvv").toString(), rows);
   }
 
+  /** The answers are "local row/moved row". */
   @ParameterizedTest
   @ValueSource(strings = {"3.9.2", OlderStreams.BUILT})
-  void anOutageThatAbortsATransactionCostsOnlyItsWrites(String version) throws Exception {
-    assertEquals("v vv vvv", OlderStreams.run(version, Outage.class));
+  void anOutageErasesOnlyTheStoreWhoseLossIsAccepted(String version) throws Exception {
+    assertEquals("v/v v/vv vv/vvv", OlderStreams.run(version, Outage.class));
+  }
+
+  @Test
+  void withTransactionalStoresAnOutageErasesNothing() throws Exception {
+    assertEquals("v/v vv/vv vvv/vvv", new Outage(List.of("transactional stores")).call());
+  }
+
+  @Test
+  void aCrashWipesTheFolderAsOnRocksDb() throws Exception {
+    assertEquals("v vv v", OlderStreams.run("4.2.2", Crash.class));
+  }
+
+  /** Since 4.3 Streams wipes a task's folder if one of its stores has no RocksDB there. */
+  @ParameterizedTest
+  @CsvSource({
+    "3.9.2, RocksDB, deleted, vvv/vvv",
+    "4.2.2, Tidemark, left, vvv/vvv",
+    "built, Tidemark, left, v/vvv",
+    "built, RocksDB, deleted, v/vvv"
+  })
+  void goingBackToRocksDbKeepsTheRowsOfEveryStoreThatHasAChangelog(
+      String version, String first, String folder, String last) throws Exception {
+    assertEquals("v/v vv/vv " + last, OlderStreams.run(version, GoingBack.class, first, folder));
   }
 
   /**
-   * Streams then closes the task's stores, deletes its folder, and starts the same stores again.
+   * Has "local" from the DSL, "rocks" from Kafka's supplier, and "memory", all with logging off.
    */
+  private static void start(String job, Map<String, Object> settings) {
+    var builder = new StreamsBuilder();
+    builder.table(job + "-a", local());
+    var rocks = Materialized.<String, String>as(Stores.persistentKeyValueStore("rocks"));
+    builder.table(job + "-b", rocks.withLoggingDisabled());
+    var memory = Materialized.<String, String>as(Stores.inMemoryKeyValueStore("memory"));
+    builder.table(job + "-c", memory.withLoggingDisabled());
+    builder.table(job + "-d", Materialized.as("moved"));
+    new KafkaStreams(builder.build(), Instance.onTidemark(job, settings)).close();
+  }
+
+  private static void assertRefused(String advice, String job, Map<String, Object> settings) {
+    assertSays(advice, assertThrows(KafkaException.class, () -> start(job, settings)));
+  }
+
   @ParameterizedTest
-  @ValueSource(strings = {"3.9.2", OlderStreams.BUILT})
-  void soDoesATimeoutAfterWhichStreamsRevivesTheTask(String version) throws Exception {
-    assertEquals("v vv vvv", OlderStreams.run(version, Revival.class));
+  @ValueSource(strings = {"classic", "streams"})
+  void eachStoreOnDiskWithLoggingOffStopsTheJobAtItsStart(String protocol) {
+    Map<String, Object> settings = Map.of("group.protocol", protocol);
+    assertRefused("The stores [local, rocks] have logging off", DevCluster.newJob(), settings);
   }
 
   @Test
-  void soDoesACommitWhoseOutcomeIsUnknown() {
-    assertEquals("v vv", new FailedCommit("commitTransaction", 1).call());
+  void onlyItsNameAcceptsTheLossOfAStore() {
+    for (var all : List.of(true, "true", "*")) {
+      assertRefused(ACCEPTS + "=local,rocks", DevCluster.newJob(), Map.of(ACCEPTS, all));
+    }
+    assertRefused("The stores [local] have", DevCluster.newJob(), Map.of(ACCEPTS, "rocks"));
+    start(DevCluster.newJob(), Map.of(ACCEPTS, "rocks, local"));
   }
 
   @Test
-  void soDoesTheAbortOfATransactionThatOverwritesTooMuch() {
-    assertEquals("v vv", new FailedCommit("sendOffsetsToTransaction", 1).call());
-    assertEquals("v vv", new FailedCommit("sendOffsetsToTransaction", 600_000).call());
+  void aJobWhoseFoldersStreamsDoesNotWipeHasNothingToAccept() {
+    start(DevCluster.newJob(), Map.of("enable.transactional.statestores", true));
+    start(DevCluster.newJob(), Map.of("processing.guarantee", "at_least_once"));
   }
 
   @ParameterizedTest
   @CsvSource({
-    "3.9.2, RocksDB, deleted",
-    "4.2.2, Tidemark, left",
-    "built, Tidemark, left",
-    "built, RocksDB, left"
+    "global/tidemark-kept/0_0-local, CURRENT",
+    "0_0/rocksdb/local, tidemark-undo/CURRENT"
   })
-  void goingBackToRocksDbKeepsTheRowsOfAllStores(String version, String first, String folder)
-      throws Exception {
-    assertEquals("v/v vv/vv vvv/vvv", OlderStreams.run(version, GoingBack.class, first, folder));
-  }
-
-  @Test
-  void goingBackKeepsThemEvenIfAPlaceholderWasDeletedAgainstTheGuide() throws Exception {
-    var answers = OlderStreams.run(OlderStreams.BUILT, GoingBack.class, "RocksDB", "deleted");
-    assertEquals("v/v vv/vv vvv/vvv", answers);
-  }
-
-  /** Expected to fail. Streams takes a window store's offset from its segments alone. */
-  @Test
-  void soItDoesIfThatWasThePlaceholderOfAWindowStore() throws Exception {
-    var answers = OlderStreams.run(OlderStreams.BUILT, GoingBack.class, "RocksDB", "no windows");
-    var failure =
-        assertThrows(AssertionError.class, () -> assertEquals("v/v vv/vv vvv/vvv", answers));
-    UnsupportedSettingsTest.assertSays("but was: <v/v vv/vv v/vvv>", failure);
-  }
-
-  @Test
-  void aStoreThatCannotBeKeptStopsTheJobAtItsStartUnlessItAcceptsTheLoss() {
+  void rowsThatTheFirstReleaseHasKeptStopTheInstanceUntilTheyAreDeleted(
+      String folder, String file, @TempDir Path stateDir) throws IOException {
     var job = DevCluster.newJob();
-    var builder = new StreamsBuilder();
-    builder.table(job + "-a", local().withStoreType(BuiltInDslStoreSuppliers.ROCKS_DB));
-    builder.table(job + "-b", Materialized.as("moved"));
-    var topology = builder.build();
-    var thrown =
-        assertThrows(
-            KafkaException.class,
-            () -> new KafkaStreams(topology, Instance.onTidemark(job, Map.of())).close());
-    UnsupportedSettingsTest.assertSays("The stores [local] have logging off", thrown);
-    for (var way :
-        List.<Map<String, Object>>of(
-            Map.of("tidemark.allow.unlogged.loss", true),
-            Map.of("enable.transactional.statestores", true),
-            Map.of("processing.guarantee", "at_least_once"))) {
-      new KafkaStreams(topology, Instance.onTidemark(job, way)).close();
-    }
+    var kept = stateDir.resolve(job).resolve(folder);
+    Files.createDirectories(kept.resolve(file).getParent());
+    Files.createFile(kept.resolve(file));
+    Map<String, Object> settings = Map.of(ACCEPTS, "local,rocks", "state.dir", "" + stateDir);
+    assertRefused("[" + kept + "], and this version cannot put them back", job, settings);
+    assertTrue(Files.exists(kept.resolve(file)));
+    Utils.delete(kept.toFile());
+    start(job, settings);
   }
 
   private static Materialized<String, String, KeyValueStore<Bytes, byte[]>> local() {
@@ -154,6 +166,7 @@ class UnloggedStoresTest {
     Properties settings(Map<String, Object> more) {
       var settings = new HashMap<>(more);
       settings.put("commit.interval.ms", 100);
+      settings.putIfAbsent(ACCEPTS, "local");
       return Instance.onRocksDb(job, settings);
     }
 
@@ -269,27 +282,37 @@ class UnloggedStoresTest {
   public static final class Outage extends Job {
     private final AtomicInteger records = new AtomicInteger();
 
-    public Outage(List<String> args) {}
+    private final Map<String, Object> more =
+        new HashMap<>(Map.of("statestore.cache.max.bytes", 0, "tidemark.prefetch", false));
+
+    public Outage(List<String> args) {
+      if (args.contains("transactional stores")) {
+        more.putAll(Map.of("enable.transactional.statestores", true, ACCEPTS, ""));
+      }
+    }
 
     @Override
     Topology topology() {
       var builder = new StreamsBuilder();
       var keys = builder.<String, String>stream(job + "-in").groupByKey();
       var rows = keys.reduce(String::concat, local()).toStream();
-      rows.to(job + "-out");
+      rows.to(job + "-seen");
       rows.peek((key, row) -> records.incrementAndGet())
           .groupByKey()
-          .reduce(String::concat, Materialized.as("moved"));
+          .aggregate(
+              () -> "/",
+              (key, row, all) -> row + all.substring(all.indexOf('/')) + "v",
+              Materialized.as("moved"))
+          .toStream()
+          .to(job + "-out");
       return builder.build();
     }
 
     @Override
     public String call() throws Exception {
-      Broker.create(1, job + "-in", job + "-out");
+      Broker.create(1, job + "-in", job + "-out", job + "-seen");
       try (var dev = new DevCluster("--nodes=1", "--", "--threads=2")) {
         var node = dev.nodes().get(0);
-        var more =
-            Map.<String, Object>of("statestore.cache.max.bytes", 0, "tidemark.prefetch", false);
         var props = Tidemark.configure(settings(more), node);
         String answers;
         try (var instance = new Instance(topology(), props)) {
@@ -323,96 +346,35 @@ class UnloggedStoresTest {
     }
   }
 
-  /** A call of Kafka's times out while no transaction is open. */
-  public static final class Revival extends Job {
-    private final AtomicBoolean timesOut = new AtomicBoolean();
-
-    public Revival(List<String> args) {}
+  /** An instance starts on a copy of the folder of one that was running. */
+  public static final class Crash extends Job {
+    public Crash(List<String> args) {}
 
     @Override
-    Topology topology() {
-      var builder = new StreamsBuilder();
-      var keys =
-          builder.<String, String>stream(job + "-in")
-              .filter((key, value) -> passes(key))
-              .groupByKey();
-      keys.reduce(String::concat, local()).toStream().to(job + "-out");
-      keys.reduce(String::concat, Materialized.as("moved"));
-      return builder.build();
-    }
-
-    /** Streams turns the timeout of a send into this. */
-    private boolean passes(String key) {
-      if (timesOut.getAndSet(false)) {
-        throw new TaskCorruptedException(Set.of(new TaskId(0, 0)));
-      }
-      return key.equals("k");
-    }
-
-    @Override
-    public String call() {
+    public String call() throws IOException {
       Broker.create(1, job + "-in", job + "-out");
-      try (var instance = new Instance(topology(), Instance.onTidemark(job, Map.of()))) {
-        var first = ask(instance);
-        timesOut.set(true);
-        // Streams 4.4.0 may or may not process this one again.
-        Broker.PRODUCER.send(new ProducerRecord<>(job + "-in", 0, TIME_MS, "other", "v"));
-        instance.await("the timeout", () -> !timesOut.get());
-        return first + " " + ask(instance) + " " + ask(instance);
+      var nodes = String.join(",", DevCluster.shared().nodes());
+      var props = Tidemark.configure(settings(Map.of()), nodes);
+      var crashed = Tidemark.configure(settings(Map.of()), nodes);
+      var answers = new ArrayList<String>();
+      try (var instance = new Instance(topology(), props)) {
+        answers.add(ask(instance));
       }
+      try (var instance = new Instance(topology(), props)) {
+        answers.add(ask(instance));
+        copy(Path.of(props.getProperty("state.dir")), Path.of(crashed.getProperty("state.dir")));
+      }
+      try (var instance = new Instance(topology(), crashed)) {
+        answers.add(ask(instance));
+      }
+      return String.join(" ", answers);
     }
-  }
 
-  /** Its producers time out in the call that {@link #NEXT} names, once, and do not make it. */
-  public static final class TimingOut extends DefaultKafkaClientSupplier {
-    static final AtomicReference<String> NEXT = new AtomicReference<>("");
-
-    @Override
-    public Producer<byte[], byte[]> getProducer(Map<String, Object> config) {
-      return new ForwardingProxy<>(super.getProducer(config)) {
-        @Override
-        public Object invoke(Object proxy, Method method, Object[] args) throws Throwable {
-          if (method.getName().equals(NEXT.get())) {
-            NEXT.set("");
-            throw new TimeoutException("on purpose");
-          }
-          return forward(method, args);
+    private static void copy(Path from, Path to) throws IOException {
+      try (var files = Files.walk(from)) {
+        for (var file : files.toList()) {
+          Files.copy(file, to.resolve(from.relativize(file)));
         }
-      }.as(Producer.class);
-    }
-  }
-
-  /** The second record's commit fails in {@code step}. Each record adds {@code sizeBytes}. */
-  private static final class FailedCommit extends Job {
-    private final String step;
-    private final String value;
-
-    FailedCommit(String step, int sizeBytes) {
-      this.step = step;
-      value = "v".repeat(sizeBytes);
-    }
-
-    @Override
-    Topology topology() {
-      var builder = new StreamsBuilder();
-      var keys = builder.<String, String>stream(job + "-in").groupByKey();
-      keys.aggregate(() -> "", (key, ignored, row) -> row + value, local().withCachingDisabled())
-          .toStream()
-          .mapValues(row -> "v".repeat(row.length() / value.length()))
-          .to(job + "-out");
-      keys.reduce(String::concat, Materialized.as("moved"));
-      return builder.build();
-    }
-
-    @Override
-    public String call() {
-      Broker.create(1, job + "-in", job + "-out");
-      Map<String, Object> more =
-          Map.of("default.client.supplier", TimingOut.class, TidemarkConfig.MEMORY_BYTES, 2 << 20);
-      try (var instance = new Instance(topology(), Instance.onTidemark(job, more))) {
-        var first = ask(instance);
-        TimingOut.NEXT.set(step);
-        return first + " " + ask(instance);
       }
     }
   }
@@ -427,7 +389,7 @@ class UnloggedStoresTest {
 
     public GoingBack(List<String> args) {
       startsOnRocksDb = args.get(0).equals("RocksDB");
-      deletedFolder = Map.of("deleted", "rocksdb/moved", "no windows", "hours").get(args.get(1));
+      deletedFolder = args.get(1).equals("deleted") ? "rocksdb/moved" : null;
     }
 
     @Override
@@ -458,7 +420,9 @@ class UnloggedStoresTest {
     public String call() throws IOException {
       Broker.create(1, job + "-in", job + "-out");
       var onRocksDb = settings(Map.of());
-      var onTidemark = Instance.onTidemark(job, Map.of("state.dir", onRocksDb.get("state.dir")));
+      var onTidemark =
+          Instance.onTidemark(
+              job, Map.of("state.dir", onRocksDb.get("state.dir"), ACCEPTS, "local"));
       var answers = ask(startsOnRocksDb ? onRocksDb : onTidemark) + " " + ask(onTidemark);
       if (deletedFolder != null) {
         Utils.delete(new File(onRocksDb.getProperty("state.dir"), job + "/0_0/" + deletedFolder));

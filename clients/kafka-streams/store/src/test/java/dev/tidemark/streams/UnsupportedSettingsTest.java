@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.DevCluster;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -21,8 +22,10 @@ import org.apache.kafka.streams.kstream.TimeWindows;
 import org.apache.kafka.streams.processor.internals.DefaultKafkaClientSupplier;
 import org.apache.kafka.streams.state.WindowStore;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each fails at the start, and says what to change. */
 class UnsupportedSettingsTest {
@@ -54,6 +57,7 @@ class UnsupportedSettingsTest {
     "default.interactive.query.isolation.level, READ_COMMITTED, see the open transaction",
     "tidemark.nodes, http://a, host:port",
     "tidemark.memory, 1, is not one of",
+    "\uFEFFprocessing.guarantee, at_least_once, processing.guarantee follows a byte order mark",
     "tidemark.token.file, /no/such/file, cannot be read"
   })
   void aSettingThatWouldBeUnsafe(String name, String value, String advice) {
@@ -102,6 +106,25 @@ class UnsupportedSettingsTest {
         "set it before",
         assertThrows(
             KafkaException.class, () -> new KafkaStreams(builder.build(), props, supplier)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Tidemark.configure", "a properties file", "its own supplier"})
+  void aJobThatChoosesNoGuaranteeIsToldBothChoices(String way) {
+    builder.table(job, Materialized.as("s"));
+    var props = Instance.onRocksDb(job, Map.of(TidemarkConfig.NODES, "a:1"));
+    props.remove("processing.guarantee");
+    Executable start = () -> new KafkaStreams(builder.build(), props).close();
+    switch (way) {
+      case "a properties file" ->
+          props.put("default.client.supplier", TidemarkClientSupplier.class.getName());
+      case "its own supplier" ->
+          start = () -> TidemarkClientSupplier.around(new DefaultKafkaClientSupplier(), props);
+      default -> Tidemark.configure(props);
+    }
+    var stop = assertThrows(KafkaException.class, start);
+    List.of("Set processing.guarantee", "With exactly_once_v2", "With at_least_once")
+        .forEach(advice -> assertSays(advice, stop));
   }
 
   /** Only 3.9 would take it. */
