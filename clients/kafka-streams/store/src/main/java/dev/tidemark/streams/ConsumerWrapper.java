@@ -59,9 +59,7 @@ final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte[]>> {
       }
       case "pause" -> {
         pausedByUs.removeAll((Collection<?>) args[0]);
-        // With transactions, the producer has seen the failure already.
-        threadContext.mustRejoin |=
-            !threadContext.worker.transactional && TaskInternals.isReviving();
+        threadContext.pausing((Collection<?>) args[0]);
       }
       case "unsubscribe" -> threadContext.leavingGroup();
       case "close" -> {

@@ -5,6 +5,7 @@ import static dev.tidemark.streams.Constants.SEARCH_STEPS_PER_POLL;
 import static dev.tidemark.streams.Constants.WARN_EVERY_NANOS;
 
 import dev.tidemark.client.Failure;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -376,6 +377,12 @@ final class ThreadContext {
   void noteStart(Set<TopicPartition> inputs) {
     fence.noteStart(inputs);
     earlyCommits.noteStart();
+  }
+
+  /** Streams pauses these inputs, as it does to revive their task. See {@link #mustRejoin}. */
+  void pausing(Collection<?> inputs) {
+    // With transactions that erases local stores, so it is only for a task that has input to skip.
+    mustRejoin |= (!worker.transactional || fence.hasPolled(inputs)) && TaskInternals.isReviving();
   }
 
   /** Streams is about to add these offsets to the transaction. Returns those to add. */

@@ -128,7 +128,7 @@ class PutInInitTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"3.9.2", "4.2.2", OlderStreams.BUILT})
-  void theCommitAfterARevivedTasksInitSkipsNoInput(String version) throws Exception {
+  void aTaskThatIsRevivedOutsideATransactionSkipsNoInput(String version) throws Exception {
     assertEquals("[fails, polled, last]", OlderStreams.run(version, Revival.class));
   }
 }
