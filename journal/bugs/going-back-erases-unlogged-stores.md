@@ -33,3 +33,5 @@ So the line stays as it is: an operator who follows the old guide is far likelie
 
 **Cost.** Since 4.3, such a task makes an empty RocksDB for each moved store whenever it starts, and the store's old files are gone from its first start. On each instance, the first open of a key-value store reads one more record,
 and its changelog may get one that repeats a row, or an aborted one. A stop may then wait for one more transaction.
+
+**Later.** This rescue and its tests are deleted. A job must accept the loss of such a store by naming it. See [weaker-modes-are-chosen](../weaker-modes-are-chosen.md).

@@ -25,3 +25,5 @@ If that gets no answer within `max.block.ms` of the next transaction's start, th
 
 The guard finds Kafka's producer inside a job's wrapper [by its fields](zombie-wakes-while-no-owner-runs.md). If no field holds it, the job gets a warning, and has the bug. `norIfTheJobsWrapperHidesKafkasProducer` is expected to fail.
 Such a wrapper shows the metrics but not the epoch. We would have to give the tasks up at each alarm, even with transaction version 2, and that erases the stores whose logging is off.
+
+**Later.** A wrapper that hides Kafka's producer now stops the job at its start. See [weaker-modes-are-chosen](../weaker-modes-are-chosen.md).

@@ -23,3 +23,5 @@ The files outlast `state.cleanup.delay.ms` for as long as those offsets stand. R
 **Cost.** A read of RocksDB for the first write of each key in a transaction, and heap or disk for those rows. About 40 bytes more in an offset's metadata, in Streams' own format.
 A task whose punctuator writes before any input has its start fixed from then on, also with `auto.offset.reset=latest`. That commit waits for the input's position.
 The files of a task that no instance runs stay on disk. Some jobs that started before now need the new setting.
+
+**Later.** This rescue and its tests are deleted. A job must accept the loss of such a store by naming it. See [weaker-modes-are-chosen](../weaker-modes-are-chosen.md).

@@ -24,3 +24,5 @@ a task that is not ours to commit, or whose `close` has thrown, or one that this
 
 On Streams 4 an emission on close has no offset to be noted in until its task has had input. So a task that has had none, and whose `close` closes such a window, commits nothing either.
 When it did commit, that window was emitted twice. `soItIsIfTheTaskHasHadOnlyAPunctuationSinceItsStart` is expected to fail.
+
+**Later.** Both cases are fixed: a task commits after its `init`, and `CommitFence` notes an emission in an unmoved offset. See [weaker-modes-are-chosen](../weaker-modes-are-chosen.md).
