@@ -114,6 +114,23 @@ final class ChildProcess {
     return process.info().totalCpuDuration().orElseThrow();
   }
 
+  /** How much of that a JVM's garbage collector has taken, by Linux's count for each thread. */
+  Duration garbageCollectionCpu() throws IOException {
+    long nanos = 0;
+    try (var threads = Files.newDirectoryStream(Path.of("/proc/" + process.pid() + "/task"))) {
+      for (Path thread : threads) {
+        try {
+          if (Files.readString(thread.resolve("comm")).matches("(?s)(GC Thread|G1 |VM Thread).*")) {
+            nanos += Long.parseLong(Files.readString(thread.resolve("schedstat")).split(" ")[0]);
+          }
+        } catch (IOException ended) {
+          // The collector's threads never end.
+        }
+      }
+    }
+    return Duration.ofNanos(nanos);
+  }
+
   void kill() {
     process.destroyForcibly();
     while (isAlive()) {

@@ -1,6 +1,8 @@
 package dev.tidemark.example;
 
 import dev.tidemark.example.operators.Job;
+import dev.tidemark.example.payments.PaymentsJob;
+import dev.tidemark.example.payments.Workload;
 import dev.tidemark.streams.Tidemark;
 import java.nio.file.Path;
 import java.util.List;
@@ -45,6 +47,8 @@ final class JobInstance {
             "sessions",
             "repeats",
             "operator",
+            "payments",
+            "engine",
             "probe",
             "topology",
             "fail-one-commit-in",
@@ -85,6 +89,17 @@ final class JobInstance {
     var topology =
         probe
             .or(() -> operator.map(it -> it.topology(FraudTopology.output(job), nodes.isPresent())))
+            .or(
+                () ->
+                    options
+                        .find("payments")
+                        .map(
+                            workload ->
+                                PaymentsJob.topology(
+                                    job,
+                                    FraudTopology.output(job),
+                                    Workload.parse(workload),
+                                    PaymentsJob.Engine.valueOf(options.text("engine")))))
             .or(
                 () ->
                     options

@@ -33,6 +33,9 @@ final class LocalCluster implements AutoCloseable {
   /** JVM options that start faster and use less memory, at the cost of peak speed. */
   static final String SMALL_JVM = "-Xmx512m -XX:+UseSerialGC -XX:TieredStopAtLevel=1";
 
+  /** For an instance in a benchmark. */
+  static final String TIMED_JVM = "-Xmx2g";
+
   /** Each string holds arguments with spaces between. In a node's, {dir} is a folder of its own. */
   record Plan(
       String java,
@@ -48,9 +51,13 @@ final class LocalCluster implements AutoCloseable {
 
     /** Object storage is as slow as in docs/benchmark.md. */
     static Plan timed(Options options, String node) {
-      String java = options.find("java").orElse("-Xmx2g");
+      String java = options.find("java").orElse(TIMED_JVM);
       return new Plan(
           java, "-Xmx1g", 1, "", "--latency 20ms..200ms", 2, options.find("node").orElse(node));
+    }
+
+    Plan withBroker(String properties) {
+      return new Plan(java, brokerJava, brokerCount, properties, s3, nodeCount, node);
     }
   }
 
@@ -147,6 +154,10 @@ final class LocalCluster implements AutoCloseable {
     return String.join(",", nodeAddresses);
   }
 
+  Duration nodesCpu() {
+    return nodes.stream().map(ChildProcess::cpu).reduce(Duration.ZERO, Duration::plus);
+  }
+
   void create(String topic, int partitions, Map<String, String> settings) throws Exception {
     var wanted = new NewTopic(topic, Optional.of(partitions), Optional.empty()).configs(settings);
     admin.createTopics(List.of(wanted)).all().get();
@@ -178,10 +189,16 @@ final class LocalCluster implements AutoCloseable {
 
   /** Starts an instance with an empty disk. */
   ChildProcess instance(String name, String job, boolean inTidemark, String more) throws Exception {
+    return instance(name, job, inTidemark, plan.java, more);
+  }
+
+  /** The same with JVM options of its own. */
+  ChildProcess instance(String name, String job, boolean inTidemark, String java, String more)
+      throws Exception {
     String nodes = inTidemark ? "--nodes " + nodeAddresses() : "";
     return java(
         name,
-        plan.java,
+        java,
         instanceClassPath,
         Main.class.getName(),
         "instance --job %s --kafka %s %s state.dir={dir} %s".formatted(job, kafka, nodes, more));

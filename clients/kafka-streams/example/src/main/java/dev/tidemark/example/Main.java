@@ -9,14 +9,24 @@ public final class Main {
       """
       demo [--dir DIR]
           Runs the job with a broker and a store, and takes it from RocksDB to Tidemark.
+      payments [--depth 100] [--megabytes 512] [--state-megabytes 4096] [--turns 3]
+               [--warm-up 30] [--seconds 30] [--paced-seconds 15] [--tasks 4] [--threads 2]
+               [--newest 10] [--event-bytes 300] [--round-trip-us 1000] [--seed N]
+               [--on rocksdb,tidemark,memory] [--dir DIR] [--java 'FLAGS'] [--node 'FLAGS']
+               [PROPERTY=VALUE...]
+          Times the payments job on tuned RocksDB and on Tidemark, with the same --megabytes in
+          all and state of 8 times that, and in memory as the floor. Each card starts with
+          --depth events. Every score is checked. It needs Linux, and 4 times the state on disk.
+          RocksDB caches all of --state-megabytes 256. For a long run: --turns 1 --seconds 1800.
       throughput [--runs 3] [--events 750000] [--warm-up 250000] [--cards 1000000]
                  [--keys uneven|even] [--sessions yes|no] [--threads 2]
           Times the job on RocksDB and on Tidemark.
       operators [--jobs NAME,...] [--megabytes 32] [--round-trip-us 1000] [--seed N]
-                [--stores yes|no]
+                [--stores yes|no] [--equal-megabytes N]
           Times each kind of stateful job on tuned RocksDB and on Tidemark, with state of four
           times the client's --megabytes or more, and compares their output. --stores prints
-          how much each store waited.
+          how much each store waited. With --equal-megabytes, both have that much memory in all
+          and read a disk directly, and the state is 8 times that. The nodes need 342 or more.
       move [--runs 3] [--megabytes 5000] [--by stop|kill]
           Times a large task's move to a new instance, on Tidemark and on RocksDB.
           All three take [--dir DIR] [--only rocksdb|tidemark] [--java 'FLAGS'] [--node 'FLAGS'],
@@ -55,6 +65,7 @@ public final class Main {
       switch (words.get(0)) {
         case "demo" -> Demo.run(rest);
         case "throughput" -> ThroughputBenchmark.run(rest);
+        case "payments" -> PaymentsBenchmark.run(rest);
         case "operators" -> OperatorBenchmark.run(rest);
         case "move" -> MoveBenchmark.run(rest);
         case "audit" -> FaultAudit.run(rest);

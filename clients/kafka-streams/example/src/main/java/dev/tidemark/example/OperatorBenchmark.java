@@ -9,6 +9,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -27,6 +28,9 @@ final class OperatorBenchmark {
                          thousands of events/s         CPU for each event, us      waits for  tails
       job                RocksDB Tidemark  ratio   RocksDB Tidemark and nodes   1,000 events   full  output
       """;
+
+  /** Unless memory is equal. RocksDB then has far more than the state needs. */
+  private static final int STATE_PER_CLIENT_MEMORY = 4;
 
   private final LocalCluster cluster;
   private final Options options;
@@ -51,7 +55,11 @@ final class OperatorBenchmark {
     this.cluster = cluster;
     this.options = options;
     this.job = job;
-    input = Input.forMemory(memoryBytes(), seed);
+    long stateBytes =
+        equalMemory(options)
+            .map(memory -> EqualMemory.STATE_PER_MEMORY * memory.totalBytes())
+            .orElse(STATE_PER_CLIENT_MEMORY * memoryBytes());
+    input = Input.forState(stateBytes, seed);
   }
 
   static void run(List<String> words) throws Exception {
@@ -61,6 +69,7 @@ final class OperatorBenchmark {
             "dir",
             "jobs",
             "megabytes",
+            "equal-megabytes",
             "round-trip-us",
             "seed",
             "stores",
@@ -70,13 +79,19 @@ final class OperatorBenchmark {
     var jobs =
         options.find("jobs").map(names -> Stream.of(names.split(",")).map(Job::named).toList());
     long seed = options.number("seed", (int) (System.nanoTime() & Integer.MAX_VALUE));
-    var plan = LocalCluster.Plan.timed(options, "--cache-dir {dir} --cache-size 4GiB");
+    var equal = equalMemory(options);
+    var node = equal.map(EqualMemory::nodeFlags).orElse("--cache-dir {dir} --cache-size 4GiB");
+    var plan = LocalCluster.Plan.timed(options, node);
+    var folder = LocalCluster.folder(options);
+    if (equal.isPresent()) {
+      EqualMemory.requireDisk(folder);
+    }
     var roundTrip = Duration.ofNanos(1000L * options.number("round-trip-us", 1000));
     System.out.print("seed " + seed + "\n" + HEAD);
     var ratios = new ArrayList<Double>();
     boolean isSame = true;
     for (Job job : jobs.orElse(Job.ALL)) {
-      try (var cluster = new LocalCluster(LocalCluster.folder(options), plan, roundTrip)) {
+      try (var cluster = new LocalCluster(folder, plan, roundTrip)) {
         var runs = new OperatorBenchmark(cluster, options, job, seed).timeBoth();
         Run local = runs.getOrDefault(StoreEngine.ROCKSDB, Run.NONE);
         Run remote = runs.getOrDefault(StoreEngine.TIDEMARK, Run.NONE);
@@ -112,6 +127,10 @@ final class OperatorBenchmark {
     return isSame || !isCompared;
   }
 
+  private static Optional<EqualMemory> equalMemory(Options options) {
+    return options.find("equal-megabytes").map(Integer::parseInt).map(EqualMemory::ofMegabytes);
+  }
+
   private long memoryBytes() {
     return (long) options.number("megabytes", 32) << 20;
   }
@@ -135,15 +154,22 @@ final class OperatorBenchmark {
         engine == StoreEngine.TIDEMARK
             ? "tidemark.memory.bytes=" + memoryBytes()
             : "rocksdb.config.setter=" + TunedRocksDb.class.getName();
+    String java = options.find("java").orElse(LocalCluster.TIMED_JVM);
+    var equal = equalMemory(options);
+    if (equal.isPresent()) {
+      store = equal.get().properties(engine);
+      java = options.find("java").orElse("-Xmx" + equal.get().heapBytes(engine));
+    }
     String more =
         "--operator %s num.stream.threads=2 topic.retention.ms=-1 %s %s"
             .formatted(job.name(), store, options.propertyWords());
-    ChildProcess instance = cluster.instance(name, name, engine == StoreEngine.TIDEMARK, more);
+    ChildProcess instance =
+        cluster.instance(name, name, engine == StoreEngine.TIDEMARK, java, more);
     long startedNanos = System.nanoTime();
     long topics = job.topics().size();
-    Wait.until(name + "'s state", () -> read(name, instance).events >= topics * input.cards());
+    await(name, instance, topics * input.cards());
     Reading from = read(name, instance);
-    Wait.until(name + "'s end", () -> read(name, instance).events == topics * input.events());
+    await(name, instance, topics * input.events());
     Wait.until(name + "'s repartitions", () -> isDrained(name));
     Reading to = read(name, instance);
     instance.stop();
@@ -160,6 +186,14 @@ final class OperatorBenchmark {
         digest(FraudTopology.output(name)));
   }
 
+  /** Waits for as long as the job gets on. */
+  private void await(String name, ChildProcess instance, long events) throws Exception {
+    for (long done; (done = read(name, instance).events) < events; ) {
+      long before = done;
+      Wait.until(name + "'s next commit", () -> read(name, instance).events > before);
+    }
+  }
+
   private Reading read(String name, ChildProcess instance) throws Exception {
     long events =
         committed(name).entrySet().stream()
@@ -169,9 +203,7 @@ final class OperatorBenchmark {
     if (!instance.said(JobInstance.DIED).isEmpty() || !instance.isAlive()) {
       throw new IllegalStateException(instance.output());
     }
-    Duration nodesCpu =
-        cluster.nodes.stream().map(ChildProcess::cpu).reduce(Duration.ZERO, Duration::plus);
-    return new Reading(System.nanoTime(), events, instance.cpu(), nodesCpu);
+    return new Reading(System.nanoTime(), events, instance.cpu(), cluster.nodesCpu());
   }
 
   private Map<TopicPartition, Long> committed(String name) throws Exception {

@@ -109,8 +109,7 @@ final class ThroughputBenchmark {
 
   private Reading read(String job, ChildProcess instance, long atLeast) throws Exception {
     cluster.await(job, atLeast);
-    Duration nodesCpu =
-        cluster.nodes.stream().map(ChildProcess::cpu).reduce(Duration.ZERO, Duration::plus);
-    return new Reading(System.nanoTime(), cluster.committed(job), instance.cpu(), nodesCpu);
+    return new Reading(
+        System.nanoTime(), cluster.committed(job), instance.cpu(), cluster.nodesCpu());
   }
 }

@@ -7,7 +7,8 @@
  *   <li>Its environment: a {@code LocalCluster} has brokers, nodes and instances, each a {@code
  *       ChildProcess}. {@code EventGenerator} generates input, and {@code FaultyClientSupplier}
  *       makes commits fail.
- *   <li>{@code Demo} is a tour. {@code ThroughputBenchmark} and {@code MoveBenchmark} measure.
+ *   <li>{@code Demo} is a tour. {@code PaymentsBenchmark}, {@code OperatorBenchmark}, {@code
+ *       ThroughputBenchmark} and {@code MoveBenchmark} measure.
  *   <li>The {@code FaultAudit}: a {@code RecordingProcessor} and an {@code ExternalReader} record
  *       their calls while a {@code Nemesis} injects faults, and that {@code HistoryChecker} is
  *       checked against a {@code StoreModel}.

@@ -19,7 +19,6 @@ public record Input(int cards, long seed) {
   /** No event is smaller. */
   private static final int EVENT_BYTES = 400;
 
-  private static final int STATE_PER_MEMORY = 4;
   private static final long START_MS = 1_600_000_000_000L;
 
   /** Event time passes this far while each card has one event. */
@@ -30,9 +29,9 @@ public record Input(int cards, long seed) {
   /** A prime, so that multiplying by it shuffles the cards. */
   private static final long SHUFFLE = 2_654_435_761L;
 
-  /** Enough cards that one event of each is four times the memory. */
-  public static Input forMemory(long memoryBytes, long seed) {
-    return new Input((int) (STATE_PER_MEMORY * memoryBytes / EVENT_BYTES), seed);
+  /** Enough cards that one event of each takes this much. */
+  public static Input forState(long stateBytes, long seed) {
+    return new Input((int) (stateBytes / EVENT_BYTES), seed);
   }
 
   /** In each topic. */
