@@ -15,14 +15,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
-import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
@@ -34,16 +34,20 @@ import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.streams.KafkaClientSupplier;
+import org.apache.kafka.streams.StreamsConfig;
 
 /**
  * Reads changelogs from a real Kafka cluster, through an admin client and a consumer of its own.
  */
 final class KafkaChangelogs implements Changelogs {
+  /** Streams leaves it among its restore consumer's settings, with its prefix. */
+  private static final String FETCH_WAIT =
+      StreamsConfig.restoreConsumerPrefix(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG);
 
   private final String job;
   private final boolean usesStreamsProtocol;
@@ -80,7 +84,9 @@ final class KafkaChangelogs implements Changelogs {
     admin = clients.getAdmin(ownAdminConfig);
     consumerConfig = renamed(restoreConfig);
     // A fetch that long-polls at one partition's end would delay the next read of another.
-    consumerConfig.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 10);
+    // But brokers before 3.8 end a read of tiered storage after this time, so a job may raise it.
+    consumerConfig.put(
+        ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, restoreConfig.getOrDefault(FETCH_WAIT, 10));
   }
 
   private static Map<String, Object> renamed(Map<String, Object> config) {
@@ -104,7 +110,7 @@ final class KafkaChangelogs implements Changelogs {
 
   @Override
   public List<String> brokers() {
-    return await(admin.describeCluster().nodes()).stream()
+    return await(admin.describeCluster().nodes(), "Describe on the cluster").stream()
         .map(node -> Utils.formatAddress(node.host(), node.port()))
         .toList();
   }
@@ -112,42 +118,39 @@ final class KafkaChangelogs implements Changelogs {
   @Override
   public Extent extent(TopicPartition changelog) {
     var topic = changelog.topic();
-    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
     var description = admin.describeTopics(List.of(topic)).topicNameValues().get(topic);
-    var config = admin.describeConfigs(List.of(resource)).values().get(resource);
+    var settings = settings(topic);
     var start = offset(changelog, OffsetSpec.earliest(), IsolationLevel.READ_UNCOMMITTED);
     long timeMs = System.currentTimeMillis();
     long end = decidedEnd(changelog);
-    var id = await(description).topicId();
-    checkElections(topic, await(config));
-    checkTimestamps(topic, await(config));
-    noteAgeLimits(topic, await(config));
-    return new Extent(id, await(start).offset(), end, keepsDeletesMs(await(config)), timeMs);
+    var id = await(description, describing(topic)).topicId();
+    long keepsDeletesMs = checked(settings.get()).keepsDeletesMs();
+    return new Extent(id, start.getAsLong(), end, keepsDeletesMs, timeMs);
   }
 
   @Override
   public long keepsDeletesMs(TopicPartition changelog) {
-    var resource = new ConfigResource(ConfigResource.Type.TOPIC, changelog.topic());
-    return keepsDeletesMs(await(admin.describeConfigs(List.of(resource)).values().get(resource)));
+    return settings(changelog.topic()).get().keepsDeletesMs();
   }
 
   @Override
   public void checkSettings(String topic) {
-    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-    var config = await(admin.describeConfigs(List.of(resource)).values().get(resource));
-    checkElections(topic, config);
-    checkTimestamps(topic, config);
-    noteAgeLimits(topic, config);
+    checked(settings(topic).get());
   }
 
-  private void noteAgeLimits(String topic, Config config) {
-    var policy = config.get(TopicConfig.CLEANUP_POLICY_CONFIG).value();
-    if (policy.contains(TopicConfig.CLEANUP_POLICY_DELETE)
-        || Stream.of("message.timestamp.before.max.ms", "message.timestamp.difference.max.ms")
-            .map(config::get)
-            .anyMatch(limit -> limit != null && !limit.value().equals("" + Long.MAX_VALUE))) {
-      topicsWithAgeLimits.add(topic);
+  /** Asks at once. The result waits for the answer. */
+  private Supplier<TopicSettings> settings(String topic) {
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    var config = admin.describeConfigs(List.of(resource)).values().get(resource);
+    return () -> new TopicSettings(topic, await(config, "DescribeConfigs on the topic " + topic));
+  }
+
+  private TopicSettings checked(TopicSettings settings) {
+    settings.check();
+    if (settings.hasAgeLimit()) {
+      topicsWithAgeLimits.add(settings.topic());
     }
+    return settings;
   }
 
   @Override
@@ -155,50 +158,28 @@ final class KafkaChangelogs implements Changelogs {
     return !topicsWithAgeLimits.contains(topic);
   }
 
-  /** A task reads its row with the timestamp that it wrote, so the changelog must keep that one. */
-  private static void checkTimestamps(String topic, Config config) {
-    var setting = TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG;
-    var entry = config.get(setting);
-    if (entry != null && "LogAppendTime".equals(entry.value())) {
-      throw new Failure(
-          Kind.INVALID,
-          "the broker would replace the timestamps of the records of %s: set the topic's %s to CreateTime with kafka-configs, and remove topic.%<s from the job"
-              .formatted(topic, setting));
-    }
-  }
-
-  /** An unclean leader puts other records at offsets that the store has, and nothing shows it. */
-  private static void checkElections(String topic, Config config) {
-    var setting = TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG;
-    if (Boolean.parseBoolean(config.get(setting).value())) {
-      throw new Failure(
-          Kind.INVALID,
-          "a new leader of %s could replace committed records: set the topic's %s to false with kafka-configs, and topic.%<s=false in the job for its later topics"
-              .formatted(topic, setting));
-    }
-  }
-
-  private static long keepsDeletesMs(Config topic) {
-    var policy = topic.get(TopicConfig.CLEANUP_POLICY_CONFIG).value();
-    return policy.contains(TopicConfig.CLEANUP_POLICY_COMPACT)
-        ? Long.parseLong(topic.get(TopicConfig.DELETE_RETENTION_MS_CONFIG).value())
-        : Long.MAX_VALUE;
-  }
-
   @Override
   public long decidedEnd(TopicPartition changelog) {
-    return await(offset(changelog, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED)).offset();
+    return offset(changelog, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED).getAsLong();
   }
 
   @Override
   public long writtenEnd(TopicPartition changelog) {
-    return await(offset(changelog, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED)).offset();
+    return offset(changelog, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED).getAsLong();
   }
 
-  private KafkaFuture<ListOffsetsResultInfo> offset(
-      TopicPartition changelog, OffsetSpec spec, IsolationLevel isolation) {
+  /** Asks at once. The result waits for the answer. */
+  private LongSupplier offset(TopicPartition changelog, OffsetSpec spec, IsolationLevel isolation) {
     var offsets = admin.listOffsets(Map.of(changelog, spec), new ListOffsetsOptions(isolation));
-    return offsets.partitionResult(changelog);
+    return () -> await(offsets.partitionResult(changelog), describing(changelog.topic())).offset();
+  }
+
+  private static String describing(String topic) {
+    return "Describe on the topic " + topic;
+  }
+
+  private static String reading(TopicPartition changelog) {
+    return "Read on the topic " + changelog.topic();
   }
 
   @Override
@@ -211,7 +192,7 @@ final class KafkaChangelogs implements Changelogs {
         consumer = clients.getRestoreConsumer(withBrokers(consumerConfig, brokers()));
       }
     } catch (KafkaException e) {
-      throw failure(e);
+      throw failure(e, reading(changelog));
     }
     return read(consumer, changelog, from, until);
   }
@@ -229,7 +210,7 @@ final class KafkaChangelogs implements Changelogs {
       }
       return count;
     } catch (KafkaException e) {
-      throw failure(e);
+      throw failure(e, reading(changelog));
     }
   }
 
@@ -245,11 +226,14 @@ final class KafkaChangelogs implements Changelogs {
           return new Batch(records.stream().filter(r -> r.offset() < until).toList(), position);
         }
       }
-      throw new Failure(Kind.RETRY, changelog + " gives nothing beyond offset " + from + " yet");
+      throw new Failure(
+          Kind.RETRY,
+          "%s gives nothing beyond offset %d yet. If that is in tiered storage, raise %s"
+              .formatted(changelog, from, FETCH_WAIT));
     } catch (InvalidOffsetException e) {
       throw new Failure(Kind.REOPEN, changelog + " no longer has offset " + from);
     } catch (KafkaException e) {
-      throw failure(e);
+      throw failure(e, reading(changelog));
     }
   }
 
@@ -258,7 +242,7 @@ final class KafkaChangelogs implements Changelogs {
     var answer = admin.describeProducers(List.of(changelog)).partitionResult(changelog);
     var epochs = new HashMap<Long, Integer>();
     try {
-      await(answer)
+      await(answer, reading(changelog))
           .activeProducers()
           .forEach(it -> epochs.put(it.producerId(), it.producerEpoch()));
       return epochs;
@@ -273,16 +257,16 @@ final class KafkaChangelogs implements Changelogs {
   @Override
   public boolean hasMember(String member) {
     if (usesStreamsProtocol) {
-      var group = await(admin.describeStreamsGroups(List.of(job)).describedGroups().get(job));
+      var group = awaitGroup(admin.describeStreamsGroups(List.of(job)).describedGroups().get(job));
       return group.members().stream().anyMatch(other -> other.memberId().equals(member));
     }
-    var group = await(admin.describeConsumerGroups(List.of(job)).describedGroups().get(job));
+    var group = awaitGroup(admin.describeConsumerGroups(List.of(job)).describedGroups().get(job));
     return group.members().stream().anyMatch(other -> other.consumerId().equals(member));
   }
 
   @Override
   public Map<TopicPartition, OffsetAndMetadata> inputOffsets() {
-    return await(admin.listConsumerGroupOffsets(job).partitionsToOffsetAndMetadata());
+    return awaitGroup(admin.listConsumerGroupOffsets(job).partitionsToOffsetAndMetadata());
   }
 
   /** The metadata has four numbers of the last one, and then each earlier one's offset and four. */
@@ -336,21 +320,20 @@ final class KafkaChangelogs implements Changelogs {
         + store.id();
   }
 
-  private <T> T awaitCheckpoints(KafkaFuture<T> future) {
-    try {
-      return await(future);
-    } catch (Failure failure) {
-      var advice =
-          failure.isFatal() ? "the job needs Read on the group " + checkpointGroup + ". " : "";
-      throw new Failure(failure.kind(), advice + failure.getMessage());
-    }
+  private <T> T awaitGroup(KafkaFuture<T> future) {
+    return await(future, "Describe on the group " + job);
   }
 
-  private <T> T await(KafkaFuture<T> future) {
+  private <T> T awaitCheckpoints(KafkaFuture<T> future) {
+    return await(future, "Read on the group " + checkpointGroup);
+  }
+
+  /** {@code right} is what the request needs, in the words of {@code kafka-acls}. */
+  private <T> T await(KafkaFuture<T> future, String right) {
     try {
       return future.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
     } catch (ExecutionException e) {
-      throw failure(e.getCause());
+      throw failure(e.getCause(), right);
     } catch (TimeoutException e) {
       throw new Failure(Kind.RETRY, "Kafka did not answer in time");
     } catch (InterruptedException e) {
@@ -358,9 +341,20 @@ final class KafkaChangelogs implements Changelogs {
     }
   }
 
-  private static Failure failure(Throwable cause) {
-    var kind = cause instanceof AuthorizationException ? Kind.INVALID : Kind.RETRY;
-    var failure = new Failure(kind, "Kafka: " + cause);
+  /** A refused right, a refused login and a request that the broker lacks do not pass with time. */
+  private static Failure failure(Throwable cause, String right) {
+    String mistake = null;
+    if (cause instanceof AuthorizationException) {
+      mistake = "the job needs " + right;
+    } else if (cause instanceof AuthenticationException) {
+      mistake = "the broker has refused the job's login";
+    } else if (cause instanceof UnsupportedVersionException) {
+      mistake = "the broker lacks a request that Tidemark needs";
+    }
+    var failure =
+        mistake == null
+            ? new Failure(Kind.RETRY, "Kafka: " + cause)
+            : new Failure(Kind.INVALID, mistake + ". Kafka: " + cause);
     failure.initCause(cause);
     return failure;
   }

@@ -156,7 +156,8 @@ final class StoreOwnership {
     } catch (Failure failure) {
       attempt.completeExceptionally(failure);
     } catch (RuntimeException | Error e) {
-      attempt.completeExceptionally(new Failure(Kind.REOPEN, "its open failed: " + e));
+      // Another open would only meet it again, and the job would rebalance for ever.
+      attempt.completeExceptionally(new Failure(Kind.INVALID, "its open failed: " + e));
       throw e;
     }
   }
