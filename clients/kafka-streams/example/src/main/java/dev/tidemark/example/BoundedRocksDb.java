@@ -24,6 +24,9 @@ public final class BoundedRocksDb implements RocksDBConfigSetter {
   /** The property with the length of all keys, if they have one. Scans then use filters too. */
   static final String KEY_BYTES = "example.rocksdb.key.bytes";
 
+  /** Payments run a fifth faster than with 4 KiB, and no faster with more. */
+  private static final int BLOCK_BYTES = 16 << 10;
+
   private static final double INDEX_AND_FILTER_SHARE = 0.5;
 
   /** A job with a dozen stores then has about a quarter of its memory in memtables. */
@@ -48,6 +51,7 @@ public final class BoundedRocksDb implements RocksDBConfigSetter {
     var table = (BlockBasedTableConfig) options.tableFormatConfig();
     table
         .setBlockCache(cache)
+        .setBlockSize(BLOCK_BYTES)
         .setCacheIndexAndFilterBlocks(true)
         .setCacheIndexAndFilterBlocksWithHighPriority(true)
         .setPinL0FilterAndIndexBlocksInCache(true)
