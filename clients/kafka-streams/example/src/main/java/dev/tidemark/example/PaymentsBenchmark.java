@@ -32,6 +32,10 @@ final class PaymentsBenchmark {
           + " log.retention.check.interval.ms=1000 log.initial.task.delay.ms=0"
           + " log.segment.delete.delay.ms=0 log.cleaner.backoff.ms=1000";
 
+  /** A task that was given up on a busy machine could not be restored from those ends. */
+  private static final String STREAMS =
+      "topic.retention.ms=-1 transaction.timeout.ms=60000 session.timeout.ms=45000";
+
   /** How long a backlog takes to build up before a timed part. */
   private static final Duration RAMP = Duration.ofSeconds(2);
 
@@ -145,11 +149,12 @@ final class PaymentsBenchmark {
       store = memory.properties(measured);
     }
     String words =
-        "--payments %s --engine %s num.stream.threads=%d topic.retention.ms=-1 transaction.timeout.ms=60000 %s=%d %s %s"
+        "--payments %s --engine %s num.stream.threads=%d %s %s=%d %s %s"
             .formatted(
                 workload.word(),
                 engine,
                 threads,
+                STREAMS,
                 BoundedRocksDb.KEY_BYTES,
                 Workload.KEY_BYTES,
                 store,
