@@ -217,4 +217,7 @@ pub enum LogError {
     /// The request is wrong, and would be wrong again.
     #[error("the log refused the request: {0}")]
     Invalid(String),
+    /// The login or the TLS handshake was refused, or the user lacks a right.
+    #[error("the log refused the connection or the user: {0}")]
+    Denied(String),
 }

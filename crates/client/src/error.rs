@@ -25,7 +25,7 @@ pub enum Error {
     /// Nothing changed. Fix the input.
     #[error("{0}")]
     Invalid(String),
-    /// Nothing changed. The token is missing or unknown, or does not allow this. Get one that does.
+    /// Nothing changed. The token, or the login to the log, is missing, wrong or does not allow this.
     #[error("denied: {0}")]
     Denied(String),
     /// The store or the log is corrupt, or they do not belong together. Call an operator.
@@ -111,6 +111,7 @@ impl From<LogError> for Error {
             LogError::Unavailable(_) => Self::Reopen(message),
             LogError::Lost(_) => Self::Corrupt(message),
             LogError::Invalid(_) => Self::Invalid(message),
+            LogError::Denied(_) => Self::Denied(message),
         }
     }
 }

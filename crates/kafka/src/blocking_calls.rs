@@ -39,9 +39,12 @@ pub(crate) fn coded_error(code: RDKafkaErrorCode, message: String) -> LogError {
         }
         Code::Authentication
         | Code::SaslAuthenticationFailed
+        | Code::ClusterAuthorizationFailed
         | Code::GroupAuthorizationFailed
         | Code::TopicAuthorizationFailed
-        | Code::TransactionalIdAuthorizationFailed
+        | Code::TransactionalIdAuthorizationFailed => LogError::Denied(message),
+        Code::InvalidConfig
+        | Code::InvalidTransactionTimeout
         | Code::MessageSizeTooLarge
         | Code::PolicyViolation
         | Code::NotImplemented => LogError::Invalid(message),

@@ -13,15 +13,13 @@ use rdkafka::producer::{ProducerContext, ThreadedProducer};
 use tidemark_client::LogError;
 
 use crate::blocking_calls::Disposable;
-use crate::constants::LOOKUP_ATTEMPTS;
+use crate::constants::{FETCH_WAIT, LOOKUP_ATTEMPTS};
+use crate::librdkafka_ffi::LOG_EVENTS;
 
 /// Defaults that the user's properties may override. Each keeps a reader from idling, or bounds its
 /// memory.
-const CONSUMER_DEFAULTS: [(&str, &str); 3] = [
-    ("fetch.queue.backoff.ms", "5"),
-    ("fetch.wait.max.ms", "20"),
-    ("queued.max.messages.kbytes", "16384"),
-];
+const CONSUMER_DEFAULTS: [(&str, &str); 2] =
+    [("fetch.queue.backoff.ms", "5"), ("queued.max.messages.kbytes", "16384")];
 
 /// The largest row fits, if the topic's `max.message.bytes` lets it. The queue is short, so that a
 /// commit need not wait for all of a large transaction within one timeout.
@@ -73,33 +71,58 @@ impl KafkaConfig {
 
     /// It never joins `group`.
     pub(crate) fn consumer(&self, group: &str) -> Result<Disposable<BaseConsumer>, LogError> {
-        self.layered(&CONSUMER_DEFAULTS, &CONSUMER_FIXED)
+        self.consumer_with_wait(group, FETCH_WAIT)
+    }
+
+    /// The same, whose fetches a broker may hold for `fetch_wait`, unless the user has set that.
+    pub(crate) fn consumer_with_wait(
+        &self,
+        group: &str,
+        fetch_wait: Duration,
+    ) -> Result<Disposable<BaseConsumer>, LogError> {
+        let wait_ms = fetch_wait.as_millis().to_string();
+        let defaults = [&CONSUMER_DEFAULTS[..], &[("fetch.wait.max.ms", &wait_ms)]].concat();
+        self.layered(&defaults, &CONSUMER_FIXED)
             .set("group.id", group)
             .create()
             .map(Disposable::new)
             .map_err(refusal)
     }
 
+    /// Its log is queued, and tells why connections fail.
     pub(crate) fn admin(&self) -> Result<Disposable<AdminClient<DefaultClientContext>>, LogError> {
-        self.admin_at(READ_COMMITTED)
+        self.check_mechanism()?;
+        let mut config = self.admin_config(READ_COMMITTED);
+        config.set("enabled_events", LOG_EVENTS.to_string()).set_log_level(RDKafkaLogLevel::Info);
+        config.create().map(Disposable::new).map_err(refusal)
     }
 
     pub(crate) fn uncommitted_admin(
         &self,
     ) -> Result<Disposable<AdminClient<DefaultClientContext>>, LogError> {
-        self.admin_at(READ_UNCOMMITTED)
+        self.admin_config(READ_UNCOMMITTED).create().map(Disposable::new).map_err(refusal)
     }
 
-    fn admin_at(
-        &self,
-        isolation: (&str, &str),
-    ) -> Result<Disposable<AdminClient<DefaultClientContext>>, LogError> {
+    /// librdkafka takes OAUTHBEARER, and then waits for ever for a token that nobody gives it.
+    fn check_mechanism(&self) -> Result<(), LogError> {
+        let is = |name: &str, value| {
+            self.properties.get(name).is_some_and(|it| it.eq_ignore_ascii_case(value))
+        };
+        let wants_token =
+            is("sasl.mechanism", "OAUTHBEARER") || is("sasl.mechanisms", "OAUTHBEARER");
+        if wants_token && !is("enable.sasl.oauthbearer.unsecure.jwt", "true") {
+            let why = "the login by OAUTHBEARER is not built in: sasl.mechanism may be PLAIN, SCRAM-SHA-256 or SCRAM-SHA-512";
+            return Err(LogError::Denied(why.into()));
+        }
+        Ok(())
+    }
+
+    fn admin_config(&self, isolation: (&str, &str)) -> ClientConfig {
         // The client goes on asking a broker that is frozen until this closes their connection.
         let silence_ms = self.attempt_timeout().as_millis().clamp(1_000, 60_000).to_string();
         // It also asks about topics that do not exist.
         let fixed = [isolation, ("allow.auto.create.topics", "false")];
-        let config = self.layered(&[("socket.timeout.ms", &silence_ms)], &fixed);
-        config.create().map(Disposable::new).map_err(refusal)
+        self.layered(&[("socket.timeout.ms", &silence_ms)], &fixed)
     }
 
     /// If the user has set it.

@@ -8,6 +8,11 @@ use std::time::Duration;
 pub(crate) const MAX_IDLE_CONSUMERS: usize = 16;
 /// A read returns what it has once a poll has given nothing for this long.
 pub(crate) const POLL_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a broker may hold a fetch. It is short, since a consumer that is given another partition
+/// waits for its last fetch.
+pub(crate) const FETCH_WAIT: Duration = Duration::from_millis(20);
+/// Brokers before 3.8 give up a read from tiered storage after that time. This is Kafka's default.
+pub(crate) const TIERED_FETCH_WAIT: Duration = Duration::from_millis(500);
 /// How long a commit's transaction markers may take to reach a partition.
 pub(crate) const MARKER_TIMEOUT: Duration = Duration::from_secs(10);
 /// How often the partition's end is checked meanwhile.
@@ -34,6 +39,11 @@ pub(crate) const CALL_GRACE: Duration = Duration::from_secs(1);
 pub(crate) const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How often a topic in use is checked for unclean elections again.
 pub(crate) const ELECTIONS_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+/// How often a call looks for a refused login until Kafka's first answer. Within one, another broker
+/// can answer, or the same if its users have been put right.
+pub(crate) const REFUSAL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A port that has hung up for this long, and has never answered, speaks another protocol.
+pub(crate) const HANG_UP_PATIENCE: Duration = Duration::from_secs(5);
 
 // Input positions
 

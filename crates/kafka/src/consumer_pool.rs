@@ -2,6 +2,7 @@
 //! the next range.
 
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -13,7 +14,7 @@ use tidemark_protocol::Offset;
 
 use crate::KafkaConfig;
 use crate::blocking_calls::{Disposable, coded_error, log_error};
-use crate::constants::{MAX_IDLE_CONSUMERS, POLL_TIMEOUT};
+use crate::constants::{FETCH_WAIT, MAX_IDLE_CONSUMERS, POLL_TIMEOUT, TIERED_FETCH_WAIT};
 use crate::librdkafka_ffi::Polled;
 
 /// librdkafka requires a group id. No consumer joins the group or commits to it.
@@ -31,12 +32,18 @@ pub(crate) struct Position {
 
 struct IdleConsumer {
     consumer: Disposable<BaseConsumer>,
+    fetch_wait: Duration,
     /// Where it goes on, unless it has stopped fetching.
     next: Option<Position>,
 }
 
 #[derive(Default)]
-pub(crate) struct ConsumerPool(Mutex<VecDeque<IdleConsumer>>);
+pub(crate) struct ConsumerPool {
+    idle: Mutex<VecDeque<IdleConsumer>>,
+    has_tiered_topics: AtomicBool,
+    /// A read has got nothing, maybe since its records are in tiered storage.
+    reads_tiered_storage: AtomicBool,
+}
 
 impl ConsumerPool {
     /// Gives `take` the committed records from `from` on and below `until`, for as long as it wants
@@ -48,23 +55,33 @@ impl ConsumerPool {
         until: Offset,
         take: impl FnMut(&Polled<'_>) -> Result<bool, LogError>,
     ) -> Result<Offset, LogError> {
-        let consumer = self.consumer_at(config, &from)?;
+        let is_tiered = self.reads_tiered_storage.load(Relaxed);
+        let fetch_wait = if is_tiered { TIERED_FETCH_WAIT } else { FETCH_WAIT };
+        let consumer = self.consumer_at(config, &from, fetch_wait)?;
         let offset = poll(&consumer, (from.offset, until), config.timeout / 2, take)?;
+        if offset == from.offset && offset < until && self.has_tiered_topics.load(Relaxed) {
+            self.reads_tiered_storage.store(true, Relaxed);
+        }
         let next = (offset < until).then_some(Position { offset, ..from });
         if next.is_none() {
             consumer.unassign().map_err(log_error)?;
             // Each open reads its position, and hundreds may do so at once.
-            if self.0.lock().len() >= MAX_IDLE_CONSUMERS {
+            if self.idle.lock().len() >= MAX_IDLE_CONSUMERS {
                 return Ok(offset);
             }
         }
-        self.0.lock().push_back(IdleConsumer { consumer, next });
+        self.idle.lock().push_back(IdleConsumer { consumer, fetch_wait, next });
         Ok(offset)
+    }
+
+    /// Once a read gets nothing, its consumers will give a broker the time to read from there.
+    pub(crate) fn expect_tiered_storage(&self) {
+        self.has_tiered_topics.store(true, Relaxed);
     }
 
     /// Unassigns the idle consumers, so that they stop fetching.
     pub(crate) fn stop_prefetching(&self) {
-        self.0.lock().retain_mut(|pooled| {
+        self.idle.lock().retain_mut(|pooled| {
             pooled.next.take().is_none() || pooled.consumer.unassign().is_ok()
         });
     }
@@ -73,20 +90,21 @@ impl ConsumerPool {
         &self,
         config: &KafkaConfig,
         position: &Position,
+        fetch_wait: Duration,
     ) -> Result<Disposable<BaseConsumer>, LogError> {
         let pooled = {
-            let mut idle = self.0.lock();
+            let mut idle = self.idle.lock();
             let at = |next| idle.iter().position(|pooled| pooled.next.as_ref() == next);
             let index =
                 at(Some(position)).or(at(None)).or((idle.len() >= MAX_IDLE_CONSUMERS).then_some(0));
             index.and_then(|index| idle.remove(index))
         };
-        let consumer = match pooled {
-            Some(IdleConsumer { consumer, next }) if next.as_ref() == Some(position) => {
+        let consumer = match pooled.filter(|pooled| pooled.fetch_wait >= fetch_wait) {
+            Some(IdleConsumer { consumer, next, .. }) if next.as_ref() == Some(position) => {
                 return Ok(consumer);
             }
             Some(pooled) => pooled.consumer,
-            None => config.consumer(GROUP)?,
+            None => config.consumer_with_wait(GROUP, fetch_wait)?,
         };
         let (mut list, offset) = (TopicPartitionList::new(), position.offset.0.cast_signed());
         list.add_partition_offset(

@@ -8,20 +8,19 @@ use tidemark_client::LogError;
 use crate::KafkaLog;
 use crate::blocking_calls::{invalid, retry_async};
 use crate::constants::ELECTIONS_CHECK_INTERVAL;
-
-const SETTING: &str = "unclean.leader.election.enable";
+use crate::topic_settings::UNCLEAN_ELECTIONS;
 
 impl KafkaLog {
     /// Asks Kafka whether the topic's elections are clean.
     pub(crate) async fn check_elections(&self, topic: &str) -> Result<(), LogError> {
         let (asked_at, timeout) = (Instant::now(), self.shared.config.timeout);
-        let allowed = retry_async(timeout, || self.setting(topic, SETTING)).await?;
+        let settings = retry_async(timeout, || self.settings(topic)).await?;
         let mut clean_at = self.shared.clean_at.lock();
-        if allowed.trim().eq_ignore_ascii_case("true") {
+        if settings.allows_unclean_elections() {
             clean_at.remove(topic);
             return Err(invalid(format!(
                 "a new leader of {topic} could replace committed records: set the topic's \
-                 {SETTING} to false"
+                 {UNCLEAN_ELECTIONS} to false"
             )));
         }
         clean_at.insert(topic.into(), asked_at);

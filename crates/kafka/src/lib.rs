@@ -4,11 +4,13 @@
 //! and writes those of jobs that use the Rust client (`producer`), with their input
 //! `positions`. An [`Importer`] fills the store from them. `checkpoints` records when a store
 //! last caught up, since log compaction removes old tombstones, and `last_deletes` keeps their stream time.
+//! `topic_settings` reads what brokers say of a topic, and `connection_failures` names a refused login.
 
 mod blocking_calls;
 mod changelog;
 mod checkpoints;
 mod config;
+mod connection_failures;
 mod constants;
 mod consumer_pool;
 mod earlier_positions;
@@ -24,6 +26,7 @@ mod producer;
 mod producer_events;
 mod store_format;
 mod topic_discovery;
+mod topic_settings;
 mod upgrade;
 mod zombie_records;
 

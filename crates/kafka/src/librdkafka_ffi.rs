@@ -1,8 +1,10 @@
-//! Direct calls to librdkafka for two things that the Rust wrapper does not expose. A topic's id
+//! Direct calls to librdkafka for what the Rust wrapper does not expose. A topic's id
 //! tells a changelog from a recreated one. The offset of an end-of-partition event tells a gap in
-//! the offsets from a broker that is behind.
+//! the offsets from a broker that is behind. The error of a request for settings tells a missing
+//! right from a missing setting, and the log a refused login from an outage.
 #![allow(unsafe_code)]
 
+use std::collections::BTreeMap;
 use std::ffi::{CStr, CString, c_char, c_void};
 use std::ptr::{self, NonNull};
 use std::time::Duration;
@@ -14,6 +16,9 @@ use rdkafka::error::RDKafkaErrorCode;
 use tidemark_client::LogError;
 
 use crate::blocking_calls::coded_error;
+
+/// The `enabled_events` of a client whose log [`take_connection_failures`] reads.
+pub(crate) const LOG_EVENTS: i32 = c::RD_KAFKA_EVENT_LOG;
 
 /// A librdkafka object, which is destroyed on drop.
 struct Owned<T>(NonNull<T>, unsafe extern "C" fn(*mut T));
@@ -50,6 +55,28 @@ unsafe fn bytes<'a>(start: *const c_void, len: usize) -> Option<&'a [u8]> {
     (!start.is_null()).then(|| unsafe { std::slice::from_raw_parts(start.cast(), len) })
 }
 
+/// Has `send` make an administrator's request whose reply goes to the given queue, and waits for that.
+fn reply_to(
+    client: &Client<impl ClientContext>,
+    send: impl FnOnce(*mut c::rd_kafka_queue_t),
+    timeout: Duration,
+) -> Result<Option<Owned<c::rd_kafka_event_t>>, LogError> {
+    // SAFETY: the client outlives the queue. An event does not depend on its queue.
+    unsafe {
+        let queue = c::rd_kafka_queue_new(client.native_ptr());
+        let Some(queue) = Owned::new(queue, c::rd_kafka_queue_destroy) else { return Ok(None) };
+        send(queue.0.as_ptr());
+        let event = c::rd_kafka_queue_poll(queue.0.as_ptr(), millis(timeout));
+        let Some(event) = Owned::new(event, c::rd_kafka_event_destroy) else { return Ok(None) };
+        match c::rd_kafka_event_error(event.0.as_ptr()).into() {
+            RDKafkaErrorCode::NoError => Ok(Some(event)),
+            code => {
+                Err(coded_error(code, string(c::rd_kafka_event_error_string(event.0.as_ptr()))))
+            }
+        }
+    }
+}
+
 /// A topic's id and the number of its partitions, if it exists.
 pub(crate) fn describe_topic(
     client: &Client<impl ClientContext>,
@@ -61,19 +88,12 @@ pub(crate) fn describe_topic(
     // SAFETY: the client outlives the call, and the request copies its arguments. All that is read
     // from the reply belongs to `event`, which lasts to the end of the block.
     unsafe {
-        let queue = c::rd_kafka_queue_new(client.native_ptr());
-        let queue = Owned::new(queue, c::rd_kafka_queue_destroy).ok_or_else(silent)?;
         let names = c::rd_kafka_TopicCollection_of_topic_names([name.as_ptr()].as_mut_ptr(), 1);
         let names = Owned::new(names, c::rd_kafka_TopicCollection_destroy).ok_or_else(silent)?;
-        let queue = queue.0.as_ptr();
-        c::rd_kafka_DescribeTopics(client.native_ptr(), names.0.as_ptr(), ptr::null(), queue);
-        let event = c::rd_kafka_queue_poll(queue, millis(timeout));
-        let event = Owned::new(event, c::rd_kafka_event_destroy).ok_or_else(silent)?;
-        let code = c::rd_kafka_event_error(event.0.as_ptr()).into();
-        if code != RDKafkaErrorCode::NoError {
-            let why = string(c::rd_kafka_event_error_string(event.0.as_ptr()));
-            return Err(coded_error(code, why));
-        }
+        let send = |queue| {
+            c::rd_kafka_DescribeTopics(client.native_ptr(), names.0.as_ptr(), ptr::null(), queue)
+        };
+        let event = reply_to(client, send, timeout)?.ok_or_else(silent)?;
         let result = c::rd_kafka_event_DescribeTopics_result(event.0.as_ptr());
         let mut count = 0;
         let topics = c::rd_kafka_DescribeTopics_result_topics(result, &mut count);
@@ -89,6 +109,69 @@ pub(crate) fn describe_topic(
         let low = c::rd_kafka_Uuid_least_significant_bits(id).cast_unsigned();
         c::rd_kafka_TopicDescription_partitions(description, &mut count);
         Ok(Some(((u128::from(high) << 64 | u128::from(low)).to_be_bytes(), count as u32)))
+    }
+}
+
+/// Those of a topic's settings that have a value. There are none if it does not exist.
+pub(crate) fn describe_settings(
+    client: &Client<impl ClientContext>,
+    topic: &str,
+    timeout: Duration,
+) -> Result<BTreeMap<String, String>, LogError> {
+    let silent = || LogError::Unavailable(format!("Kafka did not tell the settings of {topic}"));
+    let name = CString::new(topic).map_err(|error| LogError::Invalid(error.to_string()))?;
+    // SAFETY: as in `describe_topic`.
+    unsafe {
+        let asked = c::rd_kafka_ConfigResource_new(
+            c::rd_kafka_ResourceType_t::RD_KAFKA_RESOURCE_TOPIC,
+            name.as_ptr(),
+        );
+        let asked = Owned::new(asked, c::rd_kafka_ConfigResource_destroy).ok_or_else(silent)?;
+        let send = |queue| {
+            c::rd_kafka_DescribeConfigs(
+                client.native_ptr(),
+                &mut asked.0.as_ptr(),
+                1,
+                ptr::null(),
+                queue,
+            )
+        };
+        let event = reply_to(client, send, timeout)?.ok_or_else(silent)?;
+        let (result, mut count) = (c::rd_kafka_event_DescribeConfigs_result(event.0.as_ptr()), 0);
+        let resources = c::rd_kafka_DescribeConfigs_result_resources(result, &mut count);
+        let resource = (count == 1).then(|| *resources).ok_or_else(silent)?;
+        match c::rd_kafka_ConfigResource_error(resource).into() {
+            RDKafkaErrorCode::NoError => {}
+            RDKafkaErrorCode::UnknownTopicOrPartition => return Ok(BTreeMap::new()),
+            code => return Err(coded_error(code, format!("DescribeConfigs of {topic}: {code}"))),
+        }
+        let entries = c::rd_kafka_ConfigResource_configs(resource, &mut count);
+        let settings = (0..count).map(|index| *entries.add(index)).filter_map(|entry| {
+            let value = c::rd_kafka_ConfigEntry_value(entry);
+            (!value.is_null()).then(|| (string(c::rd_kafka_ConfigEntry_name(entry)), string(value)))
+        });
+        Ok(settings.collect())
+    }
+}
+
+/// Empties the queue of a client's log, and gives the lines that tell why a connection has failed.
+pub(crate) fn take_connection_failures(client: &Client<impl ClientContext>) -> Vec<String> {
+    // SAFETY: the client outlives the queue, and an event holds its strings, which are copied. For an
+    // event that is no line of the log, they stay null.
+    unsafe {
+        let queue = c::rd_kafka_queue_get_main(client.native_ptr());
+        let Some(queue) = Owned::new(queue, c::rd_kafka_queue_destroy) else { return Vec::new() };
+        let next =
+            || Owned::new(c::rd_kafka_queue_poll(queue.0.as_ptr(), 0), c::rd_kafka_event_destroy);
+        let failure = |event: Owned<_>| {
+            let (mut facility, mut line) = (ptr::null(), ptr::null());
+            c::rd_kafka_event_log(event.0.as_ptr(), &mut facility, &mut line, &mut 0);
+            let line = string(line);
+            // It begins with its thread's name.
+            let line = line.split_once("]: ").map_or(&*line, |(_, rest)| rest).to_owned();
+            (string(facility) == "FAIL").then_some(line)
+        };
+        std::iter::from_fn(next).filter_map(failure).collect()
     }
 }
 

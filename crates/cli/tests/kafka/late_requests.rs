@@ -68,7 +68,7 @@ fn a_row() -> Records {
     row.finish()
 }
 
-async fn read_frame(from: &mut (impl AsyncRead + Unpin)) -> io::Result<Vec<u8>> {
+pub async fn read_frame(from: &mut (impl AsyncRead + Unpin)) -> io::Result<Vec<u8>> {
     let length = from.read_u32().await?;
     let mut frame = length.to_be_bytes().to_vec();
     frame.resize(frame.len() + length as usize, 0);
@@ -76,7 +76,7 @@ async fn read_frame(from: &mut (impl AsyncRead + Unpin)) -> io::Result<Vec<u8>> 
     Ok(frame)
 }
 
-fn as_advertised(address: SocketAddr) -> Vec<u8> {
+pub fn as_advertised(address: SocketAddr) -> Vec<u8> {
     [address.ip().to_string().as_bytes(), &u32::from(address.port()).to_be_bytes()].concat()
 }
 

@@ -218,7 +218,7 @@ impl Committer {
 /// After any error a producer is of no more use, so mending the input is not enough.
 fn lost_producer(error: LogError) -> Error {
     match error.into() {
-        Error::Invalid(why) => Error::Reopen(why),
+        Error::Invalid(why) | Error::Denied(why) => Error::Reopen(why),
         error => error,
     }
 }
