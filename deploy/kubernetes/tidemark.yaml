@@ -93,6 +93,9 @@ spec:
                 fieldRef: { fieldPath: status.podIP }
             - name: TIDEMARK_ADVERTISE
               value: $(POD_IP):7400
+            # The bucket's region. For other storage and for credentials, see docs/storage.md.
+            - name: AWS_REGION
+              value: us-east-1
           ports:
             - { name: grpc, containerPort: 7400 }
             - { name: https, containerPort: 7480 }

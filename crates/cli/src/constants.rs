@@ -8,6 +8,8 @@ use bytesize::ByteSize;
 
 /// A node that starts during an outage waits this long for object storage before it exits.
 pub(crate) const STARTUP_STORAGE_TIMEOUT: Duration = Duration::from_secs(120);
+/// Where renewals must be 1.1 s apart, a shorter lease would lapse between them.
+pub(crate) const MIN_PACED_LEASE: Duration = Duration::from_secs(2);
 /// A node runs without its disk cache if opening that takes longer than this, and waits no longer
 /// to empty it.
 pub(crate) const DISK_TIMEOUT: Duration = Duration::from_secs(30);

@@ -56,7 +56,10 @@ impl Exit {
             tidemark_tree::Error::Corrupt { .. } => Self::Corrupt,
             _ => Self::Unavailable,
         });
-        let from_storage = error.is::<tidemark_storage::Error>().then_some(Self::Unavailable);
+        let from_storage = error.downcast_ref().map(|error| match error {
+            tidemark_storage::Error::Refused(_) => Self::Failed,
+            _ => Self::Unavailable,
+        });
         let own = error.downcast_ref().map(|Coded(exit, _)| *exit);
         own.or(from_client).or(from_tree).or(from_storage).unwrap_or(Self::Failed)
     }

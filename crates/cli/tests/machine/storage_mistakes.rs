@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use tidemark_harness::{BUCKET, Port, Process, ProcessSpec, Secrets};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
@@ -98,6 +98,7 @@ async fn a_node_stops_at_once_and_names_a_wrong_bucket_login_region_or_right() {
         (under("a"), "AWS_ACCESS_KEY_ID= AWS_SECRET_ACCESS_KEY=", "no credentials"),
         (under("a"), "AWS_ENDPOINT_URL=localhost:1", "must be a URL"),
         (under("a"), "AWS_CA_BUNDLE=/dev/null", "AWS_CA_BUNDLE"),
+        ("gs://bucket".into(), "TIDEMARK_LEASE=1s", "--lease must be at least 2s"),
         ("s3://{here}/bucket".into(), "", "a bucket has no port"),
     ] {
         assert_stops(front.node(0, &url, variables), cause).await;
@@ -131,7 +132,7 @@ async fn a_node_names_tls_to_a_plain_port_and_plain_http_to_a_port_with_tls() {
         const TLS_ALERT: [u8; 7] = [21, 3, 3, 0, 2, 2, 50];
         let mut open = Vec::new();
         while let Ok((mut stream, _)) = listener.accept().await {
-            _ = stream.readable().await;
+            _ = stream.read(&mut [0; 4096]).await;
             _ = stream.write_all(&TLS_ALERT).await;
             open.push(stream);
         }
@@ -182,4 +183,21 @@ async fn a_private_authority_is_named_as_the_cause_and_trusted_through_either_va
         let variable = format!("{name}={}", secrets.path("ca.pem").display());
         Process::start(front.node(0, &format!("{url}/{name}"), &variable)).await.unwrap();
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_command_that_may_not_write_says_so_and_not_to_try_again() {
+    let may_write = Arc::new(AtomicBool::new(true));
+    let shared = may_write.clone();
+    let deny = move |head: &mut String| {
+        refusal(403, "AccessDenied").filter(|_| head.starts_with("PUT") && !shared.load(SeqCst))
+    };
+    let front = Front::start(deny).await;
+    let spec = front.node(0, &front.url(), "");
+    Process::start(spec.clone()).await.unwrap().kill().await;
+    front.cluster.storage().delete(&["cluster/placement".into()]).await.unwrap();
+    may_write.store(false, SeqCst);
+    let args = ["reset-placement", "--yes", "--lease", "4s", "--storage", &front.url()];
+    let command = front.cluster.spec.process("reset", args);
+    assert_stops(ProcessSpec { env: spec.env, ..command }, "access is denied").await;
 }
