@@ -298,6 +298,23 @@ async fn a_move_target_warms_the_files_that_it_was_never_told_of_before_it_switc
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_move_target_in_its_first_warm_up_loads_the_last_manifests_files_before_it_takes_over() {
+    let (world, config) = (World::new(1), Config::default());
+    let writer = world.node(&config, None).claim().await;
+    let move_target = world.node(&config, Some(Disk::new(1 << 30)));
+    let update = || writer.manifest_update().borrow().bytes.clone();
+    put(&writer, 0..100).await.unwrap();
+    move_target.tree.follow(update()).await.unwrap();
+    put(&writer, 100..200).await.unwrap();
+    let warm_up = move_target.tree.follow_as_move_target(update());
+    assert!(world.env.timeout(LATENCY / 2, warm_up).await.is_err());
+    move_target.tree.follow_handover(update()).await.unwrap();
+    assert!(move_target.tree.is_warm());
+    let rows = all_rows(&move_target.tree.view().unwrap()).await.unwrap();
+    assert_eq!((rows.len(), move_target.metric("miss_gets")), (200, 0));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_move_target_without_a_disk_loads_blocks_only_if_it_has_memory_to_spare() {
     let world = filled(5000, &Config::default()).await;
     let manifest_update =
