@@ -11,8 +11,12 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     std::fs::write(out.join("schema.bin"), prost::Message::encode_to_vec(&schema))?;
     tonic_prost_build::configure()
         .bytes(".")
-        // It would make every reply several times as large.
+        // They would make every request or reply larger.
         .boxed(".tidemark.v1.Reply.body.report")
+        .boxed(".tidemark.v1.Reply.body.probe")
+        .boxed(".tidemark.v1.Request.body.probe")
+        // The simulation needs the same bytes in each run.
+        .btree_map(".tidemark.v1.NodeStatus.troubles")
         // It would double every result that may hold a refusal.
         .boxed(".tidemark.v1.Refusal.route")
         .message_attribute(".tidemark.v1.Health", "#[derive(serde::Serialize)]")

@@ -135,6 +135,19 @@ tests:
           - exp_labels: { job: tidemark, instance: b, severity: warning }
             exp_annotations: { summary: "Node b is down, or has no lease." }
 
+  - name: a node in trouble is named with the reason
+    interval: 1m
+    input_series:
+      - { series: 'tidemark_trouble{job="tidemark", instance="a", reason="slow_disk"}', values: 0 1 1 }
+      - { series: 'tidemark_trouble{job="tidemark", instance="a", reason="unreachable"}', values: 0x2 }
+    alert_rule_test:
+      - { alertname: TidemarkNodeInTrouble, eval_time: 1m }
+      - alertname: TidemarkNodeInTrouble
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { job: tidemark, instance: a, reason: slow_disk, severity: warning }
+            exp_annotations: { summary: "Node a serves much worse than the others, and has no tasks: slow_disk." }
+
   - name: corruption is told at once
     interval: 1m
     input_series:

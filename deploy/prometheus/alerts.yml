@@ -79,6 +79,13 @@ groups:
         annotations:
           summary: "Node {{ $labels.instance }} is down, or has no lease."
 
+      - alert: TidemarkNodeInTrouble
+        expr: tidemark_trouble > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "Node {{ $labels.instance }} serves much worse than the others, and has no tasks: {{ $labels.reason }}."
+
       - alert: TidemarkCorruption
         expr: sum by (job) (tidemark_corrupt_partitions) > 0
         labels: { severity: critical }

@@ -85,7 +85,7 @@ fn need(request: &request::Body) -> Need<'_> {
         Body::Unpin(_) => Need::Nothing,
         Body::Status(_) => Need::Cluster(Monitor),
         Body::Drain(_) | Body::LimitCompactions(_) | Body::RaiseFormat(_) => Need::Cluster(Admin),
-        Body::Follow(_) | Body::ScanForOrphans(_) => Need::Cluster(Node),
+        Body::Follow(_) | Body::ScanForOrphans(_) | Body::Probe(_) => Need::Cluster(Node),
     }
 }
 

@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tidemark_env::{Env, Instant};
 use tidemark_protocol::Format;
+use tidemark_protocol::wire::Trouble;
 use tidemark_storage::{Object, Storage, Tag};
 use tokio::sync::{Notify, watch};
 
@@ -16,6 +17,7 @@ use crate::format::UNKNOWN_FORMAT;
 use crate::lease::MemberId;
 use crate::overlapping_retry::{if_found, retry_until_available};
 use crate::placement::{self, Placement};
+use crate::review::{Limits, RequestTimer, Review};
 
 const REPAIR: &str = "run `tidemark reset-placement`";
 
@@ -35,6 +37,8 @@ pub(crate) struct Shared {
     pub storage: Storage,
     pub config: Config,
     pub state: RwLock<ClusterState>,
+    /// `state` is never locked while this is.
+    pub review: Mutex<Review>,
     /// As in `state`, but read without a lock.
     pub cluster: ClusterId,
     /// The placement's version. Also sent, unchanged, when the node's admission or lease changes.
@@ -58,6 +62,10 @@ pub(crate) struct ClusterState {
     pub joining_since: Option<Instant>,
     /// When `index` was last set.
     pub admitted: Instant,
+    /// The member that a peer's probe has last reached, and when one first did.
+    pub reached: Option<(MemberId, Instant)>,
+    /// While it plans: the members whose leases report a trouble, by their addresses.
+    pub troubles: Vec<(String, Trouble)>,
     /// The cluster id of the last placement that listed the node.
     pub cluster: Option<u64>,
     /// The member that it expects to found a cluster, while the placement is not its own.
@@ -105,6 +113,29 @@ impl Shared {
             self.cluster.0.store(state.placement.cluster, Relaxed);
         }
         self.changed.send_replace(state.placement.version);
+    }
+
+    /// Since when the node has been known to be within reach, or is taken to be: it may be alone, or its
+    /// peers may send no probes.
+    pub fn proven_since(&self, state: &ClusterState) -> Option<Instant> {
+        state.index?;
+        let reached = state.reached.filter(|&(id, _)| Some(id) == state.id).map(|(_, at)| at);
+        let is_alone = state.placement.members.len() == 1;
+        let is_due = self.env.now() - state.admitted >= Limits::of(self.config.lease).probation;
+        reached.or((is_alone || is_due).then_some(state.admitted))
+    }
+
+    /// Waits for a `request` to storage, which counts toward the node's delay on that `timer`.
+    pub async fn timed<T>(
+        &self,
+        timer: fn(&mut Review) -> &mut RequestTimer,
+        request: impl Future<Output = T>,
+    ) -> T {
+        let began = self.env.now();
+        timer(&mut self.review.lock()).begin(began);
+        let output = request.await;
+        timer(&mut self.review.lock()).end(began, self.env.now());
+        output
     }
 
     pub async fn wait_for(&self, condition: impl Fn(&ClusterState) -> bool) {
@@ -160,7 +191,8 @@ impl Shared {
                 None => self.storage.get(placement::PATH).await.map(Some),
             })
         };
-        match retry_until_available(&self.env, self.config.lease, get).await {
+        let read = retry_until_available(&self.env, self.config.lease, get);
+        match self.timed(|review| &mut review.placement_reads, read).await {
             Some(Some(object)) => self.apply_placement(object, seen),
             None if known.is_some() => {
                 self.report_loss(&format!("the placement has been deleted; {REPAIR}"));

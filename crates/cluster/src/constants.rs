@@ -36,8 +36,46 @@ pub(crate) const RESET_VERSION_GAP: u64 = 1024;
 /// placement, the slowest that needs no operator, waits out two.
 pub(crate) const STUCK_JOINING_LEASES: u32 = 5;
 
+// Peer review. The times that follow from the lease are in `review::Limits`.
+
+/// A member probes this many of those before it in the placement, and as many after it.
+pub(crate) const NEIGHBOURS_EACH_WAY: usize = 2;
+/// A delay is the mean of this many samples, which span a lease and a quarter.
+pub(crate) const DELAY_SAMPLES: usize = 10;
+/// A node is unreachable once that mean is this share of a probe's timeout. One pause gets there only if
+/// it lasts until the lease has lapsed.
+pub(crate) const UNREACHABLE_SHARE: f64 = 0.6;
+/// Its storage fails at this share of half a lease. Not far above that, no lease can run.
+pub(crate) const STORAGE_FAILS_SHARE: f64 = 0.7;
+/// A delay counts only if it is over this many times that of the other nodes.
+pub(crate) const OUTLIER_FACTOR: u32 = 3;
+/// Answers or disk reads are slow from here on: half of the 10 ms that a read may take.
+pub(crate) const SLOW_DELAY: Duration = Duration::from_millis(5);
+/// A node must be slow for this many leases, so that no single stall moves a task. Meanwhile clients
+/// read from its standbys.
+pub(crate) const SLOW_FOR_LEASES: u32 = 3;
+/// A time in which it is not slow takes this many times as much off that.
+pub(crate) const SLOWNESS_DECAY: u32 = 2;
+/// A node whose load is over this share of every peer's is not held to be slow.
+pub(crate) const BUSIER_PERCENT: u64 = 150;
+/// At most this part of the members is relieved of tasks for being slow, but one always may be.
+pub(crate) const SLOW_MEMBERS_PART: usize = 3;
+/// A trouble ends after this many leases without it. That is longer than a delay's samples span, so
+/// peers have judged a member that has joined again.
+pub(crate) const PROBATION_LEASES: u32 = 2;
+/// A trouble that begins within this many probations of the last one's end doubles the probation,
+pub(crate) const RELAPSE_PROBATIONS: u32 = 8;
+/// up to 17 minutes with the default lease.
+pub(crate) const MAX_PROBATION_DOUBLINGS: u32 = 7;
+/// What a node whose uploads fail tries to upload, to learn when they work again.
+pub(crate) const TRIAL_UPLOAD_BYTES: usize = 1 << 20;
+/// The neighbours, and a few nodes that have left the placement. Probes from more are not kept.
+pub(crate) const MAX_HEARD_PEERS: usize = 32;
+
 // Requests to storage.
 
+/// An attempt gets at least this share of a lease. By default that is what storage gives it anyway.
+pub(crate) const ATTEMPT_LEASE_SHARE: f64 = 0.75;
 /// Of one retried request. So each attempt times out after this many retry intervals.
 pub(crate) const MAX_ATTEMPTS_IN_FLIGHT: u32 = 8;
 /// Requests are retried every eighth of a lease, but no faster than a slow request takes.
@@ -121,6 +159,9 @@ pub(crate) const AT_REST_PERCENT: Range<u64> = 80..112;
 /// A primary's move takes at most this share of the difference between two members' loads, so that
 /// it never calls for a move back.
 pub(crate) const MAX_PRIMARY_STEP_PERCENT: u64 = 60;
+/// The same just after a change of members. Otherwise noise could forbid the last move then, and ask for
+/// it minutes later.
+pub(crate) const MAX_FIRST_PRIMARY_STEP_PERCENT: u64 = 70;
 /// The same for a standby. One standby too many costs little, and a move warms another replica.
 pub(crate) const MAX_STANDBY_STEP_PERCENT: u64 = 40;
 

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidemark_env::Instant;
+use tidemark_protocol::wire::Trouble;
 use tidemark_storage::{Listed, Object, Tag};
 
 use crate::constants::{
@@ -111,7 +112,7 @@ impl FailureDetector {
         // Our own lease shows whether writes get through; reads may work while they do not.
         let writes_fail = self.entries.get(&me).is_none_or(Observation::is_late);
         if writes_fail || self.is_outage(gap, round_trip) {
-            self.restart_silences(me);
+            self.restart_silences(|id| id != me);
         }
         self.round_trip = round_trip;
     }
@@ -126,8 +127,8 @@ impl FailureDetector {
     }
 
     /// For when storage is seen to fail, so that the others may have had no chance to renew.
-    pub fn restart_silences(&mut self, me: MemberId) {
-        let others = self.entries.iter_mut().filter(|(id, _)| **id != me);
+    pub fn restart_silences(&mut self, is_excused: impl Fn(MemberId) -> bool) {
+        let others = self.entries.iter_mut().filter(|(id, _)| is_excused(**id));
         others.for_each(|(_, entry)| entry.silence = Duration::ZERO);
     }
 
@@ -144,6 +145,14 @@ impl FailureDetector {
             None => {}
         }
         (entry.tag, entry.reading) = (object.map(|object| object.tag), Reading::Fresh);
+    }
+
+    /// The members whose leases report a trouble, by their addresses.
+    pub fn troubles(&self, placement: &Placement) -> Vec<(String, Trouble)> {
+        let members = placement.members.iter();
+        let leases = members.filter_map(|member| self.entries.get(&member.id)?.lease.as_ref());
+        let troubled = leases.filter(|lease| lease.trouble() != Trouble::None);
+        troubled.map(|lease| (lease.address.clone(), lease.trouble())).collect()
     }
 
     /// Who would found the next cluster: the first live member among those not yet admitted.

@@ -1,6 +1,11 @@
 //! The interface to the node that hosts a member: its roles, and its reports on its tasks.
 
+use std::time::Duration;
+
+use futures::future::BoxFuture;
 use tidemark_protocol::TaskId;
+use tidemark_protocol::wire::Probe;
+use tidemark_storage::Uploads;
 
 /// One node's whole memory or disk cache, in the units of [`TaskReport::size`].
 pub const NODE_CAPACITY: u64 = 1_000_000;
@@ -48,6 +53,17 @@ pub struct Room {
     pub refused: Vec<TaskId>,
 }
 
+/// What came of a probe.
+#[derive(Clone, Debug, PartialEq)]
+pub enum ProbeOutcome {
+    /// The reply of [`Member::answer_probe`](crate::Member::answer_probe).
+    Answered(Probe),
+    /// A node of this cluster has refused it, which shows only that it can be reached.
+    Refused,
+    /// None has answered in time.
+    Unanswered,
+}
+
 /// The node, as the cluster sees it.
 pub trait Host: Send + Sync + 'static {
     /// Every loaded task that it is the primary of, or is handing over. Called at each renewal, with
@@ -62,4 +78,18 @@ pub trait Host: Send + Sync + 'static {
     /// Its backlog: how many files it has yet to load, to warm its replicas. A node that drains waits
     /// for as long as that shrinks on its targets.
     fn pending_loads(&self) -> u64;
+
+    /// Called a few times a second.
+    fn uploads(&self) -> Uploads {
+        Uploads::default()
+    }
+
+    /// Sends `probe` to the member of `cluster` at `address`, the way that a client's read would go.
+    fn probe<'a>(
+        &'a self,
+        cluster: u64,
+        address: &'a str,
+        probe: Probe,
+        timeout: Duration,
+    ) -> BoxFuture<'a, ProbeOutcome>;
 }

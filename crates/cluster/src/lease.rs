@@ -5,6 +5,7 @@ use std::fmt;
 use std::time::Duration;
 
 use tidemark_protocol::Format;
+use tidemark_protocol::wire::Trouble;
 
 pub(crate) const FOLDER: &str = "cluster/leases";
 
@@ -90,6 +91,15 @@ pub(crate) struct Lease {
     /// See [`Lease::newest_format`].
     #[prost(uint32, tag = "19")]
     pub newest_format_number: u32,
+    /// Why it should have no tasks.
+    #[prost(enumeration = "Trouble", tag = "20")]
+    pub trouble: i32,
+    /// No peer has reached it yet, and it is too early to say that none can.
+    #[prost(bool, tag = "21")]
+    pub is_unproven: bool,
+    /// Some peer answers its probes.
+    #[prost(bool, tag = "22")]
+    pub reaches_a_peer: bool,
 }
 
 impl Lease {

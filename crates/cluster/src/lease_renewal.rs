@@ -1,4 +1,4 @@
-//! Creates and renews a node's lease, until it is revoked or the node has drained.
+//! Creates and renews a node's lease, until it is revoked, the node is failing, or it has drained.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -6,26 +6,41 @@ use std::time::Duration;
 use futures::future::{OptionFuture, join};
 use tidemark_env::Instant;
 use tidemark_protocol::Format;
+use tidemark_protocol::wire::Trouble;
 use tidemark_storage::{Swap, Tag};
 
 use crate::cluster_state::{ClusterState, Shared};
-use crate::constants::LEASE_VALID_SHARE;
+use crate::constants::{LEASE_VALID_SHARE, MAX_PROBATION_DOUBLINGS};
 use crate::format::encode;
 use crate::lease::{Lease, MemberId, whole_ms};
 use crate::load::LoadTracker;
 use crate::overlapping_retry::retry_until_available;
 use crate::placement::{MemberEntry, Slot};
+use crate::review::{Limits, RequestTimer, is_failure};
 use crate::{Host, Role, stripe_heartbeat};
 
 /// Joins, and joins again as a new member after each revocation, until a drain has finished.
 pub(crate) async fn until_drained(shared: &Shared, host: &dyn Host) {
+    let Shared { env, config, review, .. } = shared;
+    let (probation, mut pause) = (Limits::of(config.lease).probation, Duration::ZERO);
     while !shared.state.read().is_draining {
-        if shared.refresh().await {
+        // A member whose storage fails would only be revoked again.
+        if review.lock().verdict != Trouble::StorageFails && shared.refresh().await {
             let born = shared.state.read().placement.version;
             let id = MemberId { born, random: shared.env.random() };
-            Renewer { shared, host, id, tag: None, tracker: LoadTracker::default() }.run().await;
+            let (began, tracker) = (env.now(), LoadTracker::default());
+            Renewer { shared, host, id, tag: None, tracker }.run().await;
+            // Only another lease can show how its writes fare now.
+            review.lock().renewals = RequestTimer::default();
+            // It may be given slots again at once: as the last member, or by a planner that knows no troubles.
+            let is_soon = env.now() - began < probation && is_failure(review.lock().trouble());
+            let longest = probation * (1 << MAX_PROBATION_DOUBLINGS);
+            pause = if is_soon { (2 * pause).clamp(probation, longest) } else { Duration::ZERO };
+            if is_soon {
+                let _ = env.timeout(pause, shared.wait_for(|state| state.is_draining)).await;
+            }
         } else {
-            shared.env.sleep(shared.config.lease / 4).await;
+            env.sleep(config.lease / 4).await;
         }
     }
 }
@@ -42,15 +57,20 @@ struct Renewer<'a> {
 
 impl Renewer<'_> {
     async fn run(mut self) {
-        let Shared { env, state, renew_now, .. } = self.shared;
-        let mut extending = None;
+        let Shared { env, storage, state, renew_now, .. } = self.shared;
+        let (mut extending, mut next_write) = (None, env.now());
         while !self.is_over(&state.read()) {
             if stripe_heartbeat::is_late(self.shared) {
                 let _ = env.timeout(self.period(), renew_now.notified()).await;
                 continue;
             }
+            // Storage would hold an earlier write back, and the lease would run from before that wait.
+            if env.now() < next_write {
+                env.sleep_until(next_write).await;
+            }
             let lease = self.next_lease();
             let sent = env.now();
+            next_write = sent + storage.write_interval();
             if !join(self.write(&lease), OptionFuture::from(extending.take())).await.0 {
                 tracing::warn!(member = %self.id, "the lease was revoked; joining again");
                 return self.step_down();
@@ -71,7 +91,8 @@ impl Renewer<'_> {
         tracing::info!(member = %self.id, "gave up the lease");
     }
 
-    /// The member has been removed for good, or it is draining and no slot needs it any more.
+    /// The member has been removed for good, or it has slots that it cannot serve, or it is draining and
+    /// no slot needs it any more.
     fn is_over(&self, state: &ClusterState) -> bool {
         let placement = &state.placement;
         let is_needed = |member: u32| {
@@ -83,21 +104,36 @@ impl Renewer<'_> {
             };
             placement.slots.iter().any(needs) && (0..).zip(&placement.members).any(stays)
         };
-        placement.is_barred(self.id) || (state.is_draining && !state.index.is_some_and(is_needed))
+        let has_slots = |member| placement.slots.iter().any(|slot| slot.role(member) != Role::None);
+        let is_failing = is_failure(self.shared.review.lock().verdict);
+        placement.is_barred(self.id)
+            || (is_failing && state.index.is_some_and(has_slots))
+            || (state.is_draining && !state.index.is_some_and(is_needed))
     }
 
     fn next_lease(&mut self) -> Lease {
         let Shared { env, config, state, .. } = self.shared;
-        let (placement, draining, drain_timed_out) = {
+        let (placement, draining, drain_timed_out, is_unproven) = {
             let state = state.read();
-            (state.placement.clone(), state.is_draining, state.drain_timed_out)
+            let is_unproven = self.shared.proven_since(&state).is_none();
+            (state.placement.clone(), state.is_draining, state.drain_timed_out, is_unproven)
         };
         if let Some(member) = placement.index_of(self.id) {
             self.tracker.measure(env.now(), &placement, member, self.host.report());
         }
         let room = self.host.room();
         let refused = room.refused.iter().filter_map(|task| placement.slot_number(task));
+        let (loads, throttled) = (self.tracker.loads(), self.tracker.is_throttled());
+        let (trouble, reaches_a_peer) = {
+            let mut review = self.shared.review.lock();
+            review.load = loads.values().copied().fold(0, u64::saturating_add);
+            review.is_throttled = throttled;
+            (review.trouble().into(), review.reaches_a_peer(Limits::of(config.lease)))
+        };
         Lease {
+            trouble,
+            is_unproven,
+            reaches_a_peer,
             full: room.is_full,
             refused: BTreeSet::from_iter(refused).into_iter().collect(),
             nonce: env.random(),
@@ -109,11 +145,11 @@ impl Renewer<'_> {
             draining,
             revoked: false,
             newest_format_number: Format::NEWEST.number(),
-            loads: self.tracker.loads(),
+            loads,
             sizes: self.tracker.sizes(),
             idle: self.tracker.idle(),
             pending_loads: self.host.pending_loads(),
-            throttled: self.tracker.is_throttled(),
+            throttled,
             warm: if drain_timed_out { self.tracker.moving() } else { self.tracker.warm() },
         }
     }
@@ -122,7 +158,8 @@ impl Renewer<'_> {
         let Shared { env, storage, config, .. } = self.shared;
         let (path, bytes) = (self.id.path(), encode(lease));
         let swap = || storage.swap(&path, self.tag.as_ref(), bytes.clone());
-        let Swap::Won(tag) = retry_until_available(env, config.lease, swap).await else {
+        let write = retry_until_available(env, config.lease, swap);
+        let Swap::Won(tag) = self.shared.timed(|review| &mut review.renewals, write).await else {
             return false;
         };
         self.tag = Some(tag);

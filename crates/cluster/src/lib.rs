@@ -1,10 +1,11 @@
 //! Leases and placement, with object storage as the only coordinator.
 //! Tasks hash into slots. One object, the `placement`, names each slot's primary and standby. Each
 //! [`Member`] polls it (`cluster_state`), and renews a lease object of its own (`lease_renewal`), in
-//! which it also reports its `load`. The senior members watch the leases (`failure_detector`). The
-//! most senior that is alive is the `planner`: it revokes expired leases and writes the next
+//! which it also reports its `load`. The senior members watch the leases (`lease_survey`,
+//! `failure_detector`). The most senior that is alive is the `planner`: it revokes expired leases and writes the next
 //! placement (`plan`). A member that drains watches its moves' `drain_progress`. On striped storage
-//! a member renews and revokes only while every bucket takes its `stripe_heartbeat`.
+//! a member renews and revokes only while every bucket takes its `stripe_heartbeat`. Members
+//! `review` each other, and one that is much slower than the rest, or out of reach, has no tasks.
 //!
 //! A slot gets a new primary only once the old one has released it or its lease is revoked. Neither
 //! can be undone, and the placement changes only by compare-and-swap, so two planners do no harm.
@@ -27,6 +28,7 @@ mod format_version;
 mod host;
 mod lease;
 mod lease_renewal;
+mod lease_survey;
 mod load;
 mod member;
 mod overlapping_retry;
@@ -34,10 +36,11 @@ mod placement;
 mod placement_reset;
 mod plan;
 mod planner;
+mod review;
 mod stripe_heartbeat;
 mod windowed_mean;
 
 pub use crate::cluster_state::ClusterId;
-pub use crate::host::{Host, NODE_CAPACITY, Role, Room, TaskReport, Term};
+pub use crate::host::{Host, NODE_CAPACITY, ProbeOutcome, Role, Room, TaskReport, Term};
 pub use crate::member::{Config, Member};
 pub use crate::placement_reset::{Loss, Stored, examine_placement};

@@ -11,12 +11,12 @@ use tokio::sync::{Notify, watch};
 
 use crate::cluster_state::{ClusterId, ClusterState, Shared};
 use crate::constants::{
-    DEFAULT_DRAIN_TIMEOUT, DEFAULT_LEASE, DEFAULT_SLOTS, INTRODUCTION_SHARE, MEMBERS_IN_A_ROUTE,
-    STUCK_JOINING_LEASES,
+    ATTEMPT_LEASE_SHARE, DEFAULT_DRAIN_TIMEOUT, DEFAULT_LEASE, DEFAULT_SLOTS, INTRODUCTION_SHARE,
+    MEMBERS_IN_A_ROUTE, STUCK_JOINING_LEASES,
 };
 use crate::placement::{MAX_SLOTS, Phase};
 use crate::planner::Planner;
-use crate::{Host, Role, Term, drain_progress, lease_renewal, stripe_heartbeat};
+use crate::{Host, Role, Term, drain_progress, lease_renewal, review, stripe_heartbeat};
 
 /// How a node takes part in its cluster.
 #[derive(Clone, Debug)]
@@ -34,6 +34,11 @@ pub struct Config {
 }
 
 impl Config {
+    /// `storage` for the requests that a lease depends on. A longer lease gives each more time.
+    pub fn lease_storage(&self, storage: &Storage) -> Storage {
+        storage.with_least_timeout(self.lease.mul_f64(ATTEMPT_LEASE_SHARE))
+    }
+
     /// The defaults, for a node at `address`.
     pub fn new(address: String) -> Self {
         Self {
@@ -65,7 +70,9 @@ impl Member {
         let (changed, renew_now) = (watch::Sender::new(0), Notify::new());
         let state = ClusterState { joining_since: Some(env.now()), ..ClusterState::default() };
         let (state, cluster) = (state.into(), ClusterId::default());
-        let shared = Arc::new(Shared { env, storage, config, state, cluster, changed, renew_now });
+        let (storage, review) = (config.lease_storage(&storage), Default::default());
+        let shared = Shared { env, storage, config, state, review, cluster, changed, renew_now };
+        let shared = Arc::new(shared);
         let background = shared.env.spawn({
             let shared = shared.clone();
             async move {
@@ -86,6 +93,7 @@ impl Member {
                     () = stripe_heartbeat::run(&shared) => {}
                     () = shared.poll() => {}
                     () = Planner::new(&shared).run() => {}
+                    () = review::run(&shared, &*host) => {}
                     () = time_drain => {}
                     () = read_format_markers => {}
                 }
@@ -105,14 +113,26 @@ impl Member {
         self.shared.state.read().index.is_some()
     }
 
-    /// Whether it has taken its share: it was admitted long enough ago for all primaries to know, and no
-    /// slot is moving to it.
+    /// Whether it has taken its share: a peer reached it long enough ago for all primaries to know, it
+    /// has no trouble, and no slot is moving to it.
     pub fn has_its_share(&self) -> bool {
         let Shared { env, config, state, .. } = &*self.shared;
         let state = state.read();
-        state.index.is_some()
-            && env.now() - state.admitted >= config.lease.mul_f64(INTRODUCTION_SHARE)
+        let is_known = |since| env.now() - since >= config.lease.mul_f64(INTRODUCTION_SHARE);
+        self.shared.proven_since(&state).is_some_and(is_known)
+            && self.trouble() == wire::Trouble::None
             && state.placement.slots.iter().all(|slot| slot.target() != state.index)
+    }
+
+    /// Why the node should have no tasks.
+    pub fn trouble(&self) -> wire::Trouble {
+        self.shared.review.lock().trouble()
+    }
+
+    /// The reply to a peer's probe. `disk_read` is how long it has waited for a read of its disk cache,
+    /// if that has a file.
+    pub fn answer_probe(&self, probe: wire::Probe, disk_read: Option<Duration>) -> wire::Probe {
+        review::answer(&self.shared, probe, disk_read)
     }
 
     /// The id that requests to this node, and from it to other members, must carry.
@@ -237,7 +257,13 @@ impl Member {
     pub fn status(&self) -> wire::NodeStatus {
         let state = self.shared.state.read();
         let members = state.own_placement().into_iter().flat_map(|placement| &placement.members);
+        let review = self.shared.review.lock();
+        let planned = state.troubles.iter().filter(|_| state.planning).map(|(at, it)| (at, *it));
+        let own = (&self.shared.config.address, review.trouble());
+        let troubles = planned.chain(review.peers_troubles()).chain([own]);
+        let troubles = troubles.filter(|&(_, trouble)| trouble != wire::Trouble::None);
         wire::NodeStatus {
+            troubles: troubles.map(|(at, trouble)| (at.clone(), trouble.into())).collect(),
             member: state.id.map(|id| id.to_string()).unwrap_or_default(),
             lease_running: self.lease_runs(&state),
             planner: state.planning,

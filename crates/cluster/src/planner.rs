@@ -13,15 +13,18 @@ use crate::cluster_state::Shared;
 use crate::constants::{MAX_LEASE_READS_IN_FLIGHT, MIN_STEP_TIMEOUT, WATCHERS};
 use crate::failure_detector::{Duty, FailureDetector, Observation};
 use crate::format::encode;
-use crate::lease::{self, Lease, MemberId};
-use crate::overlapping_retry::{if_found, retry_until_available};
+use crate::lease::{Lease, MemberId};
+use crate::lease_survey::{Survey, Surveyor};
+use crate::overlapping_retry::retry_until_available;
 use crate::placement::{self, MemberEntry, Placement};
 use crate::placement_reset::reset_placement;
 use crate::plan::{History, Report, plan};
+use crate::review::Limits;
 use crate::stripe_heartbeat;
 
 pub(crate) struct Planner<'a> {
     shared: &'a Shared,
+    surveyor: Surveyor<'a>,
     detector: FailureDetector,
     history: History,
     senior: Senior,
@@ -39,6 +42,7 @@ impl<'a> Planner<'a> {
     pub fn new(shared: &'a Shared) -> Self {
         Self {
             shared,
+            surveyor: Surveyor::new(shared),
             detector: FailureDetector::new(shared.config.lease),
             history: History::default(),
             senior: Senior::default(),
@@ -69,7 +73,7 @@ impl<'a> Planner<'a> {
     /// still renews, in case all the watchers have died together. The higher its index, the
     /// longer it waits before it starts to watch, so that only a few ever do.
     async fn check_senior(&mut self, me: MemberId, member: u32, senior: &MemberEntry) -> Duration {
-        let tag = self.get(senior.id).await.map(|object| object.tag);
+        let tag = self.shared.read_lease(senior.id).await.map(|object| object.tag);
         let unchanged =
             if tag == self.senior.tag { self.senior.unchanged.saturating_add(1) } else { 0 };
         self.senior = Senior { tag, unchanged };
@@ -82,13 +86,9 @@ impl<'a> Planner<'a> {
 
     /// Returns how long after its start the next round is due.
     async fn round(&mut self, me: MemberId) -> Duration {
-        let Shared { env, storage, config, state, .. } = self.shared;
+        let Shared { env, config, state, .. } = self.shared;
         let began = env.now();
-        let list = || async {
-            let sent = env.now();
-            Ok((storage.list(lease::FOLDER).await?, env.now() - sent))
-        };
-        let (listing, round_trip) = retry_until_available(env, config.lease, list).await;
+        let Survey { listing, round_trip, is_listed } = self.surveyor.survey().await;
         let latency = env.now() - began;
         let (placement, tag, is_own) = {
             let state = state.read();
@@ -96,8 +96,10 @@ impl<'a> Planner<'a> {
         };
         self.detector.observe(env.now(), round_trip, listing, &placement, me);
         // Our own renewals go on for a while after a stripe has failed, unlike those that go to it.
+        // That is no excuse for a member that does not answer probes either.
         if stripe_heartbeat::is_late(self.shared) {
-            self.detector.restart_silences(me);
+            let (review, limits) = (self.shared.review.lock(), Limits::of(config.lease));
+            self.detector.restart_silences(|id| id != me && !review.misses(id.random, limits));
         }
         let duty = self.detector.duty(me, &placement);
         let founder = if is_own { None } else { self.detector.founder(&placement) };
@@ -112,8 +114,9 @@ impl<'a> Planner<'a> {
         if duty == Duty::Watcher {
             return config.lease / 16;
         }
+        state.write().troubles = self.detector.troubles(&placement);
         self.revoke_overdue(me, &placement).await;
-        let next = match self.recover(me, &placement) {
+        let next = match is_listed.then(|| self.recover(me, &placement)).flatten() {
             Some(reset) => self.with_founding_format(reset, &placement).await,
             None => self.next_placement(me, &placement, is_own).await,
         };
@@ -211,7 +214,7 @@ impl<'a> Planner<'a> {
         let lease = self.shared.config.lease;
         let limit = (2 * latency).clamp(lease / 4, lease).max(MIN_STEP_TIMEOUT);
         let readings: Vec<_> = stream::iter(wanted)
-            .map(|id| async move { (id, this.get(id).await) })
+            .map(|id| async move { (id, this.shared.read_lease(id).await) })
             .buffer_unordered(MAX_LEASE_READS_IN_FLIGHT)
             .take_until(self.shared.env.sleep(limit))
             .collect()
@@ -258,13 +261,6 @@ impl<'a> Planner<'a> {
             let Shared { env, storage, .. } = self.shared;
             let _ = env.timeout(MIN_STEP_TIMEOUT, storage.delete(&paths)).await;
         }
-    }
-
-    async fn get(&self, id: MemberId) -> Option<Object> {
-        let Shared { env, storage, config, .. } = self.shared;
-        let path = id.path();
-        retry_until_available(env, config.lease, || async { if_found(storage.get(&path).await) })
-            .await
     }
 
     /// Compare-and-swap. Returns the object as it is afterwards, whoever won.

@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{join_all, ready};
 use futures::{StreamExt, stream};
+use tidemark_env::Env;
 
 use crate::cluster_state::Shared;
 use crate::constants::{
@@ -16,8 +17,10 @@ use crate::constants::{
 use crate::overlapping_retry::retry_until_available;
 use crate::placement::MemberEntry;
 
-/// Of empty objects that nobody reads, and anybody may delete.
-const FOLDER: &str = "cluster/heartbeats";
+/// Of an object that nobody reads, and anybody may delete.
+pub(crate) fn any_name(env: &Env) -> String {
+    format!("cluster/heartbeats/{}", env.random() % HEARTBEAT_NAMES)
+}
 
 /// Writes to every stripe as often as a lease is renewed. With one bucket it does nothing.
 pub(crate) async fn run(shared: &Shared) {
@@ -26,8 +29,7 @@ pub(crate) async fn run(shared: &Shared) {
         return std::future::pending().await;
     }
     let write = |stripe| async move {
-        let name = format!("{FOLDER}/{}", env.random() % HEARTBEAT_NAMES);
-        storage.put(&storage.path_in_stripe(&name, stripe), Bytes::new()).await
+        storage.put(&storage.path_in_stripe(&any_name(env), stripe), Bytes::new()).await
     };
     let timeout = || shortest_lease(shared).max(config.lease.min(MIN_HEARTBEAT_TIMEOUT));
     let until_written = |stripe| retry_until_available(env, timeout(), move || write(stripe));
@@ -35,7 +37,8 @@ pub(crate) async fn run(shared: &Shared) {
     let ticks = stream::once(ready(()))
         .chain(stream::repeat(()).then(|()| env.sleep(shortest_lease(shared) / 4)));
     let round = |()| async {
-        join_all((0..storage.stripe_count()).map(until_written)).await;
+        let writes = join_all((0..storage.stripe_count()).map(until_written));
+        shared.timed(|review| &mut review.heartbeats, writes).await;
         let was_late = is_late(shared);
         state.write().last_heartbeat = Some(env.now());
         if was_late {

@@ -1,5 +1,6 @@
 //! Whole clusters under faults. Time is virtual, so the limits here do not depend on the machine.
 
+#[expect(dead_code, reason = "the rest is for other tests")]
 mod world;
 
 use std::time::Duration;
@@ -193,9 +194,7 @@ async fn slow_storage_revokes_nobody_even_after_an_outage_or_a_pause_of_all() {
     }
 }
 
-/// A node is judged by its renewals alone.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it keeps its tasks")]
 async fn a_node_that_can_write_but_not_read_loses_its_tasks() {
     let mut world = World::running(1, 3, 12).await;
     world.nodes[0].link.faults.lock().reads_fail = true;

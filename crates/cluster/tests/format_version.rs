@@ -41,14 +41,15 @@ async fn raise(world: &World) -> Result<(), Refusal> {
     world.nodes[0].member.raise_format(Format::V2).await
 }
 
-/// Pauses the node, and removes the last field of its lease, which release 0.1.0 does not write.
+/// Pauses the node, and removes the last fields of its lease, which release 0.1.0 does not write.
 async fn make_old(world: &mut World, node: usize) {
     world.nodes[node].paused.send_replace(true);
     world.run(1).await;
     let path = format!("cluster/leases/{}", world.members()[node]);
     let mut store = world.store.lock();
     let lease = &mut store.objects.get_mut(&path).unwrap().bytes;
-    let older = lease[..lease.len() - 8].strip_suffix(&[0x98, 1, 2]).unwrap();
+    let fields = &lease[..lease.len() - 8];
+    let older = &fields[..fields.windows(3).rposition(|field| field == [0x98, 1, 2]).unwrap()];
     *lease = [older, &xxh3_64(older).to_le_bytes()].concat().into();
 }
 

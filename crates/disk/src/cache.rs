@@ -158,6 +158,17 @@ impl FileCache for DiskCache {
         self.reader.is_busy()
     }
 
+    async fn try_read(&self) -> Option<bool> {
+        let entry = self.shared.index.read().any()?.clone();
+        let size_bytes = entry.name.size_bytes;
+        let start = fastrand::u64(..size_bytes.max(1));
+        // It does not count among the file's reads, which keep it in the cache.
+        let range = start..size_bytes.min(start + 1);
+        let read = Read { entry: entry.clone(), range, memory: Vec::new(), found: None };
+        let is_read = self.reader.read(read).await.is_some_and(|read| read.found.is_some());
+        Some(is_read || entry.removed.load(Relaxed))
+    }
+
     fn capacity_bytes(&self) -> u64 {
         self.writer.limit_bytes()
     }

@@ -45,6 +45,11 @@ impl Index {
         self.entries.get(&key)
     }
 
+    /// Mostly the same one, so that it stays open.
+    pub fn any(&self) -> Option<&Arc<Entry>> {
+        self.entries.first().map(|(_, entry)| entry)
+    }
+
     pub fn add(&mut self, name: Name) {
         self.remove(name.key);
         self.used_bytes += footprint_bytes(name.size_bytes);

@@ -6,13 +6,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Serialize;
 use tidemark_protocol::wire::{Activity, Health, JobReport, NodeReport};
 
-use crate::NodeState;
 use crate::collect_reports::{ClusterReports, members};
 use crate::constants::{
     AHEAD_MS, COLD_MS, DEBT_RUNS, FAILING_DELETES_MS, FAILURE_SHARE, IDLE_REPLAY_MS, MAX_FINDINGS,
     MIN_FAILURES, MIN_MISSES, MISS_SHARE, NAMED_STORE_SHARE, SLOW_FLUSH_MS, STALL_MS,
 };
 use crate::humanize::{Names, percent, time};
+use crate::{NodeState, troubles};
 
 /// How much a finding matters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -56,6 +56,7 @@ pub(crate) fn findings(collected: &ClusterReports) -> Vec<Finding> {
     list.storage();
     list.deletes();
     list.joins();
+    list.found.extend(troubles::findings(collected));
     list.nodes();
     list.capacity();
     for (job, parts) in collected.by_job() {
@@ -174,7 +175,10 @@ impl<'a> List<'a> {
     fn joins(&mut self) {
         let reports = || self.collected.reports.values();
         let is_explained = self.outage.is_some() || reports().any(|node| node.placement_is_lost);
-        let stuck = self.nodes_where(|node| node.stuck_joining_ms > 0);
+        let troubled = troubles::troubles(self.collected);
+        let stuck = self.nodes_where(|node| {
+            node.stuck_joining_ms > 0 && !troubled.contains_key(&*node.address)
+        });
         let Some(nodes) = stuck.filter(|_| !is_explained) else { return };
         let longest = time(reports().map(|node| node.stuck_joining_ms).max().unwrap_or_default());
         let cure = "if the placement was restored or copied, run `tidemark reset-placement`";
@@ -189,7 +193,9 @@ impl<'a> List<'a> {
     fn nodes(&mut self) {
         use Severity::{Notice, Warning};
         let ClusterReports { reports, silent, .. } = self.collected;
-        if let Some(nodes) = Names::of("node", silent.iter().map(String::as_str)) {
+        let troubled = troubles::troubles(self.collected);
+        let unexplained = silent.iter().map(String::as_str).filter(|it| !troubled.contains_key(it));
+        if let Some(nodes) = Names::of("node", unexplained) {
             let effect =
                 nodes.pick("its tasks read from standbys", "their tasks read from standbys");
             let verb = nodes.pick("does", "do");
@@ -211,7 +217,9 @@ impl<'a> List<'a> {
             self.say(Warning, format!("{nodes} cannot renew {lease} in time"));
         }
         for (state, doing) in [(NodeState::Draining, "draining"), (NodeState::Joining, "joining")] {
-            if let Some(nodes) = self.nodes_where(is(state)) {
+            let applies =
+                |node: &NodeReport| is(state)(node) && !troubled.contains_key(&*node.address);
+            if let Some(nodes) = self.nodes_where(applies) {
                 self.say(Notice, format!("{nodes} {} {doing}", nodes.pick("is", "are")));
             }
         }
@@ -358,7 +366,7 @@ fn has_any(node: &NodeReport, metric: &str) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_protocol::wire::{NodeStatus, StoreMisses, Usage};
+    use tidemark_protocol::wire::{NodeStatus, StoreMisses, Trouble, Usage};
 
     use super::*;
 
@@ -405,6 +413,16 @@ mod tests {
             sentences([full, node("b", 1, Health::default())]),
             ["node a has too little memory for more partitions or files, so their tasks wait"]
         );
+    }
+
+    #[test]
+    fn a_node_in_trouble_is_named_once_with_the_reason_although_it_does_not_answer() {
+        let mut peer = node("a", 1, Health::default());
+        peer.status.as_mut().unwrap().troubles.insert("b".into(), Trouble::SlowDisk.into());
+        let (reports, silent) = ([("a".into(), peer)].into(), ["b".into()].into());
+        let found = findings(&ClusterReports { reports, silent, ..ClusterReports::default() });
+        let text = "node b reads its disk cache much more slowly than other nodes, so its tasks go to the others";
+        assert_eq!(found, [Finding { severity: Severity::Warning, text: text.into() }]);
     }
 
     #[test]

@@ -181,7 +181,7 @@ impl HttpServer {
                 return match node.filter(|node| node.is_ready()).map(|it| it.has_warmed_up()) {
                     Some(true) => Ok((TEXT, "ready\n".into())),
                     Some(false) => Err(unavailable("the node is warming up")),
-                    None => Err(unavailable("the node is starting or draining")),
+                    None => Err(unavailable("the node is starting, draining or unreachable")),
                 };
             }
             _ => {}

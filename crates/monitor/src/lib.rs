@@ -18,6 +18,7 @@ mod node_state;
 mod overview;
 mod raise_format;
 mod rates;
+mod troubles;
 
 pub use crate::admin_client::AdminClient;
 pub use crate::drain::Drain;

@@ -142,6 +142,7 @@ const GAUGES: &[(&str, &str)] = &[
     ("runs", "Sorted runs in all replicas."),
     ("stored_bytes", "The size of the SSTs of all replicas."),
     ("tasks_without_memory", "Tasks that wait because the node has no memory for their partitions, or for more files. Up to 64 of each job."),
+    ("trouble", "1 while the node's tasks go to other nodes for this reason."),
     ("tree_budget_bytes", "What --memory leaves for unflushed segments, indexes, filters, buffers and caches."),
     ("unauthenticated_connections", "Connections that have not sent a valid token yet."),
     ("undeleted_files", "Obsolete files whose delete has failed, and is being retried."),

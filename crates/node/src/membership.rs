@@ -1,6 +1,7 @@
 //! The node's view of the placement, and its calls to other members.
 
 use std::ops::Deref;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_cluster::Member;
@@ -11,11 +12,11 @@ use tidemark_rpc::{CallError, Lane, Peers};
 /// A [`Member`] with connections to the others. Its lease is renewed for as long as this lives.
 pub(crate) struct Membership {
     member: Member,
-    peers: Peers,
+    peers: Arc<Peers>,
 }
 
 impl Membership {
-    pub fn new(member: Member, peers: Peers) -> Self {
+    pub fn new(member: Member, peers: Arc<Peers>) -> Self {
         Self { member, peers }
     }
 

@@ -33,7 +33,7 @@ impl Node {
         config: Config,
     ) -> Result<Self, ProbeError> {
         env.start_pools();
-        storage.probe().await?;
+        config.cluster.lease_storage(&storage).probe().await?;
         let wiring = Wiring::new(env.clone(), storage, disk, network, config);
         let handlers = Arc::new(wiring.handlers());
         Ok(Self {
@@ -95,7 +95,10 @@ impl Service for Node {
 
     /// It stays ready through an outage of storage, since owners can still read from it.
     fn is_ready(&self) -> bool {
-        self.handlers.lifecycle.is_serving() && self.handlers.member.is_admitted()
+        let Handlers { lifecycle, member, .. } = &*self.handlers;
+        lifecycle.is_serving()
+            && member.is_admitted()
+            && member.trouble() != wire::Trouble::Unreachable
     }
 }
 

@@ -10,7 +10,7 @@ use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{Format, Reason, Refusal, TaskId};
 use tidemark_tree::Forest;
 
-use crate::constants::{RAISE_FORMAT_TIMEOUT, READ_TIMING_INTERVAL};
+use crate::constants::{PROBE_READ_TIMEOUT, RAISE_FORMAT_TIMEOUT, READ_TIMING_INTERVAL};
 use crate::counters::Counter;
 use crate::lifecycle_phase::{Lifecycle, Phase};
 use crate::membership::Membership;
@@ -128,6 +128,7 @@ impl tidemark_rpc::Session for Session {
                 node.reporter.clone().answer(it),
             ),
             Request::Status(_) => reply(Reply::Status, status(&node.env, node.metrics.clone())),
+            Request::Probe(it) => reply(Reply::Probe, answer_probe(node, *it)),
             Request::Locate(it) => reply(Reply::Route, ready(locate(&node.member, &it))),
             Request::Unpin(it) => {
                 self.views.unpin(it.view);
@@ -161,6 +162,18 @@ fn status(env: &Env, metrics: Arc<Metrics>) -> Spawned<Result<wire::NodeStatus, 
     // The RPC server's gauges are read first, or they would count this request as waiting.
     let added = metrics.read_added();
     env.spawn_on(Pool::Flush, async move { Ok(metrics.status(added)) })
+}
+
+/// It reads the disk cache on this thread, as a client's read would, so a disk that blocks the thread
+/// leaves the probe unanswered.
+async fn answer_probe(
+    node: Arc<Handlers>,
+    probe: wire::Probe,
+) -> Result<Box<wire::Probe>, Refusal> {
+    let began = node.env.now();
+    let read = node.env.timeout(PROBE_READ_TIMEOUT, node.forest.try_disk()).await;
+    let took = |is_read| if is_read { node.env.now() - began } else { PROBE_READ_TIMEOUT };
+    Ok(node.member.answer_probe(probe, read.unwrap_or(Some(false)).map(took)).into())
 }
 
 fn locate(member: &Membership, locate: &wire::Locate) -> Result<wire::Route, Refusal> {

@@ -14,6 +14,7 @@ mod records;
 mod refusal;
 mod store_settings;
 mod timestamp_ceiling;
+mod trouble;
 
 pub use crate::format_version::Format;
 pub use crate::grpc_codec::{Parcel, UNCOUNTED_MESSAGE_BYTES, sum_fields};

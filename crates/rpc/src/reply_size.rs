@@ -15,6 +15,7 @@ pub(crate) fn size_in_memory(reply: &Reply) -> u64 {
         Some(Listing(it)) => {
             list(&it.stores, 2) + it.stores.iter().map(|it| list(&it.tasks, 0)).sum::<usize>()
         }
+        Some(Probe(it)) => size_of_val(&**it),
         Some(Route(it)) => list(&it.members, 1),
         Some(Refusal(it)) => it.route.iter().map(|route| list(&route.members, 1)).sum(),
         Some(Progress(_) | Description(_) | Verified(_) | Done(_) | Followed(_)) | None => 0,
@@ -35,7 +36,7 @@ fn answer(answer: &Answer) -> usize {
 fn status(status: &NodeStatus) -> usize {
     // A map is at least half full.
     let metric_bytes = 2 * size_of::<(String, u64)>() + ALLOCATION_BYTES;
-    list(&status.members, 1) + status.metrics.len() * metric_bytes
+    list(&status.members, 1) + (status.metrics.len() + status.troubles.len()) * metric_bytes
 }
 
 fn report(report: &NodeReport) -> usize {

@@ -26,6 +26,15 @@ pub struct Requests {
     pub failures: u64,
 }
 
+/// How the uploads have fared: the PUTs that have a body and no condition.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Uploads {
+    /// For how long every one has failed. One that is only slow does not count until it times out.
+    pub failing_for: Duration,
+    /// When one last succeeded.
+    pub succeeded_ago: Option<Duration>,
+}
+
 /// Gives the account that a request for this path is charged to.
 type AccountOf = fn(&str) -> Option<&str>;
 
@@ -43,6 +52,8 @@ struct State {
     /// Separate, since reads may work while writes do not.
     reads: Silence,
     writes: Silence,
+    /// Also among the `writes`.
+    uploads: UploadState,
     /// Counted apart from accounts and outages: a bucket that refuses only deletes stops no job.
     failed_deletes: u64,
     refusal_logged_at: Option<Instant>,
@@ -57,10 +68,19 @@ struct Silence {
     is_logged: bool,
 }
 
+#[derive(Default)]
+struct UploadState {
+    in_flight: u64,
+    succeeded: Option<Instant>,
+    /// When the first that has failed since then began, and when the last ended.
+    failures: Option<(Instant, Instant)>,
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Kind {
     Get,
     Put,
+    Upload,
     List,
 }
 
@@ -83,6 +103,15 @@ impl MeteredBucket {
     pub fn silence(&self) -> Duration {
         let (now, state) = (self.env.now(), self.state.lock());
         state.reads.length(now).max(state.writes.length(now))
+    }
+
+    /// As of now.
+    pub fn uploads(&self) -> Uploads {
+        let (now, uploads) = (self.env.now(), &self.state.lock().uploads);
+        Uploads {
+            failing_for: uploads.failing_since(now).map_or(Duration::ZERO, |since| now - since),
+            succeeded_ago: uploads.succeeded.map(|at| now - at),
+        }
     }
 
     /// How many requests to delete have been answered with an error.
@@ -134,6 +163,29 @@ impl Silence {
     }
 }
 
+impl UploadState {
+    fn failing_since(&self, now: Instant) -> Option<Instant> {
+        let (since, last) = self.failures?;
+        (self.in_flight > 0 || now - last < SILENCE_EXPIRY).then_some(since)
+    }
+
+    fn begin(&mut self, now: Instant) {
+        self.failures = self.failing_since(now).and(self.failures);
+        self.in_flight += 1;
+    }
+
+    /// `has_succeeded` is `None` if its caller gave up first.
+    fn end(&mut self, began: Instant, now: Instant, has_succeeded: Option<bool>) {
+        self.in_flight -= 1;
+        let first = self.succeeded.map_or(began, |at| at.max(began));
+        match has_succeeded {
+            Some(true) => (self.succeeded, self.failures) = (Some(now), None),
+            Some(false) => self.failures = Some((self.failures.map_or(first, |it| it.0), now)),
+            None => {}
+        }
+    }
+}
+
 /// Its outcome is recorded on drop, since a timeout drops the request's future.
 struct Attempt<'a> {
     metered: &'a MeteredBucket,
@@ -148,7 +200,10 @@ impl<'a> Attempt<'a> {
         let (began, mut state) = (metered.env.now(), metered.state.lock());
         let requests = state.account(account);
         requests.gets += u64::from(kind == Kind::Get);
-        requests.puts += u64::from(matches!(kind, Kind::Put | Kind::List));
+        requests.puts += u64::from(kind != Kind::Get);
+        if kind == Kind::Upload {
+            state.uploads.begin(began);
+        }
         let silence = state.silence(kind);
         if silence.length(began).is_zero() {
             silence.since = Some(began);
@@ -164,6 +219,9 @@ impl Drop for Attempt<'_> {
         let timed_out = (now - self.began >= ATTEMPT_TIMEOUT).then(|| Err("no answer".into()));
         let outcome = self.outcome.take().or(timed_out);
         state.account(self.account).failures += u64::from(matches!(outcome, Some(Err(_))));
+        if self.kind == Kind::Upload {
+            state.uploads.end(self.began, now, outcome.as_ref().map(Result::is_ok));
+        }
         let silence = state.silence(self.kind);
         (silence.in_flight, silence.last_ended) = (silence.in_flight - 1, now);
         match outcome {
@@ -203,7 +261,9 @@ impl Bucket for MeteredBucket {
     }
 
     async fn put(&self, path: &str, bytes: Bytes, condition: Condition<'_>) -> Result<Tag, Error> {
-        self.count(Kind::Put, path, self.bucket.put(path, bytes, condition)).await
+        let is_upload = matches!(condition, Condition::None) && !bytes.is_empty();
+        let kind = if is_upload { Kind::Upload } else { Kind::Put };
+        self.count(kind, path, self.bucket.put(path, bytes, condition)).await
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<Listed>, Error> {
@@ -253,6 +313,26 @@ mod tests {
         let expected = [("".into(), requests(0, 1)), ("a".into(), requests(1, 1))];
         assert_eq!(metered.take_requests(), expected.into());
         assert!(metered.take_requests().is_empty());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn uploads_fail_from_the_first_failure_until_one_succeeds_or_none_is_tried() {
+        let (storage, metered) = metered();
+        let hang = async || {
+            let hanging = metered.count::<()>(Kind::Upload, "a/1", std::future::pending());
+            metered.env.timeout(ATTEMPT_TIMEOUT, hanging).await.unwrap_err();
+            storage.put("a/empty", Bytes::new()).await.unwrap();
+            metered.uploads()
+        };
+        assert_eq!(hang().await, Uploads { failing_for: ATTEMPT_TIMEOUT, succeeded_ago: None });
+        assert_eq!(hang().await.failing_for, 2 * ATTEMPT_TIMEOUT);
+        metered.env.sleep(SILENCE_EXPIRY).await;
+        assert_eq!(metered.uploads(), Uploads::default());
+        assert_eq!(hang().await.failing_for, ATTEMPT_TIMEOUT);
+        storage.put("a/1", "file".into()).await.unwrap();
+        metered.env.sleep(SECOND).await;
+        let succeeded = Uploads { failing_for: Duration::ZERO, succeeded_ago: Some(SECOND) };
+        assert_eq!(metered.uploads(), succeeded);
     }
 
     #[tokio::test(start_paused = true)]

@@ -132,6 +132,11 @@ impl Forest {
         self.resources.disk.as_ref().is_some_and(|disk| disk.is_busy())
     }
 
+    /// See [`FileCache::try_read`].
+    pub async fn try_disk(&self) -> Option<bool> {
+        self.resources.disk.as_ref()?.try_read().await
+    }
+
     /// Memory held by all live [`UnflushedBatch`](crate::UnflushedBatch)es, as a share of what the budget allows
     /// them. May pass 1.
     pub fn unflushed_share(&self) -> f64 {

@@ -87,6 +87,7 @@ fn requests_of_no_job() -> Vec<(request::Body, &'static str)> {
         (Status(none()), FOR_ALL_JOBS),
         (List(none()), FOR_ALL_JOBS),
         (Report(none()), FOR_ALL_JOBS),
+        (Probe(none()), "node-all"),
         (LimitCompactions(none()), "admin-all"),
         (RaiseFormat(none()), "admin-all"),
         (Drain(none()), "admin-all"),

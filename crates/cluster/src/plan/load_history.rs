@@ -1,7 +1,7 @@
 //! Samples of the slots' loads and sizes over the last two minutes, in the planner's memory.
 //!
 //! A move for the sake of balance must have been worth making at every sample, so a swing or a
-//! burst moves nothing. A change of members empties the history: what it leaves uneven will last,
+//! burst moves nothing. A change of members or of their standing empties the history: what it leaves uneven will last,
 //! and is evened out at once. Only then are idle slots spread: tasks that fall idle where they are have
 //! made nothing uneven.
 
@@ -11,12 +11,14 @@ use tidemark_env::Instant;
 
 use super::Step;
 use super::balance::{Side, Usage};
+use super::standing::Standing;
 use crate::constants::{HISTORY_INTERVAL, HISTORY_SAMPLES, RELIEF_LASTS};
 use crate::placement::MemberEntry;
 
 #[derive(Default)]
 pub(crate) struct History {
     members: Vec<MemberEntry>,
+    standings: Vec<Standing>,
     /// Oldest first. Each has an entry for every slot.
     samples: VecDeque<Vec<Usage>>,
     /// Which members were throttled at each of those.
@@ -32,13 +34,15 @@ impl History {
     pub(super) fn record(
         &mut self,
         now: Instant,
-        Step { members, throttled, .. }: &Step,
+        Step { members, standings, throttled, .. }: &Step,
         usage: &[Usage],
         is_any_moving: bool,
     ) {
         // The number of slots can change with a reset.
-        if self.members != *members || self.samples().any(|sample| sample.len() != usage.len()) {
-            *self = Self { members: members.to_vec(), ..Self::default() };
+        let is_reset = self.samples().any(|sample| sample.len() != usage.len());
+        if self.members != *members || self.standings != *standings || is_reset {
+            let (members, standings) = (members.to_vec(), standings.to_vec());
+            *self = Self { members, standings, ..Self::default() };
         }
         if now >= self.next_due {
             if self.samples.len() == HISTORY_SAMPLES {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use super::standing::Standing;
 use crate::placement::MemberEntry;
 
 /// Assigns slots to members in turn, so that a job's consecutive tasks spread evenly. Each primary's
@@ -13,14 +14,18 @@ pub(super) struct RoundRobin<'a> {
 }
 
 impl<'a> RoundRobin<'a> {
-    /// Over the members that are on time, not draining, and not replaced by a restart of their node.
-    pub fn new(members: &'a [MemberEntry], is_on_time: impl Fn(usize) -> bool) -> Self {
-        let newest: BTreeMap<_, _> =
-            members.iter().map(|member| &member.address).zip(0..).collect();
+    /// Over the members that are fit, on time, not draining, and not replaced by a restart of their node.
+    pub fn new(
+        members: &'a [MemberEntry],
+        standings: &[Standing],
+        is_on_time: impl Fn(usize) -> bool,
+    ) -> Self {
+        let fit = (0..members.len()).filter(|&at| standings[at] == Standing::Fit);
+        let newest: BTreeMap<_, _> = fit.clone().map(|at| (&members[at].address, at)).collect();
         let is_open = |&at: &usize| {
             is_on_time(at) && !members[at].draining && newest[&members[at].address] == at
         };
-        Self { members, open: (0..members.len()).filter(is_open).map(|at| at as u32).collect() }
+        Self { members, open: fit.filter(is_open).map(|at| at as u32).collect() }
     }
 
     pub fn primary(&self, slot: usize) -> Option<u32> {

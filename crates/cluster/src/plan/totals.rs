@@ -8,8 +8,8 @@ use super::balance::{Side, Usage};
 use super::capacity::Capacity;
 use crate::NODE_CAPACITY;
 use crate::constants::{
-    AT_REST_PERCENT, LOAD_TOLERANCE_PERCENT, MAX_PRIMARY_STEP_PERCENT, MAX_STANDBY_STEP_PERCENT,
-    TASK_LOAD, THROTTLED_TARGET_PART,
+    AT_REST_PERCENT, LOAD_TOLERANCE_PERCENT, MAX_FIRST_PRIMARY_STEP_PERCENT,
+    MAX_PRIMARY_STEP_PERCENT, MAX_STANDBY_STEP_PERCENT, TASK_LOAD, THROTTLED_TARGET_PART,
 };
 use crate::placement::Slot;
 
@@ -88,9 +88,11 @@ impl<'a> Totals<'a> {
     pub fn evens_out_load(
         &self,
         candidate @ Candidate { number, from, to, .. }: Candidate,
+        is_settled: bool,
     ) -> bool {
         let max_step_percent = match self.side {
-            Side::Primary => MAX_PRIMARY_STEP_PERCENT,
+            Side::Primary if is_settled => MAX_PRIMARY_STEP_PERCENT,
+            Side::Primary => MAX_FIRST_PRIMARY_STEP_PERCENT,
             Side::Standby => MAX_STANDBY_STEP_PERCENT,
         };
         self.are_uneven(from, to)

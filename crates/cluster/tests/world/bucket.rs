@@ -18,6 +18,9 @@ pub struct Faults {
     pub cut: bool,
     pub writes_fail: bool,
     pub reads_fail: bool,
+    /// This many GETs in a hundred fail.
+    pub failing_reads_percent: u64,
+    pub listing_delay: Duration,
     /// Reads of the placement fail, and all else works.
     pub placement_hidden: bool,
     pub answer_delay: Duration,
@@ -59,7 +62,9 @@ impl Link {
         if faults.writes_fail && kind == "PUT" {
             return Err(Error::Unavailable("writes fail".into()));
         }
-        if faults.reads_fail && kind == "GET" {
+        let percent = faults.failing_reads_percent;
+        if kind == "GET" && (faults.reads_fail || percent > 0 && self.env.random() % 100 < percent)
+        {
             return Err(Error::Unavailable("reads fail".into()));
         }
         let answer = apply(&mut self.store.lock());
@@ -111,7 +116,7 @@ impl Bucket for Link {
         let expected = match condition {
             Condition::Is(tag) => Some(Some(tag.clone())),
             Condition::Absent => Some(None),
-            Condition::None if bytes.is_empty() => None,
+            Condition::None if bytes.is_empty() || path.starts_with("cluster/heartbeats/") => None,
             Condition::None => unreachable!("leases and placements change only by swap"),
         };
         // As in S3, the same bytes get the same tag.
@@ -129,7 +134,10 @@ impl Bucket for Link {
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<Listed>, Error> {
-        let prefix = prefix.to_owned();
+        let (prefix, delay) = (prefix.to_owned(), self.faults.lock().listing_delay);
+        if !delay.is_zero() {
+            self.env.sleep(delay).await;
+        }
         let line = |(path, object): (&String, &Object)| Listed {
             path: path.clone(),
             size_bytes: object.bytes.len() as u64,

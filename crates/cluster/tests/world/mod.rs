@@ -1,6 +1,7 @@
 //! Members on machines that pause and whose clocks drift, with a check that no task has two writers.
 
 mod bucket;
+mod network;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,13 +9,15 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use tidemark_cluster::{Config, Host, Member, Role, TaskReport, Term};
+use tidemark_cluster::{Config, Host, Member, ProbeOutcome, Role, TaskReport, Term};
 use tidemark_env::{Env, Instant, Platform, Pool};
 use tidemark_protocol::TaskId;
-use tidemark_storage::{Bucket, Storage};
+use tidemark_protocol::wire::Probe;
+use tidemark_storage::{Bucket, Storage, Uploads};
 use tokio::sync::watch;
 
 pub use self::bucket::{Faults, Link, Store};
+pub use self::network::{Ailments, Network};
 
 pub const TICK: Duration = Duration::from_millis(10);
 pub const WARMING: Duration = Duration::from_secs(3);
@@ -59,13 +62,37 @@ impl Platform for Machine {
 #[derive(Default)]
 struct Reports(Mutex<Vec<TaskReport>>, Mutex<u64>);
 
-impl Host for Reports {
+struct TestHost {
+    env: Env,
+    address: String,
+    network: Arc<Network>,
+    reports: Arc<Reports>,
+}
+
+impl Host for TestHost {
     fn report(&self) -> Vec<TaskReport> {
-        self.0.lock().clone()
+        self.reports.0.lock().clone()
     }
 
     fn pending_loads(&self) -> u64 {
-        *self.1.lock()
+        *self.reports.1.lock()
+    }
+
+    fn uploads(&self) -> Uploads {
+        self.network.ailments(&self.address).uploads
+    }
+
+    fn probe<'a>(
+        &'a self,
+        _: u64,
+        address: &'a str,
+        probe: Probe,
+        timeout: Duration,
+    ) -> BoxFuture<'a, ProbeOutcome> {
+        Box::pin(async move {
+            let carried = self.network.carry(&self.env, address, probe);
+            self.env.timeout(timeout, carried).await.unwrap_or(ProbeOutcome::Unanswered)
+        })
     }
 }
 
@@ -102,6 +129,7 @@ pub struct Task {
 pub struct World {
     pub env: Env,
     pub store: Arc<Mutex<Store>>,
+    pub network: Arc<Network>,
     pub nodes: Vec<Node>,
     pub tasks: Vec<Task>,
     pub slots: u32,
@@ -114,9 +142,9 @@ pub struct World {
 
 impl World {
     pub fn new(seed: u64) -> Self {
-        let (store, nodes, tasks) = Default::default();
+        let (store, network, nodes, tasks) = Default::default();
         let (env, slots) = (Env::seeded(seed), Config::new(String::new()).slots);
-        Self { env, store, nodes, tasks, slots, lease: None, drift_percent: 0, started: 0 }
+        Self { env, store, network, nodes, tasks, slots, lease: None, drift_percent: 0, started: 0 }
     }
 
     /// A cluster that has settled, and then opened its tasks.
@@ -152,7 +180,15 @@ impl World {
         let storage = Storage::new(env.clone(), bucket);
         let config = Config { slots: self.slots, ..Config::new(address.clone()) };
         let config = Config { lease: self.lease.unwrap_or(config.lease), ..config };
-        let member = Arc::new(Member::join(env, storage, config, reports.clone()));
+        let network = self.network.clone();
+        let host = TestHost {
+            env: env.clone(),
+            address: address.clone(),
+            network,
+            reports: reports.clone(),
+        };
+        let member = Arc::new(Member::join(env, storage, config, Arc::new(host)));
+        self.network.listen(&address, &member, paused.subscribe());
         self.nodes.push(Node {
             address,
             member,
@@ -179,6 +215,10 @@ impl World {
 
     pub fn set_faults(&self, faults: Faults) {
         self.nodes.iter().for_each(|node| *node.link.faults.lock() = faults);
+    }
+
+    pub fn ail(&self, node: usize, ailments: Ailments) {
+        self.network.ailments.lock().insert(self.nodes[node].address.clone(), ailments);
     }
 
     pub async fn run(&mut self, seconds: u32) {

@@ -57,7 +57,10 @@ impl Metrics {
             ("late_probes", counters.late_probes.get()),
             ("overlapped_flushes", counters.pipelined_flushes.get()),
         ];
-        let metrics = own.into_iter().chain(self.forest.metrics()).chain(self.env.metrics());
+        let trouble = self.member.trouble();
+        let troubles = wire::Trouble::ALL.map(|it| (it.metric(), u64::from(it == trouble)));
+        let metrics =
+            own.into_iter().chain(troubles).chain(self.forest.metrics()).chain(self.env.metrics());
         let metrics = metrics.chain(added).map(|(name, value)| (name.to_owned(), value)).collect();
         wire::NodeStatus { metrics, ..self.member.status() }
     }

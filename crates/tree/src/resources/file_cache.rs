@@ -55,6 +55,10 @@ pub trait FileCache: Send + Sync + 'static {
     fn is_busy(&self) -> bool {
         false
     }
+    /// Reads a little of some file, and says whether that worked. `None` if there is no file.
+    async fn try_read(&self) -> Option<bool> {
+        None
+    }
     /// How much fits in all.
     fn capacity_bytes(&self) -> u64;
     /// How much more fits without evicting a file that is wanted.

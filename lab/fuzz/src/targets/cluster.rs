@@ -4,9 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use tidemark_cluster::{Config, Host, Member, Role, TaskReport};
+use futures::future::BoxFuture;
+use tidemark_cluster::{Config, Host, Member, ProbeOutcome, Role, TaskReport};
 use tidemark_env::Env;
 use tidemark_protocol::TaskId;
+use tidemark_protocol::wire::Probe;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::memory_bucket::MemoryBucket;
@@ -20,6 +22,10 @@ const TASKS: u32 = 6;
 struct Busy(Env);
 
 impl Host for Busy {
+    fn probe(&self, _: u64, _: &str, _: Probe, _: Duration) -> BoxFuture<'_, ProbeOutcome> {
+        Box::pin(std::future::ready(ProbeOutcome::Refused))
+    }
+
     fn report(&self) -> Vec<TaskReport> {
         let elapsed_ms = (self.0.now() - Default::default()).as_millis() as u64;
         let report = |task: TaskId| TaskReport {

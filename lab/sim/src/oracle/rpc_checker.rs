@@ -81,6 +81,10 @@ impl Session for CheckedSession {
         {
             read.max_dead_rows = most;
         }
+        // Members probe each other all the time, whatever becomes of the partitions.
+        if let request::Body::Probe(_) = request {
+            return self.session.clone().answer(request);
+        }
         self.world.trace.count("call");
         self.world.note(format_args!(
             "{:?} asks {:?}: {}",

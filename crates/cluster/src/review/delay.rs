@@ -1,0 +1,56 @@
+//! The two ways in which delays are measured. No I/O.
+
+use std::time::Duration;
+
+use tidemark_env::Instant;
+
+use crate::constants::DELAY_SAMPLES;
+
+/// The mean of the last [`DELAY_SAMPLES`] samples. Those not yet taken count as 0, so a delay must
+/// last before it shows in full.
+#[derive(Default)]
+pub(super) struct RecentDelay([Duration; DELAY_SAMPLES]);
+
+impl RecentDelay {
+    pub fn add(&mut self, sample: Duration) {
+        self.0.rotate_right(1);
+        self.0[0] = sample;
+    }
+
+    pub fn mean(&self) -> Duration {
+        self.0.iter().sum::<Duration>() / DELAY_SAMPLES as u32
+    }
+
+    pub fn peak(&self) -> Duration {
+        self.0.into_iter().max().unwrap_or_default()
+    }
+
+    pub fn last(&self) -> Duration {
+        self.0[0]
+    }
+}
+
+/// Times one kind of request to storage, retries included. Several may be under way.
+#[derive(Default)]
+pub(crate) struct RequestTimer {
+    /// When each that is under way began, oldest first.
+    waiting: Vec<Instant>,
+    last_took: Duration,
+}
+
+impl RequestTimer {
+    pub fn begin(&mut self, now: Instant) {
+        self.waiting.push(now);
+    }
+
+    /// A request that has succeeded also ends the wait of those that began before it.
+    pub fn end(&mut self, began: Instant, now: Instant) {
+        self.waiting.retain(|&other| other > began);
+        self.last_took = now - began;
+    }
+
+    /// How long the last request took, or the oldest has waited, whichever is longer.
+    pub fn delay(&self, now: Instant) -> Duration {
+        self.waiting.first().map_or(Duration::ZERO, |&began| now - began).max(self.last_took)
+    }
+}

@@ -1,0 +1,153 @@
+//! What one node has measured of itself and of its peers, and what they have told it. No I/O.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidemark_env::Instant;
+use tidemark_protocol::wire::{Probe, Trouble};
+use tidemark_storage::Uploads;
+
+use super::Limits;
+use super::delay::{RecentDelay, RequestTimer};
+use super::probation::Probation;
+use super::verdict::{Evidence, Witness, is_failure, is_slowness};
+use crate::constants::{MAX_HEARD_PEERS, OUTLIER_FACTOR};
+use crate::placement::MemberEntry;
+
+#[derive(Default)]
+pub(crate) struct Review {
+    pub placement_reads: RequestTimer,
+    pub renewals: RequestTimer,
+    pub heartbeats: RequestTimer,
+    /// How long the disk took for the last probe, if it had a file to read.
+    pub disk_read: Option<Duration>,
+    /// The sum of its slots' loads.
+    pub load: u64,
+    /// Its GETs are queued.
+    pub is_throttled: bool,
+    /// See [`Evidence::is_cut_off`].
+    pub(super) is_cut_off: bool,
+    storage: RecentDelay,
+    disk: RecentDelay,
+    uploads: Uploads,
+    /// The members that it probes, by the random part of their ids.
+    watched: BTreeMap<u64, RecentDelay>,
+    /// The last probe or reply from each address and member. Two nodes may claim one address.
+    heard: BTreeMap<(String, u64), (Instant, Probe)>,
+    /// Of the last moment.
+    pub verdict: Trouble,
+    probation: Probation,
+}
+
+fn micros(delay: Duration) -> u64 {
+    delay.as_micros() as u64
+}
+
+impl Review {
+    pub fn trouble(&self) -> Trouble {
+        self.probation.trouble
+    }
+
+    /// The troubles that peers have told of lately, by their addresses.
+    pub fn peers_troubles(&self) -> impl Iterator<Item = (&String, Trouble)> {
+        self.heard.iter().map(|((address, _), (_, probe))| (address, probe.trouble()))
+    }
+
+    /// Samples the node's own delays, and forgets what is old. Called once a period.
+    pub(super) fn sample(&mut self, now: Instant, uploads: Uploads, limits: Limits) {
+        let timers = [&self.placement_reads, &self.renewals, &self.heartbeats];
+        let slowest = timers.map(|timer| timer.delay(now)).into_iter().max().unwrap_or_default();
+        self.storage.add(slowest.min(limits.storage_timeout));
+        self.disk.add(self.disk_read.unwrap_or_default());
+        self.uploads = uploads;
+        self.heard.retain(|_, (heard, _)| now - *heard < limits.heard_for);
+    }
+
+    pub(super) fn watch(&mut self, peers: &[MemberEntry]) {
+        self.watched.retain(|&member, _| peers.iter().any(|peer| peer.id.random == member));
+        peers.iter().for_each(|peer| _ = self.watched.entry(peer.id.random).or_default());
+    }
+
+    pub(super) fn note_answer(&mut self, member: u64, took: Duration) {
+        self.watched.entry(member).and_modify(|delay| delay.add(took));
+    }
+
+    pub fn hear(&mut self, now: Instant, probe: Probe) {
+        let sender = (probe.address.clone(), probe.member);
+        if self.heard.len() < MAX_HEARD_PEERS || self.heard.contains_key(&sender) {
+            self.heard.insert(sender, (now, probe));
+        }
+    }
+
+    /// What it tells member `to`, but for its own name.
+    pub fn message(&self, to: u64) -> Probe {
+        let seen = self.watched.get(&to);
+        Probe {
+            trouble: self.trouble().into(),
+            load: self.load,
+            storage_peak_us: micros(self.storage.peak()),
+            disk_us: self.disk_read.map(|_| micros(self.disk.mean())),
+            uploads_failing_us: micros(self.uploads.failing_for),
+            uploaded_ago_us: self.uploads.succeeded_ago.map(micros),
+            seen_member: seen.map_or(0, |_| to),
+            seen_us: seen.map_or(0, |delay| micros(delay.mean())),
+            seen_others_us: self.fastest_but(to).map(|delay| micros(delay.mean())),
+            ..Probe::default()
+        }
+    }
+
+    fn fastest_but(&self, member: u64) -> Option<&RecentDelay> {
+        let others = self.watched.iter().filter(|(other, _)| **other != member);
+        others.map(|(_, delay)| delay).min_by_key(|delay| delay.mean())
+    }
+
+    /// Whether some peer answers, and has done so for the last few seconds.
+    pub fn reaches_a_peer(&self, limits: Limits) -> bool {
+        let limit = limits.no_answers / OUTLIER_FACTOR;
+        self.watched.values().any(|delay| delay.mean().max(delay.last()) < limit)
+    }
+
+    /// Whether the last probe of `member` has failed, while another peer answers.
+    pub fn misses(&self, member: u64, limits: Limits) -> bool {
+        self.watched.get(&member).is_some_and(|delay| delay.last() >= limits.no_answers)
+            && self.reaches_a_peer(limits)
+    }
+
+    /// Whether it has peers, and the last probe of each has failed.
+    pub(super) fn reaches_nobody(&self, limits: Limits) -> bool {
+        !self.watched.is_empty() && self.watched.values().all(|it| it.last() >= limits.no_answers)
+    }
+
+    /// Judges the node, which is `member` if the placement of these `members` lists it. One that
+    /// `is_moving` slots, is throttled or is busier than its peers has an excuse for being slow.
+    pub(super) fn judge(
+        &mut self,
+        now: Instant,
+        member: Option<u64>,
+        members: &[MemberEntry],
+        is_moving: bool,
+        limits: Limits,
+    ) {
+        let own = Probe { member: member.unwrap_or(u64::MAX), ..self.message(0) };
+        let is_member = |says: &Probe| members.iter().any(|it| it.id.random == says.member);
+        let fresh = self.heard.values().filter(|(heard, _)| now - *heard < limits.heard_for);
+        let witnesses: Vec<_> = fresh
+            .filter(|(_, says)| is_member(says) && !is_failure(says.trouble()))
+            .map(|(_, says)| Witness {
+                says,
+                answers_in: self.watched.get(&says.member).map_or(Duration::MAX, RecentDelay::mean),
+            })
+            .collect();
+        let is_cut_off = self.is_cut_off
+            && self.heard.is_empty()
+            && self.watched.values().all(|delay| delay.mean() >= limits.no_answers);
+        let evidence =
+            Evidence { limits, own: &own, storage: self.storage.mean(), witnesses, is_cut_off };
+        let verdict = evidence.verdict();
+        let is_excused = is_slowness(verdict)
+            && self.trouble() == Trouble::None
+            && (is_moving || self.is_throttled || evidence.is_busier());
+        self.verdict = if is_excused { Trouble::None } else { verdict };
+        self.probation.note(now, self.verdict, member.is_some(), limits);
+    }
+}

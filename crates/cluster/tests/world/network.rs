@@ -1,0 +1,74 @@
+//! Carries the members' probes of each other, and fails as told.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidemark_cluster::{Member, ProbeOutcome};
+use tidemark_env::Env;
+use tidemark_protocol::wire::Probe;
+use tidemark_storage::Uploads;
+use tokio::sync::watch;
+
+/// What is wrong with the node at one address, other than with its lease's storage.
+#[derive(Clone, Copy, Default)]
+pub struct Ailments {
+    /// No probe gets to it.
+    pub unreachable: bool,
+    /// Probes pass only between nodes of one side.
+    pub side: u32,
+    /// Each answer takes up to this much longer.
+    pub answer_delay: Duration,
+    pub disk_delay: Duration,
+    pub uploads: Uploads,
+    /// It is of a release that sends no probes, and refuses them.
+    pub is_old: bool,
+}
+
+/// With whether its machine is paused.
+type Listener = (Weak<Member>, watch::Receiver<bool>);
+
+#[derive(Default)]
+pub struct Network {
+    listeners: Mutex<BTreeMap<String, Listener>>,
+    pub ailments: Mutex<BTreeMap<String, Ailments>>,
+}
+
+impl Network {
+    /// The first live node at an address keeps it.
+    pub fn listen(&self, address: &str, member: &Arc<Member>, paused: watch::Receiver<bool>) {
+        let mut listeners = self.listeners.lock();
+        if listeners.get(address).is_none_or(|(member, _)| member.strong_count() == 0) {
+            listeners.insert(address.into(), (Arc::downgrade(member), paused));
+        }
+    }
+
+    pub fn ailments(&self, address: &str) -> Ailments {
+        self.ailments.lock().get(address).copied().unwrap_or_default()
+    }
+
+    /// Never completes if the probe is lost.
+    pub async fn carry(&self, env: &Env, to: &str, probe: Probe) -> ProbeOutcome {
+        let (sender, receiver) = (self.ailments(&probe.address), self.ailments(to));
+        if sender.is_old {
+            return ProbeOutcome::Refused;
+        }
+        if receiver.unreachable || sender.side != receiver.side {
+            return std::future::pending().await;
+        }
+        let (member, mut paused) = self.listeners.lock()[to].clone();
+        let delay = receiver.disk_delay + env.jitter(receiver.answer_delay);
+        if !delay.is_zero() {
+            env.sleep(delay).await;
+        }
+        let is_running = paused.wait_for(|paused| !paused).await.is_ok();
+        match member.upgrade().filter(|_| is_running) {
+            None => ProbeOutcome::Unanswered,
+            Some(_) if receiver.is_old => ProbeOutcome::Refused,
+            Some(member) => {
+                ProbeOutcome::Answered(member.answer_probe(probe, Some(receiver.disk_delay)))
+            }
+        }
+    }
+}
