@@ -141,11 +141,15 @@ impl JobPositions {
         let task = TaskId { job: self.job.clone(), index };
         let producer = KafkaProducer::start(log, &task, (&[], Vec::new()), &positions).await?;
         let (before, is_first) = self.find(Some(positions), index).await?;
-        let Some(after) = change(&before).await? else { return Ok([before.clone(), before]) };
-        let marks = is_first && !changelogs.is_empty();
-        let group = if marks { Some((self.earlier.group()?, changelogs)) } else { None };
-        producer.save_position(after.clone(), group).await?;
-        Ok([before, Found::Saved(after)])
+        let after = change(&before).await?;
+        if let Some(after) = &after {
+            let marks = is_first && !changelogs.is_empty();
+            let group = if marks { Some((self.earlier.group()?, changelogs)) } else { None };
+            producer.save_position(after.clone(), group).await?;
+        }
+        // To close a producer blocks for about 100 ms, which would hold up the other tasks' answers.
+        _ = tokio::task::spawn_blocking(move || drop(producer)).await;
+        Ok([before.clone(), after.map_or(before, Found::Saved)])
     }
 
     /// As [`JobPositions::show`], with all that is saved.

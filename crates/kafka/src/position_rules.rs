@@ -6,6 +6,7 @@
 
 use std::time::Instant;
 
+use rdkafka::consumer::ConsumerGroupMetadata;
 use tidemark_client::{Changelog, Extent, LogError};
 use tidemark_protocol::{Name, Offset, TaskId};
 
@@ -55,13 +56,13 @@ pub(crate) async fn resume(
 ) -> Result<SavedPosition, LogError> {
     let (positions, index) = (positions.clone(), task.index);
     let found = log.call(move |shared| SavedPosition::load(shared, &positions, index)).await?;
-    let (saved, earlier) = match found {
+    let (saved, group) = match found {
         Found::Saved(saved) => (Some(saved), None),
         Found::Lost => (None, None),
         Found::Nothing => {
-            let (saved, earlier) = earlier_position(log, task).await?;
+            let (saved, group) = earlier_position(log, task).await?;
             let is_new = extents.iter().all(|extent| extent.end == Offset::ZERO);
-            (saved.or(is_new.then(SavedPosition::default)), Some(earlier))
+            (saved.or(is_new.then(SavedPosition::default)), Some(group))
         }
     };
     let servers = log.shared.config.properties.get("bootstrap.servers").map_or("ADDR", |it| it);
@@ -97,8 +98,7 @@ pub(crate) async fn resume(
             return Err(LogError::Lost(format!("task {index} of {} {why}", task.job)));
         }
     };
-    if earlier.is_some() || own.iter().any(|topic| !next.names(topic)) {
-        let group = earlier.map(|earlier| earlier.group()).transpose()?;
+    if group.is_some() || own.iter().any(|topic| !next.names(topic)) {
         let group = group.map(|group| (group, own.to_vec()));
         producer.save_position(next.clone().tied_to(own), group).await?;
     }
@@ -109,14 +109,14 @@ pub(crate) async fn resume(
 async fn earlier_position(
     log: &KafkaLog,
     task: &TaskId,
-) -> Result<(Option<SavedPosition>, EarlierPositions), LogError> {
+) -> Result<(Option<SavedPosition>, ConsumerGroupMetadata), LogError> {
     let (job, index, mut topics) = (task.job.clone(), task.index, Vec::new());
     for (store, partitions) in log.stores(&job, StoreFormat::Plain).await? {
         topics.extend((index < partitions).then(|| StoreFormat::Plain.topic(&job, &store)));
     }
     log.call(move |shared| {
         let earlier = EarlierPositions::new(shared, &job)?;
-        Ok((earlier.load(shared, &topics, index)?, earlier))
+        Ok((earlier.load(shared, &topics, index)?, earlier.group()?))
     })
     .await
 }
