@@ -1,5 +1,7 @@
 # After an upgrade, an earlier build's empty backup skipped a trimmed log
 
+**Later.** What was left is fixed: the open replays or stops, and `tidemark upgrade` lets it go on. See [stop-and-ask](../stop-and-ask.md).
+
 Found by a tester of the operator's tools. Fixed, but open for records from before that backup's open.
 
 **How it showed.** `c677d2f` or `e916ed7` made a store, and its manifest was backed up before the first flush. The job committed a row, and the changelog was trimmed. After the upgrade that backup was restored. The job read the row as absent, and did not stop.

@@ -1,5 +1,7 @@
 # Expired rows came back once Kafka forgot the delete that last moved stream time
 
+**Later.** What was left is fixed: the open replays or stops, and `tidemark upgrade` lets it go on. See [stop-and-ask](../stop-and-ask.md).
+
 Found by a tester who was trying to break [the logging of stream time](late-rows-expire-early-on-a-compacted-topic.md). Fixed, but for [a case after an upgrade](#a-delete-that-an-earlier-build-has-logged).
 
 **How it showed.** A Rust store's last committed record was a delete, whose timestamp expired 100 rows. Only aborted transactions followed, for longer than `delete.retention.ms`, and Kafka forgot the delete.

@@ -1,5 +1,7 @@
 # After a switch to `exactly_once_v2`, a lost record was taken for a transaction marker
 
+**Later.** What was left is fixed: the open replays or stops, and `tidemark upgrade` lets it go on. See [stop-and-ask](../stop-and-ask.md).
+
 Found by a developer who read the code. Fixed, but open for a store that an earlier build wrote last.
 
 **How it showed.** A job with `at_least_once` was killed when its store lacked exactly one record, the changelog's last. Kafka removed that record, and the job then started with `exactly_once_v2`.

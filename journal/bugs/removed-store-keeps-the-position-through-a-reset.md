@@ -1,5 +1,7 @@
 # A Rust job that was started over kept its input position if it had once had another store
 
+**Later.** What was left is fixed: an open no longer infers a reset, and `tidemark position` answers. See [stop-and-ask](../stop-and-ask.md).
+
 Found by a tester who was trying to break [the fix for a replaced store](replaced-store-takes-the-position-along.md), which had widened it. Fixed, but [some changes of stores are still misread](#what-is-left).
 
 **How it showed.** A store was removed from a job, or added and rolled back, and its topic was left. After a reset, the tasks that had not committed since started with empty stores and their old position, and with no error.

@@ -1,5 +1,7 @@
 # A Rust task lost its input position when the changelog of a store that it no longer had was deleted
 
+**Later.** What was left is fixed: an open no longer infers a reset, and `tidemark position` answers. See [stop-and-ask](../stop-and-ask.md).
+
 Found by a tester who was trying to break [the fix for a job that starts over](job-that-starts-over-keeps-its-position.md). Fixed, but for [a rollback](#what-is-left).
 
 **How it showed.** A job's only store was replaced by another. The task opened with the new one, had no input, and the old topic was deleted. Its next open gave no position, and no error.

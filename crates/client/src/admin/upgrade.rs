@@ -75,17 +75,26 @@ impl Client {
         partition: &PartitionId,
         log: &dyn Changelog,
     ) -> Result<Option<Doubt>, Error> {
-        let store = self.refresh(partition).await?;
-        let Some(doubt) = doubt(&self.0, partition, &store, log).await? else { return Ok(None) };
-        if store.format == 0 {
-            return Err(Error::Invalid(format!(
-                "the node of {partition} is too old to note this: upgrade the nodes first"
-            )));
+        let (mut found, deadline) = (None, self.0.env.now() + self.0.config.timeout);
+        loop {
+            let store = self.refresh(partition).await?;
+            let Some(doubt) = doubt(&self.0, partition, &store, log).await? else {
+                return Ok(found);
+            };
+            found = Some(doubt);
+            if store.format == 0 {
+                return Err(Error::Invalid(format!(
+                    "the node of {partition} is too old to note this: upgrade the nodes first"
+                )));
+            }
+            let proof = Proof::Accept(wire::Accept { epoch: store.epoch, offset: store.applied });
+            let open = open_as_it_is(partition, &store, &log.extent(partition).await?, proof);
+            match self.0.description(&partition.task, request::Body::Open(open)).await {
+                // A job that keeps trying to start has opened it meanwhile, or a reply was lost.
+                Err(Error::Fenced(_)) if self.0.env.now() < deadline => {}
+                outcome => return outcome.map(|_| found),
+            }
         }
-        let proof = Proof::Accept(wire::Accept { epoch: store.epoch, offset: store.applied });
-        let open = open_as_it_is(partition, &store, &log.extent(partition).await?, proof);
-        self.0.description(&partition.task, request::Body::Open(open)).await?;
-        Ok(Some(doubt))
     }
 
     /// What `partition` tells of its stream time. If it does not exist, it is to get `settings`. Without

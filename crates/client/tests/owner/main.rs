@@ -13,8 +13,8 @@ use bytes::Bytes;
 use futures::{FutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use tidemark_client::{
-    Answer, Changelog, Client, Config, Error, Offset, Query, Range, Store, StoreSpec, Task, TaskId,
-    Timestamp,
+    Answer, Changelog, Client, Config, Doubt, Error, Offset, Query, Range, Store, StoreSpec, Task,
+    TaskId, Timestamp,
 };
 use tidemark_env::{Env, Instant};
 use tidemark_protocol::wire::request::Body;
@@ -713,4 +713,25 @@ async fn an_open_refuses_a_node_that_gives_its_stores_no_id() {
     let refused = world.open().await.map(drop);
     let says_why = |why: &str| why.contains("upgrade the nodes first");
     assert!(matches!(&refused, Err(Error::Invalid(why)) if says_why(why)), "{refused:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_operators_word_is_given_again_if_an_open_has_come_between() {
+    let (world, partition) = (World::new(|_| {}), PartitionId::new("job", "store", 0).unwrap());
+    world.log.state.lock().start = Offset(1);
+    let changelog_id = world.log.extent(&partition).await.unwrap().id.bytes().clone();
+    let empty = wire::Description { exists: true, format: 1, changelog_id, ..Default::default() };
+    let mut opens = 0;
+    world.nodes.script(move |_, body| {
+        opens += u32::from(matches!(body, Body::Open(_)));
+        match body {
+            Body::Open(_) if opens == 1 => Cue::Refuse(Reason::Fenced),
+            Body::Open(_) | Body::Describe(_) => {
+                Cue::Reply(reply::Body::Description(empty.clone()))
+            }
+            _ => Cue::Serve,
+        }
+    });
+    let accepted = world.client.accept_doubt(&partition, &world.log).await;
+    assert_eq!(accepted, Ok(Some(Doubt::TrimmedRecords(Offset(1)))));
 }
