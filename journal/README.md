@@ -113,6 +113,7 @@ either what was chosen or a target that was missed.
 | [scaling-out](scaling-out.md) | What breaks on 50 machines, and how is size weighed against load? | The planner chased its own moves. Now two passes share one measure. |
 | [idle-tasks](idle-tasks.md) | How does an idle task cost nothing when its slot moves? | It is left behind, and loaded when it is next used. |
 | [safe-defaults](safe-defaults.md) | Which defaults lost or leaked data, and what replaced them? | Where the code cannot know, it stops and asks. |
+| [typed-input](typed-input.md) | What is done with a flag or a file that is not quite clean? | One reader for each kind takes it, or refuses it by name. |
 | [default-disk-cache](default-disk-cache.md) | Where does a node with no flags keep its disk cache? | In the user's cache folder, named by its port, and it leaves some of the disk free. |
 | [lasting-load](lasting-load.md) | Why did tasks keep moving under even load? | Load swings with each flush. A move must now have been worth making for two minutes. |
 | [orphans](orphans.md) | Who deletes a dropped store's files if its node restarts first? | The next primaries of that node's slots look for them, once. |

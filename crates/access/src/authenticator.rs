@@ -121,8 +121,8 @@ async fn reload<T>(env: &Env, files: Option<&Reloading<T>>) {
 }
 
 fn parse(files: &FileContents, path: &Path) -> Result<Keyring, Error> {
-    files.parse(path, |bytes| {
-        let keyring: Keyring = String::from_utf8_lossy(bytes).parse()?;
+    files.parse(path, |text| {
+        let keyring: Keyring = text.parse()?;
         // Far more likely an accident than a wish to stop every job.
         if keyring.grants().len() == 0 {
             Err(Error("it has no tokens".into()))

@@ -1,9 +1,11 @@
 //! The client's side: its token and TLS settings, and connecting with them.
 
+use std::fmt::Display;
 use std::io;
 use std::path::PathBuf;
 
 use parking_lot::Mutex;
+use tidemark_input::{parse_path, parse_switch, variable};
 use tokio::net::{TcpStream, lookup_host};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::pki_types::ServerName;
@@ -34,22 +36,19 @@ impl Credentials {
     /// `TIDEMARK_TOKEN`, `TIDEMARK_TLS_CA`, `TIDEMARK_TLS_CERT` with `TIDEMARK_TLS_KEY`,
     /// `TIDEMARK_TLS_SERVER_NAME`, and `TIDEMARK_INSECURE`. Fails if a file cannot be used.
     pub fn from_env() -> Result<Self, Error> {
-        let text =
-            |name| std::env::var(format!("TIDEMARK_{name}")).ok().filter(|it| !it.is_empty());
-        let path = |name| text(name).map(PathBuf::from);
-        let identity = match (path("TLS_CERT"), path("TLS_KEY"), path("TLS_CA")) {
+        let path = |name| setting(name, parse_path);
+        let ca = path("TLS_CA")?;
+        let identity = match (path("TLS_CERT")?, path("TLS_KEY")?, &ca) {
             (Some(cert), Some(key), Some(_)) => Some(Identity { cert, key }),
             (None, None, _) => None,
             _ => return Err(Error("give TIDEMARK_TLS_CERT, _KEY and _CA together".into())),
         };
-        let server_name = text("TLS_SERVER_NAME");
-        let insecure = text("INSECURE").map(|text| text.parse()).transpose();
-        let insecure = insecure.map_err(|_| Error("TIDEMARK_INSECURE is true or false".into()))?;
+        let server_name = variable("TIDEMARK_TLS_SERVER_NAME");
         let credentials = Self {
-            insecure: insecure.unwrap_or(false),
-            token_file: path("TOKEN_FILE"),
-            token: text("TOKEN").map(|text| text.parse()).transpose()?,
-            tls: path("TLS_CA").map(|ca| ClientTls { ca, identity, server_name }),
+            token_file: path("TOKEN_FILE")?,
+            token: setting("TOKEN", str::parse)?,
+            tls: ca.map(|ca| ClientTls { ca, identity, server_name }),
+            insecure: setting("INSECURE", parse_switch)?.unwrap_or(false),
         };
         credentials.check().map(|()| credentials)
     }
@@ -78,13 +77,20 @@ impl Credentials {
 
     fn token_in(&self, files: &FileContents) -> Result<Option<Token>, Error> {
         let Some(path) = &self.token_file else { return Ok(self.token.clone()) };
-        files.parse(path, |bytes| String::from_utf8_lossy(bytes).parse::<Token>()).map(Some)
+        files.parse(path, str::parse::<Token>).map(Some)
     }
 
     fn prepare(&self, files: &FileContents) -> Result<Prepared, Error> {
         let connector = self.tls.as_ref().map(|tls| tls.connector(files)).transpose()?;
         Ok(Prepared { token: self.token_in(files)?, connector })
     }
+}
+
+/// The variable `TIDEMARK_{name}`. An error names it.
+fn setting<T, E: Display>(name: &str, parse: fn(&str) -> Result<T, E>) -> Result<Option<T>, Error> {
+    let name = format!("TIDEMARK_{name}");
+    let parsed = variable(&name).map(|text| parse(&text)).transpose();
+    parsed.map_err(|why| Error(format!("{name}: {why}")))
 }
 
 #[derive(Clone)]

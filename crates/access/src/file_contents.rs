@@ -7,13 +7,13 @@ use crate::Error;
 
 /// What some files held at one moment, or why they could not be read.
 #[derive(Clone, PartialEq, Eq)]
-pub(crate) struct FileContents(Vec<(PathBuf, Result<Vec<u8>, String>)>);
+pub(crate) struct FileContents(Vec<(PathBuf, Result<String, String>)>);
 
 impl FileContents {
     pub(crate) fn read(paths: Vec<PathBuf>) -> Self {
         let read = |path: PathBuf| {
-            let bytes = std::fs::read(&path).map_err(|error| error.to_string());
-            (path, bytes)
+            let text = tidemark_input::read_text(&path).map_err(|error| error.to_string());
+            (path, text)
         };
         Self(paths.into_iter().map(read).collect())
     }
@@ -28,10 +28,10 @@ impl FileContents {
     pub(crate) fn parse<T, E: ToString>(
         &self,
         path: &Path,
-        parse: impl FnOnce(&[u8]) -> Result<T, E>,
+        parse: impl FnOnce(&str) -> Result<T, E>,
     ) -> Result<T, Error> {
         let parsed = match self.0.iter().find(|(known, _)| known == path) {
-            Some((_, Ok(bytes))) => parse(bytes).map_err(|error| error.to_string()),
+            Some((_, Ok(text))) => parse(text).map_err(|error| error.to_string()),
             Some((_, Err(why))) => Err(why.clone()),
             None => Err("it was not read".into()),
         };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tokio_rustls::rustls::crypto::{CryptoProvider, aws_lc_rs};
 use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use tokio_rustls::rustls::server::WebPkiClientVerifier;
 use tokio_rustls::rustls::sign::{CertifiedKey, SingleCertAndKey};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
@@ -50,9 +50,9 @@ impl Identity {
 
     fn resolver(&self, files: &FileContents) -> Result<Arc<SingleCertAndKey>, Error> {
         let chain = files.parse(&self.cert, certificates)?;
-        let certified = files.parse(&self.key, |bytes| {
-            let key =
-                PrivateKeyDer::from_pem_slice(bytes).map_err(|_| "it holds no PEM private key")?;
+        let certified = files.parse(&self.key, |text| {
+            let key = PrivateKeyDer::from_pem_slice(&unindented(text))
+                .map_err(|_| "it holds no PEM private key, or one that is encrypted")?;
             CertifiedKey::from_der(chain, key, &provider())
                 .map_err(|error| format!("it does not go with {}: {error}", self.cert.display()))
         })?;
@@ -71,6 +71,13 @@ impl ClientTls {
     }
 
     pub(crate) fn connector(&self, files: &FileContents) -> Result<TlsConnector, Error> {
+        if let Some(name) =
+            self.server_name.as_deref().filter(|&it| ServerName::try_from(it).is_err())
+        {
+            return Err(Error(format!(
+                "the TLS server name {name:?} is not a host's name or an IP address"
+            )));
+        }
         let builder = ClientConfig::builder_with_provider(provider())
             .with_safe_default_protocol_versions()
             .map_err(|error| Error(error.to_string()))?
@@ -111,15 +118,20 @@ fn provider() -> Arc<CryptoProvider> {
     Arc::new(aws_lc_rs::default_provider())
 }
 
-fn certificates(bytes: &[u8]) -> Result<Vec<CertificateDer<'static>>, &'static str> {
-    let all: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(bytes).collect();
+/// PEM that was pasted from YAML or a web page has white space around its lines.
+fn unindented(pem: &str) -> Vec<u8> {
+    pem.lines().flat_map(|line| [line.trim(), "\n"]).collect::<String>().into()
+}
+
+fn certificates(text: &str) -> Result<Vec<CertificateDer<'static>>, &'static str> {
+    let all: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(&unindented(text)).collect();
     all.ok().filter(|all| !all.is_empty()).ok_or("it holds no PEM certificate, or half of one")
 }
 
 fn authorities(files: &FileContents, path: &Path) -> Result<Arc<RootCertStore>, Error> {
-    files.parse(path, |bytes| {
+    files.parse(path, |text| {
         let mut roots = RootCertStore::empty();
-        for certificate in certificates(bytes)? {
+        for certificate in certificates(text)? {
             roots.add(certificate).map_err(|error| error.to_string())?;
         }
         Ok::<_, String>(Arc::new(roots))

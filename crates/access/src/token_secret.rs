@@ -41,6 +41,9 @@ impl FromStr for Token {
         if is_cut_short(text) {
             return Err(Error("the token is cut short".into()));
         }
+        if tidemark_input::is_quoted(text) {
+            return Err(Error("the token is in quotes: take them off".into()));
+        }
         let fits = (1..=MAX_TOKEN_BYTES).contains(&text.len());
         if fits && text.bytes().all(|byte| byte.is_ascii_graphic()) {
             return Ok(Self(text.into()));

@@ -50,7 +50,7 @@ async fn main() -> Result<()> {
     for index in 0..nodes.parse()? {
         let mut node = cluster.spec.node(index, &cluster.storage_url());
         node.args.push(format!("--memory={}", (rows * 8).max(1 << 30)));
-        node.args.push(format!("--cache-size={}", rows * 12));
+        node.args.push(format!("--cache-size={}B", rows * 12));
         node.args.push(format!("--cache-dir={}", cache(index).display()));
         cluster.nodes.push(Process::start(node).await?);
     }

@@ -4,6 +4,15 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 
+// Flags
+
+/// A smaller size must have a unit. `--cache-size 500` hardly means bytes, but scripts give large ones so.
+pub(crate) const MIN_SIZE_WITHOUT_UNIT: ByteSize = ByteSize::mib(1);
+/// A shorter lease cannot be renewed in time on any object storage.
+pub(crate) const MIN_LEASE: Duration = Duration::from_millis(100);
+/// When a node dies, its partitions are stuck for its whole lease, and no command can shorten that.
+pub(crate) const MAX_LEASE: Duration = Duration::from_secs(300);
+
 // Starting a node
 
 /// A node that starts during an outage waits this long for object storage before it exits.

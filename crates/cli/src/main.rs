@@ -11,6 +11,7 @@ mod connect;
 mod console_io;
 mod constants;
 mod exit_code;
+mod flag_values;
 #[cfg(feature = "lab")]
 mod lab;
 mod log_queue;
@@ -59,7 +60,9 @@ fn main() -> ExitCode {
     tidemark_harness::die_with_parent();
     signals::survive_file_size_limit();
     let cli: Cli = node::config_sources::parse();
-    logging::start(cli.log_format);
+    if let Err(error) = logging::start(cli.log_format) {
+        return exit_code::report(error);
+    }
     // Each command starts the threads that suit it.
     let result = match cli.command {
         #[cfg(feature = "lab")]

@@ -39,10 +39,11 @@ pub struct Config {
 }
 
 impl Config {
-    /// The defaults.
+    /// The defaults. Seeds may come from splitting a list: they are trimmed, and blank ones are left out.
     pub fn new(seeds: impl IntoIterator<Item = impl Into<String>>) -> Self {
+        let seeds = seeds.into_iter().map(|seed| seed.into().trim().to_owned());
         Self {
-            seeds: seeds.into_iter().map(Into::into).collect(),
+            seeds: seeds.filter(|seed| !seed.is_empty()).collect(),
             credentials: Credentials::default(),
             cache_bytes: 64 << 20,
             tail_bytes: 128 << 20,

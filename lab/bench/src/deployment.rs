@@ -236,7 +236,7 @@ pub fn node_args(scenario: &Scenario, cache_dir: &Path) -> Vec<String> {
     }
     if let Some(size) = nodes.disk_cache {
         args.push(format!("--cache-dir={}", cache_dir.display()));
-        args.push(format!("--cache-size={}", share(size)));
+        args.push(format!("--cache-size={}B", share(size)));
     } else {
         args.push("--cache-dir=none".into());
     }

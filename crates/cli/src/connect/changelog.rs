@@ -11,7 +11,7 @@ pub struct LogArgs {
     kafka: super::KafkaArgs,
     /// The addresses of all the log stand-in's processes, in order
     #[cfg(feature = "lab")]
-    #[arg(long, value_delimiter = ',', value_name = "ADDR,...", group = "changelog")]
+    #[arg(long, value_delimiter = ',', value_parser = tidemark_input::parse_address, value_name = "ADDR,...", group = "changelog")]
     logs: Vec<String>,
 }
 

@@ -42,7 +42,7 @@ pub struct CredentialArgs {
 impl CredentialArgs {
     /// Fails if a file cannot be used.
     pub fn credentials(&self) -> anyhow::Result<Credentials> {
-        let token = std::env::var(TOKEN_VARIABLE).ok().filter(|text| !text.is_empty());
+        let token = tidemark_input::variable(TOKEN_VARIABLE);
         let token = token.map(|text| text.parse()).transpose().context(TOKEN_VARIABLE)?;
         let (identity, server_name) = (self.identity(), self.tls_server_name.clone());
         let tls = self.tls_ca.clone().map(|ca| ClientTls { ca, identity, server_name });

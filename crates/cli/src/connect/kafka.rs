@@ -1,9 +1,10 @@
 //! The flags that say how to connect to Kafka.
 
-use std::fs;
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use tidemark_input::{is_garbled, is_quoted, read_text};
 use tidemark_kafka::{KafkaConfig, KafkaLog};
 
 #[derive(clap::Args)]
@@ -31,15 +32,25 @@ impl KafkaArgs {
 }
 
 /// An error does not quote its line, which may hold a password.
-fn properties(path: &Path) -> Result<Vec<(String, String)>> {
+fn properties(path: &Path) -> Result<BTreeMap<String, String>> {
     let file = path.display();
-    let text = fs::read_to_string(path).with_context(|| format!("cannot read {file}"))?;
-    let lines = (1..).zip(text.lines().map(str::trim));
-    let parse = |(number, line): (u32, &str)| {
-        let pair = line.split_once('=');
-        let (name, value) =
-            pair.with_context(|| format!("line {number} of {file} is not NAME=VALUE"))?;
-        Ok((name.trim().into(), value.trim().into()))
-    };
-    lines.filter(|(_, line)| !line.is_empty() && !line.starts_with('#')).map(parse).collect()
+    let text = read_text(path).with_context(|| format!("cannot read {file}"))?;
+    let mut properties = BTreeMap::new();
+    for (number, line) in (1..).zip(text.lines().map(str::trim)) {
+        if line.is_empty() || line.starts_with(['#', '!']) {
+            continue;
+        }
+        let place = format!("line {number} of {file}");
+        ensure!(!is_garbled(line), "{place} is not UTF-8");
+        let pair = line.split_once(['=', ':']).map(|(name, value)| (name.trim(), value.trim()));
+        let pair = pair.filter(|(name, _)| !name.contains(char::is_whitespace));
+        let (name, value) = pair.with_context(|| format!("{place} is not NAME=VALUE"))?;
+        ensure!(!is_quoted(value), "{place} has its value in quotes, which would be part of it");
+        let earlier = properties.insert(name.to_owned(), value.to_owned());
+        ensure!(
+            earlier.is_none_or(|it| it == value),
+            "{place} sets {name} again, to another value"
+        );
+    }
+    Ok(properties)
 }

@@ -4,19 +4,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use humantime::parse_duration;
 use tidemark_client::{Client, Config};
 use tidemark_env::Env;
 use tidemark_monitor::AdminClient;
 use tidemark_rpc::Frames;
 
 use super::CredentialArgs;
+use crate::flag_values::parse_duration;
 
 #[derive(clap::Args)]
 pub struct NodeArgs {
     /// The addresses of any nodes
     #[arg(long, env = "TIDEMARK_NODES", default_value = "127.0.0.1:7400")]
-    #[arg(value_delimiter = ',', value_name = "ADDR,...", help_heading = None::<&str>)]
+    #[arg(value_delimiter = ',', value_parser = tidemark_input::parse_address, value_name = "ADDR,...", help_heading = None::<&str>)]
     nodes: Vec<String>,
     /// How long to wait for a node to answer [default: 30s; for `status`, 3s]
     #[arg(long, value_parser = parse_duration, value_name = "TIME", help_heading = None::<&str>)]

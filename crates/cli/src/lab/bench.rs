@@ -114,16 +114,16 @@ struct ExistingArgs {
     #[arg(long, value_name = "ADDR")]
     listen: Option<SocketAddr>,
     /// All nodes
-    #[arg(long, value_delimiter = ',', value_name = "ADDR,...")]
+    #[arg(long, value_delimiter = ',', value_parser = tidemark_input::parse_address, value_name = "ADDR,...")]
     nodes: Vec<String>,
     /// The log's processes, in order
-    #[arg(long, value_delimiter = ',', value_name = "ADDR,...")]
+    #[arg(long, value_delimiter = ',', value_parser = tidemark_input::parse_address, value_name = "ADDR,...")]
     logs: Vec<String>,
     /// The S3 stand-ins, to slow them down and count their requests
     #[arg(long, value_delimiter = ',', value_name = "ADDR,...")]
     s3: Vec<SocketAddr>,
     /// The control: a `tidemark bench-echo` on each node's machine
-    #[arg(long, value_delimiter = ',', value_name = "ADDR,...")]
+    #[arg(long, value_delimiter = ',', value_parser = tidemark_input::parse_address, value_name = "ADDR,...")]
     echoes: Vec<String>,
     // Spreads the checking over the log's machines; by how much that relieves this one was not
     // measured. Off since those processes must be started by hand. Turn it on for a run on separate

@@ -9,9 +9,10 @@ use std::time::Duration;
 use anyhow::Context;
 use clap::builder::PossibleValuesParser;
 use clap::value_parser;
-use humantime::parse_duration;
 use tidemark_chaos::{Options, Remote, Report, Workload};
 use tokio::runtime::Builder;
+
+use crate::flag_values::parse_duration;
 
 const YEAR_S: u64 = 365 * 86_400;
 
@@ -60,10 +61,10 @@ pub struct Args {
     #[arg(long, conflicts_with = "nodes")]
     secure: bool,
     /// Use the cluster of these nodes instead of starting one; only the workers get faults from here
-    #[arg(long, value_delimiter = ',', value_name = "ADDR,...", requires = "log")]
+    #[arg(long, value_delimiter = ',', value_parser = tidemark_input::parse_address, value_name = "ADDR,...", requires = "log")]
     nodes: Vec<String>,
     /// The shards of that cluster's log, in order
-    #[arg(long, value_delimiter = ',', value_name = "ADDR,...", requires = "nodes")]
+    #[arg(long, value_delimiter = ',', value_parser = tidemark_input::parse_address, value_name = "ADDR,...", requires = "nodes")]
     log: Vec<String>,
     /// That cluster's S3 stand-ins, to look for orphaned files in the bucket `tidemark`
     #[arg(long, value_delimiter = ',', value_name = "ADDR,...", requires = "nodes")]

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use anyhow::Context;
 use bytesize::ByteSize;
-use humantime::parse_duration;
 use tidemark_log::{Config, Server};
 
 use crate::exit_code::Exit;
+use crate::flag_values::parse_duration;
 
 #[derive(clap::Args)]
 pub struct Args {

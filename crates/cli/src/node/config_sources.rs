@@ -11,14 +11,15 @@ use clap::{Arg, ArgMatches, Command, Parser, value_parser};
 use toml::{Table, Value};
 
 use crate::constants::{MIN_KEY_SIMILARITY, MIN_VARIABLE_SIMILARITY};
-use crate::log_queue;
+use crate::{flag_values, log_queue};
 
 const SUBCOMMAND: &str = "node";
 const PREFIX: &str = "TIDEMARK_";
 
 /// As [`Parser::parse`]: exits on an error.
 pub fn parse<P: Parser>() -> P {
-    let (mut command, args) = (extend(P::command()), std::env::args_os().collect());
+    let (mut command, args) =
+        (flag_values::apply(extend(P::command())), std::env::args_os().collect());
     let parsed = matches(&mut command, args).and_then(|matches| P::from_arg_matches(&matches));
     parsed.unwrap_or_else(|error| error.exit())
 }
@@ -73,7 +74,7 @@ fn matches(command: &mut Command, mut args: Vec<OsString>) -> Result<ArgMatches,
 
 /// The flags that stand for the file's settings, but for those that are `given` already.
 fn flags_in(path: &Path, node: &Command, given: &ArgMatches) -> Result<Vec<String>, String> {
-    let text = std::fs::read_to_string(path).map_err(|error| error.to_string())?;
+    let text = tidemark_input::read_text(path).map_err(|error| error.to_string())?;
     // The parser's own report quotes the line, which may be a secret in the wrong file.
     let table: Table = text.parse().map_err(|error: toml::de::Error| {
         let before = text.bytes().take(error.span().map_or(0, |span| span.start));

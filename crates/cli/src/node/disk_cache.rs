@@ -13,8 +13,24 @@ use crate::constants::DISK_TIMEOUT;
 
 /// The value of `--cache-dir` that turns the disk cache off.
 const NONE: &str = "none";
+/// Words that may be meant as `none`, and are hardly meant as a folder's name.
+const NEARLY_NONE: [&str; 6] = ["off", "no", "false", "null", "disabled", "0"];
 /// For a user who has no home folder.
 const SYSTEM_CACHES: &str = "/var/cache";
+
+pub(super) fn check_folder(folder: Option<&Path>) -> anyhow::Result<()> {
+    match folder.filter(|folder| NEARLY_NONE.iter().any(|word| is_word(folder, word))) {
+        Some(folder) => bail!(
+            "--cache-dir is {0}: write `{NONE}` for no disk cache, or ./{0} for a folder",
+            folder.display()
+        ),
+        None => Ok(()),
+    }
+}
+
+fn is_word(path: &Path, word: &str) -> bool {
+    path.as_os_str().eq_ignore_ascii_case(word)
+}
 
 /// The cache in the default folder, once it is open. Its files hold rows, and nobody chose that
 /// place for them, so they must not outlast the node.
@@ -45,7 +61,7 @@ pub(super) async fn open(
 ) -> anyhow::Result<Option<Arc<dyn FileCache>>> {
     let (size_bytes, is_default) = (args.cache_size.as_u64(), args.cache_dir.is_none());
     let path = args.cache_dir.clone().unwrap_or_else(default_parent);
-    if path == Path::new(NONE) || size_bytes == 0 {
+    if is_word(&path, NONE) || size_bytes == 0 {
         return Ok(None);
     }
     // The port outlasts a restart, and tells apart the nodes of one machine.

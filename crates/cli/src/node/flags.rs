@@ -1,12 +1,13 @@
 //! A node's flags, and the configuration that they stand for.
 
 use std::net::SocketAddr;
-use std::num::{NonZeroU16, NonZeroUsize};
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::ensure;
 use bytesize::ByteSize;
+use tidemark_input::parse_address;
 use tidemark_node::Config;
 use tidemark_rpc::Limits;
 use tidemark_tree::Warmth;
@@ -14,7 +15,8 @@ use tidemark_tree::Warmth;
 use super::auth_flags::AuthArgs;
 use super::cores;
 use super::memory::NodeMemory;
-use crate::constants::{FLUSHES_PER_HOT_SET, MAX_DURATION, MAX_THREADS_OF_FEW_CORES, MIN_MEMORY};
+use crate::constants::{FLUSHES_PER_HOT_SET, MAX_LEASE, MAX_THREADS_OF_FEW_CORES, MIN_MEMORY};
+use crate::flag_values::{parse_duration, parse_lease};
 
 const DEFAULT_PORT: u16 = 7400;
 const DEFAULT_HTTP_PORT: u16 = 7480;
@@ -61,8 +63,8 @@ pub struct Args {
     /// Flush a partition at the latest this long after a segment
     #[arg(long, default_value = "60s", value_parser = parse_duration, value_name = "TIME")]
     flush_age: Duration,
-    /// Lease duration: how long after a node fails its partitions are taken over
-    #[arg(long, default_value = "4s", value_parser = parse_duration, value_name = "TIME")]
+    /// Lease duration: how long after a node fails its partitions are taken over. At most 5m
+    #[arg(long, default_value = "4s", value_parser = parse_lease, value_name = "TIME")]
     lease: Duration,
     /// How long a drain waits while other nodes get no warmer, before it hands the rest over cold
     #[arg(long, default_value = "45s", value_parser = parse_duration, value_name = "TIME")]
@@ -110,7 +112,11 @@ impl Args {
         ensure!(self.memory <= ByteSize::tib(64), "--memory must be at most 64TiB");
         ensure!(self.file_size >= ByteSize::kib(4), "--file-size must be at least 4KiB");
         ensure!(self.flush_size.as_u64() > 0, "--flush-size must be above zero");
-        ensure!(self.lease >= Duration::from_millis(100), "--lease must be at least 100ms");
+        ensure!(
+            self.lease <= MAX_LEASE,
+            "--lease must be at most 5m, since a node that dies keeps its partitions for that long"
+        );
+        super::disk_cache::check_folder(self.cache_dir.as_deref())?;
         ensure!(
             self.advertise.is_some() || !self.listen.ip().is_unspecified(),
             "nobody can connect to {}: give --advertise too",
@@ -172,27 +178,5 @@ impl Args {
             Standby::Everything => Warmth::Everything,
         };
         config
-    }
-}
-
-/// Takes `1h 30m` term by term, since the library can panic when their sum overflows.
-fn parse_duration(mut text: &str) -> Result<Duration, humantime::DurationError> {
-    let mut sum = Duration::ZERO;
-    loop {
-        let unit = text.find(char::is_alphabetic).unwrap_or(text.len());
-        let digit = text[unit..].find(|it: char| it.is_ascii_digit());
-        let (term, rest) = text.split_at(digit.map_or(text.len(), |at| unit + at));
-        (sum, text) = (sum.saturating_add(humantime::parse_duration(term)?), rest);
-        if text.is_empty() {
-            return Ok(sum.min(MAX_DURATION));
-        }
-    }
-}
-
-/// Rejects a bad address early: the node would still be assigned slots, which no task could reach.
-fn parse_address(text: &str) -> Result<String, &'static str> {
-    match text.rsplit_once(':').map(|(host, port)| (host, port.parse::<NonZeroU16>())) {
-        Some((host, Ok(_))) if !host.is_empty() => Ok(text.into()),
-        _ => Err("an address is written host:port"),
     }
 }

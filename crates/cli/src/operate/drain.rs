@@ -4,18 +4,19 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Context;
-use humantime::{format_duration, parse_duration};
+use humantime::format_duration;
 use serde_json::json;
 
 use crate::connect::{CredentialArgs, admin};
 use crate::console_io::{Confirmation, Output, progress, some};
 use crate::constants::DRAIN_CALL_TIMEOUT;
 use crate::exit_code::Exit;
+use crate::flag_values::parse_duration;
 
 #[derive(clap::Args)]
 pub struct Args {
     /// The node's address
-    #[arg(value_name = "ADDR")]
+    #[arg(value_parser = tidemark_input::parse_address, value_name = "ADDR")]
     node: String,
     /// How long to wait for it to leave. It goes on draining after that
     #[arg(long, default_value = "1h", value_parser = parse_duration, value_name = "TIME")]

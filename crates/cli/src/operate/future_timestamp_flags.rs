@@ -3,8 +3,10 @@
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
-use humantime::{parse_duration, parse_rfc3339_weak};
+use humantime::parse_rfc3339_weak;
 use tidemark_client::{Ceiling, Config, Timestamp};
+
+use crate::flag_values::parse_stream_duration;
 
 #[derive(clap::Args)]
 pub struct TimestampArgs {
@@ -14,7 +16,7 @@ pub struct TimestampArgs {
     pub ceiling: Option<Timestamp>,
     /// In a store with retention, stop before a record that is dated further than this ahead of
     /// this machine's clock [default: a tenth of the retention, and at most 1h]
-    #[arg(long, value_parser = parse_duration, value_name = "TIME")]
+    #[arg(long, value_parser = parse_stream_duration, value_name = "TIME")]
     max_timestamp_ahead: Option<Duration>,
 }
 

@@ -3,7 +3,6 @@
 use std::process::ExitCode;
 use std::time::Duration;
 
-use humantime::parse_duration;
 use serde_json::json;
 use tidemark_client::{At, Error, Offset, PartitionId, Reader};
 
@@ -11,6 +10,7 @@ use super::key_format::KeyFormat;
 use crate::connect::NodeArgs;
 use crate::console_io::Output;
 use crate::exit_code::Exit;
+use crate::flag_values::parse_duration;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -19,6 +19,7 @@ use super::future_timestamp_flags::TimestampArgs;
 use crate::connect::{KafkaArgs, NodeArgs};
 use crate::console_io::Output;
 use crate::exit_code::Exit;
+use crate::flag_values::parse_stream_duration;
 
 #[derive(clap::Args)]
 #[command(mut_arg("kafka", |kafka| kafka.required(true)))]
@@ -55,7 +56,7 @@ pub struct Args {
 fn parse_store(text: &str) -> Result<Wanted> {
     let (name, retention) = text.split_once('=').map_or((text, None), |(a, b)| (a, Some(b)));
     let mut wanted: Wanted = name.parse()?;
-    wanted.retention = retention.map(humantime::parse_duration).transpose()?;
+    wanted.retention = retention.map(parse_stream_duration).transpose()?;
     Ok(wanted)
 }
 

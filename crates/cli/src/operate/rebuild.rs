@@ -4,7 +4,6 @@ use std::process::ExitCode;
 use std::time::{Duration, SystemTime};
 
 use anyhow::ensure;
-use humantime::parse_duration;
 use serde_json::json;
 use tidemark_client::{Ceiling, Client, PartitionId, Prefix, Settings, Timestamp};
 use tidemark_protocol::wire::Description;
@@ -13,6 +12,7 @@ use super::future_timestamp_flags::TimestampArgs;
 use crate::connect::{Log, LogArgs, NodeArgs};
 use crate::console_io::{Output, waiting};
 use crate::exit_code::log_work_error;
+use crate::flag_values::parse_stream_duration;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -24,7 +24,7 @@ pub struct Args {
     #[command(flatten)]
     log: LogArgs,
     /// The store's retention, or 0s for none. Needed if its manifest is corrupt or missing
-    #[arg(long, value_parser = parse_duration, value_name = "TIME", requires = "prefix")]
+    #[arg(long, value_parser = parse_stream_duration, value_name = "TIME", requires = "prefix")]
     retention: Option<Duration>,
     /// The store's prefix length, or 0 for none. Needed with --retention
     #[arg(long, value_name = "N", requires = "retention", group = "prefix")]

@@ -4,7 +4,6 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::bail;
-use humantime::parse_duration;
 use serde_json::json;
 use tidemark_cluster::{Config, Stored, examine_placement};
 use tidemark_env::Env;
@@ -12,13 +11,14 @@ use tidemark_env::Env;
 use crate::connect::BucketArgs;
 use crate::console_io::{Confirmation, Output, waiting};
 use crate::exit_code::Exit;
+use crate::flag_values::parse_lease;
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     bucket: BucketArgs,
     /// The longest --lease of any node. A reset needs it, and waits that long for former primaries
-    #[arg(long, env = "TIDEMARK_LEASE", value_parser = parse_duration, value_name = "TIME")]
+    #[arg(long, env = "TIDEMARK_LEASE", value_parser = parse_lease, value_name = "TIME")]
     lease: Option<Duration>,
     /// The --slots that the cluster was made with
     #[arg(long, env = "TIDEMARK_SLOTS", default_value = "5040", value_name = "N")]

@@ -9,6 +9,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use tidemark_access::{Grant, Jobs, Keyring, Right, Token};
+use tidemark_input::read_text;
 use tidemark_protocol::Name;
 
 use crate::console_io::Output;
@@ -77,7 +78,7 @@ pub fn run(Args { action, keyring: path }: Args) -> Result<ExitCode> {
             eprintln!("{name} is gone from {}", path.display());
         }
         Action::List { output } => {
-            let keyring = parse(&path, fs::read_to_string(&path))?;
+            let keyring = parse(&path, read_text(&path))?;
             let entry =
                 |(name, Grant { jobs, right })| json!({"name": name, "job": jobs, "right": right});
             let line = |(name, grant): (&Name, _)| format!("{:<24} {grant}", name.as_str());
@@ -101,7 +102,7 @@ fn change(path: &Path, edit: impl FnOnce(&mut Keyring) -> Result<()>) -> Result<
     // Two at once would lose one's change, which might be a revocation.
     let folder = File::open(path.parent().unwrap_or(path)).with_context(cannot)?;
     folder.lock().with_context(cannot)?;
-    let mut keyring = match fs::read_to_string(path) {
+    let mut keyring = match read_text(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Keyring::default(),
         text => parse(path, text)?,
     };

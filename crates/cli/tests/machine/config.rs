@@ -75,7 +75,7 @@ async fn a_mistake_is_named_with_what_was_probably_meant() {
 #[tokio::test]
 async fn a_node_serves_with_every_setting_at_either_extreme() {
     let (forever, most) = ("584000000000years", u64::MAX);
-    let sizes = |size| format!("--flush-size {size} --cache-dir {{dir}} --cache-size {size}");
+    let sizes = |size| format!("--flush-size {size}B --cache-dir {{dir}} --cache-size {size}B");
     let times = |time| format!("--flush-age {time} --drain-timeout {time} --delete-grace {time}");
     for settings in [
         format!("{} --file-size {most} --storage-get-rate {}", sizes(most), u32::MAX),
@@ -85,7 +85,7 @@ async fn a_node_serves_with_every_setting_at_either_extreme() {
         times(forever),
         times("18446744073709551615s999999999ns1ns"),
         times("0s"),
-        format!("--lease {forever}"),
+        "--lease 5m".into(),
     ] {
         let dir = TempDir::new().unwrap();
         let node_args = settings.split(' ').map(String::from).collect();

@@ -14,6 +14,7 @@ mod storage;
 mod storage_front;
 mod storage_mistakes;
 mod storage_traits;
+mod typed_input;
 mod unwritable_log;
 
 use std::fs::File;

@@ -119,7 +119,7 @@ impl Trial<'_> {
                 node.args.push(format!("--memory={}", memory.resident_bytes()));
                 if disk_cache {
                     node.args.push(format!("--cache-dir={}", folders.cache_of(&node).display()));
-                    node.args.push(format!("--cache-size={disk_bytes}"));
+                    node.args.push(format!("--cache-size={disk_bytes}B"));
                 } else {
                     node.args.push("--cache-dir=none".into());
                 }
