@@ -4,24 +4,32 @@ import static dev.tidemark.client.Constants.FIRST_BACKOFF_MS;
 import static dev.tidemark.client.Constants.MAX_BACKOFF_MS;
 
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 
 /** Exponential backoff with jitter. */
 public final class Backoff {
-
   private long nextMs = FIRST_BACKOFF_MS;
 
-  public void pause() {
-    pause(nextMs);
+  /** How long the next pause is. */
+  public long nextNanos() {
+    long nanos = jitteredNanos(nextMs);
     nextMs = Math.min(2 * nextMs, MAX_BACKOFF_MS);
+    return nanos;
   }
 
-  /** Waits for between half of {@code longestMs} and all of it. */
-  public static void pause(long longestMs) {
+  /** Sleeps for that long. The client itself never does: it sets a timer on its clock. */
+  public void pause() {
     try {
-      Thread.sleep(ThreadLocalRandom.current().nextLong(longestMs / 2, longestMs + 1));
+      TimeUnit.NANOSECONDS.sleep(nextNanos());
     } catch (InterruptedException e) {
       throw Failure.interrupted();
     }
+  }
+
+  /** Between half of {@code longestMs} and all of it. */
+  public static long jitteredNanos(long longestMs) {
+    long ms = ThreadLocalRandom.current().nextLong(longestMs / 2, longestMs + 1);
+    return TimeUnit.MILLISECONDS.toNanos(ms);
   }
 
   public void reset() {

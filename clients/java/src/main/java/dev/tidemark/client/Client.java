@@ -11,23 +11,32 @@ import dev.tidemark.client.Wire.Locate;
 import dev.tidemark.client.Wire.Open;
 import dev.tidemark.client.Wire.Reply;
 import dev.tidemark.client.Wire.Request;
+import dev.tidemark.client.route.Futures;
 import dev.tidemark.client.route.NodeDirectory;
+import dev.tidemark.client.route.Retry;
 import dev.tidemark.client.route.Router;
 import dev.tidemark.client.state.PartitionState;
-import dev.tidemark.client.transport.CallError;
 import dev.tidemark.client.transport.ConfigCheck;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** One worker's connections and memory. Calls wait for their answers, and throw {@link Failure}. */
 public final class Client implements AutoCloseable {
   final ClientConfig config;
   final MemoryBudget memory;
+  final Clock clock;
+
+  /** Runs the senders of all partitions. */
+  final ExecutorService sender =
+      Executors.newSingleThreadExecutor(new DaemonThreads("tidemark-sender"));
 
   /** Asked on a caller's thread whenever its request has timed out: whether to go on trying. */
   final BooleanSupplier retries;
@@ -45,10 +54,16 @@ public final class Client implements AutoCloseable {
 
   /** The same, but a call goes on beyond its timeout while {@code retries} says so. */
   public Client(ClientConfig config, BooleanSupplier retries) {
+    this(config, retries, Clock.SYSTEM);
+  }
+
+  /** The same, with all its timeouts and pauses on {@code clock}. */
+  public Client(ClientConfig config, BooleanSupplier retries, Clock clock) {
+    this.clock = clock;
     this.config = config;
     this.retries = retries;
-    memory = new MemoryBudget(config.memoryBytes());
-    nodes = new NodeDirectory(config);
+    memory = new MemoryBudget(config.memoryBytes(), clock);
+    nodes = new NodeDirectory(config, clock);
   }
 
   /** Throws if an address or a file cannot work, so that a job can stop at its start. */
@@ -140,7 +155,8 @@ public final class Client implements AutoCloseable {
   public Map<Integer, String> primaries(String job, List<Integer> tasks) {
     var located = tasks.stream().map(task -> router(job, task).refresh());
     var all = CompletableFuture.allOf(located.toArray(CompletableFuture[]::new));
-    if (!CallError.await(all, LOCATE_TIMEOUT_NANOS) || all.isCompletedExceptionally()) {
+    Futures.await(clock.afterEither(all, LOCATE_TIMEOUT_NANOS));
+    if (!all.isDone() || all.isCompletedExceptionally()) {
       return Map.of();
     }
     var addresses = new HashMap<Integer, String>();
@@ -176,14 +192,18 @@ public final class Client implements AutoCloseable {
     return reply.getDescription();
   }
 
-  private Reply request(Wire.Partition id, Request.Builder request) {
+  Reply request(Wire.Partition id, Request.Builder request) {
     var router = router(id);
-    return router.retryFor(config.timeout(), retries, left -> router.call(request, left));
+    var built = request.build();
+    Supplier<CompletableFuture<Reply>> send =
+        () -> Retry.start(router, config.timeout(), left -> router.call(built.toBuilder(), left));
+    return router.await(send.get(), retries, send);
   }
 
   @Override
   public void close() {
     memory.closeAll();
+    sender.shutdown();
     nodes.close();
   }
 }

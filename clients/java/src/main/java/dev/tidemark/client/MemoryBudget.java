@@ -11,7 +11,6 @@ import static dev.tidemark.client.Constants.PREFETCH_SHARE;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
@@ -36,6 +35,7 @@ public final class MemoryBudget {
     void close();
   }
 
+  private final Clock clock;
   private final long budgetBytes;
 
   /** What full tails leave. */
@@ -52,7 +52,8 @@ public final class MemoryBudget {
   /** Whether writers report to {@link #addOpenBytes}, and so stop when it is exhausted. */
   private volatile boolean hasLimitedWriters;
 
-  MemoryBudget(long budgetBytes) {
+  MemoryBudget(long budgetBytes, Clock clock) {
+    this.clock = clock;
     this.budgetBytes = budgetBytes;
     reserveBytes = Math.min(Math.max(budgetBytes / 4, MIN_CACHE_BYTES), budgetBytes / 2);
   }
@@ -116,18 +117,11 @@ public final class MemoryBudget {
   }
 
   private boolean await(BooleanSupplier ready, Duration limit) {
-    long deadline = System.nanoTime() + limit.toNanos();
-    while (!ready.getAsBoolean()) {
-      if (deadline - System.nanoTime() <= 0) {
-        return false;
-      }
-      try {
-        TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
-      } catch (InterruptedException e) {
-        throw Failure.interrupted();
-      }
+    try {
+      return clock.await(this, ready, limit);
+    } catch (InterruptedException e) {
+      throw Failure.interrupted();
     }
-    return true;
   }
 
   public void add(User partition) {
@@ -200,10 +194,8 @@ public final class MemoryBudget {
     return tailBytes.get() / (2L * Math.max(1, partitions.size())) + 1;
   }
 
-  /**
-   * Asks for flushes once tails have a quarter of the budget, and evicts what is over the budget.
-   */
-  public void balance() {
+  /** Asks for flushes once tails have a quarter of the budget, and wakes those that wait. */
+  public void reviewTails() {
     if (tailBytes.get() >= budgetBytes / 4) {
       long worthwhileBytes = worthwhileBytes();
       // Before they are full, the next flush is to start as soon as the one under way has ended.
@@ -213,6 +205,11 @@ public final class MemoryBudget {
           .forEach(partition -> partition.askForFlush(nextBytes));
     }
     wake();
+  }
+
+  /** The same, and evicts what is over the budget. */
+  public void balance() {
+    reviewTails();
     if (freeBytes() < 0 && evicting.tryLock()) {
       try {
         // The first round of steps may only use up credit.

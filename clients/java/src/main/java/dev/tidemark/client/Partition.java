@@ -41,7 +41,7 @@ public final class Partition implements RowReader, AutoCloseable {
             : opened.getExpectsMarker() ? Marker.DUE : Marker.UNKNOWN;
     ceiling = opened.getCeiling();
     time = opened.getStreamTimeMs();
-    state = new PartitionState(id, opened, client.memory, counters);
+    state = new PartitionState(id, opened, client.memory, client.clock, counters);
     router = client.router(id);
     var trips =
         new RoundTrips(state, router, client.config, client.retries, () -> client.maxDeadRows);
@@ -49,11 +49,7 @@ public final class Partition implements RowReader, AutoCloseable {
   }
 
   void start() {
-    var sender = new SegmentSender(state, router, client.config.timeout());
-    state.start(sender::wake);
-    var thread = new Thread(sender, "tidemark-sender-" + this);
-    thread.setDaemon(true);
-    thread.start();
+    new SegmentSender(state, router, client.clock, client.sender, client.config.timeout()).start();
   }
 
   @Override

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -80,6 +81,11 @@ public final class DevCluster implements AutoCloseable {
     return cluster.get("nodes").findValuesAsText("address");
   }
 
+  /** The address of the first node's status page. */
+  public String page() {
+    return URI.create(cluster.get("pages").get(0).asText()).getAuthority();
+  }
+
   public ClientConfig config(long memoryBytes) {
     return new ClientConfig(nodes(), memoryBytes, Duration.ofMillis(10), LIMIT, Credentials.NONE);
   }
@@ -131,7 +137,7 @@ public final class DevCluster implements AutoCloseable {
     var drop = Wire.DropStore.newBuilder().setPartition(partition.state.id).setCeiling(ceiling);
     var request =
         Wire.Request.newBuilder().setDropStore(drop.setIncarnation(partition.state.incarnation));
-    partition.router.retryFor(LIMIT, left -> partition.router.call(request, left));
+    partition.client().request(partition.state.id, request);
   }
 
   /** Sends the first segment as an earlier version did, which said nothing of a marker. */
@@ -141,7 +147,7 @@ public final class DevCluster implements AutoCloseable {
         Wire.Append.newBuilder().setPartition(partition.state.id).setEpoch(partition.epoch());
     append.setEnd(end).setRecords(records).setChecksum(RecordPacker.checksum(records));
     var request = Wire.Request.newBuilder().setAppend(append);
-    partition.router.retryFor(LIMIT, left -> partition.router.call(request, left));
+    partition.client().request(partition.state.id, request);
   }
 
   /** As {@code tidemark upgrade --accept} does for a partition that it lists. */

@@ -3,7 +3,6 @@ package dev.tidemark.client;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.tidemark.client.transport.CallError;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -48,8 +47,11 @@ class FailoverTest {
           "the report",
           () -> {
             var reply =
-                owner.partition.router.call(
-                    Wire.Request.newBuilder().setReport(report), DevCluster.LIMIT.toNanos());
+                owner
+                    .partition
+                    .router
+                    .call(Wire.Request.newBuilder().setReport(report), DevCluster.LIMIT.toNanos())
+                    .join();
             return reply.getReport().getPartitionsList().stream()
                 .anyMatch(partition -> partition.getHealth().getFullTails() > 0);
           });
@@ -100,9 +102,9 @@ class FailoverTest {
     return owner.put("k", "v").commit().partition.flush(DevCluster.LIMIT);
   }
 
-  private static long copiesLeftBehind(TestOwner owner) throws CallError {
+  private static long copiesLeftBehind(TestOwner owner) {
     var status = Wire.Request.newBuilder().setStatus(Wire.Status.getDefaultInstance());
-    var reply = owner.partition.router.call(status, DevCluster.LIMIT.toNanos());
+    var reply = owner.partition.router.call(status, DevCluster.LIMIT.toNanos()).join();
     return reply.getStatus().getMetricsOrThrow("idle_partitions_not_prewarmed");
   }
 }

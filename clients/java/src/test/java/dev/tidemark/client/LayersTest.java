@@ -1,8 +1,10 @@
 package dev.tidemark.client;
 
 import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 
@@ -22,7 +24,9 @@ class LayersTest {
 
   @Test
   void packagesUseOnlyTheLayersBelowThem() {
-    var handles = belongToAnyOf(Client.class, Partition.class, Lookahead.class, PageCursor.class);
+    var handles =
+        belongToAnyOf(
+            Client.class, Partition.class, ReadBatch.class, Lookahead.class, PageCursor.class);
     var layers = layeredArchitecture().consideringOnlyDependenciesInLayers();
     layers = layers.layer("handles").definedBy(handles);
     layers = layers.layer("words").definedBy(resideInAPackage(ROOT).and(not(handles)));
@@ -39,6 +43,20 @@ class LayersTest {
     layers = layers.whereLayer("read").mayOnlyBeAccessedByLayers("handles");
     layers = layers.whereLayer("handles").mayNotBeAccessedByAnyLayer();
     layers.ensureAllClassesAreContainedInArchitecture().check(CLASSES);
+  }
+
+  /** {@link Backoff#pause} is for a stream processor's own threads. */
+  @Test
+  void timeComesOnlyFromTheClock() {
+    var ambient =
+        "nanoTime|currentTimeMillis|now|sleep|timedWait|parkNanos|orTimeout|completeOnTimeout"
+            + "|delayedExecutor|pause";
+    noClasses()
+        .that()
+        .doNotBelongToAnyOf(SystemClock.class, Backoff.class)
+        .should()
+        .callMethodWhere(target(nameMatching(ambient)))
+        .check(CLASSES);
   }
 
   @Test

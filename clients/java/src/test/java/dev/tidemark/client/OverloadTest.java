@@ -11,7 +11,6 @@ import dev.tidemark.client.Wire.Append;
 import dev.tidemark.client.Wire.Refusal.Reason;
 import dev.tidemark.client.Wire.Request;
 import dev.tidemark.client.transport.AdaptiveTimeout;
-import dev.tidemark.client.transport.CallError;
 import dev.tidemark.client.transport.Connection;
 import dev.tidemark.client.transport.CredentialsLoader;
 import java.io.IOException;
@@ -65,11 +64,12 @@ class OverloadTest {
   void requestsThatWereGivenUpDoNotPileUpForANodeThatTakesNone() throws IOException {
     primary.reading = new CompletableFuture<>();
     var megabyte = Append.newBuilder().setRecords(ByteString.copyFrom(new byte[1 << 20]));
-    var connection = new Connection(primary.address, new CredentialsLoader(Credentials.NONE));
+    var connection =
+        new Connection(primary.address, new CredentialsLoader(Credentials.NONE), Clock.SYSTEM);
     try {
       for (int tries = 0; tries < 50; tries++) {
         var reply = connection.call(Request.newBuilder().setAppend(megabyte));
-        CallError.await(reply, Duration.ofMillis(10).toNanos());
+        Clock.SYSTEM.afterEither(reply, Duration.ofMillis(10).toNanos()).join();
         reply.cancel(false);
       }
       var last = connection.call(Request.newBuilder().setAppend(megabyte.setEnd(7)));
@@ -85,7 +85,8 @@ class OverloadTest {
   void aSegmentThatIsUnderWayGoesAheadOfThoseThatWaitForTheLink() throws IOException {
     primary.reading = new CompletableFuture<>();
     var megabyte = Append.newBuilder().setRecords(ByteString.copyFrom(new byte[1 << 20]));
-    var connection = new Connection(primary.address, new CredentialsLoader(Credentials.NONE));
+    var connection =
+        new Connection(primary.address, new CredentialsLoader(Credentials.NONE), Clock.SYSTEM);
     try {
       for (int segments = 0; segments < 20; segments++) {
         connection.call(Request.newBuilder().setAppend(megabyte));

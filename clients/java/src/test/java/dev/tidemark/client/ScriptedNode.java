@@ -32,6 +32,11 @@ public final class ScriptedNode implements AutoCloseable {
   public volatile Wire.Route route;
   final List<Request> heard = new CopyOnWriteArrayList<>();
 
+  /** It drops every request, as a node that is paused seems to. */
+  volatile boolean isSilent;
+
+  final AtomicInteger messages = new AtomicInteger();
+
   /** How many requests have named another cluster than that of {@link #route}. */
   final AtomicInteger refused = new AtomicInteger();
 
@@ -95,6 +100,10 @@ public final class ScriptedNode implements AutoCloseable {
     return new ServerCall.Listener<>() {
       @Override
       public void onMessage(Requests requests) {
+        messages.incrementAndGet();
+        if (isSilent) {
+          return;
+        }
         for (var request : requests.getRequestsList()) {
           answer(request).thenAccept(reply -> send(reply.setId(request.getId())));
         }

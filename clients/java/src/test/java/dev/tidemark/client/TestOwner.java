@@ -12,9 +12,18 @@ public final class TestOwner implements AutoCloseable {
   private long end;
 
   public TestOwner(ClientConfig config, String job, Wire.Settings settings) {
-    client = new Client(config);
+    this(new Client(config), job, 0, settings);
+  }
+
+  /** Of one task among several. Closing it closes the {@code client}. */
+  TestOwner(Client client, String job, int task) {
+    this(client, job, task, Wire.Settings.getDefaultInstance());
+  }
+
+  private TestOwner(Client client, String job, int task, Wire.Settings settings) {
+    this.client = client;
     try {
-      var id = Wire.Partition.newBuilder().setJob(job).setStore("s").build();
+      var id = Wire.Partition.newBuilder().setJob(job).setStore("s").setTask(task).build();
       var open = Wire.Open.newBuilder().setPartition(id).setSettings(settings);
       partition =
           client.open(

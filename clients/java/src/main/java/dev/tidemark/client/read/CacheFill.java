@@ -95,11 +95,7 @@ public final class CacheFill {
 
   /** Caches an answer that is at or above the floor. It may cover only the first results. */
   CacheFill learn(Answer answer) {
-    if (answer.getLookupsCount() > keys.size()
-        || answer.getPagesCount() > scans.size()
-        || answer.getLookupsCount() + answer.getPagesCount() == 0) {
-      throw Failure.malformed("it does not answer what was asked");
-    }
+    check(answer, keys.size(), scans.size());
     long bytesBefore = cache.sizeBytes();
     for (int at = 0; at < answer.getLookupsCount(); at++) {
       var row = learn(keys.get(at), answer.getLookups(at));
@@ -117,13 +113,22 @@ public final class CacheFill {
     return this;
   }
 
-  private Row learn(byte[] key, Wire.Lookup lookup) {
+  /** Throws unless it has some results, and no more than were asked for. */
+  static void check(Answer answer, int keys, int ranges) {
+    if (answer.getLookupsCount() > keys
+        || answer.getPagesCount() > ranges
+        || answer.getLookupsCount() + answer.getPagesCount() == 0) {
+      throw Failure.malformed("it does not answer what was asked");
+    }
+  }
+
+  Row learn(byte[] key, Wire.Lookup lookup) {
     var row = owner.overlay.layOver(key, lookup);
     cache.learn(row, isPrefetch);
     return row;
   }
 
-  private Slice learn(Scan scan, Wire.Page page) {
+  Slice learn(Scan scan, Wire.Page page) {
     var stored = scan.range.slice(page, scan.reverse);
     var present = owner.overlay.layOver(stored);
     var kept = shorten(present, owner.memory.pageRoomBytes());

@@ -6,10 +6,14 @@ import static dev.tidemark.client.read.Constants.READS_IN_FLIGHT;
 import dev.tidemark.client.Failure;
 import dev.tidemark.client.Range;
 import dev.tidemark.client.Slice;
+import dev.tidemark.client.Wire.Reply;
 import dev.tidemark.client.Wire.StoreRead;
 import dev.tidemark.client.state.PartitionState;
+import dev.tidemark.client.transport.Node.Lane;
+import dev.tidemark.client.transport.Outbox;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
@@ -17,7 +21,7 @@ import java.util.function.Consumer;
  * several are under way at once. The overlay is laid over each only when it is taken.
  */
 public final class PageAhead {
-  private record Part(Range range, EarlyRead read) {}
+  private record Part(Range range, StoreRead.Builder read, CompletableFuture<Reply> sent) {}
 
   private final PartitionReader reader;
   private final PartitionState owner;
@@ -39,7 +43,7 @@ public final class PageAhead {
 
   private Part ask(Range range) {
     var read = StoreRead.newBuilder().addRanges(range.toWire(reverse, MAX_PAGE_ROWS));
-    return new Part(range, new EarlyRead(reader, read));
+    return new Part(range, read, reader.trips.send(Lane.BULK, read, Outbox.NONE));
   }
 
   private void askAhead() {
@@ -54,7 +58,10 @@ public final class PageAhead {
   public Slice take(Consumer<Slice> use) {
     var part = asked.getFirst();
     var page =
-        part.read.take(
+        reader.trips.take(
+            part.sent,
+            Lane.BULK,
+            part.read,
             answer -> {
               if (answer.getPagesCount() != 1) {
                 throw Failure.malformed("it does not answer what was asked");
@@ -75,6 +82,6 @@ public final class PageAhead {
   }
 
   void cancel() {
-    asked.forEach(part -> part.read.cancel());
+    asked.forEach(part -> part.sent.cancel(false));
   }
 }

@@ -282,11 +282,11 @@ public final class PartitionReader {
 
   /** It gives up if the node is silent or slow. */
   private void await(Prefetch prefetch) {
-    long started = System.nanoTime();
+    long started = owner.clock.nanos();
     if (prefetch.await()) {
       abandon(prefetch);
     }
-    counters.waitNanos.add(System.nanoTime() - started);
+    counters.waitNanos.add(owner.clock.nanos() - started);
   }
 
   /** Returns false if there is nothing to ask for. */

@@ -1,10 +1,9 @@
 package dev.tidemark.client.read;
 
-import static dev.tidemark.client.route.Constants.REFRESH_EVERY_NANOS;
-
 import dev.tidemark.client.Prefix;
+import dev.tidemark.client.route.Futures;
 import dev.tidemark.client.route.HedgedRead;
-import dev.tidemark.client.transport.CallError;
+import dev.tidemark.client.route.HedgedRead.Doubt;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -34,10 +33,7 @@ public final class Prefetch {
     if (sent == null) {
       return false;
     }
-    if (sent.isOverdue()) {
-      return sent.isOnWrongNode();
-    }
-    CallError.await(done, REFRESH_EVERY_NANOS);
-    return false;
+    return !done.isDone()
+        && Futures.await(CompletableFuture.anyOf(done, sent.doubt)) == Doubt.SILENT;
   }
 }

@@ -1,6 +1,7 @@
 package dev.tidemark.client.read;
 
 import dev.tidemark.client.ClientConfig;
+import dev.tidemark.client.Clock;
 import dev.tidemark.client.Failure;
 import dev.tidemark.client.Wire.Answer;
 import dev.tidemark.client.Wire.Read;
@@ -8,18 +9,26 @@ import dev.tidemark.client.Wire.Reply;
 import dev.tidemark.client.Wire.Request;
 import dev.tidemark.client.Wire.StoreRead;
 import dev.tidemark.client.route.HedgedRead;
+import dev.tidemark.client.route.Retry;
 import dev.tidemark.client.route.Router;
 import dev.tidemark.client.state.PartitionState;
 import dev.tidemark.client.transport.CallError;
 import dev.tidemark.client.transport.Node.Lane;
+import dev.tidemark.client.transport.Outbox;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 
-/** Sends one partition's reads to its nodes, and checks their answers against the floor. */
+/**
+ * Sends one partition's reads to its nodes, and checks their answers against the floor. Every read
+ * is a future, which a blocking one waits for.
+ */
 public final class RoundTrips {
   private final PartitionState owner;
   private final Router router;
+  private final Clock clock;
   private final ClientConfig config;
   private final BooleanSupplier retries;
   private final IntSupplier maxDeadRows;
@@ -35,16 +44,36 @@ public final class RoundTrips {
     this.config = config;
     this.retries = retries;
     this.maxDeadRows = maxDeadRows;
+    clock = owner.clock;
   }
 
-  /** Retries until an answer is at or above the floor, and uses it under the same lock. */
+  /** Waits for an answer that is at or above the floor, and uses it under the same lock. */
   public <T> T ask(Lane lane, StoreRead.Builder read, Function<Answer, T> use) {
-    long started = System.nanoTime();
+    return take(send(lane, read, Outbox.NONE), lane, read, use);
+  }
+
+  /** Hedges and retries until the request's timeout. The floor may pass the reply at any time. */
+  CompletableFuture<Reply> send(Lane lane, StoreRead.Builder read, Outbox outbox) {
     owner.counters.misses.increment();
+    var request = read.build();
+    long started = clock.nanos();
+    return Retry.start(
+        router,
+        config.timeout(),
+        leftNanos -> {
+          // It gets at least as long as the read has waited, or one that needs more never ends.
+          long limitNanos = Math.max(router.readTimeout(lane).nanos(), clock.nanos() - started);
+          return attempt(lane, request, Math.min(leftNanos, limitNanos), outbox).reply;
+        });
+  }
+
+  /** The same as {@link #ask}, for a read that was {@code sent} earlier. */
+  <T> T take(
+      CompletableFuture<Reply> sent, Lane lane, StoreRead.Builder read, Function<Answer, T> use) {
+    Supplier<CompletableFuture<Reply>> again = () -> send(lane, read, Outbox.NONE);
     try {
-      while (true) {
-        var reply =
-            router.retryFor(config.timeout(), retries, left -> attempt(lane, read, started, left));
+      for (; ; sent = again.get()) {
+        var reply = await(sent, again);
         synchronized (owner) {
           var answer = current(reply);
           if (answer != null) {
@@ -53,49 +82,47 @@ public final class RoundTrips {
         }
       }
     } catch (Failure failure) {
-      throw failure.kind() == Failure.Kind.FENCED ? owner.fail(failure) : failure;
-    } finally {
-      owner.counters.waitNanos.add(System.nanoTime() - started);
+      throw noted(failure);
     }
   }
 
-  /** It gets at least as long as the read has waited, or one that needs more never ends. */
-  private Reply attempt(Lane lane, StoreRead.Builder read, long started, long leftNanos)
-      throws CallError {
-    var timeout = router.readTimeout(lane);
-    long began = System.nanoTime();
-    long limitNanos = Math.min(leftNanos, Math.max(timeout.nanos(), began - started));
-    Reply reply = null;
+  /** See {@link Router#await}. One that failed while nobody waited for it is sent again. */
+  <T> T await(CompletableFuture<T> sent, Supplier<CompletableFuture<T>> again) {
+    long started = clock.nanos();
     try {
-      reply = hedge(lane, read, limitNanos).answer();
-      return reply;
+      var current = sent.isCompletedExceptionally() ? again.get() : sent;
+      return router.await(current, () -> owner.failure() == null && retries.getAsBoolean(), again);
     } finally {
-      timeout.note(System.nanoTime() - began, reply != null);
+      owner.counters.waitNanos.add(clock.nanos() - started);
     }
   }
 
-  /** Sends one attempt, and does not wait. */
+  /** A read that finds the owner fenced ends the ownership. */
+  Failure noted(Failure failure) {
+    return failure.kind() == Failure.Kind.FENCED ? owner.fail(failure) : failure;
+  }
+
+  /** Sends one attempt, with no retries. */
   HedgedRead hedge(Lane lane, StoreRead.Builder read) throws CallError {
-    return hedge(lane, read, router.readTimeout(lane).nanos());
+    return attempt(lane, read.build(), router.readTimeout(lane).nanos(), Outbox.NONE);
   }
 
-  private HedgedRead hedge(Lane lane, StoreRead.Builder read, long limitNanos) throws CallError {
-    return new HedgedRead(
-        router, owner.counters, config.hedgeAfter(), lane, () -> request(read), limitNanos);
+  private HedgedRead attempt(Lane lane, StoreRead read, long limitNanos, Outbox outbox)
+      throws CallError {
+    return router.read(owner.counters, lane, () -> request(read), limitNanos, outbox);
   }
 
-  private Request.Builder request(StoreRead.Builder read) {
-    synchronized (owner) {
-      owner.check();
-      read.setAtLeast(owner.tail.floor);
-    }
-    read.setStore(owner.id.getStore()).setIncarnation(owner.incarnation);
+  /** It takes no lock, since the clock's thread calls it. */
+  private Request.Builder request(StoreRead read) {
+    owner.check();
+    var store = read.toBuilder().setAtLeast(owner.tail.floor);
+    store.setStore(owner.id.getStore()).setIncarnation(owner.incarnation);
     var task = Read.newBuilder().setJob(owner.id.getJob()).setTask(owner.id.getTask());
     task.setPacked(true).setMaxDeadRows(maxDeadRows.getAsInt());
-    return Request.newBuilder().setRead(task.addStores(read));
+    return Request.newBuilder().setRead(task.addStores(store));
   }
 
-  /** The reply's answer, or null if the floor has passed it. */
+  /** The reply's answer, or null if the floor has passed it. Needs the lock. */
   public Answer current(Reply reply) {
     owner.check();
     if (reply.getAnswers().getStoresCount() != 1) {

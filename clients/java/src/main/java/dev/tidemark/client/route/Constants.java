@@ -8,19 +8,22 @@ public final class Constants {
   public static final long LOCATE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** If a node has not answered a {@code Locate} after this long, the next node is asked too. */
-  static final long LOCATE_STAGGER_MS = 50;
+  static final long LOCATE_STAGGER_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** While a primary leaves a request unanswered, the route is refreshed this often. */
-  public static final long REFRESH_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+  static final long REFRESH_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
   /** The pause before a node that failed a probe is probed again. */
-  static final long PROBE_PAUSE_MS = 200;
+  static final long PROBE_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   /** After this long a request is sent again, to the task's current nodes. */
   public static final long READ_ATTEMPT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** A node is probed after one tick of silence, and has the other to answer. */
   static final int TICKS_PER_TIMEOUT = 2;
+
+  /** A tick may be late by 1/4 of its length, so that many reads share one pass. */
+  static final int TICK_SLACK_SHARE = 4;
 
   /** A read is stuck after this many ticks: by default, over two requests to object storage. */
   static final int STUCK_TICKS = 100;

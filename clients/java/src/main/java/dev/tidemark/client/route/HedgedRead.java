@@ -4,6 +4,7 @@ import static dev.tidemark.client.route.Constants.REFRESH_EVERY_NANOS;
 import static dev.tidemark.client.route.Constants.STUCK_TICKS;
 import static dev.tidemark.client.route.Constants.TICKS_PER_TIMEOUT;
 
+import dev.tidemark.client.Clock;
 import dev.tidemark.client.PartitionCounters;
 import dev.tidemark.client.Wire.Refusal.Reason;
 import dev.tidemark.client.Wire.Reply;
@@ -12,7 +13,7 @@ import dev.tidemark.client.route.Router.Route;
 import dev.tidemark.client.transport.CallError;
 import dev.tidemark.client.transport.Node;
 import dev.tidemark.client.transport.Node.Lane;
-import java.time.Duration;
+import dev.tidemark.client.transport.Outbox;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
@@ -23,46 +24,65 @@ import java.util.function.Supplier;
  * floor may answer, so the standby is asked for a primary that is suspect.
  *
  * <p>A read is sent to the other node too if that choice changes while it waits, if it fails, or if
- * it is stuck at a node that is alive. The first answer counts. No read sets a timer: the thread
- * that waits for it wakes at each tick.
+ * it is stuck at a node that is alive. The first answer counts, and completes {@link #reply} on its
+ * connection's thread. Ticks and errors are handled on the clock's thread, so they need no lock.
  */
 public final class HedgedRead {
+  /** Why an answer may be long in coming. */
+  public enum Doubt {
+    /** Every node that has the request is suspect. */
+    SILENT,
+    /** Its node is alive, but has kept it for long. */
+    STUCK
+  }
 
   /** Refusals that are final only if they come from the primary. */
   private static final Set<Reason> FINAL_FROM_PRIMARY =
       Set.of(Reason.UNKNOWN_STORE, Reason.CORRUPT, Reason.DENIED);
 
+  /** The first good answer of either node. To cancel it ends the attempt. */
+  public final CompletableFuture<Reply> reply = new CompletableFuture<>();
+
+  /** For a caller that has something better to do than to wait. */
+  public final CompletableFuture<Doubt> doubt = new CompletableFuture<>();
+
   private final Router router;
+  private final Clock clock;
+  private final Ticker ticker;
   private final PartitionCounters counters;
-  private final long tickNanos;
   private final Lane lane;
   private final Supplier<Request.Builder> request;
   private final long limitNanos;
   private final Route route;
-  private final long started = System.nanoTime();
   private final Call first;
 
   /** The node that is not asked first. May be null. */
   private final Node other;
 
-  /** The reply of the node that was asked first. */
-  public final CompletableFuture<Reply> reply;
+  /** Null until the read is hedged. */
+  private volatile Hedge hedge;
 
-  /** Sends the request at once. {@code request} builds it with the current floor. */
-  public HedgedRead(
+  private long nextTick;
+
+  /** The call to the other node, and what was thought of the first node when that began. */
+  private record Hedge(Call call, boolean wasSuspect, boolean wasStuck, int doublings) {}
+
+  /** {@code request} builds it with the current floor, and must not block. */
+  HedgedRead(
       Router router,
       PartitionCounters counters,
-      Duration hedgeAfter,
       Lane lane,
       Supplier<Request.Builder> request,
-      long limitNanos)
+      long limitNanos,
+      Outbox outbox)
       throws CallError {
     this.router = router;
     this.counters = counters;
-    tickNanos = hedgeAfter.toNanos() / TICKS_PER_TIMEOUT;
     this.lane = lane;
     this.request = request;
     this.limitNanos = limitNanos;
+    clock = router.clock;
+    ticker = router.ticker;
     route = router.route();
     var chosen = choose();
     if (chosen == null) {
@@ -73,33 +93,113 @@ public final class HedgedRead {
       router.refreshInBackground();
     }
     other = chosen == route.primary() ? route.standby() : route.primary();
-    first = new Call(chosen);
-    reply = first.reply;
+    first = new Call(chosen, outbox);
+    nextTick = first.sent + ticker.tickNanos;
   }
 
-  /** The first good answer of either node. */
-  public Reply answer() throws CallError {
-    try {
-      return !isOverdue() && first.isAnswered() ? reply.join() : race();
-    } finally {
-      reply.cancel(false);
-    }
+  /** Separate from the constructor, since other threads see the read from here on. */
+  void start() {
+    ticker.add(this);
+    reply.whenComplete((answer, thrown) -> end());
+    follow(first);
   }
 
-  /** Waits for the first node's reply. Returns true if that is in doubt instead. */
-  public boolean isOverdue() {
-    while (!CallError.await(reply, tickNanos)) {
-      first.tick();
-      if (isOnWrongNode() || first.isStuck()) {
-        return true;
+  private void follow(Call call) {
+    call.reply.whenComplete(
+        (answer, thrown) -> {
+          if (thrown == null) {
+            win(call, answer);
+          } else if (!reply.isDone()) {
+            clock.schedule(0, this::review);
+          }
+        });
+  }
+
+  private void win(Call call, Reply answer) {
+    var sent = hedge;
+    if (sent != null && !reply.isDone()) {
+      if (call == first && sent.wasSuspect) {
+        first.node.liveness.noteLostHedge(sent.doublings);
+      } else if (call != first && sent.wasStuck) {
+        first.node.liveness.noteWonStuckHedge();
       }
     }
-    return false;
+    reply.complete(answer);
   }
 
-  /** Whether the first node is suspect, or new reads would no longer go to it. */
-  public boolean isOnWrongNode() {
-    return choose() != first.node || first.node.liveness.suspect;
+  private void end() {
+    ticker.remove(this);
+    first.reply.cancel(false);
+    var sent = hedge;
+    if (sent != null) {
+      sent.call.reply.cancel(false);
+    }
+  }
+
+  /** Returns how long it is until the next tick. */
+  long tickIfDue() {
+    long now = clock.nanos();
+    if (now - nextTick >= 0) {
+      nextTick = now + ticker.tickNanos;
+      first.tick();
+      if (hedge != null) {
+        hedge.call.tick();
+      }
+      review();
+    }
+    return nextTick - now;
+  }
+
+  /** Asks the other node too when that is due, and fails the read once neither can answer. */
+  private void review() {
+    try {
+      if (!reply.isDone()) {
+        // Read once, so that a call that fails meanwhile is not given up without its hedge.
+        boolean hasFailed = first.hasFailed();
+        if (hedge == null && other != null) {
+          hedgeIfDue(hasFailed);
+        }
+        checkProspects(hasFailed);
+      }
+    } catch (CallError | RuntimeException | Error e) {
+      reply.completeExceptionally(e);
+    }
+  }
+
+  private void hedgeIfDue(boolean hasFailed) {
+    var liveness = first.node.liveness;
+    boolean isBetter = hasFailed ? mayCure(first.error()) : choose() == other;
+    boolean isStuck = !isBetter && !hasFailed && first.isStuck() && liveness.tryStuckHedge();
+    if (isBetter || isStuck) {
+      counters.hedgedReads.increment();
+      boolean isSuspect = liveness.suspect;
+      int doublings = liveness.doublings();
+      hedge = new Hedge(new Call(other, Outbox.NONE), isSuspect, isStuck, doublings);
+      follow(hedge.call);
+      if (reply.isDone()) {
+        end();
+      }
+    }
+  }
+
+  private void checkProspects(boolean hasFailed) throws CallError {
+    var second = hedge == null ? null : hedge.call;
+    boolean hasHopefulHedge = second != null && !second.hasFailed() && !other.liveness.suspect;
+    if (hasFailed && !hasHopefulHedge) {
+      boolean isSecondFinal = second != null && second.hasFailed() && second.error().isFinal();
+      throw isSecondFinal ? second.error() : first.error();
+    }
+    if (first.node.liveness.suspect && !hasHopefulHedge) {
+      doubt.complete(Doubt.SILENT);
+    } else if (first.isStuck()) {
+      doubt.complete(Doubt.STUCK);
+    }
+    if (clock.nanos() - first.sent > REFRESH_EVERY_NANOS) {
+      router.refreshInBackground();
+      if (router.route().primary() != route.primary()) {
+        throw new CallError("the task has moved");
+      }
+    }
   }
 
   /** The node to ask, or null. One that is suspect is probed, to learn when it is back. */
@@ -118,90 +218,31 @@ public final class HedgedRead {
     return node != null;
   }
 
-  /** Asks the other node too when that is due, until one answers or neither can. */
-  private Reply race() throws CallError {
-    var liveness = first.node.liveness;
-    int doublings = liveness.doublings();
-    boolean wasSuspect = false;
-    boolean wasStuck = false;
-    Call second = null;
-    try {
-      while (true) {
-        boolean hasEnded = reply.isDone();
-        if (first.isAnswered()) {
-          if (wasSuspect) {
-            liveness.noteLostHedge(doublings);
-          }
-          return reply.join();
-        }
-        if (second == null && other != null) {
-          boolean isBetter = hasEnded ? mayCure(first.error()) : choose() == other;
-          wasStuck = !isBetter && !hasEnded && first.isStuck() && liveness.tryStuckHedge();
-          if (isBetter || wasStuck) {
-            wasSuspect = liveness.suspect;
-            counters.hedgedReads.increment();
-            second = new Call(other);
-          }
-        }
-        boolean isHedging = second != null && !second.reply.isDone();
-        if (second != null && second.isAnswered()) {
-          if (wasStuck) {
-            liveness.noteWonStuckHedge();
-          }
-          return second.reply.join();
-        }
-        if (hasEnded && (!isHedging || other.liveness.suspect)) {
-          boolean isSecondFinal = second != null && !isHedging && second.error().isFinal();
-          throw isSecondFinal ? second.error() : first.error();
-        }
-        awaitTick(hasEnded ? second : first, isHedging ? second : first);
-      }
-    } finally {
-      if (second != null) {
-        second.reply.cancel(false);
-      }
-    }
-  }
-
   /** Whether the other node may do better than the first's {@code error}. */
   private boolean mayCure(CallError error) {
     router.refreshInBackground();
     return !other.liveness.suspect && (!error.isFinal() || error.reason() == Reason.CORRUPT);
   }
 
-  /** Waits a tick for either of the calls, which may be the same. Throws if the task has moved. */
-  private void awaitTick(Call one, Call another) throws CallError {
-    if (CallError.await(CompletableFuture.anyOf(one.reply, another.reply), tickNanos)) {
-      return;
-    }
-    one.tick();
-    if (another != one) {
-      another.tick();
-    }
-    if (System.nanoTime() - started > REFRESH_EVERY_NANOS) {
-      router.refreshInBackground();
-      if (router.route().primary() != route.primary()) {
-        throw new CallError("the task has moved");
-      }
-    }
-  }
-
   /** The request to one node. */
   private final class Call {
     final Node node;
     final CompletableFuture<Reply> reply;
-    private final long sent = System.nanoTime();
+    final long sent = clock.nanos();
     private long repliesSeen;
     private int silentTicks;
 
-    Call(Node node) {
+    Call(Node node, Outbox outbox) {
       this.node = node;
       repliesSeen = node.liveness.replies();
-      reply = node.call(lane, request.get());
+      reply = node.call(lane, request.get(), outbox);
     }
 
     /** Silence is counted in ticks, so a pause of the JVM counts as one at most. */
-    synchronized void tick() {
+    void tick() {
+      if (reply.isDone()) {
+        return;
+      }
       long replies = node.liveness.replies();
       silentTicks = replies == repliesSeen ? silentTicks + 1 : 0;
       repliesSeen = replies;
@@ -211,17 +252,17 @@ public final class HedgedRead {
       if (silentTicks > 0) {
         router.probe(node);
       }
-      if (System.nanoTime() - sent > limitNanos) {
+      if (clock.nanos() - sent > limitNanos) {
         reply.completeExceptionally(new TimeoutException());
       }
     }
 
     boolean isStuck() {
-      return (System.nanoTime() - sent) / STUCK_TICKS > tickNanos;
+      return (clock.nanos() - sent) / STUCK_TICKS > ticker.tickNanos;
     }
 
-    boolean isAnswered() {
-      return reply.isDone() && !reply.isCompletedExceptionally();
+    boolean hasFailed() {
+      return reply.isCompletedExceptionally();
     }
 
     /** Of a call that has failed. */

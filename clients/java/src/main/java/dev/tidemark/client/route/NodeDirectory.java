@@ -1,9 +1,10 @@
 package dev.tidemark.client.route;
 
-import static dev.tidemark.client.route.Constants.LOCATE_STAGGER_MS;
+import static dev.tidemark.client.route.Constants.LOCATE_STAGGER_NANOS;
 import static dev.tidemark.client.route.Constants.LOCATE_TIMEOUT_NANOS;
 
 import dev.tidemark.client.ClientConfig;
+import dev.tidemark.client.Clock;
 import dev.tidemark.client.Wire.Locate;
 import dev.tidemark.client.Wire.Request;
 import dev.tidemark.client.Wire.Route;
@@ -21,7 +22,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -42,6 +42,9 @@ public final class NodeDirectory {
   /** Since when only a node of another cluster has answered. */
   private record Stranded(long sinceNanos, String address) {}
 
+  final Clock clock;
+  final Ticker ticker;
+
   private final ClientConfig config;
   private final CredentialsLoader credentials;
   private final Map<String, Node> byAddress = new ConcurrentHashMap<>();
@@ -54,7 +57,9 @@ public final class NodeDirectory {
 
   private volatile Stranded stranded;
 
-  public NodeDirectory(ClientConfig config) {
+  public NodeDirectory(ClientConfig config, Clock clock) {
+    this.clock = clock;
+    ticker = new Ticker(clock, config.hedgeAfter());
     this.config = config;
     credentials = new CredentialsLoader(config.credentials());
   }
@@ -64,7 +69,8 @@ public final class NodeDirectory {
   }
 
   Node node(String address) {
-    return byAddress.computeIfAbsent(address, key -> new Node(key, credentials, cluster::get));
+    return byAddress.computeIfAbsent(
+        address, key -> new Node(key, credentials, cluster::get, clock));
   }
 
   void noteAnswer() {
@@ -77,7 +83,7 @@ public final class NodeDirectory {
    */
   Optional<String> strandedFor(Duration timeout) {
     return Optional.ofNullable(stranded)
-        .filter(it -> System.nanoTime() - it.sinceNanos >= timeout.toNanos())
+        .filter(it -> clock.nanos() - it.sinceNanos >= timeout.toNanos())
         .map(
             it ->
                 "none of the configured nodes answers, and the node at "
@@ -148,8 +154,7 @@ public final class NodeDirectory {
       }
       var node = nodes.get(0);
       var asked = ask(node, task).whenComplete((told, thrown) -> note(node, told, thrown));
-      var turn = asked.exceptionally(thrown -> null);
-      turn.completeOnTimeout(null, LOCATE_STAGGER_MS, TimeUnit.MILLISECONDS);
+      var turn = clock.afterEither(asked, LOCATE_STAGGER_NANOS);
       var rest = turn.thenCompose(none -> askInTurn(nodes.subList(1, nodes.size())));
       return CompletableFuture.allOf(asked, rest);
     }
@@ -203,7 +208,7 @@ public final class NodeDirectory {
         return;
       }
       var before = stranded;
-      long sinceNanos = before == null ? System.nanoTime() : before.sinceNanos;
+      long sinceNanos = before == null ? clock.nanos() : before.sinceNanos;
       boolean isStranded = foreignMember != null && foreignSeeds.isEmpty();
       stranded = isStranded ? new Stranded(sinceNanos, foreignMember.address) : null;
       route.completeExceptionally(CallError.of(failure));

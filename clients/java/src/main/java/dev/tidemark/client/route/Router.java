@@ -1,12 +1,14 @@
 package dev.tidemark.client.route;
 
 import static dev.tidemark.client.route.Constants.LOCATE_TIMEOUT_NANOS;
-import static dev.tidemark.client.route.Constants.PROBE_PAUSE_MS;
+import static dev.tidemark.client.route.Constants.PROBE_PAUSE_NANOS;
 import static dev.tidemark.client.route.Constants.READ_ATTEMPT_NANOS;
 import static dev.tidemark.client.route.Constants.REFRESH_EVERY_NANOS;
 
 import dev.tidemark.client.Backoff;
+import dev.tidemark.client.Clock;
 import dev.tidemark.client.Failure;
+import dev.tidemark.client.PartitionCounters;
 import dev.tidemark.client.Wire;
 import dev.tidemark.client.Wire.Locate;
 import dev.tidemark.client.Wire.Refusal.Reason;
@@ -16,21 +18,21 @@ import dev.tidemark.client.transport.AdaptiveTimeout;
 import dev.tidemark.client.transport.CallError;
 import dev.tidemark.client.transport.Node;
 import dev.tidemark.client.transport.Node.Lane;
+import dev.tidemark.client.transport.Outbox;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
-/** Finds one task's primary, and follows it when it moves. */
+/** Finds one task's primary, and follows it when it moves. Only {@link #await} blocks. */
 public final class Router {
 
   /** Either node may be null. */
   public record Route(Node primary, Node standby, long cluster, long version) {}
 
-  /** One try at a call, which may take the time given. */
-  public interface Attempt {
-    Reply run(long limitNanos) throws CallError;
-  }
+  final Clock clock;
+  final Ticker ticker;
 
   private final NodeDirectory nodes;
   private final Locate task;
@@ -38,11 +40,14 @@ public final class Router {
   private final AdaptiveTimeout bulkReads = new AdaptiveTimeout(READ_ATTEMPT_NANOS);
   private volatile Route route = new Route(null, null, 0, 0);
   private CompletableFuture<?> locating = CompletableFuture.completedFuture(null);
-  private long nextBackgroundRefresh = System.nanoTime();
+  private long nextBackgroundRefresh;
 
   public Router(NodeDirectory nodes, Locate task) {
     this.nodes = nodes;
     this.task = task;
+    clock = nodes.clock;
+    ticker = nodes.ticker;
+    nextBackgroundRefresh = clock.nanos();
   }
 
   public Route route() {
@@ -84,119 +89,154 @@ public final class Router {
 
   /** Locates the task again without blocking, unless that was done a moment ago. */
   public synchronized void refreshInBackground() {
-    if (System.nanoTime() - nextBackgroundRefresh >= 0) {
-      nextBackgroundRefresh = System.nanoTime() + REFRESH_EVERY_NANOS / 2;
+    if (clock.nanos() - nextBackgroundRefresh >= 0) {
+      nextBackgroundRefresh = clock.nanos() + REFRESH_EVERY_NANOS / 2;
       refresh();
     }
   }
 
   /**
-   * The primary has answered under placement {@code version}. If that is newer, waits for the
-   * primary's route: other nodes may lag, and an owner that goes idle gets no second notice.
+   * The primary has answered under placement {@code version}. If that is newer, the result waits
+   * for the primary's route: other nodes may lag, and an owner that goes idle gets no second
+   * notice.
    */
-  public void noteVersion(long version) {
+  public CompletableFuture<Void> noteVersion(long version) {
     nodes.noteAnswer();
     var known = route;
-    if (known.primary != null && (known.cluster != nodes.cluster() || version > known.version)) {
-      var learned = nodes.ask(known.primary, task).thenAccept(this::learn);
-      CallError.await(learned, LOCATE_TIMEOUT_NANOS);
+    if (known.primary == null || (known.cluster == nodes.cluster() && version <= known.version)) {
+      return CompletableFuture.completedFuture(null);
     }
+    return nodes.ask(known.primary, task).thenAccept(this::learn).exceptionally(thrown -> null);
   }
 
   /** Sends {@code node} a liveness probe, which it answers from memory, unless one is in flight. */
   void probe(Node node) {
     if (!node.probed.getAndSet(true)) {
-      var later =
-          CompletableFuture.delayedExecutor(PROBE_PAUSE_MS, TimeUnit.MILLISECONDS, Runnable::run);
-      Runnable end = () -> node.probed.set(false);
-      var answered = nodes.ask(node, task).thenAccept(this::learn).thenRun(end);
-      answered.exceptionallyCompose(thrown -> CompletableFuture.runAsync(end, later));
+      var answered = nodes.ask(node, task).thenAccept(this::learn);
+      answered
+          .exceptionallyCompose(thrown -> clock.after(PROBE_PAUSE_NANOS))
+          .thenRun(() -> node.probed.set(false));
     }
   }
 
-  /** The primary, located first if none is known. */
-  public Node primary(long limitNanos) throws CallError {
-    if (route.primary == null) {
-      var located = refresh();
-      if (CallError.await(located, limitNanos)) {
-        CallError.outcome(located);
-      }
-    }
-    var primary = route.primary;
-    if (primary == null) {
-      throw new CallError("task " + task.getJob() + "/" + task.getTask() + " has no primary yet");
-    }
-    return primary;
+  /** Sends one attempt at a read, to the primary or the standby. */
+  public HedgedRead read(
+      PartitionCounters counters,
+      Lane lane,
+      Supplier<Request.Builder> request,
+      long limitNanos,
+      Outbox outbox)
+      throws CallError {
+    var read = new HedgedRead(this, counters, lane, request, limitNanos, outbox);
+    long began = clock.nanos();
+    read.reply.whenComplete(
+        (reply, thrown) -> readTimeout(lane).note(clock.nanos() - began, reply != null));
+    read.start();
+    return read;
   }
 
-  /**
-   * Sends a request to the primary, once. Gives up after the limit, or sooner if the task moves.
-   */
-  public Reply call(Request.Builder request, long limitNanos) throws CallError {
-    var primary = primary(limitNanos);
+  /** Sends a request to the primary, once. It fails after the limit, and is cancelled by a move. */
+  public CompletableFuture<Reply> call(Request.Builder request, long limitNanos) {
+    return call(request, limitNanos, 0);
+  }
+
+  /** The same, for a request that the primary may keep for {@code dueNanos}. */
+  public CompletableFuture<Reply> call(Request.Builder request, long limitNanos, long dueNanos) {
+    var result = new CompletableFuture<Reply>();
+    var known = route.primary;
+    if (known != null) {
+      send(known, request, limitNanos, dueNanos, result);
+      return result;
+    }
+    // A copy, since other callers share the search.
+    var located = clock.limit(refresh().copy(), limitNanos);
+    located.whenComplete(
+        (none, thrown) -> {
+          var primary = route.primary;
+          if (primary != null) {
+            Futures.failOnThrow(result, () -> send(primary, request, limitNanos, dueNanos, result));
+          } else if (thrown != null) {
+            result.completeExceptionally(CallError.of(thrown));
+          } else {
+            var name = task.getJob() + "/" + task.getTask();
+            result.completeExceptionally(new CallError("task " + name + " has no primary yet"));
+          }
+        });
+    return result;
+  }
+
+  private void send(
+      Node primary,
+      Request.Builder request,
+      long limitNanos,
+      long dueNanos,
+      CompletableFuture<Reply> result) {
+    if (result.isDone()) {
+      return;
+    }
     var reply = primary.call(Lane.BULK, request, limitNanos);
-    try {
-      await(reply, primary, 0);
-    } finally {
-      reply.cancel(false);
-    }
-    return CallError.outcome(reply);
+    Futures.cancelWith(result, reply);
+    cancelOnMove(result, primary, dueNanos + REFRESH_EVERY_NANOS);
+    reply.whenComplete(
+        (body, thrown) -> {
+          if (thrown == null) {
+            result.complete(body);
+          } else {
+            result.completeExceptionally(CallError.of(thrown));
+          }
+        });
   }
 
-  /**
-   * Waits until {@code done}, or until the task has moved. It starts looking for a move after
-   * {@code dueNanos}.
-   */
-  public void await(CompletableFuture<?> done, Node primary, long dueNanos) {
-    long quietNanos = dueNanos + REFRESH_EVERY_NANOS;
-    while (!CallError.await(done, quietNanos) && route.primary == primary) {
-      refreshInBackground();
-      quietNanos = REFRESH_EVERY_NANOS;
-    }
+  private void cancelOnMove(CompletableFuture<?> call, Node primary, long quietNanos) {
+    clock.unlessDone(
+        call,
+        quietNanos,
+        () -> {
+          if (route.primary != primary) {
+            call.cancel(false);
+          } else {
+            refreshInBackground();
+            cancelOnMove(call, primary, REFRESH_EVERY_NANOS);
+          }
+        });
   }
 
-  /** Prepares a retry after {@code error}: locates the primary if it may have moved. */
-  public void recover(CallError error, Backoff backoff) {
+  /** Completes when a call may be tried again: the primary is located, if it may have moved. */
+  public CompletableFuture<Void> recover(CallError error, Backoff backoff) {
     var reason = error.reason();
     if (reason == Reason.NOT_PRIMARY
         && error.refusal.hasRoute()
         && learn(error.refusal.getRoute())) {
-      return;
+      return CompletableFuture.completedFuture(null);
     }
-    backoff.pause();
-    if (reason != Reason.BUSY && reason != Reason.WRONG_OFFSET) {
-      CallError.await(refresh(), LOCATE_TIMEOUT_NANOS);
-    }
+    var paused = clock.after(backoff.nextNanos());
+    return reason == Reason.BUSY || reason == Reason.WRONG_OFFSET
+        ? paused
+        : paused.thenCompose(none -> clock.afterEither(refresh(), LOCATE_TIMEOUT_NANOS));
   }
 
-  /** Retries {@code attempt} until it succeeds, is refused for good, or times out. */
-  public Reply retryFor(Duration timeout, Attempt attempt) {
-    return retryFor(timeout, () -> false, attempt);
-  }
-
-  /** The same, but the timeout starts over while {@code retries} says so. */
-  public Reply retryFor(Duration timeout, BooleanSupplier retries, Attempt attempt) {
-    long deadline = System.nanoTime() + timeout.toNanos();
-    var backoff = new Backoff();
-    while (true) {
+  /**
+   * Waits for what {@link Retry} has {@code sent}. Whenever that times out, {@code retries} is
+   * asked on the caller's thread whether to send it {@code again}.
+   */
+  public <T> T await(
+      CompletableFuture<T> sent, BooleanSupplier retries, Supplier<CompletableFuture<T>> again) {
+    for (; ; sent = again.get()) {
       try {
-        return attempt.run(Math.max(1, deadline - System.nanoTime()));
-      } catch (CallError error) {
-        if (error.isFinal()) {
-          throw error.failure();
-        }
-        if (System.nanoTime() - deadline < 0) {
-          recover(error, backoff);
-        }
-        if (System.nanoTime() - deadline >= 0) {
-          var stranded = nodes.strandedFor(Duration.ZERO);
-          if (stranded.isPresent() || !retries.getAsBoolean()) {
-            throw stranded.map(CallError::new).orElse(error).failure();
-          }
-          deadline = System.nanoTime() + timeout.toNanos();
+        return Futures.await(sent);
+      } catch (Failure failure) {
+        boolean hasTimedOut =
+            failure.kind() == Failure.Kind.RETRY && !Thread.currentThread().isInterrupted();
+        if (!hasTimedOut || stranded().isPresent() || !retries.getAsBoolean()) {
+          throw failure;
         }
       }
     }
+  }
+
+  /** An error message, if only a cluster that has none of the seeds answers. */
+  Optional<String> stranded() {
+    return nodes.strandedFor(Duration.ZERO);
   }
 
   /** Fails an owner that has reached only another cluster for the whole {@code timeout}. */

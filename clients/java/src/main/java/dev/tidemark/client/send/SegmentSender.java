@@ -8,6 +8,7 @@ import static dev.tidemark.client.send.Constants.WATCH_WAIT_MS;
 
 import com.google.protobuf.ByteString;
 import dev.tidemark.client.Backoff;
+import dev.tidemark.client.Clock;
 import dev.tidemark.client.Failure;
 import dev.tidemark.client.RecordPacker;
 import dev.tidemark.client.Wire.Append;
@@ -23,22 +24,30 @@ import dev.tidemark.client.tail.Tail;
 import dev.tidemark.client.tail.Tail.Outgoing;
 import dev.tidemark.client.transport.AdaptiveTimeout;
 import dev.tidemark.client.transport.CallError;
-import dev.tidemark.client.transport.Node.Lane;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Sends one partition's tail to its primary, until the partition fails or is closed. */
-public final class SegmentSender implements Runnable {
+/**
+ * Sends one partition's tail to its primary, one request at a time, until the partition fails or is
+ * closed. Its steps run on a thread that all partitions share, and never wait.
+ */
+public final class SegmentSender {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentSender.class);
 
   private final PartitionState owner;
   private final Tail tail;
   private final Router router;
+  private final Clock clock;
+  private final Executor thread;
   private final Duration strandedAfter;
   private final Backoff backoff = new Backoff();
   private final AdaptiveTimeout timeout = new AdaptiveTimeout(SEND_TIMEOUT_NANOS);
@@ -48,65 +57,94 @@ public final class SegmentSender implements Runnable {
 
   private boolean justAppended;
 
-  public SegmentSender(PartitionState owner, Router router, Duration strandedAfter) {
+  public SegmentSender(
+      PartitionState owner, Router router, Clock clock, Executor thread, Duration strandedAfter) {
     this.owner = owner;
     this.router = router;
+    this.clock = clock;
+    this.thread = thread;
     this.strandedAfter = strandedAfter;
     tail = owner.tail;
   }
 
-  public void wake() {
-    work.complete(null);
+  public void start() {
+    owner.start(() -> work.complete(null));
+    after(work, this::step);
   }
 
-  @Override
-  public void run() {
+  /** Goes on with {@code next} once {@code event} has ended, unless the ownership has. */
+  private void after(CompletableFuture<?> event, Runnable next) {
+    event.whenCompleteAsync((value, thrown) -> run(next), thread);
+  }
+
+  private void run(Runnable next) {
     try {
-      while (true) {
-        try {
-          step();
-        } catch (CallError error) {
-          recover(error);
-        }
-      }
+      owner.check();
+      next.run();
     } catch (Failure failure) {
       owner.fail(failure);
     } catch (RuntimeException | Error e) {
+      LOG.error("The sender of {} has stopped", owner, e);
       owner.fail(new Failure(Failure.Kind.REOPEN, "the sender stopped: " + e));
-      throw e;
     }
   }
 
-  private void step() throws CallError {
+  /** Goes on with {@code next} if the call is answered, and starts over if not. */
+  private void afterReply(CompletableFuture<Reply> call, Consumer<Reply> next) {
+    after(
+        call,
+        () -> {
+          var thrown = call.handle((reply, error) -> error).join();
+          if (thrown == null) {
+            next.accept(call.join());
+          } else {
+            recover(CallError.of(thrown));
+          }
+        });
+  }
+
+  private void step() {
     work = new CompletableFuture<>();
     Outgoing segment;
     Watch.Builder watch;
     synchronized (owner) {
-      owner.check();
       segment = tail.next();
       watch = tail.watch();
     }
-    if (segment == null && watch == null) {
-      work.join();
-      return;
+    boolean followsAppend = justAppended;
+    justAppended = false;
+    if (segment != null) {
+      append(segment);
+    } else if (watch == null) {
+      after(work, this::step);
+    } else if (followsAppend && !watch.getFlush()) {
+      after(clock.afterEither(work, WATCH_AFTER_NANOS), this::step);
+    } else {
+      watch(watch);
     }
-    var reply = segment != null ? append(segment) : watch(watch);
-    justAppended = segment != null;
-    if (reply == null) {
-      return;
-    }
+  }
+
+  private void progress(Reply reply) {
     if (!reply.hasProgress()) {
       throw Failure.malformed("it is not a report of progress");
     }
     backoff.reset();
-    router.noteVersion(reply.getProgress().getPlacementVersion());
-    owner.progress(reply.getProgress());
-    boolean isPaced;
+    var routed = router.noteVersion(reply.getProgress().getPlacementVersion());
+    after(
+        routed,
+        () -> {
+          owner.progress(reply.getProgress());
+          if (isPaced()) {
+            after(clock.after(Backoff.jitteredNanos(CATCH_UP_PAUSE_MS)), this::step);
+          } else {
+            step();
+          }
+        });
+  }
+
+  private boolean isPaced() {
     synchronized (owner) {
-      isPaced = tail.isPaced();
-    }
-    if (isPaced) {
-      Backoff.pause(CATCH_UP_PAUSE_MS);
+      return tail.isPaced();
     }
   }
 
@@ -125,33 +163,38 @@ public final class SegmentSender implements Runnable {
         default -> {}
       }
     }
-    if (error.reason() == Reason.BUSY) {
-      Backoff.pause(BUSY_PAUSE_MS);
-    }
     LOG.debug("The tail of {} will try again: {}", owner, error.getMessage());
-    router.recover(error, backoff);
-    if (error.refusal == null || error.isWrongCluster()) {
-      router.checkNotStranded(strandedAfter);
+    var recovered = router.recover(error, backoff);
+    if (error.reason() == Reason.BUSY) {
+      recovered = recovered.thenCompose(none -> clock.after(Backoff.jitteredNanos(BUSY_PAUSE_MS)));
     }
+    after(
+        recovered,
+        () -> {
+          if (error.refusal == null || error.isWrongCluster()) {
+            router.checkNotStranded(strandedAfter);
+          }
+          step();
+        });
   }
 
-  /** Long-polls the primary. Returns null if there is something to send first. */
-  private Reply watch(Watch.Builder watch) throws CallError {
-    if (justAppended && !watch.getFlush() && CallError.await(work, WATCH_AFTER_NANOS)) {
-      return null;
-    }
+  /** Long-polls the primary, until there is something to send or the task has moved. */
+  private void watch(Watch.Builder watch) {
     watch.setPartition(owner.id).setEpoch(owner.epoch).setWaitMs(WATCH_WAIT_MS);
     backlog(watch.getApplied()).ifPresent(watch::setBacklog);
-    var primary = router.primary(SEND_TIMEOUT_NANOS);
-    long began = System.nanoTime();
-    var reply = primary.call(Lane.BULK, Request.newBuilder().setWatch(watch), timeout.nanos());
-    var either = CompletableFuture.anyOf(reply, work);
-    router.await(either, primary, TimeUnit.MILLISECONDS.toNanos(WATCH_WAIT_MS));
-    if (reply.cancel(false)) {
-      return null;
-    }
-    timeout.note(System.nanoTime() - began, !reply.isCompletedExceptionally());
-    return CallError.outcome(reply);
+    long began = clock.nanos();
+    long dueNanos = TimeUnit.MILLISECONDS.toNanos(WATCH_WAIT_MS);
+    var call = router.call(Request.newBuilder().setWatch(watch), timeout.nanos(), dueNanos);
+    after(
+        CompletableFuture.anyOf(call, work),
+        () -> {
+          if (call.cancel(false)) {
+            step();
+          } else {
+            timeout.note(clock.nanos() - began, !call.isCompletedExceptionally());
+            afterReply(call, this::progress);
+          }
+        });
   }
 
   /** The backlog to report, for the status page, with a request that ends at {@code end}. */
@@ -166,44 +209,44 @@ public final class SegmentSender implements Runnable {
         : Optional.empty();
   }
 
-  private Reply append(Outgoing segment) throws CallError {
+  private void append(Outgoing segment) {
     if (segment.again()) {
       owner.counters.resentSegments.increment();
     }
-    var batches = segment.batches();
     var part = Part.newBuilder().setUpload(ThreadLocalRandom.current().nextLong());
-    for (int taken = 0, index = 0; ; index++) {
-      var records = ByteString.EMPTY;
-      while (taken < batches.size()
-          && (records.isEmpty()
-              || records.size() + batches.get(taken).size() <= RecordPacker.TARGET_MESSAGE_BYTES)) {
-        records = records.concat(batches.get(taken++));
-      }
-      boolean last = taken == batches.size();
-      var append = Append.newBuilder().setPartition(owner.id).setEpoch(owner.epoch);
-      append.setStart(segment.start()).setEnd(segment.end()).setFlush(segment.flush() && last);
-      append.setFlushNext(segment.flushNext() && last);
-      append.setExpectsMarker(segment.markerFollows()).setExpectsNoMarker(!segment.markerFollows());
-      append.setRecords(records).setChecksum(RecordPacker.checksum(records));
-      backlog(segment.end()).ifPresent(append::setBacklog);
-      if (index > 0 || !last) {
-        append.setPart(part.setIndex(index).setLast(last));
-      }
-      var reply = send(append, last);
-      if (last) {
-        return reply;
-      }
-    }
+    appendPart(segment, new ArrayDeque<>(segment.batches()), part);
   }
 
-  private Reply send(Append.Builder append, boolean isLast) throws CallError {
-    long began = System.nanoTime();
-    Reply reply = null;
-    try {
-      reply = router.call(Request.newBuilder().setAppend(append), timeout.nanos());
-      return reply;
-    } finally {
-      timeout.note(System.nanoTime() - began, isLast && reply != null);
+  /** Sends what fits one message of the batches that are {@code left}, and then the rest. */
+  private void appendPart(Outgoing segment, Deque<ByteString> left, Part.Builder part) {
+    var records = ByteString.EMPTY;
+    while (!left.isEmpty()
+        && (records.isEmpty()
+            || records.size() + left.peek().size() <= RecordPacker.TARGET_MESSAGE_BYTES)) {
+      records = records.concat(left.remove());
     }
+    boolean last = left.isEmpty();
+    var append = Append.newBuilder().setPartition(owner.id).setEpoch(owner.epoch);
+    append.setStart(segment.start()).setEnd(segment.end()).setFlush(segment.flush() && last);
+    append.setFlushNext(segment.flushNext() && last);
+    append.setExpectsMarker(segment.markerFollows()).setExpectsNoMarker(!segment.markerFollows());
+    append.setRecords(records).setChecksum(RecordPacker.checksum(records));
+    backlog(segment.end()).ifPresent(append::setBacklog);
+    if (part.getIndex() > 0 || !last) {
+      append.setPart(part.setLast(last));
+    }
+    long began = clock.nanos();
+    var call = router.call(Request.newBuilder().setAppend(append), timeout.nanos());
+    afterReply(
+        call.whenComplete(
+            (reply, thrown) -> timeout.note(clock.nanos() - began, last && reply != null)),
+        reply -> {
+          if (last) {
+            justAppended = true;
+            progress(reply);
+          } else {
+            appendPart(segment, left, part.setIndex(part.getIndex() + 1));
+          }
+        });
   }
 }

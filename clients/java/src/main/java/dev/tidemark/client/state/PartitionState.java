@@ -2,6 +2,7 @@ package dev.tidemark.client.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.tidemark.client.Clock;
 import dev.tidemark.client.Failure;
 import dev.tidemark.client.MemoryBudget;
 import dev.tidemark.client.PartitionCounters;
@@ -16,7 +17,6 @@ import dev.tidemark.client.tail.Tail;
 import dev.tidemark.client.tail.Tail.Segment;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -35,6 +35,7 @@ public final class PartitionState implements MemoryBudget.User {
   public final Overlay overlay;
   public final KnownRanges cache;
   public final MemoryBudget memory;
+  public final Clock clock;
   public final PartitionCounters counters;
 
   private Runnable wakeSender = () -> {};
@@ -49,7 +50,12 @@ public final class PartitionState implements MemoryBudget.User {
   private long reportedCacheBytes;
 
   public PartitionState(
-      Wire.Partition id, Description opened, MemoryBudget memory, PartitionCounters counters) {
+      Wire.Partition id,
+      Description opened,
+      MemoryBudget memory,
+      Clock clock,
+      PartitionCounters counters) {
+    this.clock = clock;
     this.id = id;
     this.memory = memory;
     this.counters = counters;
@@ -130,11 +136,8 @@ public final class PartitionState implements MemoryBudget.User {
   }
 
   private boolean await(BooleanSupplier ready, Duration limit) {
-    long deadline = System.nanoTime() + limit.toNanos();
     try {
-      while (failure == null && !ready.getAsBoolean() && deadline - System.nanoTime() > 0) {
-        TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
-      }
+      clock.await(this, () -> failure != null || ready.getAsBoolean(), limit);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -154,7 +157,9 @@ public final class PartitionState implements MemoryBudget.User {
       notifyAll();
     }
     if (!left.isEmpty()) {
-      settle();
+      // No eviction: this has only freed memory, and other partitions wait for the sender's thread.
+      report();
+      memory.reviewTails();
     }
   }
 

@@ -42,7 +42,9 @@ public final class Tail {
   public long committed;
   public long applied;
   public long durable;
-  public long floor;
+
+  /** Volatile, so that a read can name it without the lock. */
+  public volatile long floor;
 
   /** Nothing above this offset may be sent yet. */
   private long sendLimit = Long.MAX_VALUE;

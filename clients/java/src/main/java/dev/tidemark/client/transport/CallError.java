@@ -4,12 +4,7 @@ import dev.tidemark.client.Failure;
 import dev.tidemark.client.Failure.Kind;
 import dev.tidemark.client.Wire.Refusal;
 import dev.tidemark.client.Wire.Refusal.Reason;
-import java.util.concurrent.CancellationException;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 
 /** One request got a refusal, or no answer. */
 public final class CallError extends Exception {
@@ -31,26 +26,6 @@ public final class CallError extends Exception {
   public static CallError of(Throwable thrown) {
     var cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
     return cause instanceof CallError error ? error : new CallError("no node answered in time");
-  }
-
-  /** Waits for at most {@code nanos}, and says whether {@code future} is done. */
-  public static boolean await(CompletableFuture<?> future, long nanos) {
-    try {
-      future.get(nanos, TimeUnit.NANOSECONDS);
-    } catch (ExecutionException | TimeoutException | CancellationException e) {
-      // Its outcome is for the caller to read.
-    } catch (InterruptedException e) {
-      throw Failure.interrupted();
-    }
-    return future.isDone();
-  }
-
-  public static <T> T outcome(CompletableFuture<T> done) throws CallError {
-    try {
-      return done.join();
-    } catch (CompletionException | CancellationException e) {
-      throw of(e);
-    }
   }
 
   public Reason reason() {

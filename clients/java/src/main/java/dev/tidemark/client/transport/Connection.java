@@ -2,8 +2,10 @@ package dev.tidemark.client.transport;
 
 import static dev.tidemark.client.transport.Constants.CONNECT_TIMEOUT_MS;
 import static dev.tidemark.client.transport.Constants.HANDSHAKE_TIMEOUT_MS;
+import static dev.tidemark.client.transport.Constants.MAX_SHARED_MESSAGE_BYTES;
 import static dev.tidemark.client.transport.Constants.WINDOW_BYTES;
 
+import dev.tidemark.client.Clock;
 import dev.tidemark.client.Wire.Refusal;
 import dev.tidemark.client.Wire.Replies;
 import dev.tidemark.client.Wire.Reply;
@@ -61,12 +63,13 @@ public final class Connection extends ClientCall.Listener<Replies> {
   private long lastId;
   private boolean admitted;
 
-  public Connection(String address, CredentialsLoader loader) throws IOException {
-    this(address, loader, InetAddress::getAllByName);
+  public Connection(String address, CredentialsLoader loader, Clock clock) throws IOException {
+    this(address, loader, clock, InetAddress::getAllByName);
   }
 
   @SuppressWarnings("deprecation") // Its replacement is a registry for the whole process.
-  Connection(String address, CredentialsLoader loader, Resolver.Lookup lookup) throws IOException {
+  Connection(String address, CredentialsLoader loader, Clock clock, Resolver.Lookup lookup)
+      throws IOException {
     this.address = address;
     this.loader = loader;
     credentials = loader.load();
@@ -90,8 +93,7 @@ public final class Connection extends ClientCall.Listener<Replies> {
     stream = channel.newCall(EXCHANGE, CallOptions.DEFAULT);
     stream.start(this, credentials.headers());
     stream.request(Integer.MAX_VALUE);
-    CompletableFuture.delayedExecutor(HANDSHAKE_TIMEOUT_MS, TimeUnit.MILLISECONDS, Runnable::run)
-        .execute(this::closeUnlessConnected);
+    clock.schedule(TimeUnit.MILLISECONDS.toNanos(HANDSHAKE_TIMEOUT_MS), this::closeUnlessConnected);
   }
 
   /** gRPC has no time limit for the handshake, and sends no keep-alives until it is done. */
@@ -109,6 +111,10 @@ public final class Connection extends ClientCall.Listener<Replies> {
    * The reply fails with a {@link CallError}. Cancelling it removes a request that is still queued.
    */
   public CompletableFuture<Reply> call(Request.Builder request) {
+    return call(request, Outbox.NONE);
+  }
+
+  CompletableFuture<Reply> call(Request.Builder request, Outbox outbox) {
     var reply = new CompletableFuture<Reply>();
     synchronized (this) {
       long id = ++lastId;
@@ -116,8 +122,8 @@ public final class Connection extends ClientCall.Listener<Replies> {
       boolean startsSegment = request.hasAppend() && request.getAppend().getPart().getIndex() == 0;
       (startsSegment ? unstarted : unsent).put(id, request.setId(id).build());
       reply.whenComplete((body, error) -> forget(id));
-      onReady();
     }
+    outbox.add(this);
     if (broken != null) {
       reply.completeExceptionally(broken);
     }
@@ -135,17 +141,36 @@ public final class Connection extends ClientCall.Listener<Replies> {
   }
 
   @Override
-  public synchronized void onReady() {
+  public void onReady() {
+    flush();
+  }
+
+  /** Sends what is queued, as far as the stream takes it. */
+  synchronized void flush() {
     while (stream.isReady()) {
-      var oldest = unsent.pollFirstEntry();
-      if (oldest == null) {
-        oldest = unstarted.pollFirstEntry();
+      var message = Requests.newBuilder();
+      long roomBytes = fill(message, unsent, MAX_SHARED_MESSAGE_BYTES);
+      if (unsent.isEmpty()) {
+        fill(message, unstarted, roomBytes);
       }
-      if (oldest == null) {
+      if (message.getRequestsCount() == 0) {
         return;
       }
-      stream.sendMessage(Requests.newBuilder().addRequests(oldest.getValue()).build());
+      stream.sendMessage(message.build());
     }
+  }
+
+  /** Moves the oldest requests to {@code message}, and returns the room that is left. */
+  private static long fill(Requests.Builder message, Map<Long, Request> queue, long roomBytes) {
+    for (var requests = queue.values().iterator(); requests.hasNext(); requests.remove()) {
+      var request = requests.next();
+      if (request.getSerializedSize() > roomBytes && message.getRequestsCount() > 0) {
+        break;
+      }
+      roomBytes -= request.getSerializedSize();
+      message.addRequests(request);
+    }
+    return roomBytes;
   }
 
   @Override

@@ -25,5 +25,11 @@ final class Constants {
   /** After a stuck read was hedged in vain, no other of that node's is for this long. */
   static final long STUCK_HEDGE_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(8);
 
+  /**
+   * Queued requests share a message up to this size. Each key or range takes 2 bytes or more, so it
+   * stays within a node's limit of 131,072 of those.
+   */
+  static final int MAX_SHARED_MESSAGE_BYTES = 256 << 10;
+
   private Constants() {}
 }

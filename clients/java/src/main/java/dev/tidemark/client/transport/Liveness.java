@@ -4,10 +4,11 @@ import static dev.tidemark.client.transport.Constants.MAX_TIMEOUT_DOUBLINGS;
 import static dev.tidemark.client.transport.Constants.STUCK_HEDGE_PAUSE_NANOS;
 import static dev.tidemark.client.transport.Constants.TIMEOUT_HALF_LIFE_NANOS;
 
+import dev.tidemark.client.Clock;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * What the failure detector knows of one node. The threads that wait for the node do its ticking.
+ * What the failure detector knows of one node. The reads that wait for the node do its ticking.
  *
  * <p>When all nodes are busy each looks silent, and hedges would double the load just then. So each
  * hedge that loses doubles the node's timeout.
@@ -19,8 +20,14 @@ public final class Liveness {
 
   private final AtomicLong replies = new AtomicLong();
   private int doublings;
-  private long doubledAt = System.nanoTime();
-  private long nextStuckHedge = System.nanoTime();
+  private final Clock clock;
+  private long doubledAt;
+  private long nextStuckHedge;
+
+  Liveness(Clock clock) {
+    this.clock = clock;
+    doubledAt = nextStuckHedge = clock.nanos();
+  }
 
   /** How many replies have arrived on the connection for small requests. */
   public long replies() {
@@ -34,7 +41,7 @@ public final class Liveness {
 
   /** How often its timeout is doubled at present. */
   public synchronized int doublings() {
-    return (int) Math.max(0, doublings - (System.nanoTime() - doubledAt) / TIMEOUT_HALF_LIFE_NANOS);
+    return (int) Math.max(0, doublings - (clock.nanos() - doubledAt) / TIMEOUT_HALF_LIFE_NANOS);
   }
 
   /**
@@ -44,7 +51,7 @@ public final class Liveness {
   public synchronized void noteLostHedge(int before) {
     if (before >= doublings()) {
       doublings = Math.min(before + 1, MAX_TIMEOUT_DOUBLINGS);
-      doubledAt = System.nanoTime();
+      doubledAt = clock.nanos();
     }
   }
 
@@ -53,14 +60,14 @@ public final class Liveness {
    * that hedge has won or a pause has passed.
    */
   public synchronized boolean tryStuckHedge() {
-    boolean isDue = System.nanoTime() - nextStuckHedge >= 0;
+    boolean isDue = clock.nanos() - nextStuckHedge >= 0;
     if (isDue) {
-      nextStuckHedge = System.nanoTime() + STUCK_HEDGE_PAUSE_NANOS;
+      nextStuckHedge = clock.nanos() + STUCK_HEDGE_PAUSE_NANOS;
     }
     return isDue;
   }
 
   public synchronized void noteWonStuckHedge() {
-    nextStuckHedge = System.nanoTime();
+    nextStuckHedge = clock.nanos();
   }
 }

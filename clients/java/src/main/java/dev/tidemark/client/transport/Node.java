@@ -1,12 +1,12 @@
 package dev.tidemark.client.transport;
 
+import dev.tidemark.client.Clock;
 import dev.tidemark.client.Wire.Reply;
 import dev.tidemark.client.Wire.Request;
 import java.io.IOException;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 
@@ -22,7 +22,7 @@ public final class Node {
   }
 
   public final String address;
-  public final Liveness liveness = new Liveness();
+  public final Liveness liveness;
 
   /** A liveness probe is in flight. */
   public final AtomicBoolean probed = new AtomicBoolean();
@@ -31,11 +31,14 @@ public final class Node {
   public volatile boolean lapsed;
 
   private final CredentialsLoader credentials;
+  private final Clock clock;
   private final LongSupplier cluster;
   private final Map<Lane, Connection> connections = new EnumMap<>(Lane.class);
   private boolean closed;
 
-  public Node(String address, CredentialsLoader credentials, LongSupplier cluster) {
+  public Node(String address, CredentialsLoader credentials, LongSupplier cluster, Clock clock) {
+    this.clock = clock;
+    liveness = new Liveness(clock);
     this.address = address;
     this.credentials = credentials;
     this.cluster = cluster;
@@ -43,24 +46,24 @@ public final class Node {
 
   /** Sends one request, without retries. A node of a different cluster refuses it. */
   public CompletableFuture<Reply> call(Lane lane, Request.Builder request, long limitNanos) {
-    return call(lane, request).orTimeout(limitNanos, TimeUnit.NANOSECONDS);
+    return clock.limit(call(lane, request, Outbox.NONE), limitNanos);
   }
 
   /** The same with no timer, for a caller that keeps its own deadline. */
-  public CompletableFuture<Reply> call(Lane lane, Request.Builder request) {
-    return send(lane, request.setCluster(cluster.getAsLong()));
+  public CompletableFuture<Reply> call(Lane lane, Request.Builder request, Outbox outbox) {
+    return send(lane, request.setCluster(cluster.getAsLong()), outbox);
   }
 
   /** Sends the request without the cluster's id. */
   public CompletableFuture<Reply> callAnyCluster(
       Lane lane, Request.Builder request, long limitNanos) {
-    return send(lane, request).orTimeout(limitNanos, TimeUnit.NANOSECONDS);
+    return clock.limit(send(lane, request, Outbox.NONE), limitNanos);
   }
 
-  private CompletableFuture<Reply> send(Lane lane, Request.Builder request) {
+  private CompletableFuture<Reply> send(Lane lane, Request.Builder request, Outbox outbox) {
     CompletableFuture<Reply> reply;
     try {
-      reply = connection(lane).call(request);
+      reply = connection(lane).call(request, outbox);
     } catch (IOException | IllegalArgumentException e) {
       reply =
           CompletableFuture.failedFuture(
@@ -86,7 +89,7 @@ public final class Node {
     }
     var connection = connections.get(lane);
     if (connection == null || !connection.isOpen()) {
-      connection = new Connection(address, credentials);
+      connection = new Connection(address, credentials, clock);
       connections.put(lane, connection);
     }
     return connection;

@@ -1,0 +1,219 @@
+package dev.tidemark.client.read;
+
+import static dev.tidemark.client.Constants.MAX_PAGE_ROWS;
+import static dev.tidemark.client.read.Constants.MAX_PREFETCH_KEYS;
+import static dev.tidemark.client.read.Constants.MAX_QUICK_ROWS;
+
+import com.google.protobuf.UnsafeByteOperations;
+import dev.tidemark.client.Failure;
+import dev.tidemark.client.Range;
+import dev.tidemark.client.RecordPacker;
+import dev.tidemark.client.Row;
+import dev.tidemark.client.Slice;
+import dev.tidemark.client.Wire;
+import dev.tidemark.client.Wire.Answer;
+import dev.tidemark.client.Wire.Reply;
+import dev.tidemark.client.Wire.StoreRead;
+import dev.tidemark.client.route.Futures;
+import dev.tidemark.client.state.PartitionState;
+import dev.tidemark.client.transport.Node.Lane;
+import dev.tidemark.client.transport.Outbox;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Gets and ranges of one partition, answered without a waiting thread. Each round takes what memory
+ * knows, and asks a node for the rest, until nothing is left.
+ */
+public final class Queries {
+  /** A key, and its row once that is known. */
+  public static final class Get {
+    private final byte[] key;
+    private Row row;
+
+    private Get(byte[] key) {
+      this.key = key;
+    }
+
+    /** It has no value if the key is absent or has expired. */
+    public Row row() {
+      return row;
+    }
+  }
+
+  /** The first rows of a range. */
+  public static final class Scan {
+    private final boolean reverse;
+    private final int limit;
+    private final List<Row> rows = new ArrayList<>();
+    private Range unread;
+
+    private Scan(Range range, boolean reverse, int limit) {
+      this.reverse = reverse;
+      this.limit = limit;
+      unread = range.isEmpty() ? null : range;
+    }
+
+    public List<Row> rows() {
+      return rows;
+    }
+
+    /** What follows the rows. Null if the range has ended. */
+    public Range unread() {
+      return unread;
+    }
+
+    private int wantedRows() {
+      return unread == null ? 0 : Math.min(limit - rows.size(), MAX_PAGE_ROWS);
+    }
+
+    private void take(Slice slice, long expired) {
+      var taken = slice.rows().size() > wantedRows() ? slice.first(wantedRows()) : slice;
+      taken.rows().stream().filter(row -> row.isLive(expired)).forEach(rows::add);
+      unread = unread.rest(taken.range(), reverse);
+    }
+  }
+
+  private final PartitionReader reader;
+  private final PartitionState owner;
+  private final boolean isBulk;
+  private final CompletableFuture<Void> done = new CompletableFuture<>();
+  private final List<Get> gets = new ArrayList<>();
+  private final List<Scan> scans = new ArrayList<>();
+
+  /** Rows written up to this stream time were gone when it was sent. */
+  private long expired;
+
+  /** If it {@code isBulk}, the keys will not be read again, and are not cached. */
+  public Queries(PartitionReader reader, boolean isBulk) {
+    this.reader = reader;
+    this.isBulk = isBulk;
+    owner = reader.owner;
+  }
+
+  /** Whether one request should have no more. */
+  public boolean isFull() {
+    return gets.size() + scans.size() >= MAX_PREFETCH_KEYS;
+  }
+
+  public Get get(byte[] key) {
+    var get = new Get(key);
+    gets.add(get);
+    return get;
+  }
+
+  public Scan scan(Range range, boolean reverse, int limit) {
+    var scan = new Scan(range, reverse, limit);
+    scans.add(scan);
+    return scan;
+  }
+
+  /** Completes once all have their results, or fails with a {@link Failure}. Call it once. */
+  public CompletableFuture<Void> send(Outbox outbox) {
+    step(
+        outbox,
+        () -> {
+          owner.check();
+          expired = owner.overlay.expired();
+        });
+    return done;
+  }
+
+  /** One round. It begins with {@code first}, under the partition's lock. */
+  private void step(Outbox outbox, Runnable first) {
+    try {
+      synchronized (owner) {
+        first.run();
+        gets.removeIf(this::readKnown);
+        scans.removeIf(this::readKnown);
+      }
+      if (gets.isEmpty() && scans.isEmpty()) {
+        done.complete(null);
+      } else if (!done.isDone()) {
+        var sent = reader.trips.send(lane(), toWire(), outbox);
+        Futures.cancelWith(done, sent);
+        sent.whenComplete((reply, thrown) -> step(Outbox.NONE, () -> take(reply, thrown)));
+      }
+    } catch (Failure failure) {
+      done.completeExceptionally(reader.trips.noted(failure));
+    } catch (RuntimeException | Error e) {
+      done.completeExceptionally(e);
+    }
+  }
+
+  /** Returns whether it has its result. */
+  private boolean readKnown(Get get) {
+    if (get.row == null) {
+      var row = RecordPacker.fits(get.key) ? knownRow(get.key) : Row.ABSENT;
+      if (row != null) {
+        owner.counters.hits.increment();
+        finish(get, row);
+      }
+    }
+    return get.row != null;
+  }
+
+  private Row knownRow(byte[] key) {
+    if (!isBulk) {
+      return reader.knownRow(key);
+    }
+    var row = owner.cache.get(key);
+    return row != null ? row : owner.overlay.get(key);
+  }
+
+  private void finish(Get get, Row row) {
+    get.row = row.isLive(expired) ? row : Row.ABSENT;
+  }
+
+  /** Returns whether it has its result. */
+  private boolean readKnown(Scan scan) {
+    while (scan.wantedRows() > 0) {
+      var slice = owner.cache.read(scan.unread, scan.reverse, scan.wantedRows(), reader.dead());
+      if (slice == null) {
+        return false;
+      }
+      owner.counters.hits.increment();
+      scan.take(slice, expired);
+    }
+    return true;
+  }
+
+  private Lane lane() {
+    boolean isLarge = isBulk || scans.stream().anyMatch(it -> it.wantedRows() > MAX_QUICK_ROWS);
+    return isLarge ? Lane.BULK : Lane.QUICK;
+  }
+
+  private StoreRead.Builder toWire() {
+    var read = StoreRead.newBuilder();
+    gets.forEach(get -> read.addKeys(UnsafeByteOperations.unsafeWrap(get.key)));
+    scans.forEach(scan -> read.addRanges(scan.unread.toWire(scan.reverse, scan.wantedRows())));
+    return read;
+  }
+
+  private void take(Reply reply, Throwable thrown) {
+    Futures.throwIfUnchecked(thrown);
+    // A read that was cancelled has no reply.
+    var answer = reply == null ? null : reader.trips.current(reply);
+    if (answer != null) {
+      take(answer);
+      owner.report();
+    }
+  }
+
+  /** An answer may cover only the first keys and ranges. */
+  private void take(Answer answer) {
+    CacheFill.check(answer, gets.size(), scans.size());
+    var fill = new CacheFill(reader, false);
+    for (int at = 0; at < answer.getLookupsCount(); at++) {
+      var get = gets.get(at);
+      Wire.Lookup lookup = answer.getLookups(at);
+      finish(get, isBulk ? owner.overlay.layOver(get.key, lookup) : fill.learn(get.key, lookup));
+    }
+    for (int at = 0; at < answer.getPagesCount(); at++) {
+      var scan = scans.get(at);
+      var asked = new CacheFill.Scan(scan.unread, scan.reverse, scan.wantedRows(), null, false);
+      scan.take(fill.learn(asked, answer.getPages(at)), expired);
+    }
+  }
+}
