@@ -6,6 +6,8 @@ import static dev.tidemark.client.route.Constants.LOCATE_TIMEOUT_NANOS;
 import dev.tidemark.client.ClientConfig;
 import dev.tidemark.client.Clock;
 import dev.tidemark.client.Wire.Locate;
+import dev.tidemark.client.Wire.Refusal;
+import dev.tidemark.client.Wire.Refusal.Reason;
 import dev.tidemark.client.Wire.Request;
 import dev.tidemark.client.Wire.Route;
 import dev.tidemark.client.transport.CallError;
@@ -56,6 +58,7 @@ public final class NodeDirectory {
   private volatile List<String> members = List.of();
 
   private volatile Stranded stranded;
+  private volatile boolean hasHadAnswer;
 
   public NodeDirectory(ClientConfig config, Clock clock) {
     this.clock = clock;
@@ -107,6 +110,7 @@ public final class NodeDirectory {
     if (route.getCluster() != 0 && route.getCluster() != cluster()) {
       throw new CompletionException(new CallError(node.address + " is of another cluster"));
     }
+    hasHadAnswer = true;
     node.lapsed = route.getLapsed();
     noteAnswer();
     if (route.getMembersCount() > 0) {
@@ -140,6 +144,7 @@ public final class NodeDirectory {
     private final Locate task;
     private final long oldCluster = cluster();
     private final List<Node> foreignSeeds = new CopyOnWriteArrayList<>();
+    private final Map<Node, CallError> mistakes = new ConcurrentHashMap<>();
     private volatile Node foreignMember;
     private volatile Route lapsed;
 
@@ -168,6 +173,8 @@ public final class NodeDirectory {
         foreignSeeds.add(node);
       } else if (CallError.of(thrown).isWrongCluster()) {
         foreignMember = node;
+      } else if (CallError.of(thrown).isMistake()) {
+        mistakes.put(node, CallError.of(thrown));
       }
     }
 
@@ -211,7 +218,24 @@ public final class NodeDirectory {
       long sinceNanos = before == null ? clock.nanos() : before.sinceNanos;
       boolean isStranded = foreignMember != null && foreignSeeds.isEmpty();
       stranded = isStranded ? new Stranded(sinceNanos, foreignMember.address) : null;
-      route.completeExceptionally(CallError.of(failure));
+      route.completeExceptionally(isMisconfigured() ? mistakesOfSeeds() : CallError.of(failure));
+    }
+
+    /** Once a node has answered, the client's settings are known to work, and a job should wait. */
+    private boolean isMisconfigured() {
+      return !hasHadAnswer
+          && config.seeds().stream().allMatch(it -> mistakes.containsKey(node(it)));
+    }
+
+    private CallError mistakesOfSeeds() {
+      var each = mistakes.values().stream().map(CallError::getMessage).sorted();
+      var message =
+          "no address of "
+              + ClientConfig.NODES
+              + " can be used. "
+              + each.collect(Collectors.joining("; "));
+      return new CallError(
+          Refusal.newBuilder().setReason(Reason.INVALID).setMessage(message).build());
     }
   }
 

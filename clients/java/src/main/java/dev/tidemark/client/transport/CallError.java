@@ -13,14 +13,22 @@ public final class CallError extends Exception {
   /** Null if there was no answer. */
   public final Refusal refusal;
 
+  private final boolean isMistake;
+
   public CallError(Refusal refusal) {
     super(refusal.getMessage(), null, false, false);
     this.refusal = refusal;
+    isMistake = false;
   }
 
   public CallError(String why) {
+    this(why, false);
+  }
+
+  CallError(String why, boolean isMistake) {
     super(why, null, false, false);
     this.refusal = null;
+    this.isMistake = isMistake;
   }
 
   public static CallError of(Throwable thrown) {
@@ -34,6 +42,11 @@ public final class CallError extends Exception {
 
   public boolean isWrongCluster() {
     return reason() == Reason.WRONG_CLUSTER;
+  }
+
+  /** Whether a setting of this node or of the client keeps them apart. Others may still serve. */
+  public boolean isMistake() {
+    return isMistake;
   }
 
   /** Whether a retry cannot help. */

@@ -192,13 +192,16 @@ public final class Connection extends ClientCall.Listener<Replies> {
 
   @Override
   public void onClose(Status status, Metadata trailers) {
-    var why = status.getCause() == null ? status.getDescription() : status.getCause().getMessage();
-    var message = address + ": " + (why == null ? "it closed the stream" : why);
+    var diagnosis = Diagnosis.of(status);
+    var message = address + ": " + diagnosis.why();
     // Calls in flight on a revoked token can be retried: the next stream may have a new token.
     boolean denied = status.getCode() == Status.Code.UNAUTHENTICATED && !admitted && !hasNewToken();
     denied |= status.getCause() instanceof Resolver.TokenExposed;
     var refusal = Refusal.newBuilder().setReason(Refusal.Reason.DENIED).setMessage(message);
-    broken = denied ? new CallError(refusal.build()) : new CallError(message);
+    broken =
+        denied
+            ? new CallError(refusal.build())
+            : new CallError(message, !admitted && diagnosis.isMistake());
     waiting.values().forEach(caller -> caller.completeExceptionally(broken));
     close();
   }

@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One node: the connections to it, and whether it seems alive. */
 public final class Node {
@@ -20,6 +22,8 @@ public final class Node {
     QUICK,
     BULK
   }
+
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
   public final String address;
   public final Liveness liveness;
@@ -34,7 +38,10 @@ public final class Node {
   private final Clock clock;
   private final LongSupplier cluster;
   private final Map<Lane, Connection> connections = new EnumMap<>(Lane.class);
-  private boolean closed;
+  private volatile boolean closed;
+
+  /** The log has said why it cannot be reached, and it has not answered since. */
+  private final AtomicBoolean hasWarned = new AtomicBoolean();
 
   public Node(String address, CredentialsLoader credentials, LongSupplier cluster, Clock clock) {
     this.clock = clock;
@@ -65,9 +72,7 @@ public final class Node {
     try {
       reply = connection(lane).call(request, outbox);
     } catch (IOException | IllegalArgumentException e) {
-      reply =
-          CompletableFuture.failedFuture(
-              new CallError("cannot reach " + address + ": " + e.getMessage()));
+      reply = CompletableFuture.failedFuture(new CallError(address + ": " + e.getMessage()));
     }
     reply.whenComplete((body, thrown) -> note(lane, thrown));
     return reply;
@@ -80,6 +85,14 @@ public final class Node {
       liveness.noteReply();
     } else if (thrown instanceof CallError && !refused) {
       liveness.suspect = true;
+    }
+    if (thrown == null && hasWarned.get()) {
+      hasWarned.set(false);
+    } else if (thrown instanceof CallError error
+        && error.refusal == null
+        && !closed
+        && !hasWarned.getAndSet(true)) {
+      LOG.warn("Cannot reach {}", error.getMessage());
     }
   }
 
