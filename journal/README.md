@@ -82,6 +82,7 @@ either what was chosen or a target that was missed.
 | [scanned-pages](scanned-pages.md) | Why did a punctuator wait for a node on each delete? | A scan forgot its rows. Its pages are now cached, and keys that come in order are read ahead. |
 | [forgotten-deletes](forgotten-deletes.md) | How does a Streams store know that it has been behind for too long? | By a mark that its owner renews, and never by timestamps in the log. |
 | [at-least-once](at-least-once.md) | What is committed, for a Streams job without transactions? | What all in-sync replicas have acknowledged. The client flushes the producer every 100 ms. |
+| [java-core](java-core.md) | How does one Java client serve hundreds of partitions, and more than one stream processor? | Every read is a future, one timer ticks them, and one thread sends all tails. |
 | [kafka-prefetch](kafka-prefetch.md) | How does a store know what a polled record will read? | It searches for a rule that explains its misses. For the rest, a job can opt in to a rehearsal. |
 | [kafka-tail](kafka-tail.md) | What limits a Streams job whose state is far larger than its memory? | The tail, so it is kept once: the overlay is an index into its packed records. |
 | [kafka-speed](kafka-speed.md) | What is left between a Streams job and RocksDB's speed? | Waits: for pages, which are now read ahead; for the first rows of a poll; and for room in the tails. |

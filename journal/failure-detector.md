@@ -28,6 +28,6 @@ slept. Now the last answer cancels it. Both builds ran at once on the same 8 cor
 | the timer goes off | 21.0, 20.7, 21.3 |
 | **it is cancelled** | 20.2, 19.7, 21.2 |
 
-What is left is one timer set and dropped for each burst. A test counts the timers that go off. In the Java client the thread that waits for a read does the ticks, so it never had this cost.
+What is left is one timer set and dropped for each burst. A test counts the timers that go off. In the Java client the thread that waits for a read does the ticks, so it never had this cost. **Later** [one timer](java-core.md#reads-as-futures) took that over.
 
 **A wrong guess.** We suspected probes too. But one is sent only after 5 ms of silence, and on a quiet machine under one round trip in a thousand takes that long.
