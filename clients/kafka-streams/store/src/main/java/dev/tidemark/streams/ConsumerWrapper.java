@@ -21,6 +21,8 @@ import org.apache.kafka.common.errors.UnknownMemberIdException;
  */
 final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte[]>> {
   private final ThreadContext threadContext;
+  private final InputGate gate;
+  private final WriteLimiter writes;
   private Runnable onClose;
 
   /** Paused by this for the present poll, and not by Streams. */
@@ -31,6 +33,8 @@ final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte[]>> {
     super(inner);
     this.threadContext = threadContext;
     this.onClose = onClose;
+    gate = threadContext.listener(InputGate.class);
+    writes = threadContext.listener(WriteLimiter.class);
     threadContext.consumer = inner;
   }
 
@@ -48,10 +52,7 @@ final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte[]>> {
       case "committed" -> {
         return committed(method, args);
       }
-      case "commitSync" -> {
-        threadContext.logDroppedDeletes();
-        threadContext.checkSends();
-      }
+      case "commitSync" -> threadContext.emit(ThreadListener::beforeInputCommit);
       case "subscribe" -> {
         if (args.length > 1 && args[1] instanceof ConsumerRebalanceListener listener) {
           args[1] = RebalanceListenerWrapper.around(listener, ConsumerRebalanceListener.class);
@@ -59,17 +60,18 @@ final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte[]>> {
       }
       case "pause" -> {
         pausedByUs.removeAll((Collection<?>) args[0]);
-        threadContext.pausing((Collection<?>) args[0]);
+        if (TaskInternals.isReviving()) {
+          threadContext.emit(listener -> listener.taskReviving((Collection<?>) args[0]));
+        }
       }
-      case "unsubscribe" -> threadContext.leavingGroup();
+      case "unsubscribe" -> threadContext.emit(ThreadListener::beforeLeavingGroup);
       case "close" -> {
         try {
-          threadContext.leavingGroup();
-          threadContext.rehearsals.close();
+          threadContext.emit(ThreadListener::beforeLeavingGroup);
+
           return forward(method, args);
         } finally {
-          threadContext.fencedProducers.close();
-          threadContext.writes.noteEnd();
+          threadContext.emit(ThreadListener::threadEnded);
           onClose.run();
           onClose = () -> {};
         }
@@ -82,10 +84,10 @@ final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte[]>> {
   /** Streams asks for a task's offsets just before it starts the task's processors. */
   @SuppressWarnings("unchecked")
   private Object committed(Method method, Object[] args) throws Throwable {
-    threadContext.ownerships().forEach(ProcessorGuard::install);
+    threadContext.stores.all().forEach(ProcessorGuard::install);
     try {
       var offsets = forward(method, args);
-      threadContext.noteStart((Set<TopicPartition>) args[0]);
+      threadContext.emit(listener -> listener.taskStarting((Set<TopicPartition>) args[0]));
       return offsets;
     } catch (UnknownMemberIdException e) {
       // As in a poll. After a timeout Streams polls, and so gives its tasks up.
@@ -95,26 +97,24 @@ final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte[]>> {
 
   private ConsumerRecords<byte[], byte[]> poll(Duration timeout) {
     var records = pollOnce(timeout);
-    while (records.isEmpty()
-        && threadContext.writes.staysInPoll()
-        && !threadContext.deadline.isStopping()) {
+    while (records.isEmpty() && writes.staysInPoll() && !threadContext.deadline.isStopping()) {
       records = pollOnce(WAIT_STEP);
     }
     // A rebalance within the poll may have lost a task or a transaction.
     threadContext.checkRejoin();
-    threadContext.writes.review();
+    writes.review(gate.isFillingIndex());
     return records;
   }
 
   private ConsumerRecords<byte[], byte[]> pollOnce(Duration timeout) {
     threadContext.makeCurrent();
-    boolean admitsInput = threadContext.admitsInput();
+    boolean admitsInput = gate.admitsInput();
     var memory = threadContext.worker.client.memory();
     if (!admitsInput && memory.isFull()) {
       // A paused poll would take all of its time, however soon a flush made room.
       memory.awaitRoom(timeout);
       timeout = Duration.ZERO;
-      admitsInput = threadContext.admitsInput();
+      admitsInput = gate.admitsInput();
     }
     if (!admitsInput) {
       pausedByUs.addAll(inner.assignment());
@@ -122,7 +122,7 @@ final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte[]>> {
       inner.pause(pausedByUs);
     }
     try {
-      var records = inner.poll(threadContext.indexes.holdsInput() ? Duration.ZERO : timeout);
+      var records = inner.poll(gate.isFillingIndex() ? Duration.ZERO : timeout);
       threadContext.deadline.notePoll();
       threadContext.polled(records, inner.groupMetadata().memberId());
       return records;

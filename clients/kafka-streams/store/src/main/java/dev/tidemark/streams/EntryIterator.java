@@ -69,7 +69,7 @@ class EntryIterator<K> implements KeyValueIterator<K, byte[]> {
     next = null;
     if (scanned != null) {
       scanned.add(nextRow);
-      ownership.threadContext.scanned = scanned;
+      store.prefetch().thread().scanned = scanned;
     }
     return entry;
   }

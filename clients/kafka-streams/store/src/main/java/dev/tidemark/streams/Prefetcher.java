@@ -32,6 +32,7 @@ import org.apache.kafka.common.TopicPartition;
  * the {@link ScannedRows} behind the one in hand.
  */
 final class Prefetcher {
+  private final ThreadPrefetch thread;
   private final StoreOwnership ownership;
   private final StoreSpec spec;
 
@@ -59,12 +60,13 @@ final class Prefetcher {
 
   private int missesUntilRetry;
 
-  Prefetcher(StoreOwnership ownership, StoreSpec spec, boolean scans) {
+  Prefetcher(ThreadPrefetch thread, StoreOwnership ownership, boolean scans) {
+    this.thread = thread;
     this.ownership = ownership;
-    this.spec = spec;
+    spec = ownership.spec;
     this.scans = scans;
-    named = scans ? null : ownership.threadContext.worker.prefetchKeys;
-    warning = new WaitWarning(ownership.threadContext.worker, spec.name());
+    named = scans ? null : thread.worker.prefetchKeys;
+    warning = new WaitWarning(thread.worker, spec.name());
   }
 
   /** The task has read {@code key}, from {@code time} on if it is a window's or a session's. */
@@ -72,7 +74,7 @@ final class Prefetcher {
     try {
       noteRead(key, time, waited);
     } catch (Throwable thrown) {
-      ownership.threadContext.hintFailed(thrown);
+      thread.hintFailed(thrown);
     }
   }
 
@@ -86,13 +88,13 @@ final class Prefetcher {
         warning.noteWait(input);
       } else if (window.isDue(input.offset())) {
         long from = Math.max(window.end(), input.offset());
-        prefetch(window.slide(ownership.threadContext.polls.since(source, from), reach(source)));
+        prefetch(window.slide(thread.polls.since(source, from), reach(source)));
       } else if (ThreadLocalRandom.current().nextInt(READS_PER_SAMPLE) == 0) {
         // At random, since a record's reads come in a fixed order.
         inputFromNow().stream().limit(1).forEach(record -> covering(record, key));
       }
     } else if (waited && !scans) {
-      warning.notePunctuatorsWait(ownership.threadContext.polledRecords);
+      warning.notePunctuatorsWait(thread.polledRecords);
     }
     // No rule would have helped a read that goes further back than the others.
     if (waited && time >= prefetchedFrom && System.nanoTime() - restUntil >= 0) {
@@ -101,7 +103,7 @@ final class Prefetcher {
   }
 
   private void missed(byte[] key) {
-    var scanned = ownership.input() == null ? ownership.threadContext.scanned : null;
+    var scanned = ownership.input() == null ? thread.scanned : null;
     if (scans && scanned != null && scanned.store.equals(spec.name())) {
       // The next range of a queue, which is read ahead without a rule.
       return;
@@ -110,7 +112,7 @@ final class Prefetcher {
     boolean isCovered = !records.isEmpty() && covering(records.get(0), key) != null;
     if (!isCovered && ownership.isCached && !scans) {
       // As the record cache is flushed it reads each old value, while any other record is in hand.
-      var own = ownership.threadContext.polls.fromKey(windows.keySet(), key);
+      var own = thread.polls.fromKey(windows.keySet(), key);
       records = own.isEmpty() ? records : own;
     }
     if (records.isEmpty()) {
@@ -133,8 +135,8 @@ final class Prefetcher {
   }
 
   private KeyRules<Prefetcher> newRules(TopicPartition source) {
-    var known = new KeyRules<Prefetcher>(scans, ownership.threadContext.searches);
-    if (ownership.threadContext.worker.rehearsed != null) {
+    var known = new KeyRules<Prefetcher>(scans, thread.searches);
+    if (thread.worker.rehearsed != null) {
       // A search takes as long as a dozen misses.
       known.searchSeldom();
     }
@@ -156,7 +158,7 @@ final class Prefetcher {
       var records = rules.isEmpty() ? List.<ConsumerRecord<byte[], byte[]>>of() : inputFromNow();
       return records.isEmpty() ? null : covering(records.get(0), shared);
     } catch (Throwable thrown) {
-      ownership.threadContext.hintFailed(thrown);
+      thread.hintFailed(thrown);
       return null;
     }
   }
@@ -164,7 +166,7 @@ final class Prefetcher {
   /** The record that is being processed, and those that were polled behind it. Empty if unknown. */
   private List<ConsumerRecord<byte[], byte[]>> inputFromNow() {
     var input = ownership.input();
-    return input == null ? List.of() : ownership.threadContext.polls.from(input);
+    return input == null ? List.of() : thread.polls.from(input);
   }
 
   private static TopicPartition source(ConsumerRecord<byte[], byte[]> record) {
@@ -193,9 +195,9 @@ final class Prefetcher {
   /** What the task's stores have prefetched for {@code record}. */
   private Map<Prefetcher, List<Row>> earlierRows(ConsumerRecord<byte[], byte[]> record) {
     var earlier = new LinkedHashMap<Prefetcher, List<Row>>();
-    for (var store : ownership.threadContext.ownerships()) {
-      earlier.put(store.prefetcher, store.prefetcher.rows(record, MAX_CHAIN_LINKS - 1));
-      earlier.put(store.scanPrefetcher, store.scanPrefetcher.rows(record, MAX_CHAIN_LINKS - 1));
+    for (var store : thread.stores) {
+      earlier.put(store.keys(), store.keys().rows(record, MAX_CHAIN_LINKS - 1));
+      earlier.put(store.scans(), store.scans().rows(record, MAX_CHAIN_LINKS - 1));
     }
     earlier.values().removeIf(List::isEmpty);
     return earlier;

@@ -1,12 +1,15 @@
 package dev.tidemark.streams;
 
 import java.lang.reflect.Method;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InvalidTxnStateException;
@@ -39,7 +42,7 @@ final class ProducerWrapper extends ForwardingProxy<Producer<byte[], byte[]>> {
       return threadContext == null ? forward(method, args) : observe(threadContext, method, args);
     } catch (KafkaException e) {
       if (threadContext != null) {
-        threadContext.closes.noteProducerFailure();
+        threadContext.emit(ThreadListener::producerFailed);
       }
       if (!hasEnded(e)) {
         throw e;
@@ -71,12 +74,12 @@ final class ProducerWrapper extends ForwardingProxy<Producer<byte[], byte[]>> {
       throws Throwable {
     switch (method.getName()) {
       case "beginTransaction" -> {
-        if (!threadContext.closes.hasFailed()) {
+        if (!isStopped(threadContext)) {
           inner.beginTransaction();
         }
       }
       case "send" -> {
-        if (threadContext.closes.hasFailed()) {
+        if (isStopped(threadContext)) {
           return CompletableFuture.failedFuture(fenced());
         }
         if (isInDoubt) {
@@ -84,24 +87,24 @@ final class ProducerWrapper extends ForwardingProxy<Producer<byte[], byte[]>> {
           throw new KafkaException(fenced());
         }
         var record = (ProducerRecord<byte[], byte[]>) args[0];
-        if (!threadContext.worker.transactional) {
-          threadContext.unflushed = inner;
-        }
         var callback = args.length > 1 ? (Callback) args[1] : null;
-        return threadContext.send(inner, record, reportingEnd(callback));
+        return send(threadContext, record, reportingEnd(callback));
       }
-      case "flush" -> flush(threadContext);
+      case "flush" -> {
+        inner.flush();
+        threadContext.emit(ThreadListener::flushed);
+      }
       case "sendOffsetsToTransaction" -> commitStep(threadContext, method, args);
       case "commitTransaction" -> {
         commitStep(threadContext, method, args);
         threadContext.committed();
       }
       case "abortTransaction", "close" -> {
-        threadContext.lose("its transaction was aborted");
+        threadContext.aborted("its transaction was aborted");
         // Streams closes a producer when it gives up all of the thread's tasks.
         threadContext.mustRejoin = !method.getName().equals("close");
         if (method.getName().equals("close")) {
-          threadContext.closes.noteProducerClosed();
+          threadContext.emit(ThreadListener::producerClosed);
         }
         forward(method, args);
       }
@@ -112,14 +115,35 @@ final class ProducerWrapper extends ForwardingProxy<Producer<byte[], byte[]>> {
     return null;
   }
 
-  private void flush(ThreadContext threadContext) {
-    if (threadContext.worker.transactional) {
-      inner.flush();
-    } else {
-      threadContext.flush(inner);
-      // Streams commits the input's offsets next.
-      threadContext.checkReads();
+  private Future<RecordMetadata> send(
+      ThreadContext threadContext, ProducerRecord<byte[], byte[]> record, Callback callback) {
+    var partition = record.partition();
+    var store =
+        partition == null
+            ? null
+            : threadContext.stores.of(new TopicPartition(record.topic(), partition));
+    if (store != null && store.isTaskLost()) {
+      // The job may have written a guess. Its input cannot be committed now, so nothing is lost.
+      // An exception would end the thread if the record cache were being closed.
+      return CompletableFuture.failedFuture(new KafkaException("A read of its task has failed"));
     }
+    var feeder = store == null ? null : store.openFeeder();
+    threadContext.isInTransaction = threadContext.worker.transactional;
+    for (var listener : threadContext.listeners) {
+      callback = listener.sending(record, feeder == null ? null : store, callback);
+    }
+    return feeder == null
+        ? inner.send(record, callback)
+        : feeder.producer(inner).send(feeder.withWriter(record), feeder.sending(record, callback));
+  }
+
+  private static boolean isStopped(ThreadContext threadContext) {
+    for (var listener : threadContext.listeners) {
+      if (listener.stopsProducer()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static ProducerFencedException fenced() {
@@ -131,19 +155,20 @@ final class ProducerWrapper extends ForwardingProxy<Producer<byte[], byte[]>> {
       throws Throwable {
 
     try {
-      if (isInDoubt || threadContext.closes.hasFailed()) {
+      if (isInDoubt || isStopped(threadContext)) {
         throw fenced();
       }
       if (method.getName().equals("sendOffsetsToTransaction")) {
-        args[0] =
-            threadContext.sendingOffsets(inner, (Map<TopicPartition, OffsetAndMetadata>) args[0]);
+        var offsets = new HashMap<>((Map<TopicPartition, OffsetAndMetadata>) args[0]);
+        threadContext.emit(listener -> listener.addingOffsets(offsets, inner));
+        args[0] = offsets;
       }
-      threadContext.checkReads();
+      threadContext.stores.checkReads(ProducerFencedException::new);
 
       forward(method, args);
     } catch (RuntimeException | Error e) {
       isInDoubt = true;
-      threadContext.lose("its commit failed, or its outcome is unknown");
+      threadContext.aborted("its commit failed, or its outcome is unknown");
       threadContext.mustRejoin = true;
       throw e;
     }

@@ -20,7 +20,7 @@ final class RebalanceListenerWrapper<T> extends ForwardingProxy<T> {
     var result = forward(method, args);
     var threadContext = ThreadContext.current();
     if (threadContext != null && REVOCATIONS.contains(method.getName())) {
-      threadContext.tasksRevoked();
+      threadContext.emit(ThreadListener::tasksRevoked);
     } else if (threadContext != null && method.getName().equals("onAllTasksLost")) {
       // With group.protocol=streams. No task is left to give up, and the consumer is joining again.
       // Told to leave then, Kafka 4.4.0's can send an invalid heartbeat, which ends the thread.

@@ -156,14 +156,14 @@ final class RemoteKeyValueStore extends RemoteStore implements KeyValueStore<Byt
     if (shared.length == 0 || !isTask()) {
       return entries(scan(range, reverse));
     }
-    var prefix = ownership().scanPrefetcher.prefetchedPrefix(shared);
+    var prefix = prefetch().scans().prefetchedPrefix(shared);
     return entries(within(shared, prefix == null ? null : prefix.clone(), range, reverse));
   }
 
   /** {@code prefix} may be null. */
   private RowIterator within(byte[] shared, byte[] prefix, Range range, boolean reverse) {
     return read(
-        ownership().scanPrefetcher,
+        prefetch().scans(),
         shared,
         0,
         partition ->

@@ -46,6 +46,9 @@ abstract class RemoteStore implements StateStore {
 
   private volatile boolean open;
 
+  /** Of the last ownership. Null until there is one. */
+  private volatile ThreadPrefetch.OfStore prefetch;
+
   /** Whether Streams' record cache is above this store. */
   boolean cached;
 
@@ -61,6 +64,7 @@ abstract class RemoteStore implements StateStore {
     var rehearsed = CopyContext.rehearsed(storeContext, name());
     if (rehearsed != null) {
       ownership = rehearsed.ownership();
+      prefetch = ThreadPrefetch.of(ownership);
       lookahead = rehearsed.rows();
       open = true;
       return;
@@ -76,6 +80,7 @@ abstract class RemoteStore implements StateStore {
       var changelog =
           new TopicPartition(context.changelogFor(name()), context.taskId().partition());
       ownership = new StoreOwnership(threadContext, spec, context, changelog);
+      prefetch = ThreadPrefetch.of(ownership);
       ownership.isCached = cached;
       ownership.prepare = this::prepare;
       StoreMetrics.add(context.metrics(), context.taskId(), name(), ownership);
@@ -211,9 +216,21 @@ abstract class RemoteStore implements StateStore {
   final StoreOwnership ownership() {
     var bound = ownership;
     if (bound == null) {
-      throw new InvalidStateStoreException("The store " + name() + " is closed");
+      throw closed();
     }
     return bound;
+  }
+
+  /** Throws if the store has never had a task. */
+  final ThreadPrefetch.OfStore prefetch() {
+    if (prefetch == null) {
+      throw closed();
+    }
+    return prefetch;
+  }
+
+  private InvalidStateStoreException closed() {
+    return new InvalidStateStoreException("The store " + name() + " is closed");
   }
 
   /** Whether the caller is the task itself, and neither a query nor a rehearsal. */
@@ -244,7 +261,7 @@ abstract class RemoteStore implements StateStore {
    * Reads rows of the user's {@code key} from {@code time} on, which the prefetcher learns from.
    */
   final <T> T read(byte[] key, long time, Function<RowReader, T> read) {
-    return read(ownership().prefetcher, key, time, read);
+    return read(prefetch().keys(), key, time, read);
   }
 
   final <T> T read(Prefetcher prefetcher, byte[] key, long time, Function<RowReader, T> read) {

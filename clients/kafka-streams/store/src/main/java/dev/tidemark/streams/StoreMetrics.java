@@ -29,6 +29,7 @@ record StoreMetrics(
     var gauges = new StoreMetrics(metrics, task, store, ownership);
     var counters = ownership.counters;
     var threadContext = ownership.threadContext;
+    var gate = threadContext.listener(InputGate.class);
     gauges.add("cache-hit-total", "Reads that memory answered", counters.hits::sum);
     gauges.add("cache-miss-total", "Requests that a read waited for", counters.misses::sum);
     gauges.add(
@@ -44,7 +45,7 @@ record StoreMetrics(
     gauges.add(
         "blocked-ms-total",
         "Time that the thread took no input",
-        () -> threadContext.blockedNanos() / NANOS_PER_MS);
+        () -> gate.blockedNanos() / NANOS_PER_MS);
     gauges.add(
         "worker-memory-bytes",
         "All stores' memory",

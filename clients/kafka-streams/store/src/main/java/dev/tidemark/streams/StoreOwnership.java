@@ -41,10 +41,6 @@ final class StoreOwnership {
 
   final ThreadContext threadContext;
   final TopicPartition changelog;
-  final Prefetcher prefetcher;
-
-  /** For the prefixes that a key-value store is scanned by. */
-  final Prefetcher scanPrefetcher;
 
   final PartitionCounters counters = new PartitionCounters();
   final StoreSpec spec;
@@ -90,12 +86,11 @@ final class StoreOwnership {
     var name = spec.layout().storeName(spec.name());
     var partition = Wire.Partition.newBuilder().setJob(context.applicationId()).setStore(name);
     id = partition.setTask(changelog.partition()).build();
-    prefetcher = new Prefetcher(this, spec, false);
-    scanPrefetcher = new Prefetcher(this, spec, true);
     if (isActive()) {
       open(false);
     }
-    threadContext.add(this);
+    threadContext.stores.add(this);
+    threadContext.emit(listener -> listener.storeAdded(this));
   }
 
   /** Where the task's record in hand is from. Null if it has none, as in a punctuator. */
@@ -351,7 +346,9 @@ final class StoreOwnership {
     try {
       var partition = feeder().partition;
       if (threadContext.isCurrent()) {
-        threadContext.writes.admit(this, partition);
+        for (var listener : threadContext.listeners) {
+          listener.writing(this, partition);
+        }
       }
     } catch (Failure failure) {
       throw readFailed(failure);
@@ -364,10 +361,10 @@ final class StoreOwnership {
       return new InvalidStateStoreException("Cannot read " + this + ": " + failure.getMessage());
     }
     failedRead = failure;
-    threadContext.ownerships().forEach(other -> other.isTaskLost |= other.context == context);
+    threadContext.stores.all().forEach(other -> other.isTaskLost |= other.context == context);
     fail(failure);
     if (failure.kind() == Kind.RETRY) {
-      threadContext.giveUp(failure);
+      threadContext.stores.giveUp(failure);
     }
     return forStreams(failure, this);
   }
@@ -406,18 +403,15 @@ final class StoreOwnership {
     return closed;
   }
 
-  /** At a clean stop it throws if Kafka has refused a record, which no later commit can report. */
   void close() {
-    threadContext.flushAtStop();
-    var open = feeder;
-    synchronized (this) {
-      closed = true;
-      threadContext.remove(this);
-      release();
-    }
-    var refusal = open == null || threadContext.worker.transactional ? null : open.refusal();
-    if (refusal != null && TaskInternals.isStoppingCleanly()) {
-      throw forStreams(refusal, this);
+    try {
+      threadContext.emit(listener -> listener.storeClosing(this));
+    } finally {
+      synchronized (this) {
+        closed = true;
+        threadContext.stores.remove(this);
+        release();
+      }
     }
   }
 

@@ -158,7 +158,7 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
       worker.unloggedSubtopologies = config.wipesFolders() ? unlogged : Set.of();
     }
     worker.threads = threads;
-    return new ThreadContext(worker);
+    return StreamThreads.newContext(worker);
   }
 
   private synchronized void leave() {

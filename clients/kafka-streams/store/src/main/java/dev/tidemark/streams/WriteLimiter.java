@@ -9,6 +9,7 @@ import dev.tidemark.client.MemoryBudget;
 import dev.tidemark.client.Partition;
 import java.util.HashSet;
 import java.util.Set;
+import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
 /**
@@ -20,7 +21,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
  * outside any transaction. What cannot be split, as one call of a punctuator, waits in the write if
  * it has nothing uncommitted, and otherwise fails before the heap is gone.
  */
-final class WriteLimiter {
+final class WriteLimiter implements ThreadListener {
   /** What the overlay and the packer take for a write, beside two copies of its bytes. */
   private static final int WRITE_BYTES = 96;
 
@@ -28,9 +29,6 @@ final class WriteLimiter {
   private final WorkerContext worker;
   private final MemoryBudget memory;
   private final Set<TaskInternals> held = new HashSet<>();
-
-  /** Whether the producer has sent anything, to any topic, in its present transaction. */
-  private boolean isInTransaction;
 
   private long openBytes;
 
@@ -40,9 +38,9 @@ final class WriteLimiter {
   /** What has been written since a write last found room for the tails. */
   private long excessBytes;
 
-  WriteLimiter(ThreadContext threadContext, WorkerContext worker) {
+  WriteLimiter(ThreadContext threadContext) {
     this.threadContext = threadContext;
-    this.worker = worker;
+    worker = threadContext.worker;
     memory = worker.client.memory();
   }
 
@@ -50,24 +48,35 @@ final class WriteLimiter {
     return worker.client.config().memoryBytes() / OPEN_WRITES_SHARE / worker.threads;
   }
 
-  void noteSend(ProducerRecord<byte[], byte[]> record, boolean isOfStore) {
-    isInTransaction = worker.transactional;
-
-    if (isOfStore) {
+  @Override
+  public Callback sending(
+      ProducerRecord<byte[], byte[]> record, StoreOwnership store, Callback callback) {
+    if (store != null) {
       var value = record.value();
       long bytes = WRITE_BYTES + 2L * (record.key().length + (value == null ? 0 : value.length));
       openBytes += bytes;
       excessBytes += bytes;
     }
+    return callback;
   }
 
-  boolean isInTransaction() {
-    return isInTransaction;
+  @Override
+  public void committed() {
+    noteEnd();
+  }
+
+  @Override
+  public void aborted(String why) {
+    noteEnd();
+  }
+
+  @Override
+  public void threadEnded() {
+    noteEnd();
   }
 
   /** What was sent has been committed, or is lost. */
-  void noteEnd() {
-    isInTransaction = false;
+  private void noteEnd() {
 
     openBytes = 0;
     report();
@@ -80,8 +89,8 @@ final class WriteLimiter {
     return memory.addOpenBytes(moreBytes);
   }
 
-  /** Before each write to {@code store}, which has {@code partition}. Throws {@link Failure}. */
-  void admit(StoreOwnership store, Partition partition) {
+  @Override
+  public void writing(StoreOwnership store, Partition partition) {
     long shareBytes = shareBytes();
     if (openBytes - reportedBytes >= shareBytes / OPEN_WRITES_STEPS) {
       report();
@@ -111,7 +120,7 @@ final class WriteLimiter {
 
   private void commitEarly(StoreOwnership store) {
     if (!worker.transactional) {
-      threadContext.flushBetweenWrites();
+      threadContext.emit(ThreadListener::flushWanted);
       return;
     }
     hold(store);
@@ -148,7 +157,7 @@ final class WriteLimiter {
    * After each poll: holds all tasks while there is no memory or an index is being filled, and
    * releases those that may run.
    */
-  void review() {
+  void review(boolean isFillingIndex) {
     // Streams does not commit during a rebalance, nor ever for a task that has done nothing.
     boolean isCommitDue = worker.transactional && openBytes >= shareBytes();
     held.removeIf(
@@ -159,13 +168,13 @@ final class WriteLimiter {
         });
     boolean isExhausted = memory.isExhausted();
     // A record that Streams has buffered could emit, and finish an index's scan in a transaction.
-    if (memory.isFull() || threadContext.indexes.holdsInput()) {
-      threadContext.ownerships().forEach(this::hold);
+    if (memory.isFull() || isFillingIndex) {
+      threadContext.stores.all().forEach(this::hold);
       // While any task has records, Streams runs on after a commit, which releases the others.
       TaskInternals.running().forEach(this::hold);
     }
-    for (var store : threadContext.ownerships()) {
-      if ((isCommitDue || (isExhausted && isInTransaction)) && store.isActive()) {
+    for (var store : threadContext.stores.all()) {
+      if ((isCommitDue || (isExhausted && threadContext.isInTransaction)) && store.isActive()) {
         store.context.commit();
       }
     }
@@ -173,6 +182,6 @@ final class WriteLimiter {
 
   /** Whether the thread is to poll on, and run nothing: punctuators write without any input. */
   boolean staysInPoll() {
-    return memory.isExhausted() && !isInTransaction;
+    return memory.isExhausted() && !threadContext.isInTransaction;
   }
 }

@@ -70,7 +70,7 @@ class AtLeastOnceTest {
   void pollsCommitWhatWasSentWithoutWaitingForStreamsToFlush() {
     store.put("k", "v");
     assertEquals(0, thread.partition().offsets().committed());
-    DevCluster.await("the segment", () -> thread.threadContext.admitsInput() && applied() == 1);
+    DevCluster.await("the segment", () -> thread.admitsInput() && applied() == 1);
   }
 
   @Test
@@ -80,7 +80,7 @@ class AtLeastOnceTest {
     store.put("k", "lost");
     thread.producer.flush();
     assertThrows(TaskMigratedException.class, () -> store.get("k"));
-    assertThrows(TaskMigratedException.class, thread.threadContext::admitsInput);
+    assertThrows(TaskMigratedException.class, thread::admitsInput);
     assertEquals("saved", another().start(newStore()).get("k"));
   }
 
@@ -97,7 +97,7 @@ class AtLeastOnceTest {
     store.put("k", "older");
     store.put("k", "newer");
     assertThrows(CommitFailedException.class, this::commit);
-    assertThrows(TaskMigratedException.class, thread.threadContext::admitsInput);
+    assertThrows(TaskMigratedException.class, thread::admitsInput);
   }
 
   @Test
@@ -151,7 +151,7 @@ class AtLeastOnceTest {
     thread.writer.nextError = new RecordTooLargeException("on purpose");
     store.put("k", "v");
     thread.producer.flush();
-    var thrown = assertThrows(StreamsException.class, thread.threadContext::admitsInput);
+    var thrown = assertThrows(StreamsException.class, thread::admitsInput);
     assertEquals(StreamsException.class, thrown.getClass());
     UnsupportedSettingsTest.assertSays("RecordTooLargeException", thrown);
   }
@@ -169,7 +169,7 @@ class AtLeastOnceTest {
     consumer.assign(List.of(next.ownership().changelog));
     consumer.assign(List.of());
     DevCluster.await("the record to be found", () -> next.partition().failure() != null);
-    assertThrows(TaskMigratedException.class, next.threadContext::admitsInput);
+    assertThrows(TaskMigratedException.class, next::admitsInput);
   }
 
   @Test

@@ -246,11 +246,12 @@ class EmissionAfterMoveTest {
 
       @Override
       public void process(Record<String, String> record) {
-        processedMeanwhile.addAndGet(thread.join().indexes.holdsInput() ? 1 : 0);
+        processedMeanwhile.addAndGet(
+            thread.join().listener(InputGate.class).isFillingIndex() ? 1 : 0);
         context().forward(record);
         if (record.key().equals("k0")) {
           moved.join().streams.pause();
-          thread.join().ownerships().get(0).prepare = deadline -> step();
+          thread.join().stores.all().get(0).prepare = deadline -> step();
         }
       }
 
@@ -281,7 +282,9 @@ class EmissionAfterMoveTest {
         send(0, "k" + at, "v");
         Broker.PRODUCER.send(new ProducerRecord<>(job + "-other", "k", "v"));
       }
-      instance.await("the polls", () -> thread.join().polledRecords >= 2 * records);
+      instance.await(
+          "the polls",
+          () -> thread.join().listener(ThreadPrefetch.class).polledRecords >= 2 * records);
       instance.streams.resume();
       instance.await("the output", () -> Broker.committed(job + "-out").size() == records);
     }
@@ -305,10 +308,10 @@ class EmissionAfterMoveTest {
       }
       thread.commit();
       DevCluster.flushAndEvict(thread.partition());
-      assertFalse(thread.threadContext.admitsInput(), "the first step is not the whole scan");
+      assertFalse(thread.admitsInput(), "the first step is not the whole scan");
       var waits = thread.ownership().counters.misses;
       for (long from = 0; from < 1000L * seconds; from += 10_000) {
-        DevCluster.await("the index", thread.threadContext::admitsInput);
+        DevCluster.await("the index", thread::admitsInput);
         long before = waits.sum();
         int closed = 0;
         try (var sessions = store.findSessions(from, from + 9999)) {

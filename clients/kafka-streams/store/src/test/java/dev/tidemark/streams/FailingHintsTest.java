@@ -200,7 +200,9 @@ class FailingHintsTest {
           if (!streamThread.join().isCurrent()) {
             rehearsed.add(record.value());
             if (record.value().equals("slow")) {
-              DevCluster.await("the budget's end", streamThread.join().rehearsals.thread::isLate);
+              DevCluster.await(
+                  "the budget's end",
+                  streamThread.join().listener(ThreadPrefetch.class).rehearsals.thread::isLate);
             }
           }
           return record.value();

@@ -102,7 +102,7 @@ class FailureModesTest {
     thread.writer.commitsAnyway = commitsAnyway;
     assertThrows(TimeoutException.class, thread::commit);
     store.commit(Map.of(new TopicPartition("t", 0), 2L));
-    assertThrows(TaskMigratedException.class, thread.threadContext::admitsInput);
+    assertThrows(TaskMigratedException.class, thread::admitsInput);
     store.close();
     assertTrue(described().getApplied() <= 2);
     assertEquals(commitsAnyway ? "in doubt" : "saved", another().start(newStore()).get("k"));
@@ -127,8 +127,8 @@ class FailureModesTest {
     assertThrows(TimeoutException.class, thread::commit);
     store.close();
     assertNull(thread.start(newStore()).get("k"));
-    assertThrows(TaskMigratedException.class, thread.threadContext::admitsInput);
-    assertTrue(thread.threadContext.admitsInput());
+    assertThrows(TaskMigratedException.class, thread::admitsInput);
+    assertTrue(thread.admitsInput());
   }
 
   @Test
@@ -198,7 +198,7 @@ class FailureModesTest {
     logElsewhere("dropped", "3", true);
     standby.restore(Long.MAX_VALUE);
     copy.commit(Map.of());
-    assertTrue(standby.threadContext.admitsInput());
+    assertTrue(standby.admitsInput());
     assertThrows(InvalidStateStoreException.class, () -> copy.get("early"));
     assertEquals(1, described().getEpoch());
 
@@ -237,7 +237,7 @@ class FailureModesTest {
     logElsewhere("k".repeat(17_000), "v", true);
     var stopped = another();
     stopped.start(newStore());
-    var reason = reason(stopped.threadContext::admitsInput);
+    var reason = reason(stopped::admitsInput);
     assertTrue(reason.contains("at offset 4") && reason.contains("on RocksDB"), reason);
   }
 
@@ -246,7 +246,7 @@ class FailureModesTest {
     save("k", "mine");
     assertEquals("mine", store.get("k"));
     thread.role = TaskType.STANDBY;
-    assertTrue(thread.threadContext.admitsInput());
+    assertTrue(thread.admitsInput());
     var other = another();
     other.start(newStore()).put("k", "theirs");
     other.commit();
@@ -260,7 +260,7 @@ class FailureModesTest {
   void aFailedReadStopsNoCommitOnceItsTaskIsAStandby() {
     thread.ownership().readFailed(new Failure(Failure.Kind.RETRY, "no node has answered"));
     thread.role = TaskType.STANDBY;
-    assertTrue(thread.threadContext.admitsInput());
+    assertTrue(thread.admitsInput());
     thread.commit();
     thread.role = TaskType.ACTIVE;
     store.put("k", "v");
@@ -319,7 +319,7 @@ class FailureModesTest {
     store.put("b", "2");
     thread.commit();
     DevCluster.await("the log's end", () -> described().getApplied() == log.writtenEnd(null));
-    assertTrue(thread.threadContext.admitsInput());
+    assertTrue(thread.admitsInput());
   }
 
   @ParameterizedTest
@@ -333,7 +333,7 @@ class FailureModesTest {
     store.put("c", "3");
     thread.commit();
     DevCluster.await("the gap to be verified", () -> thread.partition().failure() != null);
-    assertThrows(TaskMigratedException.class, thread.threadContext::admitsInput);
+    assertThrows(TaskMigratedException.class, thread::admitsInput);
     assertTrue(described().getApplied() <= 2);
     assertEquals("x", another().start(newStore()).get("foreign"));
   }

@@ -52,7 +52,7 @@ public final class FakeStreamThread implements AutoCloseable {
     props.putIfAbsent(TidemarkConfig.NODES, DevCluster.shared().nodes());
     props.putIfAbsent(TidemarkConfig.REQUEST_TIMEOUT_MS, (int) DevCluster.LIMIT.toMillis());
     props.put("processing.guarantee", log.transactional ? "exactly_once_v2" : "at_least_once");
-    threadContext = new ThreadContext(new WorkerContext(new TidemarkConfig(props), log));
+    threadContext = StreamThreads.newContext(new WorkerContext(new TidemarkConfig(props), log));
     threadContext.polled(ConsumerRecords.empty(), UUID.randomUUID().toString());
     synchronized (log) {
       log.members.add(threadContext.member);
@@ -149,8 +149,13 @@ public final class FakeStreamThread implements AutoCloseable {
     producer.commitTransaction();
   }
 
+  /** As at a poll. */
+  boolean admitsInput() {
+    return threadContext.listener(InputGate.class).admitsInput();
+  }
+
   StoreOwnership ownership() {
-    return threadContext.ownership(changelog);
+    return threadContext.stores.of(changelog);
   }
 
   Partition partition() {

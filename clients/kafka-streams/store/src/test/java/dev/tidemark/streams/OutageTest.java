@@ -414,7 +414,7 @@ class OutageTest {
       hooks.process =
           hooks.process.andThen(
               (store, record) ->
-                  ThreadContext.current().ownerships().forEach(it -> it.context.commit()));
+                  ThreadContext.current().stores.all().forEach(it -> it.context.commit()));
     }
     IntStream.range(0, records).forEach(at -> send(at % threads, valueBytes));
     try (var instance = start()) {

@@ -52,7 +52,7 @@ class UncommittedWritesTest {
   /** On the stream thread. */
   private void putLarge(KeyValueStore<String, byte[]> store) {
     store.put("k", new byte[VALUE_BYTES]);
-    var partition = ThreadContext.current().ownerships().get(0).openFeeder().partition;
+    var partition = ThreadContext.current().stores.all().get(0).openFeeder().partition;
     long now = partition.offsets().committed();
     openWrites = now == committed ? openWrites + 1 : 1;
     committed = now;
