@@ -3,11 +3,6 @@ package dev.tidemark.streams;
 import dev.tidemark.client.Failure;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.kafka.common.InvalidRecordException;
-import org.apache.kafka.common.errors.AuthorizationException;
-import org.apache.kafka.common.errors.InvalidTimestampException;
-import org.apache.kafka.common.errors.RecordBatchTooLargeException;
-import org.apache.kafka.common.errors.RecordTooLargeException;
 
 /** The offsets that Kafka acknowledged for one transaction's records in one partition. */
 final class AckedOffsets {
@@ -40,18 +35,9 @@ final class AckedOffsets {
   /** A send has failed. */
   synchronized void fail(Exception error) {
     lacksRecord = true;
-    if (isRefusal(error)) {
+    if (FencedProducer.isRefusal(error)) {
       refusal = new Failure(Failure.Kind.INVALID, "Kafka has refused a changelog record: " + error);
     }
-  }
-
-  /** Whether Kafka will never take the record whose send has this error. */
-  static boolean isRefusal(Exception error) {
-    return error instanceof RecordTooLargeException
-        || error instanceof RecordBatchTooLargeException
-        || error instanceof InvalidRecordException
-        || error instanceof InvalidTimestampException
-        || error instanceof AuthorizationException;
   }
 
   synchronized Failure refusal() {

@@ -88,7 +88,9 @@ final class AtLeastOnce implements ThreadListener {
   /** Streams' own producer has been flushed. */
   private void commitFlushed() {
     thread.fencedProducers.flush();
-    stores.feeders().forEach(feeder -> feeder.awaitAcks(feeder.producer(thread.producer)::flush));
+    stores
+        .feeders()
+        .forEach(feeder -> feeder.commits.awaitAcks(feeder.producer(thread.producer)::flush));
     hasUnflushed = false;
     refusal().ifPresent(stores::giveUp);
     thread.committed();
@@ -105,7 +107,7 @@ final class AtLeastOnce implements ThreadListener {
   /** Flushes unless a put has yet to be sent, as within a {@code putAll}. */
   @Override
   public void flushWanted() {
-    if (hasUnflushed && stores.feeders().allMatch(SegmentFeeder::hasSentAll)) {
+    if (hasUnflushed && stores.feeders().allMatch(feeder -> feeder.commits.hasSentAll())) {
       flush();
       // What is written to a failed store would never leave its memory.
       var failures = stores.feeders().map(feeder -> feeder.partition.failure());
@@ -134,7 +136,7 @@ final class AtLeastOnce implements ThreadListener {
     for (var store : stores.all()) {
       var feeder = store.openFeeder();
       if (feeder != null && !store.isTaskLost()) {
-        hasSent |= feeder.logDroppedDelete(feeder.producer(thread.producer));
+        hasSent |= feeder.repair.logDroppedDelete(feeder.producer(thread.producer));
       }
     }
     if (hasSent) {
@@ -149,7 +151,7 @@ final class AtLeastOnce implements ThreadListener {
       if (refusal.isPresent()) {
         throw refusal.get();
       }
-      stores.feeders().forEach(SegmentFeeder::checkSends);
+      stores.feeders().forEach(feeder -> feeder.commits.checkSends());
     } catch (Failure failure) {
       // Streams answers the second by giving its tasks up.
       throw failure.isFatal()
@@ -170,7 +172,11 @@ final class AtLeastOnce implements ThreadListener {
    * producer. To open those again would be to forget it, and to send it again for ever.
    */
   private Optional<Failure> refusal() {
-    return stores.feeders().map(SegmentFeeder::refusal).filter(Objects::nonNull).findFirst();
+    return stores
+        .feeders()
+        .map(feeder -> feeder.commits.refusal())
+        .filter(Objects::nonNull)
+        .findFirst();
   }
 
   /** The next owner would take a record that came later for a zombie's. */
@@ -192,7 +198,9 @@ final class AtLeastOnce implements ThreadListener {
       thread.mustRejoin |= hasFailedSend;
     }
     List<Runnable> steps =
-        List.of(task::flushProducer, () -> stores.feeders().forEach(SegmentFeeder::checkSends));
+        List.of(
+            task::flushProducer,
+            () -> stores.feeders().forEach(feeder -> feeder.commits.checkSends()));
     for (var step : steps) {
       try {
         step.run();
@@ -232,8 +240,8 @@ final class AtLeastOnce implements ThreadListener {
       LOG.warn("The next open will replay the last writes of a task that stops", e);
     }
     var feeder = store.openFeeder();
-    if (feeder != null && feeder.refusal() != null) {
-      throw StoreOwnership.forStreams(feeder.refusal(), store);
+    if (feeder != null && feeder.commits.refusal() != null) {
+      throw StoreOwnership.forStreams(feeder.commits.refusal(), store);
     }
   }
 

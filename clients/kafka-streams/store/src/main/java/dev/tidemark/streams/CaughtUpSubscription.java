@@ -35,11 +35,11 @@ public final class CaughtUpSubscription extends StreamsPartitionAssignor {
    * The main consumer's settings. An assignor of the job's own is told the truth: it might take
    * each instance that is caught up for the task's last owner.
    */
-  static Map<String, Object> configure(Map<String, Object> consumer, Set<Integer> subtopologies) {
+  static Map<String, Object> configure(
+      Map<String, Object> consumer, Set<Integer> subtopologies, Class<?> ourAssignor) {
     var assignor = consumer.get(StreamsConfig.TASK_ASSIGNOR_CLASS_CONFIG);
     var name = assignor instanceof Class<?> type ? type.getName() : assignor;
-    if (subtopologies.isEmpty()
-        || (name != null && !name.equals(TidemarkAssignor.class.getName()))) {
+    if (subtopologies.isEmpty() || (name != null && !name.equals(ourAssignor.getName()))) {
       return consumer;
     }
     var changed = new HashMap<>(consumer);

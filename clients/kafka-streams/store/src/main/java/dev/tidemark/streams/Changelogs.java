@@ -35,6 +35,12 @@ interface Changelogs extends AutoCloseable {
   /** The committed records from some offset up to {@code end}. */
   record Batch(List<ConsumerRecord<byte[], byte[]>> records, long end) {}
 
+  /** For errors and warnings. */
+  static String openTransaction(TopicPartition changelog, long offset) {
+    return "%s has an open transaction at offset %d. If it outlasts transaction.timeout.ms, run `kafka-transactions find-hanging` and abort it"
+        .formatted(changelog, offset);
+  }
+
   Extent extent(TopicPartition changelog);
 
   /** As {@link Extent#keepsDeletesMs}, with fewer requests. */

@@ -37,9 +37,9 @@ final class CheckpointFiles {
    * At an instance's start, resets the offsets that RocksDB has left, also for tasks that will not
    * run here again. They would outlive the stores' folders, which the guide says to delete.
    */
-  static void resetAll(TidemarkConfig config, Set<String> stores) {
-    var topics = stores.stream().map(config::changelog).collect(Collectors.toSet());
-    for (var task : list(config.stateFolder().toFile(), "\\d+_\\d+")) {
+  static void resetAll(JobSettings settings, Set<String> stores) {
+    var topics = stores.stream().map(settings::changelog).collect(Collectors.toSet());
+    for (var task : list(settings.stateFolder().toFile(), "\\d+_\\d+")) {
       for (var file : list(task, "\\.checkpoint(_.*)?")) {
         var checkpoint = new OffsetCheckpoint(file);
         try {

@@ -72,7 +72,7 @@ final class ExactlyOnce implements ThreadListener {
       Map<TopicPartition, OffsetAndMetadata> offsets, Producer<byte[], byte[]> producer) {
     fence.addTo(offsets, thread.consumer, producer);
     // The fence's flush may have left the parts of a split batch in the producer.
-    thread.stores.feeders().forEach(feeder -> feeder.awaitAcks(producer::flush));
+    thread.stores.feeders().forEach(feeder -> feeder.commits.awaitAcks(producer::flush));
   }
 
   @Override

@@ -20,8 +20,12 @@ import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.clients.producer.internals.BufferPool;
 import org.apache.kafka.clients.producer.internals.RecordAccumulator;
 import org.apache.kafka.clients.producer.internals.TransactionManager;
+import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InvalidProducerEpochException;
+import org.apache.kafka.common.errors.InvalidTimestampException;
+import org.apache.kafka.common.errors.RecordBatchTooLargeException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.utils.Utils;
 
@@ -143,7 +147,7 @@ final class FencedProducer extends ForwardingProxy<Producer<byte[], byte[]>> {
   private Exception stop(Exception error) {
     if (isStopped.getAndSet(true)) {
       // A refused record fails its whole batch, and need not be the first to be told.
-      return AckedOffsets.isRefusal(error) ? error : new Stopped(error);
+      return isRefusal(error) ? error : new Stopped(error);
     }
     // This may be the producer's own thread, where a wrapper's close could wait for ever.
     Utils.closeQuietly(() -> kafkas.close(Duration.ZERO), "the changelog's producer");
@@ -202,5 +206,14 @@ final class FencedProducer extends ForwardingProxy<Producer<byte[], byte[]>> {
     if (inner != kafkas) {
       Utils.closeQuietly(() -> inner.close(Duration.ZERO), "the job's wrapper of that producer");
     }
+  }
+
+  /** Whether Kafka will never take the record whose send has this error. */
+  static boolean isRefusal(Exception error) {
+    return error instanceof RecordTooLargeException
+        || error instanceof RecordBatchTooLargeException
+        || error instanceof InvalidRecordException
+        || error instanceof InvalidTimestampException
+        || error instanceof AuthorizationException;
   }
 }

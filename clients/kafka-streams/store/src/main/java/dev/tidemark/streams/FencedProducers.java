@@ -2,10 +2,12 @@ package dev.tidemark.streams;
 
 import dev.tidemark.client.Failure;
 import dev.tidemark.client.Partition;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
@@ -58,13 +60,14 @@ final class FencedProducers {
    * {@link Failure}.
    */
   @SuppressWarnings("unchecked")
-  Producer<byte[], byte[]> take(ProducerIdentity identity, Partition user, WorkerContext worker) {
-    var producer = identity == null ? null : share(identity, user, worker.log.brokers());
+  Producer<byte[], byte[]> take(
+      ProducerIdentity identity, Partition user, Supplier<List<String>> brokers, Duration timeout) {
+    var producer = identity == null ? null : share(identity, user, brokers.get());
     if (producer == null) {
       return null;
     }
     try {
-      producer.takeIdentity(System.nanoTime() + worker.client.config().timeout().toNanos());
+      producer.takeIdentity(System.nanoTime() + timeout.toNanos());
     } catch (Failure failure) {
       if (producer.isStopped() && all.removeIf(shared -> shared.producer == producer)) {
         producer.close();
@@ -101,7 +104,7 @@ final class FencedProducers {
   }
 
   private Producer<byte[], byte[]> make(List<String> brokers) {
-    var own = KafkaChangelogs.withBrokers(config, brokers);
+    var own = BootstrapServers.withBrokers(config, brokers);
     var clientId = config.get(ProducerConfig.CLIENT_ID_CONFIG) + "-tidemark-" + ++made;
     own.put(ProducerConfig.CLIENT_ID_CONFIG, clientId);
     if (!FencedProducer.isIdempotent(streams)) {

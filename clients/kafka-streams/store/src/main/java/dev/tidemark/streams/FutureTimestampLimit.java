@@ -20,7 +20,7 @@ record FutureTimestampLimit(long aheadMs) {
       throw new Failure(
           Kind.INVALID,
           "a write was refused: its %s. If it is right, raise %s"
-              .formatted(explain(timestamp), TidemarkConfig.MAX_TIMESTAMP_AHEAD_MS));
+              .formatted(explain(timestamp), JobSettings.MAX_TIMESTAMP_AHEAD_MS));
     }
   }
 
@@ -32,7 +32,7 @@ record FutureTimestampLimit(long aheadMs) {
                   + " timestamps, run `tidemark rebuild %s --timestamp-ceiling now`. If it is"
                   + " right, raise %s")
               .formatted(
-                  offset, explain(timestamp), partition, TidemarkConfig.MAX_TIMESTAMP_AHEAD_MS));
+                  offset, explain(timestamp), partition, JobSettings.MAX_TIMESTAMP_AHEAD_MS));
     }
   }
 

@@ -30,11 +30,12 @@ final class InputGate implements ThreadListener {
     var stores = thread.stores;
     // After a failed read a row may be the job's guess, and the tasks are about to be given up.
     if (!thread.isInTransaction && stores.all().stream().noneMatch(StoreOwnership::isTaskLost)) {
-      stores.feeders().forEach(feeder -> feeder.relog(feeder.producer(thread.producer)));
+      stores.feeders().forEach(feeder -> feeder.repair.relog(feeder.producer(thread.producer)));
     }
     // With steady input, a transaction would be open at every poll.
     boolean awaitsCommit =
-        thread.isInTransaction && stores.feeders().anyMatch(SegmentFeeder::hasRowsToRelog);
+        thread.isInTransaction
+            && stores.feeders().anyMatch(feeder -> feeder.repair.hasRowsToRelog());
     boolean opening = false;
     for (var store : stores.all()) {
       opening |= store.review();

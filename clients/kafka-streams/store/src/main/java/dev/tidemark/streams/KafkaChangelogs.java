@@ -4,10 +4,10 @@ import static dev.tidemark.streams.Constants.POLL_TIMEOUT;
 
 import dev.tidemark.client.Failure;
 import dev.tidemark.client.Failure.Kind;
+import dev.tidemark.streams.Changelogs.Extent;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,7 +17,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.admin.Admin;
@@ -32,7 +31,6 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.AuthorizationException;
@@ -92,19 +90,6 @@ final class KafkaChangelogs implements Changelogs {
   private static Map<String, Object> renamed(Map<String, Object> config) {
     var copy = new HashMap<>(config);
     copy.merge(CommonClientConfigs.CLIENT_ID_CONFIG, "tidemark", (id, ours) -> id + "-" + ours);
-    return copy;
-  }
-
-  /**
-   * For a client that is made while the job runs. Its {@code bootstrap.servers} may have stopped
-   * since its start, which Streams' own clients do not mind.
-   */
-  static Map<String, Object> withBrokers(Map<String, Object> config, List<String> brokers) {
-    var setting = CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG;
-    var all = new LinkedHashSet<Object>(brokers);
-    all.addAll((List<?>) ConfigDef.parseType(setting, config.get(setting), ConfigDef.Type.LIST));
-    var copy = new HashMap<>(config);
-    copy.put(setting, all.stream().map(String::valueOf).collect(Collectors.joining(",")));
     return copy;
   }
 
@@ -189,7 +174,8 @@ final class KafkaChangelogs implements Changelogs {
     }
     try {
       if (consumer == null) {
-        consumer = clients.getRestoreConsumer(withBrokers(consumerConfig, brokers()));
+        consumer =
+            clients.getRestoreConsumer(BootstrapServers.withBrokers(consumerConfig, brokers()));
       }
     } catch (KafkaException e) {
       throw failure(e, reading(changelog));
@@ -199,7 +185,7 @@ final class KafkaChangelogs implements Changelogs {
 
   @Override
   public long countWritten(TopicPartition changelog, long from, long until) {
-    var config = renamed(withBrokers(consumerConfig, brokers()));
+    var config = renamed(BootstrapServers.withBrokers(consumerConfig, brokers()));
     config.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_uncommitted");
     try (var uncommitted = clients.getRestoreConsumer(config)) {
       long count = 0;

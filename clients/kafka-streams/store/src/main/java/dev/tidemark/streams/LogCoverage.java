@@ -27,17 +27,17 @@ import org.apache.kafka.streams.processor.internals.TopicPartitionMetadata;
  * place.
  */
 record LogCoverage(
-    WorkerContext worker, StoreSpec spec, Wire.Partition id, TopicPartition changelog) {
+    ChangelogAccess access, StoreSpec spec, Wire.Partition id, TopicPartition changelog) {
 
   boolean covers(Wire.Description store) {
-    return (worker.log.extent(changelog).start() == 0 || hasAllKeys(store))
+    return (access.log.extent(changelog).start() == 0 || hasAllKeys(store))
         && hasRightfulRows(store);
   }
 
   private boolean hasAllKeys(Wire.Description store) {
-    long memoryBytes = worker.client.config().memoryBytes() / COVERAGE_MEMORY_DIVISOR;
+    long memoryBytes = access.client.config().memoryBytes() / COVERAGE_MEMORY_DIVISOR;
     // One at a time, so that all of a worker's opens share that memory.
-    synchronized (worker.coverageLock) {
+    synchronized (access.coverageLock) {
       return covers(store, (int) Math.min(1 << 30, memoryBytes / Long.BYTES));
     }
   }
@@ -49,8 +49,8 @@ record LogCoverage(
     long emitsFrom = emitsFrom();
     for (var logged = new KeyShare(Long.MIN_VALUE, maxKeys); logged != null; ) {
       var share = logged;
-      long streamTime = readKeys(store, worker.log.extent(changelog), share);
-      if (!worker.client.allKeysMatch(
+      long streamTime = readKeys(store, access.log.extent(changelog), share);
+      if (!access.client.allKeysMatch(
           id, store, key -> !share.lacks(key) || hasExpired(key, streamTime, emitsFrom))) {
         return false;
       }
@@ -61,7 +61,7 @@ record LogCoverage(
 
   /** Whether a replay would take no zombie's record that the store's next owner would leave out. */
   private boolean hasRightfulRows(Wire.Description store) {
-    var extent = worker.log.extent(changelog);
+    var extent = access.log.extent(changelog);
     long applied = Math.max(store.getApplied(), extent.start());
     var own = new WriterHeader(extent.id().hashCode(), extent.end(), store.getEpoch(), 0);
     var zombies = new ZombieRecords(own, applied);
@@ -114,13 +114,13 @@ record LogCoverage(
     takenIsPut.keySet().removeIf(key -> hasExpired(key.get(), streamTime, 0));
     return takenIsPut.isEmpty()
         || (!takenIsPut.containsValue(true)
-            && worker.client.allKeysMatch(
+            && access.client.allKeysMatch(
                 id, store, key -> !takenIsPut.containsKey(Bytes.wrap(key))));
   }
 
   private void forEachRecord(long from, long until, Consumer<ConsumerRecord<byte[], byte[]>> each) {
     while (from < until) {
-      var batch = worker.log.read(changelog, from, until);
+      var batch = access.log.read(changelog, from, until);
       batch.records().stream().filter(record -> record.key() != null).forEach(each);
       from = batch.end();
     }
@@ -142,7 +142,7 @@ record LogCoverage(
       return Long.MAX_VALUE;
     }
     // The DSL commits this with its input.
-    return worker.log.inputOffsets().entrySet().stream()
+    return access.log.inputOffsets().entrySet().stream()
         .filter(
             input ->
                 input.getKey().partition() == changelog.partition() && input.getValue() != null)
@@ -159,7 +159,7 @@ record LogCoverage(
     var ceiling = store.getCeiling();
     long streamTime = Math.min(store.getStreamTimeMs(), extent.timeMs());
     for (long from = extent.start(); from < extent.end(); ) {
-      var batch = worker.log.read(changelog, from, extent.end());
+      var batch = access.log.read(changelog, from, extent.end());
       for (var record : batch.records()) {
         if (record.key() != null) {
           var key = layout.rowKey(record.key());

@@ -85,7 +85,7 @@ final class OwnedStores {
 
   /** Fails those that have writes which are not committed. */
   void loseOpenWrites(String why) {
-    feeders().forEach(feeder -> feeder.lose(why));
+    feeders().forEach(feeder -> feeder.commits.lose(why));
   }
 
   /** Ends every ownership, so that no task waits for a node again while Streams closes it. */

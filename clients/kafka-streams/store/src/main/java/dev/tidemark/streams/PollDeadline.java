@@ -16,7 +16,7 @@ import org.apache.kafka.streams.processor.internals.StreamThread;
  * To give its tasks up ends no outage, and with transactions it erases their local stores. So such
  * a wait goes on until {@code max.poll.interval.ms} has passed, when the group has taken the tasks.
  */
-final class PollDeadline {
+final class PollDeadline implements Replay.Deadline {
   private final long maxPollNanos;
   private final long timeoutNanos;
   private final long allowanceNanos;
@@ -30,9 +30,9 @@ final class PollDeadline {
   /** When the stream thread last polled, or went on with a wait of its own. */
   private volatile long seenAt = polledAt;
 
-  PollDeadline(WorkerContext worker) {
-    maxPollNanos = worker.maxPollInterval.toNanos();
-    timeoutNanos = worker.client.config().timeout().toNanos();
+  PollDeadline(JobSettings settings) {
+    maxPollNanos = settings.maxPollInterval().toNanos();
+    timeoutNanos = settings.client().timeout().toNanos();
     allowanceNanos = Math.min(OPEN_WAIT.toNanos(), maxPollNanos / OPTIONAL_WAITS_PER_POLL_INTERVAL);
   }
 
@@ -63,8 +63,8 @@ final class PollDeadline {
     return !mayBeAwaited && now - seenAt < maxPollNanos && !isStopping();
   }
 
-  /** Calls {@code ready}, which may wait for the time given, until it holds. Throws otherwise. */
-  void await(Predicate<Duration> ready, String whyNot) {
+  @Override
+  public void await(Predicate<Duration> ready, String whyNot) {
     long started = System.nanoTime();
     while (!ready.test(WAIT_STEP)) {
       if (!(thread == Thread.currentThread() ? keepsWaiting() : keepsRestoring(started))) {

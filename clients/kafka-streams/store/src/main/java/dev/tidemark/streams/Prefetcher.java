@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiFunction;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
@@ -39,7 +40,7 @@ final class Prefetcher {
   /** Its keys are the prefixes that a key-value store is scanned by. */
   private final boolean scans;
 
-  private final PrefetchKeys named;
+  private final BiFunction<String, ConsumerRecord<byte[], byte[]>, List<byte[]>> named;
   private final WaitWarning warning;
   private final Map<TopicPartition, KeyRules<Prefetcher>> rules = new HashMap<>();
 
@@ -65,7 +66,7 @@ final class Prefetcher {
     this.ownership = ownership;
     spec = ownership.spec;
     this.scans = scans;
-    named = scans ? null : thread.worker.prefetchKeys;
+    named = scans ? null : thread.worker.namedKeys();
     warning = new WaitWarning(thread.worker, spec.name());
   }
 
@@ -136,7 +137,7 @@ final class Prefetcher {
 
   private KeyRules<Prefetcher> newRules(TopicPartition source) {
     var known = new KeyRules<Prefetcher>(scans, thread.searches);
-    if (thread.worker.rehearsed != null) {
+    if (thread.worker.settings().rehearsed() != null) {
       // A search takes as long as a dozen misses.
       known.searchSeldom();
     }
@@ -251,7 +252,7 @@ final class Prefetcher {
     try {
       return named == null || record.partition() == ScannedRows.PARTITION
           ? List.of()
-          : named.keys(spec.name(), record).stream().filter(Objects::nonNull).toList();
+          : named.apply(spec.name(), record).stream().filter(Objects::nonNull).toList();
     } catch (Throwable thrown) {
       // A record that cannot be parsed is for the job's own handler to deal with.
       return List.of();

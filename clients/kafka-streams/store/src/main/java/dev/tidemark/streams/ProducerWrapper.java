@@ -128,13 +128,15 @@ final class ProducerWrapper extends ForwardingProxy<Producer<byte[], byte[]>> {
       return CompletableFuture.failedFuture(new KafkaException("A read of its task has failed"));
     }
     var feeder = store == null ? null : store.openFeeder();
-    threadContext.isInTransaction = threadContext.worker.transactional;
+    threadContext.isInTransaction = threadContext.worker.settings.transactional();
     for (var listener : threadContext.listeners) {
       callback = listener.sending(record, feeder == null ? null : store, callback);
     }
     return feeder == null
         ? inner.send(record, callback)
-        : feeder.producer(inner).send(feeder.withWriter(record), feeder.sending(record, callback));
+        : feeder
+            .producer(inner)
+            .send(feeder.commits.withWriter(record), feeder.commits.sending(record, callback));
   }
 
   private static boolean isStopped(ThreadContext threadContext) {

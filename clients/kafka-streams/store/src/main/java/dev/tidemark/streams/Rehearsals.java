@@ -1,5 +1,7 @@
 package dev.tidemark.streams;
 
+import static dev.tidemark.streams.Constants.REHEARSALS_PER_TIMEOUT;
+
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -30,9 +32,10 @@ final class Rehearsals {
   /** Whether there may be copies to close. */
   private boolean hasRun;
 
-  Rehearsals(WorkerContext worker) {
-    topology = worker.rehearsed;
-    thread = new RehearsalThread(worker.job, worker.rehearsalBudget);
+  Rehearsals(JobSettings settings) {
+    topology = settings.rehearsed();
+    var budget = settings.maxStall().dividedBy(REHEARSALS_PER_TIMEOUT);
+    thread = new RehearsalThread(settings.job(), budget);
   }
 
   void polled(ConsumerRecords<byte[], byte[]> polled, List<StoreOwnership> ownerships) {

@@ -73,7 +73,7 @@ abstract class RemoteStore implements StateStore {
     if (threadContext == null && context instanceof ProcessorContextImpl) {
       throw new StreamsException(
           "The store %s cannot live in Tidemark, which cannot see the job's producer. %s"
-              .formatted(name(), TidemarkClientSupplier.HOW_TO_CONFIGURE));
+              .formatted(name(), JobSettings.HOW_TO_CONFIGURE));
     }
 
     if (threadContext != null) {
@@ -276,8 +276,11 @@ abstract class RemoteStore implements StateStore {
 
   /** A read has found no row. If the record cache has asked, it may now drop that row's delete. */
   final void noteAbsent(byte[] rowKey) {
-    if (cached && isTask() && feeder().needsFirstRecord() && TaskInternals.isFlushingCache()) {
-      feeder().noteDroppedDelete(rowKey);
+    if (cached
+        && isTask()
+        && feeder().commits.needsFirstRecord()
+        && TaskInternals.isFlushingCache()) {
+      feeder().repair.noteDroppedDelete(rowKey);
     }
   }
 
@@ -309,7 +312,7 @@ abstract class RemoteStore implements StateStore {
     var bound = ownership();
     bound.admitWrite();
     try {
-      bound.feeder().put(rowKey, stamped, spec.layout().rowTimestamp(rowKey, 0));
+      bound.feeder().commits.put(rowKey, stamped, spec.layout().rowTimestamp(rowKey, 0));
     } catch (Failure failure) {
       throw writeFailed(failure);
     }
@@ -332,7 +335,7 @@ abstract class RemoteStore implements StateStore {
     // The record cache never writes the entries behind one that was refused, so then the
     // transaction must not commit, even if a processor catches this. Nor must it if an adapter has
     // put the first entries of a putAll, which Streams will not log.
-    return failure.kind() == Failure.Kind.INVALID && !cached && feeder().hasSentAll()
+    return failure.kind() == Failure.Kind.INVALID && !cached && feeder().commits.hasSentAll()
         ? StoreOwnership.forStreams(failure, ownership())
         : ownership().readFailed(failure);
   }

@@ -90,7 +90,8 @@ abstract class RemoteTimedStore extends RemoteStore {
   private LateRows lateRows() {
     if (lateRows == null || lateRows.feeder != feeder()) {
       lateRows =
-          new LateRows(feeder(), ownership().threadContext.worker.log, spec, hasDuplicates());
+          new LateRows(
+              feeder(), ownership().threadContext.worker.changelogs.log, spec, hasDuplicates());
     }
     return lateRows;
   }
@@ -137,7 +138,7 @@ abstract class RemoteTimedStore extends RemoteStore {
         || isDropped(to)) {
       return;
     }
-    var attempts = ownership().threadContext.worker.replayAttempts;
+    var attempts = ownership().threadContext.worker.changelogs.replayAttempts;
     if (attempts.computeIfAbsent(ownership().changelog, changelog -> REPLAY_ATTEMPTS) > 0) {
       var why = "a late record needs rows that have expired here, and that RocksDB would have";
       throw ownership().readFailed(new Failure(Failure.Kind.REOPEN, why));

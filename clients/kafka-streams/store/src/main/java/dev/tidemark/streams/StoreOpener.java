@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 
 /** Opens one store's partition as its owner, and decides whether it can resume its changelog. */
 record StoreOpener(
-    WorkerContext worker,
+    ChangelogAccess access,
     StoreSpec spec,
     Wire.Partition id,
     TopicPartition changelog,
@@ -33,11 +33,11 @@ record StoreOpener(
   private static final Logger LOG = LoggerFactory.getLogger(StoreOpener.class);
 
   SegmentFeeder run() {
-    long deadline = System.nanoTime() + worker.client.config().timeout().toNanos();
+    long deadline = System.nanoTime() + access.client.config().timeout().toNanos();
     for (var backoff = new Backoff(); ; backoff.pause()) {
-      var extent = worker.log.extent(changelog);
-      var written = worker.transactional ? null : worker.log.producerEpochs(changelog);
-      var found = worker.client.describe(id);
+      var extent = access.log.extent(changelog);
+      var written = access.transactional ? null : access.log.producerEpochs(changelog);
+      var found = access.client.describe(id);
       if (!isOwner.getAsBoolean()) {
         throw new Failure(Kind.FENCED, "this thread no longer has the task");
       }
@@ -46,9 +46,9 @@ record StoreOpener(
         if (feeder != null) {
           if (written != null) {
             long epoch = feeder.partition.epoch();
-            feeder.identity = ProducerIdentity.of(worker.client.cluster(), epoch, written);
+            feeder.identity = ProducerIdentity.of(access.client.cluster(), epoch, written);
           }
-          worker.feeders.add(feeder);
+          access.verifier.feeders.add(feeder);
           return feeder;
         }
       } catch (Failure failure) {
@@ -83,10 +83,10 @@ record StoreOpener(
     open.setIsCompacted(extent.forgetsDeletes());
     open.setChangelogId(changelogId).setAfterEpoch(found.getEpoch());
     open.setSettings(fits ? found.getSettings() : spec.settings());
-    var partition = worker.client.open(open.build(), counters);
+    var partition = access.client.open(open.build(), counters);
     try {
       long applied = partition.offsets().committed();
-      var marker = found.getOwned() && worker.transactional ? partition.marker() : Marker.NOT_DUE;
+      var marker = found.getOwned() && access.transactional ? partition.marker() : Marker.NOT_DUE;
       if (marker == Marker.NOT_DUE || !lacksOnlyTheLastOffset(applied, extent)) {
         check(applied, extent);
       } else if (marker == Marker.UNKNOWN) {
@@ -104,17 +104,17 @@ record StoreOpener(
               marker == Marker.DUE,
               extent,
               found,
-              () -> worker.log.checkpoints(changelog));
+              () -> access.log.checkpoints(changelog));
       if (checkpoint != null) {
         if (wasCompacted(found, applied, extent)) {
-          worker.log.saveCheckpoint(changelog, checkpoint);
+          access.log.saveCheckpoint(changelog, checkpoint);
         }
-        return new SegmentFeeder(this, partition, extent, checkpoint);
+        return newFeeder(partition, extent, checkpoint);
       }
       long epoch = partition.epoch();
       boolean isDoubted = marker == Marker.UNKNOWN && applied + 1 == extent.end();
       String hint = isDoubted ? ". If it lacks only a transaction marker, " + upgrade() : "";
-      if (!drop(epoch, hint, start -> worker.client.dropAsOwner(id, epoch, start))) {
+      if (!drop(epoch, hint, start -> access.client.dropAsOwner(id, epoch, start))) {
         return resumeUncovered(partition, store, marker, extent);
       }
     } catch (RuntimeException e) {
@@ -130,17 +130,17 @@ record StoreOpener(
    * is worth neither other rows nor the job, so a store that cannot be replayed goes on as it is.
    */
   private boolean dropsToKeepRowsLonger(Partition partition) {
-    int attempts = worker.replayAttempts.getOrDefault(changelog, 0);
+    int attempts = access.replayAttempts.getOrDefault(changelog, 0);
     if (attempts == 0 || spec.keepsSegment(partition.retentionMs())) {
       return false;
     }
-    worker.replayAttempts.put(changelog, attempts - 1);
+    access.replayAttempts.put(changelog, attempts - 1);
     String refusal = "it has rows that its changelog no longer has";
     try {
-      long start = worker.log.extent(changelog).start();
+      long start = access.log.extent(changelog).start();
       if (isCovered(partition.epoch())) {
         checkUntrimmed(start);
-        worker.client.dropAsOwner(id, partition.epoch(), start);
+        access.client.dropAsOwner(id, partition.epoch(), start);
         LOG.warn("{} is dropped and replayed, so that it keeps rows for late records", this);
         return true;
       }
@@ -150,7 +150,7 @@ record StoreOpener(
       }
       refusal = failure.getMessage();
     }
-    worker.replayAttempts.put(changelog, 0);
+    access.replayAttempts.put(changelog, 0);
     LOG.warn(
         "A late record will find its window of {} empty. It cannot be replayed: {}", this, refusal);
     return false;
@@ -161,9 +161,9 @@ record StoreOpener(
     // In this order, since an import that is running may save a checkpoint above an earlier offset.
     List<RetentionCheckpoint> saved =
         wasCompacted(found, found.getDurable(), extent)
-            ? worker.log.checkpoints(changelog)
+            ? access.log.checkpoints(changelog)
             : List.of();
-    var now = worker.client.describe(id);
+    var now = access.client.describe(id);
     if (now.getEpoch() != found.getEpoch()) {
       return false;
     }
@@ -176,7 +176,7 @@ record StoreOpener(
       check(now.getApplied(), extent);
     }
     if (!drop(
-        now.getEpoch(), "", start -> worker.client.dropImport(id, now.getIncarnation(), start))) {
+        now.getEpoch(), "", start -> access.client.dropImport(id, now.getIncarnation(), start))) {
       throw uncovered();
     }
     return false;
@@ -194,20 +194,20 @@ record StoreOpener(
     if (extent.start() == 0) {
       throw uncovered();
     }
-    long end = worker.transactional ? readWhole(applied, extent, records -> {}) : extent.end();
-    if (worker.transactional
+    long end = access.transactional ? readWhole(applied, extent, records -> {}) : extent.end();
+    if (access.transactional
         ? !isUncommitted(end, end > applied || marker == Marker.DUE, extent)
         : !isWhole(applied, extent)) {
       boolean isDoubted = marker == Marker.UNKNOWN && isUncommitted(end, true, extent);
       throw isDoubted ? unknownMarker(applied) : uncovered();
     }
     var checkpoint = extent.checkpoint(store, end);
-    var feeder = new SegmentFeeder(this, partition, extent, checkpoint);
+    var feeder = newFeeder(partition, extent, checkpoint);
     // A later read may find a delete gone, so the records that are applied are checked too.
-    if (readWhole(applied, extent, feeder::replayInOpen) < end) {
+    if (readWhole(applied, extent, feeder.replay::replayInOpen) < end) {
       throw uncovered();
     }
-    worker.log.saveCheckpoint(changelog, checkpoint);
+    access.log.saveCheckpoint(changelog, checkpoint);
     return feeder;
   }
 
@@ -220,11 +220,11 @@ record StoreOpener(
       long applied, Extent extent, Consumer<List<ConsumerRecord<byte[], byte[]>>> each) {
     long next = applied;
     for (long from = applied; from < extent.end(); ) {
-      var batch = worker.log.read(changelog, from, extent.end());
+      var batch = access.log.read(changelog, from, extent.end());
       for (var record : batch.records()) {
         boolean begins = WriterHeader.followsMarker(record, extent.id().hashCode());
         if (record.offset() > next + (begins ? 1 : 0)
-            || (worker.transactional && next == applied && !begins)) {
+            || (access.transactional && next == applied && !begins)) {
           throw uncovered();
         }
         next = record.offset() + 1;
@@ -236,7 +236,7 @@ record StoreOpener(
   }
 
   private boolean isWhole(long from, Extent extent) {
-    return worker.log.countWritten(changelog, from, extent.end()) == extent.end() - from;
+    return access.log.countWritten(changelog, from, extent.end()) == extent.end() - from;
   }
 
   /**
@@ -245,10 +245,10 @@ record StoreOpener(
    * of aborted ones. A forgotten delete would be one more.
    */
   private boolean isUncommitted(long end, boolean isMarkerDue, Extent extent) {
-    long aborted = worker.log.countWritten(changelog, end, extent.end());
+    long aborted = access.log.countWritten(changelog, end, extent.end());
     int markers = (isMarkerDue ? 1 : 0) + (aborted > 0 ? 1 : 0);
     return extent.end() - end - aborted <= markers
-        && worker.log.writtenEnd(changelog) == extent.end();
+        && access.log.writtenEnd(changelog) == extent.end();
   }
 
   private Failure uncovered() {
@@ -277,14 +277,14 @@ record StoreOpener(
   private boolean lacksOnlyTheLastOffset(long applied, Extent extent) {
     return applied > 0
         && applied + 1 == extent.start()
-        && extent.start() == worker.log.writtenEnd(changelog);
+        && extent.start() == access.log.writtenEnd(changelog);
   }
 
   private void check(long applied, Extent extent) {
     String problem;
     if (applied > 0 && applied < extent.start()) {
       problem = "starts at " + extent.start();
-    } else if (applied > extent.end() && applied > worker.log.writtenEnd(changelog)) {
+    } else if (applied > extent.end() && applied > access.log.writtenEnd(changelog)) {
       problem = "ends before that";
     } else {
       return;
@@ -310,7 +310,7 @@ record StoreOpener(
       return extent.checkpoint(store, applied);
     }
     // The last stable offset would not do: a new leader may find a hanging transaction far below.
-    long written = worker.log.writtenEnd(changelog);
+    long written = access.log.writtenEnd(changelog);
     var saved = applied >= written ? null : findSaved(store, applied, extent, load.get());
     if (saved != null) {
       return saved;
@@ -320,14 +320,27 @@ record StoreOpener(
       return extent.checkpoint(store, applied);
     }
     if (applied + 1 >= extent.end() && extent.end() < written) {
-      throw new Failure(Kind.RETRY, openTransaction(extent.end()));
+      throw new Failure(Kind.RETRY, Changelogs.openTransaction(changelog, extent.end()));
     }
     return null;
   }
 
-  String openTransaction(long offset) {
-    return "%s has an open transaction at offset %d. If it outlasts transaction.timeout.ms, run `kafka-transactions find-hanging` and abort it"
-        .formatted(changelog, offset);
+  private SegmentFeeder newFeeder(
+      Partition partition, Extent extent, RetentionCheckpoint checkpoint) {
+    var owned =
+        new OwnedLog(
+            access.log,
+            access.transactional,
+            access.timeLimit,
+            spec,
+            changelog,
+            isOwner,
+            partition,
+            extent);
+    var feeder =
+        new SegmentFeeder(owned, checkpoint, () -> noteLogCompaction(partition.epoch(), extent));
+    feeder.replay.deadline = access.openDeadline.get();
+    return feeder;
   }
 
   private RetentionCheckpoint findSaved(
@@ -335,7 +348,7 @@ record StoreOpener(
     var last = kept.isEmpty() ? null : kept.get(kept.size() - 1);
     if (last != null && extent.keepsDeletesMs() < last.keepsDeletesMs()) {
       // This lowers all that are kept. If the open stops, an operator may change the setting back.
-      worker.log.saveCheckpoint(changelog, last.limitedBy(extent.keepsDeletesMs()));
+      access.log.saveCheckpoint(changelog, last.limitedBy(extent.keepsDeletesMs()));
     }
     return kept.stream()
         .map(saved -> saved.limitedBy(extent.keepsDeletesMs()))
@@ -348,13 +361,13 @@ record StoreOpener(
    * Tells a store whose replay has stopped that log compaction was turned on after its open.
    * Otherwise the next open would take it for safe once that is turned off again.
    */
-  void noteLogCompaction(long epoch, Extent opened) {
-    var store = worker.client.describe(id);
+  private void noteLogCompaction(long epoch, Extent opened) {
+    var store = access.client.describe(id);
     if (store.getEpoch() == epoch) {
       var open = Wire.Open.newBuilder().setPartition(id).setAfterEpoch(epoch);
       open.setLogStart(opened.start()).setLogEnd(opened.end()).setIsCompacted(true);
       open.setChangelogId(store.getChangelogId()).setSettings(store.getSettings());
-      worker.client.open(open.build(), new PartitionCounters()).close();
+      access.client.open(open.build(), new PartitionCounters()).close();
     }
   }
 
@@ -369,7 +382,7 @@ record StoreOpener(
    * Returns false if the log does not cover the store. The {@code hint} ends what is said of it.
    */
   private boolean drop(long epoch, String hint, LongConsumer request) {
-    long start = worker.log.extent(changelog).start();
+    long start = access.log.extent(changelog).start();
     if (!isCovered(epoch)) {
       return false;
     }
@@ -390,18 +403,18 @@ record StoreOpener(
 
   /** Throws unless the store is still at {@code epoch}, and this thread still has its task. */
   private boolean isCovered(long epoch) {
-    var store = worker.client.describe(id);
+    var store = access.client.describe(id);
     boolean covered =
-        store.getEpoch() == epoch && new LogCoverage(worker, spec, id, changelog).covers(store);
+        store.getEpoch() == epoch && new LogCoverage(access, spec, id, changelog).covers(store);
     // A newer owner's checkpoint would explain it all.
-    if (worker.client.describe(id).getEpoch() != epoch || !isOwner.getAsBoolean()) {
+    if (access.client.describe(id).getEpoch() != epoch || !isOwner.getAsBoolean()) {
       throw new Failure(Kind.FENCED, "another owner has taken it during this open");
     }
     return covered;
   }
 
   private void checkUntrimmed(long start) {
-    if (worker.log.extent(changelog).start() != start) {
+    if (access.log.extent(changelog).start() != start) {
       throw new Failure(Kind.RETRY, changelog + " was trimmed while it was read");
     }
   }

@@ -112,10 +112,11 @@ final class StoreOwnership {
     // A member loses a task only by giving it up or by being removed from the group.
     BooleanSupplier isOwner =
         () ->
-            threadContext.worker.log.hasMember(member)
+            threadContext.worker.changelogs.log.hasMember(member)
                 && !attempt.isCompletedExceptionally()
                 && isActive();
-    var plan = new StoreOpener(threadContext.worker, spec, id, changelog, isOwner, counters);
+    var plan =
+        new StoreOpener(threadContext.worker.changelogs, spec, id, changelog, isOwner, counters);
     openingSince = System.nanoTime();
     opening = attempt;
     threadContext.worker.opener.execute(() -> run(plan, catchUpTo, attempt));
@@ -124,7 +125,8 @@ final class StoreOwnership {
   private void run(StoreOpener plan, long catchUpTo, CompletableFuture<SegmentFeeder> attempt) {
     try {
       var opened = retry(plan, attempt, plan::run);
-      opened.deadline = threadContext.deadline;
+
+      opened.replay.deadline = threadContext.deadline;
       // Cancelling the attempt also ends a replay that is under way.
       attempt.whenComplete(
           (feeder, thrown) -> {
@@ -133,17 +135,20 @@ final class StoreOwnership {
             }
           });
       var producers = threadContext.fencedProducers;
+      var access = plan.access();
+      var timeout = access.client.config().timeout();
       opened.fenced =
           retry(
               plan,
               attempt,
-              () -> producers.take(opened.identity, opened.partition, plan.worker()));
+              () ->
+                  producers.take(opened.identity, opened.partition, access.log::brokers, timeout));
       if (catchUpTo >= 0) {
         retry(
             plan,
             attempt,
             () -> {
-              opened.catchUp(catchUpTo);
+              opened.replay.catchUp(catchUpTo);
               return opened;
             });
       }
@@ -203,7 +208,7 @@ final class StoreOwnership {
       long start = skipToStoredOffset(this::awaitOpen);
       var open = feeder;
       if (open != null) {
-        open.restoreBegins(start);
+        open.replay.restoreBegins(start);
       }
       return OptionalLong.of(start);
     } catch (Failure failure) {
@@ -222,7 +227,8 @@ final class StoreOwnership {
 
   private long skipToStoredOffset(Supplier<SegmentFeeder> open) {
     // A standby task keeps no state, so it reports itself as caught up.
-    restored = isActive() ? open.get().next() : threadContext.worker.log.decidedEnd(changelog);
+    restored =
+        isActive() ? open.get().next() : threadContext.worker.changelogs.log.decidedEnd(changelog);
     return restored;
   }
 
@@ -234,7 +240,7 @@ final class StoreOwnership {
       return;
     }
     try {
-      awaitOpen().restore(records, spec.timestamped());
+      awaitOpen().replay.restore(records, spec.timestamped());
     } catch (Failure failure) {
       fail(failure);
     }
@@ -333,7 +339,7 @@ final class StoreOwnership {
     var open = feeder;
     if (open != null && isActive()) {
       // Only a query that accepts stale rows reads a store that Streams is still restoring.
-      return threadContext.isCurrent() || open.hasRestoreEnded() ? open.complete() : open;
+      return threadContext.isCurrent() || open.replay.hasRestoreEnded() ? open.complete() : open;
     }
     if (!isActive() || !threadContext.isCurrent()) {
       throw new InvalidStateStoreException(this + " can be read only where its task is running");

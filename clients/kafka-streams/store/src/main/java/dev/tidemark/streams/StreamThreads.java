@@ -2,18 +2,26 @@ package dev.tidemark.streams;
 
 import java.util.List;
 
-/** Gives a new stream thread its features. */
+/** Makes the contexts of one instance's stream threads, and gives each its features. */
 final class StreamThreads {
-  private StreamThreads() {}
+  final WorkerContext worker;
+  private final WorkerPrefetch prefetch;
 
-  static ThreadContext newContext(WorkerContext worker) {
+  StreamThreads(TidemarkConfig config, Changelogs log) {
+    var settings = config.settings();
+    prefetch = new WorkerPrefetch(settings, config.namedKeys());
+    worker = new WorkerContext(settings, log, ThreadContext::retriesRequest);
+  }
+
+  ThreadContext newContext() {
     var thread = new ThreadContext(worker);
-    var gate = new InputGate(thread);
     var writes = new WriteLimiter(thread);
+    thread.listeners.addAll(List.of(new InputGate(thread), writes, new ThreadPrefetch(prefetch)));
     // Last, since it may throw as a store closes, and the others must still hear of that.
-    var guarantee =
-        worker.transactional ? new ExactlyOnce(thread) : new AtLeastOnce(thread, writes);
-    thread.listeners.addAll(List.of(gate, writes, new ThreadPrefetch(worker), guarantee));
+    thread.listeners.add(
+        worker.settings.transactional()
+            ? new ExactlyOnce(thread)
+            : new AtLeastOnce(thread, writes));
     return thread;
   }
 }

@@ -52,7 +52,7 @@ final class ThreadContext {
 
   ThreadContext(WorkerContext worker) {
     this.worker = worker;
-    deadline = new PollDeadline(worker);
+    deadline = new PollDeadline(worker.settings);
   }
 
   /** Null on any but a stream thread of a job that was configured for Tidemark. */
@@ -69,7 +69,7 @@ final class ThreadContext {
     var current = CURRENT.get();
     boolean retries =
         current != null
-            && (!current.worker.transactional || current.stores.hasLocalStores())
+            && (!current.worker.settings.transactional() || current.stores.hasLocalStores())
             && current.deadline.keepsWaiting();
     if (retries) {
       LOG.warn("No node has answered a read in time: waiting on, until max.poll.interval.ms");
@@ -109,7 +109,7 @@ final class ThreadContext {
 
   /** The producer's commit has returned, or without transactions its flush. */
   void committed() {
-    stores.feeders().forEach(SegmentFeeder::committed);
+    stores.feeders().forEach(feeder -> feeder.commits.committed());
     isInTransaction = false;
     emit(ThreadListener::committed);
   }

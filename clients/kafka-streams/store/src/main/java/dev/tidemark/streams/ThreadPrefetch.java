@@ -21,7 +21,7 @@ final class ThreadPrefetch implements ThreadListener {
   record OfStore(
       StoreOwnership ownership, ThreadPrefetch thread, Prefetcher keys, Prefetcher scans) {}
 
-  final WorkerContext worker;
+  final WorkerPrefetch worker;
   final RecentPolls polls = new RecentPolls();
   final WorkBudget searches = new WorkBudget(SEARCH_STEPS_PER_POLL);
   final List<OfStore> stores = new CopyOnWriteArrayList<>();
@@ -35,9 +35,9 @@ final class ThreadPrefetch implements ThreadListener {
   final Rehearsals rehearsals;
   private long quietUntil = System.nanoTime();
 
-  ThreadPrefetch(WorkerContext worker) {
+  ThreadPrefetch(WorkerPrefetch worker) {
     this.worker = worker;
-    rehearsals = new Rehearsals(worker);
+    rehearsals = new Rehearsals(worker.settings());
   }
 
   /** For a store that has not closed. */
@@ -62,7 +62,7 @@ final class ThreadPrefetch implements ThreadListener {
     scanned = null;
     polledRecords += records.count();
     searches.refill();
-    if (!records.isEmpty() && worker.prefetches) {
+    if (!records.isEmpty() && worker.settings().prefetches()) {
       try {
         prefetch(records);
       } catch (Throwable thrown) {
@@ -77,7 +77,7 @@ final class ThreadPrefetch implements ThreadListener {
       store.keys.polled(records);
       store.scans.polled(records);
     }
-    if (worker.rehearsed != null) {
+    if (worker.settings().rehearsed() != null) {
       rehearsals.polled(records, stores.stream().map(OfStore::ownership).toList());
     }
   }

@@ -21,9 +21,6 @@ import org.slf4j.LoggerFactory;
  * Streams makes one for each instance, so this is what the instance's stores share.
  */
 public final class TidemarkClientSupplier implements KafkaClientSupplier, Configurable {
-  static final String HOW_TO_CONFIGURE =
-      "Call Tidemark.configure on the job's properties, and pass KafkaStreams no"
-          + " KafkaClientSupplier but one from TidemarkClientSupplier.around";
 
   private static final Logger LOG = LoggerFactory.getLogger(TidemarkClientSupplier.class);
 
@@ -35,6 +32,7 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
   private static final ThreadLocal<NewThread> NEW_THREAD = new ThreadLocal<>();
 
   private TidemarkConfig config;
+  private JobSettings settings;
   private KafkaClientSupplier clients;
   private Map<String, Object> adminConfig;
   private Map<String, Object> restoreConfig;
@@ -43,7 +41,7 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
   /** Null until the instance's first thread is made. */
   private Set<Integer> unloggedSubtopologies;
 
-  private WorkerContext worker;
+  private StreamThreads contexts;
   private int threads;
 
   /** For a job that passes a supplier to {@code KafkaStreams}: it passes this one instead. */
@@ -60,7 +58,8 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
     config = new TidemarkConfig(props);
     config.checkClient();
     config.checkStreams();
-    UnloggedStores.refuseKeptRows(config.stateFolder());
+    settings = config.settings();
+    UnloggedStores.refuseKeptRows(settings.stateFolder());
     if (!config.isTransactional()) {
       LOG.warn(
           "With at_least_once, a store keeps the writes of input that is processed again after a"
@@ -75,7 +74,7 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
   @Override
   public synchronized Admin getAdmin(Map<String, Object> props) {
     stores = BuiltStores.take();
-    CheckpointFiles.resetAll(config, stores);
+    CheckpointFiles.resetAll(settings, stores);
 
     adminConfig = props;
     return clients.getAdmin(props);
@@ -114,13 +113,14 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
 
   @Override
   public Consumer<byte[], byte[]> getConsumer(Map<String, Object> props) {
-    var changed = CaughtUpSubscription.configure(props, unloggedSubtopologies(props));
+    var changed =
+        CaughtUpSubscription.configure(props, unloggedSubtopologies(props), TidemarkAssignor.class);
     return wrapMainConsumer(clients.getConsumer(changed), props);
   }
 
   private synchronized Set<Integer> unloggedSubtopologies(Map<String, Object> consumerConfig) {
     if (unloggedSubtopologies == null) {
-      unloggedSubtopologies = UnloggedStores.find(config, consumerConfig, stores);
+      unloggedSubtopologies = UnloggedStores.find(settings, consumerConfig, stores);
     }
     return unloggedSubtopologies;
   }
@@ -130,7 +130,8 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
       Consumer<byte[], byte[]> consumer, Map<String, Object> props) {
     var thread = NEW_THREAD.get();
     if (thread == null) {
-      throw new StreamsException("Tidemark cannot see the job's producer. " + HOW_TO_CONFIGURE);
+      throw new StreamsException(
+          "Tidemark cannot see the job's producer. " + JobSettings.HOW_TO_CONFIGURE);
     }
     NEW_THREAD.remove();
     try {
@@ -154,18 +155,18 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
               adminConfig,
               restoreConfig,
               config.client.timeout());
-      worker = new WorkerContext(config, log);
-      worker.unloggedSubtopologies = config.wipesFolders() ? unlogged : Set.of();
+      contexts = new StreamThreads(config, log);
+      contexts.worker.unloggedSubtopologies = settings.wipesFolders() ? unlogged : Set.of();
     }
-    worker.threads = threads;
-    return StreamThreads.newContext(worker);
+    contexts.worker.threads = threads;
+    return contexts.newContext();
   }
 
   private synchronized void leave() {
     if (--threads == 0) {
-      worker.close();
+      contexts.worker.close();
     } else {
-      worker.threads = threads;
+      contexts.worker.threads = threads;
     }
   }
 

@@ -16,8 +16,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
@@ -30,8 +32,8 @@ import org.apache.kafka.streams.processor.internals.DefaultKafkaClientSupplier;
 /** The properties that Tidemark reads, and its checks on those of Streams. */
 public final class TidemarkConfig extends AbstractConfig {
   public static final String NODES = ClientConfig.NODES;
-  public static final String MEMORY_BYTES = "tidemark.memory.bytes";
-  public static final String PREFETCH = "tidemark.prefetch";
+  public static final String MEMORY_BYTES = JobSettings.MEMORY_BYTES;
+  public static final String PREFETCH = JobSettings.PREFETCH;
 
   /**
    * Spares a round trip for each key that cannot be learned, which at 1 ms caps a thread near 1,000
@@ -39,21 +41,21 @@ public final class TidemarkConfig extends AbstractConfig {
    * keys. Set it if the log reports such waits and the job cannot be rehearsed. See
    * journal/kafka-prefetch.md.
    */
-  public static final String PREFETCH_KEYS = "tidemark.prefetch.keys";
+  public static final String PREFETCH_KEYS = JobSettings.PREFETCH_KEYS;
 
   /** Not text, but the object that {@link Tidemark#rehearse} was given. */
   static final String REHEARSED_TOPOLOGY = "tidemark.rehearsed.topology";
 
   public static final String HEDGE_AFTER_MS = "tidemark.hedge.after.ms";
   public static final String REQUEST_TIMEOUT_MS = "tidemark.request.timeout.ms";
-  public static final String MAX_TIMESTAMP_AHEAD_MS = "tidemark.max.timestamp.ahead.ms";
+  public static final String MAX_TIMESTAMP_AHEAD_MS = JobSettings.MAX_TIMESTAMP_AHEAD_MS;
 
   /**
    * The names of stores with logging off. It lets a job start that is otherwise refused, and gains
    * no speed. Empty since an outage of Tidemark could erase such a store, which has no other copy.
    * Name one only if the job can do without its rows. See journal/weaker-modes-are-chosen.md.
    */
-  public static final String ALLOW_UNLOGGED_LOSS = "tidemark.allow.unlogged.loss";
+  public static final String ALLOW_UNLOGGED_LOSS = JobSettings.ALLOW_UNLOGGED_LOSS;
 
   public static final String CLIENT_SUPPLIER = "tidemark.client.supplier";
 
@@ -199,18 +201,29 @@ public final class TidemarkConfig extends AbstractConfig {
     return String.valueOf(props.get(StreamsConfig.APPLICATION_ID_CONFIG)).strip();
   }
 
-  /** The folder that has a folder for each task. */
-  Path stateFolder() {
-    return Path.of(streamsOrDefault(StreamsConfig.STATE_DIR_CONFIG), job(originals()));
+  JobSettings settings() {
+    var job = job(originals());
+    return new JobSettings(
+        job,
+        client,
+        isTransactional(),
+        maxPollInterval(),
+        maxStall(),
+        getLong(MAX_TIMESTAMP_AHEAD_MS),
+        getBoolean(PREFETCH),
+        (Topology) originals().get(REHEARSED_TOPOLOGY),
+        Path.of(streamsOrDefault(StreamsConfig.STATE_DIR_CONFIG), job),
+        wipesFolders(),
+        getList(ALLOW_UNLOGGED_LOSS));
   }
 
-  /** The topic that Streams makes for a store. */
-  String changelog(String store) {
-    return job(originals()) + "-" + store + "-changelog";
+  /** Gives a store's keys for a record, by the job's {@link PrefetchKeys}. Null if it has none. */
+  BiFunction<String, ConsumerRecord<byte[], byte[]>, List<byte[]>> namedKeys() {
+    var keys = getConfiguredInstance(PREFETCH_KEYS, PrefetchKeys.class);
+    return keys == null ? null : keys::keys;
   }
 
-  /** Whether Streams deletes a task's folder when it cannot tell that all in it is committed. */
-  boolean wipesFolders() {
+  private boolean wipesFolders() {
     var rollsBack = streams(StreamsConfig.TRANSACTIONAL_STATE_STORES_CONFIG);
     return isTransactional()
         && !(StreamsVersion.hasTransactionalStores() && Boolean.parseBoolean(rollsBack));
@@ -220,8 +233,7 @@ public final class TidemarkConfig extends AbstractConfig {
     return !StreamsConfig.AT_LEAST_ONCE.equals(streams(StreamsConfig.PROCESSING_GUARANTEE_CONFIG));
   }
 
-  /** That of a stream thread's consumer. */
-  Duration maxPollInterval() {
+  private Duration maxPollInterval() {
     var name = ConsumerConfig.MAX_POLL_INTERVAL_MS_CONFIG;
     var usual = ConsumerConfig.configDef().defaultValues().get(name).toString();
     var values =
@@ -231,8 +243,7 @@ public final class TidemarkConfig extends AbstractConfig {
     return Duration.ofMillis((Integer) ConfigDef.parseType(name, value, Type.INT));
   }
 
-  /** How long a stream thread can stand still, and keep both its tasks and its transaction. */
-  Duration maxStall() {
+  private Duration maxStall() {
     var name = ProducerConfig.TRANSACTION_TIMEOUT_CONFIG;
     var values = Stream.of(streams(StreamsConfig.PRODUCER_PREFIX + name), streams(name));
     var value = values.filter(Objects::nonNull).findFirst().orElse(STREAMS_TRANSACTION_TIMEOUT_MS);

@@ -33,7 +33,7 @@ final class UnloggedStores {
    * @param ours the stores from Tidemark's suppliers
    */
   static Set<Integer> find(
-      TidemarkConfig config, Map<String, Object> consumerConfig, Set<String> ours) {
+      JobSettings settings, Map<String, Object> consumerConfig, Set<String> ours) {
     var references = consumerConfig.get(InternalConfig.REFERENCE_CONTAINER_PARTITION_ASSIGNOR);
     if (references == null) {
       return Set.of();
@@ -53,7 +53,7 @@ final class UnloggedStores {
         var changelog = built.storeToChangelogTopic().get(store.name());
         if (changelog != null) {
           usesTidemark |=
-              ours.contains(store.name()) && changelog.equals(config.changelog(store.name()));
+              ours.contains(store.name()) && changelog.equals(settings.changelog(store.name()));
         } else if (store.persistent()) {
           subtopologies.add(subtopology.id());
           unlogged.add(store.name());
@@ -64,8 +64,8 @@ final class UnloggedStores {
     if (!usesTidemark) {
       return Set.of();
     }
-    if (config.wipesFolders()) {
-      checkAccepted(unlogged, config.getList(TidemarkConfig.ALLOW_UNLOGGED_LOSS));
+    if (settings.wipesFolders()) {
+      checkAccepted(unlogged, settings.acceptedLoss());
     }
     return subtopologies;
   }
@@ -75,7 +75,7 @@ final class UnloggedStores {
     if (!refused.isEmpty()) {
       throw new ConfigException(
           "The stores %s have logging off. With exactly_once_v2, Streams erases them when a transaction aborts, as it does if Tidemark is away for longer than transaction.timeout.ms. Copy their rows to stores that have a changelog, or set enable.transactional.statestores=true in Streams 4.4, or accept their loss by name: %s=%s"
-              .formatted(refused, TidemarkConfig.ALLOW_UNLOGGED_LOSS, String.join(",", unlogged)));
+              .formatted(refused, JobSettings.ALLOW_UNLOGGED_LOSS, String.join(",", unlogged)));
     }
   }
 

@@ -32,12 +32,12 @@ final class WaitWarning {
     }
   }
 
-  private final WorkerContext worker;
+  private final WorkerPrefetch worker;
   private final String store;
   private final Map<String, Count> byTopic = new HashMap<>();
   private final Count inPunctuators = new Count();
 
-  WaitWarning(WorkerContext worker, String store) {
+  WaitWarning(WorkerPrefetch worker, String store) {
     this.worker = worker;
     this.store = store;
   }
@@ -63,7 +63,7 @@ final class WaitWarning {
           "The store {} waited for a node {} times in punctuators, one key at a time. {}",
           store,
           WAITS_TO_WARN,
-          worker.prefetches
+          worker.settings().prefetches()
               ? "Tidemark cannot find its keys in the rows that they scan. Put each key there as it"
                   + " is, or keep all that a punctuator needs in the row that it scans"
               : cure());
@@ -74,19 +74,21 @@ final class WaitWarning {
   private boolean isDue() {
     Long now = System.nanoTime();
     return now.equals(
-        worker.warnedOfWaits.merge(
-            store, now, (last, next) -> next - last < WARN_OF_WAITS_EVERY_NANOS ? last : next));
+        worker
+            .warnedOfWaits()
+            .merge(
+                store, now, (last, next) -> next - last < WARN_OF_WAITS_EVERY_NANOS ? last : next));
   }
 
   private String cure() {
-    if (!worker.prefetches) {
-      return "Remove " + TidemarkConfig.PREFETCH + "=false";
+    if (!worker.settings().prefetches()) {
+      return "Remove " + JobSettings.PREFETCH + "=false";
     }
-    if (worker.rehearsed != null) {
-      return "Its rehearsal does not find the keys: name them with " + TidemarkConfig.PREFETCH_KEYS;
+    if (worker.settings().rehearsed() != null) {
+      return "Its rehearsal does not find the keys: name them with " + JobSettings.PREFETCH_KEYS;
     }
     return "Tidemark cannot find its keys in the records. Call Tidemark.rehearse(props, topology)"
         + " if the job's code has no side effects, or name the keys with "
-        + TidemarkConfig.PREFETCH_KEYS;
+        + JobSettings.PREFETCH_KEYS;
   }
 }

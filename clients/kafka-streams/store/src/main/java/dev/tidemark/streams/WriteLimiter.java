@@ -114,12 +114,12 @@ final class WriteLimiter implements ThreadListener {
     if (mustStop && openBytes == 0) {
       threadContext.deadline.await(
           limit -> memory.awaitNotExhausted(limit) || partition.failure() != null,
-          "the tails have filled " + TidemarkConfig.MEMORY_BYTES);
+          "the tails have filled " + JobSettings.MEMORY_BYTES);
     }
   }
 
   private void commitEarly(StoreOwnership store) {
-    if (!worker.transactional) {
+    if (!worker.settings.transactional()) {
       threadContext.emit(ThreadListener::flushWanted);
       return;
     }
@@ -159,7 +159,7 @@ final class WriteLimiter implements ThreadListener {
    */
   void review(boolean isFillingIndex) {
     // Streams does not commit during a rebalance, nor ever for a task that has done nothing.
-    boolean isCommitDue = worker.transactional && openBytes >= shareBytes();
+    boolean isCommitDue = worker.settings.transactional() && openBytes >= shareBytes();
     held.removeIf(
         task -> {
           boolean stays = isCommitDue && task.task().commitNeeded();

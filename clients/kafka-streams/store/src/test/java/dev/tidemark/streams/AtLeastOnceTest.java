@@ -266,7 +266,7 @@ class AtLeastOnceTest {
     var owner = another();
     var replayed = newStore();
     owner.init(replayed, FakeStreamThread.mockContext());
-    owner.threadContext.worker.feeders.clear();
+    owner.threadContext.worker.changelogs.verifier.feeders.clear();
     owner.ownership().restoreStart();
     owner.restore(Long.MAX_VALUE);
     if (reads) {
@@ -287,7 +287,7 @@ class AtLeastOnceTest {
     killed.send(new ProducerRecord<>("t", 0, 1L, "k".getBytes(), "2".getBytes()));
     var owner = another();
     owner.init(newStore(), FakeStreamThread.mockContext());
-    owner.threadContext.worker.feeders.clear();
+    owner.threadContext.worker.changelogs.verifier.feeders.clear();
     owner.ownership().restoreStart();
     owner.restore(Long.MAX_VALUE);
     return owner;

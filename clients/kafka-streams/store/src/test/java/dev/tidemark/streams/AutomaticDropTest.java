@@ -180,7 +180,7 @@ class AutomaticDropTest {
     store.put("saved", "1");
     long end = save();
     crash(store, "k".getBytes());
-    first.threadContext.worker.feeders.clear();
+    first.threadContext.worker.changelogs.verifier.feeders.clear();
     return end;
   }
 
@@ -206,9 +206,10 @@ class AutomaticDropTest {
     var spec = new StoreSpec("s", RowLayout.KEY_VALUE, false, 0);
     var worker = another().threadContext.worker;
     var feeder =
-        new StoreOpener(worker, spec, id, CHANGELOG, () -> true, new PartitionCounters()).run();
+        new StoreOpener(worker.changelogs, spec, id, CHANGELOG, () -> true, new PartitionCounters())
+            .run();
     assertTrue(described().getHasPredecessor());
-    feeder.restore(log.read(CHANGELOG, log.start, log.start + replayed).records(), false);
+    feeder.replay.restore(log.read(CHANGELOG, log.start, log.start + replayed).records(), false);
     DevCluster.flushAndEvict(feeder.partition);
     feeder.partition.close();
     log.start = end;
@@ -236,7 +237,8 @@ class AutomaticDropTest {
     var spec = new StoreSpec("s", RowLayout.KEY_VALUE, false, 0);
     var worker = another().threadContext.worker;
     var feeder =
-        new StoreOpener(worker, spec, id, CHANGELOG, () -> true, new PartitionCounters()).run();
+        new StoreOpener(worker.changelogs, spec, id, CHANGELOG, () -> true, new PartitionCounters())
+            .run();
     log.keepsDeletesMs = 1;
     Thread.sleep(2 * Constants.REPLAY_SETTINGS_MS);
     log.compact();
@@ -276,7 +278,8 @@ class AutomaticDropTest {
     var spec = new StoreSpec("s", RowLayout.KEY_VALUE, false, 0);
     var worker = another().threadContext.worker;
     var feeder =
-        new StoreOpener(worker, spec, id, CHANGELOG, () -> true, new PartitionCounters()).run();
+        new StoreOpener(worker.changelogs, spec, id, CHANGELOG, () -> true, new PartitionCounters())
+            .run();
     log.keepsDeletesMs = 1;
     Thread.sleep(2 * Constants.REPLAY_SETTINGS_MS);
     log.compact();
@@ -297,7 +300,7 @@ class AutomaticDropTest {
     var worker = another().threadContext.worker;
     worker.client.dropAsOwner(id, epoch, 0);
     var spec = new StoreSpec("s", RowLayout.KEY_VALUE, false, 0);
-    new StoreOpener(worker, spec, id, CHANGELOG, () -> true, new PartitionCounters())
+    new StoreOpener(worker.changelogs, spec, id, CHANGELOG, () -> true, new PartitionCounters())
         .run()
         .partition
         .close();
@@ -340,7 +343,7 @@ class AutomaticDropTest {
   void oneRowWithoutARecordIsFoundHoweverLittleMemoryThereIs(int maxKeys) {
     var store = first.start(newStore());
     var spec = new StoreSpec("s", RowLayout.KEY_VALUE, false, 0);
-    var coverage = new LogCoverage(first.threadContext.worker, spec, id, CHANGELOG);
+    var coverage = new LogCoverage(first.threadContext.worker.changelogs, spec, id, CHANGELOG);
     for (int record = 0; record < 60; record++) {
       // The rows fill several pages.
       store.put("key " + record % 30, "x".repeat(300_000));
@@ -371,7 +374,12 @@ class AutomaticDropTest {
     var spec = new StoreSpec("s", RowLayout.KEY_VALUE, false, 0);
     var zombie =
         new StoreOpener(
-            another().threadContext.worker, spec, id, CHANGELOG, isOwner, new PartitionCounters());
+            another().threadContext.worker.changelogs,
+            spec,
+            id,
+            CHANGELOG,
+            isOwner,
+            new PartitionCounters());
     assertEquals(Failure.Kind.FENCED, assertThrows(Failure.class, zombie::run).kind());
     assertTrue(described().getExists());
     assertEquals(1, described().getIncarnation());

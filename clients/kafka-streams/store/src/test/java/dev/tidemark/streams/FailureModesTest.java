@@ -289,7 +289,7 @@ class FailureModesTest {
     var spec = new StoreSpec("s", RowLayout.KEY_VALUE, false, 0);
     var opening =
         new StoreOpener(
-            zombie.threadContext.worker,
+            zombie.threadContext.worker.changelogs,
             spec,
             id,
             null,

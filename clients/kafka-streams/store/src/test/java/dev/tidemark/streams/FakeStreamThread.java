@@ -52,7 +52,7 @@ public final class FakeStreamThread implements AutoCloseable {
     props.putIfAbsent(TidemarkConfig.NODES, DevCluster.shared().nodes());
     props.putIfAbsent(TidemarkConfig.REQUEST_TIMEOUT_MS, (int) DevCluster.LIMIT.toMillis());
     props.put("processing.guarantee", log.transactional ? "exactly_once_v2" : "at_least_once");
-    threadContext = StreamThreads.newContext(new WorkerContext(new TidemarkConfig(props), log));
+    threadContext = new StreamThreads(new TidemarkConfig(props), log).newContext();
     threadContext.polled(ConsumerRecords.empty(), UUID.randomUUID().toString());
     synchronized (log) {
       log.members.add(threadContext.member);

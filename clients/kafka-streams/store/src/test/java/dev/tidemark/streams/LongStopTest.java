@@ -80,7 +80,7 @@ class LongStopTest {
       }
       DevCluster.flushAndEvict(thread.partition());
     }
-    thread.threadContext.worker.feeders.clear();
+    thread.threadContext.worker.changelogs.verifier.feeders.clear();
     thread.partition().limitSending(0);
     unsent.accept(store);
     store.close();

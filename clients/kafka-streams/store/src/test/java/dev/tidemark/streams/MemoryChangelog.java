@@ -1,5 +1,6 @@
 package dev.tidemark.streams;
 
+import dev.tidemark.streams.Changelogs.Extent;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -61,7 +61,7 @@ class PausedOwnerTest {
   private void saveRow() {
     var store = first.start(newStore());
     store.put("deleted", "1");
-    first.threadContext.worker.feeders.clear();
+    first.threadContext.worker.changelogs.verifier.feeders.clear();
     first.commit();
     first.partition().skip(log.decidedEnd(CHANGELOG));
     DevCluster.flushAndEvict(first.partition());
@@ -79,8 +79,9 @@ class PausedOwnerTest {
     var spec = new StoreSpec("s", RowLayout.KEY_VALUE, false, 0);
     var id = Wire.Partition.newBuilder().setJob(first.job).setStore("s").build();
     var feeder =
-        new StoreOpener(worker, spec, id, CHANGELOG, () -> true, new PartitionCounters()).run();
-    worker.feeders.clear();
+        new StoreOpener(worker.changelogs, spec, id, CHANGELOG, () -> true, new PartitionCounters())
+            .run();
+    worker.changelogs.verifier.feeders.clear();
     return feeder;
   }
 
@@ -112,10 +113,10 @@ class PausedOwnerTest {
     write("deleted", null);
     write("after", "1");
     var feeder = open();
-    feeder.restoreBegins(0);
+    feeder.replay.restoreBegins(0);
     var fetched = log.read(CHANGELOG, 0, 1).records();
     pauseUntilDeletesAreGone();
-    feeder.restore(fetched, false);
+    feeder.replay.restore(fetched, false);
     assertStaysDeleted(feeder, feeder::complete);
   }
 
@@ -126,7 +127,7 @@ class PausedOwnerTest {
     write("deleted", null);
     write("after", "1");
     pauseUntilDeletesAreGone();
-    assertStaysDeleted(feeder, () -> feeder.restore(read(feeder.next()), false));
+    assertStaysDeleted(feeder, () -> feeder.replay.restore(read(feeder.next()), false));
   }
 
   @Test
@@ -160,7 +161,7 @@ class PausedOwnerTest {
     var next = paused.next();
     threads.addAll(List.of(paused, next));
     var store = paused.start(newStore());
-    paused.threadContext.worker.feeders.clear();
+    paused.threadContext.worker.changelogs.verifier.feeders.clear();
     store.put("deleted", "1");
     paused.producer.flush();
     DevCluster.flushAndEvict(paused.partition());
@@ -206,7 +207,7 @@ class PausedOwnerTest {
   private SegmentFeeder waitUntilTheDeleteIsGone() throws InterruptedException {
     saveRow();
     var feeder = open();
-    feeder.restoreBegins(feeder.next());
+    feeder.replay.restoreBegins(feeder.next());
     write("deleted", null);
     log.hangsAt = 0;
     pauseUntilDeletesAreGone();
@@ -232,7 +233,7 @@ class PausedOwnerTest {
   @Test
   void itSaysWhatItWaitsFor() {
     hangBehindADelete(1);
-    try (var logs = LogCaptureAppender.createAndRegister(SegmentFeeder.class)) {
+    try (var logs = LogCaptureAppender.createAndRegister(GapCheck.class)) {
       another().init(newStore(), FakeStreamThread.mockContext());
       var expected = "-s-changelog-0 has an open transaction at offset 1";
       DevCluster.await(
@@ -248,11 +249,12 @@ class PausedOwnerTest {
     write("second", "1");
     var feeder = open(5000);
     var records = read(0);
-    feeder.restoreBegins(0);
+    feeder.replay.restoreBegins(0);
     Thread.sleep(300);
-    feeder.restore(records.subList(0, 1), false);
+    feeder.replay.restore(records.subList(0, 1), false);
     Thread.sleep(4750);
-    var failure = assertThrows(Failure.class, () -> feeder.restore(records.subList(1, 2), false));
+    var failure =
+        assertThrows(Failure.class, () -> feeder.replay.restore(records.subList(1, 2), false));
     feeder.partition.close();
     assertEquals(Failure.Kind.CORRUPT, failure.kind(), failure.getMessage());
   }
