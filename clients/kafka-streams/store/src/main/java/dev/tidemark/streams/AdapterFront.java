@@ -52,23 +52,23 @@ final class AdapterFront {
     }
     StateStore adapter = above.wrapped();
     if (adapter instanceof KeyValueStore<?, ?> rows) {
-      RemoteStore.setWrapped(above, new Rows((KeyValueStore<Bytes, byte[]>) rows, store));
+      StoreLayers.setWrapped(above, new Rows((KeyValueStore<Bytes, byte[]>) rows, store));
     } else if (adapter instanceof SessionStore && StreamsVersion.hasQueryIsolation()) {
-      RemoteStore.setWrapped(above, new Sessions(adapter).as(adapter.getClass().getInterfaces()));
+      StoreLayers.setWrapped(above, new Sessions(adapter).as(adapter.getClass().getInterfaces()));
     }
   }
 
   @SuppressWarnings("unchecked")
   private static void insertAboveCache(StateStore root) {
     if (!StreamsVersion.hasQueryIsolation()
-        || !(RemoteStore.recordCache(root) instanceof KeyValueStore<?, ?> cache)) {
+        || !(StoreLayers.recordCache(root) instanceof KeyValueStore<?, ?> cache)) {
       return;
     }
     for (var layer = root;
         layer instanceof WrappedStateStore<?, ?, ?> above && !(layer instanceof Rows);
         layer = above.wrapped()) {
       if (above.wrapped() == cache) {
-        RemoteStore.setWrapped(above, new Rows((KeyValueStore<Bytes, byte[]>) cache, null));
+        StoreLayers.setWrapped(above, new Rows((KeyValueStore<Bytes, byte[]>) cache, null));
       }
     }
   }

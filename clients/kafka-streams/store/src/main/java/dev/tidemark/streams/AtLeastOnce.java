@@ -162,7 +162,7 @@ final class AtLeastOnce implements ThreadListener {
     // record in hand. So it cannot tell which tasks are whole. Where it commits all or none, the
     // failure has ended the commit before now, unless the job's handler chose to go on, or the
     // flush of a revoked task has caught it.
-    if (hasFailedSend && (thread.mustRejoin || TaskInternals.isCommittingSurvivors())) {
+    if (hasFailedSend && (thread.mustRejoin || CallStack.isCommittingSurvivors())) {
       throw new CommitFailedException("A send has failed, and any task may lack its records");
     }
   }
@@ -228,7 +228,7 @@ final class AtLeastOnce implements ThreadListener {
    */
   @Override
   public void storeClosing(StoreOwnership store) {
-    if (!thread.isCurrent() || !TaskInternals.isStoppingCleanly()) {
+    if (!thread.isCurrent() || !CallStack.isStoppingCleanly()) {
       return;
     }
     try {

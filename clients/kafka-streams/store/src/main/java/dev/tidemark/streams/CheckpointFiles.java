@@ -70,15 +70,11 @@ final class CheckpointFiles {
     }
   }
 
-  private static boolean hasOwnFile(StateStore root) {
-    return root.getClass().getSimpleName().equals("LegacyCheckpointingStateStore");
-  }
-
   /** For a remote store's {@code init}. Returns what Streams must call before it writes a file. */
   static CommitCallback keepOffsetsOut(
       InternalProcessorContext<?, ?> context, StateStore root, StoreSpec spec) {
     var store = spec.name();
-    boolean hasOwnFile = hasOwnFile(root);
+    boolean hasOwnFile = StoreLayers.hasOwnCheckpointFile(root);
     if (!hasOwnFile && StreamsVersion.asksForOffsets()) {
       return () -> {};
     }
@@ -92,7 +88,7 @@ final class CheckpointFiles {
       if (hasOwnFile) {
         return silence(root, file, changelog);
       }
-    } catch (IOException | ReflectiveOperationException e) {
+    } catch (IOException e) {
       throw new ProcessorStateException("Cannot keep Tidemark's offsets out of " + file, e);
     }
     var unknown = Collections.singletonMap(changelog, (Long) null);
@@ -150,13 +146,9 @@ final class CheckpointFiles {
     }
   }
 
-  /** The layer that writes a store's own file does so only while it has a changelog. */
-  @SuppressWarnings("unchecked")
-  private static CommitCallback silence(StateStore layer, File file, TopicPartition changelog)
-      throws ReflectiveOperationException {
-    LocalFallbackStore.field(layer, "changelogPartitions").set(layer, Set.of());
-    var offsets = (Map<TopicPartition, Long>) LocalFallbackStore.field(layer, "offsets").get(layer);
-    offsets.put(changelog, OFFSET_UNKNOWN);
+  /** Keeps the layer that writes a store's own file from putting an offset there. */
+  private static CommitCallback silence(StateStore layer, File file, TopicPartition changelog) {
+    StoreLayers.freezeCheckpoint(layer, changelog, OFFSET_UNKNOWN);
     // With transactions, it deletes the file after the store's init.
     return () -> {
       if (!file.exists()) {

@@ -60,7 +60,7 @@ final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte[]>> {
       }
       case "pause" -> {
         pausedByUs.removeAll((Collection<?>) args[0]);
-        if (TaskInternals.isReviving()) {
+        if (CallStack.isReviving()) {
           threadContext.emit(listener -> listener.taskReviving((Collection<?>) args[0]));
         }
       }

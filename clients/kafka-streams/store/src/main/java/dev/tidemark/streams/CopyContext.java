@@ -8,7 +8,6 @@ import dev.tidemark.client.Lookahead;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -81,8 +80,9 @@ final class CopyContext implements InvocationHandler {
     this.real = real;
     taskId =
         new TaskId(real.taskId().subtopology() + COPIED_SUBTOPOLOGIES, real.taskId().partition());
-    metrics = construct(StreamsMetricsImpl.class, new Metrics(), "latest", Time.SYSTEM);
-    cache = construct(ThreadCache.class, metrics);
+    metrics =
+        TopologyInternals.construct(StreamsMetricsImpl.class, new Metrics(), "latest", Time.SYSTEM);
+    cache = TopologyInternals.construct(ThreadCache.class, metrics);
     Class<?>[] types = {InternalProcessorContext.class};
     proxy =
         (InternalProcessorContext<Object, Object>)
@@ -95,23 +95,6 @@ final class CopyContext implements InvocationHandler {
             && Proxy.getInvocationHandler(context) instanceof CopyContext copy
         ? copy.rehearsed.get(store)
         : null;
-  }
-
-  /**
-   * The parameters differ between versions. Each gets the argument of its type, or an empty one.
-   */
-  private static <T> T construct(Class<T> type, Object... known)
-      throws ReflectiveOperationException {
-    var constructor = type.getConstructors()[0];
-    var arguments = new ArrayList<Object>();
-    for (var parameter : constructor.getParameterTypes()) {
-      Object argument = parameter == long.class ? 0L : null;
-      for (var candidate : known) {
-        argument = parameter.isInstance(candidate) ? candidate : argument;
-      }
-      arguments.add(argument != null ? argument : parameter.getConstructor().newInstance());
-    }
-    return type.cast(constructor.newInstance(arguments.toArray()));
   }
 
   /** Before each record, and each processor's start and end. None begins once it is abandoned. */

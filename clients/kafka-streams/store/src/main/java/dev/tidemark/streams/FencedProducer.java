@@ -10,16 +10,12 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
-import org.apache.kafka.clients.producer.internals.BufferPool;
-import org.apache.kafka.clients.producer.internals.RecordAccumulator;
-import org.apache.kafka.clients.producer.internals.TransactionManager;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.AuthorizationException;
@@ -49,26 +45,17 @@ final class FencedProducer extends ForwardingProxy<Producer<byte[], byte[]>> {
   /** It is {@code inner}, or inside that. Records go through the job's wrapper all the same. */
   private final KafkaProducer<?, ?> kafkas;
 
-  private final TransactionManager manager;
+  private final ProducerInternals internals;
   private final ProducerIdentity identity;
   private final AtomicBoolean isStopped = new AtomicBoolean();
   private boolean hasIdentity;
 
-  /** Only for a producer around one that {@link #isIdempotent} and has sent nothing. */
+  /** Only for a producer around one that is idempotent and has sent nothing. */
   FencedProducer(Producer<byte[], byte[]> inner, ProducerIdentity identity) {
     super(inner);
     this.identity = identity;
     kafkas = WrappedProducers.unwrap(inner);
-    manager = manager(kafkas);
-  }
-
-  static boolean isIdempotent(KafkaProducer<?, ?> producer) {
-    return manager(producer) != null;
-  }
-
-  static TransactionManager manager(KafkaProducer<?, ?> producer) {
-    var field = TaskInternals.field(KafkaProducer.class, "transactionManager");
-    return (TransactionManager) TaskInternals.get(field, producer);
+    internals = new ProducerInternals(kafkas);
   }
 
   /**
@@ -77,10 +64,10 @@ final class FencedProducer extends ForwardingProxy<Producer<byte[], byte[]>> {
    */
   synchronized void takeIdentity(long deadline) {
     for (var backoff = new Backoff(); !hasIdentity; ) {
-      if (manager.hasProducerId() && !isStopped()) {
-        replaceId();
+      if (internals.hasId() && !isStopped()) {
+        internals.replaceId(identity.id(), identity.epoch());
         hasIdentity = true;
-      } else if (hasFailedLogin()) {
+      } else if (internals.hasFailedLogin()) {
         throw abandon("a broker has refused the login of the changelog's producer");
       } else if (isStopped() || System.nanoTime() - deadline >= 0) {
         throw abandon("no broker has answered the changelog's producer");
@@ -90,26 +77,9 @@ final class FencedProducer extends ForwardingProxy<Producer<byte[], byte[]>> {
     }
   }
 
-  private boolean hasFailedLogin() {
-    return kafkas.metrics().values().stream()
-        .filter(metric -> metric.metricName().name().equals("failed-authentication-total"))
-        .anyMatch(metric -> metric.metricValue() instanceof Double total && total > 0);
-  }
-
   private Failure abandon(String why) {
     stop(null);
     return new Failure(Failure.Kind.RETRY, why);
-  }
-
-  private void replaceId() {
-    var field = TaskInternals.field(TransactionManager.class, "producerIdAndEpoch");
-    try {
-      // That class changed its package in Kafka 4.4.
-      var pair = field.getType().getConstructor(long.class, short.class);
-      field.set(manager, pair.newInstance(identity.id(), identity.epoch()));
-    } catch (ReflectiveOperationException e) {
-      throw new IllegalStateException("This build of Kafka is not supported", e);
-    }
   }
 
   @Override
@@ -160,37 +130,16 @@ final class FencedProducer extends ForwardingProxy<Producer<byte[], byte[]>> {
    */
   void flush() {
     flushAll();
-    var pool = pool(kafkas);
-    var lock = (Lock) TaskInternals.get(TaskInternals.field(BufferPool.class, "lock"), pool);
-    lock.lock();
-    try {
-      var freeUp = BufferPool.class.getDeclaredMethod("freeUp", int.class);
-      freeUp.setAccessible(true);
-      freeUp.invoke(pool, Integer.MAX_VALUE);
-    } catch (ReflectiveOperationException e) {
-      throw new IllegalStateException("This build of Kafka is not supported", e);
-    } finally {
-      lock.unlock();
-    }
+    internals.freeIdleBuffers();
   }
 
   /** In some versions of Kafka a flush returns when a batch is split, before its parts are sent. */
   private void flushAll() {
     inner.flush();
-    for (int i = 0; i < REFLUSHES && !isStopped() && batches(kafkas).hasIncomplete(); i++) {
+    for (int i = 0; i < REFLUSHES && !isStopped() && internals.hasIncompleteBatch(); i++) {
       LockSupport.parkNanos(REFLUSH_PAUSE_NANOS);
       inner.flush();
     }
-  }
-
-  private static RecordAccumulator batches(Producer<?, ?> producer) {
-    var field = TaskInternals.field(KafkaProducer.class, "accumulator");
-    return (RecordAccumulator) TaskInternals.get(field, producer);
-  }
-
-  static BufferPool pool(Producer<?, ?> producer) {
-    var field = TaskInternals.field(RecordAccumulator.class, "free");
-    return (BufferPool) TaskInternals.get(field, batches(producer));
   }
 
   boolean isStopped() {

@@ -80,7 +80,7 @@ final class FencedProducers {
 
   /** The job may have turned idempotence off because its brokers refuse it. */
   private synchronized void noteNoId() {
-    if (clients != null && !FencedProducer.isIdempotent(streams)) {
+    if (clients != null && !new ProducerInternals(streams).isIdempotent()) {
       clients = null;
       warnUnfenced("enable.idempotence is off, and no broker has given a producer an id");
     }
@@ -107,7 +107,7 @@ final class FencedProducers {
     var own = BootstrapServers.withBrokers(config, brokers);
     var clientId = config.get(ProducerConfig.CLIENT_ID_CONFIG) + "-tidemark-" + ++made;
     own.put(ProducerConfig.CLIENT_ID_CONFIG, clientId);
-    if (!FencedProducer.isIdempotent(streams)) {
+    if (!new ProducerInternals(streams).isIdempotent()) {
       // Each of them can turn idempotence off, and none does by default.
       own.remove(ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG);
       own.remove(ProducerConfig.MAX_IN_FLIGHT_REQUESTS_PER_CONNECTION);
@@ -121,7 +121,7 @@ final class FencedProducers {
     }
     var kafkas = WrappedProducers.unwrap(producer);
     if (kafkas != null && kafkas != streams) {
-      if (FencedProducer.isIdempotent(kafkas)) {
+      if (new ProducerInternals(kafkas).isIdempotent()) {
         return producer;
       }
       Utils.closeQuietly(producer, "the changelog's producer");

@@ -1,6 +1,5 @@
 package dev.tidemark.streams;
 
-import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.function.Supplier;
 import org.apache.kafka.streams.errors.StreamsException;
@@ -39,7 +38,7 @@ final class LocalFallbackStore extends ForwardingProxy<StateStore> {
   @SuppressWarnings("unchecked")
   static <S extends StateStore> S of(
       Class<?> type, Supplier<RemoteStore> remote, StoreSupplier<S> stock) {
-    if (isInTestDriver()) {
+    if (CallStack.isInTestDriver()) {
       return stock.get();
     }
     var store = new LocalFallbackStore(remote.get(), stock);
@@ -47,16 +46,6 @@ final class LocalFallbackStore extends ForwardingProxy<StateStore> {
     // Without the marker interface Streams strips the timestamps.
     return (S)
         (store.spec.timestamped() ? store.as(type, TimestampedBytesStore.class) : store.as(type));
-  }
-
-  /**
-   * Whether {@code TopologyTestDriver} is building the topology. It has no real producer, and
-   * nothing that it passes to a store tells it from a job that lacks {@link Tidemark#configure}.
-   */
-  static boolean isInTestDriver() {
-    var driver = "org.apache.kafka.streams.TopologyTestDriver";
-    return StackWalker.getInstance()
-        .walk(frames -> frames.anyMatch(frame -> frame.getClassName().startsWith(driver)));
   }
 
   @Override
@@ -93,7 +82,7 @@ final class LocalFallbackStore extends ForwardingProxy<StateStore> {
   }
 
   private void fallBack(StateStore root, String why) {
-    var cache = RemoteStore.recordCache(root);
+    var cache = StoreLayers.recordCache(root);
     if (cache != null && spec.layout() != RowLayout.KEY_VALUE) {
       alignSegments(cache, why);
     }
@@ -115,30 +104,18 @@ final class LocalFallbackStore extends ForwardingProxy<StateStore> {
   private void alignSegments(StateStore cache, String why) {
     // That store is ordered by time, and needs another kind of cache.
     if (stock instanceof RocksDbIndexedTimeOrderedWindowBytesStoreSupplier) {
-      throw cannotFallBack(why, null);
+      throw cannotFallBack(why);
     }
     long segmentMs =
         stock instanceof WindowBytesStoreSupplier windows
             ? windows.segmentIntervalMs()
             : spec.segmentMs();
-    try {
-      var function = field(cache, "cacheFunction").get(cache);
-      field(function, "segmentInterval").setLong(function, segmentMs);
-    } catch (ReflectiveOperationException e) {
-      throw cannotFallBack(why, e);
-    }
+    StoreLayers.setSegmentInterval(cache, segmentMs);
   }
 
-  static Field field(Object of, String name) throws NoSuchFieldException {
-    var field = of.getClass().getDeclaredField(name);
-    field.setAccessible(true);
-    return field;
-  }
-
-  private StreamsException cannotFallBack(String why, Throwable cause) {
+  private StreamsException cannotFallBack(String why) {
     return new StreamsException(
         "The store %s cannot live in Tidemark, since %s. Keep it local, with Materialized.withStoreType(BuiltInDslStoreSuppliers.ROCKS_DB)"
-            .formatted(spec.name(), why),
-        cause);
+            .formatted(spec.name(), why));
   }
 }

@@ -30,7 +30,7 @@ final class RemoteKeyValueStore extends RemoteStore implements KeyValueStore<Byt
 
   @Override
   public void init(StateStoreContext context, StateStore root) {
-    if (spec.retentionMs() > 0 && recordCache(root) != null) {
+    if (spec.retentionMs() > 0 && StoreLayers.recordCache(root) != null) {
       throw new StreamsException(
           "The store %s has a retention, but Streams' record cache would go on showing its expired rows. Build it withCachingDisabled()"
               .formatted(name()));

@@ -27,7 +27,6 @@ import org.apache.kafka.streams.query.QueryConfig;
 import org.apache.kafka.streams.query.QueryResult;
 import org.apache.kafka.streams.state.internals.InMemoryKeyValueStore;
 import org.apache.kafka.streams.state.internals.StoreQueryUtils;
-import org.apache.kafka.streams.state.internals.WrappedStateStore;
 
 /** The base of all stores: the lifecycle within a task, and reading and writing rows. */
 abstract class RemoteStore implements StateStore {
@@ -59,7 +58,7 @@ abstract class RemoteStore implements StateStore {
   @Override
   public void init(StateStoreContext storeContext, StateStore root) {
     context = (InternalProcessorContext<?, ?>) storeContext;
-    cached = recordCache(root) != null;
+    cached = StoreLayers.recordCache(root) != null;
     AdapterFront.insert(root, this);
     var rehearsed = CopyContext.rehearsed(storeContext, name());
     if (rehearsed != null) {
@@ -101,30 +100,6 @@ abstract class RemoteStore implements StateStore {
 
   /** Frees what {@link #prepare} has made. */
   void dropIndex() {}
-
-  /** Streams' record cache among the layers of {@code root}, or null. */
-  static StateStore recordCache(StateStore root) {
-    for (var layer = root;
-        layer instanceof WrappedStateStore<?, ?, ?> wrapper;
-        layer = wrapper.wrapped()) {
-      // Those classes are not public, and share no type that the other layers lack.
-      if (layer.getClass().getSimpleName().startsWith("Caching")) {
-        return layer;
-      }
-    }
-    return null;
-  }
-
-  /** Puts a layer of ours below one of Streams'. */
-  static void setWrapped(WrappedStateStore<?, ?, ?> above, StateStore layer) {
-    try {
-      var wrapped = WrappedStateStore.class.getDeclaredField("wrapped");
-      wrapped.setAccessible(true);
-      wrapped.set(above, layer);
-    } catch (ReflectiveOperationException e) {
-      throw new StreamsException("Cannot add a layer to the store " + above.name(), e);
-    }
-  }
 
   @Override
   public final String name() {
@@ -276,10 +251,7 @@ abstract class RemoteStore implements StateStore {
 
   /** A read has found no row. If the record cache has asked, it may now drop that row's delete. */
   final void noteAbsent(byte[] rowKey) {
-    if (cached
-        && isTask()
-        && feeder().commits.needsFirstRecord()
-        && TaskInternals.isFlushingCache()) {
+    if (cached && isTask() && feeder().commits.needsFirstRecord() && CallStack.isFlushingCache()) {
       feeder().repair.noteDroppedDelete(rowKey);
     }
   }

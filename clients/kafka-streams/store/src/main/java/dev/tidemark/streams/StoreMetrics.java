@@ -1,12 +1,9 @@
 package dev.tidemark.streams;
 
 import dev.tidemark.client.Partition;
-import java.lang.reflect.Method;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 import org.apache.kafka.common.metrics.Gauge;
-import org.apache.kafka.common.metrics.Sensor.RecordingLevel;
 import org.apache.kafka.streams.processor.TaskId;
 import org.apache.kafka.streams.processor.internals.metrics.StreamsMetricsImpl;
 
@@ -15,13 +12,6 @@ record StoreMetrics(
     StreamsMetricsImpl metrics, TaskId task, String store, StoreOwnership ownership) {
   /** Streams tags a store's metrics with {@code tidemark-state-id}. */
   static final String SCOPE = "tidemark";
-
-  /** By reflection, since its return type changed in Kafka 4.1. */
-  private static final Method ADD =
-      Stream.of(StreamsMetricsImpl.class.getMethods())
-          .filter(method -> method.getName().equals("addStoreLevelMutableMetric"))
-          .findAny()
-          .orElseThrow();
 
   private static final long NANOS_PER_MS = 1_000_000;
 
@@ -69,11 +59,6 @@ record StoreMetrics(
 
   private void add(String name, String description, LongSupplier value) {
     Gauge<Long> gauge = (config, now) -> value.getAsLong();
-    try {
-      ADD.invoke(
-          metrics, task.toString(), SCOPE, store, name, description, RecordingLevel.INFO, gauge);
-    } catch (ReflectiveOperationException e) {
-      throw new IllegalStateException("Cannot add the metric " + name, e);
-    }
+    StoreLayers.addGauge(metrics, task, SCOPE, store, name, description, gauge);
   }
 }

@@ -2,8 +2,6 @@ package dev.tidemark.streams;
 
 import dev.tidemark.client.Lookahead;
 import dev.tidemark.streams.Rehearsals.Opened;
-import java.lang.reflect.Field;
-import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -12,7 +10,6 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
-import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.streams.StreamsConfig;
 import org.apache.kafka.streams.Topology;
@@ -20,7 +17,6 @@ import org.apache.kafka.streams.processor.FailOnInvalidTimestamp;
 import org.apache.kafka.streams.processor.TimestampExtractor;
 import org.apache.kafka.streams.processor.api.Record;
 import org.apache.kafka.streams.processor.internals.InternalProcessorContext;
-import org.apache.kafka.streams.processor.internals.InternalTopologyBuilder;
 import org.apache.kafka.streams.processor.internals.ProcessorNode;
 import org.apache.kafka.streams.processor.internals.ProcessorRecordContext;
 import org.apache.kafka.streams.processor.internals.ProcessorTopology;
@@ -41,15 +37,11 @@ final class TaskCopy {
   private final Map<String, Lookahead> lookaheads = new HashMap<>();
   private final Map<SourceNode<?, ?>, TimestampExtractor> extractors = new HashMap<>();
   private final List<ProcessorNode<?, ?, ?, ?>> started = new ArrayList<>();
-  private final Method readKey = deserializer("deserializeKey");
-  private final Method readValue = deserializer("deserializeValue");
 
   TaskCopy(Topology job, List<Opened> stores, RehearsalThread thread)
       throws ReflectiveOperationException {
     real = stores.get(0).ownership().context;
-    var builder =
-        (InternalTopologyBuilder) field(Topology.class, "internalTopologyBuilder").get(job);
-    topology = builder.buildSubtopology(real.taskId().subtopology());
+    topology = TopologyInternals.build(job, real.taskId().subtopology());
     context = new CopyContext(real, thread);
     topology.globalStateStores().forEach(store -> context.stores.put(store.name(), store));
     for (var store : stores) {
@@ -75,22 +67,8 @@ final class TaskCopy {
     }
   }
 
-  private static Field field(Class<?> type, String name) throws NoSuchFieldException {
-    var field = type.getDeclaredField(name);
-    field.setAccessible(true);
-    return field;
-  }
-
-  private static Method deserializer(String name) throws NoSuchMethodException {
-    var method =
-        SourceNode.class.getDeclaredMethod(name, String.class, Headers.class, byte[].class);
-    method.setAccessible(true);
-    return method;
-  }
-
-  private TimestampExtractor extractor(SourceNode<?, ?> source)
-      throws ReflectiveOperationException {
-    var own = (TimestampExtractor) field(SourceNode.class, "timestampExtractor").get(source);
+  private TimestampExtractor extractor(SourceNode<?, ?> source) {
+    var own = TopologyInternals.extractor(source);
     var name = StreamsConfig.DEFAULT_TIMESTAMP_EXTRACTOR_CLASS_CONFIG;
     var setting =
         new ConfigDef()
@@ -142,8 +120,9 @@ final class TaskCopy {
     var headers = new RecordHeaders();
     polled.headers().forEach(header -> headers.add(header.key(), copy(header.value())));
     try {
-      var key = readKey.invoke(source, polled.topic(), headers, copy(polled.key()));
-      var value = readValue.invoke(source, polled.topic(), headers, copy(polled.value()));
+      var key = TopologyInternals.readKey(source, polled.topic(), headers, copy(polled.key()));
+      var value =
+          TopologyInternals.readValue(source, polled.topic(), headers, copy(polled.value()));
       var record =
           new ConsumerRecord<>(
               polled.topic(),

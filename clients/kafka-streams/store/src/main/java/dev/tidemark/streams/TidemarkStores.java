@@ -152,7 +152,7 @@ public final class TidemarkStores {
 
     @Override
     public long segmentIntervalMs() {
-      return LocalFallbackStore.isInTestDriver() ? stock.segmentIntervalMs() : SEGMENT_MS;
+      return CallStack.isInTestDriver() ? stock.segmentIntervalMs() : SEGMENT_MS;
     }
 
     @Override
@@ -180,7 +180,7 @@ public final class TidemarkStores {
 
     @Override
     public long segmentIntervalMs() {
-      return LocalFallbackStore.isInTestDriver() ? stock.segmentIntervalMs() : SEGMENT_MS;
+      return CallStack.isInTestDriver() ? stock.segmentIntervalMs() : SEGMENT_MS;
     }
 
     @Override

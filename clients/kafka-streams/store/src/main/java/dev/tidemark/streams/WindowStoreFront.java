@@ -46,7 +46,7 @@ final class WindowStoreFront extends WrappedStateStore<WindowStore<Bytes, byte[]
         layer = above.wrapped()) {
       if (above.wrapped().getClass().getSimpleName().matches("(Caching|ChangeLogging).*")) {
         var below = (WindowStore<Bytes, byte[]>) above.wrapped();
-        RemoteStore.setWrapped(above, new WindowStoreFront(below, store));
+        StoreLayers.setWrapped(above, new WindowStoreFront(below, store));
       }
     }
   }
@@ -69,7 +69,7 @@ final class WindowStoreFront extends WrappedStateStore<WindowStore<Bytes, byte[]
   @Override
   @SuppressWarnings("unchecked")
   public KeyValueIterator<Windowed<Bytes>, byte[]> fetchAll(long from, long to) {
-    if (!(wrapped() == RemoteStore.recordCache(this) && store.scansByTime())) {
+    if (!(wrapped() == StoreLayers.recordCache(this) && store.scansByTime())) {
       return wrapped().fetchAll(from, to);
     }
     var cached = cachedWindows(from, to);

@@ -37,7 +37,7 @@ final class WrappedProducers {
         for (var field : type.getDeclaredFields()) {
           if (!Modifier.isStatic(field.getModifiers())
               && field.trySetAccessible()
-              && TaskInternals.get(field, layer) instanceof Producer<?, ?> inner) {
+              && Members.get(field, layer) instanceof Producer<?, ?> inner) {
             search(inner, seen, found);
           }
         }

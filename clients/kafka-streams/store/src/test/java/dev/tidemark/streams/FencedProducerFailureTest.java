@@ -215,7 +215,7 @@ class FencedProducerFailureTest {
     public Producer<byte[], byte[]> getProducer(Map<String, Object> config) {
       var producer = super.getProducer(config);
       if (isFenced(config)) {
-        pool = FencedProducer.pool(producer);
+        pool = new ProducerInternals((KafkaProducer<?, ?>) producer).pool();
       }
       return producer;
     }

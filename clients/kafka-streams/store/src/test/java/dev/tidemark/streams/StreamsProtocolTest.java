@@ -128,7 +128,9 @@ class StreamsProtocolTest {
   private static Object follow(String path) {
     Object at = Thread.currentThread();
     for (var name : path.split(" ")) {
-      at = TaskInternals.get(field(at, name), at);
+      at =
+          ReflectionSupport.tryToReadFieldValue(field(at, name), at)
+              .getOrThrow(IllegalStateException::new);
     }
     return at;
   }
