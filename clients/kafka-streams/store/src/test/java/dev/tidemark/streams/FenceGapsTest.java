@@ -57,6 +57,9 @@ class FenceGapsTest {
   @BeforeEach
   void create() throws Exception {
     admin.createTopics(List.of(new NewTopic(changelog.topic(), 1, (short) 1))).all().get();
+    // The controller answers before the broker knows of the topic.
+    DevCluster.await(
+        "the topic", () -> admin.listTopics().names().get().contains(changelog.topic()));
     DevCluster.await("its leader", () -> end() == 0);
   }
 
