@@ -1,5 +1,14 @@
 package dev.tidemark.streams;
 
+import dev.tidemark.streams.changelog.Changelogs;
+import dev.tidemark.streams.commit.AtLeastOnce;
+import dev.tidemark.streams.commit.ExactlyOnce;
+import dev.tidemark.streams.prefetch.ThreadPrefetch;
+import dev.tidemark.streams.prefetch.WorkerPrefetch;
+import dev.tidemark.streams.thread.InputGate;
+import dev.tidemark.streams.thread.ThreadContext;
+import dev.tidemark.streams.thread.WorkerContext;
+import dev.tidemark.streams.thread.WriteLimiter;
 import java.util.List;
 
 /** Makes the contexts of one instance's stream threads, and gives each its features. */

@@ -1,5 +1,6 @@
 package dev.tidemark.streams;
 
+import dev.tidemark.streams.thread.RebalanceListenerWrapper;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
@@ -16,7 +17,7 @@ import org.apache.kafka.common.TopicPartition;
 
 /**
  * With {@code group.protocol=streams}, Streams makes its consumer without the client supplier, and
- * only an internal setting can wrap it. This passes the calls that matter to a {@link
+ * only an internal setting can wrap it. This passes the calls that matter to a {@code
  * ConsumerWrapper}. {@link Tidemark#configure} names it.
  */
 public final class StreamsProtocolConsumer

@@ -1,5 +1,6 @@
 package dev.tidemark.streams;
 
+import dev.tidemark.streams.internals.StreamsVersion;
 import java.util.Properties;
 import org.apache.kafka.streams.StreamsConfig;
 import org.apache.kafka.streams.Topology;

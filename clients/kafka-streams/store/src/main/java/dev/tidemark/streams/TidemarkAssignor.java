@@ -1,10 +1,14 @@
 package dev.tidemark.streams;
 
-import static dev.tidemark.streams.TaskPlacement.NONE;
+import static dev.tidemark.streams.assignment.TaskPlacement.NONE;
 
-import dev.tidemark.streams.TaskPlacement.Instance;
-import dev.tidemark.streams.TaskPlacement.Primary;
-import dev.tidemark.streams.TaskPlacement.Task;
+import dev.tidemark.streams.assignment.StockAssignment;
+import dev.tidemark.streams.assignment.TaskPlacement;
+import dev.tidemark.streams.assignment.TaskPlacement.Instance;
+import dev.tidemark.streams.assignment.TaskPlacement.Primary;
+import dev.tidemark.streams.assignment.TaskPlacement.Task;
+import dev.tidemark.streams.internals.StreamsVersion;
+import dev.tidemark.streams.thread.ThreadContext;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -1,5 +1,17 @@
 package dev.tidemark.streams;
 
+import dev.tidemark.streams.assignment.CaughtUpSubscription;
+import dev.tidemark.streams.changelog.KafkaChangelogs;
+import dev.tidemark.streams.config.JobSettings;
+import dev.tidemark.streams.fencing.EpochGuard;
+import dev.tidemark.streams.internals.StreamsVersion;
+import dev.tidemark.streams.migration.BuiltStores;
+import dev.tidemark.streams.migration.CheckpointFiles;
+import dev.tidemark.streams.migration.UnloggedStores;
+import dev.tidemark.streams.thread.ConsumerWrapper;
+import dev.tidemark.streams.thread.ProducerWrapper;
+import dev.tidemark.streams.thread.RestoreConsumerWrapper;
+import dev.tidemark.streams.thread.ThreadContext;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Properties;

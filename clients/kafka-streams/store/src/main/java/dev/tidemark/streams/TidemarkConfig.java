@@ -9,6 +9,8 @@ import dev.tidemark.client.Client;
 import dev.tidemark.client.ClientConfig;
 import dev.tidemark.client.Credentials;
 import dev.tidemark.client.Failure;
+import dev.tidemark.streams.config.JobSettings;
+import dev.tidemark.streams.internals.StreamsVersion;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.time.Duration;

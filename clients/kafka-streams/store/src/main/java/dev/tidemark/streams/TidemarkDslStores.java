@@ -2,6 +2,8 @@ package dev.tidemark.streams;
 
 import static org.apache.kafka.streams.state.BuiltInDslStoreSuppliers.ROCKS_DB;
 
+import dev.tidemark.streams.internals.StreamsVersion;
+import dev.tidemark.streams.stores.LocalFallbackStore;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.streams.DslStoreFormat;

@@ -1,5 +1,14 @@
 package dev.tidemark.streams;
 
+import dev.tidemark.streams.internals.CallStack;
+import dev.tidemark.streams.internals.StreamsVersion;
+import dev.tidemark.streams.rows.RowLayout;
+import dev.tidemark.streams.rows.StoreSpec;
+import dev.tidemark.streams.stores.LocalFallbackStore;
+import dev.tidemark.streams.stores.RemoteKeyValueStore;
+import dev.tidemark.streams.stores.RemoteSessionStore;
+import dev.tidemark.streams.stores.RemoteWindowStore;
+import dev.tidemark.streams.stores.StoreMetrics;
 import java.time.Duration;
 import java.util.Objects;
 import org.apache.kafka.common.utils.Bytes;
@@ -75,7 +84,7 @@ public final class TidemarkStores {
     return sessions(Stores.persistentSessionStore(name, retention), false);
   }
 
-  static WindowBytesStoreSupplier windows(
+  public static WindowBytesStoreSupplier windows(
       WindowBytesStoreSupplier stock, boolean timestamped, boolean emitsFinal) {
     var spec = spec(stock.name(), RowLayout.WINDOW, timestamped, stock.retentionPeriod());
     return new WindowSupplier(spec.withEmitsFinal(emitsFinal), stock);

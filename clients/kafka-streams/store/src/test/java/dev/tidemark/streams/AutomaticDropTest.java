@@ -1,5 +1,6 @@
 package dev.tidemark.streams;
 
+import static dev.tidemark.streams.changelog.Constants.REPLAY_SETTINGS_MS;
 import static java.time.Duration.ofMillis;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -12,6 +13,11 @@ import dev.tidemark.client.DevCluster;
 import dev.tidemark.client.Failure;
 import dev.tidemark.client.PartitionCounters;
 import dev.tidemark.client.Wire;
+import dev.tidemark.streams.changelog.LogCoverage;
+import dev.tidemark.streams.changelog.RetentionCheckpoint;
+import dev.tidemark.streams.changelog.StoreOpener;
+import dev.tidemark.streams.rows.RowLayout;
+import dev.tidemark.streams.rows.StoreSpec;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -240,7 +246,7 @@ class AutomaticDropTest {
         new StoreOpener(worker.changelogs, spec, id, CHANGELOG, () -> true, new PartitionCounters())
             .run();
     log.keepsDeletesMs = 1;
-    Thread.sleep(2 * Constants.REPLAY_SETTINGS_MS);
+    Thread.sleep(2 * REPLAY_SETTINGS_MS);
     log.compact();
     var stopped = assertThrows(Failure.class, feeder::complete);
     assertTrue(stopped.getMessage().contains("delete.retention.ms"));
@@ -281,7 +287,7 @@ class AutomaticDropTest {
         new StoreOpener(worker.changelogs, spec, id, CHANGELOG, () -> true, new PartitionCounters())
             .run();
     log.keepsDeletesMs = 1;
-    Thread.sleep(2 * Constants.REPLAY_SETTINGS_MS);
+    Thread.sleep(2 * REPLAY_SETTINGS_MS);
     log.compact();
     assertThrows(Failure.class, feeder::complete);
     feeder.partition.close();

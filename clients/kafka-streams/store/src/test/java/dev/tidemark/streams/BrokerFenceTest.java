@@ -9,6 +9,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidemark.client.DevCluster;
+import dev.tidemark.streams.fencing.FencedProducer;
+import dev.tidemark.streams.fencing.ProducerIdentity;
+import dev.tidemark.streams.internals.ForwardingProxy;
+import dev.tidemark.streams.internals.StreamsVersion;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;

@@ -4,6 +4,10 @@ import static java.nio.file.StandardWatchEventKinds.ENTRY_DELETE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.tidemark.client.DevCluster;
+import dev.tidemark.streams.internals.ForwardingProxy;
+import dev.tidemark.streams.migration.CheckpointFiles;
+import dev.tidemark.streams.rows.RowLayout;
+import dev.tidemark.streams.rows.StoreSpec;
 import java.io.IOException;
 import java.lang.reflect.Method;
 import java.nio.file.Files;

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.tidemark.client.DevCluster;
 import dev.tidemark.client.Wire;
+import dev.tidemark.streams.fencing.WriterHeader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -7,6 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.DevCluster;
+import dev.tidemark.streams.prefetch.ThreadPrefetch;
+import dev.tidemark.streams.thread.InputGate;
+import dev.tidemark.streams.thread.ThreadContext;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

@@ -3,6 +3,7 @@ package dev.tidemark.streams;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.tidemark.client.DevCluster;
+import dev.tidemark.streams.internals.ForwardingProxy;
 import java.lang.reflect.Method;
 import java.util.List;
 import java.util.Map;

@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.DevCluster;
+import dev.tidemark.streams.prefetch.ThreadPrefetch;
+import dev.tidemark.streams.thread.ThreadContext;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -4,6 +4,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.DevCluster;
 import dev.tidemark.client.Partition;
+import dev.tidemark.streams.internals.ForwardingProxy;
+import dev.tidemark.streams.thread.InputGate;
+import dev.tidemark.streams.thread.ProducerWrapper;
+import dev.tidemark.streams.thread.StoreOwnership;
+import dev.tidemark.streams.thread.ThreadContext;
 import java.lang.reflect.Method;
 import java.util.Collection;
 import java.util.HashMap;
@@ -36,16 +41,16 @@ public final class FakeStreamThread implements AutoCloseable {
   final MemoryChangelog log;
   final MemoryChangelog.Writer writer;
   final Producer<byte[], byte[]> producer;
-  final ThreadContext threadContext;
+  public final ThreadContext threadContext;
   volatile TaskType role = TaskType.ACTIVE;
-  InternalMockProcessorContext<?, ?> mock;
+  public InternalMockProcessorContext<?, ?> mock;
 
   private StateStore root;
   private TopicPartition changelog;
   private RecordBatchingStateRestoreCallback callback;
   private long restored;
 
-  FakeStreamThread(String job, MemoryChangelog log, Map<String, Object> settings) {
+  public FakeStreamThread(String job, MemoryChangelog log, Map<String, Object> settings) {
     this.job = job;
     this.log = log;
     var props = new HashMap<String, Object>(settings);
@@ -99,7 +104,7 @@ public final class FakeStreamThread implements AutoCloseable {
   }
 
   /** As Streams starts a task: init, then restore. */
-  <S extends StateStore> S start(S store) {
+  public <S extends StateStore> S start(S store) {
     init(store, mockContext());
     restore(Long.MAX_VALUE);
     return store;
@@ -144,7 +149,7 @@ public final class FakeStreamThread implements AutoCloseable {
     DevCluster.flushAndEvict(partition());
   }
 
-  void commit() {
+  public void commit() {
     threadContext.makeCurrent();
     producer.commitTransaction();
   }
@@ -154,11 +159,11 @@ public final class FakeStreamThread implements AutoCloseable {
     return threadContext.listener(InputGate.class).admitsInput();
   }
 
-  StoreOwnership ownership() {
+  public StoreOwnership ownership() {
     return threadContext.stores.of(changelog);
   }
 
-  Partition partition() {
+  public Partition partition() {
     return ownership().openFeeder().partition;
   }
 

@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.tidemark.client.DevCluster;
+import dev.tidemark.streams.fencing.FencedProducer;
+import dev.tidemark.streams.fencing.ProducerIdentity;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

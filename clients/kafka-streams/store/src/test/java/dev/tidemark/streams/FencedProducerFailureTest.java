@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.DevCluster;
+import dev.tidemark.streams.fencing.FencedProducer;
+import dev.tidemark.streams.internals.ProducerInternals;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

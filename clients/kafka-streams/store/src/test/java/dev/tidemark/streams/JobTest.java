@@ -6,6 +6,10 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.DevCluster;
+import dev.tidemark.streams.changelog.KafkaChangelogs;
+import dev.tidemark.streams.changelog.RetentionCheckpoint;
+import dev.tidemark.streams.internals.ForwardingProxy;
+import dev.tidemark.streams.internals.StreamsVersion;
 import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;

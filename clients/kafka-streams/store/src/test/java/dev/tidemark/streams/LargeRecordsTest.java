@@ -1,15 +1,20 @@
 package dev.tidemark.streams;
 
-import static dev.tidemark.streams.Constants.EXCERPT_BYTES;
-import static dev.tidemark.streams.Constants.MISSES_TO_ADOPT_RULE;
-import static dev.tidemark.streams.Constants.POLLED_BYTES_KEPT;
-import static dev.tidemark.streams.Constants.SEARCH_STEPS_PER_POLL;
-import static dev.tidemark.streams.Constants.STEPS_PER_SEARCH;
+import static dev.tidemark.streams.keyrules.Constants.EXCERPT_BYTES;
+import static dev.tidemark.streams.keyrules.Constants.MISSES_TO_ADOPT_RULE;
+import static dev.tidemark.streams.keyrules.Constants.SEARCH_STEPS_PER_POLL;
+import static dev.tidemark.streams.keyrules.Constants.STEPS_PER_SEARCH;
+import static dev.tidemark.streams.prefetch.Constants.POLLED_BYTES_KEPT;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.management.ThreadMXBean;
+import dev.tidemark.streams.keyrules.Excerpts;
+import dev.tidemark.streams.keyrules.KeyRule;
+import dev.tidemark.streams.keyrules.KeyRules;
+import dev.tidemark.streams.keyrules.WorkBudget;
+import dev.tidemark.streams.prefetch.RecentPolls;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Map;

@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.DevCluster;
+import dev.tidemark.streams.fencing.WriterHeader;
+import dev.tidemark.streams.rows.RowLayout;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,8 @@
 package dev.tidemark.streams;
 
-import dev.tidemark.streams.Changelogs.Extent;
+import dev.tidemark.streams.changelog.Changelogs;
+import dev.tidemark.streams.changelog.Changelogs.Extent;
+import dev.tidemark.streams.changelog.RetentionCheckpoint;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -21,7 +23,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.record.TimestampType;
 
 /** One changelog partition with Kafka's semantics, whose history a test can script. */
-final class MemoryChangelog implements Changelogs {
+public final class MemoryChangelog implements Changelogs {
   private static final class Transaction {
     boolean decided;
     boolean committed;
@@ -65,7 +67,7 @@ final class MemoryChangelog implements Changelogs {
 
   private final List<Entry> entries = new ArrayList<>();
 
-  MemoryChangelog() {
+  public MemoryChangelog() {
     this(true);
   }
 

@@ -8,6 +8,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.DevCluster;
 import dev.tidemark.client.Failure;
+import dev.tidemark.streams.changelog.KafkaChangelogs;
+import dev.tidemark.streams.changelog.TopicSettings;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;

@@ -1,5 +1,6 @@
 package dev.tidemark.streams;
 
+import static dev.tidemark.streams.thread.Constants.OPEN_WAIT;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -8,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.DevCluster;
 import dev.tidemark.client.MemoryBudget;
+import dev.tidemark.streams.thread.ThreadContext;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -265,7 +267,7 @@ class OutageTest {
     try (var instance = start()) {
       instance.await("the open", () -> stores(instance) == 1);
       // Streams asks again within 3 s.
-      Thread.sleep(Constants.OPEN_WAIT.toMillis() + 4000);
+      Thread.sleep(OPEN_WAIT.toMillis() + 4000);
       dev.signalNode("CONT", node);
       awaitOutput(instance);
     }
@@ -287,7 +289,7 @@ class OutageTest {
   void aThreadStaysInItsGroupWhileManyTasksOpen() throws Exception {
     int tasks = 16;
     createTopics(tasks);
-    settings.put("max.poll.interval.ms", (int) Constants.OPEN_WAIT.toMillis() * tasks / 2);
+    settings.put("max.poll.interval.ms", (int) OPEN_WAIT.toMillis() * tasks / 2);
     settings.put(TidemarkConfig.REQUEST_TIMEOUT_MS, (int) DevCluster.LIMIT.toMillis());
     dev.signalNode("STOP", node);
     send(0, 1);

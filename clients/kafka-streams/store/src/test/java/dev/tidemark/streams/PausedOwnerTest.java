@@ -1,5 +1,6 @@
 package dev.tidemark.streams;
 
+import static dev.tidemark.streams.changelog.Constants.QUIET_NANOS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -9,6 +10,11 @@ import dev.tidemark.client.DevCluster;
 import dev.tidemark.client.Failure;
 import dev.tidemark.client.PartitionCounters;
 import dev.tidemark.client.Wire;
+import dev.tidemark.streams.changelog.GapCheck;
+import dev.tidemark.streams.changelog.SegmentFeeder;
+import dev.tidemark.streams.changelog.StoreOpener;
+import dev.tidemark.streams.rows.RowLayout;
+import dev.tidemark.streams.rows.StoreSpec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** An owner that has opened its store stands still for longer than the changelog keeps deletes. */
 class PausedOwnerTest {
   private static final TopicPartition CHANGELOG = new TopicPartition("t", 0);
-  private static final Duration KEEPS_DELETES = Duration.ofNanos(Constants.QUIET_NANOS);
+  private static final Duration KEEPS_DELETES = Duration.ofNanos(QUIET_NANOS);
 
   private final FakeStreamThread first = new FakeStreamThread();
   private final MemoryChangelog log = first.log;

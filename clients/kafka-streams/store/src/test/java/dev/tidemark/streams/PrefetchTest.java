@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.DevCluster;
+import dev.tidemark.streams.prefetch.WaitWarning;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

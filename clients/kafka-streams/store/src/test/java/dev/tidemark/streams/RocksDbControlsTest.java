@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
 import dev.tidemark.client.DevCluster;
+import dev.tidemark.streams.internals.ForwardingProxy;
 import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.List;

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidemark.client.DevCluster;
+import dev.tidemark.streams.internals.StreamsVersion;
 import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.List;

@@ -5,7 +5,7 @@ import java.util.concurrent.Callable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The private fields that {@link TaskInternals} uses do the same in older versions of Streams. */
+/** The private fields that {@code TaskInternals} uses do the same in older versions of Streams. */
 class TaskInternalsTest {
   /** Other classes' tests that depend on those fields. */
   public record Story(List<String> args) implements Callable<String> {

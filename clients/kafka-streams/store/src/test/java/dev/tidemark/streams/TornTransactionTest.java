@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.tidemark.client.DevCluster;
+import dev.tidemark.streams.internals.ForwardingProxy;
 import java.lang.reflect.Method;
 import java.util.List;
 import java.util.Map;

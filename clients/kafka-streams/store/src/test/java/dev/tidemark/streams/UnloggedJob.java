@@ -1,6 +1,7 @@
 package dev.tidemark.streams;
 
 import dev.tidemark.client.DevCluster;
+import dev.tidemark.streams.internals.ForwardingProxy;
 import java.lang.reflect.Method;
 import java.nio.file.Path;
 import java.util.HashMap;

@@ -8,6 +8,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.DevCluster;
 import dev.tidemark.client.Wire;
+import dev.tidemark.streams.rows.RowLayout;
+import dev.tidemark.streams.rows.StoreSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;

@@ -1,0 +1,101 @@
+package dev.tidemark.streams.changelog;
+
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+
+/**
+ * The stores' own access to changelogs and to the job's group. Calls block, and throw {@code
+ * Failure}.
+ */
+public interface Changelogs extends AutoCloseable {
+  /**
+   * The offsets and settings of one changelog partition.
+   *
+   * @param end the last stable offset: the start of the oldest open transaction, or else the log's
+   *     end
+   * @param keepsDeletesMs how long log compaction keeps a tombstone. {@code Long.MAX_VALUE} without
+   *     it.
+   * @param timeMs the wall clock just before {@code end} was read
+   */
+  record Extent(Uuid id, long start, long end, long keepsDeletesMs, long timeMs) {
+    boolean forgetsDeletes() {
+      return keepsDeletesMs != Long.MAX_VALUE;
+    }
+
+    /** For a store that is empty at {@code offset} 0, or lacks no record below {@link #end}. */
+    public RetentionCheckpoint checkpoint(RetentionCheckpoint.Store store, long offset) {
+      return new RetentionCheckpoint(store, offset, timeMs, keepsDeletesMs);
+    }
+  }
+
+  /** The committed records from some offset up to {@code end}. */
+  record Batch(List<ConsumerRecord<byte[], byte[]>> records, long end) {}
+
+  /** For errors and warnings. */
+  static String openTransaction(TopicPartition changelog, long offset) {
+    return "%s has an open transaction at offset %d. If it outlasts transaction.timeout.ms, run `kafka-transactions find-hanging` and abort it"
+        .formatted(changelog, offset);
+  }
+
+  Extent extent(TopicPartition changelog);
+
+  /** As {@link Extent#keepsDeletesMs}, with fewer requests. */
+  default long keepsDeletesMs(TopicPartition changelog) {
+    return extent(changelog).keepsDeletesMs();
+  }
+
+  /** Throws if the topic's settings have become such that {@link #extent} would. */
+  default void checkSettings(String topic) {}
+
+  /**
+   * False once those two have seen settings with which Kafka trims the topic, or refuses a record
+   * for its age. It does not block.
+   */
+  default boolean keepsOldOffsets(String topic) {
+    return false;
+  }
+
+  /** The last stable offset: the start of the oldest open transaction, or else the log's end. */
+  long decidedEnd(TopicPartition changelog);
+
+  /** The log's end, open transactions included. */
+  long writtenEnd(TopicPartition changelog);
+
+  /** Reads some way from {@code from} towards {@code until}, and at least one offset. */
+  Batch read(TopicPartition changelog, long from, long until);
+
+  /** How many of these offsets still have a record, committed or aborted. A marker is none. */
+  default long countWritten(TopicPartition changelog, long from, long until) {
+    return 0;
+  }
+
+  /** The last epoch of each producer id that has written. Null if the brokers do not tell. */
+  default Map<Long, Integer> producerEpochs(TopicPartition changelog) {
+    return null;
+  }
+
+  /** The addresses of the brokers that run now. */
+  default List<String> brokers() {
+    return List.of();
+  }
+
+  /** Whether the job's group had {@code member} at some moment during the call. */
+  boolean hasMember(String member);
+
+  /** What the job's group has committed. */
+  default Map<TopicPartition, OffsetAndMetadata> inputOffsets() {
+    return Map.of();
+  }
+
+  /** All that are kept, the last one last. */
+  List<RetentionCheckpoint> checkpoints(TopicPartition changelog);
+
+  void saveCheckpoint(TopicPartition changelog, RetentionCheckpoint checkpoint);
+
+  @Override
+  void close();
+}

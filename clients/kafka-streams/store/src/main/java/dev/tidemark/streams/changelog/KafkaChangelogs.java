@@ -1,0 +1,358 @@
+package dev.tidemark.streams.changelog;
+
+import static dev.tidemark.streams.changelog.Constants.POLL_TIMEOUT;
+
+import dev.tidemark.client.Failure;
+import dev.tidemark.client.Failure.Kind;
+import dev.tidemark.streams.changelog.Changelogs.Extent;
+import dev.tidemark.streams.fencing.BootstrapServers;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.CommonClientConfigs;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.InvalidOffsetException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.streams.KafkaClientSupplier;
+import org.apache.kafka.streams.StreamsConfig;
+
+/**
+ * Reads changelogs from a real Kafka cluster, through an admin client and a consumer of its own.
+ */
+public final class KafkaChangelogs implements Changelogs {
+  /** Streams leaves it among its restore consumer's settings, with its prefix. */
+  private static final String FETCH_WAIT =
+      StreamsConfig.restoreConsumerPrefix(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG);
+
+  private final String job;
+  private final boolean usesStreamsProtocol;
+
+  /**
+   * A consumer group with no members, whose offset metadata stores the checkpoints. An import
+   * shares it.
+   */
+  private final String checkpointGroup;
+
+  private final KafkaClientSupplier clients;
+  private final Map<String, Object> consumerConfig;
+  private final Duration timeout;
+  private final Admin admin;
+  private final Set<String> topicsWithAgeLimits = ConcurrentHashMap.newKeySet();
+  private Consumer<byte[], byte[]> consumer;
+  private boolean closed;
+
+  public KafkaChangelogs(
+      String job,
+      boolean usesStreamsProtocol,
+      KafkaClientSupplier clients,
+      Map<String, Object> adminConfig,
+      Map<String, Object> restoreConfig,
+      Duration timeout) {
+    this.job = job;
+    this.usesStreamsProtocol = usesStreamsProtocol;
+    this.clients = clients;
+    this.timeout = timeout;
+    checkpointGroup = job + "-tidemark-import";
+    var ownAdminConfig = renamed(adminConfig);
+    // A job sets this for Streams or its producers. Some calls here always take a second try.
+    ownAdminConfig.remove(CommonClientConfigs.RETRIES_CONFIG);
+    admin = clients.getAdmin(ownAdminConfig);
+    consumerConfig = renamed(restoreConfig);
+    // A fetch that long-polls at one partition's end would delay the next read of another.
+    // But brokers before 3.8 end a read of tiered storage after this time, so a job may raise it.
+    consumerConfig.put(
+        ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, restoreConfig.getOrDefault(FETCH_WAIT, 10));
+  }
+
+  private static Map<String, Object> renamed(Map<String, Object> config) {
+    var copy = new HashMap<>(config);
+    copy.merge(CommonClientConfigs.CLIENT_ID_CONFIG, "tidemark", (id, ours) -> id + "-" + ours);
+    return copy;
+  }
+
+  @Override
+  public List<String> brokers() {
+    return await(admin.describeCluster().nodes(), "Describe on the cluster").stream()
+        .map(node -> Utils.formatAddress(node.host(), node.port()))
+        .toList();
+  }
+
+  @Override
+  public Extent extent(TopicPartition changelog) {
+    var topic = changelog.topic();
+    var description = admin.describeTopics(List.of(topic)).topicNameValues().get(topic);
+    var settings = settings(topic);
+    var start = offset(changelog, OffsetSpec.earliest(), IsolationLevel.READ_UNCOMMITTED);
+    long timeMs = System.currentTimeMillis();
+    long end = decidedEnd(changelog);
+    var id = await(description, describing(topic)).topicId();
+    long keepsDeletesMs = checked(settings.get()).keepsDeletesMs();
+    return new Extent(id, start.getAsLong(), end, keepsDeletesMs, timeMs);
+  }
+
+  @Override
+  public long keepsDeletesMs(TopicPartition changelog) {
+    return settings(changelog.topic()).get().keepsDeletesMs();
+  }
+
+  @Override
+  public void checkSettings(String topic) {
+    checked(settings(topic).get());
+  }
+
+  /** Asks at once. The result waits for the answer. */
+  private Supplier<TopicSettings> settings(String topic) {
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    var config = admin.describeConfigs(List.of(resource)).values().get(resource);
+    return () -> new TopicSettings(topic, await(config, "DescribeConfigs on the topic " + topic));
+  }
+
+  private TopicSettings checked(TopicSettings settings) {
+    settings.check();
+    if (settings.hasAgeLimit()) {
+      topicsWithAgeLimits.add(settings.topic());
+    }
+    return settings;
+  }
+
+  @Override
+  public boolean keepsOldOffsets(String topic) {
+    return !topicsWithAgeLimits.contains(topic);
+  }
+
+  @Override
+  public long decidedEnd(TopicPartition changelog) {
+    return offset(changelog, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED).getAsLong();
+  }
+
+  @Override
+  public long writtenEnd(TopicPartition changelog) {
+    return offset(changelog, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED).getAsLong();
+  }
+
+  /** Asks at once. The result waits for the answer. */
+  private LongSupplier offset(TopicPartition changelog, OffsetSpec spec, IsolationLevel isolation) {
+    var offsets = admin.listOffsets(Map.of(changelog, spec), new ListOffsetsOptions(isolation));
+    return () -> await(offsets.partitionResult(changelog), describing(changelog.topic())).offset();
+  }
+
+  private static String describing(String topic) {
+    return "Describe on the topic " + topic;
+  }
+
+  private static String reading(TopicPartition changelog) {
+    return "Read on the topic " + changelog.topic();
+  }
+
+  @Override
+  public synchronized Batch read(TopicPartition changelog, long from, long until) {
+    if (closed) {
+      throw new Failure(Kind.RETRY, "the worker is closed");
+    }
+    try {
+      if (consumer == null) {
+        consumer =
+            clients.getRestoreConsumer(BootstrapServers.withBrokers(consumerConfig, brokers()));
+      }
+    } catch (KafkaException e) {
+      throw failure(e, reading(changelog));
+    }
+    return read(consumer, changelog, from, until);
+  }
+
+  @Override
+  public long countWritten(TopicPartition changelog, long from, long until) {
+    var config = renamed(BootstrapServers.withBrokers(consumerConfig, brokers()));
+    config.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_uncommitted");
+    try (var uncommitted = clients.getRestoreConsumer(config)) {
+      long count = 0;
+      while (from < until) {
+        var batch = read(uncommitted, changelog, from, until);
+        count += batch.records().size();
+        from = batch.end();
+      }
+      return count;
+    } catch (KafkaException e) {
+      throw failure(e, reading(changelog));
+    }
+  }
+
+  private Batch read(
+      Consumer<byte[], byte[]> consumer, TopicPartition changelog, long from, long until) {
+    try {
+      consumer.assign(List.of(changelog));
+      consumer.seek(changelog, from);
+      for (long end = System.nanoTime() + timeout.toNanos(); System.nanoTime() - end < 0; ) {
+        var records = consumer.poll(POLL_TIMEOUT).records(changelog);
+        long position = Math.min(consumer.position(changelog), until);
+        if (position > from) {
+          return new Batch(records.stream().filter(r -> r.offset() < until).toList(), position);
+        }
+      }
+      throw new Failure(
+          Kind.RETRY,
+          "%s gives nothing beyond offset %d yet. If that is in tiered storage, raise %s"
+              .formatted(changelog, from, FETCH_WAIT));
+    } catch (InvalidOffsetException e) {
+      throw new Failure(Kind.REOPEN, changelog + " no longer has offset " + from);
+    } catch (KafkaException e) {
+      throw failure(e, reading(changelog));
+    }
+  }
+
+  @Override
+  public Map<Long, Integer> producerEpochs(TopicPartition changelog) {
+    var answer = admin.describeProducers(List.of(changelog)).partitionResult(changelog);
+    var epochs = new HashMap<Long, Integer>();
+    try {
+      await(answer, reading(changelog))
+          .activeProducers()
+          .forEach(it -> epochs.put(it.producerId(), it.producerEpoch()));
+      return epochs;
+    } catch (Failure failure) {
+      if (failure.getCause() instanceof UnsupportedVersionException) {
+        return null;
+      }
+      throw failure;
+    }
+  }
+
+  @Override
+  public boolean hasMember(String member) {
+    if (usesStreamsProtocol) {
+      var group = awaitGroup(admin.describeStreamsGroups(List.of(job)).describedGroups().get(job));
+      return group.members().stream().anyMatch(other -> other.memberId().equals(member));
+    }
+    var group = awaitGroup(admin.describeConsumerGroups(List.of(job)).describedGroups().get(job));
+    return group.members().stream().anyMatch(other -> other.consumerId().equals(member));
+  }
+
+  @Override
+  public Map<TopicPartition, OffsetAndMetadata> inputOffsets() {
+    return awaitGroup(admin.listConsumerGroupOffsets(job).partitionsToOffsetAndMetadata());
+  }
+
+  /** The metadata has four numbers of the last one, and then each earlier one's offset and four. */
+  @Override
+  public List<RetentionCheckpoint> checkpoints(TopicPartition changelog) {
+    var only = new ListConsumerGroupOffsetsSpec().topicPartitions(List.of(changelog));
+    var offsets = admin.listConsumerGroupOffsets(Map.of(checkpointGroup, only));
+    var offset = awaitCheckpoints(offsets.partitionsToOffsetAndMetadata()).get(changelog);
+    if (offset == null) {
+      return List.of();
+    }
+    try {
+      var numbers = Stream.of(offset.metadata().split(" ")).map(Long::valueOf).toList();
+      var found = new ArrayList<RetentionCheckpoint>();
+      for (int at = 4; at + 5 <= numbers.size(); at += 5) {
+        found.add(parseCheckpoint(numbers.get(at), numbers.subList(at + 1, at + 5)));
+      }
+      found.add(parseCheckpoint(offset.offset(), numbers));
+      return found;
+    } catch (NumberFormatException | IndexOutOfBoundsException notACheckpoint) {
+      return List.of();
+    }
+  }
+
+  private static RetentionCheckpoint parseCheckpoint(long offset, List<Long> numbers) {
+    long keepsDeletesMs = numbers.size() > 2 ? numbers.get(2) : Long.MAX_VALUE;
+    var store =
+        new RetentionCheckpoint.Store(numbers.get(0), numbers.size() > 3 ? numbers.get(3) : 0);
+    return new RetentionCheckpoint(store, offset, numbers.get(1), keepsDeletesMs);
+  }
+
+  @Override
+  public void saveCheckpoint(TopicPartition changelog, RetentionCheckpoint checkpoint) {
+    var kept = checkpoint.savedAfter(checkpoints(changelog));
+    var text = new StringBuilder(text(checkpoint));
+    for (var earlier : kept.subList(0, kept.size() - 1)) {
+      text.append(" " + earlier.offset() + " " + text(earlier));
+    }
+    var offsets = Map.of(changelog, new OffsetAndMetadata(checkpoint.offset(), text.toString()));
+    awaitCheckpoints(admin.alterConsumerGroupOffsets(checkpointGroup, offsets).all());
+  }
+
+  private static String text(RetentionCheckpoint saved) {
+    var store = saved.store();
+    return store.incarnation()
+        + " "
+        + saved.timeMs()
+        + " "
+        + saved.keepsDeletesMs()
+        + " "
+        + store.id();
+  }
+
+  private <T> T awaitGroup(KafkaFuture<T> future) {
+    return await(future, "Describe on the group " + job);
+  }
+
+  private <T> T awaitCheckpoints(KafkaFuture<T> future) {
+    return await(future, "Read on the group " + checkpointGroup);
+  }
+
+  /** {@code right} is what the request needs, in the words of {@code kafka-acls}. */
+  private <T> T await(KafkaFuture<T> future, String right) {
+    try {
+      return future.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (ExecutionException e) {
+      throw failure(e.getCause(), right);
+    } catch (TimeoutException e) {
+      throw new Failure(Kind.RETRY, "Kafka did not answer in time");
+    } catch (InterruptedException e) {
+      throw Failure.interrupted();
+    }
+  }
+
+  /** A refused right, a refused login and a request that the broker lacks do not pass with time. */
+  private static Failure failure(Throwable cause, String right) {
+    String mistake = null;
+    if (cause instanceof AuthorizationException) {
+      mistake = "the job needs " + right;
+    } else if (cause instanceof AuthenticationException) {
+      mistake = "the broker has refused the job's login";
+    } else if (cause instanceof UnsupportedVersionException) {
+      mistake = "the broker lacks a request that Tidemark needs";
+    }
+    var failure =
+        mistake == null
+            ? new Failure(Kind.RETRY, "Kafka: " + cause)
+            : new Failure(Kind.INVALID, mistake + ". Kafka: " + cause);
+    failure.initCause(cause);
+    return failure;
+  }
+
+  @Override
+  @SuppressWarnings("deprecation") // Its replacement came with 4.1.
+  public synchronized void close() {
+    closed = true;
+    admin.close(Duration.ZERO);
+    if (consumer != null) {
+      consumer.close(Duration.ZERO);
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package dev.tidemark.streams.changelog;
+
+import dev.tidemark.client.Partition;
+import dev.tidemark.streams.changelog.Changelogs.Extent;
+import dev.tidemark.streams.fencing.ProducerIdentity;
+import dev.tidemark.streams.fencing.WriterHeader;
+import dev.tidemark.streams.fencing.ZombieRecords;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Turns one changelog partition's committed records into an owned partition's segments, for one
+ * open. It has four parts: the owner's {@link #commits}, the {@link #replay} of earlier records,
+ * the {@link GapCheck} for other writers' records, and the {@link #repair} after a zombie.
+ */
+public final class SegmentFeeder {
+  public final Partition partition;
+  public final TopicPartition changelog;
+  public final Extent opened;
+  public final SegmentCommitter commits;
+  public final Replay replay;
+  public final ZombieRepair repair;
+
+  /** Null with transactions, and if the brokers are too old for it. The open sets it. */
+  public volatile ProducerIdentity identity;
+
+  /** The producer with that identity. Null if the changelog is written through Streams' own. */
+  public volatile Producer<byte[], byte[]> fenced;
+
+  private final OwnedLog owned;
+  private final GapCheck gaps;
+  private final DeleteRetention retention;
+
+  /**
+   * @param onLogCompaction tells the store that log compaction was turned on after its open
+   */
+  SegmentFeeder(OwnedLog owned, RetentionCheckpoint checkpoint, Runnable onLogCompaction) {
+    this.owned = owned;
+    partition = owned.partition;
+    changelog = owned.changelog;
+    opened = owned.opened;
+    var own = new WriterHeader(opened.id().hashCode(), opened.end(), partition.epoch(), 0);
+    var zombies = new ZombieRecords(own, owned.committed());
+    var held = new HeldSegments(partition);
+    var logEnd = new LogEnd();
+    retention = new DeleteRetention(owned, logEnd, checkpoint, onLogCompaction);
+    commits = new SegmentCommitter(owned, zombies, held, logEnd);
+    repair = new ZombieRepair(owned, zombies, held, commits);
+    replay = new Replay(owned, zombies, repair, held, retention, logEnd);
+    gaps = new GapCheck(owned, zombies, held, logEnd, commits, repair, replay, retention);
+  }
+
+  /** The offset at which a replay resumes. */
+  public long next() {
+    return owned.next();
+  }
+
+  /** The changelog's producer, on a thread that has {@code streams}. */
+  public Producer<byte[], byte[]> producer(Producer<byte[], byte[]> streams) {
+    return fenced == null ? streams : fenced;
+  }
+
+  /** Returns this, once it has all that the log had at the open. */
+  public SegmentFeeder complete() {
+    replay.complete();
+    return this;
+  }
+
+  /** See {@link Replay#restoreEnded}. */
+  public void restoreEnded(long polledEnd, long position) {
+    replay.restoreEnded(polledEnd, position, gaps::passMarkers);
+  }
+
+  /**
+   * Verifies gaps, skips transaction markers and renews the checkpoint. One thread calls this,
+   * often.
+   */
+  public void verify() {
+    gaps.step();
+    if (opened.forgetsDeletes()) {
+      retention.renewCheckpoint();
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package dev.tidemark.streams.commit;
+
+import dev.tidemark.streams.internals.TaskInternals;
+import dev.tidemark.streams.thread.StoreOwnership;
+import dev.tidemark.streams.thread.ThreadContext;
+import dev.tidemark.streams.thread.ThreadListener;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.Callback;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.streams.errors.TaskCorruptedException;
+import org.apache.kafka.streams.processor.internals.InternalProcessorContext;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * With transactions: each write of a remote store is in one of Streams' own commits, and that
+ * commits only while the thread owns the task.
+ */
+public final class ExactlyOnce implements ThreadListener {
+  private static final Logger LOG = LoggerFactory.getLogger(ExactlyOnce.class);
+
+  private final ThreadContext thread;
+  private final CommitFence fence = new CommitFence();
+  private final CloseTransaction closes;
+
+  public ExactlyOnce(ThreadContext thread) {
+    this.thread = thread;
+    closes = new CloseTransaction(thread, fence);
+  }
+
+  @Override
+  public void polled(ConsumerRecords<byte[], byte[]> records) {
+    fence.polled(records);
+  }
+
+  @Override
+  public void taskStarting(Set<TopicPartition> inputs) {
+    fence.noteStart(inputs);
+  }
+
+  /** To give the tasks up erases local stores, so it is only for a task that has input to skip. */
+  @Override
+  public void taskReviving(Collection<?> inputs) {
+    thread.mustRejoin |= fence.hasPolled(inputs);
+  }
+
+  /**
+   * Streams commits only a task that has had input, so what init has cached would wait for the
+   * flush that follows the last commit.
+   */
+  @Override
+  public void processorStarted(InternalProcessorContext<?, ?> task) {
+    if (!thread.mustRejoin) {
+      TaskInternals.of(task).ifPresent(TaskInternals::commitInit);
+    }
+  }
+
+  @Override
+  public Callback sending(
+      ProducerRecord<byte[], byte[]> record, StoreOwnership store, Callback callback) {
+    if (store != null) {
+      fence.noteSend(store);
+    }
+    return callback;
+  }
+
+  @Override
+  public void addingOffsets(
+      Map<TopicPartition, OffsetAndMetadata> offsets, Producer<byte[], byte[]> producer) {
+    fence.addTo(offsets, thread.consumer, producer);
+    // The fence's flush may have left the parts of a split batch in the producer.
+    thread.stores.feeders().forEach(feeder -> feeder.commits.awaitAcks(producer::flush));
+  }
+
+  @Override
+  public void committed() {
+    fence.noteEnd();
+  }
+
+  @Override
+  public void aborted(String why) {
+    // Nothing commits after that one has failed, and the tasks still need their stores to close.
+    if (!closes.isCommitting()) {
+      thread.stores.loseOpenWrites(why);
+    }
+    fence.noteEnd();
+  }
+
+  /** Commits what they have written since their last commit, as in a processor's {@code close}. */
+  @Override
+  public void tasksRevoked() {
+    if (thread.mustRejoin) {
+      return;
+    }
+    try {
+      thread.stores.suspendedTasks().forEach(task -> task.task().flush());
+      fence.handOver(TaskInternals::commitRunning);
+    } catch (TimeoutException | TaskCorruptedException e) {
+      LOG.warn("Cannot commit the last writes of the revoked tasks", e);
+      thread.mustRejoin = true;
+    }
+  }
+
+  @Override
+  public Runnable closingProcessor(TaskInternals task, Object processor, Runnable close) {
+    return () -> closes.around(task, processor, close);
+  }
+
+  @Override
+  public void storeClosing(StoreOwnership store) {
+    // The store is about to forget that its transaction must not commit.
+    thread.mustRejoin |= store.isTaskLost() && fence.hasRecordOf(store);
+  }
+
+  @Override
+  public void producerFailed() {
+    closes.noteProducerFailure();
+  }
+
+  @Override
+  public void producerClosed() {
+    closes.noteProducerClosed();
+  }
+
+  @Override
+  public boolean stopsProducer() {
+    return closes.hasFailed();
+  }
+}

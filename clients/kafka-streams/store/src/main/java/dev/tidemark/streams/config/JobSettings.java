@@ -1,0 +1,49 @@
+package dev.tidemark.streams.config;
+
+import dev.tidemark.client.ClientConfig;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.apache.kafka.streams.Topology;
+
+/**
+ * What {@code TidemarkConfig} has read from a job's properties, for the packages below it.
+ *
+ * @param transactional exactly-once. Otherwise a record is committed once Kafka has acknowledged it
+ * @param maxPollInterval that of a stream thread's consumer
+ * @param maxStall how long a stream thread can stand still, and keep its tasks and its transaction
+ * @param rehearsed null unless the job has opted in to rehearsals
+ * @param stateFolder has a folder for each task
+ * @param wipesFolders whether Streams deletes a task's folder when it cannot tell that all in it is
+ *     committed
+ * @param acceptedLoss the stores with logging off whose rows the job can do without
+ */
+public record JobSettings(
+    String job,
+    ClientConfig client,
+    boolean transactional,
+    Duration maxPollInterval,
+    Duration maxStall,
+    long maxTimestampAheadMs,
+    boolean prefetches,
+    Topology rehearsed,
+    Path stateFolder,
+    boolean wipesFolders,
+    List<String> acceptedLoss) {
+  // The properties that errors and warnings name.
+  public static final String MEMORY_BYTES = "tidemark.memory.bytes";
+  public static final String PREFETCH = "tidemark.prefetch";
+  public static final String PREFETCH_KEYS = "tidemark.prefetch.keys";
+  public static final String MAX_TIMESTAMP_AHEAD_MS = "tidemark.max.timestamp.ahead.ms";
+  public static final String ALLOW_UNLOGGED_LOSS = "tidemark.allow.unlogged.loss";
+
+  /** Ends the errors of a job whose clients Tidemark cannot see. */
+  public static final String HOW_TO_CONFIGURE =
+      "Call Tidemark.configure on the job's properties, and pass KafkaStreams no"
+          + " KafkaClientSupplier but one from TidemarkClientSupplier.around";
+
+  /** The topic that Streams makes for a store. */
+  public String changelog(String store) {
+    return job + "-" + store + "-changelog";
+  }
+}

@@ -1,0 +1,2 @@
+/** A job's settings, as the packages below the public classes see them. */
+package dev.tidemark.streams.config;

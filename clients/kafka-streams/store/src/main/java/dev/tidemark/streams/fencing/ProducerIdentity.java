@@ -1,0 +1,32 @@
+package dev.tidemark.streams.fencing;
+
+import static dev.tidemark.streams.fencing.Constants.FIRST_PRODUCER_ID;
+import static dev.tidemark.streams.fencing.Constants.PRODUCER_EPOCHS_PER_OWNER;
+
+import java.util.Map;
+
+/**
+ * The producer id and epoch under which an owner writes its changelog without transactions. Once a
+ * partition has a record with some id and epoch, the broker refuses that id's lower epochs. So all
+ * owners use one id, and each a higher epoch than the last.
+ */
+public record ProducerIdentity(long id, short epoch) {
+  private static final int OWNERS_PER_ID = (Short.MAX_VALUE + 1) / PRODUCER_EPOCHS_PER_OWNER;
+
+  /**
+   * No two owners may get the same, or the broker could take one's record for a repeat of the
+   * other's. Two clusters issue the same store epochs, so the id depends on the {@code cluster}.
+   *
+   * @param written the last epoch of each id in the changelog, before the owner confirmed that it
+   *     has the task
+   */
+  public static ProducerIdentity of(long cluster, long storeEpoch, Map<Long, Integer> written) {
+    long id = FIRST_PRODUCER_ID + (cluster >>> 3) + storeEpoch / OWNERS_PER_ID;
+    short epoch = (short) (storeEpoch % OWNERS_PER_ID * PRODUCER_EPOCHS_PER_OWNER);
+    // The store's epochs have started over, as they do if its folder in the bucket is deleted.
+    while (written.getOrDefault(id, -1) >= epoch) {
+      id++;
+    }
+    return new ProducerIdentity(id, epoch);
+  }
+}

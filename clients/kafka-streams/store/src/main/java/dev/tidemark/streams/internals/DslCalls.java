@@ -1,0 +1,36 @@
+package dev.tidemark.streams.internals;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.apache.kafka.streams.processor.internals.ProcessorNode;
+
+/**
+ * Tells whether a store is being called by one of the DSL's windowed aggregations or joins. Its
+ * supplier cannot know, since the DSL takes any. Only the stream thread uses it.
+ */
+public final class DslCalls {
+  private static final Pattern OPERATOR =
+      Pattern.compile(
+          "org\\.apache\\.kafka\\.streams\\.kstream\\.internals\\.\\w*(WindowAggregate|Join).*");
+
+  private final Map<ProcessorNode<?, ?, ?, ?>, Boolean> isOperator = new HashMap<>();
+
+  /** With no {@code node}, a commit is flushing what the store's processors have cached. */
+  public boolean isByOperator(ProcessorNode<?, ?, ?, ?> node) {
+    return node == null
+        ? isOperator.containsValue(true)
+        : isOperator.computeIfAbsent(node, unknown -> isOnStack());
+  }
+
+  /** The stack also shows an operator that the job has wrapped. */
+  private static boolean isOnStack() {
+    return StackWalker.getInstance()
+        .walk(
+            frames ->
+                frames
+                    .map(StackWalker.StackFrame::getClassName)
+                    .takeWhile(name -> !name.equals(ProcessorNode.class.getName()))
+                    .anyMatch(OPERATOR.asMatchPredicate()));
+  }
+}

@@ -1,0 +1,205 @@
+package dev.tidemark.streams.internals;
+
+import static dev.tidemark.streams.internals.Members.call;
+import static dev.tidemark.streams.internals.Members.field;
+import static dev.tidemark.streams.internals.Members.get;
+import static dev.tidemark.streams.internals.Members.method;
+import static dev.tidemark.streams.internals.Members.set;
+
+import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.apache.kafka.streams.processor.internals.AbstractProcessorContext;
+import org.apache.kafka.streams.processor.internals.AbstractTask;
+import org.apache.kafka.streams.processor.internals.InternalProcessorContext;
+import org.apache.kafka.streams.processor.internals.ProcessorContextImpl;
+import org.apache.kafka.streams.processor.internals.ProcessorMetadata;
+import org.apache.kafka.streams.processor.internals.ProcessorNode;
+import org.apache.kafka.streams.processor.internals.ProcessorTopology;
+import org.apache.kafka.streams.processor.internals.PunctuationQueue;
+import org.apache.kafka.streams.processor.internals.PunctuationSchedule;
+import org.apache.kafka.streams.processor.internals.RecordCollector;
+import org.apache.kafka.streams.processor.internals.RecordCollectorImpl;
+import org.apache.kafka.streams.processor.internals.StreamTask;
+import org.apache.kafka.streams.processor.internals.StreamThread;
+import org.apache.kafka.streams.processor.internals.StreamsProducer;
+import org.apache.kafka.streams.processor.internals.Task;
+import org.apache.kafka.streams.processor.internals.TaskExecutor;
+import org.apache.kafka.streams.processor.internals.TaskManager;
+
+/**
+ * What a remote store needs of its task, and Streams offers no store. The private fields are the
+ * same in every supported version. Only the stream thread uses it.
+ */
+public record TaskInternals(StreamTask task) {
+
+  private static final Field TASK = field(ProcessorContextImpl.class, "streamTask");
+  private static final Field TOPOLOGY = field(AbstractTask.class, "topology");
+  private static final Field AWAITS_COMMIT = field(StreamTask.class, "hasPendingTxCommit");
+  private static final Field COMMIT_NEEDED = field(StreamTask.class, "commitNeeded");
+  private static final Field CONSUMED = field(StreamTask.class, "consumedOffsets");
+  private static final Field METADATA = field(AbstractProcessorContext.class, "processorMetadata");
+  private static final Field PRODUCER = field(RecordCollectorImpl.class, "streamsProducer");
+  private static final List<Field> PUNCTUATORS =
+      List.of(
+          field(StreamTask.class, "streamTimePunctuationQueue"),
+          field(StreamTask.class, "systemTimePunctuationQueue"));
+  private static final Field SCHEDULES = field(PunctuationQueue.class, "pq");
+  private static final List<Field> PROCESSORS =
+      List.of(
+          field(ProcessorNode.class, "processor"), field(ProcessorNode.class, "fixedKeyProcessor"));
+  private static final Field MANAGER = field(StreamThread.class, "taskManager");
+  private static final Field EXECUTOR = field(TaskManager.class, "taskExecutor");
+
+  /** Empty for a standby, and for a test's context. */
+  public static Optional<TaskInternals> of(InternalProcessorContext<?, ?> context) {
+    var task = context instanceof ProcessorContextImpl ? get(TASK, context) : null;
+    return Optional.ofNullable((StreamTask) task).map(TaskInternals::new);
+  }
+
+  /** The running tasks of the calling thread, with or without a remote store. */
+  public static Stream<TaskInternals> running() {
+    return Thread.currentThread() instanceof StreamThread thread
+        ? thread.readyOnlyAllTasks().stream()
+            .filter(StreamTask.class::isInstance)
+            .map(task -> new TaskInternals((StreamTask) task))
+        : Stream.empty();
+  }
+
+  /** Commits the calling thread's transaction and running tasks, even during a rebalance. */
+  public static void commitRunning() {
+    commit(running().filter(TaskInternals::isRunning).map(TaskInternals::task).toList());
+  }
+
+  /**
+   * Makes a task that has just started a part of its thread's next commit, with no input offset. A
+   * task that is resumed or revived would commit the offsets that it had reached before, and skip
+   * input.
+   */
+  public void commitInit() {
+    ((Map<?, ?>) get(CONSUMED, task)).clear();
+    set(COMMIT_NEEDED, task, true);
+  }
+
+  /** What its processors keep with the input's offsets, as the progress of an emission on close. */
+  public ProcessorMetadata processorMetadata() {
+    return (ProcessorMetadata) get(METADATA, task.processorContext());
+  }
+
+  /** Commits the calling thread's transaction, with this task's offsets even if it had no input. */
+  public void commitAgain() {
+    set(COMMIT_NEEDED, task, true);
+    try {
+      commit(List.of(task));
+    } finally {
+      set(COMMIT_NEEDED, task, false);
+    }
+  }
+
+  private static void commit(List<StreamTask> tasks) {
+    var name = "commitTasksAndMaybeUpdateCommittableOffsets";
+    var executor = get(EXECUTOR, get(MANAGER, Thread.currentThread()));
+    call(
+        method(TaskExecutor.class, name, Collection.class, Map.class),
+        executor,
+        tasks,
+        new HashMap<>());
+  }
+
+  /** That of the task's thread. Its records are flushed first, so that no send fails. */
+  public void abortTransaction() {
+    flushProducer();
+    call(method(StreamsProducer.class, "abortTransaction"), get(PRODUCER, collector()));
+  }
+
+  /** Throws if a send of any of the thread's tasks has failed, which Streams then forgets. */
+  public void flushProducer() {
+    collector().flush();
+  }
+
+  private RecordCollector collector() {
+    return ((RecordCollector.Supplier) task.processorContext()).recordCollector();
+  }
+
+  /** Whether it has restored its stores, and each processor's {@code init} has returned. */
+  public boolean isRunning() {
+    return task.state() == Task.State.RUNNING;
+  }
+
+  /** Unlike Streams' own {@code commitNeeded}, this moves no offset and asks no consumer. */
+  public boolean hasUncommittedWork() {
+    return isRunning() && (boolean) get(COMMIT_NEEDED, task);
+  }
+
+  public boolean isSuspended() {
+    return task.state() == Task.State.SUSPENDED;
+  }
+
+  /** Whether its processors have been closed. */
+  public boolean hasStopped() {
+    return isSuspended() || task.state() == Task.State.CLOSED;
+  }
+
+  /** Local and remote, but not global. */
+  public int stores() {
+    return topology().stateStores().size();
+  }
+
+  private ProcessorTopology topology() {
+    return (ProcessorTopology) get(TOPOLOGY, task);
+  }
+
+  /** Starts {@code task.timeout.ms} over. Streams ends the thread once that has passed. */
+  public void clearTimeout() {
+    task.clearTaskTimeout();
+  }
+
+  /** A held task takes no further record from its buffer. Its next commit releases it. */
+  public void setHeld(boolean isHeld) {
+    set(AWAITS_COMMIT, task, isHeld);
+  }
+
+  /** Takes the punctuators out of their queues. Each of the results puts one back. */
+  public List<Runnable> parkPunctuators() {
+    var parked = new ArrayList<Runnable>();
+    for (var field : PUNCTUATORS) {
+      var queue = (PunctuationQueue) get(field, task);
+      for (var schedule : (Collection<?>) get(SCHEDULES, queue)) {
+        parked.add(() -> queue.schedule((PunctuationSchedule) schedule));
+      }
+      queue.close();
+    }
+    return parked;
+  }
+
+  public void cancelPunctuators() {
+    PUNCTUATORS.forEach(queue -> ((PunctuationQueue) get(queue, task)).close());
+  }
+
+  /** In the order in which they are closed. */
+  public List<Object> processors() {
+    return topology().processors().stream()
+        .flatMap(node -> PROCESSORS.stream().map(field -> get(field, node)))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  /** Each is a {@code Processor} or a {@code FixedKeyProcessor}, and must stay one. */
+  public void replaceProcessors(UnaryOperator<Object> replace) {
+    for (var node : topology().processors()) {
+      for (var field : PROCESSORS) {
+        var processor = get(field, node);
+        if (processor != null) {
+          set(field, node, replace.apply(processor));
+        }
+      }
+    }
+  }
+}

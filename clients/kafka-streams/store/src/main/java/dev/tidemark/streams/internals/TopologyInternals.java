@@ -1,0 +1,66 @@
+package dev.tidemark.streams.internals;
+
+import static dev.tidemark.streams.internals.Members.call;
+import static dev.tidemark.streams.internals.Members.field;
+import static dev.tidemark.streams.internals.Members.get;
+import static dev.tidemark.streams.internals.Members.method;
+
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.util.ArrayList;
+import org.apache.kafka.common.header.Headers;
+import org.apache.kafka.streams.Topology;
+import org.apache.kafka.streams.processor.TimestampExtractor;
+import org.apache.kafka.streams.processor.internals.InternalTopologyBuilder;
+import org.apache.kafka.streams.processor.internals.ProcessorTopology;
+import org.apache.kafka.streams.processor.internals.SourceNode;
+
+/** What it takes to build and feed a second copy of a task's processors. */
+public final class TopologyInternals {
+  private static final Field BUILDER = field(Topology.class, "internalTopologyBuilder");
+  private static final Field EXTRACTOR = field(SourceNode.class, "timestampExtractor");
+  private static final Method READ_KEY = deserializer("deserializeKey");
+  private static final Method READ_VALUE = deserializer("deserializeValue");
+
+  private TopologyInternals() {}
+
+  private static Method deserializer(String name) {
+    return method(SourceNode.class, name, String.class, Headers.class, byte[].class);
+  }
+
+  /** New processors and stores, as Streams builds them for each task. */
+  public static ProcessorTopology build(Topology job, int subtopology) {
+    return ((InternalTopologyBuilder) get(BUILDER, job)).buildSubtopology(subtopology);
+  }
+
+  /** Null if the source has the job's default. */
+  public static TimestampExtractor extractor(SourceNode<?, ?> source) {
+    return (TimestampExtractor) get(EXTRACTOR, source);
+  }
+
+  public static Object readKey(SourceNode<?, ?> source, String topic, Headers headers, byte[] key) {
+    return call(READ_KEY, source, topic, headers, key);
+  }
+
+  public static Object readValue(
+      SourceNode<?, ?> source, String topic, Headers headers, byte[] value) {
+    return call(READ_VALUE, source, topic, headers, value);
+  }
+
+  /**
+   * The parameters differ between versions. Each gets the argument of its type, or an empty one.
+   */
+  public static <T> T construct(Class<T> type, Object... known)
+      throws ReflectiveOperationException {
+    var constructor = type.getConstructors()[0];
+    var arguments = new ArrayList<Object>();
+    for (var parameter : constructor.getParameterTypes()) {
+      Object argument = parameter == long.class ? 0L : null;
+      for (var candidate : known) {
+        argument = parameter.isInstance(candidate) ? candidate : argument;
+      }
+      arguments.add(argument != null ? argument : parameter.getConstructor().newInstance());
+    }
+    return type.cast(constructor.newInstance(arguments.toArray()));
+  }
+}

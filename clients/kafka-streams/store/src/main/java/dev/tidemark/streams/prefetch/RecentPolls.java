@@ -1,0 +1,142 @@
+package dev.tidemark.streams.prefetch;
+
+import static dev.tidemark.streams.prefetch.Constants.POLLED_BYTES_KEPT;
+import static dev.tidemark.streams.prefetch.Constants.POLLED_RECORDS_KEPT;
+
+import dev.tidemark.streams.keyrules.Excerpts;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.streams.processor.api.RecordMetadata;
+
+/**
+ * What one thread has polled lately. Streams tells a store the offset of its input, but not the
+ * bytes. A quiet partition's records can wait for many polls of a busy one, so each has its share.
+ */
+public final class RecentPolls {
+  /** A record's objects. */
+  private static final int RECORD_BYTES = 160;
+
+  private record Batch(List<ConsumerRecord<byte[], byte[]>> records, long sizeBytes) {}
+
+  private static final class Kept {
+    final Deque<Batch> batches = new ArrayDeque<>();
+    long sizeBytes;
+    int records;
+  }
+
+  private final Map<TopicPartition, Kept> partitions = new HashMap<>();
+  private long sizeBytes;
+
+  public void add(ConsumerRecords<byte[], byte[]> polled) {
+    while (sizeBytes > POLLED_BYTES_KEPT) {
+      dropOldest(Collections.max(partitions.values(), Comparator.comparing(it -> it.sizeBytes)));
+    }
+    for (var source : polled.partitions()) {
+      var records = polled.records(source);
+      if (records.isEmpty()) {
+        continue;
+      }
+      long bytes = 0;
+      for (var record : records) {
+        bytes += RECORD_BYTES + length(record.key()) + length(record.value());
+        for (var header : record.headers()) {
+          // Until both have been read, a header also pins the whole buffer that it came in.
+          bytes += Excerpts.HEADER_BYTES + header.key().length() + length(header.value());
+        }
+      }
+      var kept = partitions.computeIfAbsent(source, none -> new Kept());
+      while (kept.records > POLLED_RECORDS_KEPT) {
+        dropOldest(kept);
+      }
+      kept.batches.addFirst(new Batch(records.stream().map(RecentPolls::copy).toList(), bytes));
+      kept.records += records.size();
+      kept.sizeBytes += bytes;
+      sizeBytes += bytes;
+    }
+  }
+
+  /** With a list of headers of its own, since a deserializer may add to the record's. */
+  private static ConsumerRecord<byte[], byte[]> copy(ConsumerRecord<byte[], byte[]> record) {
+    return new ConsumerRecord<>(
+        record.topic(),
+        record.partition(),
+        record.offset(),
+        record.timestamp(),
+        record.timestampType(),
+        record.serializedKeySize(),
+        record.serializedValueSize(),
+        record.key(),
+        record.value(),
+        new RecordHeaders(record.headers()),
+        record.leaderEpoch());
+  }
+
+  /** A record's own sizes are stale, or -1, if an interceptor has replaced it. */
+  private static int length(byte[] bytes) {
+    return bytes == null ? 0 : bytes.length;
+  }
+
+  private void dropOldest(Kept kept) {
+    var oldest = kept.batches.removeLast();
+    kept.records -= oldest.records.size();
+    kept.sizeBytes -= oldest.sizeBytes;
+    sizeBytes -= oldest.sizeBytes;
+  }
+
+  /** The record at {@code input}, and those that were polled behind it. Empty if it is not here. */
+  List<ConsumerRecord<byte[], byte[]>> from(RecordMetadata input) {
+    var records = since(new TopicPartition(input.topic(), input.partition()), input.offset());
+    return records.isEmpty() || records.get(0).offset() == input.offset() ? records : List.of();
+  }
+
+  /** The same from the first record at or above {@code offset}. */
+  public List<ConsumerRecord<byte[], byte[]>> since(TopicPartition source, long offset) {
+    List<ConsumerRecord<byte[], byte[]>> later = List.of();
+    for (var batch : batches(source)) {
+      var records = batch.records;
+      if (offset > records.get(records.size() - 1).offset()) {
+        break;
+      } else if (offset >= records.get(0).offset()) {
+        // Offsets rise by at least one, so the record is no later than this.
+        int at = (int) Math.min(offset - records.get(0).offset(), records.size() - 1);
+        while (at > 0 && records.get(at - 1).offset() >= offset) {
+          at--;
+        }
+        return records.subList(at, records.size());
+      }
+      later = records;
+    }
+    return later;
+  }
+
+  /** The newest first. None is empty. */
+  private Iterable<Batch> batches(TopicPartition source) {
+    var kept = partitions.get(source);
+    return kept == null ? List.of() : kept.batches;
+  }
+
+  /** A record of {@code sources} with {@code key}, and those that were polled behind it. */
+  List<ConsumerRecord<byte[], byte[]>> fromKey(Set<TopicPartition> sources, byte[] key) {
+    for (var source : sources) {
+      for (var batch : batches(source)) {
+        for (int at = 0; at < batch.records.size(); at++) {
+          if (Arrays.equals(batch.records.get(at).key(), key)) {
+            return batch.records.subList(at, batch.records.size());
+          }
+        }
+      }
+    }
+    return List.of();
+  }
+}

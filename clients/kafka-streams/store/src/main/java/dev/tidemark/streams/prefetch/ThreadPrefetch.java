@@ -1,0 +1,101 @@
+package dev.tidemark.streams.prefetch;
+
+import static dev.tidemark.streams.changelog.Constants.WARN_EVERY_NANOS;
+import static dev.tidemark.streams.keyrules.Constants.SEARCH_STEPS_PER_POLL;
+
+import dev.tidemark.streams.keyrules.WorkBudget;
+import dev.tidemark.streams.rehearsal.Rehearsals;
+import dev.tidemark.streams.thread.StoreOwnership;
+import dev.tidemark.streams.thread.ThreadListener;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Prefetches for what one stream thread polls, and has what its stores share for that. */
+public final class ThreadPrefetch implements ThreadListener {
+  private static final Logger LOG = LoggerFactory.getLogger(ThreadPrefetch.class);
+
+  /**
+   * One store's prefetchers.
+   *
+   * @param scans for the prefixes that a key-value store is scanned by
+   */
+  public record OfStore(
+      StoreOwnership ownership, ThreadPrefetch thread, Prefetcher keys, Prefetcher scans) {}
+
+  final WorkerPrefetch worker;
+  final RecentPolls polls = new RecentPolls();
+  final WorkBudget searches = new WorkBudget(SEARCH_STEPS_PER_POLL);
+  final List<OfStore> stores = new CopyOnWriteArrayList<>();
+
+  /** The iterator that has last given a punctuator a row, since the last poll. May be null. */
+  public ScannedRows scanned;
+
+  /** How many records the thread has polled. */
+  public long polledRecords;
+
+  public final Rehearsals rehearsals;
+  private long quietUntil = System.nanoTime();
+
+  public ThreadPrefetch(WorkerPrefetch worker) {
+    this.worker = worker;
+    rehearsals = new Rehearsals(worker.settings());
+  }
+
+  /** For a store that has not closed. */
+  public static OfStore of(StoreOwnership store) {
+    var stores = store.threadContext.listener(ThreadPrefetch.class).stores;
+    return stores.stream().filter(it -> it.ownership == store).findAny().orElseThrow();
+  }
+
+  @Override
+  public void storeAdded(StoreOwnership store) {
+    var keys = new Prefetcher(this, store, false);
+    stores.add(new OfStore(store, this, keys, new Prefetcher(this, store, true)));
+  }
+
+  @Override
+  public void storeClosing(StoreOwnership store) {
+    stores.removeIf(it -> it.ownership == store);
+  }
+
+  @Override
+  public void polled(ConsumerRecords<byte[], byte[]> records) {
+    scanned = null;
+    polledRecords += records.count();
+    searches.refill();
+    if (!records.isEmpty() && worker.settings().prefetches()) {
+      try {
+        prefetch(records);
+      } catch (Throwable thrown) {
+        hintFailed(thrown);
+      }
+    }
+  }
+
+  private void prefetch(ConsumerRecords<byte[], byte[]> records) {
+    polls.add(records);
+    for (var store : stores) {
+      store.keys.polled(records);
+      store.scans.polled(records);
+    }
+    if (worker.settings().rehearsed() != null) {
+      rehearsals.polled(records, stores.stream().map(OfStore::ownership).toList());
+    }
+  }
+
+  /** Prefetch only saves time, so no failure of it reaches the job. */
+  void hintFailed(Throwable thrown) {
+    if (System.nanoTime() - quietUntil >= 0) {
+      quietUntil = System.nanoTime() + WARN_EVERY_NANOS;
+      LOG.warn("A prefetch has failed: the reads will ask for themselves", thrown);
+    }
+  }
+
+  @Override
+  public void threadEnded() {
+    rehearsals.close();
+  }
+}

@@ -1,0 +1,68 @@
+package dev.tidemark.streams.rows;
+
+import dev.tidemark.client.Wire.Settings;
+
+/**
+ * A store as the topology asks for it.
+ *
+ * @param timestamped whether Streams puts and expects values that start with their timestamp
+ * @param retentionMs Kafka's, for windows and sessions. A key-value store's is {@code RowExpiry}'s,
+ *     or 0
+ * @param emitsFinal whether the DSL has said that it emits the windows or sessions as they close
+ * @param isOfDsl for sessions, whether the DSL has asked for it, and so would have said that
+ */
+public record StoreSpec(
+    String name,
+    RowLayout layout,
+    boolean timestamped,
+    long retentionMs,
+    boolean emitsFinal,
+    boolean isOfDsl) {
+  private static final long SHORTEST_SEGMENT_MS = 60_000;
+
+  public StoreSpec(String name, RowLayout layout, boolean timestamped, long retentionMs) {
+    this(name, layout, timestamped, retentionMs, false, false);
+  }
+
+  public StoreSpec withEmitsFinal(boolean emits) {
+    return new StoreSpec(name, layout, timestamped, retentionMs, emits, isOfDsl);
+  }
+
+  public StoreSpec withIsOfDsl(boolean isOfDsl) {
+    return new StoreSpec(name, layout, timestamped, retentionMs, emitsFinal, isOfDsl);
+  }
+
+  /** For a store that does not exist yet. It keeps expired rows for as long as RocksDB may. */
+  public Settings settings() {
+    if (layout == RowLayout.KEY_VALUE) {
+      return Settings.getDefaultInstance();
+    }
+    long keptMs = retentionMs + segmentMs();
+    return Settings.newBuilder().setRetentionMs(Math.max(0, keptMs)).setEscapedPrefix(true).build();
+  }
+
+  /** Whether a store with these settings keeps its rows for long enough. */
+  public boolean accepts(Settings settings) {
+    long keptMs = settings.getRetentionMs();
+    if (layout == RowLayout.SESSION && emitsFinal) {
+      return keepsSegment(keptMs);
+    }
+    return keptMs == 0
+        || (layout != RowLayout.KEY_VALUE && Long.compareUnsigned(keptMs, retentionMs) > 0);
+  }
+
+  /** Sessions that are emitted on close need that: they are read once they have expired. */
+  public boolean keepsSegment(long keptMs) {
+    return keptMs == 0 || Long.compareUnsigned(keptMs, retentionMs + segmentMs()) >= 0;
+  }
+
+  /** The start of the oldest segment that RocksDB's store has at this stream time. */
+  public long firstSegment(long streamTime) {
+    return (streamTime - retentionMs) / segmentMs() * segmentMs();
+  }
+
+  /** RocksDB's stores drop expired rows in segments of this length. */
+  public long segmentMs() {
+    return Math.max(retentionMs / 2, SHORTEST_SEGMENT_MS);
+  }
+}

@@ -1,0 +1,54 @@
+package dev.tidemark.streams.stores;
+
+import java.time.Duration;
+
+/** This package's tunable choices. */
+final class Constants {
+  /** {@link LateRows} reads back this many offsets at first, and then four times as far. */
+  static final int FIRST_LATE_OFFSETS = 16;
+
+  /** It goes no further once it has read this many, or this many bytes. */
+  static final int MAX_LATE_OFFSETS = 4096;
+
+  static final int MAX_LATE_BYTES = 4 << 20;
+
+  /** A scan keeps about this much of its rows to put them in order, and as much of one key's. */
+  static final long REORDERED_BYTES = 1 << 20;
+
+  /** The indexes by time share 1/4 of the worker's memory. */
+  static final int INDEX_MEMORY_SHARE = 4;
+
+  /** An index is filled again once 1/4 of its keys is left. */
+  static final int INDEX_REFILL_SHARE = 4;
+
+  /** Or for this many pages of each. */
+  static final int PAGES_PER_INDEX_STEP = 16;
+
+  /** An index has this many buckets for a store's retention. */
+  static final int TIME_BUCKETS = 1024;
+
+  /** The rows of an index's keys are read this many at a time, or a whole bucket. */
+  static final int KEYS_PER_LOOKUP = 8192;
+
+  /** The read buffer of each sorted run of {@link DueRows}. They share its memory. */
+  static final int MIN_RUN_BUFFER_BYTES = 256;
+
+  static final int MAX_RUN_BUFFER_BYTES = 64 << 10;
+
+  /** How often a worker tries to replay a store that has expired a row which RocksDB would have. */
+  static final int REPLAY_ATTEMPTS = 3;
+
+  /** How often a store looks whether to start a sweep. */
+  static final Duration EXPIRY_CHECK_INTERVAL = Duration.ofSeconds(1);
+
+  /** A sweep reads a page this often, and the task runs in between. */
+  static final Duration SWEEP_PAGE_INTERVAL = Duration.ofMillis(5);
+
+  /** A sweep is due once stream time has moved by a quarter of the retention since the last. */
+  static final int SWEEPS_PER_RETENTION = 4;
+
+  /** Or sooner, as long as sweeps take only 1/100 of the thread's time. */
+  static final int SWEEP_REST_FACTOR = 100;
+
+  private Constants() {}
+}

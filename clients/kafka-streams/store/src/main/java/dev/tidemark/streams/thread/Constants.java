@@ -1,0 +1,38 @@
+package dev.tidemark.streams.thread;
+
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+
+/** This package's tunable choices. */
+public final class Constants {
+  /**
+   * How long Streams' thread waits for an open. Then it goes on polling, and Streams asks again.
+   */
+  public static final Duration OPEN_WAIT = Duration.ofSeconds(5);
+
+  /** Between two polls, all opens and closes wait no longer, nor 1/4 of the poll interval. */
+  static final int OPTIONAL_WAITS_PER_POLL_INTERVAL = 4;
+
+  /** A long wait looks this often whether it is to go on. */
+  public static final Duration WAIT_STEP = Duration.ofMillis(100);
+
+  /** How long a close waits for the tail to be sent, which shortens the next owner's replay. */
+  static final Duration DRAIN_WAIT = Duration.ofMillis(200);
+
+  /** Uncommitted writes are committed early once they have 1/4 of the worker's memory. */
+  static final int OPEN_WRITES_SHARE = 4;
+
+  /** A thread tells the memory budget of them in steps of 1/16 of its share. */
+  static final int OPEN_WRITES_STEPS = 16;
+
+  /** Once the memory is exhausted, a thread may write 1/4 of its share on the way to its poll. */
+  static final int EXCESS_WRITES_SHARE = 4;
+
+  /** Those that cannot be may take this much, or the worker's memory if that is more. */
+  static final long OPEN_WRITES_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 3;
+
+  /** Between two polls, a thread fills its indexes for this long, and one page more. */
+  static final long INDEX_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private Constants() {}
+}

@@ -1,0 +1,97 @@
+package dev.tidemark.streams.thread;
+
+import dev.tidemark.client.Failure;
+import dev.tidemark.streams.changelog.SegmentFeeder;
+import dev.tidemark.streams.internals.TaskInternals;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+
+/** The remote stores of one stream thread's tasks, in the order of their {@code init}. */
+public final class OwnedStores {
+  private final List<StoreOwnership> all = new CopyOnWriteArrayList<>();
+  private volatile Map<TopicPartition, StoreOwnership> byChangelog = Map.of();
+
+  synchronized void add(StoreOwnership store) {
+    all.add(store);
+    index();
+  }
+
+  synchronized void remove(StoreOwnership store) {
+    all.remove(store);
+    index();
+  }
+
+  private void index() {
+    var index = new HashMap<TopicPartition, StoreOwnership>();
+    all.forEach(store -> index.put(store.changelog, store));
+    byChangelog = index;
+  }
+
+  public List<StoreOwnership> all() {
+    return all;
+  }
+
+  /** Null unless it is the changelog of one of these stores. */
+  public StoreOwnership of(TopicPartition changelog) {
+    return byChangelog.get(changelog);
+  }
+
+  /** Of the stores that are open. */
+  public Stream<SegmentFeeder> feeders() {
+    return all.stream().map(StoreOwnership::openFeeder).filter(Objects::nonNull);
+  }
+
+  /** The tasks of these stores that the group has revoked. */
+  public Stream<TaskInternals> suspendedTasks() {
+    return all.stream()
+        .flatMap(store -> TaskInternals.of(store.context).stream())
+        .filter(TaskInternals::isSuspended)
+        .distinct();
+  }
+
+  /** Whether any task of the calling thread has a store that is not among these. */
+  boolean hasLocalStores() {
+    var remote = new HashMap<TaskInternals, Integer>();
+    TaskInternals.running().forEach(task -> remote.put(task, 0));
+    // These include a task that is starting.
+    for (var store : all) {
+      TaskInternals.of(store.context).ifPresent(task -> remote.merge(task, 1, Integer::sum));
+    }
+    return remote.entrySet().stream().anyMatch(task -> task.getKey().stores() > task.getValue());
+  }
+
+  /**
+   * Before a commit, since a processor may have caught the exception of a failed read, and skipped
+   * its record.
+   *
+   * @param giveUp makes the exception at which Streams gives its tasks up
+   */
+  public void checkReads(Function<String, RuntimeException> giveUp) {
+    for (var store : all) {
+      var failure = store.failedRead();
+      if (failure != null) {
+        var why =
+            "A read or write of %s failed in this transaction: %s"
+                .formatted(store, failure.getMessage());
+        throw failure.isFatal() ? new KafkaException(why) : giveUp.apply(why);
+      }
+    }
+  }
+
+  /** Fails those that have writes which are not committed. */
+  public void loseOpenWrites(String why) {
+    feeders().forEach(feeder -> feeder.commits.lose(why));
+  }
+
+  /** Ends every ownership, so that no task waits for a node again while Streams closes it. */
+  public void giveUp(Failure why) {
+    feeders().forEach(feeder -> feeder.partition.fail(why));
+  }
+}

@@ -1,0 +1,141 @@
+package dev.tidemark.streams.thread;
+
+import dev.tidemark.streams.internals.TaskInternals;
+import java.util.stream.Stream;
+import org.apache.kafka.streams.errors.TaskMigratedException;
+import org.apache.kafka.streams.processor.api.FixedKeyProcessor;
+import org.apache.kafka.streams.processor.api.FixedKeyProcessorContext;
+import org.apache.kafka.streams.processor.api.FixedKeyRecord;
+import org.apache.kafka.streams.processor.api.Processor;
+import org.apache.kafka.streams.processor.api.ProcessorContext;
+import org.apache.kafka.streams.processor.api.Record;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Lets a task be given up in a processor's {@code init} or {@code close}. Streams ends the thread
+ * for any exception there, even a {@link TaskMigratedException}. So this catches it, keeps the
+ * processor from running, and has the next poll give the thread's tasks up.
+ */
+final class ProcessorGuard<K, V, L, W>
+    implements Processor<K, V, L, W>, FixedKeyProcessor<K, V, W> {
+  private static final Logger LOG = LoggerFactory.getLogger(ProcessorGuard.class);
+
+  /** Of the exceptions that may be wrapped around ours. A chain of causes can be a loop. */
+  private static final int MAX_CAUSES = 16;
+
+  /** Of the two kinds, the one that Streams calls this as. */
+  private final Object inner;
+
+  /** Any store of the task. It may have been closed since. */
+  private final StoreOwnership store;
+
+  private boolean isAbandoned;
+
+  private ProcessorGuard(Object inner, StoreOwnership store) {
+    this.inner = inner;
+    this.store = store;
+  }
+
+  /** Guards each processor of the store's task, unless that has been done. */
+  static void install(StoreOwnership store) {
+    TaskInternals.of(store.context)
+        .ifPresent(
+            task ->
+                task.replaceProcessors(
+                    it -> it instanceof ProcessorGuard ? it : new ProcessorGuard<>(it, store)));
+  }
+
+  @SuppressWarnings("unchecked")
+  private Processor<K, V, L, W> plain() {
+    return (Processor<K, V, L, W>) inner;
+  }
+
+  @SuppressWarnings("unchecked")
+  private FixedKeyProcessor<K, V, W> fixedKey() {
+    return (FixedKeyProcessor<K, V, W>) inner;
+  }
+
+  @Override
+  public void init(ProcessorContext<L, W> context) {
+    start(() -> plain().init(context));
+  }
+
+  @Override
+  public void init(FixedKeyProcessorContext<K, W> context) {
+    start(() -> fixedKey().init(context));
+  }
+
+  private void start(Runnable init) {
+    isAbandoned = !guard(init);
+    store.threadContext.mustRejoin |= hasReadFailed();
+    // Punctuators run before the next poll, and may count on what any init has loaded.
+    if (store.threadContext.mustRejoin) {
+      TaskInternals.of(store.context).ifPresent(TaskInternals::cancelPunctuators);
+    }
+    store.threadContext.emit(listener -> listener.processorStarted(store.context));
+  }
+
+  @Override
+  public void process(Record<K, V> record) {
+    checkStarted();
+    store.threadContext.emit(ThreadListener::processing);
+    plain().process(record);
+  }
+
+  @Override
+  public void process(FixedKeyRecord<K, V> record) {
+    checkStarted();
+    store.threadContext.emit(ThreadListener::processing);
+    fixedKey().process(record);
+  }
+
+  @Override
+  public void close() {
+    // Streams closes no processor whose init has thrown: it might save what it has not loaded.
+    if (!isAbandoned) {
+      Runnable close = inner instanceof Processor ? plain()::close : fixedKey()::close;
+      var task = TaskInternals.of(store.context).orElseThrow();
+      Runnable guarded = () -> guard(close);
+      for (var listener : store.threadContext.listeners) {
+        guarded = listener.closingProcessor(task, this, guarded);
+      }
+      guarded.run();
+    }
+  }
+
+  private void checkStarted() {
+    if (isAbandoned) {
+      throw new TaskMigratedException("Tidemark gave the task up while it was starting");
+    }
+  }
+
+  /** Returns whether {@code call} has run to its end. */
+  private boolean guard(Runnable call) {
+    try {
+      call.run();
+      return true;
+    } catch (RuntimeException e) {
+      if (!isMigration(e) && !hasReadFailed()) {
+        throw e;
+      }
+      LOG.warn("Task {} is given up in a processor's init or close", store.context.taskId(), e);
+      store.threadContext.mustRejoin = true;
+      return false;
+    }
+  }
+
+  private static boolean isMigration(Throwable thrown) {
+    return Stream.iterate(thrown, cause -> cause != null, Throwable::getCause)
+        .limit(MAX_CAUSES)
+        .anyMatch(TaskMigratedException.class::isInstance);
+  }
+
+  /** The job's code may have caught a store's exception, or have thrown another in its place. */
+  private boolean hasReadFailed() {
+    return store.threadContext.stores.all().stream()
+        .filter(other -> other.context == store.context)
+        .map(StoreOwnership::failedRead)
+        .anyMatch(failure -> failure != null && !failure.isFatal());
+  }
+}
