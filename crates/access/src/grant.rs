@@ -15,7 +15,7 @@ pub enum Right {
     Read,
     /// Also own tasks: open, and so fence, and write.
     Write,
-    /// Also drop and verify. For all jobs, also drain a node, limit its compactions and raise the format.
+    /// Also drop, verify, and release any snapshot. For all jobs, also drain a node, limit its compactions and raise the format.
     Admin,
     /// See status and metrics, but no row.
     Monitor,
@@ -80,6 +80,11 @@ fn need(request: &request::Body) -> Need<'_> {
             over(Write, &drop.partition)
         }
         Body::DropStore(drop) => over(Admin, &drop.partition),
+        // Without a log a writer can discard all rows anyway. With one, snapshots are an operator's backups.
+        Body::UpdateSnapshots(update) if update.release.is_empty() || update.only_without_log => {
+            over(Write, &update.partition)
+        }
+        Body::UpdateSnapshots(update) => over(Admin, &update.partition),
         Body::Verify(verify) => over(Admin, &verify.partition),
         // It reaches only the views of the caller's own stream.
         Body::Unpin(_) => Need::Nothing,

@@ -43,7 +43,7 @@ pub struct Confirmation {
     // was measured, and it has no journal entry.
     /// Do not ask first
     #[arg(long, short, help_heading = None::<&str>)]
-    yes: bool,
+    pub yes: bool,
 }
 
 impl Confirmation {
@@ -114,4 +114,11 @@ pub fn size(bytes: u64) -> String {
 /// As in "1 row" and "2 rows".
 pub fn some(count: u64, noun: &str) -> String {
     format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
+}
+
+/// As in "90 s" and "3 d".
+pub fn age(seconds: u64) -> String {
+    let mut units = [(86_400, "d"), (3600, "h"), (60, "min")].into_iter();
+    let (unit_s, name) = units.find(|(unit_s, _)| seconds >= 2 * unit_s).unwrap_or((1, "s"));
+    format!("{} {name}", seconds / unit_s)
 }

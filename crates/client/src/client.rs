@@ -7,13 +7,15 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidemark_env::{Env, Spawned};
 use tidemark_protocol::wire::{self, reply, request};
-use tidemark_protocol::{Ceiling, ChangelogId, Epoch, Offset, PartitionId, Reason, TaskId};
+use tidemark_protocol::{
+    Ceiling, ChangelogId, Epoch, Format, Offset, PartitionId, Reason, SnapshotId, TaskId,
+};
 use tidemark_rpc::{CallError, Frames, Lane, Network};
 
 use crate::cache::Budget;
 use crate::constants::{MAX_ROUTES, UNLOADED_PAUSE};
 use crate::metrics::Metrics;
-use crate::owner::open;
+use crate::owner::{open, open_without_log};
 use crate::route::{IfBusy, Nodes, Router, failure_detector_loop};
 use crate::{Changelog, Config, Error, Reader, StoreSpec, Task};
 
@@ -65,6 +67,17 @@ impl Shared {
         self.description(&partition.task, request::Body::Describe(describe)).await
     }
 
+    /// Fails, and names the command to run, if the cluster's format is too low for `feature`.
+    pub(crate) async fn require_format(
+        &self,
+        partition: &PartitionId,
+        needed: Format,
+        feature: &str,
+    ) -> Result<(), Error> {
+        let format = Format::new(self.describe(partition).await?.format);
+        format.require(needed, feature).map_err(|refusal| Error::Invalid(refusal.message))
+    }
+
     pub(crate) async fn refresh(
         &self,
         partition: &PartitionId,
@@ -105,6 +118,7 @@ impl Shared {
             unless_owned,
             ceiling,
             owner_epoch: None,
+            releases_snapshots: false,
             log_start: replay.map(|(_, start)| start.0),
             changelog_id: replay.map(|(id, _)| id.bytes().clone()).unwrap_or_default(),
         };
@@ -169,6 +183,20 @@ impl Client {
         open(&self.0, task, log, stores).await
     }
 
+    /// Makes the caller the owner of stores that have no log, each with the rows of one of its snapshots, or
+    /// with none. Whatever else they held is gone, but all their snapshots stay. The retention may differ from
+    /// a snapshot's, though rows that have expired in it stay so.
+    ///
+    /// A commit then saves nothing: only a [snapshot](Task::snapshot) does. The last to open is the owner. The
+    /// cluster must have format 2.
+    pub async fn open_without_log(
+        &self,
+        task: TaskId,
+        stores: &[(StoreSpec, Option<SnapshotId>)],
+    ) -> Result<Task, Error> {
+        open_without_log(&self.0, task, stores).await
+    }
+
     /// Reads a partition from outside, at offset `at_least` or later, waiting up to `wait` for it.
     pub fn reader(&self, partition: PartitionId, at_least: Offset, wait: Duration) -> Reader {
         Reader::new(&self.0, partition, at_least, wait)
@@ -191,9 +219,35 @@ impl Client {
     }
 
     /// Deletes the partition's rows and fences its owner. After [`Error::Reopen`] that may happen all the same.
+    /// Its snapshots stay, unless its manifest is corrupt.
     pub async fn drop_store(&self, partition: &PartitionId) -> Result<(), Error> {
         self.drop_with(partition, None, None).await?;
         self.finish_drop(partition).await.map_err(|error| error.after_drop(partition))
+    }
+
+    /// As [`Client::drop_store`], and releases all its snapshots.
+    pub async fn drop_store_and_snapshots(&self, partition: &PartitionId) -> Result<(), Error> {
+        self.drop_store(partition).await?;
+        let release_all = async {
+            // A drop names one incarnation, and does nothing to a later one.
+            while let found = self.describe_for_drop(partition).await?
+                && found.snapshot_count > 0
+            {
+                let drop = request::Body::DropStore(wire::DropStore {
+                    partition: Some(partition.to_wire()),
+                    incarnation: found.incarnation,
+                    generation: Some(found.generation),
+                    releases_snapshots: true,
+                    ..Default::default()
+                });
+                self.0
+                    .router(&partition.task)
+                    .request(drop, self.0.config.timeout, IfBusy::TimeOut)
+                    .await?;
+            }
+            Ok(())
+        };
+        release_all.await.map_err(|error: Error| error.after_drop(partition))
     }
 
     async fn finish_drop(&self, partition: &PartitionId) -> Result<(), Error> {

@@ -81,10 +81,21 @@ pub(crate) fn reason(error: &CallError) -> Option<Reason> {
 
 /// Whether sending the same request again cannot help.
 pub(crate) fn is_final(error: &CallError) -> bool {
-    use Reason::{Corrupt, Denied, Fenced, Invalid, Mismatch, OldFormat, UnknownStore};
+    use Reason::{
+        Corrupt, Denied, Fenced, Invalid, Mismatch, OldFormat, UnknownSnapshot, UnknownStore,
+    };
     matches!(
         reason(error),
-        Some(Invalid | UnknownStore | Fenced | Corrupt | Mismatch | Denied | OldFormat)
+        Some(
+            Invalid
+                | UnknownStore
+                | Fenced
+                | Corrupt
+                | Mismatch
+                | Denied
+                | OldFormat
+                | UnknownSnapshot
+        )
     )
 }
 
@@ -92,9 +103,12 @@ impl From<CallError> for Error {
     fn from(error: CallError) -> Self {
         let message = error.to_string();
         match reason(&error) {
-            Some(Reason::Invalid | Reason::UnknownStore | Reason::OldFormat) => {
-                Self::Invalid(message)
-            }
+            Some(
+                Reason::Invalid
+                | Reason::UnknownStore
+                | Reason::OldFormat
+                | Reason::UnknownSnapshot,
+            ) => Self::Invalid(message),
             Some(Reason::Fenced) => Self::Fenced(message),
             Some(Reason::Corrupt | Reason::Mismatch) => Self::Corrupt(message),
             Some(Reason::Denied) => Self::Denied(message),

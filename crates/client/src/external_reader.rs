@@ -9,7 +9,8 @@ use futures::{StreamExt, TryStreamExt};
 use tidemark_env::Instant;
 use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{
-    MAX_READS_PER_REQUEST, Name, Offset, PartitionId, Reason, TARGET_MESSAGE_BYTES, check_key,
+    MAX_READS_PER_REQUEST, Name, Offset, PartitionId, Reason, SnapshotId, TARGET_MESSAGE_BYTES,
+    check_key,
 };
 use tidemark_rpc::{CallError, Lane};
 
@@ -29,7 +30,8 @@ pub struct At<T> {
     pub value: T,
 }
 
-/// Reads one partition from outside its task.
+/// Reads one partition from outside its task. Of one without a log, it reads the last snapshot that is marked
+/// complete.
 #[derive(Clone)]
 pub struct Reader {
     router: Arc<Router>,
@@ -37,6 +39,7 @@ pub struct Reader {
     at_least: Offset,
     /// 0, unless it reads as an owner does.
     incarnation: u64,
+    snapshot: Option<SnapshotId>,
     /// See [`Reader::patient`].
     is_patient: bool,
     wait: Duration,
@@ -46,7 +49,15 @@ pub struct Reader {
 impl Reader {
     pub(crate) fn new(client: &Shared, id: PartitionId, at_least: Offset, wait: Duration) -> Self {
         let (router, timeout) = (client.router(&id.task), client.config.timeout);
-        Self { router, store: id.store, at_least, incarnation: 0, is_patient: false, wait, timeout }
+        let (store, incarnation, snapshot, is_patient) = (id.store, 0, None, false);
+        Self { router, store, at_least, incarnation, snapshot, is_patient, wait, timeout }
+    }
+
+    /// Reads one of the partition's snapshots, in place of its present state. Once that is released, reads
+    /// fail with [`Error::Invalid`].
+    #[must_use]
+    pub fn at_snapshot(self, id: SnapshotId) -> Self {
+        Self { snapshot: Some(id), ..self }
     }
 
     /// Reads durable state, as an owner does. So it also sees a store that is only half filled.
@@ -120,8 +131,13 @@ impl Reader {
 
     fn request(&self, read: wire::StoreRead, wait: Duration) -> request::Body {
         let (task, store) = (&self.router.task, self.store.as_str().into());
-        let read =
-            wire::StoreRead { incarnation: self.incarnation, patient: self.is_patient, ..read };
+        let snapshot = SnapshotId::number_or_zero(self.snapshot);
+        let read = wire::StoreRead {
+            incarnation: self.incarnation,
+            snapshot,
+            patient: self.is_patient,
+            ..read
+        };
         request::Body::Read(wire::Read {
             packed: true,
             queries: Bytes::new(),
@@ -149,6 +165,11 @@ impl Reader {
         let view = View { reader: self.clone(), primary, lane, id: answer.view, offset };
         if offset < self.at_least {
             return Err(Error::malformed("it is below the offset that was named"));
+        }
+        if self.snapshot.is_some_and(|id| id.number() != answer.snapshot) {
+            return Err(Error::Invalid(
+                "its node knows no snapshots: upgrade the nodes first".into(),
+            ));
         }
         Ok((answer, view))
     }

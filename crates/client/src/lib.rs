@@ -10,7 +10,7 @@
 //! - `future_timestamps`: refuses those that are far ahead of the clock, in writes and in the log.
 //! - `checkpoint`: whether a store that is behind may lack a delete that its log has forgotten. No I/O.
 //! - `assignor`: which worker should run which task, so that it reads from few nodes. No I/O.
-//! - `admin`: importing, rebuilding and verifying a partition, and whether its log covers it.
+//! - `admin`: importing, rebuilding and verifying a partition, whether its log covers it, and its snapshots.
 
 mod admin;
 mod assignor;
@@ -35,10 +35,11 @@ mod task;
 
 pub use tidemark_access::{ClientTls, Credentials, Identity, Token};
 pub use tidemark_protocol::{
-    Ceiling, Direction, Epoch, KeyRange, Offset, PartitionId, Prefix, Settings, TaskId, Timestamp,
+    Ceiling, Direction, Epoch, KeyRange, Offset, PartitionId, Prefix, Settings, SnapshotId, TaskId,
+    Timestamp,
 };
 
-pub use crate::admin::{Doubt, Import, StoreTime, Verified};
+pub use crate::admin::{Doubt, Import, SnapshotUpdate, StoreTime, Verified};
 pub use crate::assignor::{TaskLoad, assign_by_primary};
 pub use crate::changelog::{Changelog, Extent, KeyTime, LogError, Ownership, Producer};
 pub use crate::checkpoint::{Checkpoint, StoreIdentity};

@@ -8,9 +8,10 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use tidemark_env::Spawned;
 use tidemark_protocol::{
-    Epoch, Invalid, QueryRef, Record, TARGET_MESSAGE_BYTES, Timestamp, check_bound, check_key,
+    Epoch, Format, Invalid, QueryRef, Record, SnapshotId, TARGET_MESSAGE_BYTES, Timestamp,
+    check_bound, check_key,
 };
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::constants::{FIRST_SCAN_ROWS, MAX_SCAN_ROWS};
 use crate::future_timestamps::{TimeLimit, is_repeated};
@@ -43,6 +44,8 @@ pub struct Task {
     clock_ms: u64,
     /// For the calls that are given no batch.
     spare: ReadBatch,
+    /// Tells those who wait for a snapshot that the senders have gone.
+    dropped: watch::Sender<()>,
 }
 
 impl Task {
@@ -61,6 +64,7 @@ impl Task {
             is_reading: false,
             node_reads: 0,
             spare: ReadBatch::default(),
+            dropped: watch::Sender::default(),
         }
     }
 
@@ -295,9 +299,57 @@ impl Task {
     /// As [`Task::commit`], but the task can go on to its next transaction while the log syncs.
     /// Waits for the commit before this one. If a commit fails, so does every later call.
     pub async fn start_commit(&mut self, position: u64) -> Result<PendingCommit, Error> {
+        self.start_commit_with(position, None).await
+    }
+
+    /// Commits the open transaction, and takes a snapshot of each store at that commit. Once this returns, all
+    /// are durable. Draw `id` at random.
+    ///
+    /// The cluster must have format 2. If the task fails meanwhile, some stores may have the snapshot all the
+    /// same: [release](crate::Client::update_snapshots) it once the task has been opened again.
+    pub async fn snapshot(&mut self, position: u64, id: SnapshotId) -> Result<(), Error> {
+        self.start_snapshot(position, id).await?.await
+    }
+
+    /// As [`Task::snapshot`], but the task can go on meanwhile, and take further snapshots.
+    pub async fn start_snapshot(
+        &mut self,
+        position: u64,
+        id: SnapshotId,
+    ) -> Result<PendingCommit, Error> {
+        let (owner, mut dropped) = (self.owner.clone(), self.dropped.subscribe());
+        if let Some(store) = owner.stores.iter().find(|store| store.format < Format::V2) {
+            owner.client.require_format(&store.id, Format::V2, "a snapshot").await?;
+        }
+        let committed = self.start_commit_with(position, Some(id)).await?;
+        let is_durable =
+            move |state: &State| !state.partitions.iter().any(|it| it.tail.snapshots.contains(id));
+        Ok(Box::pin(async move {
+            committed.await?;
+            tokio::select! {
+                biased;
+                outcome = owner.until(is_durable) => outcome,
+                _ = dropped.changed() => {
+                    Err(Error::Reopen(format!("the task was dropped before snapshot {id} was durable")))
+                }
+            }
+        }))
+    }
+
+    async fn start_commit_with(
+        &mut self,
+        position: u64,
+        snapshot: Option<SnapshotId>,
+    ) -> Result<PendingCommit, Error> {
         self.settled().await?;
         self.owner.room().await?;
         let mut state = self.owner.lock()?;
+        let is_in_use = |id: &_| state.partitions.iter().any(|it| it.tail.snapshots.is_in_use(*id));
+        if let Some(id) = snapshot.filter(is_in_use) {
+            return Err(Error::Invalid(format!(
+                "the task has had a snapshot {id}; draw a new id for each"
+            )));
+        }
         for (store, partition) in state.partitions.iter_mut().enumerate() {
             if let Some(records) = partition.seal() {
                 _ = self.committer.send(Command::Send(store, records));
@@ -306,7 +358,7 @@ impl Task {
         }
         (self.has_sent, self.clock_ms) = (false, self.owner.client.env.wall_clock_ms());
         self.transaction_bytes = 0;
-        Ok(self.end(&mut state, Ending::Commit { position }))
+        Ok(self.end(&mut state, Ending::Commit { position, snapshot }))
     }
 
     /// Discards the open transaction.

@@ -1,6 +1,6 @@
 //! Lists the stores in the bucket, from their manifests.
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{Invalid, Name, PartitionId, Reason, Refusal};
@@ -29,6 +29,8 @@ pub struct StoreSummary {
     pub max_runs: u32,
     /// 0 if rows never expire.
     pub retention_ms: u64,
+    /// Only its snapshots save its rows.
+    pub without_log: bool,
 }
 
 impl StoreSummary {
@@ -37,28 +39,25 @@ impl StoreSummary {
         self.tasks.iter().map(|&task| PartitionId::new(&self.job, &self.store, task)).collect()
     }
 
-    fn count(
-        &mut self,
-        task: u32,
-        peeked: Result<wire::Description, CallError>,
-    ) -> Result<(), CallError> {
-        match peeked {
-            Ok(it) if !it.exists && !it.has_predecessor => return Ok(()),
-            Ok(description) => {
+    fn count(&mut self, task: u32, description: Option<&wire::Description>) {
+        match description {
+            Some(it) if !it.exists && !it.has_predecessor => return,
+            Some(description) => {
                 self.durable = self.durable.saturating_add(description.durable);
                 self.stored_bytes = self.stored_bytes.saturating_add(description.stored_bytes);
                 self.max_runs = self.max_runs.max(description.runs);
-                self.retention_ms = description.settings.unwrap_or_default().retention_ms;
+                let settings = description.settings.unwrap_or_default();
+                (self.retention_ms, self.without_log) =
+                    (settings.retention_ms, settings.without_log);
             }
-            Err(CallError::Refused(refusal)) if refusal.reason() == Reason::Corrupt => {
-                self.corrupt.push(task);
-            }
-            Err(error) => return Err(error),
+            None => self.corrupt.push(task),
         }
         self.tasks.push(task);
-        Ok(())
     }
 }
+
+/// A partition, and what its manifest says. `None` if that is corrupt.
+pub(crate) type Peeked = (PartitionId, Option<wire::Description>);
 
 impl AdminClient {
     /// The stores of one job or of all, or just one store, in order. That takes a GET for each
@@ -69,6 +68,26 @@ impl AdminClient {
         store: Option<&Name>,
         progress: impl Fn(usize, usize),
     ) -> Result<Vec<StoreSummary>, CallError> {
+        let peeked = self.peek_all((job, store), false, progress).await?;
+        let summarize = |partitions: &[Peeked]| {
+            let PartitionId { task, store } = &partitions[0].0;
+            let (job, store) = (task.job.to_string(), store.to_string());
+            let mut summary = StoreSummary { job, store, ..StoreSummary::default() };
+            partitions.iter().for_each(|(id, found)| summary.count(id.task.index, found.as_ref()));
+            summary
+        };
+        let stores =
+            peeked.chunk_by(|(a, _), (b, _)| a.task.job == b.task.job && a.store == b.store);
+        Ok(stores.map(summarize).filter(|summary| !summary.tasks.is_empty()).collect())
+    }
+
+    /// By job, store and task. Dropped partitions are among them.
+    pub(crate) async fn peek_all(
+        &self,
+        (job, store): (Option<&Name>, Option<&Name>),
+        with_snapshots: bool,
+        progress: impl Fn(usize, usize),
+    ) -> Result<Vec<Peeked>, CallError> {
         let job = job.map_or("", Name::as_str);
         let (node, list) = (self.any_node(job).await?, wire::List { job: job.into() });
         let reply = self.call(0, node, request::Body::List(list), STORAGE_CALL_TIMEOUT).await?;
@@ -76,38 +95,33 @@ impl AdminClient {
             return Err(not_a_node(node));
         };
         listed.retain(|listed| store.is_none_or(|store| store.as_str() == listed.store));
-        let empty = |listed: &wire::ListedStore| StoreSummary {
-            job: listed.job.clone(),
-            store: listed.store.clone(),
-            ..StoreSummary::default()
-        };
-        let mut views: Vec<_> = listed.iter().map(empty).collect();
-        let tasks = |index: usize| listed[index].tasks.iter().map(move |&task| (index, task));
-        let all: Vec<_> = (0..listed.len()).flat_map(tasks).collect();
-        let peek =
-            async |&(index, task): &(usize, u32)| self.peek(node, &listed[index], task).await;
-        let mut peeks = stream::iter(&all).map(peek).buffered(MAX_CONCURRENT_PEEKS).enumerate();
-        while let Some((done, peeked)) = peeks.next().await {
-            let (index, task) = all[done];
-            views[index].count(task, peeked)?;
-            progress(done + 1, all.len());
-        }
-        views.retain(|view| !view.tasks.is_empty());
-        Ok(views)
+        let partitions = listed.iter().flat_map(|listed| {
+            listed.tasks.iter().map(|&task| PartitionId::new(&listed.job, &listed.store, task))
+        });
+        let partitions: Vec<_> = (partitions.collect::<Result<_, _>>())
+            .map_err(|invalid| CallError::Refused(Refusal::from(invalid).into()))?;
+        let count = partitions.len();
+        let peeks = stream::iter(partitions).map(|id| self.peek(node, id, with_snapshots));
+        let peeks = peeks.buffered(MAX_CONCURRENT_PEEKS).enumerate();
+        peeks
+            .map(|(done, peeked)| peeked.inspect(|_| progress(done + 1, count)))
+            .try_collect()
+            .await
     }
 
-    async fn peek(
+    pub(crate) async fn peek(
         &self,
         node: &str,
-        store: &wire::ListedStore,
-        task: u32,
-    ) -> Result<wire::Description, CallError> {
-        let partition = PartitionId::new(&store.job, &store.store, task)
-            .map_err(|invalid| CallError::Refused(Refusal::from(invalid).into()))?;
-        let peek = request::Body::Peek(wire::Peek { partition: Some(partition.to_wire()) });
-        match self.call(0, node, peek, STORAGE_CALL_TIMEOUT).await? {
-            reply::Body::Description(description) => Ok(description),
-            _ => Err(not_a_node(node)),
+        partition: PartitionId,
+        snapshots: bool,
+    ) -> Result<Peeked, CallError> {
+        let peek =
+            request::Body::Peek(wire::Peek { partition: Some(partition.to_wire()), snapshots });
+        match self.call(0, node, peek, STORAGE_CALL_TIMEOUT).await {
+            Ok(reply::Body::Description(description)) => Ok((partition, Some(description))),
+            Ok(_) => Err(not_a_node(node)),
+            Err(CallError::Refused(it)) if it.reason() == Reason::Corrupt => Ok((partition, None)),
+            Err(error) => Err(error),
         }
     }
 }

@@ -1,4 +1,5 @@
-//! Routes the requests of a partition's owner to its primary: open, append, watch, describe and drop.
+//! Routes the requests of a partition's owner to its primary: open, append, watch, describe, drop, and
+//! the marks and releases of snapshots.
 
 use std::sync::Arc;
 
@@ -12,7 +13,7 @@ use crate::constants::CLAIM_TIMEOUT;
 use crate::corruption_log::CorruptionLog;
 use crate::counters::Counters;
 use crate::primary::{
-    CheckedAppend, CheckedOpen, FinalDrop, Ingest, PrimaryPartition, open_and_drop,
+    CheckedAppend, CheckedDrop, CheckedOpen, CheckedUpdate, Ingest, PrimaryPartition, open_and_drop,
 };
 use crate::refusals::{refusal, with_storage_timeout};
 use crate::registry::{Claimer, IfCorrupt, Registry, Replica};
@@ -32,8 +33,20 @@ impl OwnerRequests {
     pub async fn open(&self, request: wire::Open) -> Result<wire::Description, Refusal> {
         let open = CheckedOpen::from_wire(&request)?;
         let primary = self.primary(request.partition.as_ref()).await?;
-        self.check_files(&primary).await?;
-        open_and_drop::open(&primary, &self.counters, &open).await
+        // Without a log the files that matter are those of the snapshot, which the open brings in.
+        if open.start.is_none() {
+            self.check_files(&primary).await?;
+        }
+        let description = open_and_drop::open(&primary, &self.counters, &open).await?;
+        if open.start.is_some() {
+            self.check_files(&primary).await.map_err(Refusal::in_doubt)?;
+        }
+        Ok(description)
+    }
+
+    pub async fn update_snapshots(&self, request: wire::UpdateSnapshots) -> Result<(), Refusal> {
+        let update = CheckedUpdate::from_wire(&request)?;
+        update.carry_out(&*self.primary(request.partition.as_ref()).await?).await
     }
 
     pub async fn append(&self, request: wire::Append) -> Result<wire::Progress, Refusal> {
@@ -77,6 +90,7 @@ impl OwnerRequests {
         let Some(replica) = with_storage_timeout(&self.env, CLAIM_TIMEOUT, finding).await? else {
             return Ok(wire::Description {
                 settings: Some(Default::default()),
+                format: self.claimer.member.format().number(),
                 ..Default::default()
             });
         };
@@ -95,7 +109,10 @@ impl OwnerRequests {
     /// With the generation that a drop must name. After a restore, the fence has a higher one than the manifest.
     async fn describe_unloaded(&self, replica: &Replica) -> Result<wire::Description, Refusal> {
         let fenced = self.fenced_generation(&replica.tree).await?;
-        let stored = self.lister.peek(wire::Peek { partition: Some(replica.id.to_wire()) }).await?;
+        let stored = self
+            .lister
+            .peek(wire::Peek { partition: Some(replica.id.to_wire()), snapshots: false })
+            .await?;
         Ok(wire::Description {
             generation: stored.generation.max(fenced.0),
             is_unloaded: true,
@@ -113,6 +130,7 @@ impl OwnerRequests {
             log_start,
             changelog_id,
             generation,
+            releases_snapshots,
         } = request;
         let log_start = log_start.map(Offset);
         if let Some(epoch) = owner_epoch {
@@ -134,8 +152,8 @@ impl OwnerRequests {
         };
         let (incarnation, ceiling) = (Incarnation(incarnation), ceiling.map(Into::into));
         let generation = generation.map(Generation);
-        let drop = FinalDrop { incarnation, generation, ceiling };
-        let drop = (log_start.is_none() && !unless_owned).then_some(&drop);
+        let named = CheckedDrop { incarnation, generation, ceiling, releases_snapshots };
+        let drop = (log_start.is_none() && !unless_owned).then_some(&named);
         // The claim itself drops a manifest that is corrupt, or too large to load.
         let primary =
             self.claimer.primary_for_drop(&replica, if_corrupt, drop).await.map_err(|refusal| {
@@ -143,8 +161,7 @@ impl OwnerRequests {
                 let refusal = Refusal { generation: fenced.unwrap_or(0), ..refusal };
                 if may_have_begun { refusal.in_doubt() } else { refusal }
             })?;
-        let named = (incarnation, generation);
-        open_and_drop::drop_store(&primary, named, unless_owned, ceiling, log_start).await?;
+        open_and_drop::drop_store(&primary, named, unless_owned, log_start).await?;
         self.corruption.forget(&replica.id);
         Ok(())
     }

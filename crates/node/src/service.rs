@@ -110,6 +110,9 @@ impl tidemark_rpc::Session for Session {
             Request::DropStore(it) => {
                 reply(|()| DONE, async move { node.owner.drop_store(it).await })
             }
+            Request::UpdateSnapshots(it) => {
+                reply(|()| DONE, async move { node.owner.update_snapshots(it).await })
+            }
             Request::Verify(it) => {
                 reply(Reply::Verified, async move { node.verifier.verify(it).await })
             }

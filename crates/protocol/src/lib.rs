@@ -12,6 +12,7 @@ mod packed_read;
 mod range_page;
 mod records;
 mod refusal;
+mod snapshot_id;
 mod store_settings;
 mod timestamp_ceiling;
 mod trouble;
@@ -26,6 +27,7 @@ pub use crate::packed_read::{QueryRef, RangeRef, ResultRef};
 pub use crate::range_page::{Page, lay_over};
 pub use crate::records::{Record, Records, RecordsBuilder, Segment, check_bound, check_key};
 pub use crate::refusal::{Invalid, Reason, Refusal};
+pub use crate::snapshot_id::SnapshotId;
 pub use crate::store_settings::Settings;
 pub use crate::timestamp_ceiling::Ceiling;
 
@@ -51,6 +53,9 @@ pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 pub const MAX_ENTRIES_PER_MESSAGE: usize = 128 << 10;
 /// The most keys and ranges in one read, all its stores together.
 pub const MAX_READS_PER_REQUEST: usize = 4096;
+
+/// The most snapshots that one partition may have.
+pub const MAX_SNAPSHOTS: usize = 1024;
 
 /// The most stores that one read may name, since each takes a view.
 pub const MAX_STORES_PER_READ: usize = 256;

@@ -19,7 +19,9 @@ impl Settings {
 }
 
 impl From<wire::Settings> for Settings {
-    fn from(wire::Settings { retention_ms, prefix_bytes, escaped_prefix }: wire::Settings) -> Self {
+    fn from(settings: wire::Settings) -> Self {
+        let wire::Settings { retention_ms, prefix_bytes, escaped_prefix, without_log: _ } =
+            settings;
         Self { retention_ms, prefix: Prefix::from_fields(prefix_bytes, escaped_prefix) }
     }
 }
@@ -27,6 +29,6 @@ impl From<wire::Settings> for Settings {
 impl From<Settings> for wire::Settings {
     fn from(Settings { retention_ms, prefix }: Settings) -> Self {
         let (prefix_bytes, escaped_prefix) = prefix.to_fields();
-        Self { retention_ms, prefix_bytes, escaped_prefix }
+        Self { retention_ms, prefix_bytes, escaped_prefix, without_log: false }
     }
 }

@@ -18,7 +18,8 @@ pub(crate) fn size_in_memory(reply: &Reply) -> u64 {
         Some(Probe(it)) => size_of_val(&**it),
         Some(Route(it)) => list(&it.members, 1),
         Some(Refusal(it)) => it.route.iter().map(|route| list(&route.members, 1)).sum(),
-        Some(Progress(_) | Description(_) | Verified(_) | Done(_) | Followed(_)) | None => 0,
+        Some(Description(it)) => list(&it.snapshots, 0),
+        Some(Progress(_) | Verified(_) | Done(_) | Followed(_)) | None => 0,
     };
     (size_of::<Reply>() + reply.encoded_len() + list_bytes) as u64
 }

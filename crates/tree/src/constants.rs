@@ -597,3 +597,10 @@ pub const ADMISSION_INTERVAL: Duration = Duration::from_millis(250);
 pub const ADMISSION_HYSTERESIS: u64 = 3;
 /// A tree's heat is the count of its block reads over about this long.
 pub const HEAT_WINDOW: Duration = Duration::from_secs(60);
+
+// Snapshots
+
+/// How many snapshots of one partition keep their files open between reads.
+pub const MAX_OPEN_SNAPSHOTS: usize = 4;
+/// For how long they do so after the last read. Those files count toward what the disk cache would hold.
+pub const SNAPSHOT_IDLE_TIMEOUT: Duration = Duration::from_secs(20);

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use futures::future::{ready, try_join_all};
 use tidemark_env::{Pool, prefetch};
-use tidemark_protocol::{KeyRange, Timestamp};
+use tidemark_protocol::{KeyRange, SnapshotId, Timestamp};
 
 use crate::compaction::{
     Cause, CompactionScheduler, DropRules, NewRows, compact, compact_in_parts,
@@ -20,7 +20,7 @@ use crate::constants::{
     SORT_BYTES_PER_RECORD, SPILL_FAN_IN,
 };
 use crate::error::Error;
-use crate::format::{Entry, FlushId, Kept, PartitionMeta, SstMeta};
+use crate::format::{Entry, FlushId, Kept, PartitionMeta, SnapshotChanges, SstMeta};
 use crate::manifest::ManifestWriter;
 use crate::resources::{BufferLimit, Priority};
 use crate::row_cache::{FlushBase, apply_flush};
@@ -80,6 +80,7 @@ pub async fn publish(
     compactions: &CompactionScheduler,
     batches: Vec<UnflushedBatch>,
     meta: PartitionMeta,
+    changes: &SnapshotChanges,
 ) -> Result<(), Error> {
     let (old, before) = (manifest.version().meta.clone(), FlushBase::of(&manifest.version()));
     let old = old.filter(|old| !meta.dropped && old.incarnation == meta.incarnation);
@@ -99,9 +100,15 @@ pub async fn publish(
         assert!(!run.as_ref().is_some_and(|run| run.is_local()), "a flush is not in storage");
     }
     let puts_back = starts_empty && meta.is_put_back;
+    let snapshot = meta.opened_at_snapshot.filter(|_| starts_empty);
+    let snapshots_runs = snapshot.map(|id| open_snapshot(&manifest.version(), id));
+    // Nobody has looked at these files while they were only kept, so they count as missing until they are
+    // listed. A predecessor may even have been dropped for a missing file.
     if let Some(kept) = manifest.version().kept.predecessor.as_ref().filter(|_| puts_back) {
-        // It may have been dropped for a missing file, so they count as missing until they are listed.
         manifest.missing.update(&[], kept.ssts().map(SstMeta::id).collect()).await;
+    } else if let Some(runs) = &snapshots_runs {
+        let files = runs.iter().flat_map(|run| &run.files);
+        manifest.missing.update(&[], files.map(|file| file.meta.id()).collect()).await;
     }
     let change = |base: &Version| {
         let mut runs = Vec::new();
@@ -111,26 +118,20 @@ pub async fn publish(
             runs = unexpired(compactions, base, &meta);
             runs.retain(|run| !is_among(&absorbed, run));
         }
-        let predecessor = match meta.replay {
-            Some(_) if starts_empty => base.kept_through_drop(),
-            Some(_) => base.kept.predecessor.clone(),
-            None => None,
-        };
-        let gives_rows_up = starts_empty && !puts_back && meta.replay.is_none();
-        let set_aside =
-            base.kept.set_aside.clone().filter(|it| !gives_rows_up && meta.offset.0 < it.offset);
-        let mut next =
-            Version { kept: Kept { predecessor, set_aside }, ..base.next(Some(meta), runs) };
+        let kept = kept_beside(base, &meta, starts_empty);
+        let mut next = Version { kept, ..base.next(Some(meta), runs) };
         next.flush_id = FlushId(next.number);
         if puts_back {
             next.runs = base.predecessors_runs(next.flush_id);
+        } else if let Some(runs) = snapshots_runs {
+            (next.runs, next.rewound) = (runs, next.flush_id);
         }
         next.runs.extend(run.map(|run| run.of_flush_id(next.flush_id, None)));
         if puts_back || !absorbed.is_empty() {
             next.purged = next.flush_id;
         }
         next.hot_set.take_if(|_| starts_empty);
-        Some(next)
+        Some(next.with_snapshot_changes(changes))
     };
     let committed = manifest.commit(change).await;
     compactions.release_reserved();
@@ -144,6 +145,25 @@ pub async fn publish(
     }
     manifest.version().rows.changed.notify_one();
     Ok(())
+}
+
+/// What the manifest after `base` keeps beside its state, which is `meta`.
+fn kept_beside(base: &Version, meta: &PartitionMeta, starts_empty: bool) -> Kept {
+    let predecessor = match meta.replay {
+        Some(_) if starts_empty => base.kept_through_drop(),
+        Some(_) => base.kept.predecessor.clone(),
+        None => None,
+    };
+    let gives_rows_up = starts_empty && !meta.is_put_back && meta.replay.is_none();
+    let set_aside =
+        base.kept.set_aside.clone().filter(|it| !gives_rows_up && meta.offset.0 < it.offset);
+    Kept { predecessor, set_aside, snapshots: base.kept.snapshots.clone() }
+}
+
+/// The runs of a snapshot that `version` is known to have.
+fn open_snapshot(version: &Version, id: SnapshotId) -> Vec<Arc<Run>> {
+    let snapshot = version.kept.snapshots.get(id).expect("an open names a snapshot that exists");
+    version.at_snapshot(snapshot).runs
 }
 
 /// Writes the run of `batches`. Returns the runs that it has absorbed too.
@@ -220,7 +240,7 @@ fn unexpired(
     let mut runs = Vec::with_capacity(base.runs.len() + 1);
     for run in &base.runs {
         let mut files = run.files.clone();
-        files.retain(|file| !file.meta.expired(meta.settings, meta.stream_time));
+        files.retain(|file| !file.meta.expired(meta.tree_settings(), meta.stream_time));
         if files.len() == run.files.len() || !compactions.try_reserve(run) {
             runs.push(run.clone());
         } else {

@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidemark_protocol::{Generation, Name, PartitionId, TaskId, Timestamp};
+use tidemark_protocol::{Generation, Name, PartitionId, TaskId, Timestamp, wire};
 
 use crate::constants::{LISTED_BYTES, PARTITION_LIST_BYTES};
 use crate::error::Error;
 use crate::format::{
-    Manifest, NamesFiles, PartitionMeta, Paths, SstMeta, live_files, partition_of, verify_file,
+    Manifest, NamesFiles, PartitionMeta, Paths, Snapshot, SstMeta, live_files, partition_of,
+    verify_file,
 };
 use crate::manifest::{fetch_manifest, list_files, read_manifest};
 use crate::resources::{Priority, Resources};
@@ -27,6 +28,8 @@ pub struct ManifestSummary {
     pub runs: Vec<Vec<FileSummary>>,
     /// The parts of the hot set.
     pub hot_set: Vec<FileSummary>,
+    /// In the order in which they were taken.
+    pub snapshots: Vec<wire::Snapshot>,
 }
 
 /// What a manifest says about a file.
@@ -138,10 +141,28 @@ pub async fn summarize_manifest(
     Ok(manifest.map(|manifest| ManifestSummary {
         generation: manifest.generation,
         version: manifest.version,
+        snapshots: summarize_snapshots(&manifest),
         runs: manifest.runs.iter().map(|run| summaries(&run.files)).collect(),
         hot_set: manifest.hot_set.map(|set| summaries(&set.parts)).unwrap_or_default(),
         meta: manifest.meta,
     }))
+}
+
+fn summarize_snapshots(manifest: &Manifest) -> Vec<wire::Snapshot> {
+    let snapshots = &manifest.kept.snapshots;
+    let summarize = |(snapshot, own_bytes): (&Snapshot, u64)| wire::Snapshot {
+        id: snapshot.id.number(),
+        offset: snapshot.meta.offset.0,
+        epoch: snapshot.meta.epoch.0,
+        stream_time_ms: snapshot.meta.stream_time.0,
+        created_ms: snapshot.created_ms,
+        is_complete: snapshot.is_complete,
+        stored_bytes: snapshots.ssts_of(snapshot).map(SstMeta::size_bytes).sum(),
+        own_bytes,
+    };
+    let predecessors = manifest.kept.predecessor.iter().flat_map(|it| it.ssts());
+    let others = manifest.ssts().chain(predecessors).map(SstMeta::id).collect();
+    snapshots.list().iter().zip(snapshots.own_bytes(&others)).map(summarize).collect()
 }
 
 /// See [`Forest::has_orphans`](crate::Forest::has_orphans).

@@ -14,7 +14,7 @@
 //! - `read`: gets and ranges.
 //! - `manifest`: the current version, claims and commits.
 //! - `gc`, `compaction`, `flush`, `warm`: the background work.
-//! - `inspect`, `tree_inner`, `writer`, `tree`, `forest`: the public API, and the wiring.
+//! - `inspect`, `open_snapshots`, `tree_inner`, `writer`, `tree`, `forest`: the public API, and the wiring.
 
 mod compaction;
 mod config;
@@ -26,6 +26,7 @@ mod format;
 mod gc;
 mod inspect;
 mod manifest;
+mod open_snapshots;
 mod read;
 mod resources;
 mod row_cache;
@@ -40,7 +41,9 @@ pub use crate::config::{Config, Warmth};
 pub use crate::constants::LATE_PUT_WINDOW;
 pub use crate::error::Error;
 pub use crate::forest::Forest;
-pub use crate::format::{PartitionMeta, Replay, Row, job_of, partition_of};
+pub use crate::format::{
+    PartitionMeta, Replay, Row, Snapshot, SnapshotChanges, job_of, partition_of,
+};
 pub use crate::inspect::{FileSummary, ListPosition, ManifestSummary, PartitionList};
 pub use crate::manifest::ManifestUpdate;
 pub use crate::read::{

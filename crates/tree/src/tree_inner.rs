@@ -6,9 +6,11 @@ use std::sync::{Arc, Weak};
 
 use async_trait::async_trait;
 use tidemark_limits::SingleFlight;
+use tidemark_protocol::SnapshotId;
 
 use crate::error::Error;
 use crate::manifest::{VersionSet, read_manifest};
+use crate::open_snapshots::OpenSnapshots;
 use crate::read::{OutdatedCheck, View};
 use crate::resources::Priority;
 use crate::row_cache::SuperVersion;
@@ -21,6 +23,7 @@ pub struct TreeInner {
     /// A weak reference to itself, for its views.
     outdated: Arc<dyn OutdatedCheck>,
     refreshes: SingleFlight<Result<(), Error>>,
+    open_snapshots: OpenSnapshots,
 }
 
 impl TreeInner {
@@ -34,12 +37,17 @@ impl TreeInner {
             versions,
             outdated: Arc::new(tree.clone()),
             refreshes: SingleFlight::default(),
+            open_snapshots: OpenSnapshots::default(),
         })
     }
 
     /// `None` if nothing has been published in `version`.
     pub fn view_of(&self, version: Arc<SuperVersion>) -> Option<View> {
         View::of(version, &self.outdated)
+    }
+
+    pub fn at_snapshot(&self, view: &View, id: SnapshotId) -> Option<View> {
+        self.view_of(self.open_snapshots.open(&self.versions, view.version(), id)?)
     }
 
     /// Switches to the manifest in storage. Callers share a GET only if it started after their call.
@@ -64,10 +72,17 @@ impl TreeInner {
 #[async_trait]
 impl OutdatedCheck for Weak<TreeInner> {
     async fn is_outdated(&self, version: &Version, path: &str) -> Result<bool, Error> {
+        let needs_it = |newest: &Version| match version.is_snapshot {
+            true => {
+                let id = version.io.paths.file_id(path);
+                newest.kept.snapshots.ssts().iter().any(|file| Some(file.id()) == id)
+            }
+            false => newest.files().any(|file| file.path == path),
+        };
         let outdates = |newest: &Version| {
             newest.meta.is_some()
                 && (newest.generation, newest.number) != (version.generation, version.number)
-                && !newest.files().any(|file| file.path == path)
+                && !needs_it(newest)
         };
         let Some(tree) = self.upgrade() else {
             let io = &version.io;

@@ -2,14 +2,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_env::{Pool, Spawned};
-use tidemark_protocol::{Generation, Records, Timestamp};
+use tidemark_protocol::{Generation, Records, SnapshotId, Timestamp};
 use tokio::sync::watch;
 
 use crate::compaction::{CompactionScheduler, write_stall};
 use crate::constants::MAX_BATCH_RECORDS;
 use crate::error::Error;
 use crate::flush;
-use crate::format::{MAX_RUNS, PartitionMeta};
+use crate::format::{MAX_RUNS, PartitionMeta, SnapshotChanges};
 use crate::gc::{OrphanScanner, scan_for_orphans};
 use crate::manifest::{Claimed, ManifestUpdate, ManifestWriter};
 use crate::read::View;
@@ -48,6 +48,11 @@ impl Writer {
     /// The last manifest that this writer claimed or committed. `None` before the very first.
     pub fn view(&self) -> Option<View> {
         self.tree.view_of(self.manifest.version())
+    }
+
+    /// As [`Tree::at_snapshot`](crate::Tree::at_snapshot).
+    pub fn at_snapshot(&self, view: &View, id: SnapshotId) -> Option<View> {
+        self.tree.at_snapshot(view, id)
     }
 
     /// Wraps records that follow stream time `before`, and charges them to the memory budget.
@@ -101,14 +106,28 @@ impl Writer {
 
     /// Writes `batches`, oldest first, and commits a manifest with them and `meta`. A partition
     /// that is dropped, or of a new incarnation, starts from no files, unless it
-    /// [is put back](PartitionMeta::is_put_back). Outlasts any storage outage, so it never returns `Unavailable`.
+    /// [is put back](PartitionMeta::is_put_back) or opened at a snapshot. Outlasts any storage outage, so it never returns `Unavailable`.
     /// One at a time; if it fails or is dropped, drop the writer.
     pub async fn publish(
         &self,
         batches: Vec<UnflushedBatch>,
         meta: PartitionMeta,
     ) -> Result<(), Error> {
-        flush::publish(&self.manifest, &self.compactions, batches, meta).await?;
+        self.publish_with(batches, meta, &SnapshotChanges::default()).await
+    }
+
+    /// As [`Writer::publish`], and the same manifest has the `changes` to the snapshots. Without them all
+    /// snapshots stay, through a drop too.
+    ///
+    /// # Panics
+    /// If `meta` begins an incarnation [at a snapshot](PartitionMeta::opened_at_snapshot) that does not exist.
+    pub async fn publish_with(
+        &self,
+        batches: Vec<UnflushedBatch>,
+        meta: PartitionMeta,
+        changes: &SnapshotChanges,
+    ) -> Result<(), Error> {
+        flush::publish(&self.manifest, &self.compactions, batches, meta, changes).await?;
         self.compactions.schedule();
         self.orphans.scan_if_due();
         Ok(())

@@ -8,6 +8,15 @@ use std::time::Duration;
 pub const FIRST_STREAM_SEED: u64 = 1_000_000_000_000;
 /// Seeds from this one on trim logs during replays. Every other one has a stream job's keys.
 pub const FIRST_TRIM_SEED: u64 = 2_000_000_000_000;
+/// Seeds from this one on take snapshots, and have a second job without a log. One in four has a stream job's
+/// keys, and another trims logs during replays.
+pub const FIRST_SNAPSHOT_SEED: u64 = 3_000_000_000_000;
+/// How many snapshots of a partition an update leaves.
+pub(crate) const KEPT_SNAPSHOTS: [usize; 6] = [0, 2, 3, 3, 6, 100];
+/// After how many calls an owner without a log leaves.
+pub(crate) const OWNER_STEPS_WITHOUT_LOG: [usize; 4] = [5, 60, 200, 1000];
+/// Those that such an owner may change to.
+pub(crate) const RETENTIONS_MS: [u64; 4] = [0, 300, 5_000, 60_000];
 /// The machines that nodes may run on.
 pub(crate) const MAX_NODES: usize = 4;
 /// Concurrent external readers.

@@ -23,7 +23,7 @@ mod trimmed_replay;
 mod world;
 
 pub use crate::batch::Batch;
-pub use crate::constants::{FIRST_STREAM_SEED, FIRST_TRIM_SEED};
+pub use crate::constants::{FIRST_SNAPSHOT_SEED, FIRST_STREAM_SEED, FIRST_TRIM_SEED};
 pub use crate::faults::fault_names;
 pub use crate::run::{Outcome, run, run_verbosely};
 pub use crate::trace::Violation;

@@ -12,6 +12,8 @@ use crate::faults::Fault;
 use crate::rng::SeededRng;
 
 pub(crate) const JOB: &str = "job";
+/// It has the same tasks and stores, in the plans that take snapshots.
+pub(crate) const JOB_WITHOUT_LOG: &str = "logless";
 const STORE_NAMES: [&str; 3] = ["cards", "seen", "windows"];
 
 /// One store of one task, by their indexes.
@@ -23,7 +25,15 @@ pub(crate) struct Partition {
 
 impl Partition {
     pub(crate) fn id(self) -> PartitionId {
-        PartitionId::new(JOB, STORE_NAMES[self.store], self.task as u32).expect("these are names")
+        self.id_in(JOB)
+    }
+
+    pub(crate) fn id_without_log(self) -> PartitionId {
+        self.id_in(JOB_WITHOUT_LOG)
+    }
+
+    fn id_in(self, job: &str) -> PartitionId {
+        PartitionId::new(job, STORE_NAMES[self.store], self.task as u32).expect("these are names")
     }
 }
 
@@ -73,6 +83,8 @@ pub(crate) struct Plan {
     pub(crate) faults: Vec<Fault>,
     /// See [`crate::trimmed_replay`].
     pub(crate) trims_replays: bool,
+    /// See [`crate::oracle::snapshots`].
+    pub(crate) takes_snapshots: bool,
     pub(crate) fault_gap: Duration,
     pub(crate) active: Duration,
 }
@@ -110,6 +122,7 @@ impl Plan {
             drift_ppm: rng.pick(&[0, 500, 70_000]),
             faults: Fault::draw(rng),
             trims_replays: false,
+            takes_snapshots: false,
             fault_gap: millis(&[2_000, 6_000, 15_000]),
             active: rng.millis(20_000..90_000),
         }
@@ -144,6 +157,12 @@ impl Plan {
             .flat_map(move |task| (0..stores).map(move |store| Partition { task, store }))
     }
 
+    /// Of both jobs, or none.
+    pub(crate) fn partitions_with_snapshots(&self) -> Vec<PartitionId> {
+        let partitions = self.partitions().filter(|_| self.takes_snapshots);
+        partitions.flat_map(|partition| [partition.id(), partition.id_without_log()]).collect()
+    }
+
     pub(crate) fn any_partition(&self, rng: &SeededRng) -> Partition {
         Partition { task: rng.below(self.tasks), store: rng.below(self.stores.len()) }
     }
@@ -155,14 +174,15 @@ impl Plan {
     }
 
     pub(crate) fn specs(&self) -> Vec<StoreSpec> {
-        let spec = |(settings, name): (&Settings, &str)| {
-            let spec = StoreSpec::new(name).prefix(settings.prefix);
-            match settings.retention_ms {
-                0 => spec,
-                retention_ms => spec.retention(Duration::from_millis(retention_ms)),
-            }
-        };
-        self.stores.iter().zip(STORE_NAMES).map(spec).collect()
+        self.stores.iter().zip(STORE_NAMES).map(|(settings, name)| spec(name, *settings)).collect()
+    }
+}
+
+pub(crate) fn spec(name: &str, settings: Settings) -> StoreSpec {
+    let spec = StoreSpec::new(name).prefix(settings.prefix);
+    match settings.retention_ms {
+        0 => spec,
+        retention_ms => spec.retention(Duration::from_millis(retention_ms)),
     }
 }
 

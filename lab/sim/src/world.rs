@@ -3,11 +3,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::actors::{Nodes, Operator, Workers};
-use crate::constants::{FIRST_STREAM_SEED, FIRST_TRIM_SEED, MAX_DEAD_ROWS};
+use crate::constants::{FIRST_SNAPSHOT_SEED, FIRST_STREAM_SEED, FIRST_TRIM_SEED, MAX_DEAD_ROWS};
 use crate::failpoints::Failpoints;
 use crate::faults::ActiveFaults;
 use crate::machine::{Clock, Executor, Host, Listeners, Log, Objects, Outages, Process};
 use crate::oracle::AllFacts;
+use crate::oracle::snapshots::AllSnapshotFacts;
 use crate::plan::Plan;
 use crate::rng::SeededRng;
 use crate::trace::{Trace, Violation};
@@ -33,6 +34,7 @@ pub(crate) struct World {
     pub(crate) outages: Outages,
     pub(crate) failpoints: Failpoints,
     pub(crate) facts: AllFacts,
+    pub(crate) snapshots: AllSnapshotFacts,
 }
 
 impl World {
@@ -42,11 +44,14 @@ impl World {
         let plan = match seed {
             ..FIRST_STREAM_SEED => plan,
             FIRST_STREAM_SEED..FIRST_TRIM_SEED => plan.for_streams(&rng),
+            FIRST_SNAPSHOT_SEED.. if seed % 4 == 1 => plan.for_streams(&rng),
+            FIRST_SNAPSHOT_SEED.. if seed % 4 != 3 => plan,
+            FIRST_SNAPSHOT_SEED.. => plan.for_trimmed_replays(),
             _ if seed.is_multiple_of(2) => plan.for_trimmed_replays(),
             _ => plan.for_streams(&rng).for_trimmed_replays(),
         };
-        let plan =
-            Plan { max_dead_rows: MAX_DEAD_ROWS[seed as usize % MAX_DEAD_ROWS.len()], ..plan };
+        let max_dead_rows = MAX_DEAD_ROWS[seed as usize % MAX_DEAD_ROWS.len()];
+        let plan = Plan { max_dead_rows, takes_snapshots: seed >= FIRST_SNAPSHOT_SEED, ..plan };
         let executor = Executor::new(rng.bits(), plan.stall);
         Arc::new(Self {
             simulator: Process::start(&executor, Host::Simulator, Clock::TRUE),
@@ -60,6 +65,7 @@ impl World {
             outages: Outages::default(),
             failpoints: Failpoints::default(),
             facts: AllFacts::new(&plan),
+            snapshots: AllSnapshotFacts::default(),
             plan,
             rng,
             trace,

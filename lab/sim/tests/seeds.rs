@@ -1,10 +1,11 @@
 //! The promises hold on a few hundred seeds, and those seeds reach the situations that matter.
 
-use tidemark_sim::{Batch, FIRST_STREAM_SEED, FIRST_TRIM_SEED, run};
+use tidemark_sim::{Batch, FIRST_SNAPSHOT_SEED, FIRST_STREAM_SEED, FIRST_TRIM_SEED, run};
 
 const SEEDS: u64 = 500;
 const STREAM_SEEDS: u64 = 100;
 const TRIM_SEEDS: u64 = 60;
+const SNAPSHOT_SEEDS: u64 = 60;
 
 /// Seeds that once failed; `journal/simulation.md` says how.
 const REGRESSIONS: &[u64] = &[
@@ -126,34 +127,51 @@ const STREAM_SITUATIONS: &[&str] = &[
 const TRIM_SITUATIONS: &[&str] =
     &["log trimmed ahead of a replay", "store put back", "store rebuilt from a trimmed log"];
 
-#[test]
-fn no_seed_breaks_a_promise_and_the_rare_situations_are_reached() {
-    let batch = Batch::run(0..SEEDS, 2, 5, |_| ());
+const SNAPSHOT_SITUATIONS: &[&str] = &[
+    "file kept only by a snapshot",
+    "open at a released snapshot refused",
+    "open at a snapshot",
+    "open at empty",
+    "read at a snapshot",
+    "read at the last complete snapshot",
+    "retention made longer",
+    "snapshot after its segment",
+    "snapshot kept through a drop",
+    "snapshot released",
+    "snapshot released by a drop",
+    "snapshot update that waited for a flush",
+    "snapshot with a segment",
+    "takeover",
+];
+
+/// No seed of the `count` from `first` on may fail, and together they must reach the `situations`.
+fn assert_sound(first: u64, count: u64, situations: impl Iterator<Item = &'static str>) {
+    let batch = Batch::run(first..first + count, 2, 5, |_| ());
     let failures: Vec<_> = batch.failures.iter().map(|it| (it.seed, &it.violation)).collect();
     assert!(failures.is_empty(), "`tidemark-sim replay SEED` tells the story of {failures:#?}");
-    for situation in SITUATIONS.iter().copied().chain(tidemark_sim::fault_names()) {
+    for situation in situations {
         assert!(batch.counts.get(situation) > Some(&0), "never reached: {situation}");
     }
+}
+
+#[test]
+fn no_seed_breaks_a_promise_and_the_rare_situations_are_reached() {
+    assert_sound(0, SEEDS, SITUATIONS.iter().copied().chain(tidemark_sim::fault_names()));
 }
 
 #[test]
 fn no_seed_of_a_stream_job_breaks_a_promise() {
-    let batch = Batch::run(FIRST_STREAM_SEED..FIRST_STREAM_SEED + STREAM_SEEDS, 2, 5, |_| ());
-    let failures: Vec<_> = batch.failures.iter().map(|it| (it.seed, &it.violation)).collect();
-    assert!(failures.is_empty(), "`tidemark-sim replay SEED` tells the story of {failures:#?}");
-    for situation in STREAM_SITUATIONS {
-        assert!(batch.counts.get(situation) > Some(&0), "never reached: {situation}");
-    }
+    assert_sound(FIRST_STREAM_SEED, STREAM_SEEDS, STREAM_SITUATIONS.iter().copied());
 }
 
 #[test]
 fn no_seed_loses_a_row_to_a_trim_during_a_replay() {
-    let batch = Batch::run(FIRST_TRIM_SEED..FIRST_TRIM_SEED + TRIM_SEEDS, 2, 5, |_| ());
-    let failures: Vec<_> = batch.failures.iter().map(|it| (it.seed, &it.violation)).collect();
-    assert!(failures.is_empty(), "`tidemark-sim replay SEED` tells the story of {failures:#?}");
-    for situation in TRIM_SITUATIONS {
-        assert!(batch.counts.get(situation) > Some(&0), "never reached: {situation}");
-    }
+    assert_sound(FIRST_TRIM_SEED, TRIM_SEEDS, TRIM_SITUATIONS.iter().copied());
+}
+
+#[test]
+fn no_seed_loses_changes_or_leaks_a_snapshot() {
+    assert_sound(FIRST_SNAPSHOT_SEED, SNAPSHOT_SEEDS, SNAPSHOT_SITUATIONS.iter().copied());
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use serde_json::json;
-use tidemark_client::{At, Error, Offset, PartitionId, Reader};
+use tidemark_client::{At, Error, Offset, PartitionId, Reader, SnapshotId};
 
 use super::key_format::KeyFormat;
 use crate::connect::NodeArgs;
@@ -32,6 +32,9 @@ pub struct Reading {
     /// How long to wait for that offset
     #[arg(long, default_value = "10s", value_parser = parse_duration, value_name = "TIME")]
     wait: Duration,
+    /// Read this snapshot, in place of the present state
+    #[arg(long, value_name = "ID")]
+    snapshot: Option<SnapshotId>,
     #[command(flatten)]
     pub key_format: KeyFormat,
     #[command(flatten)]
@@ -49,6 +52,12 @@ impl Reading {
     ) -> anyhow::Result<T> {
         let client = self.nodes.client()?;
         let reader = || client.reader(partition.clone(), Offset(self.at_least), self.wait);
+        if let Some(id) = self.snapshot {
+            return read(reader().at_snapshot(id)).await.map_err(|error| match error {
+                Error::Invalid(why) if why.contains("has no snapshot") => Exit::Absent.because(why),
+                other => other.into(),
+            });
+        }
         match read(reader()).await {
             // The primary may not have seen that a dropped partition was restored.
             Err(Error::Invalid(_)) => match client.refresh(partition).await? {

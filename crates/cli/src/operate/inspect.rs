@@ -71,6 +71,8 @@ fn manifest_facts(partition: &PartitionId, summary: &ManifestSummary) -> Facts {
         ("stream_time_ms", json!(head.stream_time)),
         ("ceiling_ms", json!(head.ceiling.map(|ceiling| ceiling.max))),
         ("ceiling_end", json!(head.ceiling.map(|ceiling| ceiling.end))),
+        ("without_log", json!(head.without_log)),
+        ("snapshots", json!(summary.snapshots.len())),
         ("retention_ms", json!(head.settings.retention_ms)),
         ("prefix", json!(format!("{:?}", head.settings.prefix).to_lowercase())),
         ("stored_bytes", json!(summary.files().map(|file| file.size_bytes).sum::<u64>())),

@@ -16,8 +16,10 @@ mod raise_format;
 mod rebuild;
 mod reset_placement;
 mod scan;
+mod snapshot;
 mod status;
 mod stores;
+mod target;
 mod token;
 #[cfg(any(feature = "kafka", feature = "lab"))]
 mod upgrade;
@@ -43,6 +45,8 @@ pub enum Command {
     Scan(scan::Args),
     /// Delete a job's stores, one store or one partition, after asking
     Drop(drop::Args),
+    /// List snapshots, or delete them
+    Snapshot(snapshot::Args),
     /// Show the input positions of a Rust job on Kafka, or keep, set or end them
     #[cfg(feature = "kafka")]
     Position(position::Args),
@@ -75,6 +79,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Get(args) => get::run(args),
         Command::Scan(args) => scan::run(args),
         Command::Drop(args) => drop::run(args),
+        Command::Snapshot(args) => snapshot::run(args),
         #[cfg(feature = "kafka")]
         Command::Position(args) => position::run(args),
         #[cfg(any(feature = "kafka", feature = "lab"))]

@@ -8,7 +8,7 @@ use tidemark_monitor::{
 use tidemark_protocol::Name;
 
 use crate::connect::NodeArgs;
-use crate::console_io::{Output, size, some, table};
+use crate::console_io::{Output, age, size, some, table};
 use crate::constants::STATUS_TIMEOUT;
 use crate::exit_code::Exit;
 
@@ -157,10 +157,4 @@ fn or_dash(text: Option<String>) -> String {
 
 fn dollars(figures: &Figures) -> String {
     format!("${:.2}", figures.rates.request_usd_per_month)
-}
-
-fn age(seconds: u64) -> String {
-    let mut units = [(86_400, "d"), (3600, "h"), (60, "min")].into_iter();
-    let (unit_s, name) = units.find(|(unit_s, _)| seconds >= 2 * unit_s).unwrap_or((1, "s"));
-    format!("{} {name}", seconds / unit_s)
 }

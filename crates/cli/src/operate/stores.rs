@@ -37,12 +37,16 @@ pub async fn list(
     job: Option<&Name>,
     store: Option<&Name>,
 ) -> anyhow::Result<Vec<StoreSummary>> {
+    Ok(nodes.admin(COMMAND_TIMEOUT)?.stores(job, store, manifest_progress()).await?)
+}
+
+/// Shows how many manifests have been read, of how many, until it is dropped.
+pub fn manifest_progress() -> impl Fn(usize, usize) {
     let bar = progress("reading manifests", Some(0));
-    let step = |done: usize, all: usize| {
+    move |done, all| {
         bar.set_length(all as u64);
         bar.set_position(done as u64);
-    };
-    Ok(nodes.admin(COMMAND_TIMEOUT)?.stores(job, store, step).await?)
+    }
 }
 
 pub fn text(stores: &[StoreSummary]) -> String {

@@ -8,7 +8,7 @@ use bytesize::ByteSize;
 use futures::{StreamExt, stream};
 use serde_json::json;
 use tidemark_client::{Client, PartitionId, Verified};
-use tidemark_protocol::Name;
+use tidemark_protocol::{Name, wire};
 
 use super::stores;
 use crate::connect::{Log, LogArgs, NodeArgs};
@@ -38,7 +38,8 @@ pub async fn run(
     Args { job, output, log, memory, parallel, nodes }: Args,
 ) -> anyhow::Result<ExitCode> {
     let (client, log) = (nodes.client()?, log.connect()?);
-    let Partitions { paired, unpaired } = partitions(&client, &nodes, &log, &job).await?;
+    let Partitions { paired, unpaired, without_log } =
+        partitions(&client, &nodes, &log, &job).await?;
     let log = log.changelog();
     let memory_bytes = memory.as_u64() / paired.len().clamp(1, parallel.get()) as u64;
     let mut outcomes = stream::iter(&paired)
@@ -69,6 +70,7 @@ pub async fn run(
         bar.inc(1);
     }
     bar.finish_and_clear();
+    failures.extend(verify_files(&client, &without_log, parallel, output).await?);
     for (partition, why) in unpaired {
         let facts = json!({"partition": partition.to_string(), "compared": false, "reason": why});
         output.print(&facts, || format!("{partition} not compared, since {why}"))?;
@@ -81,6 +83,33 @@ pub async fn run(
     Ok(worst.or((uncompared > 0).then_some(Exit::Uncompared)).map_or(ExitCode::SUCCESS, Into::into))
 }
 
+/// For partitions without a log, whose rows there is nothing to compare with. Returns their errors.
+async fn verify_files(
+    client: &Client,
+    partitions: &[PartitionId],
+    parallel: NonZeroUsize,
+    output: Output,
+) -> anyhow::Result<Vec<anyhow::Error>> {
+    let verify = async |partition| (partition, client.verify_on_nodes(partition).await);
+    let (mut outcomes, mut failures) =
+        (stream::iter(partitions).map(verify).buffered(parallel.get()), Vec::new());
+    while let Some((partition, outcome)) = outcomes.next().await {
+        let (mut facts, line) = match outcome {
+            Ok(wire::Verified { files, bytes }) => (
+                json!({"without_log": true, "files": files, "stored_bytes": bytes}),
+                format!("ok: it has no log, and {files} intact files of {}", ByteSize(bytes)),
+            ),
+            Err(error) => (
+                json!({"error": error.to_string()}),
+                format!("FAILED: {}", failures.push_mut(log_work_error(error))),
+            ),
+        };
+        facts["partition"] = partition.to_string().into();
+        output.print(&facts, || format!("{partition} {line}"))?;
+    }
+    Ok(failures)
+}
+
 /// A job's partitions, from both the log and the store.
 #[derive(Default)]
 struct Partitions {
@@ -88,6 +117,7 @@ struct Partitions {
     paired: Vec<PartitionId>,
     /// Those that only one side has, each with the reason.
     unpaired: Vec<(PartitionId, &'static str)>,
+    without_log: Vec<PartitionId>,
 }
 
 #[cfg_attr(
@@ -120,9 +150,12 @@ async fn partitions(
     let logged: BTreeSet<_> = found.paired.iter().collect();
     for store in stored {
         let unlogged = store.partitions()?.into_iter().filter(|id| !logged.contains(id));
-        found.unpaired.extend(unlogged.map(|id| (id, "it has no changelog")));
+        match store.without_log {
+            true => found.without_log.extend(unlogged),
+            false => found.unpaired.extend(unlogged.map(|id| (id, "it has no changelog"))),
+        }
     }
-    if found.paired.is_empty() && found.unpaired.is_empty() {
+    if found.paired.is_empty() && found.unpaired.is_empty() && found.without_log.is_empty() {
         return Err(Exit::Absent.because(absent));
     }
     Ok(found)

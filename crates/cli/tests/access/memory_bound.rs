@@ -166,6 +166,7 @@ impl Writer {
     async fn until_durable(&mut self) {
         self.applied += SEGMENT_OFFSETS;
         let watch = wire::Watch {
+            last_snapshot: None,
             partition: Some(self.partition.clone()),
             epoch: self.epoch,
             applied: self.applied,

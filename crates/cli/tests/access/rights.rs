@@ -43,6 +43,17 @@ fn requests(job: &str, store: &str) -> Vec<(request::Body, &'static str)> {
             ..none()
         })
     };
+    let update_snapshots = |release: &[u64], only_without_log| {
+        let (complete, release) = (vec![1], release.into());
+        let (partition, flush) = (partition(), false);
+        UpdateSnapshots(wire::UpdateSnapshots {
+            partition,
+            complete,
+            release,
+            flush,
+            only_without_log,
+        })
+    };
     let drop_store = |unless_owned| {
         DropStore(wire::DropStore {
             partition: partition(),
@@ -57,7 +68,10 @@ fn requests(job: &str, store: &str) -> Vec<(request::Body, &'static str)> {
         (read(&[0, 1]), WRITERS),
         (Describe(wire::Describe { partition: partition(), refresh: true }), READERS),
         (Locate(wire::Locate { job: job.into(), task: 0 }), ANYONE),
-        (Peek(wire::Peek { partition: partition() }), ANYONE),
+        (Peek(wire::Peek { partition: partition(), snapshots: true }), ANYONE),
+        (update_snapshots(&[], false), WRITERS),
+        (update_snapshots(&[1], true), WRITERS),
+        (update_snapshots(&[1], false), ADMINS),
         (List(wire::List { job: job.into() }), ANYONE),
         (Report(wire::Report { job: job.into(), ..none() }), ANYONE),
         (Open(wire::Open { partition: partition(), proof, ..none() }), WRITERS),

@@ -176,7 +176,10 @@ async fn status_stops_naming_an_object_once_it_is_put_back_and_verified() {
     // Any node answers this, and remembers what it met.
     let peers = Peers::new(Env::system(), Arc::new(Frames::default()));
     for node in &world.config().seeds {
-        let peek = request::Body::Peek(wire::Peek { partition: Some(partition("rows").to_wire()) });
+        let peek = request::Body::Peek(wire::Peek {
+            partition: Some(partition("rows").to_wire()),
+            snapshots: false,
+        });
         assert!(peers.call(node, Lane::Bulk, peek, TIMEOUT).await.is_err());
     }
     world.expect("status", false, MANIFEST).await;

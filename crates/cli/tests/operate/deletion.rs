@@ -20,7 +20,7 @@ impl World {
         self.cluster.storage().list("files").await.unwrap().len()
     }
 
-    async fn until_no_files(&self) {
+    pub async fn until_no_files(&self) {
         let none = async || Some(self.file_count().await).filter(|&it| it > 0).map_or(Ok(()), Err);
         eventually("the files are deleted", none).await;
     }

@@ -8,6 +8,7 @@ mod deletion;
 mod http_client;
 mod metrics;
 mod restart;
+mod snapshots;
 mod status;
 mod status_page;
 mod timestamps;

@@ -54,6 +54,7 @@ impl Client {
             ceiling,
             is_compacted,
             must_exist: false,
+            start: None,
         })
         .await
     }

@@ -2,7 +2,7 @@
 
 use tidemark_protocol::{Ceiling, Offset, PartitionId, Settings, Timestamp};
 
-use super::verify::check_log;
+use super::verify::{check_has_log, check_log};
 use crate::constants::RETRIES;
 use crate::future_timestamps::{TimeLimit, is_repeated};
 use crate::owner::read_log;
@@ -89,6 +89,7 @@ impl Client {
             Err(error) => return Err(error),
         };
         let description = found.as_ref().filter(|description| description.exists);
+        description.map_or(Ok(()), |description| check_has_log(partition, description))?;
         let applied = Offset(description.map_or(0, |description| description.applied));
         let extent = log.extent_with(partition, applied).await?;
         if let Some(description) = description {

@@ -9,7 +9,7 @@ use std::mem::{replace, take};
 use std::sync::Arc;
 
 use tidemark_env::Instant;
-use tidemark_protocol::{Offset, Records};
+use tidemark_protocol::{Offset, Records, SnapshotId};
 use tokio::sync::{mpsc, oneshot};
 
 use super::catch_up::CatchUp;
@@ -25,7 +25,11 @@ pub(crate) enum Command {
 
 #[derive(Clone, Copy)]
 pub(crate) enum Ending {
-    Commit { position: u64 },
+    /// All stores take the `snapshot` at this commit.
+    Commit {
+        position: u64,
+        snapshot: Option<SnapshotId>,
+    },
     Abort,
 }
 
@@ -34,7 +38,7 @@ pub(crate) enum Ending {
 pub(super) fn start_committer(
     owner: &Arc<Owner>,
     producer: Box<dyn Producer>,
-    catch_up: CatchUp,
+    catch_up: Option<CatchUp>,
 ) -> mpsc::UnboundedSender<Command> {
     let (queue, commands) = mpsc::unbounded_channel();
     let sent = vec![Vec::new(); owner.stores.len()];
@@ -62,7 +66,11 @@ enum AtLog {
 }
 
 impl Committer {
-    async fn run(mut self, mut commands: mpsc::UnboundedReceiver<Command>, catch_up: CatchUp) {
+    async fn run(
+        mut self,
+        mut commands: mpsc::UnboundedReceiver<Command>,
+        catch_up: Option<CatchUp>,
+    ) {
         loop {
             let command = tokio::select! {
                 biased;
@@ -88,6 +96,7 @@ impl Committer {
         {
             tracing::debug!(%error, "the log is left to end a failed task's transaction");
         }
+        let Some(catch_up) = catch_up else { return };
         tokio::select! {
             biased;
             _dropped = commands.recv() => {}
@@ -159,7 +168,7 @@ impl Committer {
         let is_withdrawn = matches!(replace(&mut self.at_log, AtLog::Nothing), AtLog::Withdrawn);
         let mut batches = Vec::from_iter(self.sent.iter_mut().map(take));
         let ends = match ending {
-            Ending::Commit { position } => {
+            Ending::Commit { position, .. } => {
                 if is_withdrawn {
                     self.send_again(&batches).await?;
                 }
@@ -176,12 +185,20 @@ impl Committer {
             if let Some(ends) = ends {
                 self.confirm(state, ends, batches)?;
             }
-            if let Ending::Commit { position } = ending {
+            if let Ending::Commit { position, snapshot } = ending {
                 state.position = Some(position);
+                snapshot.inspect(|&id| self.take_snapshot(state, id));
             }
             state.unanswered -= 1;
             Ok(())
         })
+    }
+
+    fn take_snapshot(&self, state: &mut State, id: SnapshotId) {
+        for (partition, store) in state.partitions.iter_mut().zip(&self.owner.stores) {
+            partition.tail.take_snapshot(id);
+            store.work.notify_one();
+        }
     }
 
     async fn send_again(&mut self, batches: &[Vec<Records>]) -> Result<(), Error> {

@@ -4,6 +4,8 @@
 //! on the `committer` takes its writes to the log. Once the log confirms them they join the tail,
 //! and a `sender` takes them to the primary. `checkpoints` guards against deletes that the log forgets.
 //!
+//! An owner `without_log` does the same, with a count of its records in place of the log.
+//!
 //! What the log has confirmed reaches the stores even if the task fails. The senders go on until a store
 //! refuses the owner, as after a rebuild or a restore, and then `catch_up` delivers its last commits.
 
@@ -14,18 +16,20 @@ mod open;
 mod replay;
 mod segment_parts;
 mod sender;
+mod without_log;
 
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
 use tidemark_env::Instant;
-use tidemark_protocol::{Ceiling, Epoch, Incarnation, Offset, PartitionId, Settings, wire};
+use tidemark_protocol::{Ceiling, Epoch, Format, Incarnation, Offset, PartitionId, Settings, wire};
 use tokio::sync::Notify;
 
 pub(crate) use self::committer::{Command, Ending};
 pub(crate) use self::open::{Target, open};
 pub(crate) use self::replay::{read_log, replay};
 pub(crate) use self::sender::start_senders;
+pub(crate) use self::without_log::open_without_log;
 use crate::client::Shared;
 use crate::constants::BLOCKED_TICK;
 use crate::partition::Partition;
@@ -49,6 +53,8 @@ pub(crate) struct Owner {
 /// One store, as its open left it.
 pub(crate) struct Opened {
     pub(crate) id: PartitionId,
+    /// The cluster's. It may have been raised since.
+    pub(crate) format: Format,
     pub(crate) epoch: Epoch,
     pub(crate) incarnation: Incarnation,
     pub(crate) store_id: u64,

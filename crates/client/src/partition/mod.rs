@@ -14,6 +14,7 @@
 mod file_bounds;
 mod index;
 mod overlay;
+mod pending_snapshots;
 mod tail;
 #[cfg(test)]
 mod tests;
@@ -29,6 +30,7 @@ use tidemark_protocol::{
 
 use self::file_bounds::FileBounds;
 use self::overlay::Overlay;
+pub(crate) use self::pending_snapshots::PendingSnapshots;
 pub use self::tail::Offsets;
 use self::tail::Tail;
 pub(crate) use self::tail::{Action, Outgoing};

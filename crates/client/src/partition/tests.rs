@@ -154,6 +154,7 @@ impl Rig {
         let (durable, rows) = &self.committed[self.writes as usize % self.committed.len()];
         let file_bounds = self.sends_bounds.then(|| rows.bounds(*durable, self.settings));
         let progress = wire::Progress {
+            last_snapshot: 0,
             applied,
             durable: durable.0,
             floor,

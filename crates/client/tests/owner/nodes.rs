@@ -205,6 +205,7 @@ impl State {
         let (applied, durable) = (self.applied.offset, self.durable.offset);
         let placement_version = self.route().version;
         Ok(reply::Body::Progress(wire::Progress {
+            last_snapshot: 0,
             applied,
             durable,
             floor: durable,

@@ -2,11 +2,14 @@
 //!
 //! One flush commits at a time, and the next may write its run meanwhile. In a replay many may, and
 //! those that have to wait are merged into one run.
+//!
+//! A snapshot *seals* a flush: what it is to write is settled at once, and it then waits for its turn.
 
 use futures::future::OptionFuture;
 use futures::stream::{FuturesOrdered, StreamExt};
 use tidemark_env::{Env, Instant};
-use tidemark_tree::{Error, PartitionMeta, UnflushedBatch};
+use tidemark_protocol::SnapshotId;
+use tidemark_tree::{Error, PartitionMeta, SnapshotChanges, UnflushedBatch};
 use tokio::sync::Semaphore;
 
 use super::{PrimaryPartition, State};
@@ -19,14 +22,60 @@ pub(super) struct Flusher<'a> {
     pub primary: &'a PrimaryPartition,
 }
 
-struct Flush {
+pub(super) struct Flush {
     batches: Vec<UnflushedBatch>,
     /// It started while the previous flush ran.
     was_pipelined: bool,
     meta: PartitionMeta,
+    snapshots: SnapshotChanges,
     size_bytes: u64,
     memory_bytes: u64,
     began: Instant,
+}
+
+impl State {
+    /// Ends a flush at the applied offset, to record a snapshot there.
+    pub(super) fn seal_flush(&mut self, now: Instant, snapshot: SnapshotId) {
+        self.offsets.set_last_snapshot(snapshot);
+        let flush = self.cut_flush(now, Some(snapshot));
+        self.sealed.extend(flush);
+    }
+
+    /// For when their records have been discarded. Their snapshots are not taken.
+    pub(super) fn abandon_sealed_flushes(&mut self) {
+        while let Some(flush) = self.sealed.pop_back() {
+            self.offsets.abandon_flush();
+            self.snapshots.abandon(&flush.snapshots);
+            self.schedule.note_end(flush.size_bytes, flush.memory_bytes);
+        }
+    }
+
+    fn next_flush(&mut self, now: Instant) -> Option<Flush> {
+        self.sealed.pop_front().or_else(|| self.cut_flush(now, None))
+    }
+
+    /// All that no flush has taken yet.
+    fn cut_flush(&mut self, began: Instant, take: Option<SnapshotId>) -> Option<Flush> {
+        let size_bytes = std::mem::take(&mut self.schedule.waiting_bytes);
+        let memory_bytes = std::mem::take(&mut self.schedule.waiting_memory_bytes);
+        self.schedule.note_start(began);
+        let snapshots = self.snapshots.start(take);
+        let (batches, meta) = match snapshots.is_empty() {
+            true => self.offsets.start_flush()?,
+            false => self.offsets.force_flush(),
+        };
+        *self.schedule.flushing_bytes.get_or_insert(0) += size_bytes;
+        self.schedule.flushing_memory_bytes += memory_bytes;
+        Some(Flush {
+            batches,
+            was_pipelined: false,
+            meta,
+            snapshots,
+            size_bytes,
+            memory_bytes,
+            began,
+        })
+    }
 }
 
 impl Flusher<'_> {
@@ -38,16 +87,21 @@ impl Flusher<'_> {
             let (due, upload_expires) = {
                 let mut state = primary.state();
                 state.upload.take_if(|upload| upload.expires <= now);
-                (state.schedule.due, state.upload.as_ref().map(|upload| upload.expires))
+                let sealed = state.sealed.front().map(|_| now);
+                let due = [sealed, state.schedule.due, state.schedule.snapshots_due];
+                (due, state.upload.as_ref().map(|upload| upload.expires))
             };
-            match due.into_iter().chain(upload_expires).min() {
+            match due.into_iter().flatten().chain(upload_expires).min() {
                 None => primary.flush_wanted.notified().await,
                 Some(wake) if wake > now => {
                     let _ = env.timeout(wake - now, primary.flush_wanted.notified()).await;
                 }
                 Some(_) => {
                     // One without records, as for most opens, waits for no buffers.
-                    let has_records = primary.state().schedule.waiting_bytes > 0;
+                    let has_records = {
+                        let State { sealed, schedule, .. } = &*primary.state();
+                        sealed.front().map_or(schedule.waiting_bytes, |flush| flush.size_bytes) > 0
+                    };
                     let _permit = OptionFuture::from(has_records.then(|| permits.acquire())).await;
                     if let Err(error) = Box::pin(self.flush()).await {
                         return error;
@@ -59,11 +113,14 @@ impl Flusher<'_> {
 
     /// Runs the flush that is due, and those that are pipelined behind it.
     async fn flush(&self) -> Result<(), Error> {
-        let mut ready = Vec::from_iter(self.start(&mut self.primary.state()));
+        let mut ready = Vec::from_iter(self.primary.state().next_flush(self.env.now()));
         let (mut writing, mut publishing) = (FuturesOrdered::new(), None);
         loop {
             if publishing.is_none() && !ready.is_empty() {
-                publishing = Some(Box::pin(self.publish(std::mem::take(&mut ready))));
+                // A snapshot's flush is merged with no later one.
+                let last = ready.iter().position(|flush| flush.snapshots.take.is_some());
+                let flushes = ready.drain(..=last.unwrap_or(ready.len() - 1)).collect();
+                publishing = Some(Box::pin(self.publish(flushes)));
             }
             if publishing.is_none() && writing.is_empty() {
                 return Ok(());
@@ -80,17 +137,6 @@ impl Flusher<'_> {
         }
     }
 
-    fn start(&self, state: &mut State) -> Option<Flush> {
-        let size_bytes = std::mem::take(&mut state.schedule.waiting_bytes);
-        let memory_bytes = std::mem::take(&mut state.schedule.waiting_memory_bytes);
-        let began = self.env.now();
-        state.schedule.note_start(began);
-        let (batches, meta) = state.offsets.start_flush()?;
-        *state.schedule.flushing_bytes.get_or_insert(0) += size_bytes;
-        state.schedule.flushing_memory_bytes += memory_bytes;
-        Some(Flush { batches, was_pipelined: false, meta, size_bytes, memory_bytes, began })
-    }
-
     /// Starts the next flush while one runs, if it grows large. The owner would otherwise block on a
     /// full tail while the two ran one after the other.
     async fn start_pipelined(&self) -> Flush {
@@ -105,7 +151,7 @@ impl Flusher<'_> {
                 if state.schedule.wants_pipelining()
                     && state.offsets.is_settled()
                     && has_room
-                    && let Some(flush) = self.start(&mut state)
+                    && let Some(flush) = state.next_flush(self.env.now())
                 {
                     self.counters.pipelined_flushes.add(1);
                     return Flush { was_pipelined: true, ..flush };
@@ -132,8 +178,9 @@ impl Flusher<'_> {
     async fn publish(&self, mut flushes: Vec<Flush>) -> Result<(), Error> {
         let Self { env, counters, primary } = self;
         let batches = flushes.iter_mut().flat_map(|it| std::mem::take(&mut it.batches)).collect();
-        let (meta, began) = (flushes[flushes.len() - 1].meta.clone(), flushes[0].began);
-        primary.writer.publish(batches, meta.clone()).await?;
+        let (last, began) = (&flushes[flushes.len() - 1], flushes[0].began);
+        let meta = last.meta.clone();
+        primary.writer.publish_with(batches, meta.clone(), &last.snapshots).await?;
 
         let (mut state, took) = (primary.state(), env.now() - began);
         let size_bytes = flushes.iter().map(|flush| flush.size_bytes).sum();
@@ -145,12 +192,11 @@ impl Flusher<'_> {
         if overlaps || state.schedule.is_hurried(env.now()) || state.is_replaying(meta.offset) {
             state.floor.standby_lost();
         }
-        for Flush { meta, memory_bytes, .. } in flushes {
+        for Flush { meta, snapshots, size_bytes, memory_bytes, .. } in flushes {
             state.offsets.finish_flush(meta);
-            state.schedule.flushing_memory_bytes -= memory_bytes;
+            state.snapshots.finish(&snapshots);
+            state.schedule.note_end(size_bytes, memory_bytes);
         }
-        let all_bytes = state.schedule.flushing_bytes.take();
-        state.schedule.flushing_bytes = all_bytes.map(|all| all - size_bytes).filter(|&it| it > 0);
         primary.floor_waits.notify_one();
         primary.changed.notify_waiters();
         counters.flushes.add(1);

@@ -14,6 +14,8 @@ pub(crate) struct FlushSchedule {
     flush_age: Duration,
     /// When the next flush starts. `None` while there is nothing new.
     pub(super) due: Option<Instant>,
+    /// When it starts at the latest, for the sake of snapshots that are to be marked or released.
+    pub(super) snapshots_due: Option<Instant>,
     /// Applied, and waiting for the next flush.
     pub(super) waiting_bytes: u64,
     /// What the part of that which has not been spilled counts for in memory.
@@ -84,6 +86,13 @@ impl FlushSchedule {
     pub(super) fn note_start(&mut self, now: Instant) {
         self.came_fast = self.began_lately(now);
         (self.due, self.began, self.has_spills) = (None, Some(now), false);
+        self.snapshots_due = None;
+    }
+
+    /// A flush of these sizes is no longer under way.
+    pub(super) fn note_end(&mut self, size_bytes: u64, memory_bytes: u64) {
+        self.flushing_memory_bytes -= memory_bytes;
+        self.flushing_bytes = self.flushing_bytes.map(|all| all - size_bytes).filter(|&it| it > 0);
     }
 
     pub(super) fn make_due(&mut self) {

@@ -11,6 +11,7 @@ use tidemark_protocol::{Epoch, Invalid, Offset, Reason, Records, Refusal, wire};
 use tidemark_tree::{Forest, UnflushedBatch};
 use tokio::sync::{Notify, Semaphore};
 
+use super::snapshots::NewSnapshot;
 use super::upload::{Upload, add_part, take_spilled};
 use super::{PrimaryPartition, State};
 use crate::constants::{
@@ -49,6 +50,7 @@ pub(crate) struct CheckedAppend {
     flush: bool,
     flush_next: bool,
     expects_marker: Option<bool>,
+    snapshot: Option<NewSnapshot>,
     /// The owner's tails are full.
     is_blocked: bool,
 }
@@ -74,6 +76,7 @@ impl CheckedAppend {
             flush_next: append.flush_next,
             expects_marker: (append.expects_marker || append.expects_no_marker)
                 .then_some(!append.expects_no_marker),
+            snapshot: NewSnapshot::from_wire(append)?,
             is_blocked: append.backlog.is_some_and(|backlog| backlog.blocked),
         })
     }
@@ -91,6 +94,20 @@ pub(crate) struct Ingest {
 impl Ingest {
     /// Applies a segment whole, or not at all.
     pub async fn append(
+        &self,
+        primary: &PrimaryPartition,
+        append: CheckedAppend,
+    ) -> Result<wire::Progress, Refusal> {
+        // No offset shows whether a new primary has this snapshot, so no segment may follow before it is durable.
+        let awaited = append.snapshot.filter(|_| append.start == append.end);
+        let (epoch, progress) = (append.epoch, self.take_in(primary, append).await?);
+        match awaited {
+            Some(snapshot) => Box::pin(snapshot.until_durable(primary, epoch)).await,
+            None => Ok(progress),
+        }
+    }
+
+    async fn take_in(
         &self,
         primary: &PrimaryPartition,
         append: CheckedAppend,
@@ -308,7 +325,10 @@ impl Ingest {
         ) {
             primary.flush_wanted.notify_one();
         }
-        if append.flush_next {
+        if let Some(snapshot) = append.snapshot.filter(|it| !it.is_repeated(state)) {
+            state.seal_flush(self.env.now(), snapshot.id);
+            primary.flush_wanted.notify_one();
+        } else if append.flush_next {
             primary.flush_now(state);
         } else if append.flush {
             primary.flush_for_owner(state);
@@ -319,12 +339,13 @@ impl Ingest {
     }
 }
 
-/// The primary's state, if the lease runs and the segment has the right epoch and offset.
+/// The primary's state, if the lease runs and the segment has the right epoch, offset and snapshot.
 fn state_for<'a>(
     primary: &'a PrimaryPartition,
     append: &CheckedAppend,
 ) -> Result<MutexGuard<'a, State>, Refusal> {
     let state = primary.leased_state()?;
     state.offsets.check_segment(append.epoch, append.start)?;
+    append.snapshot.map_or(Ok(()), |snapshot| snapshot.check(primary, &state, append.end))?;
     Ok(state)
 }

@@ -3,7 +3,7 @@
 //! `term` starts a `partition` and runs its loops. A segment comes in through `ingest`, perhaps as an
 //! `upload` of several parts, is checked against the `offsets`, and goes to the tree through `flush` when the `flush_schedule` says so. Then
 //! `followers` tells the standby, and the `tail_floor` rises. `open_and_drop` follows the
-//! `open_rules`. After a release, `handover` brings the next primary up to date.
+//! `open_rules`. Changes to the `snapshots` go with flushes. After a release, `handover` brings the next primary up to date.
 
 mod flush;
 mod flush_schedule;
@@ -14,12 +14,14 @@ mod offsets;
 pub(crate) mod open_and_drop;
 mod open_rules;
 mod partition;
+mod snapshots;
 mod tail_floor;
 mod term;
 mod upload;
 
 pub(crate) use self::ingest::{CheckedAppend, Ingest, MemoryPressure};
-pub(crate) use self::open_rules::{CheckedOpen, FinalDrop};
+pub(crate) use self::open_rules::{CheckedDrop, CheckedOpen};
 pub(crate) use self::partition::{PrimaryPartition, State};
+pub(crate) use self::snapshots::CheckedUpdate;
 pub(crate) use self::term::TermRunner;
 pub(crate) use self::upload::spill_unfinished;

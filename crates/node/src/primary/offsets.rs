@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 
-use tidemark_protocol::{Epoch, Offset, Reason, Refusal, Timestamp};
+use tidemark_protocol::{Epoch, Offset, Reason, Refusal, SnapshotId, Timestamp};
 use tidemark_tree::{FrozenList, PartitionMeta, SharedList};
 
 use crate::refusals::unknown_store;
@@ -149,10 +149,19 @@ impl<B: Clone> Offsets<B> {
         self.applied.expects_marker = expects_marker;
     }
 
+    pub fn set_last_snapshot(&mut self, id: SnapshotId) {
+        self.applied.last_snapshot = Some(id);
+    }
+
+    /// Whether beginning `meta` discards all that is unflushed.
+    pub fn is_discarded_by(&self, meta: &PartitionMeta) -> bool {
+        meta.dropped || meta.incarnation != self.applied.incarnation
+    }
+
     /// Begins an open or a drop. It counts only once [`Offsets::is_settled`].
     pub fn begin(&mut self, meta: PartitionMeta) {
         assert!(meta.epoch >= self.applied.epoch, "the epoch went back");
-        if meta.dropped || meta.incarnation != self.applied.incarnation {
+        if self.is_discarded_by(&meta) {
             self.unflushed.clear();
             self.flushing.iter_mut().for_each(|count| *count = 0);
         }
@@ -161,15 +170,23 @@ impl<B: Clone> Offsets<B> {
 
     /// What to publish after the flushes that are under way, if anything has changed.
     pub fn start_flush(&mut self) -> Option<(Vec<B>, PartitionMeta)> {
+        (self.applied != self.durable).then(|| self.force_flush())
+    }
+
+    /// The same, even if nothing has changed here.
+    pub fn force_flush(&mut self) -> (Vec<B>, PartitionMeta) {
         assert!(
             self.flushing.is_empty() || self.is_settled(),
             "an open or a drop overlaps a flush"
         );
-        (self.applied != self.durable).then(|| {
-            let batches = self.waiting().to_vec();
-            self.flushing.push_back(batches.len());
-            (batches, self.applied.clone())
-        })
+        let batches = self.waiting().to_vec();
+        self.flushing.push_back(batches.len());
+        (batches, self.applied.clone())
+    }
+
+    /// The newest flush will not be published, since its records have been discarded.
+    pub fn abandon_flush(&mut self) {
+        assert_eq!(self.flushing.pop_back(), Some(0), "an abandoned flush has records");
     }
 
     /// The oldest flush from [`Offsets::start_flush`] is durable.

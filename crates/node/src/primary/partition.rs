@@ -1,18 +1,20 @@
 //! A primary's state, which its requests and its loops share under one lock.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use tidemark_cluster::{Role, Term};
 use tidemark_env::{Env, Instant};
-use tidemark_protocol::{Epoch, Incarnation, Offset, PartitionId, Refusal, wire};
+use tidemark_protocol::{Epoch, Incarnation, Offset, PartitionId, Refusal, SnapshotId, wire};
 use tidemark_tree::{PartitionMeta, UnflushedBatch, Writer};
 use tokio::sync::Notify;
 
+use super::flush::Flush;
 use super::flush_schedule::FlushSchedule;
 use super::offsets::Offsets;
+use super::snapshots::PendingSnapshots;
 use super::tail_floor::Floor;
 use super::upload::Upload;
 use crate::Config;
@@ -41,6 +43,9 @@ pub(crate) struct State {
     pub offsets: Offsets<UnflushedBatch>,
     pub floor: Floor,
     pub schedule: FlushSchedule,
+    /// The flushes that snapshots have sealed, and that have yet to begin. Oldest first.
+    pub(super) sealed: VecDeque<Flush>,
+    pub(super) snapshots: PendingSnapshots,
     /// The floor in the last reply to the owner.
     pub(super) floor_told: Offset,
     /// Found once for each durable position, since that visits every file.
@@ -79,6 +84,8 @@ impl State {
         Self {
             floor: Floor::new(durable.offset, config.standby_timeout),
             schedule: FlushSchedule::new(env, config.flush_bytes, config.flush_age),
+            sealed: VecDeque::new(),
+            snapshots: PendingSnapshots::default(),
             floor_told: durable.offset,
             offsets: Offsets::new(durable),
             file_bounds: None,
@@ -91,6 +98,11 @@ impl State {
             ended: false,
             hands_over: false,
         }
+    }
+
+    /// As it is sent.
+    pub(super) fn last_durable_snapshot(&self) -> u64 {
+        SnapshotId::number_or_zero(self.offsets.durable().last_snapshot)
     }
 
     /// Whether the owner is still replaying once it has come to `offset`.
@@ -171,13 +183,14 @@ impl PrimaryPartition {
         }
     }
 
-    /// A long poll: answers once the floor or the applied offset differs from what the owner knows.
+    /// A long poll: answers once the floor, the applied offset or the last snapshot differs from what the owner knows.
     pub async fn watch(&self, watch: &wire::Watch) -> Result<wire::Progress, Refusal> {
         let moved = |state: &mut State, late| {
             state.offsets.check_epoch(Epoch(watch.epoch))?;
             if late
                 || state.floor.offset().0 > watch.floor
                 || state.offsets.applied().offset.0 != watch.applied
+                || watch.last_snapshot.is_some_and(|known| known != state.last_durable_snapshot())
             {
                 return Ok(Some(self.progress(state)));
             }
@@ -197,6 +210,7 @@ impl PrimaryPartition {
             floor: state.floor.offset().0,
             placement_version: self.member.current_placement_version(),
             file_bounds: self.file_bounds(state),
+            last_snapshot: state.last_durable_snapshot(),
         }
     }
 
@@ -238,10 +252,11 @@ impl PrimaryPartition {
         let _ = self.wait_for(MAX_WAIT, durable).await;
     }
 
-    /// Whether the partition exists, or its drop is not yet durable.
+    /// Whether the partition exists, or its drop or the release of a snapshot is not yet durable.
     pub fn exists(&self) -> bool {
-        let offsets = &self.state().offsets;
-        offsets.applied().exists() || offsets.durable().exists() || !offsets.is_settled()
+        let State { offsets, snapshots, .. } = &*self.state();
+        let is_writing = !offsets.is_settled() || snapshots.has_updates();
+        offsets.applied().exists() || offsets.durable().exists() || is_writing
     }
 
     /// Whether the partition is dropped, and a follower may not have heard so.

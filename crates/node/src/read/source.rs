@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use tidemark_env::Env;
-use tidemark_protocol::{Epoch, Incarnation, Offset, Reason, Refusal, Timestamp, wire};
-use tidemark_tree::View;
+use tidemark_protocol::{Epoch, Incarnation, Offset, Reason, Refusal, SnapshotId, Timestamp, wire};
+use tidemark_tree::{Snapshot, View};
 
 use super::{StandbyGate, StreamViews};
 use crate::counters::Counters;
@@ -20,6 +20,8 @@ pub(crate) struct Source {
     pub view: View,
     pub offset: Offset,
     pub epoch: Epoch,
+    /// The snapshot that it is, if any.
+    pub snapshot: Option<SnapshotId>,
     /// Whether pinning it keeps unflushed segments in memory.
     pub holds_batches: bool,
 }
@@ -53,7 +55,7 @@ impl Sources {
     }
 
     /// The pinned view that the read names; or durable state for the owner, who alone names an
-    /// incarnation; or applied state for an external reader.
+    /// incarnation; or a snapshot or applied state for an external reader.
     pub(super) async fn find(
         &self,
         views: &StreamViews,
@@ -85,7 +87,7 @@ impl Sources {
                 }
                 // The wait may be long, and the replica could not be evicted while it had a reference.
                 drop(replica);
-                applied_state(&primary, at_least, wait).await
+                external_state(&primary, SnapshotId::new(store.snapshot), at_least, wait).await
             })
             .await
         }
@@ -109,14 +111,19 @@ impl Sources {
     }
 }
 
-/// For an external reader: the applied state, once it is at `at_least` or later.
-async fn applied_state(
+/// For an external reader, once it is at `at_least` or later: the snapshot that is `named`, or the applied
+/// state. Without a log that may yet be taken back, so the last complete snapshot stands in for it.
+async fn external_state(
     primary: &PrimaryPartition,
+    named: Option<SnapshotId>,
     at_least: Offset,
     wait: Duration,
 ) -> Result<Source, Refusal> {
     let fresh = |state: &mut State, late| {
         let (durable, applied) = (state.offsets.durable(), state.offsets.applied());
+        if named.is_some() || durable.without_log && !applied.dropped {
+            return durable_snapshot(primary, state, named, at_least, late);
+        }
         let created = applied.exists() && applied.incarnation == durable.incarnation;
         if !created && applied.is_put_back {
             let why = "its state from before the drop is being put back";
@@ -137,9 +144,44 @@ async fn applied_state(
             view: view.with_all_unflushed(batches, stream_time),
             offset,
             epoch,
+            snapshot: None,
         }))
     };
-    primary.wait_for(wait, fresh).await
+    let source = primary.wait_for(wait, fresh).await?;
+    // Not under the primary's lock, since it may open thousands of files.
+    let at_snapshot = |id| primary.writer.at_snapshot(&source.view, id).expect("the view has it");
+    Ok(Source { view: source.snapshot.map(at_snapshot).unwrap_or(source.view), ..source })
+}
+
+/// Its view is still that of the manifest which has the snapshot. `None` if it is worth waiting for one.
+fn durable_snapshot(
+    primary: &PrimaryPartition,
+    state: &State,
+    named: Option<SnapshotId>,
+    at_least: Offset,
+    late: bool,
+) -> Result<Option<Source>, Refusal> {
+    let view = primary.writer.view();
+    let is_wanted = |snapshot: &&Snapshot| match named {
+        Some(id) => snapshot.id == id,
+        None => snapshot.is_complete && snapshot.meta.without_log,
+    };
+    let found =
+        view.as_ref().and_then(|view| Some((view, view.snapshots().iter().rfind(is_wanted)?)));
+    match (found, named) {
+        (Some((view, Snapshot { id, meta, .. })), _) if meta.offset >= at_least => {
+            let (view, snapshot, offset, epoch) =
+                (view.clone(), Some(*id), meta.offset, meta.epoch);
+            Ok(Some(Source { view, offset, epoch, snapshot, holds_batches: false }))
+        }
+        (None, Some(id)) => Err(state.refuse_snapshot(&primary.id, id)),
+        _ if !late => Ok(None),
+        (Some((_, snapshot)), _) => Err(behind(snapshot.meta.offset, at_least)),
+        (None, None) => {
+            let why = "the partition has no log, and none of its snapshots is marked complete";
+            Err(Refusal::new(Reason::Behind, why))
+        }
+    }
 }
 
 /// For an owner's read.
@@ -153,7 +195,8 @@ fn check_view(view: Option<View>, store: &wire::StoreRead) -> Result<Source, Ref
     };
     let meta = view.meta();
     if meta.incarnation > incarnation || meta.dropped {
-        return Err(Refusal::new(Reason::Fenced, "the partition was dropped"));
+        let why = if meta.without_log { "has a newer owner" } else { "was dropped" };
+        return Err(Refusal::new(Reason::Fenced, format!("the partition {why}")));
     }
     if meta.offset < floor {
         let message = format!(
@@ -164,7 +207,7 @@ fn check_view(view: Option<View>, store: &wire::StoreRead) -> Result<Source, Ref
     }
     let (offset, epoch) = (meta.offset, meta.epoch);
     let view = view.for_reader_at(Timestamp(store.stream_time_ms));
-    Ok(Source { offset, epoch, holds_batches: false, view })
+    Ok(Source { offset, epoch, snapshot: None, holds_batches: false, view })
 }
 
 fn behind(offset: Offset, needed: Offset) -> Refusal {

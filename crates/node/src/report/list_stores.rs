@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::TryFutureExt;
 use tidemark_env::Env;
-use tidemark_protocol::{Invalid, Name, PartitionId, Refusal, wire};
+use tidemark_protocol::{Invalid, Name, PartitionId, Refusal, SnapshotId, wire};
 use tidemark_tree::Forest;
 use tokio::sync::Mutex;
 
@@ -59,7 +59,7 @@ impl StoreLister {
             applied: meta.offset.0,
             durable: meta.offset.0,
             stream_time_ms: meta.stream_time.0,
-            settings: Some(meta.settings.into()),
+            settings: Some(meta.wire_settings()),
             changelog_id: meta.changelog.bytes().clone(),
             generation: summary.generation.0,
             runs: summary.runs.len() as u32,
@@ -70,6 +70,10 @@ impl StoreLister {
             can_be_put_back: false,
             has_set_aside: false,
             is_unloaded: false,
+            last_snapshot: SnapshotId::number_or_zero(meta.last_snapshot),
+            opened_at_snapshot: SnapshotId::number_or_zero(meta.opened_at_snapshot),
+            snapshot_count: summary.snapshots.len() as u32,
+            snapshots: if peek.snapshots { summary.snapshots } else { Vec::new() },
             is_put_back: meta.is_put_back,
             compacted_until: meta.compacted_until.0,
             expects_marker: meta.expects_marker == Some(true),

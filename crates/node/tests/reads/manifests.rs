@@ -122,7 +122,7 @@ impl Bucket for Crowded {
 
 fn peek(job: &str) -> request::Body {
     let partition = Some(PartitionId::new(job, "store", 0).unwrap().to_wire());
-    request::Body::Peek(wire::Peek { partition })
+    request::Body::Peek(wire::Peek { partition, snapshots: false })
 }
 
 pub(super) fn leave_free(rig: &Rig, bytes: u64) {

@@ -46,6 +46,6 @@ async fn a_partition_whose_manifest_is_missing_is_listed() {
         vec![wire::ListedStore { job: "job".into(), store: "store".into(), tasks: vec![0] }];
     let listed = rig.call(request::Body::List(wire::List::default())).await;
     assert_eq!(listed, Ok(reply::Body::Listing(wire::Listing { stores })));
-    let peek = request::Body::Peek(wire::Peek { partition: partition() });
+    let peek = request::Body::Peek(wire::Peek { partition: partition(), snapshots: false });
     assert_eq!(reason(rig.call(peek).await), Some(Reason::Corrupt));
 }

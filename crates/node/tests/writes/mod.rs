@@ -5,4 +5,5 @@ mod large_segments;
 mod late_uploads;
 mod missing_files;
 mod shared_link;
+mod snapshots;
 mod stripes;

@@ -8,7 +8,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use tidemark_protocol::{Settings, Timestamp};
+use tidemark_protocol::Timestamp;
 
 use super::disk_pressure::ReclaimThreshold;
 use super::stats::CompactionStats;
@@ -18,6 +18,7 @@ use crate::constants::{
     STALL_FIRST_BYTES_PER_S, STALL_HALVING_BYTES, TARGET_RUNS,
 };
 use crate::format::MAX_RUNS;
+use crate::format::TreeSettings;
 use crate::version::RunShape;
 
 /// The adjacent runs to compact next, of `runs`, oldest first. The first `busy` are unavailable.
@@ -26,7 +27,7 @@ use crate::version::RunShape;
 pub fn choose(
     runs: &[RunShape],
     busy: usize,
-    settings: Settings,
+    settings: TreeSettings,
     now: Timestamp,
     stats: &CompactionStats,
 ) -> Option<Range<usize>> {
@@ -74,7 +75,7 @@ pub fn choose(
 /// A compaction into the oldest of `runs` that is likely to free what `threshold` asks for.
 pub fn reclaim(
     runs: &[RunShape],
-    settings: Settings,
+    settings: TreeSettings,
     now: Timestamp,
     stats: &CompactionStats,
     threshold: ReclaimThreshold,
@@ -140,11 +141,11 @@ fn shorten(start: usize, weights: &[f64], intake: f64) -> Range<usize> {
 }
 
 /// An estimate, which assumes that the rows were written at an even rate.
-fn expired_bytes(run: &RunShape, settings: Settings, now: Timestamp) -> f64 {
+fn expired_bytes(run: &RunShape, settings: TreeSettings, now: Timestamp) -> f64 {
     if !settings.expired(run.oldest, now) {
         return 0.0;
     }
-    let expired_ms = (now.0 - settings.retention_ms - run.oldest.0) as f64 + 1.0;
+    let expired_ms = (settings.oldest_live(now).0 - run.oldest.0) as f64;
     let span_ms = run.newest.0.saturating_sub(run.oldest.0) as f64 + 1.0;
     run.bytes as f64 * (expired_ms / span_ms).min(1.0)
 }

@@ -143,12 +143,13 @@ impl CompactionScheduler {
         let mut state = self.state.lock();
         let (version, now) = (self.manifest.version(), meta.stream_time);
         // The flush's commit is going to drop these.
-        let is_gone = |run: &&Arc<Run>| meta.settings.expired(run.shape.newest, now);
+        let is_gone = |run: &&Arc<Run>| meta.tree_settings().expired(run.shape.newest, now);
         let runs = &version.runs[version.runs.iter().take_while(is_gone).count()..];
         let bytes = state.stats.run_bytes(record_bytes);
         let flush = RunShape { bytes, oldest: now, newest: now, ..RunShape::default() };
         let shapes = Vec::from_iter(runs.iter().map(|run| run.shape).chain([flush]));
-        let choice = picker::choose(&shapes, state.busy(runs), meta.settings, now, &state.stats);
+        let choice =
+            picker::choose(&shapes, state.busy(runs), meta.tree_settings(), now, &state.stats);
         let due =
             choice.filter(|it| it.end == shapes.len()).map_or(&[][..], |it| &runs[it.start..]);
         let resources = &self.manifest.io.resources;
@@ -183,7 +184,7 @@ impl CompactionScheduler {
         state.stats.skipped_rows += io.stats.skipped_tombstones.take();
         loop {
             let busy = state.busy(&version.runs);
-            let (settings, now, stats) = (meta.settings, meta.stream_time, &state.stats);
+            let (settings, now, stats) = (meta.tree_settings(), meta.stream_time, &state.stats);
             let reclaim = |threshold: Option<ReclaimThreshold>| {
                 picker::reclaim(&shapes, settings, now, stats, threshold.filter(|_| busy == 0)?)
             };

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::manifest::{Predecessor, SetAside};
+use super::snapshots::Snapshots;
 use super::sst_meta::{SstId, SstMeta};
 
 /// The states of a partition that its manifest keeps beside the current one. Their files are not open.
@@ -11,15 +12,16 @@ use super::sst_meta::{SstId, SstMeta};
 pub struct Kept {
     pub predecessor: Option<Arc<Predecessor>>,
     pub set_aside: Option<Arc<SetAside>>,
+    pub snapshots: Arc<Snapshots>,
 }
 
 impl Kept {
     /// A file may come more than once, and may be in the current state too.
     pub fn ssts(&self) -> impl Iterator<Item = &SstMeta> {
         // No `..`, so that a new kind of state does not compile until its files count.
-        let Self { predecessor, set_aside } = self;
+        let Self { predecessor, set_aside, snapshots } = self;
         let predecessor = predecessor.iter().flat_map(|it| it.ssts());
-        predecessor.chain(set_aside.iter().flat_map(|it| &it.ssts))
+        predecessor.chain(set_aside.iter().flat_map(|it| &it.ssts)).chain(snapshots.ssts())
     }
 }
 

@@ -5,16 +5,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use prost::Message;
-use tidemark_protocol::{
-    Ceiling, ChangelogId, Epoch, Format, Generation, Incarnation, LogEpoch, Offset, PartitionId,
-    Prefix, Settings, Timestamp, sum_fields, wire,
-};
+use tidemark_protocol::{Format, Generation, Offset, PartitionId, sum_fields};
 
 use super::checksum::{CHECKSUM_BYTES, encode_with_checksum, verify_checksum};
 use super::live_files::{Kept, NamesFiles};
 use super::manifest_lineage::{Claim, Lineage};
-use super::partition_meta::{PartitionMeta, Replay};
+use super::partition_meta::PartitionMeta;
+use super::snapshots::{Snapshot, StoredSnapshots};
 use super::sst_meta::SstMeta;
+use super::stored_meta::StoredMeta;
 use crate::error::Problem;
 
 /// No manifest has more runs, whatever the compaction debt.
@@ -24,7 +23,7 @@ pub const MAX_RUNS: usize = 12;
 pub const HOT_SET_REVISION: u32 = 1;
 pub const MANIFEST_SEED: u32 = u32::from_le_bytes(*b"mani");
 const UPDATE_SEED: u32 = u32::from_le_bytes(*b"news");
-const MALFORMED: Problem = "it is malformed";
+pub(super) const MALFORMED: Problem = "it is malformed";
 
 /// Identifies a state of the rows and the [`PartitionMeta`]: it is the version of the manifest that
 /// published them. Claims and compactions leave it unchanged.
@@ -46,6 +45,8 @@ pub struct Manifest {
     pub flush_id: FlushId,
     /// The last flush whose tombstones a compaction may have dropped, along with the rows they hid.
     pub purged: FlushId,
+    /// The last flush that replaced its runs by a snapshot's. Rows that were cached before it are of no use.
+    pub rewound: FlushId,
     pub hot_set: Option<HotSetInfo>,
     /// Set by a flush, and by a claim that names copies. A compaction's would double the manifest, and it lets no log be trimmed.
     pub undo: Option<Undo>,
@@ -69,7 +70,7 @@ pub struct SetAside {
     pub ssts: Vec<SstMeta>,
 }
 
-/// A partition as it was before a drop. Its files are kept until the [`Replay`] is durable, since the
+/// A partition as it was before a drop. Its files are kept until the [`Replay`](super::Replay) is durable, since the
 /// log may be trimmed first.
 pub struct Predecessor {
     pub meta: PartitionMeta,
@@ -170,52 +171,10 @@ struct StoredManifest {
     added: Vec<u64>,
     #[prost(message, optional, tag = 15)]
     set_aside: Option<SetAside>,
-}
-
-#[derive(Message)]
-struct StoredMeta {
-    #[prost(uint64, tag = 1)]
-    incarnation: u64,
-    #[prost(bool, tag = 2)]
-    dropped: bool,
-    #[prost(uint64, tag = 3)]
-    epoch: u64,
-    #[prost(uint64, optional, tag = 4)]
-    log_epoch: Option<u64>,
-    #[prost(bool, tag = 5)]
-    owned: bool,
-    #[prost(bytes = "bytes", tag = 6)]
-    changelog: Bytes,
-    #[prost(uint64, tag = 7)]
-    retention_ms: u64,
-    #[prost(uint32, tag = 8)]
-    prefix_bytes: u32,
-    #[prost(uint64, tag = 9)]
-    offset: u64,
-    #[prost(uint64, tag = 10)]
-    stream_time: u64,
-    #[prost(uint64, tag = 11)]
-    ready_at: u64,
-    #[prost(bool, tag = 12)]
-    escaped_prefix: bool,
-    #[prost(message, optional, tag = 13)]
-    ceiling: Option<wire::Ceiling>,
-    #[prost(fixed64, tag = 14)]
-    store_id: u64,
-    #[prost(uint64, tag = 15)]
-    replay_start: u64,
-    #[prost(uint64, optional, tag = 16)]
-    replay_end: Option<u64>,
-    #[prost(bool, tag = 17)]
-    is_put_back: bool,
-    #[prost(uint64, tag = 18)]
-    compacted_until: u64,
-    #[prost(bool, tag = 19)]
-    expects_no_marker: bool,
-    #[prost(uint64, tag = 20)]
-    log_start: u64,
-    #[prost(bool, tag = 21)]
-    expects_marker: bool,
+    #[prost(message, optional, tag = 16)]
+    snapshots: Option<StoredSnapshots>,
+    #[prost(uint64, tag = 17)]
+    rewound: u64,
 }
 
 impl NamesFiles for Manifest {
@@ -258,7 +217,7 @@ impl Manifest {
         Self { undo: Some(Undo { meta, runs: base.runs, flush_id, purged, predecessor }), ..self }
     }
 
-    /// The manifest before it, with no hot set. `None` if it does not say, or that is malformed. It tells only once.
+    /// The manifest before it, with no hot set, and without what this one has released. `None` if it does not say, or that is malformed. It tells only once.
     pub fn undone(&mut self) -> Option<Self> {
         let Undo { meta, mut runs, flush_id, purged, predecessor } = self.undo.take()?;
         let released = predecessor.map(StoredPredecessor::parse).transpose().ok()?;
@@ -269,6 +228,10 @@ impl Manifest {
             }
         }
         check(&runs).ok()?;
+        let added = BTreeSet::from_iter(self.added_ssts().map(SstMeta::id));
+        let snapshots = &self.kept.snapshots;
+        let is_older =
+            |it: &Snapshot| !snapshots.ssts_of(it).any(|file| added.contains(&file.id()));
         Some(Self {
             generation: self.generation,
             version: self.version.checked_sub(1)?,
@@ -277,12 +240,14 @@ impl Manifest {
             runs,
             flush_id: FlushId(flush_id),
             purged: FlushId(purged),
+            rewound: self.rewound,
             hot_set: None,
             undo: None,
             added: Vec::new(),
             kept: Kept {
                 predecessor: released.or(self.kept.predecessor.clone()),
-                ..self.kept.clone()
+                set_aside: self.kept.set_aside.clone(),
+                snapshots: snapshots.filtered(is_older).into(),
             },
         })
     }
@@ -293,6 +258,9 @@ impl Manifest {
 
     /// The lowest format that has all the fields that it uses. A node that would drop one refuses it.
     fn format(&self) -> Format {
+        if !self.kept.snapshots.list().is_empty() || self.rewound != FlushId::default() {
+            return Format::V2;
+        }
         let kept = self.kept.predecessor.iter().map(|it| &it.meta);
         self.meta.iter().chain(kept).map(PartitionMeta::format).max().unwrap_or_default()
     }
@@ -306,9 +274,11 @@ impl Manifest {
             version: self.version,
             nonce,
             meta: self.meta.map(StoredMeta::new),
+            snapshots: self.kept.snapshots.to_stored(&self.runs),
             runs: self.runs,
             flush_id: self.flush_id.0,
             purged: self.purged.0,
+            rewound: self.rewound.0,
             hot_set: self.hot_set,
             claims: self.lineage.into_claims(),
             undo: self.undo,
@@ -330,7 +300,8 @@ impl Manifest {
         let hot_parts = sum_fields(bytes, &[9], |hot_set| count_list(hot_set, 2))?;
         let undone = sum_fields(bytes, &[12], |undo| Some(runs(undo, 2)? + kept(undo, 5)?))?;
         let set_aside = sum_fields(bytes, &[15], |set_aside| count_list(set_aside, 3))?;
-        let not_live = undone + kept(bytes, 13)? + set_aside;
+        let snapshots = sum_fields(bytes, &[16], StoredSnapshots::count_entries)?;
+        let not_live = undone + kept(bytes, 13)? + set_aside + snapshots;
         Some(runs(bytes, 7)? + hot_parts + count_list(bytes, 11)? + not_live)
     }
 
@@ -344,6 +315,7 @@ impl Manifest {
             return Err("it belongs to another partition");
         }
         check(&stored.runs)?;
+        let snapshots = stored.snapshots.map(|it| it.parse(&stored.runs)).transpose()?;
         Ok(Self {
             generation: Generation(stored.generation),
             version: stored.version,
@@ -352,12 +324,14 @@ impl Manifest {
             runs: stored.runs,
             flush_id: FlushId(stored.flush_id),
             purged: FlushId(stored.purged),
+            rewound: FlushId(stored.rewound),
             hot_set: stored.hot_set,
             undo: stored.undo,
             added: stored.added,
             kept: Kept {
                 predecessor: stored.predecessor.map(StoredPredecessor::parse).transpose()?,
                 set_aside: stored.set_aside.map(Arc::new),
+                snapshots: snapshots.unwrap_or_default().into(),
             },
         })
     }
@@ -367,16 +341,23 @@ fn without_checksum(bytes: &[u8]) -> Option<&[u8]> {
     Some(&bytes[..bytes.len().checked_sub(CHECKSUM_BYTES)?])
 }
 
-fn count_list(bytes: &[u8], tag: u32) -> Option<usize> {
+pub(super) fn count_list(bytes: &[u8], tag: u32) -> Option<usize> {
     sum_fields(bytes, &[tag], |_| Some(1))
 }
 
 fn check(runs: &[RunInfo]) -> Result<(), Problem> {
-    let is_sorted = |run: &RunInfo| {
-        let bounds = run.files.iter().flat_map(|file| [&file.first, &file.last]);
-        !run.files.is_empty() && bounds.is_sorted()
+    check_bounds(runs.iter().map(|run| run.files.iter()))
+}
+
+/// Takes the files of each run.
+pub(super) fn check_bounds<'a, R: Iterator<Item = &'a SstMeta>>(
+    mut runs: impl ExactSizeIterator<Item = R>,
+) -> Result<(), Problem> {
+    let is_sorted = |files: R| {
+        let mut bounds = files.flat_map(|file| [&file.first, &file.last]).peekable();
+        bounds.peek().is_some() && bounds.is_sorted()
     };
-    (runs.len() <= MAX_RUNS && runs.iter().all(is_sorted)).then_some(()).ok_or(MALFORMED)
+    (runs.len() <= MAX_RUNS && runs.all(is_sorted)).then_some(()).ok_or(MALFORMED)
 }
 
 impl Predecessor {
@@ -393,62 +374,6 @@ impl StoredPredecessor {
     fn parse(self) -> Result<Arc<Predecessor>, Problem> {
         check(&self.runs)?;
         Ok(Arc::new(Predecessor { meta: self.meta.ok_or(MALFORMED)?.parse()?, runs: self.runs }))
-    }
-}
-
-impl StoredMeta {
-    fn new(meta: PartitionMeta) -> Self {
-        let (prefix_bytes, escaped_prefix) = meta.settings.prefix.to_fields();
-        Self {
-            incarnation: meta.incarnation.0,
-            store_id: meta.store_id,
-            dropped: meta.dropped,
-            epoch: meta.epoch.0,
-            log_epoch: meta.log_epoch.map(|epoch| epoch.0),
-            owned: meta.owned,
-            changelog: meta.changelog.bytes().clone(),
-            retention_ms: meta.settings.retention_ms,
-            prefix_bytes,
-            escaped_prefix,
-            offset: meta.offset.0,
-            log_start: meta.log_start.0,
-            stream_time: meta.stream_time.0,
-            expects_marker: meta.expects_marker == Some(true),
-            expects_no_marker: meta.expects_marker == Some(false),
-            ready_at: meta.ready_at.0,
-            ceiling: meta.ceiling.map(Ceiling::into),
-            replay_start: meta.replay.map_or(0, |replay| replay.start.0),
-            replay_end: meta.replay.map(|replay| replay.end.0),
-            is_put_back: meta.is_put_back,
-            compacted_until: meta.compacted_until.0,
-        }
-    }
-
-    fn parse(self) -> Result<PartitionMeta, Problem> {
-        Ok(PartitionMeta {
-            incarnation: Incarnation(self.incarnation),
-            store_id: self.store_id,
-            dropped: self.dropped,
-            epoch: Epoch(self.epoch),
-            log_epoch: self.log_epoch.map(LogEpoch),
-            owned: self.owned,
-            changelog: ChangelogId::new(&self.changelog).map_err(|_| MALFORMED)?,
-            settings: Settings {
-                retention_ms: self.retention_ms,
-                prefix: Prefix::from_fields(self.prefix_bytes, self.escaped_prefix),
-            },
-            offset: Offset(self.offset),
-            log_start: Offset(self.log_start),
-            stream_time: Timestamp(self.stream_time),
-            expects_marker: (self.expects_marker || self.expects_no_marker)
-                .then_some(!self.expects_no_marker),
-            ready_at: Offset(self.ready_at),
-            ceiling: self.ceiling.map(Ceiling::from),
-            replay: (self.replay_end)
-                .map(|end| Replay { start: Offset(self.replay_start), end: Offset(end) }),
-            is_put_back: self.is_put_back,
-            compacted_until: Offset(self.compacted_until),
-        })
     }
 }
 

@@ -19,10 +19,13 @@ mod manifest_lineage;
 mod partition_meta;
 mod paths;
 mod result_page;
+mod snapshots;
 mod sst_builder;
 mod sst_meta;
+mod stored_meta;
 #[cfg(test)]
 mod tests;
+mod tree_settings;
 
 use bytes::Bytes;
 
@@ -44,8 +47,10 @@ pub(crate) use self::paths::{FENCES, MANIFESTS, Paths};
 pub use self::paths::{job_of, partition_of};
 pub(crate) use self::result_page::PageBuilder;
 pub use self::result_page::Row;
+pub use self::snapshots::{Snapshot, SnapshotChanges};
 pub(crate) use self::sst_builder::{BuiltSst, FilePrefix, SstBuilder};
 pub(crate) use self::sst_meta::{SstId, SstMeta};
+pub(crate) use self::tree_settings::TreeSettings;
 use crate::error::Problem;
 
 /// Checks all the bytes of an SST, or of a hot set's part.

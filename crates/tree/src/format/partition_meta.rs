@@ -1,6 +1,9 @@
 use tidemark_protocol::{
-    Ceiling, ChangelogId, Epoch, Format, Incarnation, LogEpoch, Offset, Settings, Timestamp,
+    Ceiling, ChangelogId, Epoch, Format, Incarnation, LogEpoch, Offset, Settings, SnapshotId,
+    Timestamp, wire,
 };
+
+use super::tree_settings::TreeSettings;
 
 /// What a manifest says beside its files. The primary decides it; the tree stores it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -41,6 +44,15 @@ pub struct PartitionMeta {
     pub is_put_back: bool,
     /// Log compaction may have removed deletes below this offset, even if it is turned off by now.
     pub compacted_until: Offset,
+    /// No log has its records, so only its snapshots save them.
+    pub without_log: bool,
+    /// Rows that were written earlier have expired under a former retention. A longer one must not bring
+    /// them back, since compactions may have dropped their deletes.
+    pub expired_before: Timestamp,
+    /// This incarnation began with the files of that snapshot.
+    pub opened_at_snapshot: Option<SnapshotId>,
+    /// The last that was taken of this incarnation, even if it has been released.
+    pub last_snapshot: Option<SnapshotId>,
 }
 
 /// The records that must be replayed to give back the rows of a partition that was dropped, or restored
@@ -86,8 +98,31 @@ impl PartitionMeta {
             replay: _,
             is_put_back: _,
             compacted_until: _,
-        } = self;
-        Format::V1
+            without_log,
+            expired_before,
+            opened_at_snapshot,
+            last_snapshot,
+        } = *self;
+        let knows_of_snapshots = opened_at_snapshot.or(last_snapshot).is_some();
+        match without_log || expired_before > Timestamp::ZERO || knows_of_snapshots {
+            true => Format::V2,
+            false => Format::V1,
+        }
+    }
+
+    /// Its settings, as a description has them.
+    pub fn wire_settings(&self) -> wire::Settings {
+        wire::Settings { without_log: self.without_log, ..self.settings.into() }
+    }
+
+    /// The `expired_before` of this state under another retention.
+    pub fn oldest_live(&self) -> Timestamp {
+        self.tree_settings().oldest_live(self.stream_time)
+    }
+
+    pub(crate) fn tree_settings(&self) -> TreeSettings {
+        let Settings { retention_ms, prefix } = self.settings;
+        TreeSettings { retention_ms, prefix, expired_before: self.expired_before }
     }
 
     /// See [`PartitionMeta::ready_at`].
@@ -95,9 +130,9 @@ impl PartitionMeta {
         self.offset < self.ready_at
     }
 
-    /// From where the log must be replayed to give back its rows, unless it has had none.
+    /// From where the log must be replayed to give back its rows, unless it has had none, or has no log.
     pub fn rows_from(&self) -> Option<Offset> {
-        let own = (self.offset > Offset::ZERO).then_some(self.log_start);
+        let own = (self.offset > Offset::ZERO && !self.without_log).then_some(self.log_start);
         self.replay.map(|replay| replay.start).or(own)
     }
 

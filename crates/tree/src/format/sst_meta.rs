@@ -1,9 +1,10 @@
 use std::fmt;
 use std::ops::Range;
 
-use tidemark_protocol::{Generation, Prefix, Settings, Timestamp};
+use tidemark_protocol::{Generation, Prefix, Timestamp};
 
 use super::abbreviated_key;
+use super::tree_settings::TreeSettings;
 
 /// A file's name within its partition. It is never used again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -128,7 +129,7 @@ impl SstMeta {
 
     /// Whether every row has expired. Stream time never falls, so whatever these rows hide in older
     /// runs has expired too, and the file can be ignored.
-    pub fn expired(&self, settings: Settings, now: Timestamp) -> bool {
+    pub fn expired(&self, settings: TreeSettings, now: Timestamp) -> bool {
         settings.expired(Timestamp(self.newest), now)
     }
 }

@@ -84,7 +84,7 @@ pub async fn drop_corrupt(
     take_over(versions, found, fence, may_claim, |found| {
         // A rival may have dropped it first, with the same leap or a higher one.
         let old = found.and_then(|found| io.paths.parse_manifest(&found.bytes).ok());
-        let Manifest { generation, version, lineage, meta, .. } = old.unwrap_or_default();
+        let Manifest { generation, version, lineage, meta, kept, .. } = old.unwrap_or_default();
         let old = highest.raise((generation, &lineage), meta).unwrap_or_default();
         let meta = PartitionMeta {
             incarnation: old.incarnation.max(Incarnation(leap)),
@@ -103,6 +103,7 @@ pub async fn drop_corrupt(
             version,
             meta: Some(meta),
             flush_id: FlushId(version.saturating_add(1)),
+            kept: Kept { snapshots: kept.snapshots, ..Kept::default() },
             ..Manifest::default()
         })
     })
@@ -113,6 +114,7 @@ pub async fn drop_corrupt(
 pub async fn drop_unloaded(
     versions: &VersionSet,
     tombstone: &(dyn Fn(&PartitionMeta, Generation) -> Option<PartitionMeta> + Sync),
+    releases_snapshots: bool,
     may_claim: MayClaim<'_>,
 ) -> Result<Claimed, Error> {
     let (io, limit) = (&versions.io, (&versions.io.resources.manifests.first_loads, 0));
@@ -123,12 +125,23 @@ pub async fn drop_unloaded(
     let (fenced, tag) = (fence.stored.generation, found.as_ref().map(|it| it.tag.clone()));
     take_over(versions, found, fence, may_claim, |found| {
         let found = found.filter(|it| Some(&it.tag) == tag.as_ref()).ok_or(Error::TooManyFiles)?;
-        let Manifest { generation, version, lineage, meta, purged, .. } =
+        let Manifest { generation, version, lineage, meta, purged, kept, .. } =
             io.paths.parse_manifest(&found.bytes)?;
         let meta = meta.and_then(|meta| tombstone(&meta, generation.max(fenced)));
         let meta = Some(meta.ok_or(Error::TooManyFiles)?);
         let flush_id = FlushId(version.saturating_add(1));
-        Ok(Manifest { generation, version, lineage, meta, flush_id, purged, ..Manifest::default() })
+        let snapshots = if releases_snapshots { Arc::default() } else { kept.snapshots };
+        let kept = Kept { snapshots, ..Kept::default() };
+        Ok(Manifest {
+            generation,
+            version,
+            lineage,
+            meta,
+            flush_id,
+            purged,
+            kept,
+            ..Manifest::default()
+        })
     })
     .await
 }

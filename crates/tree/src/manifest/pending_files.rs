@@ -20,7 +20,7 @@ pub struct PendingFiles {
 
 impl PendingFiles {
     pub fn new(base: &Arc<SuperVersion>, next: &Version) -> Self {
-        let added = next.files_not_in(base);
+        let added = next.added_since(base);
         added.iter().for_each(|file| file.set_obsolete(false));
         Self { base: base.clone(), added }
     }

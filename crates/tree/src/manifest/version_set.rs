@@ -85,6 +85,11 @@ impl VersionSet {
         self.rows.borrow().clone()
     }
 
+    /// An empty one, for a state that is of no history.
+    pub fn separate_rows(&self) -> Arc<RowCache> {
+        RowCache::new(&self.row_caches, &self.io)
+    }
+
     /// Completes once the replica is in another history than that of `version`.
     pub fn left_history_of(&self, version: &SuperVersion) -> impl Future<Output = ()> + use<> {
         let (mut rows, own) = (self.rows.subscribe(), version.rows.clone());

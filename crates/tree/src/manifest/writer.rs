@@ -116,7 +116,7 @@ impl ManifestWriter {
         let base = self.version();
         let Some(next) = change(&base) else { return Ok(()) };
         let next = next.without_outgrown_hot_set(base.run_bytes());
-        let (added, began) = (next.files_not_in(&base), io.resources.env.now());
+        let (added, began) = (next.added_since(&base), io.resources.env.now());
         let bytes = encode(&base, &next, &added);
         drop(copying);
         *etag = EtagState::InDoubt;
@@ -160,9 +160,7 @@ impl ManifestWriter {
                 if self.has_stray_write.swap(attempts.load(Relaxed) > 1, Relaxed) {
                     self.fence.lock().await.save_committed(&next).await?;
                 }
-                for &id in live_files(&base.version).difference(&live_files(&next.version)) {
-                    io.delete_once_unused(id);
-                }
+                delete_obsolete(&base, &next);
                 self.check_fence(&next, io.resources.env.now() - began >= SLOW_COMMIT).await?;
                 *etag = EtagState::Ours(tag);
                 Ok(())
@@ -283,6 +281,18 @@ impl ManifestWriter {
             self.updates.announce_manifest(meta, bytes);
         }
         version
+    }
+}
+
+/// Deletes the files that are live in `base`, and not in `next`, which has been committed in its place.
+fn delete_obsolete(base: &Version, next: &Version) {
+    let (io, live) = (&base.io, live_files(next));
+    live_files(base).difference(&live).for_each(|&id| io.delete_once_unused(id));
+    // A file that is only kept has no handle, which would remember that its delete may overtake a PUT.
+    for file in base.files_not_in(next) {
+        if file.is_in_doubt() && live.contains(&file.meta.id()) {
+            io.resources.obsolete_files.delete_after_put_timeout(file.path.clone());
+        }
     }
 }
 

@@ -38,7 +38,7 @@ pub(super) async fn cache_agrees(newest: impl Fn() -> View) -> Result<bool, Erro
 async fn ranges_agree(view: &View, known: &[KnownRange]) -> Result<bool, Error> {
     // The row cache answers ranges only at the manifest's own stream time.
     let (settings, now) =
-        (view.meta().settings, Timestamp(view.meta().stream_time.0.saturating_add(1)));
+        (view.meta().tree_settings(), Timestamp(view.meta().stream_time.0.saturating_add(1)));
     let files = view.with_unflushed(Vec::new(), now).patient();
     let is_live = |row: &Row| !settings.expired(row.written, now);
     let mut cached = known.iter().flat_map(KnownRange::rows);

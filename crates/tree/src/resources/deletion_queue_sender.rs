@@ -39,6 +39,12 @@ impl ObsoleteFiles {
     pub fn delete_now_and_after_put_timeout(&self, path: String) {
         self.delete(path.clone());
         self.note_late_put(&path);
+        self.delete_after_put_timeout(path);
+    }
+
+    /// Only the later ones of those deletes. The file may be live, but only if a manifest has named it already:
+    /// the queue then passes it over, unless it has become obsolete for good.
+    pub fn delete_after_put_timeout(&self, path: String) {
         let (env, queue) = (self.env.clone(), self.queue.clone());
         self.env.detach(async move {
             let began = env.now();

@@ -90,7 +90,8 @@ impl FileListBudget {
     /// ones at any time. So the larger of the two counts, and a replay finds the room of its predecessor.
     pub fn manifest_bytes(&self, partition: &PartitionId, manifest: &impl NamesFiles) -> u64 {
         let (open, kept) = (manifest.current_files(), manifest.kept().ssts());
-        self.bytes_of(partition, open).max(self.bytes_of(partition, kept))
+        let file_bytes = self.bytes_of(partition, open).max(self.bytes_of(partition, kept));
+        file_bytes + manifest.kept().snapshots.memory_bytes()
     }
 
     /// For files that exist already, and so cannot be refused.

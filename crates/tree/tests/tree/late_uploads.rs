@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use tidemark_protocol::SnapshotId;
 use tidemark_storage::Bucket;
-use tidemark_tree::{Config, PartitionMeta, Writer};
+use tidemark_tree::{Config, PartitionMeta, SnapshotChanges, Writer};
 
 use crate::world::{LATENCY, World, put};
 
@@ -49,6 +50,44 @@ async fn an_upload_that_had_to_be_repeated_is_noted_while_its_file_is_live() {
     };
     tokio::join!(biased; put(&writer, 10..20), mend).0.unwrap();
     assert_eq!(node.forest.take_late_puts().len(), 1);
+}
+
+/// No handle is left by then, to remember that its upload was repeated.
+#[tokio::test(start_paused = true)]
+async fn a_repeated_upload_that_lands_after_the_release_of_its_snapshot_is_deleted_again() {
+    let world = World::new(1);
+    let node = world.node(&config(), None);
+    let writer = node.claim().await;
+    put(&writer, 0..0).await.unwrap();
+    node.link.state.lock().lost_answers_percent = 100;
+    let mend = async {
+        world.env.sleep(LATENCY * 3 / 2).await;
+        node.link.state.lock().lost_answers_percent = 0;
+    };
+    tokio::join!(biased; put(&writer, 0..10), mend).0.unwrap();
+    let path = world.files().await.remove(0).path;
+    let bytes = world.read(&path).await;
+    // The scans that flushes bring have got rare.
+    for _ in 0..12 {
+        world.env.sleep(Duration::from_secs(3600)).await;
+        put(&writer, 0..0).await.unwrap();
+    }
+
+    let (meta, take) = (writer.view().unwrap().meta().clone(), SnapshotId::new(1));
+    let tombstone = PartitionMeta { dropped: true, ..meta.clone() };
+    let taking = SnapshotChanges { take, ..SnapshotChanges::default() };
+    let releasing =
+        SnapshotChanges { release: take.into_iter().collect(), ..SnapshotChanges::default() };
+    for (meta, changes) in
+        [(meta, taking), (tombstone.clone(), SnapshotChanges::default()), (tombstone, releasing)]
+    {
+        writer.publish_with(Vec::new(), meta, &changes).await.unwrap();
+        world.env.sleep(LATE / 4).await;
+    }
+    assert!(world.files().await.is_empty());
+    world.write(&path, bytes).await;
+    world.settle().await;
+    assert!(world.files().await.is_empty(), "an orphan stays");
 }
 
 async fn expect_no_orphan_of_an_upload_that_lands_after(delay: Duration) {

@@ -10,6 +10,7 @@ use futures::{FutureExt, StreamExt, stream};
 use prost::Message;
 use tidemark_env::Env;
 use tidemark_node::{Config, Node};
+use tidemark_protocol::wire::open::Start;
 use tidemark_protocol::wire::request::Body;
 use tidemark_protocol::wire::{self, Request, Requests, reply};
 use tidemark_protocol::{Parcel, Record, Records, RecordsBuilder, Timestamp};
@@ -56,7 +57,7 @@ impl NodeUnderTest {
         node.joined().await;
         let node = Self { env, bucket, session: node.session(), node, view: 0 };
         for store in [TARGET, BYSTANDER] {
-            node.call(open(store, &Default::default())).await.unwrap();
+            node.call(Body::Open(open(store, &Default::default()))).await.unwrap();
         }
         for keys in [0..BYSTANDER_ROWS / 2, BYSTANDER_ROWS / 2..BYSTANDER_ROWS] {
             let (mut builder, flush) = (RecordsBuilder::default(), keys.start == 0);
@@ -90,8 +91,8 @@ impl NodeUnderTest {
         let (state, partition) = (self.describe(TARGET).await, partition(TARGET));
         let wire::Description { epoch, incarnation, applied, durable, .. } = state;
         let body = match random.u32(..64) {
-            0..4 => open(TARGET, &state),
-            4..32 if !state.exists => open(TARGET, &state),
+            0..4 => sample_open(random, &state),
+            4..32 if !state.exists => sample_open(random, &state),
             4..26 => {
                 let mut records = segment::sample(random).bytes().to_vec();
                 if random.u32(..4) == 0 {
@@ -101,6 +102,8 @@ impl NodeUnderTest {
                 append.checksum = crc_fast::crc32_iscsi(&records);
                 (append.records, append.end, append.flush) =
                     (records.into(), applied.wrapping_add(20), random.bool());
+                append.snapshot = if random.u32(..3) == 0 { any_snapshot(random) } else { 0 };
+                append.previous_snapshot = state.last_snapshot;
                 let part = wire::Part { upload: 1, index: random.u32(..2), last: random.bool() };
                 Body::Append(wire::Append { part: random.bool().then_some(part), ..append })
             }
@@ -115,6 +118,7 @@ impl NodeUnderTest {
                     wait_ms,
                     flush,
                     backlog,
+                    last_snapshot: Some(state.last_snapshot),
                 })
             }
             30 => Body::DropStore(wire::DropStore {
@@ -143,7 +147,8 @@ impl NodeUnderTest {
             }
             39 => Body::Report(wire::Report { job: "job".into(), partitions: true, history: true }),
             40 => Body::List(wire::List { job: "job".into() }),
-            41 => Body::Peek(wire::Peek { partition }),
+            41 => Body::Peek(wire::Peek { partition, snapshots: true }),
+            52..54 => update_snapshots(random),
             42..52 => packed(read(self.store_read(random, &state)), random.bool()),
             _ => read(self.store_read(random, &state)),
         };
@@ -167,6 +172,7 @@ impl NodeUnderTest {
             pin: random.bool(),
             more_keys: false,
             patient: false,
+            snapshot: if random.u32(..8) == 0 { any_snapshot(random) } else { 0 },
             view: if random.u32(..8) == 0 { self.view } else { 0 },
             stream_time_ms: random.u64(..) >> random.u32(..64),
         }
@@ -177,9 +183,34 @@ fn partition(store: &str) -> Option<wire::Partition> {
     Some(wire::Partition { job: "job".into(), store: store.into(), task: 1 })
 }
 
-fn open(store: &str, state: &wire::Description) -> Body {
-    let fresh = wire::Settings { retention_ms: 1000, prefix_bytes: 1, escaped_prefix: false };
-    Body::Open(wire::Open {
+/// Few ids, so that requests meet.
+fn any_snapshot(random: &mut Rng) -> u64 {
+    random.u64(1..40)
+}
+
+fn update_snapshots(random: &mut Rng) -> Body {
+    Body::UpdateSnapshots(wire::UpdateSnapshots {
+        partition: partition(TARGET),
+        complete: vec![any_snapshot(random)],
+        release: (0..8).map(|_| any_snapshot(random)).collect(),
+        flush: random.bool(),
+        only_without_log: random.bool(),
+    })
+}
+
+/// A partition that it makes may have no log.
+fn sample_open(random: &mut Rng, state: &wire::Description) -> Body {
+    let mut open = open(TARGET, state);
+    let settings = open.settings.get_or_insert_default();
+    settings.without_log |= !state.exists && random.bool();
+    let (empty, last) = (Start::Empty(wire::Done {}), Start::Snapshot(state.last_snapshot));
+    open.start = settings.without_log.then(|| if random.bool() { empty } else { last });
+    Body::Open(open)
+}
+
+fn open(store: &str, state: &wire::Description) -> wire::Open {
+    let fresh = wire::Settings { retention_ms: 1000, prefix_bytes: 1, ..Default::default() };
+    wire::Open {
         ceiling: None,
         partition: partition(store),
         settings: state.settings.filter(|_| state.exists).or(Some(fresh)),
@@ -187,7 +218,7 @@ fn open(store: &str, state: &wire::Description) -> Body {
         log_end: state.applied,
         proof: Some(wire::open::Proof::AfterEpoch(state.epoch)),
         ..wire::Open::default()
-    })
+    }
 }
 
 fn append(store: &str, state: &wire::Description, records: &Records) -> wire::Append {

@@ -3,7 +3,9 @@
 mod nodes;
 mod operator;
 mod owner;
+mod snapshot_keeper;
 mod stream_keys;
+mod without_log;
 mod workers;
 mod workload;
 

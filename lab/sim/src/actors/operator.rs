@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tidemark_client::{Answer, Client, Error, Query, Range, Reader, Store};
 use tidemark_protocol::Offset;
 
-use crate::actors::{workers, workload};
+use crate::actors::{snapshot_keeper, workers, workload};
 use crate::constants::READERS;
 use crate::machine::{Host, LogClient, Process};
 use crate::oracle::allowed_errors;
@@ -88,6 +88,9 @@ pub(super) fn start(world: &Arc<World>) {
     for _ in 0..READERS {
         process.detach(keep_reading(world.clone(), process.clone(), client.clone()));
     }
+    if world.plan.takes_snapshots {
+        process.detach(snapshot_keeper::run(world.clone(), process.clone(), client.clone()));
+    }
     *world.operator.0.lock() = Some((process, client));
 }
 
@@ -137,17 +140,7 @@ async fn read(
 ) -> Result<(), Error> {
     let (rng, store) = (&world.rng, Store(partition.store));
     let reader = client.reader(partition.id(), at_least, rng.millis(0..2_000));
-    let (offset, results) = if rng.one_in(2) {
-        let range = if rng.one_in(3) { Range::all() } else { workload::range(world) };
-        let (offset, answer) = scan(world, &reader, range.clone()).await?;
-        (offset, vec![(Query::Range(store, range), answer)])
-    } else {
-        let keys: Vec<_> = (0..=rng.below(6)).map(|_| workload::key(world)).collect();
-        let values = reader.multi_get(&keys).await?;
-        assert_eq!(values.value.len(), keys.len(), "each key has an answer");
-        let queries = keys.into_iter().map(|key| Query::Get(store, key));
-        (values.offset, queries.zip(values.value.into_iter().map(Answer::Get)).collect())
-    };
+    let (offset, results) = random_read(world, &reader, store.0).await?;
     world.trace.count("external read");
     let (id, retention_ms) = (partition.id(), world.plan.stores[store.0].retention_ms);
     if offset < at_least || offset > world.log.end(partition) {
@@ -159,6 +152,26 @@ async fn read(
         world.violate("wrong external read", format!("{id} at {offset}: {mismatch}"));
     }
     Ok(())
+}
+
+/// A scan or some gets, as queries of the store at index `store`. With the offset that they were read at.
+pub(super) async fn random_read(
+    world: &World,
+    reader: &Reader,
+    store: usize,
+) -> Result<(Offset, Vec<(Query, Answer)>), Error> {
+    let (rng, store) = (&world.rng, Store(store));
+    Ok(if rng.one_in(2) {
+        let range = if rng.one_in(3) { Range::all() } else { workload::range(world) };
+        let (offset, answer) = scan(world, reader, range.clone()).await?;
+        (offset, vec![(Query::Range(store, range), answer)])
+    } else {
+        let keys: Vec<_> = (0..=rng.below(6)).map(|_| workload::key(world)).collect();
+        let values = reader.multi_get(&keys).await?;
+        assert_eq!(values.value.len(), keys.len(), "each key has an answer");
+        let queries = keys.into_iter().map(|key| Query::Get(store, key));
+        (values.offset, queries.zip(values.value.into_iter().map(Answer::Get)).collect())
+    })
 }
 
 /// Pauses between rows, so that the partition changes under the scan.

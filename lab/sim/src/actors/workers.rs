@@ -7,7 +7,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tidemark_client::Client;
 use tidemark_protocol::LogEpoch;
 
-use crate::actors::owner;
+use crate::actors::{owner, without_log};
 use crate::constants::POLL_EVERY;
 use crate::machine::{Host, Process, Socket};
 use crate::plan::Plan;
@@ -94,6 +94,9 @@ pub(super) fn start(world: &Arc<World>, worker: usize) {
     let client = connect(world, process);
     for task in 0..world.plan.tasks {
         process.detach(run(world.clone(), process.clone(), client.clone(), task));
+        if world.plan.takes_snapshots {
+            process.detach(without_log::run(world.clone(), process.clone(), client.clone(), task));
+        }
     }
     let client_counts = ClientCounts { world: world.clone(), client };
     process.detach(async move {

@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::failpoints::Failpoint;
 use crate::machine::{Host, Outage, Process, remote_call};
-use crate::oracle::{manifests, restores};
+use crate::oracle::{manifests, restores, snapshots};
 use crate::world::World;
 
 /// What the bucket holds. As a [`Bucket`] it answers at once and never fails.
@@ -115,7 +115,7 @@ impl BucketClient {
         request: impl FnOnce(&World, &str) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
         let (node, path) = (self.node.clone(), path.to_owned());
-        if manifests::partition_of(&self.world, &path).is_some() {
+        if tidemark_tree::partition_of(&path).is_some() {
             self.world.trace.count("partition request");
         }
         let noted = move |world: &World| {
@@ -129,8 +129,8 @@ impl BucketClient {
 
     /// Lets a failpoint pause the node just before its request leaves.
     async fn reach(&self, point: Failpoint, path: &str) {
-        if let Some(partition) = manifests::partition_of(&self.world, path)
-            && self.world.failpoints.trigger(point, &self.node, partition.task)
+        if let Some(partition) = tidemark_tree::partition_of(path)
+            && self.world.failpoints.trigger(point, &self.node, partition.task.index as usize)
         {
             tidemark_env::yield_now().await;
         }
@@ -184,6 +184,7 @@ impl Bucket for BucketClient {
             let tag = world.objects.write(path, bytes, condition)?;
             world.trace.absorb(tag.etag.as_deref().unwrap_or_default().as_bytes());
             manifests::written(world, &node, sender, path);
+            snapshots::written(world, path);
             Ok(tag)
         };
         self.call("PUT", path, write).await
@@ -203,6 +204,7 @@ impl Bucket for BucketClient {
                 let object = world.objects.object(path);
                 world.objects.tamper(path, None);
                 manifests::deleted(world, &node, *sender, path, object);
+                snapshots::deleted(world, path);
             }
             Ok(())
         };

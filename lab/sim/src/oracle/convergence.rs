@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use crate::actors::ensure_running;
 use crate::constants::{CONVERGENCE_TIMEOUT, ORPHAN_SCAN_TIMEOUT, SILENCE};
-use crate::oracle::manifests;
+use crate::oracle::{manifests, snapshots};
 use crate::plan::Partition;
 use crate::world::World;
 
@@ -56,6 +56,8 @@ pub(crate) async fn check(world: &Arc<World>) {
     world.note(format_args!("readers stop"));
     world.operator.close();
     expect(world, "an orphan stays", || manifests::orphans(world).pop()).await;
+    expect(world, "an orphan stays", || snapshots::any_orphan(world)).await;
+    snapshots::audit_all(world);
     falls_silent(world).await;
 }
 

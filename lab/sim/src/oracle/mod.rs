@@ -7,6 +7,7 @@ mod model;
 pub(crate) mod partition_facts;
 pub(crate) mod restores;
 mod rpc_checker;
+pub(crate) mod snapshots;
 pub(crate) mod teardown;
 
 pub(crate) use self::model::{History, State, Update};

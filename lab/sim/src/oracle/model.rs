@@ -75,13 +75,20 @@ fn last_below<T>(entries: &[(Offset, T)], offset: Offset) -> Option<&(Offset, T)
 pub(crate) struct State {
     rows: BTreeMap<Bytes, Version>,
     pub(crate) stream_time: Timestamp,
-    retention_ms: u64,
+    pub(crate) retention_ms: u64,
 }
 
 impl State {
     pub(crate) fn apply(&mut self, update: &Update) {
         self.stream_time = self.stream_time.max(update.timestamp);
         self.rows.insert(update.key.clone(), (update.value.clone(), self.stream_time));
+    }
+
+    /// What has expired stays so.
+    pub(crate) fn change_retention(&mut self, retention_ms: u64) {
+        let before = self.clone();
+        self.rows.retain(|_, row| before.live(row).is_some());
+        self.retention_ms = retention_ms;
     }
 
     /// Says how `answer` differs from the right one, if it does.

@@ -85,9 +85,13 @@ impl PartitionFacts {
         self.waiting_backups == 0 && !self.names_lost_file()
     }
 
+    pub(crate) fn was_restored(&self) -> bool {
+        self.restores.count > 0
+    }
+
     /// Whether a drop or a restore may have ended its owner.
     pub(crate) fn was_replaced(&self) -> bool {
-        self.dropped || self.restores.count > 0
+        self.dropped || self.was_restored()
     }
 
     /// Whether a tombstone was restored, and no store has been made since.

@@ -13,7 +13,7 @@ use tidemark_rpc::Session;
 use crate::failpoints::Failpoint;
 use crate::machine::Process;
 use crate::oracle::partition_facts::PartitionFacts;
-use crate::plan::Partition;
+use crate::plan::{JOB, Partition};
 use crate::world::World;
 
 type Answer = Result<reply::Body, Refusal>;
@@ -92,6 +92,13 @@ impl Session for CheckedSession {
             self.node,
             WithoutPayload(&request)
         ));
+        if let request::Body::Append(wire::Append { snapshot: 1.., start, end, .. }) = request {
+            self.world.trace.count(if start < end {
+                "snapshot with a segment"
+            } else {
+                "snapshot after its segment"
+            });
+        }
         let arrival = self.arrive(&request);
         let answer = self.session.clone().answer(request.clone());
         answer.inspect(move |answer| self.depart(&request, arrival, answer)).boxed()
@@ -110,7 +117,7 @@ impl CheckedSession {
 
     fn arrive(&self, request: &request::Body) -> Option<(Partition, Arrival)> {
         if let request::Body::DropStore(drop) = request
-            && let Some(named) = &drop.partition
+            && let Some(named) = drop.partition.as_ref().filter(|named| named.job == JOB)
         {
             let mut facts =
                 self.world.facts.of(self.world.plan.partition(&named.store, named.task));
@@ -121,7 +128,8 @@ impl CheckedSession {
             request::Body::Open(open) => open.partition.as_ref(),
             request::Body::Watch(watch) => watch.partition.as_ref(),
             _ => None,
-        }?;
+        };
+        let named = named.filter(|named| named.job == JOB)?;
         let partition = self.world.plan.partition(&named.store, named.task);
         let mut facts = self.world.facts.of(partition);
         let ((epoch, generation), durable) = (counters(&facts), facts.durable());

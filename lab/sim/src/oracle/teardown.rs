@@ -9,7 +9,7 @@ use crate::actors::ensure_running;
 use crate::constants::MAX_NODES;
 use crate::machine::{Disk, Host, Process};
 use crate::oracle::convergence::{expect, falls_silent};
-use crate::oracle::manifests;
+use crate::oracle::{manifests, snapshots};
 use crate::plan::Partition;
 use crate::world::World;
 
@@ -44,6 +44,7 @@ pub(crate) async fn drop_before_a_restart(world: &Arc<World>) {
     };
     let stays = || manifests::orphans(world).into_iter().find(is_sound);
     expect(world, "an orphan stays after a restart", stays).await;
+    expect(world, "an orphan stays after a restart", || snapshots::any_orphan(world)).await;
     falls_silent(world).await;
     // A dead node's last write may have replaced it since, and was checked as any other.
     if let Some(Corrupt { path, whole, .. }) = corrupt
@@ -52,6 +53,7 @@ pub(crate) async fn drop_before_a_restart(world: &Arc<World>) {
         world.objects.tamper(&path, Some(whole));
     }
     world.plan.partitions().for_each(|partition| manifests::audit(world, partition));
+    snapshots::audit_all(world);
 }
 
 /// Leaves files that compactions have just replaced, and uploads that no manifest names yet. Only

@@ -1,7 +1,5 @@
 //! The picker, run on sizes alone. `--nocapture` shows the figures.
 
-use tidemark_protocol::Prefix;
-
 use super::*;
 
 const ROW_BYTES: f64 = 200.0;
@@ -106,7 +104,7 @@ impl Simulation {
     }
 
     fn choice(&self) -> Option<Range<usize>> {
-        let settings = Settings { retention_ms: self.load.retention, prefix: Prefix::NONE };
+        let settings = TreeSettings { retention_ms: self.load.retention, ..Default::default() };
         let (shapes, now) = (self.shapes(), Timestamp(self.now()));
         let threshold = ReclaimThreshold { share: self.load.threshold, least_bytes: 1 };
         let for_room = reclaim(&shapes, settings, now, &self.stats, threshold);
@@ -225,7 +223,13 @@ fn tombstones_bring_on_a_compaction_of_everything() {
     let rows = RunShape { bytes: 200_000_000, rows: 1_000_000, ..RunShape::default() };
     let young = RunShape { bytes: 9_000_000, rows: 450_000, ..RunShape::default() };
     let choice = |young| {
-        choose(&[rows, young], 0, Settings::default(), Timestamp::ZERO, &CompactionStats::default())
+        choose(
+            &[rows, young],
+            0,
+            TreeSettings::default(),
+            Timestamp::ZERO,
+            &CompactionStats::default(),
+        )
     };
     assert_eq!(choice(young), None);
     assert_eq!(choice(RunShape { tombstones: young.rows, ..young }), Some(0..2));
@@ -237,7 +241,7 @@ fn a_tree_that_is_being_filled_is_compacted_for_space_only_if_it_is_overwritten(
     let choice = |is_filling, replaced_rows| {
         let (mut stats, young) = (CompactionStats::default(), RunShape { replaced_rows, ..rows });
         stats.is_filling = is_filling;
-        choose(&[rows, young], 0, Settings::default(), Timestamp::ZERO, &stats)
+        choose(&[rows, young], 0, TreeSettings::default(), Timestamp::ZERO, &stats)
     };
     let choices = [choice(false, 0), choice(true, 0), choice(true, 500_000)];
     assert_eq!(choices, [Some(0..2), None, Some(0..2)]);

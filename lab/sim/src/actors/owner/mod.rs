@@ -10,7 +10,7 @@ use futures::StreamExt;
 use tidemark_client::{Answer, Client, Error, PendingCommit, Query, Range, Store, Task};
 use tidemark_protocol::{LogEpoch, Record, Settings};
 
-use crate::actors::workload;
+use crate::actors::{snapshot_keeper, workload};
 use crate::constants::{LONGEST_BURST, LONGEST_PAUSE, MAX_HUGE_TRANSACTIONS};
 use crate::machine::{LogClient, Process};
 use crate::oracle::{State, Update, allowed_errors};
@@ -20,7 +20,7 @@ use crate::world::World;
 const DAY: Duration = Duration::from_secs(86_400);
 
 struct Owner<'a> {
-    world: &'a World,
+    world: &'a Arc<World>,
     worker: &'a Process,
     index: usize,
     epoch: LogEpoch,
@@ -68,7 +68,7 @@ pub(super) async fn own(world: &Arc<World>, worker: &Process, client: &Client, i
 
 impl<'a> Owner<'a> {
     fn new(
-        world: &'a World,
+        world: &'a Arc<World>,
         worker: &'a Process,
         index: usize,
         log: &LogClient,
@@ -143,6 +143,9 @@ impl<'a> Owner<'a> {
         let (world, rng) = (self.world, &self.world.rng);
         if world.plan.stream_keys.is_some() && rng.one_in(3) {
             return self.stream_step().await;
+        }
+        if world.plan.takes_snapshots && rng.one_in(20) {
+            return self.snapshot().await;
         }
         match rng.below(100) {
             0..30 => (0..rng.pick(&[1, 1, 3, 12])).try_for_each(|_| self.write(false)),
@@ -290,6 +293,16 @@ impl<'a> Owner<'a> {
         self.settle().await?;
         self.world.trace.count("pipelined commit");
         self.pipelined = Some((pending, transaction));
+        Ok(())
+    }
+
+    async fn snapshot(&mut self) -> Result<(), Error> {
+        self.settle().await?;
+        let stores = 0..self.current.len();
+        let partitions = stores.map(|store| Partition { task: self.index, store }.id()).collect();
+        let (taker, position) = ((self.world, self.worker), self.open.position);
+        snapshot_keeper::take(taker, &mut self.task, position, partitions, &self.current).await?;
+        self.close();
         Ok(())
     }
 

@@ -1,0 +1,149 @@
+//! `tidemark snapshot`.
+
+use std::collections::BTreeMap;
+use std::process::ExitCode;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tidemark_client::SnapshotUpdate;
+use tidemark_monitor::{SnapshotListing, SnapshotSummary};
+use tidemark_protocol::SnapshotId;
+
+use super::stores::manifest_progress;
+use super::target::Target;
+use crate::connect::NodeArgs;
+use crate::console_io::{Confirmation, Output, age, progress, size, some, table};
+use crate::constants::{COMMAND_TIMEOUT, MAX_CONCURRENT_RELEASES};
+use crate::exit_code::{Exit, operator_error};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Show the snapshots, with their age and the bytes that only they hold
+    List(ListArgs),
+    /// Release snapshots, after asking. The files that only they hold are deleted
+    Delete(DeleteArgs),
+}
+
+#[derive(clap::Args)]
+struct ListArgs {
+    /// Only those of a job, one of its stores, or one partition
+    #[arg(value_name = "JOB[/STORE[/NUMBER]]")]
+    target: Option<Target>,
+    #[command(flatten)]
+    output: Output,
+    #[command(flatten)]
+    nodes: NodeArgs,
+}
+
+#[derive(clap::Args)]
+struct DeleteArgs {
+    /// The job, store or partition to release them in
+    #[arg(value_name = "JOB[/STORE[/NUMBER]]")]
+    target: Target,
+    /// The snapshots, as `list` shows them
+    #[arg(value_name = "ID", required = true)]
+    ids: Vec<SnapshotId>,
+    #[command(flatten)]
+    confirmation: Confirmation,
+    #[command(flatten)]
+    output: Output,
+    #[command(flatten)]
+    nodes: NodeArgs,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(Args { command }: Args) -> anyhow::Result<ExitCode> {
+    match command {
+        Command::List(ListArgs { target, output, nodes }) => {
+            let listing = list(&nodes, target.as_ref()).await?;
+            output.print(&listing, || text(&listing))?;
+            Ok(exit_code(&listing))
+        }
+        Command::Delete(args) => delete(args).await,
+    }
+}
+
+async fn delete(args: DeleteArgs) -> anyhow::Result<ExitCode> {
+    let DeleteArgs { target, ids, confirmation, output, nodes } = args;
+    let mut listing = list(&nodes, Some(&target)).await?;
+    listing.snapshots.retain(|snapshot| ids.contains(&snapshot.id));
+    if let Some(id) = ids.iter().find(|&&id| !listing.snapshots.iter().any(|it| it.id == id)) {
+        let why =
+            format!("{target} has no snapshot {id}; nothing was changed{}", corrupt(&listing));
+        return Err(Exit::Absent.because(why));
+    }
+    let count = some(listing.snapshots.len() as u64, "snapshot");
+    let effect = "A job that would go back to one of them can then no longer do so.";
+    confirmation.ask(&format!("{}\n\nThis deletes {count}. {effect}", text(&listing)), "delete")?;
+
+    let mut updates = BTreeMap::<_, SnapshotUpdate>::new();
+    for snapshot in &listing.snapshots {
+        for partition in &snapshot.partitions {
+            updates.entry(partition).or_default().release.push(snapshot.id);
+        }
+    }
+    let (client, bar) = (nodes.client()?, progress("releasing", Some(updates.len() as u64)));
+    let release = async |(&partition, update)| {
+        client.update_snapshots(partition, update).await.map(|()| bar.inc(1))
+    };
+    let releases = stream::iter(&updates).map(release).buffer_unordered(MAX_CONCURRENT_RELEASES);
+    let outcome = releases.try_collect::<()>().await;
+    bar.finish_and_clear();
+    outcome.map_err(|error| {
+        operator_error(error).context("some partitions may still have them, so run this again")
+    })?;
+    let partitions = some(updates.len() as u64, "partition");
+    output.print(&listing, || {
+        format!("deleted {count} in {partitions} of {target}{}", corrupt(&listing))
+    })?;
+    Ok(exit_code(&listing))
+}
+
+pub async fn list(nodes: &NodeArgs, target: Option<&Target>) -> anyhow::Result<SnapshotListing> {
+    let admin = nodes.admin(COMMAND_TIMEOUT)?;
+    Ok(match target {
+        None => admin.snapshots(None, None, manifest_progress()).await?,
+        Some(Target::Stores(job, store)) => {
+            admin.snapshots(Some(job), store.as_ref(), manifest_progress()).await?
+        }
+        Some(Target::Partition(partition)) => admin.snapshots_of(partition).await?,
+    })
+}
+
+pub fn text(listing: &SnapshotListing) -> String {
+    let row = |it: &SnapshotSummary| {
+        [
+            it.id.to_string(),
+            match &it.partitions[..] {
+                [only] => only.to_string(),
+                _ => it.job.to_string(),
+            },
+            if it.is_complete { "yes" } else { "no" }.into(),
+            age(it.age_s),
+            it.partitions.len().to_string(),
+            size(it.stored_bytes),
+            size(it.own_bytes),
+        ]
+    };
+    let heads = ["snapshot", "of", "complete", "age", "partitions", "size", "only it holds"];
+    let snapshots = match listing.snapshots.is_empty() {
+        true => "There is no snapshot.".into(),
+        false => table(heads, 3, listing.snapshots.iter().map(row)),
+    };
+    snapshots + &corrupt(listing)
+}
+
+fn corrupt(listing: &SnapshotListing) -> String {
+    let line =
+        |partition| format!("\nthe manifest of {partition} is corrupt, and may have snapshots");
+    listing.corrupt.iter().map(line).collect()
+}
+
+fn exit_code(listing: &SnapshotListing) -> ExitCode {
+    if listing.corrupt.is_empty() { ExitCode::SUCCESS } else { Exit::Corrupt.into() }
+}

@@ -1,0 +1,34 @@
+//! The argument that names a job, one of its stores, or one partition.
+
+use std::fmt;
+use std::str::FromStr;
+
+use tidemark_protocol::{Invalid, Name, PartitionId};
+
+#[derive(Clone)]
+pub enum Target {
+    Stores(Name, Option<Name>),
+    Partition(PartitionId),
+}
+
+impl FromStr for Target {
+    type Err = Invalid;
+
+    fn from_str(text: &str) -> Result<Self, Invalid> {
+        Ok(match text.split_once('/') {
+            None => Self::Stores(text.parse()?, None),
+            Some((_, rest)) if rest.contains('/') => Self::Partition(text.parse()?),
+            Some((job, store)) => Self::Stores(job.parse()?, Some(store.parse()?)),
+        })
+    }
+}
+
+impl fmt::Display for Target {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Stores(job, None) => job.fmt(f),
+            Self::Stores(job, Some(store)) => write!(f, "{job}/{store}"),
+            Self::Partition(partition) => partition.fmt(f),
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! `tidemark snapshot`, and what `drop`, `get` and `verify` do about snapshots.
+
+use tidemark_client::{Client, SnapshotId, Store, StoreSpec, TaskId, Timestamp};
+
+use crate::World;
+
+const FIRST: &str = "00000000000000a1";
+const SECOND: &str = "00000000000000b2";
+
+/// The job `pay` has two tasks of two stores. Its key is `old` in the first snapshot, `new` in the second, and
+/// `now` in the stores.
+async fn with_two_snapshots() -> World {
+    let world = World::start(2, "--delete-grace 1s").await;
+    let client = Client::new(world.config());
+    for index in 0..2 {
+        let mut task = world.open(&client, "pay", index, &["cards", "seen"]).await;
+        for (position, value, id) in
+            [(1, "old", Some(FIRST)), (2, "new", Some(SECOND)), (3, "now", None)]
+        {
+            task.put(Store(0), b"key", value.as_bytes(), Timestamp::ZERO).unwrap();
+            match id {
+                Some(id) => task.snapshot(position, id.parse().unwrap()).await.unwrap(),
+                None => task.commit(position).await.unwrap(),
+            }
+        }
+        task.flush().await.unwrap();
+    }
+    world
+}
+
+impl World {
+    /// Each snapshot's id, with the number of its partitions.
+    async fn snapshots(&self, target: &str) -> Vec<(String, usize)> {
+        let listing = self.json(&format!("snapshot list {target}")).await;
+        let summary = |it: &serde_json::Value| {
+            (it["id"].as_str().unwrap().to_owned(), it["partitions"].as_array().unwrap().len())
+        };
+        listing["snapshots"].as_array().unwrap().iter().map(summary).collect()
+    }
+}
+
+#[tokio::test]
+async fn snapshots_are_listed_read_and_deleted() {
+    let world = with_two_snapshots().await;
+    assert_eq!(world.snapshots("pay").await, [(FIRST.into(), 4), (SECOND.into(), 4)]);
+    world.run("snapshot list").await.expect(0, "ONLY IT HOLDS");
+    world.run("snapshot list other").await.expect(0, "There is no snapshot.");
+    world.run(&format!("get pay/cards/1 key --snapshot {FIRST}")).await.expect(0, "old");
+    world.run(&format!("scan pay/cards/1 --snapshot {SECOND}")).await.expect(0, "new");
+    world.run("get pay/cards/1 key").await.expect(0, "now");
+
+    world.run(&format!("snapshot delete pay {FIRST}")).await.expect(1, "nothing was changed");
+    world
+        .run(&format!("snapshot delete pay {FIRST} 77 --yes"))
+        .await
+        .expect(3, "nothing was changed");
+    world.run("snapshot delete pay latest --yes").await.expect(2, "hex digits");
+    let in_one = format!("snapshot delete pay/cards/1 {FIRST}");
+    world.answer(&in_one, "delete\n").await.expect(0, "deleted 1 snapshot in 1 partition");
+    assert_eq!(world.snapshots("pay/cards").await, [(FIRST.into(), 1), (SECOND.into(), 2)]);
+    world
+        .run(&format!("get pay/cards/1 key --snapshot {FIRST}"))
+        .await
+        .expect(3, "has no snapshot");
+    world
+        .run(&format!("snapshot delete pay {FIRST} {SECOND} --yes"))
+        .await
+        .expect(0, "2 snapshots in 4");
+    assert_eq!(world.snapshots("pay").await, []);
+}
+
+#[tokio::test]
+async fn drop_asks_again_before_it_deletes_snapshots() {
+    let world = with_two_snapshots().await;
+    world.answer("drop pay", "pay\nno\n").await.expect(1, "This also deletes 2 snapshots");
+    world.run("drop pay --yes").await.expect(1, "give --snapshots keep or --snapshots delete");
+    world.run("get pay/cards/0 key").await.expect(0, "now");
+
+    world.run("drop pay/cards --yes --snapshots keep").await.expect(0, "dropped 2 partitions");
+    world.run("get pay/cards/0 key").await.expect(3, "");
+    world.run(&format!("get pay/cards/0 key --snapshot {FIRST}")).await.expect(0, "old");
+    world.run("drop pay/cards/0 --yes --snapshots delete").await.expect(0, "dropped 1 partition");
+    assert_eq!(world.snapshots("pay/cards").await, [(FIRST.into(), 1), (SECOND.into(), 1)]);
+    world.answer("drop pay", "pay\nsnapshots\n").await.expect(0, "dropped 3 partitions");
+    assert_eq!(world.snapshots("pay").await, []);
+    world.until_no_files().await;
+}
+
+#[tokio::test]
+async fn verify_checks_the_files_of_a_store_without_a_log_and_rebuild_refuses_it() {
+    let world = World::start(1, "").await;
+    let (client, stores) = (Client::new(world.config()), [(StoreSpec::new("cards"), None)]);
+    let mut task = client.open_without_log(TaskId::new("pay", 0).unwrap(), &stores).await.unwrap();
+    task.put(Store(0), b"key", b"value", Timestamp::ZERO).unwrap();
+    task.snapshot(0, SnapshotId::new(1).unwrap()).await.unwrap();
+    let logs = format!("--logs {}", world.cluster.logs[0].address());
+    world.run(&format!("rebuild pay/cards/0 {logs}")).await.expect(1, "has no log");
+    world
+        .run(&format!("verify pay {logs}"))
+        .await
+        .expect(0, "ok: it has no log, and 1 intact files");
+
+    let file = world.cluster.storage().list("files").await.unwrap().remove(0).path;
+    world.cluster.storage().put(&file, "noise".into()).await.unwrap();
+    world.run(&format!("verify pay {logs}")).await.expect(5, &file);
+}

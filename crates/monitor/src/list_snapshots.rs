@@ -1,0 +1,108 @@
+//! Lists the snapshots in the bucket, from the manifests.
+
+use std::collections::BTreeMap;
+
+use serde::{Serialize, Serializer};
+use tidemark_protocol::{Name, PartitionId, SnapshotId, wire};
+use tidemark_rpc::CallError;
+
+use crate::AdminClient;
+use crate::list_stores::Peeked;
+
+/// The snapshots of some partitions.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct SnapshotListing {
+    /// By job, oldest first.
+    pub snapshots: Vec<SnapshotSummary>,
+    /// The partitions whose manifest is corrupt, so that their snapshots are unknown.
+    #[serde(serialize_with = "names")]
+    pub corrupt: Vec<PartitionId>,
+}
+
+/// The snapshots of one id in the partitions of one job.
+#[derive(Clone, Debug, Serialize)]
+pub struct SnapshotSummary {
+    /// Their id.
+    pub id: SnapshotId,
+    /// Their job.
+    pub job: Name,
+    /// The partitions that have one, dropped ones too.
+    #[serde(serialize_with = "names")]
+    pub partitions: Vec<PartitionId>,
+    /// When the first was taken, in milliseconds since 1970, by its node's clock.
+    pub created_ms: u64,
+    /// How long ago that is, by the local clock.
+    pub age_s: u64,
+    /// Whether all are marked complete.
+    pub is_complete: bool,
+    /// The size of their files.
+    pub stored_bytes: u64,
+    /// The size of those that nothing else needs, which a release would delete.
+    pub own_bytes: u64,
+}
+
+/// As commands take them.
+fn names<S: Serializer>(partitions: &[PartitionId], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq(partitions.iter().map(ToString::to_string))
+}
+
+impl AdminClient {
+    /// The snapshots of one job or of all, or of just one store. `progress` is as for [`AdminClient::stores`].
+    pub async fn snapshots(
+        &self,
+        job: Option<&Name>,
+        store: Option<&Name>,
+        progress: impl Fn(usize, usize),
+    ) -> Result<SnapshotListing, CallError> {
+        let peeked = self.peek_all((job, store), true, progress).await?;
+        Ok(SnapshotListing::new(peeked, self.env.wall_clock_ms()))
+    }
+
+    /// The snapshots of one partition.
+    pub async fn snapshots_of(
+        &self,
+        partition: &PartitionId,
+    ) -> Result<SnapshotListing, CallError> {
+        let node = self.any_node(partition.task.job.as_str()).await?;
+        let peeked = self.peek(node, partition.clone(), true).await?;
+        Ok(SnapshotListing::new(vec![peeked], self.env.wall_clock_ms()))
+    }
+}
+
+impl SnapshotListing {
+    fn new(peeked: Vec<Peeked>, now_ms: u64) -> Self {
+        let (mut by_id, mut corrupt) = (BTreeMap::new(), Vec::new());
+        for (partition, description) in peeked {
+            let Some(description) = description else {
+                corrupt.push(partition);
+                continue;
+            };
+            for snapshot in description.snapshots {
+                let Some(id) = SnapshotId::new(snapshot.id) else { continue };
+                let (job, empty) = (partition.task.job.clone(), SnapshotSummary::empty);
+                let summary = by_id.entry((job.clone(), id)).or_insert_with(|| empty(job, id));
+                summary.add(partition.clone(), &snapshot, now_ms);
+            }
+        }
+        let mut snapshots = Vec::from_iter(by_id.into_values());
+        snapshots.sort_by(|a, b| (&a.job, a.created_ms).cmp(&(&b.job, b.created_ms)));
+        Self { snapshots, corrupt }
+    }
+}
+
+impl SnapshotSummary {
+    fn empty(job: Name, id: SnapshotId) -> Self {
+        let (partitions, age_s, stored_bytes, own_bytes) = Default::default();
+        let (created_ms, is_complete) = (u64::MAX, true);
+        Self { id, job, partitions, created_ms, age_s, is_complete, stored_bytes, own_bytes }
+    }
+
+    fn add(&mut self, partition: PartitionId, snapshot: &wire::Snapshot, now_ms: u64) {
+        self.partitions.push(partition);
+        self.created_ms = self.created_ms.min(snapshot.created_ms);
+        self.age_s = now_ms.saturating_sub(self.created_ms) / 1000;
+        self.is_complete &= snapshot.is_complete;
+        self.stored_bytes = self.stored_bytes.saturating_add(snapshot.stored_bytes);
+        self.own_bytes = self.own_bytes.saturating_add(snapshot.own_bytes);
+    }
+}

@@ -1,0 +1,221 @@
+//! The changes to a partition's snapshots that its primary has accepted, and that are not durable yet.
+//!
+//! A segment that takes a snapshot seals a flush, so that no later one is in it. Marks and releases go with
+//! every flush that starts until one of those is durable.
+
+use std::collections::BTreeSet;
+
+use tidemark_protocol::{
+    Epoch, Format, Invalid, MAX_SNAPSHOTS, Offset, PartitionId, Reason, Refusal, SnapshotId, wire,
+};
+use tidemark_tree::{SnapshotChanges, View};
+
+use super::{PrimaryPartition, State};
+use crate::constants::{OPEN_TIMEOUT, SNAPSHOT_UPDATE_DELAY};
+
+#[derive(Default)]
+pub(super) struct PendingSnapshots {
+    taking: BTreeSet<SnapshotId>,
+    complete: BTreeSet<SnapshotId>,
+    release: BTreeSet<SnapshotId>,
+}
+
+/// The snapshot that a segment asks for.
+#[derive(Clone, Copy)]
+pub(super) struct NewSnapshot {
+    pub id: SnapshotId,
+    pub previous: Option<SnapshotId>,
+}
+
+/// A checked `wire::UpdateSnapshots`.
+pub(crate) struct CheckedUpdate {
+    complete: BTreeSet<SnapshotId>,
+    release: BTreeSet<SnapshotId>,
+    flush: bool,
+    only_without_log: bool,
+}
+
+impl PendingSnapshots {
+    /// For a flush that starts now.
+    pub fn start(&mut self, take: Option<SnapshotId>) -> SnapshotChanges {
+        self.taking.extend(take);
+        SnapshotChanges { take, complete: self.complete.clone(), release: self.release.clone() }
+    }
+
+    /// That flush is durable.
+    pub fn finish(&mut self, changes: &SnapshotChanges) {
+        self.abandon(changes);
+        self.complete.retain(|id| !changes.complete.contains(id));
+        self.release.retain(|id| !changes.release.contains(id));
+    }
+
+    /// That flush will not be published.
+    pub fn abandon(&mut self, changes: &SnapshotChanges) {
+        changes.take.inspect(|id| _ = self.taking.remove(id));
+    }
+
+    /// Whether any snapshot is yet to be marked or released.
+    pub fn has_updates(&self) -> bool {
+        !self.complete.is_empty() || self.is_releasing_any()
+    }
+
+    pub fn is_releasing_any(&self) -> bool {
+        !self.release.is_empty()
+    }
+
+    pub fn is_releasing(&self, id: SnapshotId) -> bool {
+        self.release.contains(&id)
+    }
+
+    /// Releases those of `view`, and those that are being taken.
+    pub fn release_all(&mut self, view: Option<&View>) {
+        let durable = view.iter().flat_map(|view| view.snapshots()).map(|snapshot| snapshot.id);
+        self.release.extend(durable.chain(self.taking.iter().copied()));
+    }
+
+    /// A flush adds it to the `view` before it is finished here, so it is always in one of the two.
+    fn exists(&self, view: Option<&View>, id: SnapshotId) -> bool {
+        self.taking.contains(&id) || view.is_some_and(|view| view.snapshot(id).is_some())
+    }
+}
+
+impl State {
+    /// For a request that names a snapshot which the primary's manifest lacks, or is about to release.
+    /// One that is being taken may be in storage already, and have been listed.
+    pub fn refuse_snapshot(&self, partition: &PartitionId, id: SnapshotId) -> Refusal {
+        if self.snapshots.taking.contains(&id) && !self.snapshots.is_releasing(id) {
+            return Refusal::new(Reason::Unavailable, format!("snapshot {id} is not durable yet"));
+        }
+        let why = format!("{partition} has no snapshot {id}: it was never taken, or was released");
+        Refusal::new(Reason::UnknownSnapshot, why)
+    }
+}
+
+impl NewSnapshot {
+    pub fn from_wire(append: &wire::Append) -> Result<Option<Self>, Invalid> {
+        let Some(id) = SnapshotId::new(append.snapshot) else { return Ok(None) };
+        if append.part.is_some_and(|part| !part.last) {
+            return Err(Invalid::new("only the last part of a segment may name a snapshot"));
+        }
+        Ok(Some(Self { id, previous: SnapshotId::new(append.previous_snapshot) }))
+    }
+
+    /// Whether this request has been carried out before. Only one without offsets can come twice.
+    pub fn is_repeated(self, state: &State) -> bool {
+        state.offsets.applied().last_snapshot == Some(self.id) && self.previous != Some(self.id)
+    }
+
+    /// Whether it may be taken by a segment from the applied offset to `end`.
+    pub fn check(
+        self,
+        primary: &PrimaryPartition,
+        state: &State,
+        end: Offset,
+    ) -> Result<(), Refusal> {
+        primary.member.format().require(Format::V2, "a snapshot")?;
+        let (Self { id, previous }, meta) = (self, state.offsets.applied());
+        if end == meta.offset && self.is_repeated(state) {
+            return Ok(());
+        }
+        if previous != meta.last_snapshot {
+            let why = format!("snapshot {id} does not follow the partition's last one");
+            return Err(Refusal::new(Reason::Fenced, why));
+        }
+        let (pending, view) = (&state.snapshots, primary.writer.view());
+        let count = pending.taking.len() + view.as_ref().map_or(0, |view| view.snapshots().len());
+        let problem = if previous == Some(id)
+            || pending.exists(view.as_ref(), id)
+            || pending.is_releasing(id)
+        {
+            format!("it has had a snapshot {id}; draw a new id for each")
+        } else if !meta.owned || end < meta.ready_at || meta.replay.is_some_and(|it| end < it.end) {
+            "it is still being filled, so it can have no snapshot yet".into()
+        } else if count >= MAX_SNAPSHOTS {
+            format!(
+                "it has {MAX_SNAPSHOTS} snapshots; release some with `tidemark snapshot delete`"
+            )
+        } else {
+            return Ok(());
+        };
+        Err(Invalid::new(format!("{}: {problem}", primary.id)).into())
+    }
+
+    /// Answers once it is durable, for an owner that may not send on before then.
+    pub async fn until_durable(
+        self,
+        primary: &PrimaryPartition,
+        epoch: Epoch,
+    ) -> Result<wire::Progress, Refusal> {
+        let durable = |state: &mut State, late| {
+            state.offsets.check_epoch(epoch)?;
+            match (state.snapshots.taking.contains(&self.id), late) {
+                (false, _) => Ok(Some(primary.progress(state))),
+                (true, false) => Ok(None),
+                (true, true) => Err(not_durable()),
+            }
+        };
+        primary.wait_for(OPEN_TIMEOUT, durable).await.map_err(Refusal::in_doubt)
+    }
+}
+
+impl CheckedUpdate {
+    pub fn from_wire(update: &wire::UpdateSnapshots) -> Result<Self, Invalid> {
+        let ids = |numbers: &[u64]| {
+            let ids = numbers.iter().map(|&number| SnapshotId::new(number));
+            let ids = (numbers.len() <= MAX_SNAPSHOTS).then(|| ids.collect()).flatten();
+            ids.ok_or_else(|| {
+                Invalid::new(format!("name up to {MAX_SNAPSHOTS} snapshots, and not 0"))
+            })
+        };
+        let wire::UpdateSnapshots { flush, only_without_log, .. } = *update;
+        Ok(Self {
+            complete: ids(&update.complete)?,
+            release: ids(&update.release)?,
+            flush,
+            only_without_log,
+        })
+    }
+
+    pub async fn carry_out(&self, primary: &PrimaryPartition) -> Result<(), Refusal> {
+        self.begin(primary, &mut *primary.leased_state()?)?;
+        let durable = |state: &mut State, late| match (self.flush && self.is_pending(state), late) {
+            (false, _) => Ok(Some(())),
+            (true, false) => Ok(None),
+            (true, true) => Err(not_durable()),
+        };
+        primary.wait_for(OPEN_TIMEOUT, durable).await.map_err(Refusal::in_doubt)
+    }
+
+    fn begin(&self, primary: &PrimaryPartition, state: &mut State) -> Result<(), Refusal> {
+        let view = primary.writer.view();
+        let stored = |id| view.as_ref().and_then(|view| view.snapshot(id));
+        let exists = |&&id: &&SnapshotId| state.snapshots.exists(view.as_ref(), id);
+        let is_unmarked = |&id: &SnapshotId| !stored(id).is_some_and(|it| it.is_complete);
+        let complete =
+            Vec::from_iter(self.complete.iter().filter(exists).copied().filter(is_unmarked));
+        let release = Vec::from_iter(self.release.iter().filter(exists).copied());
+        let meta = |id| stored(id).map_or(state.offsets.applied(), |snapshot| &snapshot.meta);
+        if self.only_without_log && !release.iter().all(|&id| meta(id).without_log) {
+            let why = "only an admin's token may release a snapshot of a partition with a log";
+            return Err(Refusal::new(Reason::Denied, why));
+        }
+        state.snapshots.complete.extend(complete);
+        state.snapshots.release.extend(release);
+        if self.is_pending(state) && self.flush {
+            primary.flush_now(state);
+        } else if self.is_pending(state) {
+            state.schedule.snapshots_due.get_or_insert(primary.env.now() + SNAPSHOT_UPDATE_DELAY);
+            primary.flush_wanted.notify_one();
+        }
+        Ok(())
+    }
+
+    fn is_pending(&self, state: &State) -> bool {
+        let PendingSnapshots { complete, release, .. } = &state.snapshots;
+        !self.complete.is_disjoint(complete) || !self.release.is_disjoint(release)
+    }
+}
+
+fn not_durable() -> Refusal {
+    Refusal::new(Reason::Unavailable, "the change to its snapshots is not durable yet")
+}
