@@ -516,7 +516,7 @@ async fn an_unfinished_message_gives_way_to_the_ledgers_limit_on_connections() {
     env.timeout(TIMEOUT, trickle).await.expect("the message stays");
 }
 
-/// Expected to fail: see the README's known issues.
+/// Expected to fail: see docs/known-issues.md.
 #[tokio::test]
 #[should_panic(expected = "a row of 8 MiB does not arrive")]
 async fn a_node_that_rests_in_its_reserve_takes_the_largest_row() {

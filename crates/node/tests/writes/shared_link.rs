@@ -285,7 +285,7 @@ async fn so_is_that_of_a_corrupt_manifest() {
     assert!(rig.call(request::Body::DropStore(drop)).await.unwrap_err().in_doubt);
 }
 
-/// Expected to fail: see the README's known issues.
+/// Expected to fail: see docs/known-issues.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the refused drop has taken effect")]
 async fn a_drop_that_is_refused_changes_nothing() {

@@ -154,7 +154,7 @@ class AutomaticDropTest {
     assertNull(another().start(newStore()).get("deleted"));
   }
 
-  /** Expected to fail: see the README's known issues. No open sees the settings that did it. */
+  /** Expected to fail: see docs/known-issues.md. No open sees the settings that did it. */
   @ParameterizedTest
   @ValueSource(longs = {Long.MAX_VALUE, DAY_MS})
   void aDeletedRowIsBackIfTheTopicsSettingsAreChangedAndChangedBack(long keepsDeletesMs) {

@@ -117,7 +117,7 @@ class FenceGapsTest {
     assertEquals("refused", log(zombie, Duration.ZERO));
   }
 
-  /** Expected to fail: see the README's known issues. The broker has no record to go by. */
+  /** Expected to fail: see docs/known-issues.md. The broker has no record to go by. */
   @Test
   void soItIsIfTheChangelogWasTrimmedToItsEndBeforeThat() throws Exception {
     var zombie = open(CLUSTER, 1);

@@ -118,7 +118,7 @@ class RefusedCallsTest {
         });
   }
 
-  /** Expected to fail: see the README's known issues. Streams tells no store of this level. */
+  /** Expected to fail: see docs/known-issues.md. Streams tells no store of this level. */
   @Test
   void aViewWithoutTimestampsEscapesTheRefusalOfReadCommitted() {
     withCount(

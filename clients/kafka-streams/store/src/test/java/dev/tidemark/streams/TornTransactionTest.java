@@ -92,7 +92,7 @@ class TornTransactionTest {
     return records.map(ConsumerRecord::value).reduce(null, (earlier, later) -> later);
   }
 
-  /** Expected to fail: see the README's known issues. RocksDB has the same wrong count. */
+  /** Expected to fail: see docs/known-issues.md. RocksDB has the same wrong count. */
   @Test
   void aTransactionThatKafkaTearsCountsItsInputTwice() {
     assertEquals("2", count(Instance::onRocksDb));
