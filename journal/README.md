@@ -91,6 +91,7 @@ either what was chosen or a target that was missed.
 | [weaker-modes-are-chosen](weaker-modes-are-chosen.md) | What does a Streams job get when Kafka leaves no evidence to guess from? | A stop at its start, until it chooses a guarantee and names the stores that it may lose. |
 | [stop-and-ask](stop-and-ask.md) | What does an open do where Kafka leaves no evidence of a reset, a marker or a trim? | It stops, and names the one command that settles the whole job. |
 | [kafka-import](kafka-import.md) | When may an import go on, from a log that forgets its deletes? | Within half of `delete.retention.ms`, by a mark that is kept in a consumer group. |
+| [other-brokers](other-brokers.md) | What does a missing topic setting mean, and how is a refused login seen? | Each has one meaning, in one place. Refusals show only in librdkafka's log. |
 
 ## CPU
 
@@ -128,6 +129,7 @@ either what was chosen or a target that was missed.
 | [drain-timeout](drain-timeout.md) | How long does a drain wait for a node that never gets warm? | For as long as the others make progress. After 45 s without any it hands the rest over cold. `/ready` waits for the warm-up. |
 | [outage](outage.md) | What does a node send while storage is away, and how does it refill an empty disk? | Four attempts at a time. Downloads go before the misses that they will end. |
 | [credentials](credentials.md) | What happens when the source of the bucket's keys fails? | They are refreshed in the background, and the last ones stay in use. |
+| [other-storage](other-storage.md) | How is a mistake of storage told from an outage, and what do other servers need? | An HTTP client of ours sees each failure. It also replaces connections that have gone silent. |
 | [lost-placement](lost-placement.md) | How is a lost placement replaced, without two primaries? | By a command that revokes every lease, while the nodes run. |
 | [cluster-id](cluster-id.md) | How is a cluster told from one on a copy of its bucket, and from its successor? | By an id that a new founder draws. Clients take a new one only from a seed. |
 | [status](status.md) | What does an operator see, and what does that cost a read? | Owners report their lag, and each node keeps its last three minutes. A read pays about one more addition. |

@@ -14,7 +14,7 @@ Exit codes:
   3  there is no such key, store, job or object
   4  a node or the storage did not answer in time: try again
   5  an object is corrupt
-  6  the token is missing, does not allow this, or would be sent unencrypted
+  6  the token is missing, does not allow this, or would be sent unencrypted; or Kafka refused the login
   7  `status` has found something wrong
   8  `verify` found no fault, but left a partition uncompared";
 

@@ -1,9 +1,10 @@
 //! A refused login or handshake is named, and is not taken for an outage.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tidemark_client::{Changelog, LogError, PartitionId};
+use tidemark_client::{Changelog, Error, LogError, PartitionId, StoreSpec, TaskId};
 use tidemark_harness::Port;
 use tidemark_kafka::{KafkaConfig, KafkaLog};
 use tokio::process::Command;
@@ -21,7 +22,6 @@ pub async fn each_mistake_in_a_login_or_a_handshake_is_named_and_exits_as_denied
     );
     let mistakes = [
         (guarded, ("=secret", "=guess"), "Invalid username or password"),
-        (guarded, ("=secret", "=\"secret\""), "which take no quotes"),
         (guarded, ("=PLAIN", "=SCRAM-SHA-256"), "supported mechanisms: PLAIN"),
         (guarded, ("=PLAIN", "=OAUTHBEARER"), "OAUTHBEARER is not built in"),
         (guarded, ("ssl.ca.location", "#"), "certificate could not be verified"),
@@ -49,6 +49,26 @@ pub async fn each_mistake_in_a_login_or_a_handshake_is_named_and_exits_as_denied
             }
         };
     join_all(mistakes.into_iter().enumerate().map(check)).await;
+}
+
+/// A command refuses the quotes as it reads its file.
+pub async fn a_rust_job_with_its_password_in_quotes_is_denied(world: &World) {
+    let mut config = KafkaConfig::new(&world.guarded_address);
+    let authority = world.dir.path().join("broker.pem").display().to_string();
+    let login = [
+        ("security.protocol", "SASL_SSL"),
+        ("ssl.ca.location", &authority),
+        ("sasl.mechanism", "PLAIN"),
+        ("sasl.username", "ann"),
+        ("sasl.password", "\"secret\""),
+    ];
+    config.properties.extend(login.map(|(name, value)| (name.into(), value.into())));
+    let (task, log) = (TaskId::new("quoted", 0).unwrap(), KafkaLog::new(config).unwrap());
+    let error = world.client.open(task, Arc::new(log), &[StoreSpec::new("cards")]).await.err();
+    assert!(
+        matches!(&error, Some(Error::Denied(why)) if why.contains("take no quotes")),
+        "{error:?}"
+    );
 }
 
 pub async fn a_closed_port_is_an_outage_with_its_cause(_: &World) {
