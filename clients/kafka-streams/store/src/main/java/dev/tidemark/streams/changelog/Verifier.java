@@ -3,8 +3,8 @@ package dev.tidemark.streams.changelog;
 import static dev.tidemark.streams.changelog.Constants.CHECK_SETTINGS_MS;
 import static dev.tidemark.streams.changelog.Constants.VERIFY_EVERY_MS;
 
+import dev.tidemark.client.DaemonThreads;
 import dev.tidemark.client.Failure;
-import dev.tidemark.streams.internals.DaemonThreads;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
@@ -23,7 +23,7 @@ public final class Verifier implements AutoCloseable {
 
   private final Changelogs log;
   private final ScheduledExecutorService thread =
-      Executors.newSingleThreadScheduledExecutor(new DaemonThreads("verifier"));
+      Executors.newSingleThreadScheduledExecutor(new DaemonThreads("tidemark-verifier"));
 
   Verifier(Changelogs log) {
     this.log = log;

@@ -21,7 +21,7 @@ final class Constants {
   /** An index is filled again once 1/4 of its keys is left. */
   static final int INDEX_REFILL_SHARE = 4;
 
-  /** Or for this many pages of each. */
+  /** Between two polls, an index reads at most this many pages. */
   static final int PAGES_PER_INDEX_STEP = 16;
 
   /** An index has this many buckets for a store's retention. */

@@ -28,7 +28,10 @@ public final class Constants {
   /** Once the memory is exhausted, a thread may write 1/4 of its share on the way to its poll. */
   static final int EXCESS_WRITES_SHARE = 4;
 
-  /** Those that cannot be may take this much, or the worker's memory if that is more. */
+  /**
+   * Writes that cannot be committed early may take this much, or the worker's memory if that is
+   * more.
+   */
   static final long OPEN_WRITES_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 3;
 
   /** Between two polls, a thread fills its indexes for this long, and one page more. */

@@ -3,11 +3,11 @@ package dev.tidemark.streams.thread;
 import static dev.tidemark.streams.thread.Constants.OPEN_WRITES_HEAP_BYTES;
 
 import dev.tidemark.client.Client;
+import dev.tidemark.client.DaemonThreads;
 import dev.tidemark.client.Partition;
 import dev.tidemark.streams.changelog.ChangelogAccess;
 import dev.tidemark.streams.changelog.Changelogs;
 import dev.tidemark.streams.config.JobSettings;
-import dev.tidemark.streams.internals.DaemonThreads;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,7 +30,8 @@ public final class WorkerContext implements AutoCloseable {
   public long maxOpenBytes;
 
   /** Has at most one thread for each store. */
-  final ExecutorService opener = Executors.newCachedThreadPool(new DaemonThreads("opener"));
+  final ExecutorService opener =
+      Executors.newCachedThreadPool(new DaemonThreads("tidemark-opener"));
 
   /** The stores that were left local, so that each is logged once. */
   public final Set<String> localStores = ConcurrentHashMap.newKeySet();
