@@ -88,6 +88,7 @@ either what was chosen or a target that was missed.
 | [kafka-speed](kafka-speed.md) | What is left between a Streams job and RocksDB's speed? | Waits: for pages, which are now read ahead; for the first rows of a poll; and for room in the tails. |
 | [kafka-expiry](kafka-expiry.md) | How are rows found by their times, to emit windows or to expire keys? | By a bounded index that a scan refills, and by a sweep that deletes through the changelog. |
 | [kafka-versions](kafka-versions.md) | How does one jar hook into Kafka 3.9 to 4.4, both group protocols, Spring and the test driver? | It is compiled against the newest, and stands in for each hook that is missing. |
+| [streams-packages](streams-packages.md) | How does the Streams client get rooms, when a job names its classes? | Those stay on top. A thread's features are listeners, and the feeder has four parts. |
 | [weaker-modes-are-chosen](weaker-modes-are-chosen.md) | What does a Streams job get when Kafka leaves no evidence to guess from? | A stop at its start, until it chooses a guarantee and names the stores that it may lose. |
 | [stop-and-ask](stop-and-ask.md) | What does an open do where Kafka leaves no evidence of a reset, a marker or a trim? | It stops, and names the one command that settles the whole job. |
 | [kafka-import](kafka-import.md) | When may an import go on, from a log that forgets its deletes? | Within half of `delete.retention.ms`, by a mark that is kept in a consumer group. |
