@@ -14,7 +14,7 @@ use crate::constants::{
     ATTEMPT_LEASE_SHARE, DEFAULT_DRAIN_TIMEOUT, DEFAULT_LEASE, DEFAULT_SLOTS, INTRODUCTION_SHARE,
     MEMBERS_IN_A_ROUTE, STUCK_JOINING_LEASES,
 };
-use crate::placement::{MAX_SLOTS, Phase};
+use crate::placement::{MAX_SLOTS, MemberEntry, Phase};
 use crate::planner::Planner;
 use crate::{Host, Role, Term, drain_progress, lease_renewal, review, stripe_heartbeat};
 
@@ -282,11 +282,17 @@ impl Member {
         self.shared.state.read().is_lost
     }
 
-    /// For how long the node has waited to be admitted. Zero until that is unusually long.
+    /// For how long the node has waited to be admitted. Zero until that is unusually long: it may have
+    /// to wait out the longest lease of any member.
     pub fn stuck_joining_for(&self) -> Duration {
         let Shared { env, config, state, .. } = &*self.shared;
-        let waited = state.read().joining_since.map(|since| env.now() - since);
-        waited.filter(|&waited| waited >= config.lease * STUCK_JOINING_LEASES).unwrap_or_default()
+        let state = state.read();
+        let leases = state.placement.members.iter().map(MemberEntry::lease);
+        let longest = leases.fold(config.lease, Duration::max);
+        let waited = state.joining_since.map(|since| env.now() - since);
+        waited
+            .filter(|&waited| waited >= longest.saturating_mul(STUCK_JOINING_LEASES))
+            .unwrap_or_default()
     }
 
     fn lease_runs(&self, state: &ClusterState) -> bool {

@@ -333,6 +333,19 @@ async fn a_node_that_starts_on_an_older_placement_waits_while_a_member_renews_an
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_node_that_waits_out_a_dead_members_longer_lease_does_not_say_that_it_is_stuck() {
+    let mut world = World::new(1);
+    world.lease = Some(Duration::from_secs(60));
+    world.start(1);
+    world.run(30).await;
+    (world.nodes, world.lease) = (Vec::new(), None);
+    world.start(1);
+    world.run(50).await;
+    let member = &world.nodes[0].member;
+    assert_eq!((member.is_admitted(), member.stuck_joining_for()), (false, Duration::ZERO));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_reset_passes_versions_that_only_the_members_remember() {
     let mut world = World::running(1, 3, 12).await;
     for _ in 0..3 {

@@ -6,7 +6,7 @@ use tidemark_env::Instant;
 
 use crate::constants::DELAY_SAMPLES;
 
-/// The mean of the last [`DELAY_SAMPLES`] samples. Those not yet taken count as 0, so a delay must
+/// The last [`DELAY_SAMPLES`] samples. Those not yet taken count as 0, so a delay must
 /// last before it shows in full.
 #[derive(Default)]
 pub(super) struct RecentDelay([Duration; DELAY_SAMPLES]);
@@ -19,6 +19,10 @@ impl RecentDelay {
 
     pub fn mean(&self) -> Duration {
         self.0.iter().sum::<Duration>() / DELAY_SAMPLES as u32
+    }
+
+    pub fn median(&self) -> Duration {
+        *self.0.clone().select_nth_unstable(DELAY_SAMPLES / 2).1
     }
 
     pub fn peak(&self) -> Duration {

@@ -30,8 +30,8 @@ pub(super) struct Probation {
 impl Probation {
     /// Peers judge only a member, so the time in which the node is none proves nothing.
     pub fn note(&mut self, now: Instant, verdict: Trouble, is_member: bool, limits: Limits) {
-        // A pause of the node itself is no long stretch of evidence.
-        let elapsed = (now - std::mem::replace(&mut self.judged, now)).min(limits.period);
+        // One long pause of the node itself must not fill the bucket.
+        let elapsed = (now - std::mem::replace(&mut self.judged, now)).min(limits.heard_for);
         self.slow_for = match is_slowness(verdict) {
             true => (self.slow_for + elapsed).min(limits.slow_for),
             false => self.slow_for.saturating_sub(elapsed * SLOWNESS_DECAY),

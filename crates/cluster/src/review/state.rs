@@ -86,7 +86,8 @@ impl Review {
             trouble: self.trouble().into(),
             load: self.load,
             storage_peak_us: micros(self.storage.peak()),
-            disk_us: self.disk_read.map(|_| micros(self.disk.mean())),
+            // On a busy machine a few reads wait for the CPU, and a mean would hide a slow disk among them.
+            disk_us: self.disk_read.map(|_| micros(self.disk.median())),
             uploads_failing_us: micros(self.uploads.failing_for),
             uploaded_ago_us: self.uploads.succeeded_ago.map(micros),
             seen_member: seen.map_or(0, |_| to),
