@@ -15,6 +15,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .boxed(".tidemark.v1.Reply.body.report")
         .boxed(".tidemark.v1.Reply.body.probe")
         .boxed(".tidemark.v1.Request.body.probe")
+        .boxed(".tidemark.v1.Request.body.relay")
         // The simulation needs the same bytes in each run.
         .btree_map(".tidemark.v1.NodeStatus.troubles")
         // It would double every result that may hold a refusal.

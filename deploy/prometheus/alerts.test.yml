@@ -148,6 +148,18 @@ tests:
           - exp_labels: { job: tidemark, instance: a, reason: slow_disk, severity: warning }
             exp_annotations: { summary: "Node a serves much worse than the others, and has no tasks: slow_disk." }
 
+  - name: a node whose owners keep coming through standbys is named
+    interval: 1m
+    input_series:
+      - { series: 'tidemark_relayed_requests_total{job="tidemark", instance="a"}', values: 0+100x7 }
+      - { series: 'tidemark_relayed_requests_total{job="tidemark", instance="b"}', values: 0 100x6 }
+    alert_rule_test:
+      - alertname: TidemarkWorkerCutOff
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { job: tidemark, instance: a, severity: warning }
+            exp_annotations: { summary: "A worker cannot reach node a, and goes through its standbys." }
+
   - name: corruption is told at once
     interval: 1m
     input_series:

@@ -86,6 +86,13 @@ groups:
         annotations:
           summary: "Node {{ $labels.instance }} serves much worse than the others, and has no tasks: {{ $labels.reason }}."
 
+      - alert: TidemarkWorkerCutOff
+        expr: rate(tidemark_relayed_requests_total[2m]) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "A worker cannot reach node {{ $labels.instance }}, and goes through its standbys."
+
       - alert: TidemarkCorruption
         expr: sum by (job) (tidemark_corrupt_partitions) > 0
         labels: { severity: critical }

@@ -75,6 +75,8 @@ fn need(request: &request::Body) -> Need<'_> {
         Body::Open(open) => over(Write, &open.partition),
         Body::Append(append) => over(Write, &append.partition),
         Body::Watch(watch) => over(Write, &watch.partition),
+        Body::Relay(relay) if relay.is_passed_on => Need::Cluster(Node),
+        Body::Relay(relay) => Need::Job(Write, relay.job()),
         // A token that may import into a partition may also restart that import.
         Body::DropStore(drop) if drop.unless_owned && drop.owner_epoch.is_none() => {
             over(Write, &drop.partition)

@@ -43,7 +43,7 @@ metrics! {
     node_reads,
     /// Requests that went to a second node.
     hedged_reads,
-    /// Requests that went to the standby first, because the primary was suspect.
+    /// Requests that went to the standby first, because the primary was suspect or much slower.
     standby_reads,
     /// Answers that the floor had passed by the time they were needed.
     discarded_answers,

@@ -105,6 +105,7 @@ const COUNTERS: &[(&str, &str)] = &[
     ("disk_pressure_compactions", "Compactions that were started early, since the disk cache is nearly full."),
     ("rejected_requests", "Requests refused for overload, by reason: request_memory (their token had too many waiting), miss_limit (too many reads waited for object storage) or write_stall (no memory for segments, or compaction debt)."),
     ("row_hits", "Rows and pages found in the row cache."),
+    ("relayed_requests", "Requests that came through a standby, since their owner cannot reach this node."),
     ("row_misses", "Rows and pages not found in the row cache."),
     ("corrupt_manifests_dropped", "Corrupt manifests replaced by a drop."),
     ("rejected_connections", "Connections refused at the connection limit."),

@@ -2,6 +2,9 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use parking_lot::Mutex;
+use tidemark_env::Instant;
+
 #[derive(Default)]
 pub(crate) struct Counter(AtomicU64);
 
@@ -37,4 +40,6 @@ pub(crate) struct Counters {
     pub idle_partitions_not_prewarmed: Counter,
     pub late_probes: Counter,
     pub pipelined_flushes: Counter,
+    pub relayed_requests: Counter,
+    pub last_relayed: Mutex<Option<Instant>>,
 }

@@ -20,7 +20,7 @@ use crate::read::{Reader, StreamViews};
 use crate::refusals::with_storage_timeout;
 use crate::registry::Registry;
 use crate::report::{History, Metrics, Reporter, StoreLister};
-use crate::standby::follow;
+use crate::standby::{follow, pass_on};
 use crate::verify::Verifier;
 
 const DONE: reply::Body = reply::Body::Done(wire::Done {});
@@ -67,6 +67,19 @@ impl Session {
         let answers = node.reader.read(&self.views, &request).await;
         began.inspect(|&began| node.history.note_read(node.env.now() - began));
         answers
+    }
+
+    fn answer_relayed(self: Arc<Self>, node: &Handlers, relay: wire::Relay) -> PendingReply {
+        let Some(request) = relay.into_request() else {
+            return ready(Err(Refusal::new(Reason::Invalid, "a relay needs a request"))).boxed();
+        };
+        // An owner relays a Locate on a mere doubt.
+        if !matches!(request, request::Body::Locate(_)) {
+            let counters = &node.metrics.counters;
+            counters.relayed_requests.add(1);
+            *counters.last_relayed.lock() = Some(node.env.now());
+        }
+        tidemark_rpc::Session::answer(self, request)
     }
 
     /// Samples reads for the latency histogram. One that may wait for an offset would distort it.
@@ -131,6 +144,8 @@ impl tidemark_rpc::Session for Session {
                 node.reporter.clone().answer(it),
             ),
             Request::Status(_) => reply(Reply::Status, status(&node.env, node.metrics.clone())),
+            Request::Relay(it) if it.is_passed_on => self.answer_relayed(&node, *it),
+            Request::Relay(it) => async move { pass_on(&node.member, *it).await }.boxed(),
             Request::Probe(it) => reply(Reply::Probe, answer_probe(node, *it)),
             Request::Locate(it) => reply(Reply::Route, ready(locate(&node.member, &it))),
             Request::Unpin(it) => {

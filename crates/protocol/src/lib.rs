@@ -12,6 +12,7 @@ mod packed_read;
 mod range_page;
 mod records;
 mod refusal;
+mod relay;
 mod snapshot_id;
 mod store_settings;
 mod timestamp_ceiling;

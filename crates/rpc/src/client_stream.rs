@@ -271,8 +271,8 @@ impl Receiver {
 }
 
 fn starts_segment(request: &Request) -> bool {
-    let Some(request::Body::Append(append)) = &request.body else { return false };
-    append.part.is_none_or(|part| part.index == 0)
+    let segment = request.body.as_ref().and_then(request::Body::segment);
+    segment.is_some_and(|append| append.part.is_none_or(|part| part.index == 0))
 }
 
 fn set_waker(waker: &mut Option<Waker>, cx: &Context<'_>) {

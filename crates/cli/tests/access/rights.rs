@@ -62,6 +62,10 @@ fn requests(job: &str, store: &str) -> Vec<(request::Body, &'static str)> {
             ..none()
         })
     };
+    let relay = |is_passed_on| {
+        let append = wire::Append { partition: partition(), ..none() };
+        Relay(wire::Relay { body: Some(wire::relay::Body::Append(append)), is_passed_on }.into())
+    };
     let proof = Some(wire::open::Proof::LogEpoch(u64::MAX));
     vec![
         (read(&[0]), READERS),
@@ -90,6 +94,8 @@ fn requests(job: &str, store: &str) -> Vec<(request::Body, &'static str)> {
             ADMINS,
         ),
         (Follow(wire::Follow { partition: partition(), ..none() }), "node-all"),
+        (relay(false), WRITERS),
+        (relay(true), "node-all"),
         (ScanForOrphans(wire::ScanForOrphans { partition: partition() }), "node-all"),
     ]
 }

@@ -48,11 +48,6 @@ impl FailureDetector {
         WaitingRead(self, node)
     }
 
-    /// A coarse clock for the age of a read.
-    pub(crate) fn round(&self) -> u64 {
-        self.ticks.load(Relaxed) / TICKS_PER_ROUND
-    }
-
     /// Completes once `condition` holds. It is checked at each change of a verdict, and each round.
     pub(crate) async fn until(&self, mut condition: impl FnMut() -> bool) {
         loop {
@@ -68,12 +63,6 @@ impl FailureDetector {
         if node.liveness.set_suspect(is_suspect) {
             self.changed.notify_waiters();
         }
-    }
-
-    /// Another node has answered a read that was stuck at `node`, so the next may go too.
-    pub(crate) fn note_won_stuck_hedge(&self, node: &Node) {
-        node.liveness.allow_stuck_hedge();
-        self.changed.notify_waiters();
     }
 
     async fn until_busy_is(&self, is_busy: bool) {

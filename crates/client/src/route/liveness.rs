@@ -10,9 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32};
 use parking_lot::Mutex;
 use tidemark_env::Instant;
 
-use crate::constants::{
-    MAX_TIMEOUT_DOUBLINGS, STUCK_HEDGE_PAUSE, TICKS_PER_TIMEOUT, TIMEOUT_HALF_LIFE,
-};
+use crate::constants::{MAX_TIMEOUT_DOUBLINGS, TICKS_PER_TIMEOUT, TIMEOUT_HALF_LIFE};
 
 #[derive(Default)]
 pub(crate) struct Liveness {
@@ -25,7 +23,6 @@ pub(crate) struct Liveness {
     silent_ticks: AtomicU32,
     /// How often its timeout has been doubled, and when last.
     doublings: Mutex<(u32, Instant)>,
-    next_stuck_hedge: Mutex<Instant>,
 }
 
 /// What a tick finds.
@@ -94,17 +91,6 @@ impl Liveness {
         if doublings >= self.doublings(now) {
             *self.doublings.lock() = ((doublings + 1).min(MAX_TIMEOUT_DOUBLINGS), now);
         }
-    }
-
-    /// Whether a read that is stuck at this node may be hedged now. If so, the next may not, until
-    /// that hedge has won or a pause has passed.
-    pub(crate) fn try_stuck_hedge(&self, now: Instant) -> bool {
-        let mut next = self.next_stuck_hedge.lock();
-        (now >= *next).then(|| *next = now + STUCK_HEDGE_PAUSE).is_some()
-    }
-
-    pub(super) fn allow_stuck_hedge(&self) {
-        *self.next_stuck_hedge.lock() = Instant::default();
     }
 }
 

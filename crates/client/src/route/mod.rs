@@ -1,15 +1,19 @@
 //! Where tasks live, and which nodes answer.
 //!
 //! Each task has a `router`. They all call through the same `nodes`, whose `failure_detector` keeps
-//! the `liveness` of each. Reads and segments have an `adaptive_timeout`.
+//! the `liveness` of each. Reads and segments have an `adaptive_timeout`. A route has the
+//! `read_times` of its two nodes, and a `relay` leads round a primary that this client cannot reach.
 
 mod adaptive_timeout;
 mod failure_detector;
 mod liveness;
 mod nodes;
+mod read_times;
+mod relay;
 mod router;
 
 pub(crate) use self::adaptive_timeout::AdaptiveTimeout;
 pub(crate) use self::failure_detector::failure_detector_loop;
 pub(crate) use self::nodes::{Node, Nodes};
+pub(crate) use self::read_times::{End, ReadTimes, Side};
 pub(crate) use self::router::{IfBusy, Route, Router};

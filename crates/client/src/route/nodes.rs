@@ -20,6 +20,7 @@ use tidemark_rpc::{CallError, Lane, Network, Peers};
 
 use super::failure_detector::FailureDetector;
 use super::liveness::Liveness;
+use super::relay::Reach;
 use crate::constants::{LOCATE_STAGGER, LOCATE_TIMEOUT, MAX_MEMBERS, PROBE_PAUSE};
 use crate::error::reason;
 use crate::metrics::Metric;
@@ -27,6 +28,7 @@ use crate::metrics::Metric;
 pub(crate) struct Node {
     pub(crate) address: String,
     pub(crate) liveness: Liveness,
+    pub(super) reach: Reach,
     /// Its last route came with a lapsed lease.
     lapsed: AtomicBool,
     /// A request is out only to see whether it answers.
@@ -95,6 +97,7 @@ impl Nodes {
         let node = Arc::new(Node {
             address: address.into(),
             liveness: Liveness::default(),
+            reach: Reach::default(),
             lapsed: AtomicBool::new(false),
             probed: AtomicBool::new(false),
         });
@@ -269,7 +272,7 @@ impl Nodes {
     }
 }
 
-fn locate(task: &TaskId) -> request::Body {
+pub(super) fn locate(task: &TaskId) -> request::Body {
     request::Body::Locate(wire::Locate { job: task.job.as_str().into(), task: task.index })
 }
 

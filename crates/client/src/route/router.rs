@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use std::time::Duration;
 
+use futures::future::select;
 use parking_lot::Mutex;
 use tidemark_env::{Backoff, Env, Instant};
 use tidemark_limits::SingleFlight;
@@ -11,8 +12,8 @@ use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{Reason, TaskId};
 use tidemark_rpc::{CallError, Lane};
 
-use super::AdaptiveTimeout;
 use super::nodes::{Node, Nodes};
+use super::{AdaptiveTimeout, ReadTimes};
 use crate::constants::{READ_ATTEMPT_TIMEOUT, RELOCATE_AFTER, RETRIES};
 use crate::error::{is_final, reason};
 
@@ -20,6 +21,8 @@ use crate::error::{is_final, reason};
 pub(crate) struct Route {
     pub(crate) primary: Option<Arc<Node>>,
     pub(crate) standby: Option<Arc<Node>>,
+    /// By lane. They last for as long as the two nodes keep their roles.
+    pub(crate) read_times: Arc<[ReadTimes; 2]>,
     cluster: u64,
     version: u64,
 }
@@ -80,7 +83,12 @@ impl Router {
         let newer = known.cluster != cluster || route.version > known.version;
         if newer || (route.version == known.version && known.primary.is_none()) {
             let (primary, standby) = (node(&route.primary), node(&route.standby));
-            *known = Route { primary, standby, cluster, version: route.version };
+            let is_same = |new: &Option<Arc<Node>>, old: &Option<Arc<Node>>| {
+                new.as_ref().map(Arc::as_ptr) == old.as_ref().map(Arc::as_ptr)
+            };
+            let are_same = is_same(&primary, &known.primary) && is_same(&standby, &known.standby);
+            let read_times = if are_same { known.read_times.clone() } else { Arc::default() };
+            *known = Route { primary, standby, read_times, cluster, version: route.version };
         }
         newer
     }
@@ -137,7 +145,30 @@ impl Router {
         self.route().primary.ok_or_else(unplaced)
     }
 
-    /// Sends one request to `primary`, once. Gives up after `limit`, or sooner if the task moves.
+    /// Starts to find out whether the primary can be reached only through the standby.
+    fn check_reach(&self) {
+        if let Route { primary: Some(primary), standby: Some(standby), .. } = &self.route() {
+            self.nodes.check_reach(&self.task, [primary, standby]);
+        }
+    }
+
+    /// The standby, if requests for `primary` must go through it.
+    fn relay_to(&self, primary: &Arc<Node>) -> Option<Arc<Node>> {
+        let route = primary.reach.is_cut_off().then(|| self.route())?;
+        self.check_reach();
+        route.standby.clone().filter(|_| route.is_primary(primary))
+    }
+
+    /// Completes once requests for `primary` no longer go by way of `relay`, or directly if that is `None`.
+    async fn rerouted(&self, primary: &Arc<Node>, relay: Option<&Arc<Node>>) {
+        while self.relay_to(primary).as_ref().map(Arc::as_ptr) == relay.map(Arc::as_ptr) {
+            self.check_reach();
+            self.env().sleep(RELOCATE_AFTER).await;
+        }
+    }
+
+    /// Sends one request to `primary`, once. Gives up after `limit`, or sooner if the task moves or the
+    /// way to it changes.
     pub(crate) async fn call(
         self: &Arc<Self>,
         primary: &Arc<Node>,
@@ -149,10 +180,27 @@ impl Router {
             request::Body::Watch(watch) => Duration::from_millis(watch.wait_ms.into()),
             _ => Duration::ZERO,
         };
+        let (quiet, relay) = (expected_wait + RELOCATE_AFTER, self.relay_to(primary));
+        let send = async {
+            let Some(standby) = &relay else {
+                return self.nodes.call(primary, lane, body, limit).await;
+            };
+            // Boxed, to keep the future of the usual case small.
+            match wire::Relay::of(body) {
+                Ok(relay) => Box::pin(self.nodes.relay(standby, lane, relay, limit)).await,
+                Err(body) => Box::pin(self.nodes.call(primary, lane, *body, limit)).await,
+            }
+        };
+        let give_up = async {
+            self.env().sleep(quiet).await;
+            let (moved, rerouted) =
+                (self.moved(Some(primary), Duration::ZERO), self.rerouted(primary, relay.as_ref()));
+            select(Box::pin(moved), Box::pin(rerouted)).await;
+        };
         tokio::select! {
             biased;
-            reply = self.nodes.call(primary, lane, body, limit) => reply,
-            () = self.moved(Some(primary), expected_wait + RELOCATE_AFTER) => Err(CallError::TimedOut),
+            reply = send => reply,
+            () = give_up => Err(CallError::TimedOut),
         }
     }
 
@@ -171,7 +219,10 @@ impl Router {
                     Reason::Unavailable | Reason::Behind | Reason::WrongCluster
                 )
             }
-            CallError::Unreachable(_) | CallError::TimedOut => true,
+            CallError::Unreachable(_) | CallError::TimedOut => {
+                self.check_reach();
+                true
+            }
         };
         backoff.wait(self.env()).await;
         if may_have_moved {

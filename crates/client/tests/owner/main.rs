@@ -1,6 +1,7 @@
 //! The owner's side of the protocol, against a log and nodes that misbehave on cue, in virtual time.
 
 mod counted_timers;
+mod half_working;
 mod limits;
 mod log;
 mod nodes;

@@ -52,6 +52,8 @@ pub struct State {
     pub applied: Rows,
     pub durable: Rows,
     pub storage_is_down: bool,
+    /// The standby reaches the primary, whatever the client's own requests to that meet.
+    pub relays: bool,
     /// An operator drops the store straight after each open.
     pub drops_after_open: bool,
     /// Every request so far, and the node that it went to.
@@ -105,6 +107,9 @@ impl State {
         match body {
             request::Body::Locate(_) => Ok(reply::Body::Route(self.route())),
             request::Body::Read(read) => Ok(self.read(&read)),
+            request::Body::Relay(relay) if self.relays => {
+                self.serve(&self.route().primary, relay.into_request().unwrap())
+            }
             _ if node != self.route().primary => Err(Refusal::new(Reason::NotPrimary, "")),
             request::Body::Describe(_) => Ok(self.description()),
             request::Body::Open(open) => {

@@ -54,6 +54,7 @@ impl Metrics {
             ("flushes", counters.flushes.get()),
             ("failed_deletes", self.meter.failed_deletes()),
             ("idle_partitions_not_prewarmed", counters.idle_partitions_not_prewarmed.get()),
+            ("relayed_requests", counters.relayed_requests.get()),
             ("late_probes", counters.late_probes.get()),
             ("overlapped_flushes", counters.pipelined_flushes.get()),
         ];

@@ -13,7 +13,9 @@ use tokio::sync::Mutex;
 use super::history::Series;
 use super::{History, Metrics};
 use crate::Config;
-use crate::constants::{HISTORY_S, MAX_REPORTED_JOBS, MAX_REPORTED_PARTITIONS, RECENT_S};
+use crate::constants::{
+    HISTORY_S, MAX_REPORTED_JOBS, MAX_REPORTED_PARTITIONS, RECENT_S, RELAYED_OWNER_TTL,
+};
 use crate::corruption_log::CorruptionLog;
 use crate::membership::Membership;
 use crate::registry::Registry;
@@ -73,7 +75,10 @@ impl Reporter {
         } else {
             self.member.status()
         };
+        let last_relayed = *self.metrics.counters.last_relayed.lock();
         let mut report = wire::NodeReport {
+            has_relayed_owner: last_relayed
+                .is_some_and(|at| self.env.now() - at < RELAYED_OWNER_TTL),
             status: Some(status),
             address: self.config.cluster.address.clone(),
             page: self.config.page.clone(),

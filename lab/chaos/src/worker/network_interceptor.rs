@@ -167,6 +167,7 @@ impl Stream {
 impl Call {
     fn of(body: &request::Body) -> Option<Self> {
         Some(match body {
+            request::Body::Relay(relay) => return Self::of(&relay.clone().into_request()?),
             request::Body::Read(read) => Self::Read { task: row_encoding::task_of(read.task) },
             request::Body::Open(open) => {
                 Self::Open { store_ref: StoreRef::of(&open.partition)?, log_end: open.log_end }

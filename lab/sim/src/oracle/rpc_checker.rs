@@ -99,9 +99,16 @@ impl Session for CheckedSession {
                 "snapshot after its segment"
             });
         }
-        let arrival = self.arrive(&request);
-        let answer = self.session.clone().answer(request.clone());
-        answer.inspect(move |answer| self.depart(&request, arrival, answer)).boxed()
+        let answer = || self.session.clone().answer(request.clone());
+        let checked = match request.clone() {
+            request::Body::Relay(relay) if relay.is_passed_on => {
+                self.world.trace.count("request relayed");
+                relay.into_request().expect("it has a request")
+            }
+            other => other,
+        };
+        let (arrival, answer) = (self.arrive(&checked), answer());
+        answer.inspect(move |answer| self.depart(&checked, arrival, answer)).boxed()
     }
 }
 

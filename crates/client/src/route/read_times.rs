@@ -1,0 +1,151 @@
+//! Whether a task reads from its standby, since the primary is much slower. No I/O.
+//!
+//! Each of the two has a moving average of its reads' times, which fades while it gets none. So the one
+//! that is left is tried again sooner or later. The first read after a change counts in full, as in
+//! Finagle's Peak EWMA, so a trial that fails costs one slow read.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidemark_env::Instant;
+
+use crate::constants::{
+    LONGEST_READ_TIME, READ_TIME_HALF_LIFE, READ_TIME_SAMPLES, SLOWER_PRIMARY_FACTOR,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Side {
+    Primary,
+    Standby,
+}
+
+/// How a read has ended.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum End {
+    Answered,
+    Failed,
+    /// Another node has answered it first, or its caller has given up.
+    Dropped,
+}
+
+#[derive(Default)]
+pub(crate) struct ReadTimes(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    averages: [Average; 2],
+    is_on_standby: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Average {
+    seconds: f32,
+    updated: Instant,
+    /// Reads have turned to it, and it has answered none since.
+    is_on_trial: bool,
+}
+
+impl Average {
+    fn at(self, now: Instant) -> f32 {
+        self.seconds * (-(now - self.updated).div_duration_f32(READ_TIME_HALF_LIFE)).exp2()
+    }
+
+    /// As it would be after a read that `took` so many seconds.
+    fn after(self, now: Instant, took: f32) -> f32 {
+        let before = self.at(now);
+        if self.is_on_trial {
+            before.max(took)
+        } else {
+            before + (took - before) / READ_TIME_SAMPLES
+        }
+    }
+}
+
+impl ReadTimes {
+    /// Where a read should go now. A primary that takes less than `slow` is never left. A read that is
+    /// `waiting` counts as if it had ended, if that makes its node look slower.
+    pub(crate) fn choose(
+        &self,
+        now: Instant,
+        slow: Duration,
+        waiting: Option<(Side, Duration)>,
+    ) -> Side {
+        let mut state = self.0.lock();
+        let seconds = |side: Side| {
+            let average = state.averages[side as usize];
+            let waited = waiting.filter(|(at, _)| *at == side).map(|(_, it)| it.as_secs_f32());
+            waited.map_or(0.0, |waited| average.after(now, waited)).max(average.at(now))
+        };
+        let primary = seconds(Side::Primary);
+        let is_slower = primary > slow.as_secs_f32()
+            && primary > SLOWER_PRIMARY_FACTOR * seconds(Side::Standby);
+        let side = if is_slower { Side::Standby } else { Side::Primary };
+        if waiting.is_none() && std::mem::replace(&mut state.is_on_standby, is_slower) != is_slower
+        {
+            state.averages[side as usize].is_on_trial = true;
+        }
+        side
+    }
+
+    pub(crate) fn note(&self, now: Instant, side: Side, took: Duration, end: End) {
+        let averages = &mut self.0.lock().averages;
+        let mut took = took.min(LONGEST_READ_TIME).as_secs_f32();
+        // The read then goes to the primary after all.
+        if side == Side::Standby && end == End::Failed {
+            took += averages[Side::Primary as usize].at(now);
+        }
+        let average = &mut averages[side as usize];
+        let (before, after) = (average.at(now), average.after(now, took));
+        // Without an answer, the read would have taken at least this long.
+        average.seconds = if end == End::Answered { after } else { after.max(before) };
+        average.updated = now;
+        average.is_on_trial &= end == End::Dropped;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Of 100 reads a second for a minute, how many go to the standby. `took_ms` is given the node and
+    /// the read's number, and says `None` for a refusal.
+    fn standby_reads(took_ms: impl Fn(Side, u64) -> Option<u64>) -> usize {
+        let times = ReadTimes::default();
+        let read = |&number: &u64| {
+            let now = Instant::at(Duration::from_millis(10 * number));
+            let side = times.choose(now, Duration::from_millis(5), None);
+            let (ms, end) =
+                took_ms(side, number).map_or((1, End::Failed), |it| (it, End::Answered));
+            times.note(now, side, Duration::from_millis(ms), end);
+            side == Side::Standby
+        };
+        (0..6000).filter(read).count()
+    }
+
+    #[test]
+    fn a_primary_that_is_much_slower_gets_under_one_read_in_a_hundred() {
+        let reads = standby_reads(|side, _| Some(if side == Side::Primary { 20 } else { 1 }));
+        assert!(reads > 5970, "{reads}");
+    }
+
+    #[test]
+    fn reads_return_to_a_primary_that_has_recovered() {
+        let reads =
+            standby_reads(|side, n| Some(if side == Side::Primary && n < 1000 { 20 } else { 1 }));
+        assert!((1000..2000).contains(&reads), "{reads}");
+    }
+
+    #[test]
+    fn a_primary_that_now_and_then_waits_for_object_storage_keeps_its_reads() {
+        assert_eq!(standby_reads(|_, number| Some(if number % 200 == 0 { 200 } else { 1 })), 0);
+    }
+
+    #[test]
+    fn a_standby_that_is_about_as_slow_or_refuses_gets_few_reads() {
+        for standby_ms in [Some(15), Some(20), Some(100), None] {
+            let reads =
+                standby_reads(|side, _| if side == Side::Primary { Some(20) } else { standby_ms });
+            assert!(reads < 30, "{reads} at {standby_ms:?}");
+        }
+    }
+}
