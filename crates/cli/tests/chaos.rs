@@ -93,6 +93,21 @@ fn the_promises_hold_when_the_nodes_share_a_slow_link_to_storage() {
 }
 
 #[test]
+fn a_node_whose_storage_answers_late_loses_its_tasks() {
+    only("node_storage_is_late");
+}
+
+#[test]
+fn a_node_that_nobody_reaches_loses_its_tasks() {
+    only("node_is_unreachable");
+}
+
+#[test]
+fn the_promises_hold_while_workers_reach_a_node_only_through_its_standbys() {
+    only("workers_cannot_reach_a_node");
+}
+
+#[test]
 fn the_promises_hold_while_other_jobs_come_and_go() {
     only("stores_come_and_go");
 }

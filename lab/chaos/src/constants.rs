@@ -28,6 +28,8 @@ pub(crate) const FAULT_RETRY_FOR: Duration = Duration::from_secs(8);
 pub(crate) const FAULT_RETRY_AFTER: Duration = Duration::from_millis(500);
 /// How long a fault waits for something that another fault may be preventing.
 pub(crate) const FAULT_WAIT: Duration = Duration::from_secs(12);
+/// For the tasks of a node that half works to move. One that is only slow keeps them for about 20 s.
+pub(crate) const HALF_WORKING_WAIT: Duration = Duration::from_secs(60);
 /// Long enough for a request that is on its way to arrive.
 pub(crate) const REQUEST_IN_FLIGHT: Duration = Duration::from_millis(200);
 /// Time for the dead nodes' last requests to pass through their links.

@@ -5,6 +5,7 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
@@ -27,6 +28,8 @@ struct State {
     cut: Option<Cut>,
     /// A request that contains any of these cuts the link for requests, itself included.
     cut_patterns: &'static [&'static str],
+    /// A request that contains this waits so long. It holds up only its own connection.
+    slowed: Option<(&'static str, Duration)>,
     /// Whether the cut has delayed any bytes.
     has_delayed: bool,
     /// Counts breaks. A connection ends when this changes.
@@ -70,6 +73,10 @@ impl Link {
 
     pub fn cut_at(&self, cut_patterns: &'static [&'static str]) {
         self.state.send_modify(|state| state.cut_patterns = cut_patterns);
+    }
+
+    pub fn slow_down(&self, pattern: &'static str, delay: Duration) {
+        self.state.send_modify(|state| state.slowed = Some((pattern, delay)));
     }
 
     pub fn has_delayed_bytes(&self) -> bool {
@@ -120,6 +127,11 @@ async fn pump(
         let len = from.read(&mut buffer).await.unwrap_or(0);
         let chunk = &buffer[..len];
         let contains = |wire: &&str| chunk.windows(wire.len()).any(|part| part == wire.as_bytes());
+        let slowed = state.borrow().slowed.filter(|it| way == Cut::Requests && contains(&it.0));
+        if let Some((_, delay)) = slowed {
+            let mut changes = state.subscribe();
+            drop(tokio::time::timeout(delay, changes.wait_for(|it| it.slowed.is_none())).await);
+        }
         let mut delayed = false;
         state.send_if_modified(|state| {
             if way == Cut::Requests && state.cut_patterns.iter().any(contains) {
@@ -140,8 +152,6 @@ async fn pump(
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
     use crate::clock::until;
 

@@ -17,6 +17,8 @@ pub(crate) const KEPT_SNAPSHOTS: [usize; 6] = [0, 2, 3, 3, 6, 100];
 pub(crate) const OWNER_STEPS_WITHOUT_LOG: [usize; 4] = [5, 60, 200, 1000];
 /// Those that such an owner may change to.
 pub(crate) const RETENTIONS_MS: [u64; 4] = [0, 300, 5_000, 60_000];
+/// Seeds from this one on also have nodes that are alive, but slow or out of reach.
+pub const FIRST_HALF_WORKING_SEED: u64 = 9_000_000_000_000;
 /// The machines that nodes may run on.
 pub(crate) const MAX_NODES: usize = 4;
 /// Concurrent external readers.

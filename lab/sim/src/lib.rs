@@ -11,6 +11,7 @@ mod batch;
 mod constants;
 mod failpoints;
 mod faults;
+mod half_working;
 mod machine;
 mod manifest_restore;
 mod new_cluster;
@@ -23,7 +24,9 @@ mod trimmed_replay;
 mod world;
 
 pub use crate::batch::Batch;
-pub use crate::constants::{FIRST_SNAPSHOT_SEED, FIRST_STREAM_SEED, FIRST_TRIM_SEED};
+pub use crate::constants::{
+    FIRST_HALF_WORKING_SEED, FIRST_SNAPSHOT_SEED, FIRST_STREAM_SEED, FIRST_TRIM_SEED,
+};
 pub use crate::faults::fault_names;
 pub use crate::run::{Outcome, run, run_verbosely};
 pub use crate::trace::Violation;

@@ -85,6 +85,8 @@ pub(crate) struct Plan {
     pub(crate) trims_replays: bool,
     /// See [`crate::oracle::snapshots`].
     pub(crate) takes_snapshots: bool,
+    /// See [`crate::half_working`].
+    pub(crate) has_half_working_nodes: bool,
     pub(crate) fault_gap: Duration,
     pub(crate) active: Duration,
 }
@@ -123,6 +125,7 @@ impl Plan {
             faults: Fault::draw(rng),
             trims_replays: false,
             takes_snapshots: false,
+            has_half_working_nodes: false,
             fault_gap: millis(&[2_000, 6_000, 15_000]),
             active: rng.millis(20_000..90_000),
         }
@@ -149,6 +152,12 @@ impl Plan {
         self.faults.retain(|fault| *fault != Fault::CompactLog);
         self.faults.extend([Fault::DropStore, Fault::TrimLog]);
         Self { trims_replays: true, ..self }
+    }
+
+    /// A node is judged only against others, and mostly while no other fault is under way.
+    pub(crate) fn with_half_working_nodes(self) -> Self {
+        let (nodes, fault_gap) = (self.nodes.max(2), self.fault_gap * 3);
+        Self { has_half_working_nodes: true, nodes, fault_gap, ..self }
     }
 
     pub(crate) fn partitions(&self) -> impl Iterator<Item = Partition> + use<> {

@@ -74,6 +74,9 @@ async fn story(world: &Arc<World>) {
     let nodes = (0..world.plan.nodes).map(Host::Node);
     let workers = (0..world.plan.workers).map(Host::Worker);
     nodes.chain(workers).chain([Host::Operator]).for_each(|host| ensure_running(world, host));
+    if world.plan.has_half_working_nodes {
+        world.simulator.detach(crate::half_working::run(world.clone(), world.active.add_one()));
+    }
     faults::run_nemesis(world).await;
     convergence::check(world).await;
     teardown::drop_before_a_restart(world).await;

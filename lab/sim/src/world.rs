@@ -3,7 +3,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::actors::{Nodes, Operator, Workers};
-use crate::constants::{FIRST_SNAPSHOT_SEED, FIRST_STREAM_SEED, FIRST_TRIM_SEED, MAX_DEAD_ROWS};
+use crate::constants::{
+    FIRST_HALF_WORKING_SEED, FIRST_SNAPSHOT_SEED, FIRST_STREAM_SEED, FIRST_TRIM_SEED, MAX_DEAD_ROWS,
+};
 use crate::failpoints::Failpoints;
 use crate::faults::ActiveFaults;
 use crate::machine::{Clock, Executor, Host, Listeners, Log, Objects, Outages, Process};
@@ -43,6 +45,7 @@ impl World {
         let plan = Plan::draw(&rng);
         let plan = match seed {
             ..FIRST_STREAM_SEED => plan,
+            FIRST_HALF_WORKING_SEED.. => plan.with_half_working_nodes(),
             FIRST_STREAM_SEED..FIRST_TRIM_SEED => plan.for_streams(&rng),
             FIRST_SNAPSHOT_SEED.. if seed % 4 == 1 => plan.for_streams(&rng),
             FIRST_SNAPSHOT_SEED.. if seed % 4 != 3 => plan,

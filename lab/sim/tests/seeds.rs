@@ -1,11 +1,14 @@
 //! The promises hold on a few hundred seeds, and those seeds reach the situations that matter.
 
-use tidemark_sim::{Batch, FIRST_SNAPSHOT_SEED, FIRST_STREAM_SEED, FIRST_TRIM_SEED, run};
+use tidemark_sim::{
+    Batch, FIRST_HALF_WORKING_SEED, FIRST_SNAPSHOT_SEED, FIRST_STREAM_SEED, FIRST_TRIM_SEED, run,
+};
 
 const SEEDS: u64 = 500;
 const STREAM_SEEDS: u64 = 100;
 const TRIM_SEEDS: u64 = 60;
 const SNAPSHOT_SEEDS: u64 = 60;
+const HALF_WORKING_SEEDS: u64 = 80;
 
 /// Seeds that once failed; `journal/simulation.md` says how.
 const REGRESSIONS: &[u64] = &[
@@ -144,6 +147,16 @@ const SNAPSHOT_SITUATIONS: &[&str] = &[
     "takeover",
 ];
 
+const HALF_WORKING_SITUATIONS: &[&str] = &[
+    "node found unreachable",
+    "node's storage found failing",
+    "node's uploads found failing",
+    "node found slow",
+    "node's disk found slow",
+    "node's storage found slow",
+    "request relayed",
+];
+
 /// No seed of the `count` from `first` on may fail, and together they must reach the `situations`.
 fn assert_sound(first: u64, count: u64, situations: impl Iterator<Item = &'static str>) {
     let batch = Batch::run(first..first + count, 2, 5, |_| ());
@@ -172,6 +185,12 @@ fn no_seed_loses_a_row_to_a_trim_during_a_replay() {
 #[test]
 fn no_seed_loses_changes_or_leaks_a_snapshot() {
     assert_sound(FIRST_SNAPSHOT_SEED, SNAPSHOT_SEEDS, SNAPSHOT_SITUATIONS.iter().copied());
+}
+
+#[test]
+fn no_seed_with_slow_or_unreachable_nodes_breaks_a_promise() {
+    let situations = HALF_WORKING_SITUATIONS.iter().copied();
+    assert_sound(FIRST_HALF_WORKING_SEED, HALF_WORKING_SEEDS, situations);
 }
 
 #[test]

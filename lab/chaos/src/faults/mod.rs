@@ -3,6 +3,7 @@
 
 mod dependencies;
 mod forged_requests;
+mod half_working;
 mod idle_tasks;
 mod manifest_restores;
 mod network_partitions;
@@ -29,6 +30,7 @@ use crate::run_context::RunContext;
 use crate::target_locks::{Target, TargetLock};
 use crate::worker_protocol::{Assignment, Failpoint};
 
+use self::half_working::{Ailment, afflict};
 pub(crate) use self::nodes::wipe_every_node;
 pub(crate) use self::store_drops::dropped_files_go;
 
@@ -151,6 +153,16 @@ pub(crate) static FAULTS: &[Fault] = &[
     if_named("storage_link_is_slow", |s| Box::pin(dependencies::share_a_slow_link(s))),
     if_named("storage_is_away_for_long", |s| Box::pin(dependencies::down_for_long(s))),
     if_named("every_node_stops_for_long", |s| Box::pin(nodes::stop_all_for_long(s))),
+    if_named("node_storage_is_late", |s| Box::pin(afflict(s, Ailment::LateStorage))),
+    if_named("node_gets_hang", |s| Box::pin(afflict(s, Ailment::HangingGets))),
+    if_named("node_uploads_hang", |s| Box::pin(afflict(s, Ailment::HangingUploads))),
+    if_named("node_is_unreachable", |s| Box::pin(afflict(s, Ailment::Unreachable))),
+    if_named("node_stutters", |s| Box::pin(afflict(s, Ailment::Stutter(1200, 50)))),
+    if_named("node_is_starved", |s| Box::pin(afflict(s, Ailment::Stutter(80, 20)))),
+    if_named("node_kill_while_listings_are_slow", |s| {
+        Box::pin(half_working::kill_while_listings_are_slow(s))
+    }),
+    if_named("workers_cannot_reach_a_node", |s| Box::pin(half_working::cut_off_workers(s))),
     if_named("stores_come_and_go", |s| Box::pin(side_jobs::come_and_go(s))),
     if_named("ranges_pass_deleted_rows", |s| Box::pin(side_jobs::pass_deleted_rows(s))),
 ];

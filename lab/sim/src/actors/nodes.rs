@@ -16,7 +16,7 @@ use crate::plan::address;
 use crate::world::World;
 
 /// A node's metric, and the situation in which it rises.
-const CACHE_METRICS: [(&str, &str); 9] = [
+const CACHE_METRICS: [(&str, &str); 15] = [
     ("spilled_bytes", "spill to disk"),
     ("overlapped_flushes", "flush beside another"),
     ("hedged_gets", "GET hedged"),
@@ -26,6 +26,12 @@ const CACHE_METRICS: [(&str, &str); 9] = [
     ("disk_pressure_compactions", "disk pressure compaction"),
     ("idle_partitions_not_prewarmed", "idle task not prewarmed"),
     ("late_probes", "primary slow but alive"),
+    ("trouble.unreachable", "node found unreachable"),
+    ("trouble.storage_fails", "node's storage found failing"),
+    ("trouble.uploads_fail", "node's uploads found failing"),
+    ("trouble.slow_answers", "node found slow"),
+    ("trouble.slow_disk", "node's disk found slow"),
+    ("trouble.slow_storage", "node's storage found slow"),
 ];
 
 /// The machines that nodes may run on.

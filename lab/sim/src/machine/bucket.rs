@@ -12,7 +12,7 @@ use tidemark_storage::{Bucket, Condition, Error, Listed, Object, Tag};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::failpoints::Failpoint;
-use crate::machine::{Host, Outage, Process, remote_call};
+use crate::machine::{Host, Outage, Process, Requests, remote_call};
 use crate::oracle::{manifests, restores, snapshots};
 use crate::world::World;
 
@@ -118,12 +118,32 @@ impl BucketClient {
         if tidemark_tree::partition_of(&path).is_some() {
             self.world.trace.count("partition request");
         }
+        let (host, outages) = (node.host, &self.world.outages);
+        let kind = match verb {
+            "LIST" => Requests::Listings,
+            "PUT" if path.starts_with("files/") => Requests::Uploads,
+            _ if verb.starts_with("GET") => Requests::Gets,
+            _ => Requests::All,
+        };
+        if outages.has(Outage::Refused(host, kind)) {
+            node.sleep(self.world.plan.bucket_latency).await;
+            return Err(Error::Unavailable("refused".into()));
+        }
+        let delay = outages.delay(|outage| match outage {
+            Outage::Delayed(of, which, delay) if of == host => {
+                [Requests::All, kind].contains(&which).then_some(delay)
+            }
+            _ => None,
+        });
         let noted = move |world: &World| {
             let result = request(world, &path);
             world.note(format_args!("{node:?} {verb} {path}: {:?}", result.as_ref().map(drop)));
             result
         };
         let answer = remote_call::call(&self.world, &self.node, Host::Bucket, noted).await;
+        if let Some(delay) = delay {
+            self.node.sleep(delay).await;
+        }
         answer.unwrap_or_else(|| Err(Error::Unavailable("no good answer".into())))
     }
 

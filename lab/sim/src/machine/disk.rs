@@ -10,6 +10,7 @@ use parking_lot::MappedMutexGuard;
 use tidemark_tree::FileCache;
 
 use crate::constants::DISK_LATENCY;
+use crate::machine::{Host, Outage};
 use crate::rng::SeededRng;
 use crate::world::World;
 
@@ -52,12 +53,20 @@ impl DiskCache {
     fn disk(&self) -> MappedMutexGuard<'_, Disk> {
         self.world.nodes.disk(self.node)
     }
+
+    async fn wait_for_a_read(&self) {
+        let delay = self.world.outages.delay(|outage| match outage {
+            Outage::SlowDisk(host, delay) if host == Host::Node(self.node) => Some(delay),
+            _ => None,
+        });
+        self.world.sleep(self.world.rng.latency(DISK_LATENCY) + delay.unwrap_or_default()).await;
+    }
 }
 
 #[async_trait]
 impl FileCache for DiskCache {
     async fn read(&self, path: &str, range: Range<u64>) -> Option<Bytes> {
-        self.world.sleep(self.world.rng.latency(DISK_LATENCY)).await;
+        self.wait_for_a_read().await;
         let file = self.disk().files.get(path).cloned()?;
         self.world.trace.count("read from disk");
         let end = file.len().min(range.end as usize);
@@ -82,6 +91,12 @@ impl FileCache for DiskCache {
 
     fn contains(&self, path: &str) -> bool {
         self.disk().files.contains_key(path)
+    }
+
+    async fn try_read(&self) -> Option<bool> {
+        self.disk().files.first_key_value()?;
+        self.wait_for_a_read().await;
+        Some(true)
     }
 
     fn capacity_bytes(&self) -> u64 {

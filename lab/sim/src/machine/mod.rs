@@ -16,5 +16,5 @@ pub(crate) use self::disk::{Disk, DiskCache};
 pub(crate) use self::executor::{Executor, Stuck};
 pub(crate) use self::log::{Log, LogClient};
 pub(crate) use self::network::{Listeners, Socket, serve};
-pub(crate) use self::outages::{Outage, Outages};
+pub(crate) use self::outages::{Outage, Outages, Requests};
 pub(crate) use self::process::{Host, Process};

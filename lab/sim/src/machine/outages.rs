@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use parking_lot::Mutex;
 
 use crate::machine::Host;
@@ -19,10 +21,26 @@ pub(crate) enum Outage {
     LosingAnswers(Host),
     /// It carries out some requests long after the caller has given up.
     Late(Host),
+    /// The bucket answers these requests of a node so much later.
+    Delayed(Host, Requests, Duration),
+    /// It refuses them.
+    Refused(Host, Requests),
+    /// Each read of a node's disk takes so much longer.
+    SlowDisk(Host, Duration),
     /// Streams break at random.
     Resets,
     /// Some messages, and so all behind them, are delayed for seconds.
     DelayedMessages,
+}
+
+/// A kind of request to the bucket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Requests {
+    All,
+    Gets,
+    Listings,
+    /// The PUTs of files.
+    Uploads,
 }
 
 /// The faults that are in force. The same one may be there several times.
@@ -38,6 +56,11 @@ impl Outages {
         let mut outages = self.0.lock();
         let index = outages.iter().position(|other| *other == outage).expect("it had begun");
         outages.swap_remove(index);
+    }
+
+    /// The longest delay that `of` finds among them.
+    pub(crate) fn delay(&self, of: impl Fn(Outage) -> Option<Duration>) -> Option<Duration> {
+        self.0.lock().iter().copied().filter_map(of).max()
     }
 
     pub(crate) fn has(&self, outage: Outage) -> bool {
