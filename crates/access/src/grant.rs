@@ -77,6 +77,7 @@ fn need(request: &request::Body) -> Need<'_> {
         Body::Watch(watch) => over(Write, &watch.partition),
         Body::Relay(relay) if relay.is_passed_on => Need::Cluster(Node),
         Body::Relay(relay) => Need::Job(Write, relay.job()),
+        Body::WatchReaders(watch) => over(Write, &watch.partition),
         // A token that may import into a partition may also restart that import.
         Body::DropStore(drop) if drop.unless_owned && drop.owner_epoch.is_none() => {
             over(Write, &drop.partition)

@@ -22,6 +22,12 @@ pub struct Config {
     /// Writes go to the log, uncommitted, whenever a store has this much unsent, or a megabyte.
     /// If the transaction then stalls after 30 s, or nears a minute, they are aborted there, and sent again with it.
     pub send_bytes: usize,
+    /// A store's commits go to its node together, once in this long (a minute at most) or at 256 KiB, which
+    /// saves CPU on both sides. While the store has had an external reader in the last 10 s, each goes at once.
+    ///
+    /// So only the first reader after a pause notices. If it names an offset, it waits for one round trip to
+    /// the task. If it names none, it may see state that is this old. Zero sends every commit at once.
+    pub segment_delay: Duration,
     /// An owner's read goes to the standby too once the primary has been silent for this long. A
     /// primary that is slow with one read and answers others is not silent. While such hedges are in
     /// vain, the wait grows, up to 8 times.
@@ -49,6 +55,7 @@ impl Config {
             tail_bytes: 128 << 20,
             max_transaction_bytes: 2 << 30,
             send_bytes: 512 << 10,
+            segment_delay: Duration::from_secs(1),
             hedge_after: Duration::from_millis(10),
             timeout: Duration::from_secs(30),
             max_timestamp_ahead: Duration::ZERO,

@@ -84,6 +84,11 @@ impl OwnerRequests {
         progress
     }
 
+    pub async fn watch_readers(&self, watch: wire::WatchReaders) -> Result<wire::Readers, Refusal> {
+        let primary = self.primary(watch.partition.as_ref()).await?;
+        primary.watch_readers(&watch).await
+    }
+
     pub async fn describe(&self, request: wire::Describe) -> Result<wire::Description, Refusal> {
         let PartitionId { task, store } = PartitionId::from_wire(request.partition.as_ref())?;
         let finding = self.registry.find_for_reader(task.job.as_str(), store.as_str(), task.index);

@@ -114,6 +114,9 @@ impl tidemark_rpc::Session for Session {
                 reply(Reply::Progress, async move { node.owner.append(it).await })
             }
             Request::Watch(it) => reply(Reply::Progress, async move { node.owner.watch(it).await }),
+            Request::WatchReaders(it) => {
+                reply(Reply::Readers, async move { node.owner.watch_readers(it).await })
+            }
             Request::Open(it) => {
                 reply(Reply::Description, async move { node.owner.open(it).await })
             }

@@ -19,7 +19,7 @@ pub(crate) fn size_in_memory(reply: &Reply) -> u64 {
         Some(Route(it)) => list(&it.members, 1),
         Some(Refusal(it)) => it.route.iter().map(|route| list(&route.members, 1)).sum(),
         Some(Description(it)) => list(&it.snapshots, 0),
-        Some(Progress(_) | Verified(_) | Done(_) | Followed(_)) | None => 0,
+        Some(Progress(_) | Verified(_) | Done(_) | Followed(_) | Readers(_)) | None => 0,
     };
     (size_of::<Reply>() + reply.encoded_len() + list_bytes) as u64
 }

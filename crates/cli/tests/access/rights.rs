@@ -81,6 +81,7 @@ fn requests(job: &str, store: &str) -> Vec<(request::Body, &'static str)> {
         (Open(wire::Open { partition: partition(), proof, ..none() }), WRITERS),
         (Append(wire::Append { partition: partition(), ..none() }), WRITERS),
         (Watch(wire::Watch { partition: partition(), ..none() }), WRITERS),
+        (WatchReaders(wire::WatchReaders { partition: partition(), ..none() }), WRITERS),
         (Verify(wire::Verify { partition: partition(), cache_only: false }), ADMINS),
         (drop_store(true), WRITERS),
         (drop_store(false), ADMINS),

@@ -14,6 +14,7 @@ mod checkpoints;
 mod committer;
 mod open;
 mod replay;
+mod segment_pacer;
 mod segment_parts;
 mod sender;
 mod without_log;

@@ -178,7 +178,7 @@ impl Partition {
     /// Takes in the committed records up to `end`, read back from the log.
     pub(crate) fn replay(&mut self, end: Offset, records: Records) -> Result<(), Error> {
         let batches = in_messages(records);
-        self.tail.confirm(end, batches.clone())?;
+        self.tail.replay(end, batches.clone())?;
         for batch in &batches {
             let expiry = self.expiry();
             self.overlay.replay(batch, |row| _ = self.cache.write(row, expiry));
@@ -188,7 +188,7 @@ impl Partition {
 
     /// As [`Partition::replay`], for a tail that streams. No read can be answered after this.
     pub(crate) fn stream(&mut self, end: Offset, records: Records) -> Result<(), Error> {
-        self.tail.confirm(end, in_messages(records))
+        self.tail.replay(end, in_messages(records))
     }
 
     /// Takes in the primary's report, and says whether that leaves more to [`Overlay::trim`].

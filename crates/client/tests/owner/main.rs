@@ -2,6 +2,7 @@
 
 mod counted_timers;
 mod half_working;
+mod held_commits;
 mod limits;
 mod log;
 mod nodes;

@@ -54,6 +54,7 @@ pub struct State {
     pub storage_is_down: bool,
     /// The standby reaches the primary, whatever the client's own requests to that meet.
     pub relays: bool,
+    pub has_readers: bool,
     /// An operator drops the store straight after each open.
     pub drops_after_open: bool,
     /// Every request so far, and the node that it went to.
@@ -120,6 +121,9 @@ impl State {
                 let description = self.description();
                 self.epoch += u64::from(self.drops_after_open);
                 Ok(description)
+            }
+            request::Body::WatchReaders(_) => {
+                Ok(reply::Body::Readers(wire::Readers { has_readers: self.has_readers }))
             }
             request::Body::Append(append) => self.append(append),
             request::Body::Watch(watch) => self.progress(watch.epoch, watch.flush),
@@ -242,6 +246,12 @@ impl Session for Stream {
                 (Cue::Refuse(reason), _) => return Err(Refusal::new(*reason, "")),
                 (Cue::ArriveLate(delay), _) => env.sleep(*delay).await,
                 (_, request::Body::Watch(_)) => env.sleep(Duration::from_millis(100)).await,
+                (_, request::Body::WatchReaders(watch)) => {
+                    let until = env.now() + Duration::from_millis(watch.wait_ms.into());
+                    while env.now() < until && !self.nodes.state.lock().has_readers {
+                        env.sleep(Duration::from_millis(10)).await;
+                    }
+                }
                 _ => {}
             }
             let reply = self.nodes.state.lock().serve(&self.address, body);

@@ -3,8 +3,10 @@
 //! `term` starts a `partition` and runs its loops. A segment comes in through `ingest`, perhaps as an
 //! `upload` of several parts, is checked against the `offsets`, and goes to the tree through `flush` when the `flush_schedule` says so. Then
 //! `followers` tells the standby, and the `tail_floor` rises. `open_and_drop` follows the
-//! `open_rules`. Changes to the `snapshots` go with flushes. After a release, `handover` brings the next primary up to date.
+//! `open_rules`. Changes to the `snapshots` go with flushes. After a release, `handover` brings the next primary up to date. The owner hears of
+//! `external_readers`, so that it holds no commits back while there are any.
 
+mod external_readers;
 mod flush;
 mod flush_schedule;
 mod followers;

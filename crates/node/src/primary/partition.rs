@@ -60,6 +60,8 @@ pub(crate) struct State {
     pub(super) upload_timeout: Duration,
     /// Compaction debt stalls the next segment until then.
     pub(super) stalled_until: Instant,
+    /// Until then the owner is told that the partition has external readers.
+    pub(super) has_readers_until: Instant,
     /// By their addresses.
     pub followers: BTreeMap<String, Follower>,
     pub ended: bool,
@@ -94,6 +96,7 @@ impl State {
             upload: None,
             upload_timeout: UPLOAD_TIMEOUT,
             stalled_until: Instant::default(),
+            has_readers_until: Instant::default(),
             followers: BTreeMap::new(),
             ended: false,
             hands_over: false,

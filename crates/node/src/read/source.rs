@@ -120,6 +120,7 @@ async fn external_state(
     wait: Duration,
 ) -> Result<Source, Refusal> {
     let fresh = |state: &mut State, late| {
+        primary.note_reader(state);
         let (durable, applied) = (state.offsets.durable(), state.offsets.applied());
         if named.is_some() || durable.without_log && !applied.dropped {
             return durable_snapshot(primary, state, named, at_least, late);
