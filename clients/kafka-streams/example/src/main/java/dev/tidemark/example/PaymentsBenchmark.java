@@ -26,11 +26,15 @@ final class PaymentsBenchmark {
       store      each thread  each core   instance     nodes  share    ms   over first
       """;
 
-  /** Kafka keeps only the end of each topic, or its logs would be most of the disk's use. */
+  /**
+   * Kafka keeps only the end of each topic, or its logs would be most of the disk's use. All
+   * threads join before the first assignment.
+   */
   private static final String BROKER =
       "log.retention.ms=-1 log.retention.bytes=67108864 log.segment.bytes=33554432"
           + " log.retention.check.interval.ms=1000 log.initial.task.delay.ms=0"
-          + " log.segment.delete.delay.ms=0 log.cleaner.backoff.ms=1000";
+          + " log.segment.delete.delay.ms=0 log.cleaner.backoff.ms=1000"
+          + " group.initial.rebalance.delay.ms=3000";
 
   /** A task that was given up on a busy machine could not be restored from those ends. */
   private static final String STREAMS =
