@@ -82,18 +82,21 @@ public final class Lookahead implements RowReader {
     if (!awaited.isEmpty()) {
       owner.reader.awaitPrefetch(range.start(), awaited);
     }
+    var prefix = owner.state.overlay.prefix(range.start());
+    boolean isWithin = !owner.state.overlay.isSingle(prefix) && prefix.contains(range);
+    // Real reads of a prefix take no more than is prefetched for them.
+    int limit = isWithin ? owner.reader.depth.plan().rows() : PREFIX_PAGE_ROWS;
     Slice known;
     synchronized (owner.state) {
       known =
           owner.state.cache.peek(
-              () -> owner.state.cache.read(range, reverse, PREFIX_PAGE_ROWS, owner.reader.dead()));
+              () -> owner.state.cache.read(range, reverse, limit, owner.reader.dead()));
     }
     var rows = known == null ? List.<Row>of() : known.rows();
     var rest = known == null ? range : range.rest(known.range(), reverse);
-    var prefix = owner.state.overlay.prefix(range.start());
-    if (rest != null && !owner.state.overlay.isSingle(prefix) && prefix.contains(range)) {
+    if (rest != null && isWithin && rows.size() < limit) {
       starts.add(range.start());
-    } else if (rest != null && rows.size() < FIRST_SCAN_ROWS) {
+    } else if (rest != null && !isWithin && rows.size() < FIRST_SCAN_ROWS) {
       scans.add(new CacheFill.Scan(rest, reverse, FIRST_SCAN_ROWS, null, false));
     }
     meter.accept(rows.size());

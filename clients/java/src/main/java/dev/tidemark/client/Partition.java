@@ -68,8 +68,8 @@ public final class Partition implements RowReader, AutoCloseable {
   }
 
   /**
-   * Starts to fetch what is not cached of these keys, and of all that follows each within its
-   * prefix. It never waits and never fails.
+   * Starts to fetch what is not cached of these keys, and of the rows that follow each within its
+   * prefix: as many as recent reads of prefixes have taken. It never waits and never fails.
    */
   public void prefetch(List<byte[]> keys) {
     reader.prefetch(keys, false);
@@ -85,6 +85,11 @@ public final class Partition implements RowReader, AutoCloseable {
   /** How many keys or prefixes can wait in the cache for their reads, at their recent size. */
   public long prefetchRoom() {
     return reader.prefetchRoom();
+  }
+
+  /** Whether prefetches take a prefix's last rows. If not, they take the first from each key on. */
+  public boolean prefetchesInReverse() {
+    return reader.depth.plan().reverse();
   }
 
   /** The rows of those {@code keys} that have one, in their order. They are not cached. */
@@ -110,10 +115,15 @@ public final class Partition implements RowReader, AutoCloseable {
     }
   }
 
-  /** The last rows of {@code range}, backwards, as far as they are in memory. */
+  /**
+   * The rows of {@code range} in the order in which they are prefetched, as far as they are in
+   * memory.
+   */
   public List<Row> peek(Range range, int limit) {
     synchronized (state) {
-      var slice = state.cache.peek(() -> state.cache.read(range, true, limit, reader.dead()));
+      var slice =
+          state.cache.peek(
+              () -> state.cache.read(range, prefetchesInReverse(), limit, reader.dead()));
       return slice == null ? List.of() : slice.rows();
     }
   }

@@ -47,6 +47,9 @@ public final class KnownRanges {
     }
   }
 
+  /** Some known rows. {@code rest} is what their scan has left at a gap, or null for no gap. */
+  public record Count(int rows, Range rest) {}
+
   private final boolean escaped;
   private final PartitionCounters counters;
   private final EvictionClock clock = new EvictionClock();
@@ -110,6 +113,27 @@ public final class KnownRanges {
   public Range skipKnown(Range range, boolean reverse) {
     var own = spansOfPrefix(range.start());
     return ordered.skipKnown(own == null ? range : own.skipKnown(range, reverse), reverse);
+  }
+
+  /**
+   * Counts the rows that a scan of {@code range} finds before a gap, a span at a time. It stops at
+   * the span that has row number {@code limit}, however many more are known.
+   */
+  public Count count(Range range, boolean reverse, int limit) {
+    var own = spansOfPrefix(range.start());
+    int rows = 0;
+    while (range != null && rows < limit) {
+      var span = own == null ? null : own.first(range, reverse);
+      if (span == null && (span = ordered.first(range, reverse)) == null) {
+        return new Count(rows, range);
+      }
+      if (isPeeking) {
+        noteHit(span, 0);
+      }
+      rows += span.rows.position(range.end()) - span.rows.position(range.start());
+      range = range.rest(span.range, reverse);
+    }
+    return new Count(rows, null);
   }
 
   /** Where the answers to reads within {@code prefix} go. That is null for any other read. */

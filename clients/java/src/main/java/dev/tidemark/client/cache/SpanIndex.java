@@ -130,7 +130,7 @@ public final class SpanIndex {
       span.rows.put(row);
     }
     cache.resized(span, before);
-    splitIfLarge(span);
+    splitIfLarge(span, true);
   }
 
   /** Takes in the present rows of a range. They fill its gaps: its spans have the same rows. */
@@ -153,23 +153,23 @@ public final class SpanIndex {
       var span = new Span(this, gap);
       span.rows.append(rows.subList(from, to));
       span.isPrefetched = isPrefetched;
-      fill(span);
+      fill(span, slice.reverse());
       rest = skipKnown(rest.rest(gap, false), false);
     }
   }
 
-  private void fill(Span span) {
+  private void fill(Span span, boolean reverse) {
     var lower = endingAt(span.range.start());
     var upper = startingAt(span.range.end());
     add(span);
     if (upper != null && span.shouldJoin(upper)) {
       join(span, upper);
     }
-    splitIfLarge(lower != null && lower.shouldJoin(span) ? join(lower, span) : span);
+    splitIfLarge(lower != null && lower.shouldJoin(span) ? join(lower, span) : span, reverse);
   }
 
   /** The span that a scan of {@code range} starts in, or null. */
-  private Span first(Range range, boolean reverse) {
+  Span first(Range range, boolean reverse) {
     if (!reverse) {
       return spanOf(range.start());
     }
@@ -204,14 +204,17 @@ public final class SpanIndex {
     return lower;
   }
 
-  private void splitIfLarge(Span span) {
+  /** If it was prefetched, the part at which a scan in that direction starts still counts as so. */
+  private void splitIfLarge(Span span, boolean reverse) {
     if (span.isTooLarge()) {
       long before = span.sizeBytes();
       var upper = span.split();
       cache.resized(span, before);
-      splitIfLarge(span);
+      upper.isPrefetched = reverse && span.isPrefetched;
+      span.isPrefetched &= !reverse;
+      splitIfLarge(span, reverse);
       add(upper);
-      splitIfLarge(upper);
+      splitIfLarge(upper, reverse);
     }
   }
 

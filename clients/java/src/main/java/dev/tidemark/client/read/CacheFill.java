@@ -1,6 +1,8 @@
 package dev.tidemark.client.read;
 
+import static dev.tidemark.client.Constants.MAX_PAGE_ROWS;
 import static dev.tidemark.client.Constants.MAX_READ_AHEAD_BYTES;
+import static dev.tidemark.client.read.Constants.FIRST_SCAN_ROWS;
 import static dev.tidemark.client.read.Constants.MAX_QUICK_ROWS;
 import static dev.tidemark.client.read.Constants.MAX_READ_AHEAD_ROWS;
 
@@ -130,7 +132,9 @@ public final class CacheFill {
 
   Slice learn(Scan scan, Wire.Page page) {
     var stored = scan.range.slice(page, scan.reverse);
-    var present = owner.overlay.layOver(stored);
+    // A busy key may have thousands of writes in the tail, where its read needs a few.
+    int ownRows = scan.prefix == null ? MAX_PAGE_ROWS : Math.max(scan.limit, FIRST_SCAN_ROWS);
+    var present = owner.overlay.layOver(stored, ownRows);
     var kept = shorten(present, owner.memory.pageRoomBytes());
     var spans = cache.learn(kept, scan.prefix, isPrefetch);
     if (scan.range.rest(kept.range(), scan.reverse) != null) {

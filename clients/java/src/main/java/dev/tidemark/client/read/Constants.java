@@ -20,10 +20,25 @@ public final class Constants {
   /** And what its rows are expected to take at most. A node cuts an answer at about twice this. */
   static final int MAX_PREFETCH_BYTES = 512 << 10;
 
-  /** The first page of a range within a prefix, which is usually read to its end. */
+  /** The most rows of a prefix that are prefetched. A job that reads whole ranges gets that. */
   public static final int PREFIX_PAGE_ROWS = 1024;
 
-  /** Any other scan's first page is small, since many scans stop early. */
+  /** How deep to prefetch is chosen by this many recent reads. */
+  static final int DEPTH_SAMPLES = 128;
+
+  /** Once there are that many. It is a prime, since a record's reads come in a fixed order. */
+  static final int READS_PER_DEPTH_SAMPLE = 7;
+
+  /** The depth is chosen anew after this many samples, and at first after 1, 2, 4, 8 and 16. */
+  static final int SAMPLES_PER_PLAN = 32;
+
+  /** A read that waits a millisecond for a node costs as much as this many rows sent in vain. */
+  static final int ROUND_TRIP_ROWS = 1024;
+
+  /** A depth that at most one read in this many needs is doubled. */
+  static final int RARE_DEPTH_ONE_IN = 16;
+
+  /** A scan's first page is small, since many scans stop early. */
   public static final int FIRST_SCAN_ROWS = 64;
 
   /** Each further page of a scan is this many times as long. */

@@ -68,7 +68,7 @@ public final class PageAhead {
               }
               var stored = part.range.slice(answer.getPages(0), reverse);
               reader.pageBounds.note(part.range, stored);
-              var present = owner.overlay.layOver(stored);
+              var present = owner.overlay.layOver(stored, MAX_PAGE_ROWS);
               use.accept(present);
               return present;
             });

@@ -3,7 +3,6 @@ package dev.tidemark.client.read;
 import static dev.tidemark.client.read.Constants.FIRST_PREFETCH_KEYS;
 import static dev.tidemark.client.read.Constants.MAX_PREFETCH_BYTES;
 import static dev.tidemark.client.read.Constants.MAX_PREFETCH_KEYS;
-import static dev.tidemark.client.read.Constants.PREFIX_PAGE_ROWS;
 
 import dev.tidemark.client.Failure;
 import dev.tidemark.client.PartitionCounters;
@@ -33,6 +32,7 @@ public final class PartitionReader {
   public final PartitionState owner;
   public final RoundTrips trips;
   public final PageBounds pageBounds = new PageBounds();
+  public final PrefetchDepth depth;
   final List<ScanCursor> cursors = new CopyOnWriteArrayList<>();
   private final Overlay overlay;
   private final KnownRanges cache;
@@ -57,21 +57,31 @@ public final class PartitionReader {
     overlay = owner.overlay;
     cache = owner.cache;
     counters = owner.counters;
+    depth = new PrefetchDepth(cache);
   }
 
   public byte[] get(byte[] key) {
     if (!RecordPacker.fits(key)) {
       return null;
     }
-    var row = row(key);
+    var prefix = overlay.prefix(key);
+    var row = row(key, prefix);
     synchronized (owner) {
+      if (!overlay.isSingle(prefix) && depth.isSampleDue()) {
+        int present = row.value == null ? 0 : 1;
+        depth.sample(
+            prefix, prefix.end(), new Range(key, Range.after(key)), true, present + 1, present);
+      }
       return row.isLive(overlay.expired()) ? row.value : null;
     }
   }
 
   /** The row of {@code key}, which may have expired. It has no value if the key is absent. */
   Row row(byte[] key) {
-    var prefix = overlay.prefix(key);
+    return row(key, overlay.prefix(key));
+  }
+
+  private Row row(byte[] key, Prefix prefix) {
     var coming = overlay.isSingle(prefix) ? comingKeys : comingPrefixes;
     var row = known(() -> knownRow(key), () -> coming.get(prefix));
     if (row != null) {
@@ -168,7 +178,7 @@ public final class PartitionReader {
     // Eviction comes first, so that the new page stays until its rows have been used.
     owner.settle();
     var fill = new CacheFill(this, false);
-    int rows = prefix == null ? limit : Math.max(limit, PREFIX_PAGE_ROWS);
+    int rows = prefix == null ? limit : Math.max(limit, depth.plan().rows());
     synchronized (owner) {
       // Another thread may have filled the gap meanwhile.
       var known = cache.read(range, reverse, limit, dead());
@@ -299,24 +309,26 @@ public final class PartitionReader {
     return true;
   }
 
-  /** The same for the last gap from {@code start} to the end of its prefix, newest rows first. */
+  /** The same for the rows from {@code start} on that reads of its prefix are likely to need. */
   private boolean addPrefix(Prefetch prefetch, byte[] start, Prefix prefix) {
-    // The spans of a declared prefix have no other keys.
-    var end = overlay.isSingle(prefix) ? prefix.scanEnd() : prefix.end();
-    var unknown = end == null ? null : cache.skipKnown(new Range(start, end), true);
-    if (end != null && (unknown == null || unknown.end() != end)) {
-      cache.peek(() -> cache.read(new Range(start, end), true, 1, dead()));
-    }
-    if (unknown == null) {
+    var end = prefetchEnd(prefix);
+    if (end == null) {
       return false;
     }
-    // What did not fit the last page is left to the reads that need it.
-    var upper = cache.spansFor(prefix).startingAt(unknown.end());
-    if (upper != null && upper.rowsBelow > 0) {
+    depth.notePrefetch(start, prefix);
+    var plan = depth.plan();
+    var known = cache.peek(() -> cache.count(new Range(start, end), plan.reverse(), plan.rows()));
+    if (known.rest() == null) {
       return false;
     }
-    prefetch.fill.addRange(unknown, true, PREFIX_PAGE_ROWS, prefix);
+    prefetch.fill.addRange(known.rest(), plan.reverse(), plan.rows() - known.rows(), prefix);
     return true;
+  }
+
+  /** Where a prefetch of {@code prefix} ends. Null if no key is beyond it. */
+  byte[] prefetchEnd(Prefix prefix) {
+    // The spans of a declared prefix have no other keys.
+    return overlay.isSingle(prefix) ? prefix.scanEnd() : prefix.end();
   }
 
   /** A prefetch is tried once. If it fails, the reads ask for themselves. */

@@ -42,9 +42,18 @@ final class ScanCursor implements RowIterator {
   /** Null at the end. */
   private volatile Range unread;
 
+  /** All of the range, until the scan has ended. Null if it is within no prefix. */
+  private Range unsampled;
+
+  /** How many rows the pages before {@link #page} had. */
+  private long passedRows;
+
+  /** The caller has asked whether another row follows, and has not taken one since. */
+  private boolean hasPeeked;
+
   private List<Row> rowsOfPage;
   private ListIterator<Row> page;
-  private int pageRows = FIRST_SCAN_ROWS;
+  private int pageRows;
   private int fetchedPages;
 
   /** Null until the scan has turned out to be long. */
@@ -60,6 +69,8 @@ final class ScanCursor implements RowIterator {
     this.reverse = reverse;
     this.prefix = prefix;
     unread = range;
+    unsampled = prefix == null ? null : range;
+    pageRows = prefix == null ? FIRST_SCAN_ROWS : reader.depth.plan().firstPageRows(reverse);
     synchronized (owner) {
       expired = owner.overlay.expired();
     }
@@ -88,18 +99,40 @@ final class ScanCursor implements RowIterator {
   @Override
   public boolean hasNext() {
     while (!page.hasNext() && unread != null) {
-      pageRows = Math.min(PAGE_GROWTH * pageRows, MAX_PAGE_ROWS);
+      pageRows = Math.min(Math.max(PAGE_GROWTH * pageRows, FIRST_SCAN_ROWS), MAX_PAGE_ROWS);
+      passedRows += rowsOfPage.size();
       readPage();
       if (unread == null) {
         reader.cursors.remove(this);
       }
     }
+    hasPeeked = true;
+    if (!page.hasNext()) {
+      noteEnd();
+    }
     return page.hasNext();
+  }
+
+  /** Tells how far the caller has come, for later prefetches. */
+  private void noteEnd() {
+    if (unsampled == null) {
+      return;
+    }
+    long wanted = passedRows + page.nextIndex() + (hasPeeked ? 1 : 0);
+    long present = unread == null ? passedRows + rowsOfPage.size() : -1;
+    synchronized (owner) {
+      if (reader.depth.isSampleDue()) {
+        reader.depth.sample(
+            prefix, reader.prefetchEnd(prefix), unsampled, reverse, wanted, present);
+      }
+    }
+    unsampled = null;
   }
 
   @Override
   public Row next() {
     hasNext();
+    hasPeeked = false;
     return page.next();
   }
 
@@ -110,6 +143,7 @@ final class ScanCursor implements RowIterator {
 
   @Override
   public void close() {
+    noteEnd();
     if (!reader.cursors.isEmpty()) {
       reader.cursors.remove(this);
     }

@@ -1,7 +1,5 @@
 package dev.tidemark.client.tail;
 
-import static dev.tidemark.client.Constants.MAX_PAGE_ROWS;
-
 import dev.tidemark.client.Prefix;
 import dev.tidemark.client.Range;
 import dev.tidemark.client.RecordPacker;
@@ -142,10 +140,10 @@ public final class Overlay {
 
   /**
    * Applies the owner's writes to what a node returned at or above the floor. The result has no
-   * deletes. It ends sooner than {@code stored} if the writes alone fill a page.
+   * deletes. It ends sooner than {@code stored} if the writes alone have {@code limit} rows.
    */
-  public Slice layOver(Slice stored) {
-    var own = scan(stored.range(), stored.reverse());
+  public Slice layOver(Slice stored, int limit) {
+    var own = scan(stored.range(), stored.reverse(), limit);
     if (own.rows().isEmpty()) {
       return stored;
     }
@@ -168,8 +166,8 @@ public final class Overlay {
     return new Slice(own.range(), stored.reverse(), rows);
   }
 
-  /** The writes in {@code range}, up to a page of puts. */
-  private Slice scan(Range range, boolean reverse) {
+  /** The writes in {@code range}, up to {@code limit} puts. */
+  private Slice scan(Range range, boolean reverse, int limit) {
     var writes = new Slice(range, reverse, new ArrayList<>());
     var order = orderOf(range);
     int from = order == null ? 0 : order.position(range.start());
@@ -177,7 +175,7 @@ public final class Overlay {
     for (int puts = 0; from < to; ) {
       var row = log.row(order.at(reverse ? --to : from++));
       writes.rows().add(row);
-      if (row.value != null && ++puts == MAX_PAGE_ROWS) {
+      if (row.value != null && ++puts == limit) {
         return writes.first(writes.rows().size());
       }
     }
