@@ -10,8 +10,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Properties;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.streams.StreamsBuilder;
@@ -25,6 +27,7 @@ import org.apache.kafka.streams.processor.api.ProcessorSupplier;
 import org.apache.kafka.streams.processor.api.Record;
 import org.apache.kafka.streams.state.KeyValueStore;
 import org.apache.kafka.streams.state.Stores;
+import org.apache.kafka.streams.state.WindowStore;
 import org.apache.logging.log4j.LogManager;
 import org.apache.logging.log4j.core.LogEvent;
 import org.apache.logging.log4j.core.Logger;
@@ -152,6 +155,79 @@ class PrefetchTest {
     fill(HASH);
     var line = warning("accounts", () -> run(chain(HASH), props(), card -> "x before"));
     assertTrue(line.contains("Tidemark.rehearse"), line);
+  }
+
+  /** Adds {@code depth} events to a new card, and gives a known one the count of its newest few. */
+  private Topology newestEvents(int depth) {
+    class Newest extends ContextualProcessor<String, String, String, String> {
+      @Override
+      public void process(Record<String, String> record) {
+        WindowStore<String, String> events = context().getStateStore("events");
+        int count = 0;
+        if (record.value().equals("new")) {
+          IntStream.range(0, depth).forEach(time -> events.put(record.key(), "event", time));
+        } else {
+          try (var newest = events.backwardFetch(record.key(), 0, depth)) {
+            for (; count < 3 && newest.hasNext(); count++) {
+              newest.next();
+            }
+          }
+        }
+        context().forward(record.withValue(count + " events"));
+      }
+    }
+    return withEvents(Newest::new);
+  }
+
+  private Topology withEvents(ProcessorSupplier<String, String, String, String> processor) {
+    var supplier =
+        TidemarkStores.persistentWindowStore(
+            "events", Duration.ofDays(1), Duration.ofMillis(1), false);
+    return withStores(processor)
+        .addStateStore(
+            Stores.windowStoreBuilder(supplier, Serdes.String(), Serdes.String()), "work");
+  }
+
+  @Test
+  void aJobThatReadsTheNewestEventsOfLongHistoriesIsSentFewOthers() {
+    var topology = newestEvents(150);
+    sendAll(in, 0, card -> "new");
+    run(topology, props(), card -> "0 events");
+    sendAll(in, 0, card -> "known");
+    try (var instance = new Instance(topology, props())) {
+      instance.await("the output", () -> Broker.committed(out).size() == 2 * RECORDS);
+      assertEquals(Set.of("3 events"), Set.copyOf(output().values()));
+      assertFew(instance.total("cache-miss-total"));
+      assertEquals(instance.total("prefetch-total"), instance.total("prefetch-used-total"));
+      // A row takes about 100 bytes, and the first poll's prefetch has 64 for each card.
+      long bytes = instance.total("cache-bytes");
+      assertTrue(bytes < RECORDS * 60 * 100, bytes + " bytes");
+    }
+  }
+
+  /** Its key is the record's, but each read goes further back than a prefetch does. */
+  @Test
+  void theLogDoesNotBlameKeysThatWereFound() {
+    class Older extends ContextualProcessor<String, String, String, String> {
+      private long time = 1_000_000;
+
+      @Override
+      public void process(Record<String, String> record) {
+        WindowStore<String, String> events = context().getStateStore("events");
+        if (record.value().equals("new")) {
+          events.put(record.key(), "event", 0);
+          context().forward(record);
+        } else {
+          context().forward(record.withValue("was " + events.fetch(record.key(), time--)));
+        }
+      }
+    }
+    var topology = withEvents(Older::new);
+    sendAll(in, 0, card -> "new");
+    run(topology, props(), card -> "new");
+    sendAll(in, 0, card -> "known");
+    var line = warning("events", () -> run(topology, props(), card -> "was null"));
+    assertTrue(line.contains("Tidemark finds its keys"), line);
   }
 
   /** The one line that is logged about the waits of {@code store}. */

@@ -13,6 +13,7 @@ import dev.tidemark.client.Range;
 import dev.tidemark.client.Row;
 import dev.tidemark.streams.keyrules.KeyRule.Input;
 import dev.tidemark.streams.keyrules.KeyRules;
+import dev.tidemark.streams.prefetch.WaitWarning.Cause;
 import dev.tidemark.streams.rows.RowLayout;
 import dev.tidemark.streams.rows.StoreSpec;
 import dev.tidemark.streams.thread.StoreOwnership;
@@ -89,26 +90,22 @@ public final class Prefetcher {
     if (input != null) {
       var source = new TopicPartition(input.topic(), input.partition());
       var window = windows.computeIfAbsent(source, none -> new PrefetchWindow());
-      if (waited) {
-        warning.noteWait(input);
-      } else if (window.isDue(input.offset())) {
+      if (!waited && window.isDue(input.offset())) {
         long from = Math.max(window.end(), input.offset());
         prefetch(window.slide(thread.polls.since(source, from), reach(source)));
-      } else if (ThreadLocalRandom.current().nextInt(READS_PER_SAMPLE) == 0) {
+      } else if (!waited && ThreadLocalRandom.current().nextInt(READS_PER_SAMPLE) == 0) {
         // At random, since a record's reads come in a fixed order.
         inputFromNow().stream().limit(1).forEach(record -> covering(record, key));
       }
-    } else if (waited && !scans) {
-      warning.notePunctuatorsWait(thread.polledRecords);
     }
-    // No rule would have helped a read that goes further back than the others.
-    if (waited && time >= prefetchedFrom && System.nanoTime() - restUntil >= 0) {
-      missed(key);
+    if (waited) {
+      noteWait(key, time);
     }
   }
 
-  private void missed(byte[] key) {
-    var scanned = ownership.input() == null ? thread.scanned : null;
+  private void noteWait(byte[] key, long time) {
+    var input = ownership.input();
+    var scanned = input == null ? thread.scanned : null;
     if (scans && scanned != null && scanned.store.equals(spec.name())) {
       // The next range of a queue, which is read ahead without a rule.
       return;
@@ -118,15 +115,31 @@ public final class Prefetcher {
     if (!isCovered && ownership.isCached && !scans) {
       // As the record cache is flushed it reads each old value, while any other record is in hand.
       var own = thread.polls.fromKey(windows.keySet(), key);
-      records = own.isEmpty() ? records : own;
+      if (!own.isEmpty()) {
+        records = own;
+        isCovered = covering(own.get(0), key) != null;
+      }
     }
-    if (records.isEmpty()) {
-      return;
+    boolean isResting = System.nanoTime() - restUntil < 0;
+    var cause =
+        isResting ? Cause.UNREAD_PREFETCHES : isCovered ? Cause.MISSING_ROWS : Cause.UNKNOWN_KEYS;
+    if (input != null) {
+      warning.noteWait(input, cause);
+    } else if (!scans) {
+      warning.notePunctuatorsWait(thread.polledRecords, cause);
     }
+    // No rule would have helped a read that goes further back than the others.
+    if (!records.isEmpty() && time >= prefetchedFrom && !isResting) {
+      missed(records, key, isCovered);
+    }
+  }
+
+  /** The first of {@code records} has waited for {@code key}, which a rule may have given. */
+  private void missed(List<ConsumerRecord<byte[], byte[]>> records, byte[] key, boolean isCovered) {
     var record = records.get(0);
     var known = rules.computeIfAbsent(source(record), this::newRules);
     var window = windows.computeIfAbsent(source(record), none -> new PrefetchWindow());
-    if (covering(record, key) == null) {
+    if (!isCovered) {
       if (known.learn(new KeyRules.Miss<>(record, key, earlierRows(record)))) {
         prefetch(window.start(records, reach(source(record))));
       }
@@ -301,7 +314,10 @@ public final class Prefetcher {
     }
     // Late records read behind stream time, so the prefetch starts as far back as recent reads did.
     long lately = Math.min(earliest, earliestBefore);
-    long from = Math.max(0, lately - Math.max(0, feeder.partition.streamTime() - lately));
+    // Going back further costs little in reverse, but going forward it would spend the limit.
+    long slackMs =
+        feeder.partition.prefetchesInReverse() ? feeder.partition.streamTime() - lately : 0;
+    long from = Math.max(0, lately - Math.max(0, slackMs));
     prefetchedFrom = from;
     var keys = new ArrayList<byte[]>(records.size());
     for (var record : records) {
