@@ -45,6 +45,8 @@ pub(crate) const PAYMENTS_PER_S_PER_STAND_IN: f64 = 130_000.0;
 pub(crate) const POLL: Duration = Duration::from_millis(250);
 /// A phase that makes no progress for this long has failed.
 pub(crate) const STUCK: Duration = Duration::from_secs(180);
+/// After a run, a process that has not exited within this time is killed.
+pub(crate) const EXIT_TIMEOUT: Duration = Duration::from_secs(30);
 /// A connection that does not say its role within this time is closed.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The parts of a run may be started in any order within this time.

@@ -67,6 +67,8 @@ pub async fn run(
         // A process that has died explains more than whoever noticed.
         sleep(POLL).await;
         run.deployment.check_alive()?;
+    } else if let Some(local) = &run.deployment.local {
+        local.shut_down().await;
     }
     report
 }

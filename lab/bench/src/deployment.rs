@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use tempfile::TempDir;
 use tidemark_client::Credentials;
 use tidemark_harness::{Cluster, ClusterSpec, Process, ProcessSpec};
@@ -13,7 +13,7 @@ use tidemark_peers::Setup;
 use tidemark_s3::{Control, Faults, Outage};
 use tokio::net::TcpListener;
 
-use crate::constants::PAYMENTS_PER_S_PER_STAND_IN;
+use crate::constants::{EXIT_TIMEOUT, PAYMENTS_PER_S_PER_STAND_IN};
 use crate::event::{Action, Event};
 use crate::scenario::Storage;
 use crate::{Scenario, control};
@@ -35,6 +35,8 @@ pub enum Launch {
 pub struct Local {
     /// The `tidemark` binary.
     pub binary: PathBuf,
+    /// The one that the nodes run, which needs no feature `lab`.
+    pub node_binary: PathBuf,
     /// A folder on a real disk. The run makes one of its own in it.
     pub dir: PathBuf,
     /// Puts the nodes' disk caches in memory.
@@ -91,6 +93,18 @@ pub(crate) struct Folders {
     stand_ins: TempDir,
     caches: TempDir,
     keep_logs: Option<PathBuf>,
+}
+
+impl Local {
+    /// The stand-ins, with no nodes yet.
+    pub(crate) fn cluster_spec(&self, folders: &Folders) -> Result<ClusterSpec> {
+        let spec = ClusterSpec {
+            node_count: 0,
+            node_binary: Some(self.node_binary.clone()),
+            ..ClusterSpec::new(&self.binary, folders.stand_ins())
+        };
+        if self.secure { spec.secured() } else { Ok(spec) }
+    }
 }
 
 impl Deployment {
@@ -177,10 +191,9 @@ impl Processes {
         let spec = ClusterSpec {
             s3_count: stand_ins,
             log_count: stand_ins,
-            node_count: 0,
-            ..ClusterSpec::new(&local.binary, folders.stand_ins.path())
+            ..local.cluster_spec(&folders)?
         };
-        let mut cluster = Cluster::start(if local.secure { spec.secured()? } else { spec }).await?;
+        let mut cluster = Cluster::start(spec).await?;
         let nodes = (0..scenario.node_count() as usize)
             .map(|index| Process::start(node_spec(&cluster, &folders, scenario, index)));
         cluster.nodes = try_join_all(nodes).await?;
@@ -199,10 +212,21 @@ impl Processes {
         nodes.filter(|node| !self.down.contains(&node.address())).cloned().collect()
     }
 
+    pub async fn shut_down(&self) {
+        shut_down(&self.cluster, &self.workers).await;
+    }
+
     pub fn stand_in_cpu_s(&self) -> f64 {
         let stand_ins = self.cluster.s3.iter().chain(&self.cluster.logs).chain([&self.echo]);
         stand_ins.map(|process| process.usage().cpu_seconds).sum()
     }
+}
+
+/// Waits for workers that are exiting, and then stops the nodes. A process of an instrumented build
+/// writes its profile only if it exits by itself: see scripts/build-optimized.
+pub(crate) async fn shut_down(cluster: &Cluster, workers: &[Process]) {
+    let _ = tokio::time::timeout(EXIT_TIMEOUT, join_all(workers.iter().map(Process::wait))).await;
+    cluster.stop(EXIT_TIMEOUT).await;
 }
 
 /// How the stand-in behaves under load. It starts out as fast as it can be, for the preload's sake.

@@ -28,6 +28,7 @@ mod schedule;
 mod second_job;
 mod shapes;
 mod slow_reads;
+mod steal_time;
 mod stores;
 mod timeline;
 mod transport;

@@ -11,6 +11,7 @@ use tokio::time::timeout;
 
 use crate::constants::STATUS_TIMEOUT;
 use crate::deployment::Deployment;
+use crate::steal_time::CpuTicks;
 use crate::timeline::{Metrics, Sample};
 
 pub(crate) struct Sampler {
@@ -46,6 +47,7 @@ impl Sampler {
         let mut sample = Sample {
             stand_in_cpu_s: deployment.local.as_ref().map(|local| local.stand_in_cpu_s()),
             coordinator_cpu_s: process_cpu().as_secs_f64(),
+            cpu_ticks: CpuTicks::read(),
             ..Sample::default()
         };
         let counts = async { deployment.storage.as_ref()?.counts().await.ok() };

@@ -10,6 +10,7 @@ use crate::control::Pings;
 use crate::event::Action;
 use crate::latencies::Latencies;
 use crate::slow_reads::LateReads;
+use crate::steal_time::CpuTicks;
 
 /// Counters and gauges by name, over several processes.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -97,6 +98,8 @@ pub(crate) struct Sample {
     /// Unknown if they are on other machines.
     pub stand_in_cpu_s: Option<f64>,
     pub coordinator_cpu_s: f64,
+    /// Of the coordinator's machine.
+    pub cpu_ticks: CpuTicks,
 }
 
 #[derive(Clone, Debug, Default)]

@@ -30,6 +30,8 @@ const REPORT_LIMIT: Duration = Duration::from_secs(120);
 pub struct ClusterSpec {
     /// The `tidemark` binary.
     pub binary: PathBuf,
+    /// Another one, for the nodes alone.
+    pub node_binary: Option<PathBuf>,
     /// The cluster's folder. A cluster that starts in a used one has its state.
     pub dir: PathBuf,
     /// How many S3 processes the objects are spread over.
@@ -55,6 +57,7 @@ impl ClusterSpec {
     pub fn new(binary: impl Into<PathBuf>, dir: impl Into<PathBuf>) -> Self {
         Self {
             binary: binary.into(),
+            node_binary: None,
             dir: dir.into(),
             s3_count: 1,
             log_count: 1,
@@ -98,7 +101,7 @@ impl ClusterSpec {
     pub fn node(&self, index: usize, storage_url: &str) -> ProcessSpec {
         let mut node = self.server(index, ["node", "--storage", storage_url], &self.node_args);
         node.args.extend(self.secrets.iter().flat_map(Secrets::node_args));
-        node
+        ProcessSpec { binary: self.node_binary.clone().unwrap_or(node.binary), ..node }
     }
 
     fn server(&self, index: usize, command: [&str; 3], more: &[String]) -> ProcessSpec {

@@ -86,6 +86,9 @@ pub struct LocalArgs {
     /// Use TLS and tokens, from workers to nodes and between nodes
     #[arg(long)]
     secure: bool,
+    /// Run the nodes from this build of tidemark [default: this one]
+    #[arg(long, value_name = "FILE")]
+    node_binary: Option<PathBuf>,
     /// Copy the processes' logs here at the end
     #[arg(long, value_name = "DIR")]
     keep_logs: Option<PathBuf>,
@@ -139,8 +142,10 @@ impl LocalArgs {
     }
 
     pub fn local(self) -> Result<Local> {
+        let binary = std::env::current_exe().context("cannot find this program")?;
         Ok(Local {
-            binary: std::env::current_exe().context("cannot find this program")?,
+            node_binary: self.node_binary.unwrap_or_else(|| binary.clone()),
+            binary,
             dir: self.dir.unwrap_or_else(std::env::temp_dir),
             cache_on_tmpfs: self.cache_on_tmpfs,
             secure: self.secure,

@@ -57,6 +57,9 @@ impl Fields {
         fields.worst_seconds(seconds);
         fields.slow_reads(outcome.timeline, &span);
         fields.cpu(&span);
+        if outcome.deployment.local.is_some() {
+            fields.steal_time(seconds);
+        }
         fields.checks(&outcome.checked);
         fields.trees(&outcome.checked, &span);
         fields.storage(&span);
@@ -231,6 +234,15 @@ impl Fields {
         self.set("stand_in_cores", stand_ins.map(|(start, end)| (end - start) / len_s));
     }
 
+    fn steal_time(&mut self, seconds: &[Second]) {
+        let share = |seconds: &[Second]| {
+            seconds.last()?.end.cpu_ticks.steal_share_since(seconds[0].start.cpu_ticks)
+        };
+        self.set("steal_share", share(seconds));
+        let windows = seconds.windows(WORST_WINDOW_S.min(seconds.len()));
+        self.set("worst_5s_steal_share", windows.filter_map(share).reduce(f64::max));
+    }
+
     fn checks(&mut self, Checked { reads, log, state }: &Checked) {
         self.set("reads_checked", reads.checked);
         self.set("reads_unchecked", reads.unchecked);
@@ -323,6 +335,20 @@ pub(super) fn gets(counts: &Counts) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::steal_time::CpuTicks;
+
+    #[test]
+    fn steal_time_is_given_for_the_run_and_for_its_worst_seconds() {
+        let sample = |second: u64| Sample {
+            cpu_ticks: CpuTicks { all: 100 * second, stolen: if second > 10 { 57 } else { 7 } },
+            ..Sample::default()
+        };
+        let second = |at| Second { start: sample(at), end: sample(at + 1), ..Second::default() };
+        let mut fields = Fields::default();
+        fields.steal_time(&(0..20).map(second).collect::<Vec<_>>());
+        assert_eq!(fields.number("steal_share"), Some(0.025));
+        assert_eq!(fields.number("worst_5s_steal_share"), Some(0.1));
+    }
 
     #[test]
     fn a_short_stall_shows_in_the_worst_seconds() {

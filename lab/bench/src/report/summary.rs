@@ -48,6 +48,10 @@ const DETAIL: &[Line] = &[
         "control",
         "a bare echo took p50 {control_p50_ms} ms, p99 {control_p99_ms} ms, p99.9 {control_p999_ms} ms",
     ),
+    (
+        "steal time",
+        "the host took {steal_share} of the CPU; {worst_5s_steal_share} in the worst 5 s",
+    ),
     ("commits", "p50 {commit_p50_ms} ms, p99 {commit_p99_ms} ms from when due; {aborts} aborts"),
     (
         "per core",

@@ -54,6 +54,7 @@ impl Draw {
             ("read_p99_ms", tasks.reads.ms(0.99)),
             ("read_p999_ms", tasks.reads.ms(0.999)),
             ("control_p99_ms", ours.control.ms(0.99)),
+            ("steal_share", ours.steal_share),
             ("slow_reads", Some(ours.client_rises.get("slow_reads") as f64)),
             ("node_read_p99_ms", tasks.node_reads.ms(0.99)),
             ("warm_read_p99_ms", tasks.warm_reads.ms(0.99)),
@@ -135,6 +136,7 @@ impl Draw {
             ("node_read_share", "", " of reads reached a node"),
             ("state_to_memory", "state ", " times memory"),
             ("control_p99_ms", "the control's p99 ", " ms"),
+            ("steal_share", "steal time ", " of the CPU"),
         ];
         let parts = parts.into_iter().filter_map(|(name, before, after)| {
             Some(format!("{before}{}{after}", short(self.figure(name)?)))

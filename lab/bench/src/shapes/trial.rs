@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail};
 use futures::future::{select_all, try_join_all};
 use serde::de::DeserializeOwned;
 use tidemark_client::{Client, Config};
-use tidemark_harness::{Cluster, ClusterSpec, Pipes, Process, ProcessSpec};
+use tidemark_harness::{Cluster, Pipes, Process, ProcessSpec};
 use tidemark_log::LogClient;
 use tidemark_protocol::Name;
 use tidemark_s3::Faults;
@@ -21,8 +21,9 @@ use crate::constants::{
     DISK_TO_STATE, FINISH_LIMIT, FOLLOW_EVERY, LEAST_DISK_BYTES, LEAST_NODE_MEMORY, PHASE_LIMIT,
     POLL, SHAPES_PROGRAM_BYTES, STORAGE_BYTES_PER_S, STORAGE_LATENCY,
 };
-use crate::deployment::Folders;
+use crate::deployment::{Folders, shut_down};
 use crate::latencies::Latencies;
+use crate::steal_time::CpuTicks;
 use crate::timeline::Metrics;
 use crate::{Local, control, transport};
 
@@ -90,6 +91,7 @@ pub(super) struct Measured {
     pub hedged_gets: u64,
     pub max_runs: u64,
     pub node_rss_to_budget: f64,
+    pub steal_share: Option<f64>,
 }
 
 impl Measured {
@@ -107,12 +109,7 @@ impl Trial<'_> {
     pub async fn run(&self) -> Result<Measured> {
         let disk_bytes = (self.state_bytes * DISK_TO_STATE).max(LEAST_DISK_BYTES);
         let folders = Folders::with_room(self.local, self.state_bytes, disk_bytes)?;
-        let spec = ClusterSpec {
-            node_count: 0,
-            ..ClusterSpec::new(&self.local.binary, folders.stand_ins())
-        };
-        let mut cluster =
-            Cluster::start(if self.local.secure { spec.secured()? } else { spec }).await?;
+        let mut cluster = Cluster::start(self.local.cluster_spec(&folders)?).await?;
         if let Side::Tidemark { memory, disk_cache } = self.side {
             let nodes = (0..Memory::NODES as usize).map(|index| {
                 let mut node = cluster.spec.node(index, &cluster.storage_url());
@@ -135,14 +132,17 @@ impl Trial<'_> {
             Process::start(ProcessSpec { piped: true, ..spec })
         }));
         let workers = workers.await?;
-        let pipes = workers.iter().filter_map(Process::take_pipes).collect();
+        let mut pipes: Vec<_> = workers.iter().filter_map(Process::take_pipes).collect();
         let exits =
             cluster.processes().chain(&workers).chain([&echo]).map(|it| Box::pin(ended(it)));
-        tokio::select! {
-            measured = self.drive(&cluster, pipes, &configs) => measured,
+        let measured = tokio::select! {
+            measured = self.drive(&cluster, &mut pipes, &configs) => measured,
             (error, ..) = select_all(exits) => error,
             never = trim_log(&cluster) => never,
-        }
+        }?;
+        proceed(&mut pipes).await?;
+        shut_down(&cluster, &workers).await;
+        Ok(measured)
     }
 
     /// A neighbour's worker gets as much memory as each of the others.
@@ -181,7 +181,7 @@ impl Trial<'_> {
     async fn drive(
         &self,
         cluster: &Cluster,
-        mut workers: Vec<Pipes>,
+        workers: &mut [Pipes],
         configs: &[WorkerConfig],
     ) -> Result<Measured> {
         let nodes = Nodes::new(cluster);
@@ -189,17 +189,17 @@ impl Trial<'_> {
         for (pipes, config) in workers.iter_mut().zip(configs) {
             transport::send(&mut pipes.stdin, config).await?;
         }
-        replies::<()>(&mut workers, PHASE_LIMIT).await.context("in the preload")?;
+        replies::<()>(workers, PHASE_LIMIT).await.context("in the preload")?;
         timeout(PHASE_LIMIT, nodes.settled()).await.context("compaction does not settle")??;
         let latency = STORAGE_LATENCY.parse().map_err(anyhow::Error::msg)?;
         let slow = Faults { latency, bytes_per_s: Some(STORAGE_BYTES_PER_S), ..Faults::default() };
         cluster.control().set_faults(&slow).await?;
-        proceed(&mut workers).await?;
+        proceed(workers).await?;
         let mut measured = self.sample(&nodes).await?;
-        replies::<()>(&mut workers, FINISH_LIMIT + PHASE_LIMIT).await.context("under load")?;
+        replies::<()>(workers, FINISH_LIMIT + PHASE_LIMIT).await.context("under load")?;
         cluster.control().set_faults(&Faults::default()).await?;
-        proceed(&mut workers).await?;
-        let results = replies::<WorkerResult>(&mut workers, PHASE_LIMIT).await;
+        proceed(workers).await?;
+        let results = replies::<WorkerResult>(workers, PHASE_LIMIT).await;
         for (result, config) in results.context("in the check")?.iter().zip(configs) {
             let add = if config.job == JOBS[0] { TaskResult::add } else { TaskResult::add_checks };
             add(&mut measured.tasks, &result.tasks);
@@ -218,7 +218,7 @@ impl Trial<'_> {
         let end = at + self.duration;
         let mut measured = Measured { seconds: self.duration.as_secs_f64(), ..Measured::default() };
         sleep_until(at).await;
-        let first = nodes.metrics().await?;
+        let (first, first_ticks) = (nodes.metrics().await?, CpuTicks::read());
         while at < end {
             at = end.min(at + Duration::from_secs(1));
             sleep_until(at).await;
@@ -235,6 +235,7 @@ impl Trial<'_> {
                 measured.node_rss_to_budget = measured.node_rss_to_budget.max(ratio);
             }
         }
+        measured.steal_share = CpuTicks::read().steal_share_since(first_ticks);
         Ok(measured)
     }
 }

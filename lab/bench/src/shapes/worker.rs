@@ -25,8 +25,8 @@ use crate::schedule::Ticker;
 use crate::timeline::Metrics;
 use crate::{sampler, transport};
 
-/// The first message to a worker. It preloads, and then twice waits for an empty message: to start
-/// the load, and to check.
+/// The first message to a worker. It preloads, and then three times waits for an empty message: to
+/// start the load, to check, and to exit.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct WorkerConfig {
     pub job: String,
@@ -173,7 +173,7 @@ impl Worker {
         join_all(finished.filter(|_| records_per_s.is_some()).map(check_state)).await;
         tasks.iter().for_each(|task| result.tasks.add(&task.result));
         reply(&result).await?;
-        // The trial ends the process, so an end before that is a failure.
+        // The trial takes an exit before this message for a failure.
         transport::receive(&mut self.commands).await
     }
 }
