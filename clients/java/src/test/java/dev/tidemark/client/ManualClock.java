@@ -43,6 +43,16 @@ final class ManualClock implements Clock {
     timer.cancel();
   }
 
+  synchronized boolean hasDueTimer() {
+    return !timers.isEmpty() && timers.peek().nanos <= now;
+  }
+
+  /** Runs what is due now, and no other timer. */
+  void jump(Duration time) {
+    advance(Duration.ZERO);
+    now += time.toNanos();
+  }
+
   void advance(Duration time) {
     long end = now + time.toNanos();
     for (var due = next(end); due != null; due = next(end)) {

@@ -108,6 +108,25 @@ class ManyPartitionsTest {
   }
 
   @Test
+  void aTimeoutNamesTheErrorBeforeTheAttemptThatItCutShort() {
+    var batch = new ReadBatch();
+    batch.get(open(0).partition, bytes("k"));
+    var busy = Wire.Refusal.newBuilder().setReason(Wire.Refusal.Reason.BUSY).setMessage("no room");
+    first.script =
+        request ->
+            first.heard.size() == 1
+                ? CompletableFuture.completedFuture(Wire.Reply.newBuilder().setRefusal(busy))
+                : new CompletableFuture<>();
+    var sent = batch.send();
+    DevCluster.await("the refusal", clock::hasDueTimer);
+    // A pause of the JVM, so that the second attempt is the last.
+    clock.jump(TIMEOUT.minusSeconds(1));
+    clock.advance(Duration.ofSeconds(2));
+    var thrown = assertThrows(CompletionException.class, () -> sent.getNow(null));
+    assertTrue(thrown.getMessage().contains("in time. Before that: no room"), thrown::getMessage);
+  }
+
+  @Test
   void aCancelledBatchIsNotSentAgain() {
     var batch = new ReadBatch();
     var owner = open(0);

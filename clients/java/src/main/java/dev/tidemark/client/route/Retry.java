@@ -22,6 +22,9 @@ public final class Retry {
   private final Attempt attempt;
   private final long deadline;
 
+  /** Null until an attempt has failed in time. */
+  private CallError earlier;
+
   private Retry(Router router, Duration timeout, Attempt attempt) {
     this.router = router;
     this.attempt = attempt;
@@ -61,6 +64,7 @@ public final class Retry {
       throw error.failure();
     }
     checkDeadline(error);
+    earlier = error;
     router.recover(error, backoff).whenComplete((none, never) -> later(() -> resume(error)));
   }
 
@@ -78,7 +82,12 @@ public final class Retry {
 
   private void checkDeadline(CallError error) {
     if (clock.nanos() - deadline >= 0) {
-      throw router.stranded().map(CallError::new).orElse(error).failure();
+      // The deadline may have cut the last attempt short, before it came to the real cause.
+      var why = error.getMessage();
+      if (earlier != null && !earlier.getMessage().equals(why)) {
+        why += ". Before that: " + earlier.getMessage();
+      }
+      throw new Failure(Failure.Kind.RETRY, router.stranded().orElse(why));
     }
   }
 }

@@ -24,10 +24,14 @@ import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.DescribeConfigsResult;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.DescribeTopicsResult;
 import org.apache.kafka.clients.admin.ForwardingAdmin;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicCollection;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
@@ -38,6 +42,7 @@ import org.apache.kafka.streams.StreamsConfig;
 import org.apache.kafka.streams.Topology;
 import org.apache.kafka.streams.kstream.Materialized;
 import org.apache.kafka.streams.processor.internals.DefaultKafkaClientSupplier;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -46,6 +51,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class OtherBrokersTest {
   private static final int ROWS = 5000;
   private static volatile Function<KafkaFuture<Config>, KafkaFuture<Config>> answers;
+  private static volatile boolean hasTopicIds;
   private static final Set<String> FETCH_WAITS = ConcurrentHashMap.newKeySet();
 
   private final String job = DevCluster.newJob();
@@ -69,6 +75,17 @@ class OtherBrokersTest {
           described.replaceAll((topic, real) -> answers.apply(real));
           return new DescribeConfigsResult(described) {};
         }
+
+        @Override
+        public DescribeTopicsResult describeTopics(
+            TopicCollection topics, DescribeTopicsOptions options) {
+          var described = new HashMap<>(super.describeTopics(topics, options).topicNameValues());
+          described.replaceAll(
+              (name, real) ->
+                  real.thenApply(
+                      it -> hasTopicIds ? it : new TopicDescription(name, false, it.partitions())));
+          return new DescribeTopicsResult(null, described) {};
+        }
       };
     }
 
@@ -79,6 +96,12 @@ class OtherBrokersTest {
       }
       return super.getRestoreConsumer(config);
     }
+  }
+
+  @BeforeEach
+  void answerAsKafkaDoes() {
+    hasTopicIds = true;
+    answers = real -> real;
   }
 
   private Topology topology() {
@@ -143,6 +166,14 @@ class OtherBrokersTest {
     Broker.create(1, job);
     refuse(new UnsupportedVersionException("The node does not support DESCRIBE_CONFIGS"));
     assertDies("DESCRIBE_CONFIGS");
+  }
+
+  /** A changelog that was deleted and made again would be taken for the old one. */
+  @Test
+  void aBrokerWithoutTopicIdsStopsTheJob() {
+    Broker.create(1, job);
+    hasTopicIds = false;
+    assertDies("gives no id");
   }
 
   @Test

@@ -32,6 +32,7 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.AuthorizationException;
@@ -110,6 +111,12 @@ public final class KafkaChangelogs implements Changelogs {
     long timeMs = System.currentTimeMillis();
     long end = decidedEnd(changelog);
     var id = await(description, describing(topic)).topicId();
+    if (id == null || id.equals(Uuid.ZERO_UUID)) {
+      throw new Failure(
+          Kind.INVALID,
+          "the broker gives no id for %s, so a changelog that was made again could be taken for the old one: use brokers that have topic ids, as Kafka's do since 2.8"
+              .formatted(topic));
+    }
     long keepsDeletesMs = checked(settings.get()).keepsDeletesMs();
     return new Extent(id, start.getAsLong(), end, keepsDeletesMs, timeMs);
   }
