@@ -113,6 +113,19 @@ async fn a_node_joins_with_a_plain_endpoint_the_right_region_and_keys_that_end_i
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_joins_with_a_profile_that_is_indented_and_has_a_byte_order_mark() {
+    let front = Front::start(|head| mistakes(head)).await;
+    let (file, url) = (front.dir.path().join("profiles"), format!("s3://{BUCKET}/elsewhere"));
+    let keys = "  aws_access_key_id = dummy\r\n  aws_secret_access_key: dummy\r\n";
+    std::fs::write(&file, format!("\u{feff}[p]\r\n{keys}  region: eu-west-1\r\n")).unwrap();
+    let variables = format!(
+        "AWS_ACCESS_KEY_ID= AWS_SECRET_ACCESS_KEY= AWS_PROFILE=p AWS_SHARED_CREDENTIALS_FILE={}",
+        file.display()
+    );
+    Process::start(front.node(0, &url, &variables)).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_node_that_waits_for_storage_says_why() {
     let (front, closed) = (Front::start(|head| mistakes(head)).await, Port::reserve().unwrap());
     let nobody = format!("http://{}/{BUCKET}", closed.address);

@@ -11,10 +11,10 @@ use futures::FutureExt;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, AwsCredential, AwsCredentialProvider};
 use serde::Deserialize;
 use tidemark_env::Env;
+use tidemark_input::{read_text, variable};
 use tokio::process::Command;
 
 use super::credential_refresh::Refreshing;
-use super::providers::variable;
 use crate::Error;
 use crate::constants::{
     CREDENTIAL_PROCESS_INTERVAL, MIN_CREDENTIAL_PROCESS_INTERVAL, PROFILE_RELOAD_INTERVAL,
@@ -75,7 +75,7 @@ impl Profile {
         let text = |path: &str, file: &str| {
             let usual = || Some(std::env::home_dir()?.join(".aws").join(file));
             let path = variable(path).map(PathBuf::from).or_else(usual);
-            path.and_then(|path| std::fs::read_to_string(path).ok()).unwrap_or_default()
+            path.and_then(|path| read_text(&path).ok()).unwrap_or_default()
         };
         let config = text("AWS_CONFIG_FILE", "config");
         let credentials = text("AWS_SHARED_CREDENTIALS_FILE", "credentials");
@@ -139,7 +139,7 @@ fn half_way_to(time: &str) -> Duration {
 /// `key: value`. One that is indented further than the setting before it belongs to that setting.
 fn section(text: &str, name: &str) -> impl Iterator<Item = (String, String)> {
     let (mut is_inside, mut last_indent) = (false, usize::MAX);
-    text.trim_start_matches('\u{feff}').lines().filter_map(move |indented| {
+    text.lines().filter_map(move |indented| {
         let line = indented.trim();
         let indent = indented.len() - indented.trim_start().len();
         if let Some((title, _)) = line.strip_prefix('[').and_then(|rest| rest.split_once(']')) {
@@ -160,13 +160,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_profile_is_read_however_it_is_indented_separated_or_saved() {
+    fn a_profile_is_read_however_it_is_indented_or_separated() {
         let expected = [("region", "here"), ("endpoint_url", "http://a:1/?b=c")];
         for text in [
             "[p]\nregion = here\nendpoint_url=http://a:1/?b=c",
             "[profile p]\n  region = here\n\tendpoint_url = http://a:1/?b=c\n[q]\nregion = there",
             "[q]\nregion = there\n  [p]\n  Region: here\n\n# a: b\n  endpoint_url: http://a:1/?b=c",
-            "\u{feff}[profile \"p\"]\r\nregion = here\r\nendpoint_url = http://a:1/?b=c\r\n",
+            "[profile \"p\"]\r\nregion = here\r\nendpoint_url = http://a:1/?b=c\r\n",
         ] {
             let read = Vec::from_iter(section(text, "p"));
             assert_eq!(read, expected.map(|(key, value)| (key.into(), value.into())), "{text}");

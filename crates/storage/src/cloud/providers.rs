@@ -8,6 +8,7 @@ use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
 use object_store::path::Path;
 use object_store::{Certificate, ClientConfigKey, ClientOptions, ObjectStore, RetryConfig};
 use tidemark_env::Env;
+use tidemark_input::{read_text, variable};
 use url::Url;
 
 use super::aws_profile;
@@ -186,8 +187,8 @@ fn s3_from_variables() -> Result<AmazonS3Builder, AnyError> {
 }
 
 fn authorities(path: &str) -> Result<Vec<Certificate>, AnyError> {
-    let pem = std::fs::read_to_string(path)?;
-    let found = Certificate::from_pem_bundle(pem.trim_start_matches('\u{feff}').as_bytes())?;
+    let pem = read_text(path.as_ref())?;
+    let found = Certificate::from_pem_bundle(pem.as_bytes())?;
     if found.is_empty() { Err("it holds no certificate in PEM".into()) } else { Ok(found) }
 }
 
@@ -203,11 +204,6 @@ fn is_plain(endpoint: Option<String>) -> Result<bool, AnyError> {
         Ok(scheme @ ("http" | "https")) => Ok(scheme == "http"),
         _ => Err("the endpoint in its variables must be a URL, such as https://host:port".into()),
     }
-}
-
-/// An empty variable is unset. One that was filled from a file may end in a line break.
-pub(super) fn variable(name: &str) -> Option<String> {
-    Some(std::env::var(name).ok()?.trim().to_owned()).filter(|value| !value.is_empty())
 }
 
 /// The [variables](variable) with this prefix that `object_store` knows.
