@@ -3,7 +3,7 @@ FROM rust:1.95-bookworm AS build
 WORKDIR /src
 COPY . .
 RUN --mount=type=cache,target=/usr/local/cargo/registry --mount=type=cache,target=/src/target \
-    cargo build --profile optimized --no-default-features --features kafka --locked \
+    scripts/build-optimized --no-default-features --features kafka --locked \
     && install --strip target/optimized/tidemark /tidemark
 
 FROM debian:bookworm-slim
