@@ -52,7 +52,7 @@ pub(crate) struct ClusterState {
     /// The newest seen. It never goes back.
     pub placement: Arc<Placement>,
     pub tag: Option<Tag>,
-    /// The highest of any placement or marker that it has seen.
+    /// The highest that it knows to have a marker.
     pub format: Format,
     /// Set while the node has a lease object that it has not lost.
     pub id: Option<MemberId>,
@@ -98,7 +98,7 @@ impl Shared {
     pub fn update(&self, change: impl FnOnce(&mut ClusterState)) {
         let mut state = self.state.write();
         change(&mut state);
-        state.format = state.format.max(state.placement.format());
+        state.format = state.format.max(Format::new(state.placement.marked_format));
         let member = state.id.and_then(|id| state.placement.index_of(id));
         let mut moving = state.placement.slots.iter().filter(|slot| slot.moving.is_some());
         let involved = moving.any(|slot| Some(slot.primary) == member || slot.target() == member);

@@ -1,12 +1,13 @@
 //! Keeps the cluster's [`Format`] from falling, and raises it.
 //!
 //! It is the first byte of the placement, so a node that is too old cannot read that, and does not
-//! join. An empty *marker* object repeats it outside `cluster/`, for when the placement is lost.
+//! join. An empty *marker* object repeats it outside `cluster/`, for when the placement is lost. No node uses a
+//! format before its marker is written.
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_protocol::{Format, Reason, Refusal};
-use tidemark_storage::{Error, Storage, Swap};
+use tidemark_storage::{Error, Storage};
 
 use crate::cluster_state::Shared;
 use crate::constants::MAX_LEASE_READS_IN_FLIGHT;
@@ -40,28 +41,25 @@ impl Shared {
         marked
     }
 
-    /// The format for a placement that founds a cluster or resets one, in place of `present`.
+    /// The format for a placement that founds a cluster or resets one, in place of `present`. It has a marker.
     pub async fn founding_format(&self, present: &Placement) -> Format {
-        self.read_format_markers().await;
-        let known = self.state.read().format;
-        if known >= Format::NEWEST || present.version > 0 {
-            return known;
+        let marked = self.read_format_markers().await;
+        let mut format = self.state.read().format.max(present.format());
+        if format < Format::NEWEST && present.version == 0 {
+            let list = || self.storage.list(MANIFESTS);
+            if retry_until_available(&self.env, self.config.lease, list).await.is_empty() {
+                format = Format::NEWEST;
+            }
         }
-        let list = || self.storage.list(MANIFESTS);
-        let manifests = retry_until_available(&self.env, self.config.lease, list).await;
-        if manifests.is_empty() { Format::NEWEST } else { known }
-    }
-
-    /// Writes the marker of the placement's format.
-    pub async fn mark_format(&self) {
-        let format = self.state.read().placement.format();
-        if format > Format::V1 {
+        if format > marked {
             let write = || write_marker(&self.storage, format);
             retry_until_available(&self.env, self.config.lease, write).await;
         }
+        format
     }
 
-    /// Raises the format to `wanted`, unless a node that has a lease is too old for that.
+    /// Raises the format to `wanted`, unless a node that has a lease is too old for that. One placement shuts
+    /// older nodes out. Then the marker is written, and a second placement lets nodes use the format.
     pub async fn raise_format(&self, wanted: Format) -> Result<(), Refusal> {
         if wanted > Format::NEWEST {
             return Err(too_old(std::slice::from_ref(&self.config.address), wanted));
@@ -76,22 +74,27 @@ impl Shared {
                 }
                 (state.placement.clone(), state.tag.clone())
             };
-            if present.format() >= wanted {
-                self.mark_format().await;
+            if Format::new(present.marked_format) >= wanted {
                 return Ok(());
             }
-            let older = self.older_nodes(&present, wanted).await.map_err(unavailable)?;
-            if !older.is_empty() {
-                return Err(too_old(&older, wanted));
-            }
-            // An older node that has taken a lease since the listing is barred for good.
-            let version = present.version.saturating_add(1);
-            let next = Placement { version, admits_from: version, ..(*present).clone() };
-            let bytes = Placement { nonce: self.env.random(), ..next.with_format(wanted) }.encode();
-            let swap = self.storage.swap(placement::PATH, tag.as_ref(), bytes).await;
-            if let Swap::Won(_) = swap.map_err(|error| unavailable(error).in_doubt())? {
-                tracing::info!("raised the cluster's format to {wanted}");
-            }
+            let (version, nonce) = (present.version.saturating_add(1), self.env.random());
+            let next = Placement { version, nonce, ..(*present).clone() };
+            let next = if present.format() < wanted {
+                let older = self.older_nodes(&present, wanted).await.map_err(unavailable)?;
+                if !older.is_empty() {
+                    return Err(too_old(&older, wanted));
+                }
+                // An older node that has taken a lease since the listing is barred for good.
+                Placement { format_number: wanted.number(), admits_from: version, ..next }
+            } else {
+                tracing::info!("raising the cluster's format to {}", present.format());
+                write_marker(&self.storage, present.format()).await.map_err(unavailable)?;
+                next.with_format(present.format())
+            };
+            self.storage
+                .swap(placement::PATH, tag.as_ref(), next.encode())
+                .await
+                .map_err(unavailable)?;
         }
     }
 
@@ -123,6 +126,7 @@ fn too_old(addresses: &[String], wanted: Format) -> Refusal {
     Refusal::new(Reason::OldFormat, why)
 }
 
+/// The raise may be half done, and is finished by the next.
 fn unavailable(error: Error) -> Refusal {
-    Refusal::new(Reason::Unavailable, error.to_string())
+    Refusal::new(Reason::Unavailable, error.to_string()).in_doubt()
 }

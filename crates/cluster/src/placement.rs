@@ -37,6 +37,9 @@ pub(crate) struct Placement {
     /// See [`Placement::format`]. Format 1 has no such field.
     #[prost(uint32, tag = "7")]
     pub format_number: u32,
+    /// The highest format whose marker is written, so that nodes may use it. Or 0.
+    #[prost(uint32, tag = "8")]
+    pub marked_format: u32,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -149,17 +152,23 @@ impl Placement {
         encode_in(self.format(), self)
     }
 
+    /// What a node must be able to read, to be a member.
     pub fn format(&self) -> Format {
         Format::new(self.format_number)
     }
 
+    /// For a format whose marker is written.
     pub fn with_format(self, format: Format) -> Self {
-        Self { format_number: if format > Format::V1 { format.number() } else { 0 }, ..self }
+        let number = if format > Format::V1 { format.number() } else { 0 };
+        Self { format_number: number, marked_format: number, ..self }
     }
 
     pub fn check(&self) -> Result<(), Corrupt> {
         if self.format() > Format::NEWEST {
             return Err(UNKNOWN_FORMAT);
+        }
+        if self.marked_format > self.format_number {
+            return Err(Corrupt("it lets nodes use a format that not all can read"));
         }
         // It would refuse every new id, and nodes would draw one after another without a pause.
         if self.admits_from > self.version {

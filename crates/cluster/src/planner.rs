@@ -124,9 +124,6 @@ impl<'a> Planner<'a> {
             Some(next) => self.publish(next, tag).await,
             None => self.collect_garbage(&placement).await,
         }
-        if !is_own && state.read().own_placement().is_some() {
-            self.shared.mark_format().await;
-        }
         // Segments stall while a slot is being released.
         let releasing = state.read().placement.slots.iter().any(|slot| slot.release().is_some());
         config.lease / if releasing { 64 } else { 16 }

@@ -117,6 +117,30 @@ async fn a_raised_format_outlives_a_placement_that_is_lost_reset_or_put_back() {
     }
 }
 
+/// The node that raises it, or that founds the cluster, dies at each step in turn.
+#[tokio::test(start_paused = true)]
+async fn no_node_uses_a_format_that_a_lost_placement_would_take_back() {
+    for ticks in (0..150).step_by(3) {
+        let mut raised = of_format_1(ticks).await;
+        let member = raised.nodes[0].member.clone();
+        let raising = raised.env.spawn(async move { member.raise_format(Format::V2).await });
+        let mut new = World::new(ticks);
+        new.start(3);
+        for _ in 0..ticks {
+            tokio::join!(biased; raised.tick(), new.tick());
+        }
+        drop(raising);
+        new.nodes.retain(|node| !node.member.status().planner);
+        for world in [&mut raised, &mut new] {
+            world.run(15).await;
+            let is_used = world.nodes.iter().any(|node| node.member.format() == Format::V2);
+            assert!(!is_used || world.store.lock().objects.contains_key("formats/2"), "{ticks}");
+        }
+        assert_eq!(raise(&raised).await, Ok(()));
+        assert_eq!(raised.nodes[0].member.format(), Format::V2);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_node_does_not_replace_the_lost_placement_of_a_later_format() {
     let mut world = World::running(1, 1, 0).await;

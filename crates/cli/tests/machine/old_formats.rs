@@ -1,17 +1,24 @@
 //! A node starts on all that an earlier version left: leases, placement, manifests, files, a hot
-//! set and a disk cache. Each folder under `tests/fixtures` is one such version's, and never changes.
+//! set and a disk cache. Each folder under `tests/fixtures` is one such version's, and never changes:
+//! `0.1` is of a build before the first release, and `format-1` of release 0.1.0.
 
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
 use tempfile::TempDir;
-use tidemark_client::{Error, Offset, PartitionId, Reader};
+use tidemark_client::{
+    Client, Error, Offset, PartitionId, Range, Reader, SnapshotId, SnapshotUpdate, Store,
+    StoreSpec, Task, Timestamp,
+};
 use tidemark_env::Env;
 use tidemark_harness::{BUCKET, Cluster, ClusterSpec, Process};
+use tidemark_log::LogClient;
 use tidemark_protocol::wire::open::Proof;
 use tidemark_protocol::wire::{self, request};
 use tidemark_rpc::{Frames, Lane, Peers};
@@ -20,6 +27,9 @@ use crate::job::{self, TIMEOUT, client, row};
 use crate::{BINARY, eventually};
 
 const ROWS: u64 = 400;
+/// The ids of the snapshots in a fixture of format 2, and their rows. Row `n` was written at time `n`, and
+/// the retention was 15 for the first two. The last was taken after an open at the second with none.
+const SNAPSHOTS: [(u64, std::ops::Range<u64>); 3] = [(1, 0..10), (2, 5..20), (3, 5..30)];
 const MANIFEST: &str = "manifests/job/rows/0";
 const PLACEMENT: &str = "cluster/placement";
 
@@ -45,9 +55,19 @@ async fn restore(fixture: &Path, dir: &TempDir) -> Cluster {
     cluster
 }
 
+/// Each store has a task of its own.
+fn partition(store: &str) -> PartitionId {
+    let task = ["rows", "dropped", "kept", "logless"].iter().position(|&name| name == store);
+    PartitionId::new("job", store, task.unwrap() as u32).unwrap()
+}
+
+async fn files_of(cluster: &Cluster, store: &str) -> Vec<String> {
+    let paths = cluster.storage().list("files").await.unwrap().into_iter().map(|file| file.path);
+    paths.filter(|path| path.contains(store)).collect()
+}
+
 fn reader(node: &Process) -> Reader {
-    let partition = PartitionId::new("job", "rows", 0).unwrap();
-    client(&node.address().to_string()).reader(partition, Offset(0), TIMEOUT)
+    client(&node.address().to_string()).reader(partition("rows"), Offset(0), TIMEOUT)
 }
 
 async fn get_all(node: &Process) {
@@ -70,22 +90,61 @@ fn versions() -> impl Iterator<Item = PathBuf> {
 }
 
 #[tokio::test]
-async fn a_node_takes_over_the_bucket_of_each_earlier_version_and_ignores_its_hot_set() {
+async fn a_node_takes_over_the_bucket_of_each_earlier_version() {
     for fixture in versions() {
         let dir = TempDir::new().unwrap();
         let mut cluster = restore(&fixture, &dir).await;
         let node = cluster.add_node().await.unwrap();
         job::check(&node.address().to_string(), Offset(0), ROWS).await;
         get_all(&node).await;
-        assert_eq!(metrics(&node).await["hot_sets_loaded"], 0);
+        // The hot sets of builds before the first release may hold wrong rows.
+        assert!(!fixture.ends_with("0.1") || metrics(&node).await["hot_sets_loaded"] == 0);
         assert!(!logged(&node.spec().log, "corrupt"));
+    }
+}
+
+#[tokio::test]
+async fn a_node_keeps_the_tombstone_and_the_rows_from_before_a_drop_of_each_release() {
+    for fixture in ["format-1", "format-2"].map(|name| fixtures().join(name)) {
+        let dir = TempDir::new().unwrap();
+        let mut cluster = restore(&fixture, &dir).await;
+        cluster.spec.node_args = vec!["--delete-grace=0s".into()];
+        let kept = files_of(&cluster, "kept").await;
+        let orphan = format!("{}/1-0000000000000001", kept[0].rsplit_once('/').unwrap().0);
+        cluster.storage().put(&orphan, Bytes::new()).await.unwrap();
+        let client = client(&cluster.add_node().await.unwrap().address().to_string());
+        let dropped = client.describe(&partition("dropped")).await.unwrap();
+        assert!(!dropped.exists && !dropped.has_predecessor && dropped.epoch > 0);
+        assert!(client.describe(&partition("kept")).await.unwrap().can_be_put_back);
+        eventually("only the orphan is deleted", async || files_of(&cluster, "kept").await == kept)
+            .await;
+    }
+}
+
+#[tokio::test]
+async fn a_node_reads_and_opens_the_snapshots_of_format_2() {
+    let dir = TempDir::new().unwrap();
+    let mut cluster = restore(&fixtures().join("format-2"), &dir).await;
+    let client = client(&cluster.add_node().await.unwrap().address().to_string());
+    let (id, expected) = (partition("logless"), SNAPSHOTS.map(|(id, _)| id));
+    assert!(client.snapshots(&id).await.unwrap().iter().map(|snapshot| snapshot.id).eq(expected));
+    let last_complete =
+        client.reader(id.clone(), Offset(0), TIMEOUT).scan(Range::all()).await.unwrap();
+    assert_eq!(last_complete.value.count().await, SNAPSHOTS[0].1.clone().count());
+    for (snapshot, rows) in SNAPSHOTS {
+        let stores = [(StoreSpec::new("logless"), SnapshotId::new(snapshot))];
+        let mut task = client.open_without_log(id.task.clone(), &stores).await.unwrap();
+        assert_eq!(
+            task.range(Store(0), Range::all()).await.unwrap(),
+            Vec::from_iter(rows.map(row))
+        );
     }
 }
 
 #[tokio::test]
 async fn a_bucket_keeps_its_format_until_an_operator_raises_it() {
     let dir = TempDir::new().unwrap();
-    let mut cluster = restore(&fixtures().join("0.1"), &dir).await;
+    let mut cluster = restore(&fixtures().join("format-1"), &dir).await;
     let address = cluster.add_node().await.unwrap().address().to_string();
     let run = |args: &[&str]| {
         let output = Command::new(BINARY).args(args).args(["--nodes", &address]).output().unwrap();
@@ -137,6 +196,10 @@ async fn an_operators_word_keeps_every_row_of_each_earlier_version_and_outlasts_
         });
         let peers = Peers::new(Env::system(), Arc::new(Frames::default()));
         peers.call(&address, Lane::Bulk, open, TIMEOUT).await.unwrap();
+        let is_warm = async || metrics(&node).await["hot_sets_loaded"] == 1;
+        if !fixture.ends_with("0.1") {
+            eventually("its primary loads the hot set", is_warm).await;
+        }
         node.restart().await.unwrap();
         let after = client(&address).describe(&partition).await.unwrap();
         assert!(!before.expects_marker && after.expects_marker != before.expects_no_marker);
@@ -180,7 +243,7 @@ async fn a_placement_of_an_unknown_format_is_refused_and_left_alone() {
     assert_eq!(cluster.storage().get(PLACEMENT).await.unwrap().bytes, new);
 }
 
-/// `TIDEMARK_FIXTURE=0.2 cargo test --test machine -- --ignored record`, with `TIDEMARK_BINARY` set
+/// `TIDEMARK_FIXTURE=format-3 cargo test --test machine -- --ignored record`, with `TIDEMARK_BINARY` set
 /// if it is for another build than this.
 #[tokio::test]
 #[ignore = "writes a new fixture"]
@@ -189,14 +252,27 @@ async fn record_what_a_version_leaves() {
     let mut spec = ClusterSpec::new(binary.as_deref().unwrap_or(BINARY), dir.path());
     spec.node_args =
         ["--flush-age=500ms", "--lease=1s", "--cache-dir={dir}"].map(Into::into).into();
-    let cluster = Cluster::start(spec).await.unwrap();
+    let mut cluster = Cluster::start(spec).await.unwrap();
     let (node, log) = (&cluster.nodes[0], cluster.logs[0].address().to_string());
     for rows in [0..ROWS - 50, ROWS - 50..ROWS] {
         job::write(&node.address().to_string(), &log, rows).await;
     }
-    eventually("a hot set is saved", async || {
+    let (client, log) = (client(&node.address().to_string()), Arc::new(LogClient::new([log])));
+    record_drops(&client, log).await;
+    if client.describe(&partition("rows")).await.unwrap().format >= 2 {
+        record_snapshots(&client).await;
+    }
+    // Only a node without a disk cache keeps rows, and so has a hot set to save.
+    node.kill().await;
+    cluster.spec.node_args.pop();
+    let node = &cluster.add_node().await.unwrap();
+    eventually("the manifest names a hot set, which is the only file of this node", async || {
         get_all(node).await;
-        metrics(node).await["hot_sets_saved"] > 0
+        let manifest = cluster.storage().get(MANIFEST).await.unwrap().bytes;
+        let files = files_of(&cluster, "rows").await;
+        let nonce = files.iter().find_map(|path| path.split_once("/2-")).map(|(_, nonce)| nonce);
+        let nonce = nonce.map(|nonce| u64::from_str_radix(nonce, 16).unwrap().to_le_bytes());
+        nonce.is_some_and(|nonce| manifest.windows(nonce.len()).any(|bytes| bytes == nonce))
     })
     .await;
     node.kill().await;
@@ -212,4 +288,37 @@ async fn record_what_a_version_leaves() {
     for (name, bytes) in files(&dir.path().join("node-0")) {
         fs::write(cache.join(name), bytes).unwrap();
     }
+}
+
+fn put_rows(task: &mut Task, numbers: std::ops::Range<u64>) {
+    for number in numbers {
+        task.put(Store(0), &row(number).key, &row(number).value, Timestamp(number)).unwrap();
+    }
+}
+
+/// One store is dropped for good, and another for a replay that never begins.
+async fn record_drops(client: &Client, log: Arc<LogClient>) {
+    for store in ["dropped", "kept"] {
+        let specs = [StoreSpec::new(store)];
+        let mut task = client.open(partition(store).task, log.clone(), &specs).await.unwrap();
+        put_rows(&mut task, 0..10);
+        task.commit(1).await.unwrap();
+        task.flush().await.unwrap();
+    }
+    client.drop_store(&partition("dropped")).await.unwrap();
+    client.drop_for_rebuild(&partition("kept"), &*log, None, None).await.unwrap();
+}
+
+async fn record_snapshots(client: &Client) {
+    let (id, mut last) = (partition("logless"), None);
+    for (snapshot, rows) in SNAPSHOTS {
+        let spec = StoreSpec::new("logless");
+        let spec = if snapshot < 3 { spec.retention(Duration::from_millis(15)) } else { spec };
+        let mut task = client.open_without_log(id.task.clone(), &[(spec, last)]).await.unwrap();
+        put_rows(&mut task, rows.end - 10..rows.end);
+        last = SnapshotId::new(snapshot);
+        task.snapshot(0, last.unwrap()).await.unwrap();
+    }
+    let complete = Vec::from_iter(SnapshotId::new(SNAPSHOTS[0].0));
+    client.update_snapshots(&id, &SnapshotUpdate { complete, ..Default::default() }).await.unwrap();
 }
