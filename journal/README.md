@@ -42,6 +42,7 @@ either what was chosen or a target that was missed.
 | [compaction-policy](compaction-policy.md) | Which runs are compacted, and when? | A binomial schedule, restated in sizes. It beat tiering narrowly. |
 | [compaction-debt](compaction-debt.md) | What do compactions that fall behind, and one very large task, do to reads? | Twelve runs cost little. Reads get slow when they wait for a core. |
 | [restored-manifest](restored-manifest.md) | What if an operator puts an older manifest back? | A lineage tells caches that history has forked, and a second object keeps epochs from coming again. |
+| [snapshots](snapshots.md) | How are snapshots kept, and what may be deleted? | In the partition's manifest, as stretches of one table of files. One function says which files are live. |
 | [tree-layers](tree-layers.md) | How do the tree's folders come to import one way? | Lower layers report upward through queues, and a test checks every import. |
 | [replay](replay.md) | How fast can one partition be filled, and who pays for it? | At a million records a second. A long replay streams through the tail, and its runs are written ahead. |
 
@@ -133,6 +134,7 @@ either what was chosen or a target that was missed.
 | [credentials](credentials.md) | What happens when the source of the bucket's keys fails? | They are refreshed in the background, and the last ones stay in use. |
 | [other-storage](other-storage.md) | How is a mistake of storage told from an outage, and what do other servers need? | An HTTP client of ours sees each failure. It also replaces connections that have gone silent. |
 | [lost-placement](lost-placement.md) | How is a lost placement replaced, without two primaries? | By a command that revokes every lease, while the nodes run. |
+| [format-version](format-version.md) | How does the stored format change, without an older node ever reading it? | An operator raises the placement's first byte, and a marker outlasts the placement. |
 | [cluster-id](cluster-id.md) | How is a cluster told from one on a copy of its bucket, and from its successor? | By an id that a new founder draws. Clients take a new one only from a seed. |
 | [status](status.md) | What does an operator see, and what does that cost a read? | Owners report their lag, and each node keeps its last three minutes. A read pays about one more addition. |
 | [store-misses](store-misses.md) | Which store misses its caches, without a series for each? | Each node lists its 16 worst, and `status` names them. |

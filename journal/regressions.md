@@ -26,6 +26,7 @@ scripts/mutants lab/mutants/regressions/late-answer-becomes-floor.patch
 | 5206 | [A primary that woke after a takeover abandoned its swap, and its files stayed.](../lab/mutants/regressions/abandoned-swap-leaves-files.patch) | Read the manifest back in the background. | `an_old_primary_that_abandons_its_flush_at_any_step_leaves_no_orphan` |
 | 1000001062253 | [A range in reverse read ahead past the start of its file, and ended early.](../lab/mutants/regressions/reverse-range-ends-early.patch) | Read no more blocks than are left. | `a_range_in_reverse_that_reads_ahead_to_the_start_of_a_file_misses_no_row` |
 | 1000001075618 | [A hot set brought back a deleted row, since a half-done compaction had made an older run look newer.](../lab/mutants/regressions/hot-set-revives-unreached-row.patch) | The manifest says from when such a run has only some rows. | `a_row_that_a_compaction_had_not_reached_when_it_was_cut_short_stays_deleted` |
+| 3000000000546 | [A file that only a snapshot kept came back after its delete, by a late repeat of its upload.](../lab/mutants/regressions/kept-file-forgets-late-upload.patch) | Queue the later deletes when it leaves the current runs. | `a_repeated_upload_that_lands_after_the_release_of_its_snapshot_is_deleted_again` |
 | 81053228 | [The planner moved tasks minutes after they had fallen idle.](../lab/mutants/regressions/idle-tasks-move-late.patch) | [Spread idle slots only after a change of members.](lasting-load.md#tasks-that-fall-idle) | `tasks_that_fall_idle_stay_where_they_are_until_a_node_joins` |
 | 28 | [`verify` took a store that was opened meanwhile for another log's.](../lab/mutants/regressions/verify-before-first-open.patch) | Say that there is no such store. | `verify_does_not_take_a_store_that_is_opened_meanwhile_for_another_logs` |
 | this work | [That fix missed a store that was dropped and made anew from another log meanwhile.](../lab/mutants/regressions/verify-while-store-is-replaced.patch) | Before reporting corruption, check the incarnation again. | `verify_does_not_report_corruption_if_the_store_and_its_log_are_made_anew_under_it` |

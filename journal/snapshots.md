@@ -1,0 +1,55 @@
+# How are snapshots kept, and what may be deleted?
+
+**The problem.** Flink's checkpoints, backups and clones all need a partition as it was at one commit, kept for hours. Files never
+change, so nothing need be copied. But every delete had its own idea of which files were needed, and one mistake there loses data.
+
+## One rule for deletes
+
+`live_files(manifest)` is the only answer. The commit, the deletion queue and the orphan scan all ask it. `Kept::ssts` takes its struct
+apart without `..`, so a new kind of kept state does not compile until its files count. The simulation got its two checks first: no
+file that a manifest names is deleted, and none stays once nothing names it.
+
+## Where a snapshot is recorded
+
+| option | against it |
+| --- | --- |
+| A copy of the manifest in an object of its own | A delete would have to list those, and a zombie could write one after the listing. Two PUTs for each. |
+| A count of references for each file | More objects that must agree. |
+| In the manifest, as a list of files | The manifest is written at every flush, and would grow by its whole size with each snapshot. |
+| **In the manifest, as stretches of one table of files** | A corrupt manifest loses its snapshots too. |
+
+The swap that fences a flush thus fences a snapshot, and one GET says all that is live. A snapshot of an unchanged tree of 2,000 files adds under 100 bytes.
+
+## How one is taken
+
+- **Its id rides on a segment,** and seals a flush there. A request of its own would have to name an offset that the primary may have
+  flushed past. Later segments are applied meanwhile, so the owner does not stop.
+- **An empty segment has no offset to wait for,** so it is answered only when the snapshot is durable.
+- **Each names the one before it.** Otherwise a late copy of a request would take a released snapshot again, and nobody would release it. A
+  list of released ids would grow for ever.
+- **Releases may wait for the next flush,** which saves a PUT for each checkpoint. A change of primary forgets those, so the caller
+  repeats them until they are confirmed. An unknown id is passed over, which makes that safe.
+
+## An open at a snapshot
+
+It is one manifest write that takes the snapshot's runs. Those keep their old flush ids, so a row cache that had seen later flushes would
+take itself for up to date. So the manifest has `rewound`, and caches from before it are dropped.
+
+Only a store without a log can be opened so, or change its retention. With a log, a replay must give the same rows as the store, and the log
+would still have the later ones. A longer retention would bring back rows that compaction has not yet reached, so `expired_before` remembers how far expiry had got.
+
+`drop` keeps snapshots unless it is told otherwise, and a `write` token releases only those of stores without a log. With a log they will be an operator's backups.
+
+## What the simulation found
+
+- A snapshot could be in storage, and so be listed, before its primary knew that the PUT had landed. A read of it was told that there is no such snapshot. Now it is told to try again.
+- A file that only a snapshot kept lost its handle, and with it the note that a repeat of its upload might still land. It came back after its
+  delete, until the next orphan scan. That showed in 3 of some 1,300 seeds.
+
+## What is to follow
+
+- **`snapshot create`** of a running job needs each task's commit, which only its owner knows. The command would leave an id with the primaries, `Progress` would
+  carry it to the owners, and each would call what is now `Task::start_snapshot` at its next commit. That costs one commit interval and the times above.
+  The input position, a label and an expiry are new fields of a snapshot.
+- **A restore with a log** must also write the log, or start a new one. The old restore by hand stays until then.
+- **Backup and clone** copy the files of one snapshot, since no file is shared between partitions.
