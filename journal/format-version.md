@@ -29,6 +29,9 @@ format, and a placement lost just then took it back. Now one placement shuts old
 placement lets nodes use the format. `no_node_uses_a_format_that_a_lost_placement_would_take_back` fails with the first design.
 The marker cannot come first: the raise may yet be refused, and a marker cannot be taken back.
 
+A second mistake: for a moment after the command, nodes that had not yet read the placement still refused snapshots, and told their callers
+to run it. A node now lists the markers before it refuses.
+
 **What remains.** After a lost placement, a node of 0.1.0 that is the first to start founds a cluster, since it knows of no markers.
 It then refuses each manifest that has a new field, so it deletes nothing.
 

@@ -46,6 +46,24 @@ would still have the later ones. A longer retention would bring back rows that c
 - A file that only a snapshot kept lost its handle, and with it the note that a repeat of its upload might still land. It came back after its
   delete, until the next orphan scan. That showed in 3 of some 1,300 seeds.
 
+The mutants from 10 on show that its checks can fail: each was caught within 24 seeds.
+
+## Times
+
+By the example `snapshot_time`: 600 tasks of one store on three nodes, with storage that takes 20 to 200 ms. Each range covers a job with a log and one
+without. It is one run of each size, on a machine with four to nine times as many busy threads as cores, and with one thread for all 600 owners.
+
+| for all 600 tasks | 1,000 rows each | 10,000 rows each |
+| --- | --- | --- |
+| The first snapshot, which sends and flushes every row | 1.7 to 2.4 s | 5.3 to 9.4 s |
+| A snapshot after a tenth as many writes | 0.6 to 0.9 s | 1.2 to 2.3 s |
+| The same, with a node killed and started again | 6.0 to 8.0 s | 6.3 to 8.7 s |
+| An open at a snapshot, without a log | 1.4 to 2.0 s | 0.8 to 0.9 s |
+| `snapshot list` | 3.7 to 3.8 s | 3.6 to 3.8 s |
+| `snapshot delete` of six | 4.1 to 4.5 s | 4.2 s |
+
+Every row of every snapshot was right.
+
 ## What is to follow
 
 - **`snapshot create`** of a running job needs each task's commit, which only its owner knows. The command would leave an id with the primaries, `Progress` would

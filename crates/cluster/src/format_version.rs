@@ -41,6 +41,15 @@ impl Shared {
         marked
     }
 
+    /// As [`Self::read_format_markers`], with one try.
+    pub async fn refresh_format(&self) -> Result<(), Refusal> {
+        let marked = marked_format(&self.storage).await;
+        let marked =
+            marked.map_err(|error| Refusal::new(Reason::Unavailable, error.to_string()))?;
+        self.update(|state| state.format = state.format.max(marked));
+        Ok(())
+    }
+
     /// The format for a placement that founds a cluster or resets one, in place of `present`. It has a marker.
     pub async fn founding_format(&self, present: &Placement) -> Format {
         let marked = self.read_format_markers().await;

@@ -145,6 +145,11 @@ impl Member {
         self.shared.state.read().format
     }
 
+    /// Before a request that needs `format`: another node may just have raised it.
+    pub async fn look_for_format(&self, format: Format) -> Result<(), Refusal> {
+        if self.format() >= format { Ok(()) } else { Box::pin(self.shared.refresh_format()).await }
+    }
+
     /// Raises the cluster's format for good, unless a node that has a lease cannot read `format`.
     pub async fn raise_format(&self, format: Format) -> Result<(), Refusal> {
         self.shared.raise_format(format).await

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tidemark_env::Env;
 use tidemark_protocol::{
-    Epoch, Generation, Incarnation, Offset, PartitionId, Reason, Refusal, wire,
+    Epoch, Format, Generation, Incarnation, Offset, PartitionId, Reason, Refusal, wire,
 };
 use tidemark_tree::{Replay, Tree};
 
@@ -36,6 +36,8 @@ impl OwnerRequests {
         // Without a log the files that matter are those of the snapshot, which the open brings in.
         if open.start.is_none() {
             self.check_files(&primary).await?;
+        } else {
+            self.claimer.member.look_for_format(Format::V2).await?;
         }
         let description = open_and_drop::open(&primary, &self.counters, &open).await?;
         if open.start.is_some() {
@@ -53,9 +55,13 @@ impl OwnerRequests {
         let append = CheckedAppend::from_wire(&request)?;
         let replica = self.registry.named(request.partition.as_ref())?;
         let (end, backlog, record_count) = (request.end, request.backlog, append.records.len());
+        let takes_snapshot = request.snapshot != 0;
         drop(request);
         let primary = self.claimer.primary(&replica, IfCorrupt::Refuse).await?;
         self.check_files(&primary).await?;
+        if takes_snapshot {
+            self.claimer.member.look_for_format(Format::V2).await?;
+        }
         let progress = match self.registry.admit_segment(&replica, &append.records) {
             Ok(()) => self.ingest.append(&primary, append).await,
             Err(refusal) => Err(refusal),

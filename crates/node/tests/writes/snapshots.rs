@@ -357,12 +357,29 @@ async fn a_snapshot_of_a_partition_with_a_log_is_not_for_an_owner_to_open_or_rel
     assert_eq!(rig.keys_at(1).await.unwrap(), "a");
 }
 
-#[tokio::test(start_paused = true)]
-async fn until_the_format_is_raised_manifests_have_format_1_and_refusals_name_the_command() {
+async fn of_format_1() -> Rig {
     let env = Env::seeded(1);
     let storage = Storage::new(env.clone(), Arc::new(Cloud::in_memory(env.clone())));
     storage.put("manifests/other/store/0", Bytes::new()).await.unwrap();
-    let rig = Rig::start(env, storage).await;
+    Rig::start(env, storage).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_raise_by_another_node_counts_before_this_one_has_read_the_placement() {
+    let just_raised = async || {
+        let rig = of_format_1().await;
+        rig.storage.put("formats/2", Bytes::new()).await.unwrap();
+        rig
+    };
+    let rig = just_raised().await;
+    let take = wire::Append { snapshot: 1, ..segment(rig.open(1, 0).await.epoch, 0, 0, &[], 0) };
+    rig.call(request::Body::Append(take)).await.unwrap();
+    just_raised().await.open_at(EMPTY, 0).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn until_the_format_is_raised_manifests_have_format_1_and_refusals_name_the_command() {
+    let rig = of_format_1().await;
     let manifest_format = async || rig.storage.get(MANIFEST).await.unwrap().bytes[1];
     let without_log = rig.open_at(EMPTY, 0).await.err().unwrap();
     let take = wire::Append { snapshot: 1, ..segment(rig.open(1, 0).await.epoch, 0, 0, &[], 0) };
