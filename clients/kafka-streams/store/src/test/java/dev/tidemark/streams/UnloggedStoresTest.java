@@ -139,7 +139,7 @@ class UnloggedStoresTest {
   @ParameterizedTest
   @CsvSource({
     "global/tidemark-kept/0_0-local, CURRENT",
-    "0_0/rocksdb/local, tidemark-undo/CURRENT"
+    "0_0/rocksdb/local, tidemark-undo/offsets.properties"
   })
   void rowsThatTheFirstReleaseHasKeptStopTheInstanceUntilTheyAreDeleted(
       String folder, String file, @TempDir Path stateDir) throws IOException {

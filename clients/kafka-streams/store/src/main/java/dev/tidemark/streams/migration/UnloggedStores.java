@@ -23,7 +23,7 @@ import org.apache.kafka.streams.processor.internals.assignment.ReferenceContaine
  */
 public final class UnloggedStores {
   private static final String KEPT_FOLDER = "global/tidemark-kept";
-  private static final String UNDECIDED_NOTE = "tidemark-undo/CURRENT";
+  private static final String UNDECIDED_NOTE = "tidemark-undo/offsets.properties";
 
   private UnloggedStores() {}
 
@@ -50,7 +50,6 @@ public final class UnloggedStores {
     for (var subtopology : builder.describe().subtopologies()) {
       var built = builder.buildSubtopology(subtopology.id());
       for (var store : built.stateStores()) {
-
         var changelog = built.storeToChangelogTopic().get(store.name());
         if (changelog != null) {
           usesTidemark |=
@@ -81,9 +80,9 @@ public final class UnloggedStores {
   }
 
   /**
-   * Tidemark 0.1.0 moved such stores out of Streams' way after an abort, or left a note in them if
-   * it stopped before it knew whether a commit had succeeded. A job that started now would lack
-   * those rows, or count that commit's input twice.
+   * Tidemark 0.1.0 moved such stores out of Streams' way after an abort. It also left a note in
+   * them, of a commit that may be in doubt, until their next clean close. A job that started now
+   * would lack those rows, or count that commit's input twice.
    */
   public static void refuseKeptRows(Path stateFolder) {
     var kept =
