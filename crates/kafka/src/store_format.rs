@@ -54,6 +54,12 @@ impl StoreFormat {
         stem.into_iter().chain([store]).find(|name| self.store_name(name) == store)
     }
 
+    /// The same for a store whose format is not known. That is the name which its topic has.
+    pub fn name_in_any_job(store: &Name) -> &str {
+        let (store, formats) = (store.as_str(), [Self::Window, Self::Session, Self::KeyValue]);
+        formats.into_iter().find_map(|format| format.name_in_job(store)).unwrap_or(store)
+    }
+
     pub(crate) fn topic_ending(self) -> &'static str {
         if self == Self::Plain { "-tidemark" } else { "-changelog" }
     }

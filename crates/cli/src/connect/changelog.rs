@@ -1,7 +1,8 @@
 //! The flags that choose a job's changelogs: Kafka, or the log stand-in.
 
 use anyhow::Result;
-use tidemark_client::Changelog;
+use tidemark_client::{Changelog, PartitionId};
+use tidemark_protocol::Name;
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("changelog").required(true))]
@@ -39,6 +40,18 @@ impl LogArgs {
 }
 
 impl Log {
+    /// Every partition of `job` that it may have the changelog of.
+    pub async fn partitions(&self, job: &Name) -> Result<Vec<PartitionId>> {
+        Ok(match self {
+            #[cfg(feature = "kafka")]
+            Self::Kafka(log) => log.candidates(job).await?,
+            #[cfg(feature = "lab")]
+            Self::StandIn(log) => {
+                log.partitions(job).await?.into_iter().map(|(it, _)| it).collect()
+            }
+        })
+    }
+
     pub fn changelog(&self) -> &dyn Changelog {
         match self {
             #[cfg(feature = "kafka")]

@@ -28,7 +28,8 @@ pub struct Args {
     /// Go on from this position. A job with several tasks needs --task
     #[arg(long, group = "answer", value_name = "POSITION")]
     set: Option<u64>,
-    /// Start from no position, once the changelogs have no record. Until then, --keep takes it back
+    /// Start from no position, once the changelogs have no record. Until the task has
+    /// opened, --keep takes it back
     #[arg(long, group = "answer")]
     start_over: bool,
     #[command(flatten)]

@@ -46,7 +46,7 @@ pub async fn run(Args { job, accept, output, log, nodes }: Args) -> Result<ExitC
     }
     let mut doubts = of_tasks.unwrap_or_default();
     // A store that the job has given up may have no changelog any more.
-    let logged = logged_partitions(&log, &job).await?;
+    let logged = BTreeSet::from_iter(log.partitions(&job).await?);
     partitions.retain(|partition| logged.contains(partition));
     let visit = async |partition: PartitionId| {
         let doubt = match accept {
@@ -71,15 +71,6 @@ pub async fn run(Args { job, accept, output, log, nodes }: Args) -> Result<ExitC
     let lines = doubts.iter().map(|(partition, doubt)| format!("{partition} {doubt}\n"));
     output.print(&facts, || lines.collect::<String>() + &summary)?;
     Ok(if doubts.is_empty() || accept { ExitCode::SUCCESS } else { Exit::Failed.into() })
-}
-
-async fn logged_partitions(log: &Log, job: &Name) -> Result<BTreeSet<PartitionId>> {
-    Ok(match log {
-        #[cfg(feature = "lab")]
-        Log::StandIn(log) => log.partitions(job).await?.into_iter().map(|(it, _)| it).collect(),
-        #[cfg(feature = "kafka")]
-        Log::Kafka(log) => log.candidates(job).await?.into_iter().collect(),
-    })
 }
 
 /// The doubts that come from a Rust job's input positions. `None` if it has no topics in Kafka.

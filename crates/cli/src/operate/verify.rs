@@ -8,6 +8,8 @@ use bytesize::ByteSize;
 use futures::{StreamExt, stream};
 use serde_json::json;
 use tidemark_client::{Client, PartitionId, Verified};
+#[cfg(feature = "kafka")]
+use tidemark_kafka::StoreFormat;
 use tidemark_protocol::{Name, wire};
 
 use super::stores;
@@ -19,6 +21,10 @@ use crate::exit_code::{Exit, log_work_error};
 pub struct Args {
     /// The job whose partitions to check. It can keep running
     job: Name,
+    /// Check only this store; give it once for each. That leaves out stores which stay local, and the
+    /// topics of a job with a longer name [default: all]
+    #[arg(long = "store", value_name = "NAME")]
+    only: Vec<Name>,
     #[command(flatten)]
     output: Output,
     #[command(flatten)]
@@ -35,11 +41,11 @@ pub struct Args {
 
 #[tokio::main]
 pub async fn run(
-    Args { job, output, log, memory, parallel, nodes }: Args,
+    Args { job, only, output, log, memory, parallel, nodes }: Args,
 ) -> anyhow::Result<ExitCode> {
     let (client, log) = (nodes.client()?, log.connect()?);
     let Partitions { paired, unpaired, without_log } =
-        partitions(&client, &nodes, &log, &job).await?;
+        partitions(&client, &nodes, &log, &job, &only).await?;
     let log = log.changelog();
     let memory_bytes = memory.as_u64() / paired.len().clamp(1, parallel.get()) as u64;
     let mut outcomes = stream::iter(&paired)
@@ -129,49 +135,68 @@ async fn partitions(
     nodes: &NodeArgs,
     log: &Log,
     job: &Name,
+    only: &[Name],
 ) -> anyhow::Result<Partitions> {
     // Listed first: a partition that is made meanwhile then has its changelog in the later answer.
-    let stored = stores::list(nodes, Some(job), None).await?;
+    let (mut stored, mut without_log) = (Vec::new(), BTreeSet::new());
+    for store in stores::list(nodes, Some(job), None).await? {
+        stored.extend(store.partitions()?);
+        if store.without_log {
+            without_log.extend(store.partitions()?);
+        }
+    }
+    let mut logged = log.partitions(job).await?;
+    let is_known = |name| stored.iter().chain(&logged).any(|partition| is_of(partition, name));
+    if let Some(name) = only.iter().find(|name| !is_known(name)) {
+        return Err(Exit::Absent.because(format!("{job} has no store named {name}")));
+    }
+    let is_wanted = |id: &PartitionId| only.is_empty() || only.iter().any(|name| is_of(id, name));
+    stored.retain(is_wanted);
+    logged.retain(is_wanted);
     let (mut found, absent) = match log {
         #[cfg(feature = "lab")]
-        Log::StandIn(log) => {
-            let paired = log.partitions(job).await?.into_iter().map(|(id, _)| id).collect();
-            (
-                Partitions { paired, ..Partitions::default() },
-                format!("the log knows no job named {job}"),
-            )
-        }
+        Log::StandIn(_) => (
+            Partitions { paired: logged, ..Partitions::default() },
+            format!("the log knows no job named {job}"),
+        ),
         #[cfg(feature = "kafka")]
         Log::Kafka(log) => (
-            partitions_in_kafka(client, log, job).await?,
+            partitions_in_kafka(client, log, logged).await?,
             format!("no changelog of a job named {job} is in the store"),
         ),
     };
-    let logged: BTreeSet<_> = found.paired.iter().collect();
-    for store in stored {
-        let unlogged = store.partitions()?.into_iter().filter(|id| !logged.contains(id));
-        match store.without_log {
-            true => found.without_log.extend(unlogged),
-            false => found.unpaired.extend(unlogged.map(|id| (id, "it has no changelog"))),
-        }
-    }
-    if found.paired.is_empty() && found.unpaired.is_empty() && found.without_log.is_empty() {
+    if found.paired.is_empty() && stored.is_empty() {
         return Err(Exit::Absent.because(absent));
+    }
+    let paired: BTreeSet<_> = found.paired.iter().collect();
+    for partition in stored.into_iter().filter(|id| !paired.contains(id)) {
+        match without_log.contains(&partition) {
+            true => found.without_log.push(partition),
+            false => found.unpaired.push((partition, "it has no changelog")),
+        }
     }
     Ok(found)
 }
 
-/// A topic of which the store has no partition at all is left out. It may be another job's, or
-/// that of a store which stays local.
+/// Whether `name` is that of the partition's store, in Tidemark or in its job.
+fn is_of(partition: &PartitionId, name: &Name) -> bool {
+    #[cfg(feature = "kafka")]
+    if StoreFormat::name_in_any_job(&partition.store) == name.as_str() {
+        return true;
+    }
+    partition.store == *name
+}
+
+/// A topic's name does not tell its format, so each has several `candidates` for each task.
 #[cfg(feature = "kafka")]
 async fn partitions_in_kafka(
     client: &Client,
     log: &tidemark_kafka::KafkaLog,
-    job: &Name,
+    candidates: Vec<PartitionId>,
 ) -> anyhow::Result<Partitions> {
     use tidemark_client::{Changelog, Error, Offset};
     let (mut found, mut absent) = (Partitions::default(), Vec::new());
-    for partition in log.candidates(job).await? {
+    for partition in candidates {
         // One that is corrupt or too large to load is checked too, and so its error is shown.
         match client.describe_for_drop(&partition).await {
             Ok(store) if !store.exists && !store.has_predecessor => absent.push(partition),
@@ -180,9 +205,20 @@ async fn partitions_in_kafka(
         }
     }
     let moved: BTreeSet<_> = found.paired.iter().map(|partition| &partition.store).collect();
-    for partition in absent {
-        if moved.contains(&partition.store) && log.extent(&partition).await?.end > Offset::ZERO {
-            found.unpaired.push((partition, "it is not in the store"));
+    let moved_topics = BTreeSet::from_iter(moved.iter().copied().map(StoreFormat::name_in_any_job));
+    let mut unmoved = BTreeSet::new();
+    for partition in &absent {
+        let name = StoreFormat::name_in_any_job(&partition.store);
+        let why = if moved.contains(&partition.store) {
+            "it is not in the store"
+        } else if !moved_topics.contains(name) && unmoved.insert((name, partition.task.index)) {
+            "Tidemark has no partition of that store. If it stays local or is another job's, name \
+             the others with --store"
+        } else {
+            continue;
+        };
+        if log.extent(partition).await?.end > Offset::ZERO {
+            found.unpaired.push((partition.clone(), why));
         }
     }
     Ok(found)

@@ -55,7 +55,27 @@ pub async fn it_takes_no_topic_that_may_be_another_jobs_unless_its_store_is_name
         assert!(!world.client.describe(&partition(job, store)).await.unwrap().exists);
         world.succeed(&format!("import {job} --store cards"), "1 filled").await;
     }
-    world.succeed("verify near", "1 agree with the log, 0 not compared").await;
+    world.succeed("verify near --store cards", "1 agree with the log, 0 not compared").await;
+}
+
+/// The guide deletes RocksDB's folders next. Before Streams 4.3, a store that has not moved then starts empty.
+pub async fn verify_passes_no_store_that_has_not_moved_unless_the_others_are_named(world: &World) {
+    for store in ["cards", "local"] {
+        let topic = format!("partly-{store}-changelog");
+        world.create(&topic, &COMPACTED).await;
+        let mut writer = world.writer(&topic);
+        writer.commit(&[("a", Some("1"))]);
+        world.end(&partition("partly", store), &writer).await;
+    }
+    world.exit_with(3, "verify partly", "no changelog of a job named partly").await;
+    world.succeed("import partly --store cards", "1 filled").await;
+    let absent = "partly/local/0 not compared, since Tidemark has no partition of that store";
+    for args in ["verify partly", "verify partly --store cards --store local"] {
+        world.exit_with(8, args, absent).await;
+        world.exit_with(8, args, "1 agree with the log, 1 not compared").await;
+    }
+    world.succeed("verify partly --store cards", "1 agree with the log, 0 not compared").await;
+    world.exit_with(3, "verify partly --store cards --store crads", "no store named crads").await;
 }
 
 pub async fn verify_names_partitions_that_only_the_log_or_only_the_store_has(world: &World) {
@@ -121,7 +141,9 @@ pub async fn each_kind_is_found_filled_verified_and_rebuilt(world: &World) {
     world.succeed("import kinds --store seen=3h --store idle.session", "2 filled").await;
     world.succeed("rebuild kinds/seen.window/0", "is rebuilt").await;
     assert_eq!(incarnation(world, &partition("kinds", "seen.window")).await, 3);
-    world.succeed("verify kinds", "kinds/seen.window/0 ok: 3 rows").await;
+    for only in ["", " --store seen", " --store seen.window"] {
+        world.succeed(&format!("verify kinds{only}"), "kinds/seen.window/0 ok: 3 rows").await;
+    }
 
     // A store that has skipped a commit.
     let (cards, log) = (&partition("kinds", "cards"), &world.log);
