@@ -9,7 +9,11 @@ import org.junit.jupiter.api.Test;
 
 class FailoverTest {
   private static TestOwner withStandby(DevCluster dev, String job) {
-    var owner = new TestOwner(dev.config(64 << 20), job);
+    return withStandby(dev.config(64 << 20), job);
+  }
+
+  static TestOwner withStandby(ClientConfig config, String job) {
+    var owner = new TestOwner(config, job);
     var router = owner.partition.router;
     DevCluster.await(
         "a standby",

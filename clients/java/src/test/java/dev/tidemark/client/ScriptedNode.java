@@ -25,6 +25,9 @@ public final class ScriptedNode implements AutoCloseable {
   /** Answers reads and segments, which are also noted in {@link #heard}. */
   volatile Function<Request, CompletableFuture<Reply.Builder>> script = ScriptedNode::serve;
 
+  /** Answers every request, and passes some on to {@link #script}. */
+  volatile Function<Request, CompletableFuture<Reply.Builder>> handler = this::answer;
+
   /** A new stream is not read until this completes. */
   volatile CompletableFuture<Void> reading = CompletableFuture.completedFuture(null);
 
@@ -105,7 +108,7 @@ public final class ScriptedNode implements AutoCloseable {
           return;
         }
         for (var request : requests.getRequestsList()) {
-          answer(request).thenAccept(reply -> send(reply.setId(request.getId())));
+          handler.apply(request).thenAccept(reply -> send(reply.setId(request.getId())));
         }
       }
 

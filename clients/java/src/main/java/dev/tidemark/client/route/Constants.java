@@ -25,8 +25,29 @@ public final class Constants {
   /** A tick may be late by 1/4 of its length, so that many reads share one pass. */
   static final int TICK_SLACK_SHARE = 4;
 
-  /** A read is stuck after this many ticks: by default, over two requests to object storage. */
+  /** Nobody waits for a prefetch beyond this many ticks: over two requests to object storage. */
   static final int STUCK_TICKS = 100;
+
+  /** A primary is slow once its reads take this part of {@code hedgeAfter}: 5 ms by default. */
+  static final int SLOW_PRIMARY_PART = 2;
+
+  /** Reads then go to the standby, for as long as the primary takes this many times as long. */
+  static final int SLOWER_PRIMARY_FACTOR = 2;
+
+  /**
+   * A primary that was left counts as at most this many times as slow as the standby, or as that
+   * limit. So it is tried again after two half-lives at most.
+   */
+  static final int MAX_LEFT_PRIMARY_FACTOR = 4;
+
+  /**
+   * Each read has one part in this many of the average. So a single one makes a primary slow only
+   * after 320 ms, which is longer than a request to object storage.
+   */
+  static final int READ_TIME_SAMPLES = 64;
+
+  /** The average of the node that reads have left halves in this time. */
+  static final long READ_TIME_HALF_LIFE_NANOS = TimeUnit.SECONDS.toNanos(8);
 
   private Constants() {}
 }

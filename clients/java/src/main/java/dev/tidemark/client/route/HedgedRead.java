@@ -9,6 +9,8 @@ import dev.tidemark.client.PartitionCounters;
 import dev.tidemark.client.Wire.Refusal.Reason;
 import dev.tidemark.client.Wire.Reply;
 import dev.tidemark.client.Wire.Request;
+import dev.tidemark.client.route.ReadTimes.End;
+import dev.tidemark.client.route.ReadTimes.Side;
 import dev.tidemark.client.route.Router.Route;
 import dev.tidemark.client.transport.CallError;
 import dev.tidemark.client.transport.Node;
@@ -21,11 +23,11 @@ import java.util.function.Supplier;
 
 /**
  * One attempt at a read, by the failure detector of docs/protocol.md. Any replica at or above the
- * floor may answer, so the standby is asked for a primary that is suspect.
+ * floor may answer, so the standby is asked for a primary that is suspect or much slower.
  *
- * <p>A read is sent to the other node too if that choice changes while it waits, if it fails, or if
- * it is stuck at a node that is alive. The first answer counts, and completes {@link #reply} on its
- * connection's thread. Ticks and errors are handled on the clock's thread, so they need no lock.
+ * <p>A read is sent to the other node too if that choice changes while it waits, or if it fails.
+ * The first answer counts, and completes {@link #reply} on its connection's thread. Ticks and
+ * errors are handled on the clock's thread, so they need no lock.
  */
 public final class HedgedRead {
   /** Why an answer may be long in coming. */
@@ -54,6 +56,7 @@ public final class HedgedRead {
   private final Supplier<Request.Builder> request;
   private final long limitNanos;
   private final Route route;
+  private final ReadTimes times;
   private final Call first;
 
   /** The node that is not asked first. May be null. */
@@ -65,7 +68,7 @@ public final class HedgedRead {
   private long nextTick;
 
   /** The call to the other node, and what was thought of the first node when that began. */
-  private record Hedge(Call call, boolean wasSuspect, boolean wasStuck, int doublings) {}
+  private record Hedge(Call call, boolean wasSuspect, int doublings) {}
 
   /** {@code request} builds it with the current floor, and must not block. */
   HedgedRead(
@@ -84,7 +87,8 @@ public final class HedgedRead {
     clock = router.clock;
     ticker = router.ticker;
     route = router.route();
-    var chosen = choose();
+    times = route.readTimes().get(lane);
+    var chosen = choose(() -> times.choose(clock.nanos()));
     if (chosen == null) {
       throw new CallError("the task has no primary");
     }
@@ -107,6 +111,7 @@ public final class HedgedRead {
   private void follow(Call call) {
     call.reply.whenComplete(
         (answer, thrown) -> {
+          call.noteTime();
           if (thrown == null) {
             win(call, answer);
           } else if (!reply.isDone()) {
@@ -117,12 +122,8 @@ public final class HedgedRead {
 
   private void win(Call call, Reply answer) {
     var sent = hedge;
-    if (sent != null && !reply.isDone()) {
-      if (call == first && sent.wasSuspect) {
-        first.node.liveness.noteLostHedge(sent.doublings);
-      } else if (call != first && sent.wasStuck) {
-        first.node.liveness.noteWonStuckHedge();
-      }
+    if (sent != null && !reply.isDone() && call == first && sent.wasSuspect) {
+      first.node.liveness.noteLostHedge(sent.doublings);
     }
     reply.complete(answer);
   }
@@ -168,13 +169,11 @@ public final class HedgedRead {
 
   private void hedgeIfDue(boolean hasFailed) {
     var liveness = first.node.liveness;
-    boolean isBetter = hasFailed ? mayCure(first.error()) : choose() == other;
-    boolean isStuck = !isBetter && !hasFailed && first.isStuck() && liveness.tryStuckHedge();
-    if (isBetter || isStuck) {
+    if (hasFailed ? mayCure(first.error()) : choose(first::chooseAfterWait) == other) {
       counters.hedgedReads.increment();
       boolean isSuspect = liveness.suspect;
       int doublings = liveness.doublings();
-      hedge = new Hedge(new Call(other, Outbox.NONE), isSuspect, isStuck, doublings);
+      hedge = new Hedge(new Call(other, Outbox.NONE), isSuspect, doublings);
       follow(hedge.call);
       if (reply.isDone()) {
         end();
@@ -203,10 +202,11 @@ public final class HedgedRead {
   }
 
   /** The node to ask, or null. One that is suspect is probed, to learn when it is back. */
-  private Node choose() {
+  private Node choose(Supplier<Side> faster) {
     boolean isPrimaryUp = isUp(route.primary());
     boolean isStandbyUp = isUp(route.standby());
-    boolean passesOver = route.primary() == null || (!isPrimaryUp && isStandbyUp);
+    boolean passesOver =
+        route.primary() == null || (isStandbyUp && (!isPrimaryUp || faster.get() == Side.STANDBY));
     return passesOver ? route.standby() : route.primary();
   }
 
@@ -255,6 +255,22 @@ public final class HedgedRead {
       if (clock.nanos() - sent > limitNanos) {
         reply.completeExceptionally(new TimeoutException());
       }
+    }
+
+    Side side() {
+      return node == route.primary() ? Side.PRIMARY : Side.STANDBY;
+    }
+
+    Side chooseAfterWait() {
+      long now = clock.nanos();
+      return times.chooseAfter(now, side(), now - sent);
+    }
+
+    /** Of a call that has ended. */
+    void noteTime() {
+      long now = clock.nanos();
+      var end = reply.isCancelled() ? End.DROPPED : hasFailed() ? End.FAILED : End.ANSWERED;
+      times.note(now, side(), now - sent, end);
     }
 
     boolean isStuck() {

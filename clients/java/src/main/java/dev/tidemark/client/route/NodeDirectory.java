@@ -2,6 +2,7 @@ package dev.tidemark.client.route;
 
 import static dev.tidemark.client.route.Constants.LOCATE_STAGGER_NANOS;
 import static dev.tidemark.client.route.Constants.LOCATE_TIMEOUT_NANOS;
+import static dev.tidemark.client.route.Constants.SLOW_PRIMARY_PART;
 
 import dev.tidemark.client.ClientConfig;
 import dev.tidemark.client.Clock;
@@ -74,6 +75,11 @@ public final class NodeDirectory {
   Node node(String address) {
     return byAddress.computeIfAbsent(
         address, key -> new Node(key, credentials, cluster::get, clock));
+  }
+
+  /** Of two nodes that have had no reads yet. */
+  ReadTimes newReadTimes() {
+    return new ReadTimes(clock.nanos(), config.hedgeAfter().toNanos() / SLOW_PRIMARY_PART);
   }
 
   void noteAnswer() {

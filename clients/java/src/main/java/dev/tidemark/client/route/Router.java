@@ -20,6 +20,7 @@ import dev.tidemark.client.transport.Node;
 import dev.tidemark.client.transport.Node.Lane;
 import dev.tidemark.client.transport.Outbox;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -28,8 +29,9 @@ import java.util.function.Supplier;
 /** Finds one task's primary, and follows it when it moves. Only {@link #await} blocks. */
 public final class Router {
 
-  /** Either node may be null. */
-  public record Route(Node primary, Node standby, long cluster, long version) {}
+  /** Either node may be null. The read times last for as long as the two keep their roles. */
+  public record Route(
+      Node primary, Node standby, long cluster, long version, Map<Lane, ReadTimes> readTimes) {}
 
   final Clock clock;
   final Ticker ticker;
@@ -38,7 +40,7 @@ public final class Router {
   private final Locate task;
   private final AdaptiveTimeout quickReads = new AdaptiveTimeout(READ_ATTEMPT_NANOS);
   private final AdaptiveTimeout bulkReads = new AdaptiveTimeout(READ_ATTEMPT_NANOS);
-  private volatile Route route = new Route(null, null, 0, 0);
+  private volatile Route route = new Route(null, null, 0, 0, Map.of());
   private CompletableFuture<?> locating = CompletableFuture.completedFuture(null);
   private long nextBackgroundRefresh;
 
@@ -70,8 +72,13 @@ public final class Router {
     }
     boolean newer = route.cluster != cluster || told.getVersion() > route.version;
     if (newer || (told.getVersion() == route.version && route.primary == null)) {
-      route =
-          new Route(node(told.getPrimary()), node(told.getStandby()), cluster, told.getVersion());
+      var primary = node(told.getPrimary());
+      var standby = node(told.getStandby());
+      var readTimes =
+          primary == route.primary && standby == route.standby
+              ? route.readTimes
+              : Map.of(Lane.QUICK, nodes.newReadTimes(), Lane.BULK, nodes.newReadTimes());
+      route = new Route(primary, standby, cluster, told.getVersion(), readTimes);
     }
     return newer;
   }

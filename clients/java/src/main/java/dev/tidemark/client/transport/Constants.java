@@ -22,9 +22,6 @@ final class Constants {
   /** One doubling is taken back after this long. */
   static final long TIMEOUT_HALF_LIFE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** After a stuck read was hedged in vain, no other of that node's is for this long. */
-  static final long STUCK_HEDGE_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(8);
-
   /**
    * Queued requests share a message up to this size. Each key or range takes 2 bytes or more, so it
    * stays within a node's limit of 131,072 of those.

@@ -1,7 +1,6 @@
 package dev.tidemark.client.transport;
 
 import static dev.tidemark.client.transport.Constants.MAX_TIMEOUT_DOUBLINGS;
-import static dev.tidemark.client.transport.Constants.STUCK_HEDGE_PAUSE_NANOS;
 import static dev.tidemark.client.transport.Constants.TIMEOUT_HALF_LIFE_NANOS;
 
 import dev.tidemark.client.Clock;
@@ -22,11 +21,10 @@ public final class Liveness {
   private int doublings;
   private final Clock clock;
   private long doubledAt;
-  private long nextStuckHedge;
 
   Liveness(Clock clock) {
     this.clock = clock;
-    doubledAt = nextStuckHedge = clock.nanos();
+    doubledAt = clock.nanos();
   }
 
   /** How many replies have arrived on the connection for small requests. */
@@ -53,21 +51,5 @@ public final class Liveness {
       doublings = Math.min(before + 1, MAX_TIMEOUT_DOUBLINGS);
       doubledAt = clock.nanos();
     }
-  }
-
-  /**
-   * Whether a read that is stuck at this node may be hedged now. If so, the next may not, until
-   * that hedge has won or a pause has passed.
-   */
-  public synchronized boolean tryStuckHedge() {
-    boolean isDue = clock.nanos() - nextStuckHedge >= 0;
-    if (isDue) {
-      nextStuckHedge = clock.nanos() + STUCK_HEDGE_PAUSE_NANOS;
-    }
-    return isDue;
-  }
-
-  public synchronized void noteWonStuckHedge() {
-    nextStuckHedge = clock.nanos();
   }
 }

@@ -1,0 +1,133 @@
+package dev.tidemark.client.route;
+
+import static dev.tidemark.client.route.Constants.MAX_LEFT_PRIMARY_FACTOR;
+import static dev.tidemark.client.route.Constants.READ_TIME_HALF_LIFE_NANOS;
+import static dev.tidemark.client.route.Constants.READ_TIME_SAMPLES;
+import static dev.tidemark.client.route.Constants.SLOWER_PRIMARY_FACTOR;
+
+/**
+ * Whether a task reads from its standby, since the primary is much slower. It does no I/O, and all
+ * its times are in nanoseconds. The Rust client's {@code read_times.rs} has the same rule.
+ *
+ * <p>Each node has a moving average of its reads' times, which fades once reads have left it. So
+ * the node that was left is tried again sooner or later. The first read after a change counts in
+ * full, so a trial that fails costs one slow read.
+ *
+ * <p>The average of the node that is left is capped by the other's. Otherwise one stall of the
+ * worker, or of both nodes, would keep reads away from it for a minute.
+ */
+public final class ReadTimes {
+  enum Side {
+    PRIMARY,
+    STANDBY
+  }
+
+  /** How a read has ended. */
+  enum End {
+    ANSWERED,
+    FAILED,
+    /** The other node has answered it first, or its caller has given up. */
+    DROPPED
+  }
+
+  private final long slow;
+  private final Average primary = new Average();
+  private final Average standby = new Average();
+  private Side chosen = Side.PRIMARY;
+
+  /** A primary whose reads take less than {@code slow} is never left. */
+  ReadTimes(long now, long slow) {
+    this.slow = slow;
+    standby.leave(now);
+  }
+
+  /** Where a new read goes. */
+  synchronized Side choose(long now) {
+    var side = compare(primary.at(now), standby.at(now));
+    if (side != chosen) {
+      of(chosen).leave(now);
+      of(side).tryAgain(now);
+      chosen = side;
+    }
+    return side;
+  }
+
+  /** Where a new read would go, if one that has {@code waited} for {@code side} ended now. */
+  synchronized Side chooseAfter(long now, Side side, long waited) {
+    double atLeast = Math.max(of(side).at(now), of(side).after(now, waited));
+    return side == Side.PRIMARY
+        ? compare(atLeast, standby.at(now))
+        : compare(primary.at(now), atLeast);
+  }
+
+  synchronized void note(long now, Side side, long took, End end) {
+    double counted = took;
+    if (side == Side.STANDBY && end == End.FAILED) {
+      // The read then goes to the primary after all.
+      counted += primary.at(now);
+    }
+    var average = of(side);
+    double after = average.after(now, counted);
+    // Without an answer, the read would have taken at least this long.
+    average.set(now, end == End.ANSWERED ? after : Math.max(after, average.at(now)));
+    average.isOnTrial &= end == End.DROPPED;
+    if (end == End.ANSWERED && side == Side.PRIMARY) {
+      standby.cap(now, after);
+    } else if (end == End.ANSWERED) {
+      primary.cap(now, MAX_LEFT_PRIMARY_FACTOR * Math.max(after, slow));
+    }
+  }
+
+  private Side compare(double ofPrimary, double ofStandby) {
+    boolean isSlower = ofPrimary > slow && ofPrimary > SLOWER_PRIMARY_FACTOR * ofStandby;
+    return isSlower ? Side.STANDBY : Side.PRIMARY;
+  }
+
+  private Average of(Side side) {
+    return side == Side.PRIMARY ? primary : standby;
+  }
+
+  private static final class Average {
+    private double value;
+    private long updated;
+
+    /** Reads go to the other node. */
+    private boolean fades;
+
+    /** Reads have turned to its node, which has answered none since. */
+    boolean isOnTrial;
+
+    void leave(long now) {
+      set(now, value);
+      fades = true;
+    }
+
+    void tryAgain(long now) {
+      set(now, at(now));
+      fades = false;
+      isOnTrial = true;
+    }
+
+    void set(long now, double to) {
+      value = to;
+      updated = now;
+    }
+
+    void cap(long now, double most) {
+      if (value > most) {
+        set(now, Math.min(at(now), most));
+      }
+    }
+
+    double at(long now) {
+      double halfLives = (double) (now - updated) / READ_TIME_HALF_LIFE_NANOS;
+      return fades ? value * Math.pow(0.5, halfLives) : value;
+    }
+
+    /** As it would be after a read that {@code took} so long. */
+    double after(long now, double took) {
+      double before = at(now);
+      return isOnTrial ? Math.max(before, took) : before + (took - before) / READ_TIME_SAMPLES;
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package dev.tidemark.client.route;
+
+import static dev.tidemark.client.route.ReadTimes.Side.PRIMARY;
+import static dev.tidemark.client.route.ReadTimes.Side.STANDBY;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.tidemark.client.route.ReadTimes.End;
+import java.util.function.IntUnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The first five cases are those of the Rust client's {@code read_times.rs}. */
+class ReadTimesTest {
+  private static final long MS = 1_000_000;
+  private static final int REFUSES = -1;
+
+  /** A monotonic clock may have any origin. */
+  private static final long START = Long.MIN_VALUE / 2;
+
+  private final ReadTimes times = new ReadTimes(START, 5 * MS);
+
+  /** Of 100 reads a second for a minute, how many go to the standby. */
+  private static int standbyReads(
+      IntUnaryOperator primaryMsOfRead, IntUnaryOperator standbyMsOfRead) {
+    var times = new ReadTimes(START, 5 * MS);
+    int count = 0;
+    for (int read = 0; read < 6000; read++) {
+      long now = START + 10 * MS * read;
+      var side = times.choose(now);
+      int ms = (side == PRIMARY ? primaryMsOfRead : standbyMsOfRead).applyAsInt(read);
+      times.note(now, side, Math.max(ms, 1) * MS, ms == REFUSES ? End.FAILED : End.ANSWERED);
+      count += side == STANDBY ? 1 : 0;
+    }
+    return count;
+  }
+
+  @Test
+  void aPrimaryThatIsMuchSlowerGetsUnderOneReadInAHundred() {
+    int reads = standbyReads(read -> 20, read -> 1);
+    assertTrue(reads > 5970, "" + reads);
+  }
+
+  @Test
+  void readsReturnToAPrimaryThatHasRecovered() {
+    int reads = standbyReads(read -> read < 1000 ? 20 : 1, read -> 1);
+    assertTrue(reads >= 1000 && reads < 2000, "" + reads);
+  }
+
+  @Test
+  void aPrimaryThatNowAndThenWaitsForObjectStorageKeepsItsReads() {
+    assertEquals(0, standbyReads(read -> read % 200 == 0 ? 200 : 1, read -> 1));
+  }
+
+  /** Both nodes stall in the first second. From the tenth on, one of them is slow. */
+  @Test
+  void aStallOfBothNodesDoesNotKeepReadsFromEitherForLong() {
+    IntUnaryOperator slow = read -> read < 100 ? 100 : read < 1000 ? 1 : 20;
+    IntUnaryOperator fast = read -> read < 100 ? 1000 : 1;
+    assertTrue(standbyReads(slow, fast) > 4900);
+    assertTrue(standbyReads(fast, slow) < 1100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {15, 20, 100, REFUSES})
+  void aStandbyThatIsAboutAsSlowOrRefusesGetsFewReads(int standbyMs) {
+    int reads = standbyReads(read -> 20, read -> standbyMs);
+    assertTrue(reads < 30, "" + reads);
+  }
+
+  @Test
+  void aReadThatWaitsIsHedgedOnlyAfterLongerThanObjectStorageTakes() {
+    assertEquals(PRIMARY, times.chooseAfter(START, PRIMARY, 300 * MS));
+    assertEquals(STANDBY, times.chooseAfter(START, PRIMARY, 330 * MS));
+    assertEquals(PRIMARY, times.choose(START));
+  }
+
+  @Test
+  void aTrialThatIsDroppedEarlyDoesNotMakeItsNodeLookFast() {
+    times.note(START, PRIMARY, 640 * MS, End.ANSWERED);
+    assertEquals(STANDBY, times.choose(START));
+    times.note(START, STANDBY, MS, End.DROPPED);
+    times.note(START, STANDBY, 10 * MS, End.ANSWERED);
+    assertEquals(PRIMARY, times.choose(START));
+  }
+}
