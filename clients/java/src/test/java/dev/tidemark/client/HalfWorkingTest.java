@@ -2,20 +2,26 @@ package dev.tidemark.client;
 
 import static dev.tidemark.client.FailoverTest.withStandby;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.NodeProxies.Proxy;
+import dev.tidemark.client.Wire.Refusal.Reason;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A real primary that is alive, but slow or out of one worker's reach. */
 class HalfWorkingTest {
   private static final int KEYS = 200;
+  private static final Duration A_WHILE = Duration.ofSeconds(30);
 
   // No task moves within such a lease, however busy the machine is.
   private final DevCluster dev =
@@ -75,5 +81,84 @@ class HalfWorkingTest {
     }
     primary.gate = NodeProxies.AT_ONCE;
     DevCluster.await("a round without the standby", () -> readsInARound(standby) == 0);
+  }
+
+  private void save(TestOwner writer) {
+    write(writer);
+    assertTrue(writer.partition.flush(A_WHILE), "no flush");
+    DevCluster.flushAndEvict(writer.partition);
+    checkEveryKey(writer);
+  }
+
+  private boolean savesDirectly(TestOwner writer) {
+    int before = standby.relayedSegments.get();
+    save(writer);
+    return standby.relayedSegments.get() == before;
+  }
+
+  private void checkAsAnotherWorker() {
+    try (var other = new TestOwner(dev.config(64 << 20), job)) {
+      checkEveryKey(other);
+    }
+  }
+
+  @Test
+  void segmentsAndOpensGoThroughTheStandbyOnlyWhileThePrimaryIsSilent() {
+    assertTrue(savesDirectly(owner));
+    var healed = proxies.cutOff(primary.listener.address);
+    assertFalse(savesDirectly(owner));
+    try (var next = new TestOwner(proxies.config(64 << 20), job)) {
+      assertFalse(savesDirectly(next));
+      healed.complete(null);
+      DevCluster.await("a direct segment", () -> savesDirectly(next));
+    }
+    checkAsAnotherWorker();
+  }
+
+  @Test
+  void aSegmentOfManyPartsGoesThroughTheStandbyIfThePrimaryRefusesConnections() {
+    primary.listener.close();
+    for (int key = 0; key < KEYS; key++) {
+      written.put("k" + key, Integer.toString(key).repeat(20_000));
+      owner.put("k" + key, written.get("k" + key));
+    }
+    save(owner);
+    assertTrue(standby.relayedSegments.get() > 1);
+    checkAsAnotherWorker();
+  }
+
+  @Test
+  void anOwnerThatRelaysIsFencedLikeAnyOther() {
+    proxies.cutOff(primary.listener.address);
+    save(owner);
+    checkAsAnotherWorker();
+    owner.put("k0", "too late").commit();
+    DevCluster.await("the fence", () -> owner.partition.failure() != null);
+    assertEquals(Failure.Kind.FENCED, owner.partition.failure().kind());
+    checkAsAnotherWorker();
+  }
+
+  /** A node of 0.1.0 refuses a relay as invalid. */
+  @ParameterizedTest
+  @EnumSource(names = {"INVALID", "DENIED", "UNAVAILABLE"})
+  void aTaskWaitsForItsPrimaryIfTheStandbyRefusesToRelay(Reason reason) {
+    var healed = proxies.cutOff(primary.listener.address);
+    save(owner);
+    var refused = new AtomicInteger();
+    var passing = standby.listener.handler;
+    // The checks still pass, as if they went through another task's standby.
+    standby.listener.handler =
+        request -> {
+          if (!request.getRelay().hasAppend()) {
+            return passing.apply(request);
+          }
+          refused.incrementAndGet();
+          return ScriptedNode.refuse(reason);
+        };
+    write(owner);
+    DevCluster.await("refusals", () -> refused.get() > 2 || owner.partition.failure() != null);
+    healed.complete(null);
+    save(owner);
+    checkAsAnotherWorker();
   }
 }

@@ -29,6 +29,7 @@ public final class NodeProxies implements AutoCloseable {
     volatile Function<Request, CompletableFuture<Void>> gate = AT_ONCE;
 
     final AtomicInteger reads = new AtomicInteger();
+    final AtomicInteger relayedSegments = new AtomicInteger();
     final ScriptedNode listener = new ScriptedNode();
     private final Connection node;
 
@@ -39,6 +40,7 @@ public final class NodeProxies implements AutoCloseable {
 
     private CompletableFuture<Reply.Builder> pass(Request request) {
       reads.addAndGet(request.hasRead() ? 1 : 0);
+      relayedSegments.addAndGet(request.getRelay().hasAppend() ? 1 : 0);
       return gate.apply(request)
           .thenCompose(open -> node.call(request.toBuilder()))
           .handle(NodeProxies.this::rewrite);
@@ -51,10 +53,20 @@ public final class NodeProxies implements AutoCloseable {
     }
   }
 
-  ClientConfig config(long memoryBytes) {
-    var seeds = byNode.keySet().stream().map(this::addressFor).toList();
+  public List<String> seeds() {
+    return byNode.keySet().stream().map(this::addressFor).toList();
+  }
+
+  /** Holds all requests to {@code address}. They arrive, late, once the result is completed. */
+  public CompletableFuture<Void> cutOff(String address) {
+    var healed = new CompletableFuture<Void>();
+    at(address).gate = request -> healed;
+    return healed;
+  }
+
+  public ClientConfig config(long memoryBytes) {
     return new ClientConfig(
-        seeds, memoryBytes, Duration.ofMillis(10), DevCluster.LIMIT, Credentials.NONE);
+        seeds(), memoryBytes, Duration.ofMillis(10), DevCluster.LIMIT, Credentials.NONE);
   }
 
   /** The proxy that listens at {@code address}. */

@@ -13,6 +13,12 @@ public final class Constants {
   /** While a primary leaves a request unanswered, the route is refreshed this often. */
   static final long REFRESH_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
+  /** A primary that has not answered a {@code Locate} by then is asked through its standby too. */
+  static final long RELAY_AFTER_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** That ends well before the direct request times out, so a paused primary answers both. */
+  static final long RELAYED_LOCATE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   /** The pause before a node that failed a probe is probed again. */
   static final long PROBE_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 

@@ -47,6 +47,7 @@ public final class NodeDirectory {
 
   final Clock clock;
   final Ticker ticker;
+  final Relays relays;
 
   private final ClientConfig config;
   private final CredentialsLoader credentials;
@@ -64,6 +65,7 @@ public final class NodeDirectory {
   public NodeDirectory(ClientConfig config, Clock clock) {
     this.clock = clock;
     ticker = new Ticker(clock, config.hedgeAfter());
+    relays = new Relays(clock);
     this.config = config;
     credentials = new CredentialsLoader(config.credentials());
   }
@@ -103,7 +105,13 @@ public final class NodeDirectory {
 
   /** Asks one node where a task lives. */
   CompletableFuture<Route> ask(Node node, Locate task) {
-    var reply = node.call(Lane.QUICK, Request.newBuilder().setLocate(task), LOCATE_TIMEOUT_NANOS);
+    return ask(node, null, task);
+  }
+
+  /** The same through {@code relay}, unless that is null. */
+  CompletableFuture<Route> ask(Node node, Node relay, Locate task) {
+    var request = Request.newBuilder().setLocate(task);
+    var reply = Relays.call(node, relay, Lane.QUICK, request, LOCATE_TIMEOUT_NANOS);
     return reply.thenApply(body -> accept(0, node, body.getRoute()));
   }
 

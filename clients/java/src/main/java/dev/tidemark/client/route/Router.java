@@ -113,7 +113,8 @@ public final class Router {
     if (known.primary == null || (known.cluster == nodes.cluster() && version <= known.version)) {
       return CompletableFuture.completedFuture(null);
     }
-    return nodes.ask(known.primary, task).thenAccept(this::learn).exceptionally(thrown -> null);
+    var told = nodes.ask(known.primary, relayTo(known.primary), task);
+    return told.thenAccept(this::learn).exceptionally(thrown -> null);
   }
 
   /** Sends {@code node} a liveness probe, which it answers from memory, unless one is in flight. */
@@ -142,7 +143,10 @@ public final class Router {
     return read;
   }
 
-  /** Sends a request to the primary, once. It fails after the limit, and is cancelled by a move. */
+  /**
+   * Sends a request to the primary, once. It fails after the limit, and is cancelled if the task
+   * moves or the way to it changes.
+   */
   public CompletableFuture<Reply> call(Request.Builder request, long limitNanos) {
     return call(request, limitNanos, 0);
   }
@@ -181,9 +185,10 @@ public final class Router {
     if (result.isDone()) {
       return;
     }
-    var reply = primary.call(Lane.BULK, request, limitNanos);
+    var relay = relayTo(primary);
+    var reply = Relays.call(primary, relay, Lane.BULK, request, limitNanos);
     Futures.cancelWith(result, reply);
-    cancelOnMove(result, primary, dueNanos + REFRESH_EVERY_NANOS);
+    cancelOnReroute(result, primary, relay, dueNanos + REFRESH_EVERY_NANOS);
     reply.whenComplete(
         (body, thrown) -> {
           if (thrown == null) {
@@ -194,16 +199,36 @@ public final class Router {
         });
   }
 
-  private void cancelOnMove(CompletableFuture<?> call, Node primary, long quietNanos) {
+  /** The standby, if requests for {@code primary} must go through it. Otherwise null. */
+  private Node relayTo(Node primary) {
+    var known = route;
+    if (known.primary != primary || !nodes.relays.isCutOff(primary)) {
+      return null;
+    }
+    checkReach();
+    return known.standby;
+  }
+
+  /** Starts to find out whether the primary can be reached only through the standby. */
+  private void checkReach() {
+    var known = route;
+    if (known.primary != null && known.standby != null) {
+      nodes.relays.check(task, known.primary, known.standby);
+    }
+  }
+
+  private void cancelOnReroute(
+      CompletableFuture<?> call, Node primary, Node relay, long quietNanos) {
     clock.unlessDone(
         call,
         quietNanos,
         () -> {
-          if (route.primary != primary) {
+          if (route.primary != primary || relayTo(primary) != relay) {
             call.cancel(false);
           } else {
             refreshInBackground();
-            cancelOnMove(call, primary, REFRESH_EVERY_NANOS);
+            checkReach();
+            cancelOnReroute(call, primary, relay, REFRESH_EVERY_NANOS);
           }
         });
   }
@@ -215,6 +240,9 @@ public final class Router {
         && error.refusal.hasRoute()
         && learn(error.refusal.getRoute())) {
       return CompletableFuture.completedFuture(null);
+    }
+    if (error.refusal == null) {
+      checkReach();
     }
     var paused = clock.after(backoff.nextNanos());
     return reason == Reason.BUSY || reason == Reason.WRONG_OFFSET

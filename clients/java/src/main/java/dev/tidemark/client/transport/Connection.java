@@ -119,8 +119,7 @@ public final class Connection extends ClientCall.Listener<Replies> {
     synchronized (this) {
       long id = ++lastId;
       waiting.put(id, reply);
-      boolean startsSegment = request.hasAppend() && request.getAppend().getPart().getIndex() == 0;
-      (startsSegment ? unstarted : unsent).put(id, request.setId(id).build());
+      (startsSegment(request) ? unstarted : unsent).put(id, request.setId(id).build());
       reply.whenComplete((body, error) -> forget(id));
     }
     outbox.add(this);
@@ -128,6 +127,12 @@ public final class Connection extends ClientCall.Listener<Replies> {
       reply.completeExceptionally(broken);
     }
     return reply;
+  }
+
+  private static boolean startsSegment(Request.Builder request) {
+    var relay = request.getRelay();
+    var append = relay.hasAppend() ? relay.getAppend() : request.getAppend();
+    return (request.hasAppend() || relay.hasAppend()) && append.getPart().getIndex() == 0;
   }
 
   private void forget(long id) {
