@@ -11,6 +11,7 @@ Each job counted records in every store, so a lost or a repeated one showed.
 | 0.1.0 was killed in an outage with rows under `global/tidemark-kept`, or stopped in one | The instance stopped. One more run on 0.1.0 brought every row through. |
 | A window changelog trimmed to its end, and a store with an old checkpoint | `tidemark upgrade` listed both. The first stopped until `--accept`, which old nodes refused, and which outlasted a node's restart. The second was replayed. |
 | `at_least_once`, with a node frozen for 25 s and reads that time out after 2 s | No input was repeated. |
+| A wrapper that hides its producer, with `exactly_once_v2` | It ran on 0.1.0, and now stops at its start. |
 | A Rust job with two tasks: upgraded, taken back to 0.1.0, and upgraded again | Positions and counts agreed. |
 | `tidemark position` beside a running owner; a reset in both orders; all stores replaced | Showing fenced nobody, and an answer fenced the owner at its last commit. Each half-done reset stopped the open. |
 | One script for each of the eight unsafe defaults | All are safe. |
