@@ -50,7 +50,7 @@ impl DiskCache {
     /// there. Other files in it are left alone. This blocks.
     pub fn open(path: &Path, capacity_bytes: u64) -> Result<Self, OpenError> {
         let folder = Folder::lock(path)?;
-        let method = if folder.in_memory { ReadMethod::Inline } else { ReadMethod::FOR_A_DISK };
+        let method = ReadMethod::for_folder(&folder);
         Ok(Self::start(folder, path, capacity_bytes, method)?)
     }
 
@@ -59,7 +59,8 @@ impl DiskCache {
     /// evicts files as need be to leave a tenth of the disk free, up to 10 GiB.
     pub fn open_on_shared_disk(parent: &Path, name: &str, capacity_bytes: u64) -> io::Result<Self> {
         let (folder, path) = Folder::lock_on_shared_disk(parent, name)?;
-        let cache = Self::start(folder, &path, capacity_bytes, ReadMethod::FOR_A_DISK)?;
+        let method = ReadMethod::for_folder(&folder);
+        let cache = Self::start(folder, &path, capacity_bytes, method)?;
         match cache.capacity_bytes() >= capacity_bytes.min(MIN_SHARED_CACHE_BYTES) {
             true => Ok(cache),
             false => Err(io::Error::other("the disk is nearly full")),

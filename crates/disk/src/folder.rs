@@ -17,7 +17,7 @@ use crate::constants::{
     LOCK_ATTEMPTS, LOCK_RETRY_DELAY, MAX_FOLDERS_OF_A_NAME, MAX_OPEN_FILES, MAX_RESERVE_BYTES,
     READS_PER_RECENCY_UPDATE, RESERVE_FRACTION, WRITE_BYTES,
 };
-use crate::direct_io::{NO_ACCESS_TIME, bypass_page_cache, is_in_memory};
+use crate::direct_io::{NO_ACCESS_TIME, bypass_page_cache, is_in_memory, is_on_fuse};
 use crate::file_name::Name;
 use crate::index::Entry;
 
@@ -92,6 +92,10 @@ impl Folder {
             }
         }
         Err(OpenError::InUse)
+    }
+
+    pub fn is_on_fuse(&self) -> bool {
+        is_on_fuse(&self.handle)
     }
 
     /// The most that the folder, which has `used_bytes` now, may hold and still leave its reserve.
