@@ -159,6 +159,10 @@ impl FileCache for DiskCache {
         self.reader.is_busy()
     }
 
+    fn has_room(&self) -> bool {
+        self.reader.has_room()
+    }
+
     async fn try_read(&self) -> Option<bool> {
         let entry = self.shared.index.read().any()?.clone();
         let size_bytes = entry.name.size_bytes;

@@ -11,6 +11,8 @@ pub(crate) const READ_TIMEOUT: Duration = Duration::from_millis(250);
 pub(crate) const MAX_CONCURRENT_READS: usize = 96;
 /// The length of the queue of the thread pool, and of each ring. Each read there has a permit.
 pub(crate) const MAX_QUEUED_READS: usize = MAX_CONCURRENT_READS;
+/// With this many reads in flight or more, the disk gets none that may prove needless.
+pub(crate) const MAX_READS_WITH_ROOM: usize = MAX_CONCURRENT_READS / 2;
 /// The buffers of reads up to this size are bounded well enough by the queue depth.
 pub(crate) const SHORT_READ_BYTES: u64 = 32 << 10;
 /// Longer ones wait while the disk has this much in reads whose callers have given up.

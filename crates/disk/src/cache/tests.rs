@@ -322,3 +322,19 @@ async fn long_reads_that_have_given_up_on_a_slow_disk_do_not_pile_up() {
     let _writer = File::options().read(true).write(true).open(&pipe).unwrap();
     assert_eq!(read(&cache, "sound", 0..SIZE_BYTES).await, Some(sound));
 }
+
+#[tokio::test]
+async fn a_disk_has_room_for_spare_reads_until_many_are_in_flight_and_memory_never_has() {
+    let folder = tempdir().unwrap();
+    assert!(!open(&folder, 1 << 20, ReadMethod::Inline).has_room());
+    let folder = tempdir().unwrap();
+    let cache = open(&folder, 1 << 20, ReadMethod::Pool);
+    insert(&cache, "file", PAGE).await;
+    assert!(cache.has_room());
+    let pipe = files(&folder).remove(0);
+    fs::remove_file(&pipe).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    let count = crate::constants::MAX_READS_WITH_ROOM;
+    join_all((0..count).map(|_| cache.read("file", 0..PAGE))).await;
+    assert!(!cache.has_room());
+}

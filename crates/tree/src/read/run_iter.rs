@@ -215,7 +215,7 @@ impl<'a> RunIter<'a> {
     }
 
     /// Whether its rows of the range's prefix all come after those of the `stalled` one, whose file
-    /// has twice `rows` of an average prefix. Its own GET would then mostly be for nothing.
+    /// has twice `rows` of an average prefix. Its own read would then mostly be for nothing.
     pub fn is_needless_after(&self, stalled: &Self, rows: usize, query: &RangeQuery<'_>) -> bool {
         let ([own], [other]) = (self.files, stalled.files) else { return false };
         let prefixes = other.loaded().map_or(0, |loaded| loaded.prefixes.slots());
@@ -250,6 +250,15 @@ impl<'a> RunIter<'a> {
     pub fn loads_frugally(&self, query: &RangeQuery<'_>) -> bool {
         let file = query.first(self.files).filter(|file| query.prefix_hash(file).is_some());
         file.is_some_and(|it| it.sst.is_likely_on_disk() || it.sst.io.resources.gets.is_scarce())
+    }
+
+    /// Whether its next load would be a small read from a disk that has room.
+    pub fn is_cheap_to_load(&self, query: &RangeQuery<'_>) -> bool {
+        query.first(self.files).is_some_and(|file| {
+            self.likely_bytes == 0
+                && file.sst.is_likely_on_disk()
+                && file.sst.io.resources.disk.as_ref().is_some_and(|disk| disk.has_room())
+        })
     }
 
     /// What a stalled one lacks. Among many dead rows it reads `far` ahead, with a loan of that.

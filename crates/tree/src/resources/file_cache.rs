@@ -55,6 +55,11 @@ pub trait FileCache: Send + Sync + 'static {
     fn is_busy(&self) -> bool {
         false
     }
+    /// Whether one more read in a batch costs far less than another batch. Not if the disk has many
+    /// reads already, or if the files are in memory.
+    fn has_room(&self) -> bool {
+        false
+    }
     /// Reads a little of some file, and says whether that worked. `None` if there is no file.
     async fn try_read(&self) -> Option<bool> {
         None

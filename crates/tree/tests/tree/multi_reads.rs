@@ -54,6 +54,7 @@ fn expected(model: &BTreeMap<Vec<u8>, Vec<u8>>, query: QueryRef<'_>) -> Rows {
 async fn every_result_agrees_with_a_map_wherever_its_blocks_are() {
     for seed in 0..12 {
         let (world, rng, disk) = (World::new(seed), &mut Rng::with_seed(seed), Disk::new(1 << 30));
+        *disk.has_room.lock() = seed % 2 == 1;
         let config = Config { file_bytes: 32 << 10, memory_bytes: 64 << 20, ..Config::default() };
         let node = world.node(&config, Some(disk.clone()));
         node.forest.limit_compactions(Some(0));
@@ -199,6 +200,49 @@ async fn a_range_of_an_entity_reads_only_the_runs_that_it_needs_though_no_prefix
         assert_eq!(found[&0].first().map(|row| row.0.clone()), time.map(event));
         assert_eq!(node.metric("disk_hits") - before, u64::from(time.is_some()));
     }
+}
+
+/// What reading an entity's newest `limit` events takes, if each of five runs has `events_per_run` of them.
+async fn waves_and_reads(events_per_run: u64, limit: usize, disk_has_room: bool) -> (u128, u64) {
+    let (world, disk) = (World::new(1), Disk::new(1 << 30));
+    let node = world.node(&Config::default(), Some(disk.clone()));
+    node.forest.limit_compactions(Some(0));
+    let (writer, settings) =
+        (node.claim().await, Settings { prefix: Prefix::Bytes(8), ..Settings::default() });
+    let (entities, rows) = (1000, 1000 * events_per_run);
+    let event = |time: u64| [key(time % entities), key(time)].concat();
+    for run in 0..5 {
+        let events = (run * rows..(run + 1) * rows).map(|time| (event(time), Some(vec![1]), 0));
+        let batch = writer.batch(records(events), Timestamp::ZERO);
+        writer.publish(vec![batch], head(settings)).await.unwrap();
+    }
+    let node = world.node(&Config::default(), Some(disk.clone()));
+    assert_eq!(node.refresh().await.runs(), 5);
+    read(&node, &[QueryRef::Get(0, &event(0))], usize::MAX, false).await;
+    world.settle().await;
+    (*disk.latency.lock(), *disk.has_room.lock()) = (Some(world.env.clone()), disk_has_room);
+
+    let (began, before, entity) = (world.env.now(), node.metric("disk_hits"), entities / 2);
+    let keys = KeyRange::prefix(&key(entity));
+    let range = RangeRef { keys: (&keys).into(), direction: Direction::Reverse, limit };
+    let found = read(&node, &[QueryRef::Range(0, range)], usize::MAX, false).await;
+    let newest =
+        (0..5 * rows).rev().filter(|time| time % entities == entity).take(limit).map(event);
+    assert!(found[&0].iter().map(|row| row.0.clone()).eq(newest));
+    ((world.env.now() - began).as_millis(), node.metric("disk_hits") - before)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_short_range_reads_its_runs_in_one_wave_while_the_disk_has_room() {
+    assert_eq!(waves_and_reads(1, 10, true).await, (1, 5));
+    assert_eq!(waves_and_reads(1, 10, false).await, (5, 5));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_short_range_reads_no_run_that_the_younger_ones_make_needless() {
+    assert_eq!(waves_and_reads(1, 3, true).await, (1, 3));
+    assert_eq!(waves_and_reads(1, 1, true).await, (1, 1));
+    assert_eq!(waves_and_reads(40, 10, true).await, (1, 1));
 }
 
 #[tokio::test(start_paused = true)]

@@ -201,12 +201,13 @@ pub struct Disk {
     spare: Mutex<BTreeSet<String>>,
     /// If set, a read takes a millisecond by this clock.
     pub latency: Mutex<Option<Env>>,
+    pub has_room: Mutex<bool>,
 }
 
 impl Disk {
     pub fn new(capacity_bytes: u64) -> Arc<Self> {
-        let (files, spare, latency) = Default::default();
-        Arc::new(Self { capacity_bytes, files, spare, latency })
+        let (files, spare, latency, has_room) = Default::default();
+        Arc::new(Self { capacity_bytes, files, spare, latency, has_room })
     }
 }
 
@@ -235,6 +236,10 @@ impl FileCache for Disk {
 
     fn contains(&self, path: &str) -> bool {
         self.files.lock().contains_key(path)
+    }
+
+    fn has_room(&self) -> bool {
+        *self.has_room.lock()
     }
 
     fn capacity_bytes(&self) -> u64 {
