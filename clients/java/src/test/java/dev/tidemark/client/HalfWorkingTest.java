@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,10 +25,10 @@ class HalfWorkingTest {
   private static final Duration A_WHILE = Duration.ofSeconds(30);
 
   // No task moves within such a lease, however busy the machine is.
-  private final DevCluster dev =
+  private static final DevCluster DEV =
       new DevCluster(
           "--nodes=2", "--", "--threads=2", "--slots=1", "--lease=40s", "--flush-age=200ms");
-  private final NodeProxies proxies = new NodeProxies(dev);
+  private final NodeProxies proxies = new NodeProxies(DEV);
   private final String job = DevCluster.newJob();
   private final TestOwner owner = withStandby(proxies.config(64 << 20), job);
   private final Proxy primary = proxies.at(owner.partition.router.route().primary().address);
@@ -41,7 +42,11 @@ class HalfWorkingTest {
   void stop() {
     owner.close();
     proxies.close();
-    dev.close();
+  }
+
+  @AfterAll
+  static void stopNodes() {
+    DEV.close();
   }
 
   private void write(TestOwner writer) {
@@ -97,7 +102,7 @@ class HalfWorkingTest {
   }
 
   private void checkAsAnotherWorker() {
-    try (var other = new TestOwner(dev.config(64 << 20), job)) {
+    try (var other = new TestOwner(DEV.config(64 << 20), job)) {
       checkEveryKey(other);
     }
   }
