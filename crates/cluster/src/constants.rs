@@ -71,6 +71,8 @@ pub(crate) const MAX_PROBATION_DOUBLINGS: u32 = 7;
 pub(crate) const TRIAL_UPLOAD_BYTES: usize = 1 << 20;
 /// The neighbours, and a few nodes that have left the placement. Probes from more are not kept.
 pub(crate) const MAX_HEARD_PEERS: usize = 32;
+/// Nor is one from a longer address than any host name makes.
+pub(crate) const MAX_ADDRESS_BYTES: usize = 512;
 
 // Requests to storage.
 

@@ -60,6 +60,8 @@ pub enum ProbeOutcome {
     Answered(Probe),
     /// A node of this cluster has refused it, which shows only that it can be reached.
     Refused,
+    /// Some node does not accept this one's token.
+    Denied,
     /// None has answered in time.
     Unanswered,
 }

@@ -162,6 +162,17 @@ async fn a_new_node_that_nobody_reaches_never_gets_a_slot() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn new_nodes_that_nobody_reaches_get_no_task_even_if_they_are_the_majority() {
+    for count in [2, 4] {
+        let mut world = World::running(1, 1, 12).await;
+        world.start(count);
+        (1..=count).for_each(|node| world.ail(node, unreachable()));
+        world.run(60).await;
+        assert_eq!((world.primaries()[0], terms(&world)), (12, 12));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_node_that_becomes_unreachable_loses_its_tasks_within_10_s() {
     for seed in 0..12 {
         let nodes = [3, 6][seed as usize / 6];
@@ -185,6 +196,19 @@ async fn a_partition_moves_nothing_unless_it_leaves_one_node_alone_beside_others
             assert_nothing_moves(&mut world, 15).await;
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_stops_accepting_the_others_token_keeps_its_tasks_but_a_new_one_gets_none() {
+    let mut world = World::running(1, 3, 12).await;
+    let denies = Ailments { denies: true, ..Ailments::default() };
+    world.ail(0, denies);
+    assert_nothing_moves(&mut world, 60).await;
+    world.network.ailments.lock().clear();
+    world.start(1);
+    world.ail(3, denies);
+    world.run(60).await;
+    assert_eq!(world.primaries(), [4, 4, 4, 0]);
 }
 
 #[tokio::test(start_paused = true)]

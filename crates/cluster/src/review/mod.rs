@@ -160,13 +160,16 @@ async fn probe(shared: &Shared, host: &dyn Host, peer: MemberEntry) {
         // Another node may have been given the same address.
         ProbeOutcome::Answered(reply) if reply.member == member => {
             let took = (now - sent).saturating_sub(Duration::from_micros(reply.read_us));
-            review.hear(now, reply);
+            review.note_reply(now, reply);
             took
         }
         ProbeOutcome::Refused => now - sent,
-        ProbeOutcome::Answered(_) | ProbeOutcome::Unanswered => timeout,
+        // A mistake in replacing the nodes' token says nothing about what clients get. But at a new
+        // member's address it may be a node of another cluster.
+        ProbeOutcome::Denied if review.has_answered(member) => now - sent,
+        ProbeOutcome::Answered(_) | ProbeOutcome::Denied | ProbeOutcome::Unanswered => timeout,
     };
-    review.note_answer(member, took.min(timeout));
+    review.note_delay(member, took.min(timeout));
 }
 
 fn judge(shared: &Shared) {

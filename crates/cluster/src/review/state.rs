@@ -1,6 +1,6 @@
 //! What one node has measured of itself and of its peers, and what they have told it. No I/O.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidemark_env::Instant;
@@ -11,7 +11,7 @@ use super::Limits;
 use super::delay::{RecentDelay, RequestTimer};
 use super::probation::Probation;
 use super::verdict::{Evidence, Witness, is_failure, is_slowness};
-use crate::constants::{MAX_HEARD_PEERS, OUTLIER_FACTOR};
+use crate::constants::{MAX_ADDRESS_BYTES, MAX_HEARD_PEERS, OUTLIER_FACTOR};
 use crate::placement::MemberEntry;
 
 #[derive(Default)]
@@ -32,6 +32,8 @@ pub(crate) struct Review {
     uploads: Uploads,
     /// The members that it probes, by the random part of their ids.
     watched: BTreeMap<u64, RecentDelay>,
+    /// Those of them that have ever replied.
+    answered: BTreeSet<u64>,
     /// The last probe or reply from each address and member. Two nodes may claim one address.
     heard: BTreeMap<(String, u64), (Instant, Probe)>,
     /// Of the last moment.
@@ -66,15 +68,26 @@ impl Review {
     pub(super) fn watch(&mut self, peers: &[MemberEntry]) {
         self.watched.retain(|&member, _| peers.iter().any(|peer| peer.id.random == member));
         peers.iter().for_each(|peer| _ = self.watched.entry(peer.id.random).or_default());
+        self.answered.retain(|member| self.watched.contains_key(member));
     }
 
-    pub(super) fn note_answer(&mut self, member: u64, took: Duration) {
+    pub(super) fn has_answered(&self, member: u64) -> bool {
+        self.answered.contains(&member)
+    }
+
+    pub(super) fn note_reply(&mut self, now: Instant, reply: Probe) {
+        self.answered.insert(reply.member);
+        self.hear(now, reply);
+    }
+
+    pub(super) fn note_delay(&mut self, member: u64, took: Duration) {
         self.watched.entry(member).and_modify(|delay| delay.add(took));
     }
 
     pub fn hear(&mut self, now: Instant, probe: Probe) {
         let sender = (probe.address.clone(), probe.member);
-        if self.heard.len() < MAX_HEARD_PEERS || self.heard.contains_key(&sender) {
+        let has_room = self.heard.len() < MAX_HEARD_PEERS || self.heard.contains_key(&sender);
+        if has_room && probe.address.len() <= MAX_ADDRESS_BYTES {
             self.heard.insert(sender, (now, probe));
         }
     }

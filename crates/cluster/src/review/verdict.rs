@@ -54,10 +54,13 @@ impl Evidence<'_> {
             |limit| self.is_behind_most(self.storage, limit, |says| Some(says.storage_peak_us));
         let disk = micros(self.own.disk_us.unwrap_or(0));
         [
-            (self.is_cut_off || self.answers_later_than(no_answers), Trouble::Unreachable),
+            (
+                self.is_cut_off || self.answers_later_than(no_answers, self.own.load == 0),
+                Trouble::Unreachable,
+            ),
             (waits_for_storage(no_storage), Trouble::StorageFails),
             (self.uploads_fail(), Trouble::UploadsFail),
-            (self.answers_later_than(SLOW_DELAY), Trouble::SlowAnswers),
+            (self.answers_later_than(SLOW_DELAY, false), Trouble::SlowAnswers),
             (self.is_behind_most(disk, SLOW_DELAY, |says| says.disk_us), Trouble::SlowDisk),
             (waits_for_storage(slow_storage), Trouble::SlowStorage),
         ]
@@ -75,10 +78,14 @@ impl Evidence<'_> {
 
     /// Every witness must say so. Then a partition that leaves each side two nodes moves nothing, and
     /// a node that is not an outlier always remains.
-    fn answers_later_than(&self, limit: Duration) -> bool {
+    ///
+    /// A witness that reaches no other node may be at fault itself. Its word counts only if this node
+    /// `has_nothing_to_lose`, and does reach it.
+    fn answers_later_than(&self, limit: Duration, has_nothing_to_lose: bool) -> bool {
         let mut seeing = self.witnesses.iter().filter(|it| it.says.seen_member == self.own.member);
         let finds_it_late = |witness: &Witness| {
             let others = witness.says.seen_others_us.map_or(witness.answers_in, micros);
+            let others = if has_nothing_to_lose { others.min(witness.answers_in) } else { others };
             is_outlier(micros(witness.says.seen_us), limit, others)
         };
         seeing.next().is_some_and(finds_it_late) && seeing.all(finds_it_late)

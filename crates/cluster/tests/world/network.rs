@@ -16,6 +16,8 @@ use tokio::sync::watch;
 pub struct Ailments {
     /// No probe gets to it.
     pub unreachable: bool,
+    /// It does not accept the other nodes' token.
+    pub denies: bool,
     /// Probes pass only between nodes of one side.
     pub side: u32,
     /// Each answer takes up to this much longer.
@@ -56,6 +58,9 @@ impl Network {
         }
         if receiver.unreachable || sender.side != receiver.side {
             return std::future::pending().await;
+        }
+        if receiver.denies {
+            return ProbeOutcome::Denied;
         }
         let (member, mut paused) = self.listeners.lock()[to].clone();
         let delay = receiver.disk_delay + env.jitter(receiver.answer_delay);
