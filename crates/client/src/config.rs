@@ -32,8 +32,8 @@ pub struct Config {
     /// primary that is slow with one read and answers others is not silent. While such hedges are in
     /// vain, the wait grows, up to 8 times.
     ///
-    /// Reads also go to the standby while the primary's take over half of this on average, and three
-    /// times as long as the standby's.
+    /// Reads also go to the standby while the primary's take over half of this on average, and twice
+    /// as long as the standby's.
     pub hedge_after: Duration,
     /// A read, an open or an external call gives up with [`Error::Retry`](crate::Error::Retry) after
     /// this long. A task's read or open waits on for as long as the node says that it is busy.

@@ -1,8 +1,11 @@
 //! Whether a task reads from its standby, since the primary is much slower. No I/O.
 //!
-//! Each of the two has a moving average of its reads' times, which fades while it gets none. So the one
-//! that is left is tried again sooner or later. The first read after a change counts in full, as in
+//! Each of the two has a moving average of its reads' times, which fades once reads have left it. So
+//! it is tried again sooner or later. The first read after a change counts in full, as in
 //! Finagle's Peak EWMA, so a trial that fails costs one slow read.
+//!
+//! The average of the node that is left is capped by the other's. Otherwise one stall of the worker, or
+//! of both nodes, would keep reads away from it for a minute.
 
 use std::time::Duration;
 
@@ -10,7 +13,7 @@ use parking_lot::Mutex;
 use tidemark_env::Instant;
 
 use crate::constants::{
-    LONGEST_READ_TIME, READ_TIME_HALF_LIFE, READ_TIME_SAMPLES, SLOWER_PRIMARY_FACTOR,
+    MAX_LEFT_PRIMARY_FACTOR, READ_TIME_HALF_LIFE, READ_TIME_SAMPLES, SLOWER_PRIMARY_FACTOR,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,23 +34,41 @@ pub(crate) enum End {
 #[derive(Default)]
 pub(crate) struct ReadTimes(Mutex<State>);
 
-#[derive(Default)]
 struct State {
     averages: [Average; 2],
-    is_on_standby: bool,
+    chosen: Side,
+}
+
+impl Default for State {
+    fn default() -> Self {
+        let left = Average { fades_from: Some(Instant::default()), ..Average::default() };
+        Self { averages: [Average::default(), left], chosen: Side::Primary }
+    }
 }
 
 #[derive(Clone, Copy, Default)]
 struct Average {
     seconds: f32,
-    updated: Instant,
+    /// Set while reads go to the other node.
+    fades_from: Option<Instant>,
     /// Reads have turned to it, and it has answered none since.
     is_on_trial: bool,
 }
 
 impl Average {
     fn at(self, now: Instant) -> f32 {
-        self.seconds * (-(now - self.updated).div_duration_f32(READ_TIME_HALF_LIFE)).exp2()
+        let half_lives = |from| (now - from).div_duration_f32(READ_TIME_HALF_LIFE);
+        self.fades_from.map_or(self.seconds, |from| self.seconds / half_lives(from).exp2())
+    }
+
+    fn set(&mut self, now: Instant, seconds: f32) {
+        (self.seconds, self.fades_from) = (seconds, self.fades_from.and(Some(now)));
+    }
+
+    fn cap(&mut self, now: Instant, most: f32) {
+        if self.seconds > most {
+            self.set(now, self.at(now).min(most));
+        }
     }
 
     /// As it would be after a read that `took` so many seconds.
@@ -80,26 +101,38 @@ impl ReadTimes {
         let is_slower = primary > slow.as_secs_f32()
             && primary > SLOWER_PRIMARY_FACTOR * seconds(Side::Standby);
         let side = if is_slower { Side::Standby } else { Side::Primary };
-        if waiting.is_none() && std::mem::replace(&mut state.is_on_standby, is_slower) != is_slower
-        {
-            state.averages[side as usize].is_on_trial = true;
+        if waiting.is_none() && side != state.chosen {
+            let left = std::mem::replace(&mut state.chosen, side);
+            state.averages[left as usize].fades_from = Some(now);
+            let average = &mut state.averages[side as usize];
+            *average = Average { seconds: average.at(now), fades_from: None, is_on_trial: true };
         }
         side
     }
 
-    pub(crate) fn note(&self, now: Instant, side: Side, took: Duration, end: End) {
+    pub(crate) fn note(&self, now: Instant, slow: Duration, side: Side, took: Duration, end: End) {
         let averages = &mut self.0.lock().averages;
-        let mut took = took.min(LONGEST_READ_TIME).as_secs_f32();
+        let mut took = took.as_secs_f32();
         // The read then goes to the primary after all.
         if side == Side::Standby && end == End::Failed {
             took += averages[Side::Primary as usize].at(now);
         }
         let average = &mut averages[side as usize];
+        // A hedge is a trial too, or the next read would repeat it.
+        average.is_on_trial |= side == Side::Standby && average.fades_from.is_some();
         let (before, after) = (average.at(now), average.after(now, took));
         // Without an answer, the read would have taken at least this long.
-        average.seconds = if end == End::Answered { after } else { after.max(before) };
-        average.updated = now;
+        average.set(now, if end == End::Answered { after } else { after.max(before) });
         average.is_on_trial &= end == End::Dropped;
+        if end == End::Answered {
+            let (other, most) = match side {
+                Side::Primary => (Side::Standby, after),
+                Side::Standby => {
+                    (Side::Primary, MAX_LEFT_PRIMARY_FACTOR * after.max(slow.as_secs_f32()))
+                }
+            };
+            averages[other as usize].cap(now, most);
+        }
     }
 }
 
@@ -107,16 +140,18 @@ impl ReadTimes {
 mod tests {
     use super::*;
 
+    const SLOW: Duration = Duration::from_millis(5);
+
     /// Of 100 reads a second for a minute, how many go to the standby. `took_ms` is given the node and
     /// the read's number, and says `None` for a refusal.
     fn standby_reads(took_ms: impl Fn(Side, u64) -> Option<u64>) -> usize {
         let times = ReadTimes::default();
         let read = |&number: &u64| {
             let now = Instant::at(Duration::from_millis(10 * number));
-            let side = times.choose(now, Duration::from_millis(5), None);
+            let side = times.choose(now, SLOW, None);
             let (ms, end) =
                 took_ms(side, number).map_or((1, End::Failed), |it| (it, End::Answered));
-            times.note(now, side, Duration::from_millis(ms), end);
+            times.note(now, SLOW, side, Duration::from_millis(ms), end);
             side == Side::Standby
         };
         (0..6000).filter(read).count()
@@ -138,6 +173,19 @@ mod tests {
     #[test]
     fn a_primary_that_now_and_then_waits_for_object_storage_keeps_its_reads() {
         assert_eq!(standby_reads(|_, number| Some(if number % 200 == 0 { 200 } else { 1 })), 0);
+    }
+
+    /// Both nodes stall in the first second. From the tenth on, one of them is slow.
+    #[test]
+    fn a_stall_of_both_nodes_does_not_keep_reads_from_either_for_long() {
+        let reads_with_a_slow = |slow| {
+            standby_reads(|side, number| match number {
+                ..100 => Some(if side == slow { 100 } else { 1000 }),
+                _ => Some(if side == slow && number >= 1000 { 20 } else { 1 }),
+            })
+        };
+        let reads = [Side::Primary, Side::Standby].map(reads_with_a_slow);
+        assert!(reads[0] > 4900 && reads[1] < 1100, "{reads:?}");
     }
 
     #[test]
