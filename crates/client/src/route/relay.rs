@@ -80,8 +80,10 @@ impl Nodes {
         limit: Duration,
     ) -> Result<reply::Body, CallError> {
         match self.call(standby, lane, request::Body::Relay(relay.into()), limit).await {
-            // A node that knows no relays says so too, so this is not the request's final answer.
-            Err(CallError::Refused(refusal)) if refusal.reason() == Reason::Invalid => {
+            // The standby may know no relays, or not know the token yet. So neither answer is final.
+            Err(CallError::Refused(refusal))
+                if matches!(refusal.reason(), Reason::Invalid | Reason::Denied) =>
+            {
                 Err(CallError::Unreachable(format!("{} did not relay: {refusal}", standby.address)))
             }
             reply => reply,
