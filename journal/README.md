@@ -109,6 +109,8 @@ either what was chosen or a target that was missed.
 | [client-batches](client-batches.md) | What does a read cost a task? | Batches are reused, and writes go into hash chains. The worker is still the largest part. |
 | [node-cpu](node-cpu.md) | Where does a node's time go? | Into serving reads, with no one hot spot. Compactions are a tenth. |
 | [serving-threads](serving-threads.md) | Which thread answers a request? | Its connection's, and connections are packed onto as few threads as the load needs. |
+| [runs-at-once](runs-at-once.md) | Should a short range read runs that it may not need? | Yes, while the disk has room: half the waves for an eighth more blocks. |
+| [reads-in-place](reads-in-place.md) | Should a serving thread wait briefly for the disk, and spare each read its task? | No. The tasks went, but the wake-ups and the CPU stayed. |
 | [worker-cpu](worker-cpu.md) | Where does a worker's time go? | Into transport, and probably waiting for memory. One change of many saved 9%. |
 
 ## The cluster, and failures

@@ -295,7 +295,7 @@ pub const SEQUENTIAL_MISSES: u32 = 3;
 /// After any other miss it reads this many rows ahead, which as a rule reaches the next entity's.
 pub const ROWS_BEYOND_MISS: usize = 8;
 /// A page of up to this many rows reads all its runs at once, while the disk has room. That
-/// halves the waves of "the newest ten", for a seventh more blocks.
+/// halves the waves of "the newest ten", for an eighth more blocks. See journal/runs-at-once.md.
 pub const SHORT_PAGE_ROWS: usize = 32;
 /// A page of this many rows or more fetches its likely part of each run, if that is larger.
 pub const LONG_PAGE_ROWS: usize = 256;
