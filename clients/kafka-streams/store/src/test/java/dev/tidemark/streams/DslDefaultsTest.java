@@ -321,7 +321,7 @@ class DslDefaultsTest {
     assertNull(compare(settings, DslDefaultsTest::shortWindows, bursts).get("pairs 55700+55500"));
   }
 
-  /** Expected to fail: see the README's known issues. Nothing has the order of those writes. */
+  /** Expected to fail: see docs/known-issues.md. Nothing has the order of those writes. */
   @Test
   void aLateRecordJoinsADroppedWindowIfKafkaHasDeletedTheChangelogsLastRecords() {
     var job = DevCluster.newJob();
@@ -433,8 +433,8 @@ class DslDefaultsTest {
   }
 
   /**
-   * A replay would lose the open window. The last check is expected to fail: see the README's known
-   * issues. The late window is then nowhere.
+   * A replay would lose the open window. The last check is expected to fail: see
+   * docs/known-issues.md. The late window is then nowhere.
    */
   @Test
   void aLateRecordResetsAnExpiredWindowOfAStoreThatCannotBeReplayed() {
