@@ -13,7 +13,8 @@ use parking_lot::Mutex;
 use tidemark_env::Instant;
 
 use crate::constants::{
-    MAX_LEFT_PRIMARY_FACTOR, READ_TIME_HALF_LIFE, READ_TIME_SAMPLES, SLOWER_PRIMARY_FACTOR,
+    DROPPED_READ_FACTOR, MAX_LEFT_PRIMARY_FACTOR, READ_TIME_HALF_LIFE, READ_TIME_SAMPLES,
+    SLOWER_PRIMARY_FACTOR,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -113,9 +114,11 @@ impl ReadTimes {
     pub(crate) fn note(&self, now: Instant, slow: Duration, side: Side, took: Duration, end: End) {
         let averages = &mut self.0.lock().averages;
         let mut took = took.as_secs_f32();
-        // The read then goes to the primary after all.
-        if side == Side::Standby && end == End::Failed {
-            took += averages[Side::Primary as usize].at(now);
+        match (side, end) {
+            // The read then goes to the primary after all.
+            (Side::Standby, End::Failed) => took += averages[Side::Primary as usize].at(now),
+            (Side::Primary, End::Dropped) => took *= DROPPED_READ_FACTOR,
+            _ => {}
         }
         let average = &mut averages[side as usize];
         // A hedge is a trial too, or the next read would repeat it.
@@ -186,6 +189,17 @@ mod tests {
         };
         let reads = [Side::Primary, Side::Standby].map(reads_with_a_slow);
         assert!(reads[0] > 4900 && reads[1] < 1100, "{reads:?}");
+    }
+
+    /// As when it is starved of CPU. The failure detector has each such read hedged after 12 ms.
+    #[test]
+    fn a_primary_that_leaves_every_sixth_read_to_a_hedge_is_left() {
+        let (times, now) = (ReadTimes::default(), Instant::default());
+        for number in 0..120 {
+            let (ms, end) = if number % 6 == 0 { (12, End::Dropped) } else { (1, End::Answered) };
+            times.note(now, SLOW, Side::Primary, Duration::from_millis(ms), end);
+        }
+        assert_eq!(times.choose(now, SLOW, None), Side::Standby);
     }
 
     #[test]
