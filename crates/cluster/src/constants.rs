@@ -126,6 +126,8 @@ pub(crate) const RELIEF_LASTS: Duration = Duration::from_secs(24 * 3600);
 
 /// A move for balance goes ahead after this long, whether or not its target is warm.
 pub(crate) const WARMING_TIMEOUT: Duration = Duration::from_secs(300);
+/// The same for the moves of a member in trouble, whose tasks suffer while it waits.
+pub(crate) const TROUBLED_WARMING_TIMEOUT: Duration = Duration::from_secs(10);
 /// A large slot gets as long as it takes at this rate. That is half of what each of
 /// [`MAX_MOVES_TO_A_MEMBER`] new standbys gets at the default GET rate.
 pub(crate) const SLOWEST_WARMING_BYTES_PER_S: u64 = 4 << 20;

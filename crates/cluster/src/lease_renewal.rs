@@ -119,7 +119,8 @@ impl Renewer<'_> {
             (state.placement.clone(), state.is_draining, state.drain_timed_out, is_unproven)
         };
         if let Some(member) = placement.index_of(self.id) {
-            self.tracker.measure(env.now(), &placement, member, self.host.report());
+            let is_in_trouble = self.shared.review.lock().trouble() != Trouble::None;
+            self.tracker.measure(env.now(), &placement, member, self.host.report(), is_in_trouble);
         }
         let room = self.host.room();
         let refused = room.refused.iter().filter_map(|task| placement.slot_number(task));

@@ -9,8 +9,8 @@ use tidemark_protocol::TaskId;
 
 use crate::TaskReport;
 use crate::constants::{
-    SLOWEST_WARMING_BYTES_PER_S, TASK_LOAD, THROTTLED_AFTER, THROTTLED_FOR, UNLOADED_GRACE,
-    WARMING_TIMEOUT,
+    SLOWEST_WARMING_BYTES_PER_S, TASK_LOAD, THROTTLED_AFTER, THROTTLED_FOR,
+    TROUBLED_WARMING_TIMEOUT, UNLOADED_GRACE, WARMING_TIMEOUT,
 };
 use crate::placement::{Move, Placement, Slot};
 use crate::windowed_mean::WindowedMean;
@@ -49,6 +49,7 @@ impl LoadTracker {
         placement: &Placement,
         member: u32,
         tasks: Vec<TaskReport>,
+        is_in_trouble: bool,
     ) {
         let elapsed = now - std::mem::replace(&mut self.measured, now);
         if !tasks.iter().any(|report| report.storage_gets_queued) {
@@ -71,7 +72,8 @@ impl LoadTracker {
             // A drain has a limit of its own, which counts only the time without progress.
             let is_draining = |member: u32| placement.members[member as usize].draining;
             let is_drained = is_draining(slot.primary) || slot.standby.is_some_and(is_draining);
-            let limit = if is_drained { Duration::MAX } else { warming_timeout(tasks) };
+            let limit =
+                if is_drained { Duration::MAX } else { warming_timeout(tasks, is_in_trouble) };
             slot_load.watch_move(now, slot.moving, limit, |target| {
                 let address = placement.address(target);
                 tasks.iter().all(|report| report.warm_on.iter().any(|warm| warm == address))
@@ -123,10 +125,11 @@ impl LoadTracker {
     }
 }
 
-/// How long a move of these tasks for the sake of balance waits for its target.
-fn warming_timeout(tasks: &[&TaskReport]) -> Duration {
+/// How long a move of these tasks waits for its target, but for a drain's.
+fn warming_timeout(tasks: &[&TaskReport], is_in_trouble: bool) -> Duration {
     let seconds = tasks.iter().map(|report| report.stored_bytes / SLOWEST_WARMING_BYTES_PER_S);
-    WARMING_TIMEOUT.max(Duration::from_secs(seconds.sum()))
+    let least = if is_in_trouble { TROUBLED_WARMING_TIMEOUT } else { WARMING_TIMEOUT };
+    least.max(Duration::from_secs(seconds.sum()))
 }
 
 impl SlotLoad {

@@ -298,6 +298,18 @@ async fn a_slow_node_swaps_roles_with_its_standbys_and_back_and_nothing_is_copie
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_slow_node_waits_for_standbys_that_never_get_warm_only_if_its_tasks_are_large() {
+    for (stored_bytes, kept) in [(1 << 20, 0), (30 << 30, 4)] {
+        let mut world = World::running(1, 3, 12).await;
+        world.tasks.iter_mut().for_each(|task| task.stored_bytes = stored_bytes);
+        world.nodes.iter_mut().for_each(|node| node.stays_cold = true);
+        world.ail(0, slow_disk());
+        world.run(35).await;
+        assert_eq!(world.primaries()[0], kept);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_node_that_is_slow_on_and_off_does_not_flap() {
     let mut world = World::running(1, 3, 12).await;
     for _ in 0..20 {

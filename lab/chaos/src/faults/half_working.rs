@@ -55,7 +55,7 @@ impl<'a> Injection<'a> {
             Ok(())
         });
         if let Err(why) = moved.await {
-            context.broken(Promise::Recovers, format!("{}: {why}", self.name)).await;
+            context.broken(Promise::Recovers, format!("{}: {why:#}", self.name)).await;
         }
     }
 }
