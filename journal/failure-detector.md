@@ -16,6 +16,8 @@ delay that doubled, a hedge of slow reads, permits for those, a watch for the pr
 | the hedge of stuck reads | A node that answers probes but has lost object storage holds its reads until they time out, after 5 s. Only a test shows that. |
 | the pause after one is lost | Hedges [doubled the load](overloaded-disk.md) on an overloaded disk. |
 
+**Later** the last two gave way to [a comparison of read times](half-working-nodes.md#the-client), in the Rust client.
+
 The timeout now doubles three times and not four, since 160 ms would break the limit of 100 for a pause.
 
 ## A healthy cluster pays no wake-up

@@ -1,6 +1,6 @@
 # A node that lost one of its buckets kept its tasks
 
-Found by a tester of the core. Fixed for striped storage. [A node that fails only some kinds of request](#what-is-left) still keeps them.
+Found by a tester of the core. Fixed: first for striped storage, and later for [a node that fails only some kinds of request](#what-is-left).
 
 **How it showed.** With `--storage A,B`, one node lost its link to the bucket that did not hold its lease. 90 s later it was still the primary of all its tasks, although two healthy nodes stood by.
 None of them flushed, and an open by another worker ended in `Retry`. Nothing was lost.
@@ -28,6 +28,8 @@ To lose one bucket is then to lose all storage: the node is revoked, and does no
 - A planner of an earlier build knows of no heartbeats. During an upgrade, it may revoke upgraded nodes while one bucket refuses everybody's writes.
 
 ## What is left
+
+**Later** this was mended too: [a node asks its peers](../half-working-nodes.md), and the test passes.
 
 A node whose small writes succeed keeps its tasks, whatever becomes of its other requests. The tester showed that on one bucket, with a node whose PUTs of files fail, and one whose GETs fail.
 SIGTERM moves the first one's tasks. The second cannot read the placement, so it must be killed. `a_node_that_can_write_but_not_read_loses_its_tasks` is expected to fail.
