@@ -190,6 +190,22 @@ class PrefixReadCostTest {
     assertTrue(cachedRows(0) < 100, cachedRows(0) + " rows");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBusyKeysNewHistoryIsKeptOnlyIfSomeReadsGoThatFar(boolean goFar) {
+    fill(1, 100);
+    for (; history < 2000; history++) {
+      prefetch(0);
+      read(0, history, true, goFar && history % 50 == 0 ? 10_000 : 10);
+      owner.put(key(0, history), "w");
+    }
+    int rows = cachedRows(0);
+    assertTrue(goFar ? rows == history : rows < 15, rows + " rows");
+    long misses = owner.partition.counters().misses.sum();
+    assertTrue(misses < 10, misses + " misses");
+    read(0, history, true, 10_000);
+  }
+
   @Test
   void aRehearsalTakesTheRowsThatTheJobReadsAndMissesNoOlderOnes() {
     fill(1, 3000);

@@ -7,6 +7,9 @@ final class Constants {
    */
   static final long MAX_SPAN_BYTES = 16 << 10;
 
+  /** A prefix's old rows are dropped this many at a time, or more. */
+  static final int MIN_DROPPED_ROWS = 4;
+
   /** Fewer rows than this are searched without abbreviated keys. */
   static final int MIN_ABBREVIATED_ROWS = 8;
 

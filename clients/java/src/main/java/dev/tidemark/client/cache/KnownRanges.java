@@ -61,6 +61,9 @@ public final class KnownRanges {
   private final SpanIndex ordered = new SpanIndex(this, null);
   private long sizeBytes;
 
+  /** See {@link #keepLast}. */
+  int keptRows = Integer.MAX_VALUE;
+
   /** See {@link #peek}. */
   private boolean isPeeking;
 
@@ -146,6 +149,14 @@ public final class KnownRanges {
     }
     var spans = byPrefix.get(prefix);
     return spans != null ? spans : new SpanIndex(this, prefix);
+  }
+
+  /**
+   * Reads take no more than the last {@code rows} of a declared prefix. As writes add to a span, it
+   * then forgets those before, or a busy key's history would push other keys out.
+   */
+  public void keepLast(int rows) {
+    keptRows = rows;
   }
 
   /** Applies a put or a delete wherever its key is known. */

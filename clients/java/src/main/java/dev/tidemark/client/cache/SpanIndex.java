@@ -1,5 +1,7 @@
 package dev.tidemark.client.cache;
 
+import static dev.tidemark.client.cache.Constants.MIN_DROPPED_ROWS;
+
 import dev.tidemark.client.Prefix;
 import dev.tidemark.client.Range;
 import dev.tidemark.client.Row;
@@ -128,9 +130,21 @@ public final class SpanIndex {
       span.rows.remove(row.key);
     } else {
       span.rows.put(row);
+      dropOldRows(span);
     }
     cache.resized(span, before);
     splitIfLarge(span, true);
+  }
+
+  /** See {@link KnownRanges#keepLast}. It waits for a few to be over, since it moves the others. */
+  private void dropOldRows(Span span) {
+    int overRows = span.rows.count() - cache.keptRows;
+    if (prefix != null && overRows >= Math.max(MIN_DROPPED_ROWS, cache.keptRows / 2)) {
+      spans.remove(span.range.start());
+      span.range = new Range(span.rows.at(overRows).key, span.range.end());
+      span.rows.removeIf(row -> !span.range.contains(row.key));
+      spans.put(span.range.start(), span);
+    }
   }
 
   /** Takes in the present rows of a range. They fill its gaps: its spans have the same rows. */

@@ -103,6 +103,8 @@ public final class PrefetchDepth {
             below + (reverse ? other : own)));
     if (++sampled % SAMPLES_PER_PLAN == 0 || Long.bitCount(sampled) == 1) {
       plan = choose();
+      boolean servesAll = plan.reverse && samples.stream().allMatch(it -> it.fromEnd <= plan.rows);
+      cache.keepLast(servesAll && plan.rows < PREFIX_PAGE_ROWS ? plan.rows : Integer.MAX_VALUE);
     }
   }
 
