@@ -74,6 +74,7 @@ either what was chosen or a target that was missed.
 | [tail](tail.md) | How does a task keep and find what it has written? | One index into the same bytes that go to the log and the node. |
 | [known-ranges](known-ranges.md) | How does a task answer any read of what it has lately read or written? | It keeps ranges of keys, and applies each write to them at once. |
 | [fewer-segments](fewer-segments.md) | Must each commit go to the node at once? | Only while the store has external readers, and the primary says when one comes. |
+| [owner-filter](owner-filter.md) | Must a get of a new id go to a node? | No: the owner loads the files' own filters, and adds the keys that it puts. |
 | [node-ranges](node-ranges.md) | How does a node without a disk keep its working set? | As known ranges that flushes update, shared fairly between stores. The target is still missed. |
 | [cold-takeover](cold-takeover.md) | Why did nodes without a disk collapse after a takeover? | Refused reads took the CPU, and the working set lost its memory. Three nodes now hold; two do not. |
 | [prefill](prefill.md) | How does a node without a disk come by its working set, and keep it? | It reads whole files once misses have cost as much, and buffers wait for its rows. |

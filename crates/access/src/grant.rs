@@ -78,6 +78,9 @@ fn need(request: &request::Body) -> Need<'_> {
         Body::Relay(relay) if relay.is_passed_on => Need::Cluster(Node),
         Body::Relay(relay) => Need::Job(Write, relay.job()),
         Body::WatchReaders(watch) => over(Write, &watch.partition),
+        // As an owner's read.
+        Body::ListFilters(list) => over(Write, &list.partition),
+        Body::ReadFilter(read) => over(Write, &read.partition),
         // A token that may import into a partition may also restart that import.
         Body::DropStore(drop) if drop.unless_owned && drop.owner_epoch.is_none() => {
             over(Write, &drop.partition)

@@ -333,6 +333,7 @@ impl Client {
         let mut metrics = self.0.metrics.list();
         metrics.push(("requests", self.0.nodes.requests.get()));
         metrics.push(("cache_bytes", self.0.cache.used_bytes() as u64));
+        metrics.push(("filter_bytes", self.0.cache.reserved_bytes() as u64));
         metrics
     }
 }

@@ -41,6 +41,10 @@ metrics! {
     reads,
     /// Those of them that needed a node's answer, prefetched or not.
     node_reads,
+    /// Gets, and prefetches of gets, that a store's filter has answered as absent.
+    filtered_gets,
+    /// How often a store's filter was loaded, or loaded afresh.
+    filter_loads,
     /// Requests that went to a second node.
     hedged_reads,
     /// Requests that went to the standby first, because the primary was suspect or much slower.

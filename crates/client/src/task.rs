@@ -17,7 +17,7 @@ use crate::constants::{FIRST_SCAN_ROWS, MAX_SCAN_ROWS};
 use crate::future_timestamps::{TimeLimit, is_repeated};
 use crate::owner::{Command, Ending, Owner, State};
 use crate::partition::Partition;
-use crate::read::{Read, announce, has_first_page};
+use crate::read::{Read, announce, has_first_page, start_filter_loaders};
 use crate::{Answer, Error, Offsets, Query, Range, ReadBatch, Row, Rows, Store};
 
 /// A commit that the log has not confirmed yet. It goes on whether or not it is awaited.
@@ -34,6 +34,7 @@ pub struct Task {
     owner: Arc<Owner>,
     committer: mpsc::UnboundedSender<Command>,
     _senders: Vec<Spawned<()>>,
+    _filter_loaders: Vec<Spawned<()>>,
     /// Some of the open transaction has gone to the log.
     has_sent: bool,
     transaction_bytes: u64,
@@ -56,6 +57,7 @@ impl Task {
     ) -> Self {
         Self {
             clock_ms: owner.client.env.wall_clock_ms(),
+            _filter_loaders: start_filter_loaders(&owner).collect(),
             owner,
             committer,
             _senders: senders,

@@ -16,7 +16,7 @@ use crate::lifecycle_phase::{Lifecycle, Phase};
 use crate::membership::Membership;
 use crate::orphan_scan::OrphanScanner;
 use crate::owner_requests::OwnerRequests;
-use crate::read::{Reader, StreamViews};
+use crate::read::{FilterReader, Reader, StreamViews};
 use crate::refusals::with_storage_timeout;
 use crate::registry::Registry;
 use crate::report::{History, Metrics, Reporter, StoreLister};
@@ -35,6 +35,7 @@ pub(crate) struct Handlers {
     pub forest: Forest,
     pub registry: Arc<Registry>,
     pub reader: Reader,
+    pub filters: FilterReader,
     pub owner: OwnerRequests,
     pub verifier: Verifier,
     pub orphans: OrphanScanner,
@@ -117,6 +118,8 @@ impl tidemark_rpc::Session for Session {
             Request::WatchReaders(it) => {
                 reply(Reply::Readers, async move { node.owner.watch_readers(it).await })
             }
+            Request::ListFilters(it) => reply(Reply::FilterList, list_filters(node, it)),
+            Request::ReadFilter(it) => reply(Reply::FilterPage, read_filter(node, it)),
             Request::Open(it) => {
                 reply(Reply::Description, async move { node.owner.open(it).await })
             }
@@ -195,6 +198,20 @@ async fn answer_probe(
     let read = node.env.timeout(PROBE_READ_TIMEOUT, node.forest.try_disk()).await;
     let took = |is_read| if is_read { node.env.now() - began } else { PROBE_READ_TIMEOUT };
     Ok(node.member.answer_probe(probe, read.unwrap_or(Some(false)).map(took)).into())
+}
+
+async fn list_filters(
+    node: Arc<Handlers>,
+    list: wire::ListFilters,
+) -> Result<wire::FilterList, Refusal> {
+    node.filters.list(&node.reader.sources, list).await
+}
+
+async fn read_filter(
+    node: Arc<Handlers>,
+    read: wire::ReadFilter,
+) -> Result<wire::FilterPage, Refusal> {
+    node.filters.read(&node.reader.sources, read).await
 }
 
 fn locate(member: &Membership, locate: &wire::Locate) -> Result<wire::Route, Refusal> {

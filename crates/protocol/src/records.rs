@@ -263,6 +263,14 @@ impl RecordsBuilder {
         &self.bytes
     }
 
+    /// The records so far.
+    pub fn iter(&self) -> impl Iterator<Item = Record<'_>> {
+        let mut rest = self.bytes();
+        std::iter::from_fn(move || {
+            (!rest.is_empty()).then(|| Record::take(&mut rest).expect("the builder has packed it"))
+        })
+    }
+
     /// The packed size so far.
     pub fn len_bytes(&self) -> usize {
         self.bytes.len()
@@ -296,7 +304,7 @@ pub struct Segment {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use proptest::prelude::*;
 
     use super::*;
@@ -341,11 +349,7 @@ mod tests {
 
     #[test]
     fn records_are_packed_as_the_shared_vectors_say() {
-        let bytes = |word: &str| {
-            let hex = if word == "empty" { "" } else { word };
-            let byte = |at| u8::from_str_radix(&hex[at..at + 2], 16).unwrap();
-            (word != "none").then(|| (0..hex.len()).step_by(2).map(byte).collect::<Vec<_>>())
-        };
+        let bytes = from_hex;
         for line in include_str!("../vectors/records.txt").lines().filter(|l| !l.starts_with('#')) {
             let words: Vec<_> = line.split(' ').collect();
             let [given @ .., "->", packed, checksum] = &words[..] else { panic!("{line}") };
@@ -354,6 +358,13 @@ mod tests {
             assert_eq!(Some(records.bytes().to_vec()), bytes(packed));
             assert_eq!(format!("{:08x}", records.checksum()), *checksum);
         }
+    }
+
+    /// A word of the shared vectors.
+    pub(crate) fn from_hex(word: &str) -> Option<Vec<u8>> {
+        let hex = if word == "empty" { "" } else { word };
+        let byte = |at| u8::from_str_radix(&hex[at..at + 2], 16).unwrap();
+        (word != "none").then(|| (0..hex.len()).step_by(2).map(byte).collect::<Vec<_>>())
     }
 
     #[test]

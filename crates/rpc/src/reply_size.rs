@@ -15,11 +15,15 @@ pub(crate) fn size_in_memory(reply: &Reply) -> u64 {
         Some(Listing(it)) => {
             list(&it.stores, 2) + it.stores.iter().map(|it| list(&it.tasks, 0)).sum::<usize>()
         }
+        Some(FilterList(it)) => {
+            list(&it.runs, 1) + it.runs.iter().map(|run| list(&run.files, 3)).sum::<usize>()
+        }
         Some(Probe(it)) => size_of_val(&**it),
         Some(Route(it)) => list(&it.members, 1),
         Some(Refusal(it)) => it.route.iter().map(|route| list(&route.members, 1)).sum(),
         Some(Description(it)) => list(&it.snapshots, 0),
-        Some(Progress(_) | Verified(_) | Done(_) | Followed(_) | Readers(_)) | None => 0,
+        Some(Progress(_) | Verified(_) | Done(_) | Followed(_) | Readers(_) | FilterPage(_))
+        | None => 0,
     };
     (size_of::<Reply>() + reply.encoded_len() + list_bytes) as u64
 }

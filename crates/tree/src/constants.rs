@@ -331,6 +331,10 @@ pub const MAX_FAR_READ_AHEAD_BYTES: u32 = 8 << 20;
 pub const REPORTED_DEAD_ROWS: u64 = 256;
 /// Each is in memory whole while it is verified.
 pub const FILES_VERIFIED_AT_ONCE: usize = 4;
+/// How much of a file's filter an owner gets in one reply. Copying that takes about 0.1 ms.
+pub const FILTER_PAGE_BYTES: usize = 256 << 10;
+/// How many files it gets in one list, which then takes about twice as much. That is 64 GiB of full files.
+pub const MAX_LISTED_FILTERS: usize = 2048;
 /// This much of a row cache is copied and verified at a time, and as much of the files beside it.
 pub const VERIFIED_CACHE_BYTES: u64 = 1 << 20;
 /// How often, and after which pauses, that looks again for a cache that a flush is being applied to.

@@ -17,6 +17,11 @@ pub(crate) const KEPT_SNAPSHOTS: [usize; 6] = [0, 2, 3, 3, 6, 100];
 pub(crate) const OWNER_STEPS_WITHOUT_LOG: [usize; 4] = [5, 60, 200, 1000];
 /// Those that such an owner may change to.
 pub(crate) const RETENTIONS_MS: [u64; 4] = [0, 300, 5_000, 60_000];
+/// Seeds from this one on also get many keys that are never written, so that owners load filters. One in four has
+/// a stream job's keys.
+pub const FIRST_FILTER_SEED: u64 = 5_000_000_000_000;
+/// In one of their reads: such keys, and others.
+pub(crate) const NEW_IDS_AND_KEYS: [usize; 2] = [40, 8];
 /// Seeds from this one on also have nodes that are alive, but slow or out of reach.
 pub const FIRST_HALF_WORKING_SEED: u64 = 9_000_000_000_000;
 /// The machines that nodes may run on.

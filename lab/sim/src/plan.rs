@@ -66,6 +66,8 @@ pub(crate) struct Plan {
     pub(crate) key_filler_bytes: usize,
     /// In place of those letters. Owners then also make a stream job's sequences of calls.
     pub(crate) stream_keys: Option<StreamKeys>,
+    /// Owners also get many keys that are never written.
+    pub(crate) reads_new_ids: bool,
     pub(crate) value_bytes: u64,
     /// Now and then a transaction is too large for one request.
     pub(crate) huge_values: bool,
@@ -112,6 +114,7 @@ impl Plan {
             key_letters: rng.pick(&[2, 4, 7]),
             key_filler_bytes: rng.pick(&[0, 0, 0, 6, 14, 62, 100]),
             stream_keys: None,
+            reads_new_ids: false,
             value_bytes: rng.pick(&[1, 40, 300]),
             huge_values,
             pace: millis(&[30, 80, 250]),
@@ -152,6 +155,13 @@ impl Plan {
         self.faults.retain(|fault| *fault != Fault::CompactLog);
         self.faults.extend([Fault::DropStore, Fault::TrimLog]);
         Self { trims_replays: true, ..self }
+    }
+
+    /// The same with gets that mostly find nothing. The cache is mostly too small to answer the others, and
+    /// sometimes for a whole filter.
+    pub(crate) fn for_filters(mut self, rng: &SeededRng) -> Self {
+        self.client.cache_bytes = rng.pick(&[6 << 10, 12 << 10, 24 << 10, 1 << 20]);
+        Self { reads_new_ids: true, key_letters: 7, ..self }
     }
 
     /// A node is judged only against others, and mostly while no other fault is under way.

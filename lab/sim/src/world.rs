@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use crate::actors::{Nodes, Operator, Workers};
 use crate::constants::{
-    FIRST_HALF_WORKING_SEED, FIRST_SNAPSHOT_SEED, FIRST_STREAM_SEED, FIRST_TRIM_SEED, MAX_DEAD_ROWS,
+    FIRST_FILTER_SEED, FIRST_HALF_WORKING_SEED, FIRST_SNAPSHOT_SEED, FIRST_STREAM_SEED,
+    FIRST_TRIM_SEED, MAX_DEAD_ROWS,
 };
 use crate::failpoints::Failpoints;
 use crate::faults::ActiveFaults;
@@ -46,6 +47,8 @@ impl World {
         let plan = match seed {
             ..FIRST_STREAM_SEED => plan,
             FIRST_HALF_WORKING_SEED.. => plan.with_half_working_nodes(),
+            FIRST_FILTER_SEED.. if seed % 4 == 1 => plan.for_streams(&rng).for_filters(&rng),
+            FIRST_FILTER_SEED.. => plan.for_filters(&rng),
             FIRST_STREAM_SEED..FIRST_TRIM_SEED => plan.for_streams(&rng),
             FIRST_SNAPSHOT_SEED.. if seed % 4 == 1 => plan.for_streams(&rng),
             FIRST_SNAPSHOT_SEED.. if seed % 4 != 3 => plan,

@@ -70,6 +70,18 @@ async fn a_reader_that_names_an_offset_does_not_wait_for_the_segment_delay() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_owner_hears_of_a_flush_by_its_next_commit_but_one() {
+    let mut world = World::start().await;
+    let (partition, mut durable) = (PartitionId::new("job", "store", 0).unwrap(), [0; 2]);
+    for _ in 0..6000 {
+        world.commit(1).await;
+        assert!(world.task.offsets(Store(0)).floor.0 >= durable[0]);
+        durable = [durable[1], world.client.describe(&partition).await.unwrap().durable];
+    }
+    assert!(durable[0] > 5000);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_reader_that_names_no_offset_is_at_most_a_second_behind_and_only_the_first_time() {
     let mut world = World::start().await;
     let committed = world.hold_a_commit().await;

@@ -1,13 +1,15 @@
 //! The promises hold on a few hundred seeds, and those seeds reach the situations that matter.
 
 use tidemark_sim::{
-    Batch, FIRST_HALF_WORKING_SEED, FIRST_SNAPSHOT_SEED, FIRST_STREAM_SEED, FIRST_TRIM_SEED, run,
+    Batch, FIRST_FILTER_SEED, FIRST_HALF_WORKING_SEED, FIRST_SNAPSHOT_SEED, FIRST_STREAM_SEED,
+    FIRST_TRIM_SEED, run,
 };
 
 const SEEDS: u64 = 500;
 const STREAM_SEEDS: u64 = 100;
 const TRIM_SEEDS: u64 = 60;
 const SNAPSHOT_SEEDS: u64 = 60;
+const FILTER_SEEDS: u64 = 60;
 const HALF_WORKING_SEEDS: u64 = 80;
 
 /// Seeds that once failed; `journal/simulation.md` says how.
@@ -147,6 +149,17 @@ const SNAPSHOT_SITUATIONS: &[&str] = &[
     "takeover",
 ];
 
+const FILTER_SITUATIONS: &[&str] = &[
+    "abort",
+    "get answered by the owner's filter",
+    "manifest restored to an earlier epoch",
+    "open at a snapshot",
+    "owner's filter loaded",
+    "owner's filter too large for its cache",
+    "store made again",
+    "takeover",
+];
+
 const HALF_WORKING_SITUATIONS: &[&str] = &[
     "node found unreachable",
     "node's storage found failing",
@@ -185,6 +198,11 @@ fn no_seed_loses_a_row_to_a_trim_during_a_replay() {
 #[test]
 fn no_seed_loses_changes_or_leaks_a_snapshot() {
     assert_sound(FIRST_SNAPSHOT_SEED, SNAPSHOT_SEEDS, SNAPSHOT_SITUATIONS.iter().copied());
+}
+
+#[test]
+fn no_seed_has_an_owners_filter_hide_a_row() {
+    assert_sound(FIRST_FILTER_SEED, FILTER_SEEDS, FILTER_SITUATIONS.iter().copied());
 }
 
 #[test]

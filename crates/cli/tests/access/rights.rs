@@ -82,6 +82,8 @@ fn requests(job: &str, store: &str) -> Vec<(request::Body, &'static str)> {
         (Append(wire::Append { partition: partition(), ..none() }), WRITERS),
         (Watch(wire::Watch { partition: partition(), ..none() }), WRITERS),
         (WatchReaders(wire::WatchReaders { partition: partition(), ..none() }), WRITERS),
+        (ListFilters(wire::ListFilters { partition: partition(), ..none() }), WRITERS),
+        (ReadFilter(wire::ReadFilter { partition: partition(), ..none() }), WRITERS),
         (Verify(wire::Verify { partition: partition(), cache_only: false }), ADMINS),
         (drop_store(true), WRITERS),
         (drop_store(false), ADMINS),

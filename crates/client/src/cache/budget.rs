@@ -14,16 +14,26 @@ use parking_lot::Mutex;
 use super::admission::Doorkeeper;
 use super::store_index::StoreIndex;
 use crate::constants::{
-    EVICTION_STEP_PART, FULL_CACHE_PART, HIT_CREDIT_BYTES, LARGEST_ENTRY_PART, MAX_CREDIT_PASSES,
-    SCARCE_CACHE_PART, USUAL_ENTRY_BYTES,
+    EVICTION_STEP_PART, FILTER_CACHE_PART, FILTER_STEP_BYTES, FULL_CACHE_PART, HIT_CREDIT_BYTES,
+    LARGEST_ENTRY_PART, MAX_CREDIT_PASSES, SCARCE_CACHE_PART, USUAL_ENTRY_BYTES,
 };
 
 pub(crate) struct Budget {
     capacity_bytes: usize,
     used_bytes: AtomicUsize,
+    /// All [`Reservation`]s together.
+    reserved_bytes: AtomicUsize,
     /// The hand is in the first. Locked before any of them.
     stores: Mutex<VecDeque<Weak<Mutex<StoreIndex>>>>,
     doorkeeper: Doorkeeper,
+}
+
+/// A filter's part of the budget. The hand does not take it.
+pub(crate) struct Reservation {
+    budget: Arc<Budget>,
+    size_bytes: usize,
+    /// How much of it the cache has made room for.
+    used_bytes: usize,
 }
 
 /// What an entry has left to pay for passes of the hand with, in bytes.
@@ -33,13 +43,21 @@ pub(super) struct Credit(u32);
 impl Budget {
     pub(crate) fn new(capacity_bytes: u64) -> Self {
         let capacity_bytes = capacity_bytes.try_into().unwrap_or(usize::MAX);
-        let (used_bytes, stores) = Default::default();
+        let (used_bytes, reserved_bytes, stores) = Default::default();
         let doorkeeper = Doorkeeper::new(capacity_bytes / USUAL_ENTRY_BYTES);
-        Self { capacity_bytes, used_bytes, stores, doorkeeper }
+        Self { capacity_bytes, used_bytes, reserved_bytes, stores, doorkeeper }
     }
 
     pub(crate) fn used_bytes(&self) -> usize {
         self.used_bytes.load(Relaxed)
+    }
+
+    pub(crate) fn reserved_bytes(&self) -> usize {
+        self.reserved_bytes.load(Relaxed)
+    }
+
+    pub(crate) fn reservable_bytes(&self) -> usize {
+        self.capacity_bytes / FILTER_CACHE_PART - self.reserved_bytes()
     }
 
     pub(super) fn register(&self, store: &Arc<Mutex<StoreIndex>>) {
@@ -92,6 +110,50 @@ impl Budget {
             }
             self.resize(before_bytes, store.size_bytes());
         }
+    }
+}
+
+impl Reservation {
+    pub(crate) fn new(budget: Arc<Budget>) -> Self {
+        Self { budget, size_bytes: 0, used_bytes: 0 }
+    }
+
+    pub(crate) fn size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+
+    /// Says whether the filters' part of the budget has room for that.
+    pub(crate) fn resize(&mut self, size_bytes: usize) -> bool {
+        let Budget { capacity_bytes, reserved_bytes, .. } = &*self.budget;
+        let resized = |all_bytes: usize| {
+            let all_bytes = (all_bytes - self.size_bytes).checked_add(size_bytes)?;
+            (all_bytes <= capacity_bytes / FILTER_CACHE_PART).then_some(all_bytes)
+        };
+        if reserved_bytes.fetch_update(Relaxed, Relaxed, resized).is_err() {
+            return false;
+        }
+        self.size_bytes = size_bytes;
+        self.set_used(self.used_bytes.min(size_bytes));
+        true
+    }
+
+    /// Makes room for a little more of it, and says whether there is more to do. To evict megabytes at once
+    /// would hold up every task.
+    pub(crate) fn evict_step(&mut self) -> bool {
+        if self.set_used(self.size_bytes.min(self.used_bytes + FILTER_STEP_BYTES)) {
+            self.budget.evict();
+        }
+        self.used_bytes < self.size_bytes
+    }
+
+    fn set_used(&mut self, used_bytes: usize) -> bool {
+        self.budget.resize(std::mem::replace(&mut self.used_bytes, used_bytes), used_bytes)
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.resize(0);
     }
 }
 

@@ -26,7 +26,7 @@ use tidemark_protocol::{
 };
 
 use self::admission::NegativeCacheBudget;
-pub(crate) use self::budget::Budget;
+pub(crate) use self::budget::{Budget, Reservation};
 pub(crate) use self::inline_range::InlineRange;
 use self::inline_range::successor;
 use self::read_ahead::rows_ahead;

@@ -66,9 +66,11 @@ impl SegmentPacer {
                 *self.polled.lock() = Some(primary.clone());
                 is_unread = is_unread_for(owner, store, &primary, READERS_WAIT).await;
                 *self.polled.lock() = None;
+                // The poll also ends when the floor rises. The reply to a segment then shortens the tail.
+                *self.due.lock() = Instant::default();
+                owner.stores[store].work.notify_one();
             }
             if !is_unread {
-                owner.stores[store].work.notify_one();
                 owner.client.env.sleep(READERS_PAUSE).await;
             }
         }

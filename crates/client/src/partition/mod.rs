@@ -9,10 +9,11 @@
 //! Then their cache misses overlap.
 //!
 //! A read of known ranges needs nothing else. Any other lays the overlay over a node's answer, or over
-//! nothing if the `file_bounds` show that a node would have no rows.
+//! nothing if the `file_bounds` show that a node would have no rows. The `key_filter` shows that for most absent keys.
 
 mod file_bounds;
 mod index;
+mod key_filter;
 mod overlay;
 mod pending_snapshots;
 mod tail;
@@ -29,6 +30,8 @@ use tidemark_protocol::{
 };
 
 use self::file_bounds::FileBounds;
+use self::key_filter::KeyFilter;
+pub(crate) use self::key_filter::LoadStep;
 use self::overlay::Overlay;
 pub(crate) use self::pending_snapshots::PendingSnapshots;
 pub use self::tail::Offsets;
@@ -45,6 +48,7 @@ pub(crate) struct Partition {
     pub(crate) overlay: Overlay,
     pub(crate) tail: Tail,
     pub(crate) sequence: SequenceDetector,
+    pub(crate) filter: KeyFilter,
     cache: StoreCache,
     /// At the floor or above.
     file_bounds: Option<FileBounds>,
@@ -70,6 +74,7 @@ impl Partition {
             overlay: Overlay::new(settings, time, seed),
             tail: Tail::new(durable),
             sequence: SequenceDetector::default(),
+            filter: KeyFilter::new(budget.clone()),
             cache: StoreCache::new(budget, settings.prefix, durable == Offset::ZERO, seed),
             file_bounds: None,
             settings,
@@ -82,6 +87,7 @@ impl Partition {
     /// Adds a record to the open transaction, and gives the size of the batch that it joined.
     pub(crate) fn write(&mut self, record: Record<'_>) -> Result<usize, Invalid> {
         let batch_bytes = self.overlay.write(record)?;
+        self.filter.note_write(record);
         if self.warm_writes > 0 || self.overlay.unindexed_len() == STAGED_KEYS {
             self.warm_writes = self.warm_writes.saturating_sub(1);
             self.index_writes();
@@ -157,13 +163,21 @@ impl Partition {
         for (store, partition) in partitions.iter().enumerate() {
             partition.overlay.unindexed().for_each(|row| add(store, row.key, true, false));
         }
-        queries.for_each(|it| add(it.store(), it.key(), matches!(it, QueryRef::Get(..)), true));
+        let mut gets = SmallVec::<[_; STAGED_KEYS]>::new();
+        for query in queries {
+            let is_get = matches!(query, QueryRef::Get(..));
+            add(query.store(), query.key(), is_get, true);
+            gets.extend(is_get.then(|| (&partitions[query.store()], query.key())));
+        }
+        gets.retain(|(partition, _)| partition.filter.prefetch_files(hints));
         for step in Step::ALL {
             for &(store, hashes, is_read) in &probes {
                 caches[store].prefetch(hashes, step, is_read, hints);
             }
             hints.issue();
         }
+        gets.into_iter().for_each(|(it, key)| it.filter.prefetch(key, it.expiry(), hints));
+        hints.issue();
         drop(caches);
         partitions.iter_mut().for_each(Self::apply_writes);
     }
@@ -181,7 +195,10 @@ impl Partition {
         self.tail.replay(end, batches.clone())?;
         for batch in &batches {
             let expiry = self.expiry();
-            self.overlay.replay(batch, |row| _ = self.cache.write(row, expiry));
+            self.overlay.replay(batch, |row| {
+                self.filter.note_write(row);
+                self.cache.write(row, expiry);
+            });
         }
         Ok(())
     }
@@ -207,6 +224,21 @@ impl Partition {
         Ok(count > 0)
     }
 
+    /// See [`KeyFilter::max_file_bytes`].
+    pub(crate) fn max_file_filter_bytes(&self) -> Option<u64> {
+        self.filter.max_file_bytes(&self.overlay)
+    }
+
+    /// Starts a filter with the files of `list`, and says whether there was room. As with any answer, the
+    /// overlay must have all that was written from the list's offset on.
+    pub(crate) fn begin_filter(&mut self, list: &wire::FilterList) -> Result<bool, Error> {
+        let Offsets { floor, committed, .. } = self.tail.offsets();
+        if !(floor..=committed).contains(&Offset(list.offset)) {
+            return Err(Error::Retry("the list of files is not of an offset in the tail".into()));
+        }
+        self.filter.begin(list, &self.overlay)
+    }
+
     /// Stream time, the open transaction included.
     pub(crate) fn time(&self) -> Timestamp {
         self.overlay.time()
@@ -230,6 +262,7 @@ impl Partition {
         self.cache.get(key, &mut found)
             || self.overlay.get(key).inspect(|&row| self.cache.learn_row(row)).map(found).is_some()
             || self.file_bounds.as_ref().is_some_and(|bounds| bounds.exclude(key, expiry))
+            || self.filter.excludes(key, expiry)
     }
 
     /// Whether the overlay has a record of `key`.
@@ -295,6 +328,7 @@ impl Partition {
         let absent = Record { key: &[], value: None, timestamp: Timestamp::ZERO };
         let row = result.records().next().unwrap_or(absent);
         if is_offered {
+            self.filter.note_answer(row.value.is_none());
             self.cache.learn_row(Record { key, ..row });
         }
         if let Some(rows) = rows {

@@ -158,6 +158,16 @@ impl Overlay {
         }
     }
 
+    /// With [`Overlay::unsealed`], these are all its records.
+    pub(super) fn sealed(&self) -> impl Iterator<Item = &Records> {
+        self.batches.sealed.iter()
+    }
+
+    /// The records of the batch that is growing.
+    pub(super) fn unsealed(&self) -> impl Iterator<Item = Record<'_>> {
+        self.batches.growing.iter()
+    }
+
     /// See [`Index::guess_prefix`].
     pub(super) fn guess_prefix(&mut self) -> Option<Prefix> {
         self.index.guess_prefix(&self.batches)

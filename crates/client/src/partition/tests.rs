@@ -1,5 +1,7 @@
 //! The tail, the overlay and the cache together, against a map.
 
+mod filter;
+
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
@@ -305,23 +307,27 @@ fn escape(step: &mut Step) {
     }
 }
 
-fn play(mut rig: Rig, steps: Vec<Step>) {
-    for step in steps {
+impl Rig {
+    fn take(&mut self, step: Step) {
         match step {
             // Half of the records are late.
             Step::Write { key, is_put, later_ms } => {
-                rig.write(&key, is_put, (rig.now.time.0 + later_ms).saturating_sub(2));
+                self.write(&key, is_put, (self.now.time.0 + later_ms).saturating_sub(2));
             }
-            Step::Seal => rig.seal(),
-            Step::Commit => rig.commit(),
-            Step::Abort => rig.abort(),
-            Step::Flush { spared } => rig.flush(spared),
-            Step::FlushUntrimmed { spared } => rig.flush_untrimmed(spared),
-            Step::Trim { records } => _ = rig.partition.overlay.trim(records),
-            Step::ToggleBounds => rig.sends_bounds ^= true,
-            Step::Read { query, pick } => rig.check(&query, pick),
+            Step::Seal => self.seal(),
+            Step::Commit => self.commit(),
+            Step::Abort => self.abort(),
+            Step::Flush { spared } => self.flush(spared),
+            Step::FlushUntrimmed { spared } => self.flush_untrimmed(spared),
+            Step::Trim { records } => _ = self.partition.overlay.trim(records),
+            Step::ToggleBounds => self.sends_bounds ^= true,
+            Step::Read { query, pick } => self.check(&query, pick),
         }
     }
+}
+
+fn play(mut rig: Rig, steps: Vec<Step>) {
+    steps.into_iter().for_each(|step| rig.take(step));
     rig.commit();
     rig.flush(0);
     assert_eq!(rig.partition.tail.size_bytes(), 0);

@@ -2,6 +2,7 @@
 //!
 //! The partition answers what it knows. `round_trip` asks for the rest in one request, `hedge` picks the
 //! node, and `prefetch` keeps the answers that were asked for ahead of their reads, which are `announced`.
+//! The `filter_loader` lets a partition answer for absent keys too.
 //!
 //! Nothing here changes what the task would read next, so a read may be dropped at any point. Once
 //! one has been, the next goes by way of prefetches, which outlive it: a caller that keeps dropping
@@ -9,6 +10,7 @@
 //! be slow, and to name a key twice.
 
 mod announced;
+mod filter_loader;
 mod hedge;
 mod prefetch;
 mod round_trip;
@@ -19,6 +21,7 @@ use std::time::Duration;
 
 use tidemark_protocol::QueryRef;
 
+pub(crate) use self::filter_loader::start_filter_loaders;
 use self::prefetch::Purpose;
 pub(crate) use self::prefetch::{Prefetched, announce, has_first_page};
 pub(crate) use self::round_trip::checked_page;
@@ -136,6 +139,11 @@ impl<'a> Read<'a> {
                 None if prefetched.has(packed) => done.push(Want::whole(index, packed)),
                 None => {}
             }
+        }
+        let filtered =
+            partitions.iter_mut().map(|it| std::mem::take(&mut it.filter.new_hits)).sum();
+        if filtered > 0 {
+            owner.client.metrics.filtered_gets.add(filtered);
         }
         let prefetches =
             last_was_dropped || wants.len() >= LARGE_READ_QUERIES || !prefetched.is_empty();

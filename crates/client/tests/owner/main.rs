@@ -119,6 +119,23 @@ async fn an_idle_owner_sends_its_tail_again_when_its_primary_goes_silent_and_is_
 }
 
 #[tokio::test(start_paused = true)]
+async fn gets_go_on_at_a_node_that_knows_no_filters_and_it_is_asked_for_them_ever_more_rarely() {
+    let world = World::new(|config| config.cache_bytes = 1 << 20);
+    let mut task = world.open().await.unwrap();
+    save(&mut task, "key", "value").await;
+    task.flush().await.unwrap();
+    let mut task = world.open().await.unwrap();
+    for number in 0..20_000u32 {
+        assert_eq!(get(&mut task, &number.reverse_bits().to_string()).await, None);
+        world.env.sleep(Duration::from_millis(10)).await;
+    }
+    assert_eq!(get(&mut task, "key").await.unwrap(), "value");
+    let requests = &world.nodes.state.lock().requests;
+    let lists = requests.iter().filter(|(_, body)| matches!(body, Body::ListFilters(_)));
+    assert!((5..10).contains(&lists.count()));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_prefetched_answer_that_the_floor_has_passed_is_discarded() {
     let world = World::new(|config| (config.cache_bytes, config.hedge_after) = (0, A_WHILE));
     let mut task = world.open().await.unwrap();

@@ -16,15 +16,17 @@ impl PrimaryPartition {
         }
     }
 
-    /// A long poll: answers once the partition has external readers.
+    /// A long poll: answers once the partition has external readers, or the floor has risen.
     pub async fn watch_readers(
         &self,
         watch: &wire::WatchReaders,
     ) -> Result<wire::Readers, Refusal> {
+        let floor = self.state().floor.offset();
         let answer = |state: &mut State, late| {
             state.offsets.check_epoch(Epoch(watch.epoch))?;
             let has_readers = self.env.now() < state.has_readers_until;
-            Ok((has_readers || late).then_some(wire::Readers { has_readers }))
+            let is_due = late || has_readers || state.floor.offset() > floor;
+            Ok(is_due.then_some(wire::Readers { has_readers }))
         };
         self.wait_for(Duration::from_millis(watch.wait_ms.into()), answer).await
     }

@@ -3,9 +3,10 @@
 //!
 //! `miss_limiter` bounds the lookups that wait for object storage, `pinned_views` keeps the source of
 //! a long scan, and `standby_gate` decides when a standby answers for its primary. `dead_row_progress`
-//! serves callers that cannot take a page without rows.
+//! serves callers that cannot take a page without rows. `filter_reader` gives owners the files' filters.
 
 mod dead_row_progress;
+mod filter_reader;
 mod miss_limiter;
 mod pinned_views;
 mod reader;
@@ -13,6 +14,7 @@ mod source;
 mod standby_gate;
 
 pub(crate) use self::dead_row_progress::DeadRowProgress;
+pub(crate) use self::filter_reader::FilterReader;
 pub(crate) use self::miss_limiter::MissLimiter;
 pub(crate) use self::pinned_views::{StreamViews, ViewQuota};
 pub(crate) use self::reader::Reader;

@@ -76,7 +76,6 @@ impl Sources {
             let source = views.get(store.view, &replica.id, self.env.now())?;
             if source.offset < at_least { Err(behind(source.offset, at_least)) } else { Ok(source) }
         } else if store.incarnation != 0 {
-            self.gate.admit(&replica).await?;
             self.durable_state(&replica, store).await
         } else {
             Box::pin(async {
@@ -94,11 +93,12 @@ impl Sources {
     }
 
     /// For the owner: any durable state at or above its floor. This needs no lease.
-    async fn durable_state(
+    pub(super) async fn durable_state(
         &self,
         replica: &Replica,
         store: &wire::StoreRead,
     ) -> Result<Source, Refusal> {
+        self.gate.admit(replica).await?;
         if let Ok(source) = check_view(replica.tree.view(), store) {
             return Ok(source);
         }

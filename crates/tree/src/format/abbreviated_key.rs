@@ -1,22 +1,12 @@
 //! Abbreviations of keys: hashes for filters, and truncations that keep the keys' order but may
 //! tie.
 
-/// How much of a key a manifest keeps as a file's bound.
-const CLIP_BYTES: usize = 64;
-
-/// What filters contain for a key or a prefix.
-pub fn hash(key: &[u8]) -> u64 {
-    xxhash_rust::xxh3::xxh3_64(key)
-}
-
-/// As much of `key` as a manifest keeps.
-pub fn clip(key: &[u8]) -> &[u8] {
-    &key[..key.len().min(CLIP_BYTES)]
-}
+use tidemark_protocol::CLIPPED_KEY_BYTES;
+pub use tidemark_protocol::{clip_key as clip, key_hash as hash};
 
 /// A key above all whose [`clip`] is at most `clipped`, if there is one.
 pub fn above(clipped: &[u8]) -> Option<Vec<u8>> {
-    if clipped.len() < CLIP_BYTES {
+    if clipped.len() < CLIPPED_KEY_BYTES {
         return Some([clipped, &[0]].concat());
     }
     let last = clipped.iter().rposition(|&byte| byte != u8::MAX)?;

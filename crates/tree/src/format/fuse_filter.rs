@@ -1,8 +1,9 @@
-//! Binary fuse filters (Graf and Lemire, 2022) over hashes of keys or prefixes.
+//! Binary fuse filters (Graf and Lemire, 2022) over hashes of keys or prefixes. Their layout is part of the protocol.
 
 use std::sync::Arc;
 
 use tidemark_env::Prefetches;
+use tidemark_protocol::FilterLayout;
 
 use crate::error::Problem;
 
@@ -14,10 +15,7 @@ const SEEDS: u64 = 100;
 pub struct Filter {
     /// Without any, as by default, everything passes.
     fingerprints: Arc<[u8]>,
-    seed: u64,
-    segment_length: u32,
-    /// The fingerprints in all segments but the last two.
-    first_length: u32,
+    layout: FilterLayout,
     /// One byte lets 1 in 256 absent hashes pass, for about 1.2 bytes each. Two let 1 in 65,536 pass,
     /// for about 2.3.
     fingerprint_bytes: u8,
@@ -47,8 +45,8 @@ impl StoredFilter {
 
     fn build<const BYTES: usize>(mut hashes: Vec<u64>) -> Self {
         for attempt in 0..if hashes.is_empty() { 0 } else { SEEDS } {
-            let layout = Filter::sized_for(hashes.len(), attempt);
-            let Some(peeled) = layout.peel(&hashes) else {
+            let layout = Filter::layout_for(hashes.len(), attempt);
+            let Some(peeled) = Filter::peel(layout, &hashes) else {
                 // No seed helps if a hash is there twice. That is too rare to sort for at first.
                 hashes.sort_unstable();
                 hashes.dedup();
@@ -57,13 +55,14 @@ impl StoredFilter {
             let mut prints = vec![0u16; layout.slots()];
             for &(mixed, own) in peeled.iter().rev() {
                 let others = layout.slots_of(mixed).map(|slot| prints[slot]);
-                prints[own] = others.into_iter().fold(fingerprint(mixed), |sum, it| sum ^ it);
+                prints[own] =
+                    others.into_iter().fold(FilterLayout::fingerprint(mixed), |sum, it| sum ^ it);
             }
             let mut bytes = vec![0; BYTES * prints.len()];
             for (stored, print) in bytes.as_chunks_mut::<BYTES>().0.iter_mut().zip(prints) {
                 stored.copy_from_slice(&print.to_le_bytes()[..BYTES]);
             }
-            let Filter { seed, segment_length, .. } = layout;
+            let (seed, segment_length) = (layout.seed(), layout.segment_length());
             return Self {
                 bits: 8 * BYTES as u32,
                 seed,
@@ -81,32 +80,23 @@ impl StoredFilter {
             16 => 2,
             _ => return Err("a filter is of an unknown kind"),
         };
-        let Self { seed, segment_length, .. } = *self;
-        let length = (self.fingerprints.len() / usize::from(fingerprint_bytes)) as u32;
-        // A probe touches three segments in a row, which must all be there.
-        let whole = segment_length.is_power_of_two() && length.is_multiple_of(segment_length);
-        if !whole || length / segment_length < 3 {
-            return Err("a filter is malformed");
-        }
-        let (fingerprints, first_length) =
-            (self.fingerprints[..].into(), length - 2 * segment_length);
-        Ok(Filter { fingerprints, seed, segment_length, first_length, fingerprint_bytes })
+        let slots = (self.fingerprints.len() / usize::from(fingerprint_bytes)) as u32;
+        let layout = FilterLayout::new(self.seed, self.segment_length, slots)
+            .ok_or("a filter is malformed")?;
+        Ok(Filter { fingerprints: self.fingerprints[..].into(), layout, fingerprint_bytes })
     }
-}
-
-fn fingerprint(mixed: u64) -> u16 {
-    (mixed ^ mixed >> 32) as u16
 }
 
 impl Filter {
     #[inline]
     pub fn may_hold(&self, hash: u64) -> bool {
-        let (mixed, positions) = self.positions(hash);
-        let (wanted, bytes) = (fingerprint(mixed), &*self.fingerprints);
+        let bytes = &*self.fingerprints;
         match self.fingerprint_bytes {
             0 => true,
-            1 => positions.iter().fold(wanted as u8, |sum, &at| sum ^ bytes[at]) == 0,
+            1 => self.layout.may_hold(bytes, hash),
             _ => {
+                let (mixed, positions) = self.positions(hash);
+                let wanted = FilterLayout::fingerprint(mixed);
                 let pair = |at: usize| u16::from_le_bytes([bytes[at], bytes[at + 1]]);
                 positions.iter().fold(wanted, |sum, &at| sum ^ pair(at)) == 0
             }
@@ -124,53 +114,47 @@ impl Filter {
     /// The hash under this filter's seed, and where its three fingerprints start.
     #[inline]
     fn positions(&self, hash: u64) -> (u64, [usize; 3]) {
-        let mixed = self.mix(hash);
-        (mixed, self.slots_of(mixed).map(|slot| slot * usize::from(self.fingerprint_bytes)))
+        let mixed = self.layout.mix(hash);
+        (mixed, self.layout.slots_of(mixed).map(|slot| slot * usize::from(self.fingerprint_bytes)))
     }
 
-    /// MurmurHash3's finalizer.
-    #[inline]
-    fn mix(&self, hash: u64) -> u64 {
-        let fold = |bits: u64| bits ^ bits >> 33;
-        [0xff51_afd7_ed55_8ccd, 0xc4ce_b9fe_1a85_ec53]
-            .into_iter()
-            .fold(fold(hash.wrapping_add(self.seed)), |bits, by| fold(bits.wrapping_mul(by)))
+    pub fn layout(&self) -> FilterLayout {
+        self.layout
     }
 
-    #[inline]
-    fn slots_of(&self, mixed: u64) -> [usize; 3] {
-        let (length, mask) = (self.segment_length, self.segment_length.wrapping_sub(1));
-        let first = ((u128::from(mixed) * u128::from(self.first_length)) >> 64) as u32;
-        let second = (first + length) ^ ((mixed >> 18) as u32 & mask);
-        let third = (first + 2 * length) ^ (mixed as u32 & mask);
-        [first, second, third].map(|slot| slot as usize)
+    /// The low byte of up to `count` slots from `start` on. XOR carries nothing over, so those of all slots
+    /// are a filter of the same hashes.
+    pub fn low_bytes(&self, start: usize, count: usize) -> Vec<u8> {
+        let slots = self.fingerprints.iter().step_by(self.fingerprint_bytes.max(1).into());
+        slots.skip(start).take(count).copied().collect()
     }
 
     /// Somewhat more than the hashes that it was built of, or 0 if it lets everything pass.
     pub fn slots(&self) -> usize {
-        (self.first_length + 2 * self.segment_length) as usize
+        self.layout.slots()
     }
 
-    /// One without fingerprints, of the size that the paper gives for `count` hashes. Its segments
+    /// Of the size that the paper gives for `count` hashes. Its segments
     /// are half as long as there, since with those a few counts fail under nearly every seed.
-    fn sized_for(count: usize, attempt: u64) -> Self {
+    pub fn layout_for(count: usize, attempt: u64) -> FilterLayout {
         let count = count.max(2) as f64;
         let segment_length = 1u32 << (count.log(3.33) + 1.25) as u32;
         let slots = count * (0.875 + 0.25 * 1e6_f64.log(count)).max(1.125);
         let segments = (slots.round() as u32).div_ceil(segment_length).max(3);
-        let (seed, first_length) =
-            (attempt.wrapping_mul(0x9e37_79b9_7f4a_7c15), (segments - 2) * segment_length);
-        Self { seed, segment_length, first_length, ..Self::default() }
+        let seed = attempt.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        // A manifest may claim more rows than any filter could have.
+        FilterLayout::new(seed, segment_length, segments.saturating_mul(segment_length))
+            .unwrap_or_default()
     }
 
     /// Takes the hashes away one by one, each with a slot that no remaining hash has. `None` if it
     /// comes to a point where there is no such hash.
-    fn peel(&self, hashes: &[u64]) -> Option<Vec<(u64, usize)>> {
+    fn peel(layout: FilterLayout, hashes: &[u64]) -> Option<Vec<(u64, usize)>> {
         // For each slot, how many hashes have it, and their XOR.
-        let (mut counts, mut sums) = (vec![0u32; self.slots()], vec![0u64; self.slots()]);
+        let (mut counts, mut sums) = (vec![0u32; layout.slots()], vec![0u64; layout.slots()]);
         for &hash in hashes {
-            let mixed = self.mix(hash);
-            for slot in self.slots_of(mixed) {
+            let mixed = layout.mix(hash);
+            for slot in layout.slots_of(mixed) {
                 counts[slot] += 1;
                 sums[slot] ^= mixed;
             }
@@ -189,7 +173,7 @@ impl Filter {
             if counts[own] == 1 {
                 let mixed = sums[own];
                 peeled.push((mixed, own));
-                for slot in self.slots_of(mixed) {
+                for slot in layout.slots_of(mixed) {
                     counts[slot] -= 1;
                     sums[slot] ^= mixed;
                     queue[end] = slot as u32;
@@ -201,7 +185,7 @@ impl Filter {
     }
 
     pub fn to_stored(&self) -> StoredFilter {
-        let Self { seed, segment_length, .. } = *self;
+        let (seed, segment_length) = (self.layout.seed(), self.layout.segment_length());
         let fingerprints = bytes::Bytes::copy_from_slice(&self.fingerprints);
         StoredFilter {
             bits: 8 * u32::from(self.fingerprint_bytes),
@@ -230,6 +214,8 @@ mod tests {
             for (stored, most_passed) in [(coarse, 20), (fine, 2)] {
                 let filter = stored.parse().unwrap();
                 assert!(hashes(0..count).all(|hash| filter.may_hold(hash)));
+                let low_bytes = [filter.low_bytes(0, 5), filter.low_bytes(5, usize::MAX)].concat();
+                assert!(hashes(0..count).all(|hash| filter.layout.may_hold(&low_bytes, hash)));
                 let passed = hashes(count..count + 1000).filter(|&hash| filter.may_hold(hash));
                 assert!(passed.count() <= most_passed);
             }

@@ -6,10 +6,11 @@
 //!
 //! A lookup goes through the layers of its `source`, youngest first, and a range has a `run_iter` in
 //! each, or one for very many `merged_batches`. Blocks from the disk cache are unpacked into a reused `buffer`. After a miss,
-//! `read_ahead` gives the row cache what follows.
+//! `read_ahead` gives the row cache what follows. `file_filters` gives an owner the filters themselves.
 
 mod buffer;
 mod engine;
+mod file_filters;
 mod filter_probe;
 mod get;
 mod load;

@@ -148,11 +148,31 @@ impl NodeUnderTest {
             39 => Body::Report(wire::Report { job: "job".into(), partitions: true, history: true }),
             40 => Body::List(wire::List { job: "job".into() }),
             41 => Body::Peek(wire::Peek { partition, snapshots: true }),
+            54 => self.sample_filter_request(random, incarnation).await,
+            55 => Body::WatchReaders(wire::WatchReaders { partition, epoch, wait_ms: 1 }),
             52..54 => update_snapshots(random),
             42..52 => packed(read(self.store_read(random, &state)), random.bool()),
             _ => read(self.store_read(random, &state)),
         };
         Request { id: 1, cluster: 0, body: Some(body) }
+    }
+
+    /// For the list of filters, or for a page of one that is in it.
+    async fn sample_filter_request(&self, random: &mut Rng, incarnation: u64) -> Body {
+        let (partition, max_bytes) = (partition(TARGET), 1 << random.u32(..20));
+        let list =
+            wire::ListFilters { partition: partition.clone(), incarnation, at_least: 0, max_bytes };
+        let runs = match self.call(Body::ListFilters(list.clone())).await {
+            Ok(reply::Body::FilterList(list)) => list.runs,
+            _ => Vec::new(),
+        };
+        match runs.into_iter().flat_map(|run| run.files).next() {
+            Some(wire::FilterFile { id: file, size_bytes, .. }) => {
+                let start = random.u32(..=2 * size_bytes);
+                Body::ReadFilter(wire::ReadFilter { partition, incarnation, file, start })
+            }
+            None => Body::ListFilters(list),
+        }
     }
 
     fn store_read(&self, random: &mut Rng, state: &wire::Description) -> wire::StoreRead {

@@ -157,8 +157,9 @@ impl Owner<'_> {
     }
 
     async fn read(&mut self) -> Result<(), Error> {
-        let queries =
+        let mut queries =
             Vec::from_iter((0..=self.world.rng.below(4)).map(|_| workload::query(self.world)));
+        queries.extend(workload::new_ids(self.world));
         let answers = self.task.read(&queries).await?;
         self.world.trace.count("owner read without a log");
         for (query, answer) in queries.iter().zip(&answers) {

@@ -117,6 +117,8 @@ impl Drop for ClientCounts {
             let situation = match metric {
                 "discarded_answers" => "answer overtaken by the floor",
                 "hedged_reads" | "standby_reads" => "read sent to the standby",
+                "filter_loads" => "owner's filter loaded",
+                "filtered_gets" => "get answered by the owner's filter",
                 "resent_segments" => "segment sent again",
                 "blocked_ms" => "millisecond blocked on a full tail",
                 _ => continue,

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use tidemark_client::{Query, Range, Store};
 use tidemark_protocol::Timestamp;
 
-use crate::constants::HUGE_VALUE_BYTES;
+use crate::constants::{HUGE_VALUE_BYTES, NEW_IDS_AND_KEYS};
 use crate::oracle::Update;
 use crate::world::World;
 
@@ -55,6 +55,17 @@ pub(super) fn query(world: &World) -> Query {
     } else {
         Query::Get(store, key(world))
     }
+}
+
+/// Gets of one store that mostly find nothing, if the plan has such. The new ids lie among the other keys.
+pub(super) fn new_ids(world: &World) -> Vec<Query> {
+    if !world.plan.reads_new_ids {
+        return Vec::new();
+    }
+    let (store, [ids, keys]) = (Store(world.rng.below(world.plan.stores.len())), NEW_IDS_AND_KEYS);
+    let id = |_| Bytes::from([&key(world)[..], &world.rng.bits().to_be_bytes()].concat());
+    let keys = (0..ids).map(id).chain((0..keys).map(|_| key(world)));
+    keys.map(|key| Query::Get(store, key)).collect()
 }
 
 /// Some updates are late, and a few leap ahead and expire everything.

@@ -188,6 +188,9 @@ impl CheckedSession {
             Ok(reply::Body::Answers(answers)) if answers.stores.iter().any(|it| it.view != 0) => {
                 world.trace.count("read from a pinned view");
             }
+            Ok(reply::Body::FilterList(list)) if list.end.is_some() => {
+                world.trace.count("owner's filter too large for its cache");
+            }
             Ok(reply::Body::Followed(followed)) => {
                 let is_move_target =
                     matches!(request, request::Body::Follow(follow) if follow.is_move_target);

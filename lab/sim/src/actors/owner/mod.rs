@@ -223,7 +223,8 @@ impl<'a> Owner<'a> {
     }
 
     fn queries(&self) -> Vec<Query> {
-        (0..self.world.rng.below(8)).map(|_| workload::query(self.world)).collect()
+        let queries = (0..self.world.rng.below(8)).map(|_| workload::query(self.world));
+        queries.chain(workload::new_ids(self.world)).collect()
     }
 
     async fn read_one(&mut self, query: Query) -> Result<(), Error> {
