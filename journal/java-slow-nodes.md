@@ -10,6 +10,7 @@ answered probes, however slow its reads were. A worker that could not reach one 
 Real nodes, a debug build, on 32 cores at a load of 120 to 220. Each worker has proxies of its own (`NodeProxies`), so the nodes see no fault. Every answer was checked.
 
 One thread reads 2,000 keys unevenly, with the cache emptied before each read. Then the proxy delays the primary's reads, but not its probes. Each cell has three runs.
+These runs came before the rules that a hedge is a trial, and that a dropped read counts fourfold.
 The two builds ran some minutes apart, so compare each with its own healthy figure.
 
 | p99 of a read, ms | healthy | first 5 s | next 5 s | reads at the primary in those 10 s |
@@ -31,7 +32,6 @@ With no fault, all 6,681 reads of one run went to the primary.
 ## Where Java differs from Rust
 
 - **A read that waits is looked at every 5 ms,** on the ticks that it has anyway. So a trial of a primary that is still slow is hedged early: in the second 5 s above, no read took over 11 ms.
-- **A relay that is refused as `DENIED` is tried again.** That word is always the standby's, which may not know a new token yet.
 - **The route after a new placement is asked for through the relay.** The Java sender waits for that answer, so a direct request would add 2 s to every segment.
 
 ## Options

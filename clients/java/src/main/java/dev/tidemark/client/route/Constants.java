@@ -52,6 +52,12 @@ public final class Constants {
    */
   static final int READ_TIME_SAMPLES = 64;
 
+  /**
+   * A read that the primary has not answered counts for this many times its wait. A hedge cuts that
+   * short at about 10 ms, which would hide a primary that is stopped for much of the time.
+   */
+  static final int DROPPED_READ_FACTOR = 4;
+
   /** The average of the node that reads have left halves in this time. */
   static final long READ_TIME_HALF_LIFE_NANOS = TimeUnit.SECONDS.toNanos(8);
 

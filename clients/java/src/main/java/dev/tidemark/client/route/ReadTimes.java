@@ -1,5 +1,6 @@
 package dev.tidemark.client.route;
 
+import static dev.tidemark.client.route.Constants.DROPPED_READ_FACTOR;
 import static dev.tidemark.client.route.Constants.MAX_LEFT_PRIMARY_FACTOR;
 import static dev.tidemark.client.route.Constants.READ_TIME_HALF_LIFE_NANOS;
 import static dev.tidemark.client.route.Constants.READ_TIME_SAMPLES;
@@ -65,8 +66,12 @@ public final class ReadTimes {
     if (side == Side.STANDBY && end == End.FAILED) {
       // The read then goes to the primary after all.
       counted += primary.at(now);
+    } else if (side == Side.PRIMARY && end == End.DROPPED) {
+      counted *= DROPPED_READ_FACTOR;
     }
     var average = of(side);
+    // A hedge is a trial too, or the next read would repeat it.
+    average.isOnTrial |= side == Side.STANDBY && chosen == Side.PRIMARY;
     double after = average.after(now, counted);
     // Without an answer, the read would have taken at least this long.
     average.set(now, end == End.ANSWERED ? after : Math.max(after, average.at(now)));

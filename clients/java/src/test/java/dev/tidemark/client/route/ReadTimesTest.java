@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The first five cases are those of the Rust client's {@code read_times.rs}. */
+/** Most cases are those of the Rust client's {@code read_times.rs}. */
 class ReadTimesTest {
   private static final long MS = 1_000_000;
   private static final int REFUSES = -1;
@@ -67,6 +67,23 @@ class ReadTimesTest {
   void aStandbyThatIsAboutAsSlowOrRefusesGetsFewReads(int standbyMs) {
     int reads = standbyReads(read -> 20, read -> standbyMs);
     assertTrue(reads < 30, "" + reads);
+  }
+
+  /** As when it is starved of CPU. The failure detector has each such read hedged after 12 ms. */
+  @Test
+  void aPrimaryThatLeavesEverySixthReadToAHedgeIsLeft() {
+    for (int read = 0; read < 120; read++) {
+      boolean isHedged = read % 6 == 0;
+      times.note(START, PRIMARY, isHedged ? 12 * MS : MS, isHedged ? End.DROPPED : End.ANSWERED);
+    }
+    assertEquals(STANDBY, times.choose(START));
+  }
+
+  @Test
+  void aHedgeThatLosesIsNotRepeatedByTheNextRead() {
+    times.note(START, PRIMARY, 1000 * MS, End.ANSWERED);
+    times.note(START, STANDBY, 680 * MS, End.DROPPED);
+    assertEquals(PRIMARY, times.chooseAfter(START, PRIMARY, 1000 * MS));
   }
 
   @Test
