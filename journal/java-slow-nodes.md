@@ -7,11 +7,11 @@ answered probes, however slow its reads were. A worker that could not reach one 
 
 ## What each gains
 
-Real nodes, a debug build, on 32 cores at a load of 120 to 220. Each worker has proxies of its own (`NodeProxies`), so the nodes see no fault. Every answer was checked.
+Real nodes, a debug build, on 32 cores at a load of 50 to 220. Each worker has proxies of its own (`NodeProxies`), so the nodes see no fault. Every answer was checked.
 
 One thread reads 2,000 keys unevenly, with the cache emptied before each read. Then the proxy delays the primary's reads, but not its probes. Each cell has three runs.
-These runs came before the rules that a hedge is a trial, and that a dropped read counts fourfold.
-The two builds ran some minutes apart, so compare each with its own healthy figure.
+All but the last two rows came before the rules that a hedge is a trial, and that a dropped read counts fourfold.
+The builds ran some minutes apart, so compare each with its own healthy figure.
 
 | p99 of a read, ms | healthy | first 5 s | next 5 s | reads at the primary in those 10 s |
 | --- | --- | --- | --- | --- |
@@ -19,6 +19,8 @@ The two builds ran some minutes apart, so compare each with its own healthy figu
 | 20 ms late, **with `ReadTimes`** | 3.6, 2.3, 2.1 | 4.4, 3.8, 6.4 | 3.0, 1.7, 2.8 | 19 or 20 of about 4,600 |
 | 100 ms late, before | 3.8, 3.0, 4.7 | 106, 108, 109 | 107, 116, 115 | all of about 100 |
 | 100 ms late, **with `ReadTimes`** | 4.5, 3.1, 2.6 | 4.2, 2.2, 2.7 | 3.2, 2.8, 3.2 | 5 or 6 of about 4,600 |
+| 20 ms late, with those two rules too | 7.7, 6.8, 4.3 | 23, 12, 6.5 | 8.5, 5.7, 3.7 | 15 to 33 of about 2,800 |
+| 100 ms late, with those two rules too | 8.4, 6.6, 6.0 | 7.8, 4.8, 6.3 | 6.9, 3.4, 5.3 | 4 to 7 of about 2,900 |
 
 The turn takes about 18 reads of 20 ms, or 4 of 100 ms. So a task that misses its cache less than four times a second takes over 5 s to leave a primary that is 20 ms late.
 With no fault, all 6,681 reads of one run went to the primary.
