@@ -33,7 +33,7 @@ With no fault, all 6,681 reads of one run went to the primary.
 
 ## Where Java differs from Rust
 
-- **A read that waits is looked at every 5 ms,** on the ticks that it has anyway. So a trial of a primary that is still slow is hedged early: in the second 5 s above, no read took over 11 ms.
+- **A read that waits is looked at every 5 ms,** on the ticks that it has anyway. So a trial of a primary that is still slow is hedged early.
 - **The route after a new placement is asked for through the relay.** The Java sender waits for that answer, so a direct request would add 2 s to every segment.
 
 ## Options
