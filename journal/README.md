@@ -169,4 +169,5 @@ either what was chosen or a target that was missed.
 | [shapes](shapes.md) | How is the next cliff found before a user finds it? | By random workloads that are data, checked against a model and run on RocksDB too. |
 | [kafka-matrix](kafka-matrix.md) | Does the Streams client hold on every version, guarantee and protocol, while brokers fail? | One command runs every cell. The results are there. |
 | [kafka-example](kafka-example.md) | How is a Streams job compared with itself on RocksDB? | By a job whose output depends on its input alone. |
-| [build-time](build-time.md) | Why did the first build take over five minutes? | Fat LTO on one core. It is now the profile `optimized`, which the benchmarks use. |
+| [build-time](build-time.md) | Why did the first build take over five minutes? | Fat LTO on one core. It is now the profile `optimized`. |
+| [profile-guided-build](profile-guided-build.md) | What does the compiler gain from real counts? | A tenth, on new workloads too. Each build trains on processes that exit cleanly. |
