@@ -89,6 +89,7 @@ either what was chosen or a target that was missed.
 | [kafka-prefetch](kafka-prefetch.md) | How does a store know what a polled record will read? | It searches for a rule that explains its misses. For the rest, a job can opt in to a rehearsal. |
 | [kafka-tail](kafka-tail.md) | What limits a Streams job whose state is far larger than its memory? | The tail, so it is kept once: the overlay is an index into its packed records. |
 | [kafka-speed](kafka-speed.md) | What is left between a Streams job and RocksDB's speed? | Waits: for pages, which are now read ahead; for the first rows of a poll; and for room in the tails. |
+| [kafka-payments](kafka-payments.md) | Why did the main job run at a third of RocksDB's rate on Kafka Streams? | Prefetch took 1,024 rows where the job reads 10. It now learns how deep reads go. |
 | [kafka-expiry](kafka-expiry.md) | How are rows found by their times, to emit windows or to expire keys? | By a bounded index that a scan refills, and by a sweep that deletes through the changelog. |
 | [kafka-versions](kafka-versions.md) | How does one jar hook into Kafka 3.9 to 4.4, both group protocols, Spring and the test driver? | It is compiled against the newest, and stands in for each hook that is missing. |
 | [streams-packages](streams-packages.md) | How does the Streams client get rooms, when a job names its classes? | Those stay on top. A thread's features are listeners, and the feeder has four parts. |

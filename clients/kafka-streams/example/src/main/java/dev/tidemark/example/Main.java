@@ -16,7 +16,7 @@ public final class Main {
                [PROPERTY=VALUE...]
           Times the payments job on tuned RocksDB and on Tidemark, with the same --megabytes in
           all and state of 8 times that, and in memory as the floor. Each card starts with
-          --depth events. Every score is checked. It needs Linux, and 4 times the state on disk.
+          --depth events. Every score is checked. It needs Linux, and over 4 times the state on disk.
           RocksDB caches all of --state-megabytes 256. For a long run: --turns 1 --seconds 1800.
       throughput [--runs 3] [--events 750000] [--warm-up 250000] [--cards 1000000]
                  [--keys uneven|even] [--sessions yes|no] [--threads 2]
