@@ -30,7 +30,8 @@ placement lets nodes use the format. `no_node_uses_a_format_that_a_lost_placemen
 The marker cannot come first: the raise may yet be refused, and a marker cannot be taken back.
 
 A second mistake: for a moment after the command, nodes that had not yet read the placement still refused snapshots, and told their callers
-to run it. A node now lists the markers before it refuses.
+to run it. A node now lists the markers before it refuses. That was not enough: the Rust client asks for the format first, and 7 of 9 tasks were still
+refused in the second after the command. So the command now sends its request to every node, which makes each read the placement.
 
 **What remains.** After a lost placement, a node of 0.1.0 that is the first to start founds a cluster, since it knows of no markers.
 It then refuses each manifest that has a new field, so it deletes nothing.

@@ -159,6 +159,21 @@ async fn a_bucket_keeps_its_format_until_an_operator_raises_it() {
 }
 
 #[tokio::test]
+async fn every_node_knows_the_format_once_the_raise_has_ended() {
+    let dir = TempDir::new().unwrap();
+    let mut cluster = restore(&fixtures().join("format-1"), &dir).await;
+    let mut addresses = Vec::new();
+    for _ in 0..4 {
+        addresses.push(cluster.add_node().await.unwrap().address().to_string());
+    }
+    let raise = ["raise-format", "--yes", "--nodes", &addresses.join(",")];
+    assert!(Command::new(BINARY).args(raise).output().unwrap().status.success());
+    for address in &addresses {
+        assert_eq!(client(address).status(address).await.unwrap().format, 2);
+    }
+}
+
+#[tokio::test]
 async fn a_node_reads_from_the_disk_cache_of_each_earlier_version() {
     for fixture in versions() {
         let dir = TempDir::new().unwrap();
