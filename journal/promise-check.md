@@ -5,7 +5,7 @@ stand-in was a process of its own. Each seed was drawn at random and run once, a
 landing, so the runs are on several commits. The machine's load was 150 to 260 on 32 cores, so the rates are low: chaos was limited to 30,000 operations a second.
 
 No run lost an update or gave a wrong answer. A second person [repeated the check](#the-check-again-after-the-last-fixes) after the last fixes, and a third [went where they had not](#the-third-check).
-[A fourth](#the-fourth-check) and [a fifth](#the-fifth-check-after-the-last-fixes) followed as more fixes landed.
+[A fourth](#the-fourth-check) and [a fifth](#the-fifth-check-after-the-last-fixes) followed as more fixes landed. [The eighth](#the-eighth-check) is the latest.
 
 ## The runs
 
@@ -558,3 +558,64 @@ Each batch of fixes then had a new tester, who reran its first cases and tried t
 - A Rust task whose topics are mirrored to another cluster may lose its position, if log compaction has left its changelogs no record. That is by reading.
 - A longer `--lease` does not help if each PUT takes over 3 s, which is when storage gives an attempt up. A tester saw that with striped storage.
 - Heartbeats to striped storage were not tried under heavy uploads, or in a cluster of mixed builds.
+
+## The eighth check
+
+It covers what is new since 0.1.0: the format, snapshots, slow and unreachable nodes, held commits and the owner's filter. The checker wrote none of that code.
+A first round ran while the work was landing, and a second on `e90e5e7e`, with fresh seeds. The load was 40 to 210 on 32 cores. **No run lost an update, gave a wrong answer or deleted a needed file.**
+
+The recorder has a second job now, with and without a log. It takes, marks, reads, opens and releases snapshots, changes retentions, drops stores and leaves zombies, and compares
+every answer with a model. It caught snapshots whose models were falsified, and the first job's checker caught its 12 planted violations. It was not tried on a mutant of the product.
+There is also a load of gets that mostly find nothing, and the external readers now leave each task alone for 27 s at a time, so that commits are held.
+
+| on `e90e5e7e` | seeds | size | result |
+| --- | --- | --- | --- |
+| 13 histories | 7701 to 7711, 7720, and 7701 with one kind of fault | 194 faults, 183,421 commits, 11 million reads of owners, 6,932 snapshots, 1,167 stores read whole after an open without a log, 1.8 million filtered gets and prefetches, 1,136 relayed requests | 12 held. 7703 met find 1. Both runs of 7701 stalled, as in find 2 |
+| chaos: plain, with `--streams --secure`, and with half-working nodes | 7714, 7715, 7712 | 8.7 million operations, 66 faults | held. Of the half-working faults only hanging GETs, hanging uploads and stutters came up |
+| the audit: `exactly_once_v2`, `at_least_once`, and with nodes that are slow or that the Java client cannot reach | 7716, 7718, 7717 | 885,300 calls, 957 relayed requests | held |
+| the comparison | 7719 | 17 faults | held |
+| `scripts/upgrade` from 0.1.0 | 7713 | 3.0 million operations, 66 faults | held |
+| the simulation | 14,500 plain, 2,000 of streams, 2,000 with trims, 600 with snapshots, 600 with filters, 300 with slow nodes. Each range begins at 770000000 above its first seed, and the plain one has two gaps | 20,000 seeds | 2 failed: finds 3 and 4 |
+| `scripts/mutants` | | 56 patches | all caught |
+| 23 cases | | | 20 held, and one met find 1. Two were wrong in one line each: `moves` blames a node that it has killed itself, and `commands` wanted `--lease` for a placement that needs no reset |
+
+On `e0c4e526`, which mends find 1, history 7703, the two cases of the format and `scripts/upgrade` with seed 7721 held. Nothing else ran there.
+
+The first round had 12 histories with 9,162 snapshots, four chaos runs, two audits, one upgrade and 800 seeds, on builds from `3a80ae53` to `0b7d96a5`. Three of its chaos runs failed, on find 2.
+One more audit never began, since its broker lacked a setting.
+
+### What the eighth check found
+
+1. **For a second after `raise-format`, a snapshot or an open without a log was refused,** with the advice to run that command. The first fix made nodes look for the marker before they refuse, but the
+   refusal was the client's, from a `Description`. Now the command has every node read the placement. Mended.
+2. **A slow node can keep its tasks for over a minute.** Chaos's `node_is_starved` failed in three runs of seed 7641. In the first the node had its verdict, and its swap did not end; a swap now waits 10 s for a standby to get warm.
+   It failed again after that fix, with no verdict in 60 s. The recorder saw the same with storage that takes 0.8 s, where the verdict came after 73 s. With its lease of 1 s, that node's tasks could not be opened meanwhile.
+   Both times the fault began as another node recovered. A node is excused while slots move, with no bound, which is the likely cause. That was not confirmed. Open.
+3. **An orphan stays,** in seed 1000770000385. A former primary that is cut off from storage gets an upload through as the cut ends, and exits. The new primary's next scan is not due, and the partition falls idle. Open.
+4. **A false `Corrupt`,** in seed 770040134. An empty manifest is restored, later a newer one, and the log is trimmed to that. The primary still holds the empty one, and refuses the open without reading the manifest again. Open.
+
+Finds 3 and 4 are in code that 0.1.0 has too, but the seeds were not compared on it: probes have changed the story of every seed.
+
+### The tests that were changed
+
+| change | verdict |
+| --- | --- |
+| The simulation's oracle knows the files of snapshots and of predecessors. It and chaos unwrap relays. | Stricter. |
+| The checks for silence leave out probes. | As strict for partitions. Nothing there bounds the probes. |
+| The checker of requests passes over the job without a log. | As strict for the first job. The second is judged by its rows, snapshots and files, and not by its segments. |
+| Mutant 9, `make_old`, `assert_settled`, and the import's test with `--store`. | As strict. |
+| The test of earlier buckets requires that no hot set is loaded only for the oldest. | As strict: that was its only fixture. |
+| `scripts/upgrade` raises the format, loses the placement, and accepts exit code 8 from `verify`. | Stricter. 8 was 0 before. Each mix of versions now gets a sixth of the run, where it had a fifth. |
+| `UnloggedStoresTest` plants `offsets.properties` in place of `CURRENT`. | As strict: it is the note that 0.1.0 writes before a kill too. |
+| The tests of half-working nodes were loosened before they landed: five rounds of stutter for four, 30 s for 25, and a rebalance to 80%. | No earlier test is weaker. But five rounds are 13 s, so that test does not hold the target of 10 s. |
+| The mock that takes one write a second limits only leases. | **Weaker.** It no longer covers the probe at the start, or manifests. Behind a proxy that limits every object, three nodes passed a checked load, but took 40 s to start, and one was once held to be slow. |
+| The Java core's tests, after its reads became futures. | As strict, in the part that was read. One was deleted with the code for nodes before 0.1.0, which are now refused. |
+
+Probes draw random numbers, so the seeds that once failed no longer replay their stories. Their tests and mutants still guard those bugs, where they have one.
+
+### What the eighth check did not reach
+
+- A Rust job on Kafka: `kafka_chaos`, `position` and `upgrade`. Three brokers, an import under the audit, and an upgrade of the Java library.
+- The Streams job's new stops, and everything that needs an address beyond loopback.
+- Snapshots with restored or corrupt manifests, or with tokens, on real processes. A slow disk, and a cache on FUSE.
+- The recorder's profiles `big`, `large`, `hot`, `long` and `rebalance`, its cases of budgets, dead rows and limits, and chaos's long outages. Hostile callers, overload, and real cloud storage.
