@@ -2,7 +2,7 @@
 
 **The decision.** One state machine takes all the lookups of a request through the filters together, and then advances each
 until it has its result or is parked for a load. It does no I/O, and a key has no future. **It falls far short of its aim:**
-[the distance to the prototype](#the-distance-to-the-prototype) is below, and [performance.md](../docs/performance.md) has the ratios.
+[the distance to the prototype](#the-distance-to-the-prototype) is below, and [first-speed-levers](first-speed-levers.md#the-figures-that-these-replace) has the ratios.
 
 **The problem.** [Three passes of tuning](node-cpu.md) had left a flat profile. A bare prototype, with rows of fixed sizes and no
 failures, did the same lookups, block reads and compactions in 18 µs a payment where we took 55. Each of our keys had a boxed
