@@ -619,3 +619,21 @@ Probes draw random numbers, so the seeds that once failed no longer replay their
 - The Streams job's new stops, and everything that needs an address beyond loopback.
 - Snapshots with restored or corrupt manifests, or with tokens, on real processes. A slow disk, and a cache on FUSE.
 - The recorder's profiles `big`, `large`, `hot`, `long` and `rebalance`, its cases of budgets, dead rows and limits, and chaos's long outages. Hostile callers, overload, and real cloud storage.
+
+### The matrix beside the eighth check
+
+**It has not passed as a whole.** No cell gave a wrong output. Every failure was a wait that ran out while the machine's load was over 100.
+
+| commit | cells | result |
+| --- | --- | --- |
+| `ec604458` | the 27 of Kafka 3.9, 4.4 and Spring Boot | 24 passed. In three `faults` cells of 4.4.0, the reference job on RocksDB did not finish. |
+| `f0c04606` | four of 4.0.2, and then it was stopped at a load of 240 | Three passed. `compare` did not catch up, as its transactions kept timing out. |
+| `d47bcb9f` | 64 of the 66; the two `compare` cells of 4.4.0 were stopped with no verdict | 61 passed, the four above among them. Three failed. |
+
+The three that failed on `d47bcb9f`:
+
+- `3.9.2-faults-at_least_once-classic`: each failed send costs a rebalance, and the job did not catch up. To look for a regression, the cell then ran on `e90e5e7e` and on 0.1.0 at once. Both passed, in 210 and 376 s.
+- `4.0.2-faults-exactly_once_v2-classic`: the reference job on RocksDB did not finish. At a load of 35 it passed on `e90e5e7e` in 133 s.
+- `3.9.2-compare-exactly_once_v2-classic`: the job did not catch up on Tidemark. The stretch on RocksDB before that had taken about five minutes too. At a load of 35 its half with three brokers passed on `e90e5e7e`, and the other half was stopped.
+
+The first guess was that RocksDB waited for a busy disk. That was wrong: it failed the same way with its folders in memory. So give the matrix a machine of its own.
