@@ -9,16 +9,15 @@ use futures::{StreamExt, TryStreamExt};
 use tidemark_env::Instant;
 use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{
-    MAX_READS_PER_REQUEST, Name, Offset, PartitionId, Reason, SnapshotId, TARGET_MESSAGE_BYTES,
-    check_key,
+    MAX_READS_PER_REQUEST, Name, Offset, Page, PartitionId, QueryRef, Reason, ResultRef,
+    SnapshotId, TARGET_MESSAGE_BYTES, check_key,
 };
 use tidemark_rpc::{CallError, Lane};
 
-use crate::client::Shared;
 use crate::constants::{MAX_DEAD_ROWS, RETRIES, UNPIN_TIMEOUT};
 use crate::error::reason;
-use crate::read::checked_page;
 use crate::route::{IfBusy, Node, Router};
+use crate::shared::Shared;
 use crate::{Error, Range, Row};
 
 /// A result, and the one offset at which all of it was read.
@@ -266,4 +265,14 @@ fn only<T>(items: Vec<T>) -> Result<T, Error> {
     let [item] =
         items.try_into().map_err(|_| Error::malformed("it does not answer what was asked"))?;
     Ok(item)
+}
+
+/// `page`, if it can be the start of `range`.
+fn checked_page(range: &Range, page: wire::Page) -> Result<Page, Error> {
+    let fits = |Page { rows, more }: &Page| {
+        ResultRef { query: 0, rows: rows.bytes(), more: *more }
+            .fits(QueryRef::Range(0, range.as_ref()))
+    };
+    let page = Page::from_wire(page).ok().filter(fits);
+    page.ok_or_else(|| Error::malformed("a page does not fit its range"))
 }

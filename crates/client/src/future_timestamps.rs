@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use tidemark_protocol::{Ceiling, Offset, PartitionId, Segment, Settings, Timestamp};
 
-use crate::client::Shared;
-use crate::owner::read_log;
+use crate::log_reader::read_log;
+use crate::shared::Shared;
 use crate::{Changelog, Config, Error};
 
 /// A timestamp over this many times the clock's reading is taken to be in the wrong unit.

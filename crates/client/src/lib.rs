@@ -4,11 +4,13 @@
 //!
 //! - `owner`: a write's way, from the task to the log and on to the primary.
 //! - `read`: a read's way, from the task to a node and back.
-//! - `partition`: what both work on: a store's overlay and tail. No I/O.
+//! - `owner_state`: what both work on, under one lock. `shared` has what all tasks of a client share.
+//! - `partition`: a store's overlay and tail. No I/O.
 //! - `cache`: the ranges of keys that a task knows, and need not ask a node for. No I/O.
 //! - `route`: where tasks live, and which nodes answer.
 //! - `future_timestamps`: refuses those that are far ahead of the clock, in writes and in the log.
 //! - `checkpoint`: whether a store that is behind may lack a delete that its log has forgotten. No I/O.
+//! - `log_reader`, `log_checks`: reading a log, and comparing a store with it.
 //! - `assignor`: which worker should run which task, so that it reads from few nodes. No I/O.
 //! - `admin`: importing, rebuilding and verifying a partition, whether its log covers it, and its snapshots.
 
@@ -23,14 +25,18 @@ mod constants;
 mod error;
 mod external_reader;
 mod future_timestamps;
+mod log_checks;
+mod log_reader;
 mod metrics;
 mod owner;
+mod owner_state;
 mod partition;
 mod query_types;
 mod read;
 mod read_batch;
 mod route;
 mod rows;
+mod shared;
 mod task;
 
 pub use tidemark_access::{ClientTls, Credentials, Identity, Token};
@@ -39,7 +45,7 @@ pub use tidemark_protocol::{
     Timestamp,
 };
 
-pub use crate::admin::{Doubt, Import, SnapshotUpdate, StoreTime, Verified};
+pub use crate::admin::{SnapshotUpdate, Verified};
 pub use crate::assignor::{TaskLoad, assign_by_primary};
 pub use crate::changelog::{Changelog, Extent, KeyTime, LogError, Ownership, Producer};
 pub use crate::checkpoint::{Checkpoint, StoreIdentity};
@@ -47,6 +53,8 @@ pub use crate::client::Client;
 pub use crate::config::{Config, StoreSpec};
 pub use crate::error::Error;
 pub use crate::external_reader::{At, Reader};
+pub use crate::log_checks::{Doubt, StoreTime};
+pub use crate::owner::Import;
 pub use crate::partition::Offsets;
 pub use crate::query_types::{Answer, Query, Range, Store};
 pub use crate::read_batch::ReadBatch;

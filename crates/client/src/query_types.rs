@@ -114,3 +114,14 @@ pub enum Answer {
     /// The rows.
     Range(Rows),
 }
+
+/// Each query in `queries`, as it is packed and as it reads.
+pub(crate) fn packed_queries(
+    mut queries: &[u8],
+) -> impl Iterator<Item = (&[u8], QueryRef<'_>)> + Clone {
+    std::iter::from_fn(move || {
+        let before = queries;
+        let query = QueryRef::take(&mut queries)?;
+        Some((&before[..before.len() - queries.len()], query))
+    })
+}

@@ -15,7 +15,8 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::constants::{FIRST_SCAN_ROWS, MAX_SCAN_ROWS};
 use crate::future_timestamps::{TimeLimit, is_repeated};
-use crate::owner::{Command, Ending, Owner, State};
+use crate::owner::{Command, Ending, OpenTask};
+use crate::owner_state::{Owner, State};
 use crate::partition::Partition;
 use crate::read::{Read, announce, has_first_page, start_filter_loaders};
 use crate::{Answer, Error, Offsets, Query, Range, ReadBatch, Row, Rows, Store};
@@ -50,11 +51,7 @@ pub struct Task {
 }
 
 impl Task {
-    pub(crate) fn new(
-        committer: mpsc::UnboundedSender<Command>,
-        senders: Vec<Spawned<()>>,
-        owner: Arc<Owner>,
-    ) -> Self {
+    pub(crate) fn new(OpenTask { owner, committer, senders }: OpenTask) -> Self {
         Self {
             clock_ms: owner.client.env.wall_clock_ms(),
             _filter_loaders: start_filter_loaders(&owner).collect(),

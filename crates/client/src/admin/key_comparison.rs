@@ -9,12 +9,12 @@ use futures::TryStreamExt;
 use tidemark_protocol::{Offset, PartitionId, Timestamp, wire};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::key_share::KeyShare;
 use super::verify::{Scope, row_hash};
 use crate::checkpoint::wall_clock;
-use crate::client::Shared;
 use crate::constants::{LOG_END_CHECKS, MAX_SUSPECT_KEYS};
-use crate::owner::read_log;
+use crate::log_checks::KeyShare;
+use crate::log_reader::read_log;
+use crate::shared::Shared;
 use crate::{Changelog, Error, Range, Reader};
 
 pub(super) struct KeyComparison<'a> {

@@ -7,15 +7,10 @@
 mod coverage;
 mod import_changelog;
 mod key_comparison;
-mod key_share;
 mod rebuild;
 mod snapshots;
 mod upgrade;
 mod verify;
 
-pub(crate) use self::coverage::is_covered;
-pub use self::import_changelog::Import;
 pub use self::snapshots::SnapshotUpdate;
-pub(crate) use self::upgrade::take_stream_times;
-pub use self::upgrade::{Doubt, StoreTime};
 pub use self::verify::Verified;

@@ -5,7 +5,7 @@ use tidemark_protocol::{Ceiling, Offset, PartitionId, Settings, Timestamp};
 use super::verify::{check_has_log, check_log};
 use crate::constants::RETRIES;
 use crate::future_timestamps::{TimeLimit, is_repeated};
-use crate::owner::read_log;
+use crate::log_reader::read_log;
 use crate::{Changelog, Client, Error};
 
 impl Client {

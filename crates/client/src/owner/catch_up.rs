@@ -10,11 +10,12 @@ use tidemark_protocol::wire::Description;
 use tidemark_protocol::{LogEpoch, Offset};
 
 use super::open::{IfDropped, take_up};
-use super::{Opened, Owner, Target};
+use super::{Import, Target};
 use crate::checkpoint::wall_clock;
 use crate::constants::{FENCED_CATCH_UP_DELAY, FENCED_CATCH_UP_RETRIES};
+use crate::owner_state::{Opened, Owner};
 use crate::partition::Partition;
-use crate::{Changelog, Client, Error, LogError, Producer};
+use crate::{Changelog, Error, LogError, Producer};
 
 pub(super) struct CatchUp {
     pub(super) owner: Arc<Owner>,
@@ -78,24 +79,19 @@ impl CatchUp {
         found: &Description,
         producer: &mut dyn Producer,
     ) -> Result<(), Error> {
-        let (client, id) = (&Client(self.owner.client.clone()), &store.id);
+        let (client, id) = (&self.owner.client, &store.id);
         if self.epoch.is_some() && !found.owned {
-            return self.import(client, store, found.applied).await;
+            return self.import(store, found.applied).await;
         }
-        let (now, extent) = (wall_clock(&client.0.env), self.log.extent(id).await?);
+        let (now, extent) = (wall_clock(&client.env), self.log.extent(id).await?);
         // A hanging transaction may hide commits, and deletes that the log has forgotten.
         if extent.end < self.committed(store) {
             return Err(Error::Retry(extent.open_transaction(id)));
         }
         let target = Target::of_owner(&*self.log, id.clone(), store.settings, extent).await?;
-        let (owner, _senders) = take_up(
-            &client.0,
-            &self.log,
-            (&[target], IfDropped::Fail),
-            (self.epoch, now),
-            producer,
-        )
-        .await?;
+        let (owner, _senders) =
+            take_up(client, &self.log, (&[target], IfDropped::Fail), (self.epoch, now), producer)
+                .await?;
         owner.flush().await
     }
 
@@ -109,8 +105,9 @@ impl CatchUp {
 
     /// A rebuilt store refuses the log's epoch that it has fenced, but takes another import. Two at once
     /// would fence each other, so this one waits until the store has stayed at `applied` for a while.
-    async fn import(&self, client: &Client, store: &Opened, applied: u64) -> Result<(), Error> {
-        client.0.env.sleep(FENCED_CATCH_UP_DELAY).await;
+    async fn import(&self, store: &Opened, applied: u64) -> Result<(), Error> {
+        let client = &self.owner.client;
+        client.env.sleep(FENCED_CATCH_UP_DELAY).await;
         if self.log.delete_retention(&store.id).await?.is_some() {
             return Err(Error::Invalid("its log may have forgotten deletes that it lacks".into()));
         }
@@ -120,7 +117,7 @@ impl CatchUp {
             return Err(Error::Retry("it is still being rebuilt".into()));
         }
         let target = Target::of_owner(&*self.log, store.id.clone(), store.settings, extent.clone());
-        let import = client.import_target(Target { must_exist: true, ..target.await? }).await?;
+        let import = Import::open(client, Target { must_exist: true, ..target.await? }).await?;
         import.replay(&*self.log, &extent).await?;
         import.flush().await
     }

@@ -6,12 +6,13 @@ use std::time::{Duration, SystemTime};
 use tidemark_protocol::wire::open::Proof;
 use tidemark_protocol::{LogEpoch, Offset, PartitionId, Timestamp};
 
-use super::{Opened, Owner, Target};
-use crate::admin::is_covered;
+use super::Target;
 use crate::checkpoint::wall_clock;
-use crate::client::Shared;
 use crate::constants::{LONGEST_RENEWAL, RENEWALS_PER_CHECKPOINT, SHORTEST_RENEWAL};
 use crate::future_timestamps::is_repeated;
+use crate::log_checks::is_covered;
+use crate::owner_state::{Opened, Owner};
+use crate::shared::Shared;
 use crate::{Changelog, Checkpoint, Error, Producer};
 
 /// Whether a store may take up its log where it is.

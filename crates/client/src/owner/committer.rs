@@ -13,8 +13,8 @@ use tidemark_protocol::{Offset, Records, SnapshotId};
 use tokio::sync::{mpsc, oneshot};
 
 use super::catch_up::CatchUp;
-use super::{Owner, State};
 use crate::constants::{TRANSACTION_TIMEOUT, WITHDRAW_AFTER, WITHDRAW_PAUSE};
+use crate::owner_state::{Owner, State};
 use crate::{Error, LogError, Producer};
 
 pub(crate) enum Command {

@@ -1,10 +1,10 @@
-//! A write's way, and the state that a task shares with all that works for it, under one lock.
+//! A write's way, from the task to the log and on to the primary.
 //!
 //! A task becomes the owner in `open`, and `replay` brings its stores up to the log's end. From then
 //! on the `committer` takes its writes to the log. Once the log confirms them they join the tail,
 //! and a `sender` takes them to the primary. `checkpoints` guards against deletes that the log forgets.
 //!
-//! An owner `without_log` does the same, with a count of its records in place of the log.
+//! An owner `without_log` does the same, with a count of its records in place of the log. An `import` only replays.
 //!
 //! What the log has confirmed reaches the stores even if the task fails. The senders go on until a store
 //! refuses the owner, as after a rebuild or a restore, and then `catch_up` delivers its last commits.
@@ -12,6 +12,7 @@
 mod catch_up;
 mod checkpoints;
 mod committer;
+mod import;
 mod open;
 mod replay;
 mod segment_pacer;
@@ -19,225 +20,9 @@ mod segment_parts;
 mod sender;
 mod without_log;
 
-use std::sync::Arc;
-
-use parking_lot::{Mutex, MutexGuard};
-use tidemark_env::Instant;
-use tidemark_protocol::{Ceiling, Epoch, Format, Incarnation, Offset, PartitionId, Settings, wire};
-use tokio::sync::Notify;
-
 pub(crate) use self::committer::{Command, Ending};
-pub(crate) use self::open::{Target, open};
-pub(crate) use self::replay::{read_log, replay};
-pub(crate) use self::sender::start_senders;
+pub use self::import::Import;
+pub(crate) use self::open::{OpenTask, Target, open};
+use self::replay::replay;
+use self::sender::start_senders;
 pub(crate) use self::without_log::open_without_log;
-use crate::client::Shared;
-use crate::constants::BLOCKED_TICK;
-use crate::partition::Partition;
-use crate::read::Prefetched;
-use crate::route::Router;
-use crate::{Checkpoint, Error, StoreIdentity};
-
-pub(crate) struct Owner {
-    pub(crate) client: Arc<Shared>,
-    pub(crate) router: Arc<Router>,
-    pub(crate) stores: Vec<Opened>,
-    pub(crate) state: Mutex<State>,
-    /// An import reads as fast as it can, so its tail is meant to be full.
-    pub(crate) is_import: bool,
-    /// Wakes whoever waits in [`Owner::until`].
-    changed: Notify,
-    /// Wakes the committer once the task has failed, and again once a store has refused it.
-    failed: Notify,
-}
-
-/// One store, as its open left it.
-pub(crate) struct Opened {
-    pub(crate) id: PartitionId,
-    /// The cluster's. It may have been raised since.
-    pub(crate) format: Format,
-    pub(crate) epoch: Epoch,
-    pub(crate) incarnation: Incarnation,
-    pub(crate) store_id: u64,
-    /// Log compaction may have removed deletes below this offset, even if it is turned off by now.
-    pub(crate) compacted_until: Offset,
-    /// If the store has a predecessor, the log's start at the open. A replay may begin no later.
-    pub(crate) latest_start: Option<Offset>,
-    /// The checkpoint by which the open has resumed the store, if it needed one.
-    pub(crate) resumed_by: Option<Checkpoint>,
-    /// Log compaction may remove the records that have moved stream time, so each record carries it.
-    pub(crate) logs_stream_time: bool,
-    pub(crate) settings: Settings,
-    pub(crate) ceiling: Option<Ceiling>,
-    /// Wakes the store's sender.
-    pub(crate) work: Notify,
-}
-
-impl Opened {
-    pub(crate) fn identity(&self) -> StoreIdentity {
-        StoreIdentity { incarnation: self.incarnation.0, store_id: self.store_id }
-    }
-}
-
-pub(crate) struct State {
-    /// One for each store.
-    pub(crate) partitions: Vec<Partition>,
-    pub(crate) position: Option<u64>,
-    /// The commits and aborts that the log has yet to answer.
-    pub(crate) unanswered: usize,
-    pub(crate) prefetched: Prefetched,
-    /// When the primary last refused a sender as busy.
-    busy_at: Instant,
-    /// Once set, every call fails with it.
-    failure: Option<Error>,
-    /// Why a store has refused this owner for good. Only that ends the senders.
-    refusal: Option<Error>,
-}
-
-impl State {
-    fn tail_bytes(&self) -> u64 {
-        self.partitions.iter().map(|partition| partition.tail.size_bytes()).sum()
-    }
-}
-
-impl Owner {
-    pub(crate) fn new(
-        client: Arc<Shared>,
-        router: Arc<Router>,
-        stores: Vec<(Opened, Partition)>,
-    ) -> Self {
-        let (stores, partitions) = stores.into_iter().unzip();
-        let prefetched = Prefetched::new(client.env.random());
-        let busy_at = Instant::default();
-        let state = State {
-            partitions,
-            position: None,
-            unanswered: 0,
-            prefetched,
-            busy_at,
-            failure: None,
-            refusal: None,
-        };
-        Self {
-            client,
-            router,
-            stores,
-            state: Mutex::new(state),
-            is_import: false,
-            changed: Notify::new(),
-            failed: Notify::new(),
-        }
-    }
-
-    /// The state, unless the task has failed.
-    pub(crate) fn lock(&self) -> Result<MutexGuard<'_, State>, Error> {
-        let state = self.state.lock();
-        match &state.failure {
-            None => Ok(state),
-            Some(failure) => Err(failure.clone()),
-        }
-    }
-
-    /// The state, unless a store has refused this owner.
-    fn lock_to_send(&self) -> Result<MutexGuard<'_, State>, Error> {
-        let state = self.state.lock();
-        state.refusal.clone().map_or(Ok(state), Err)
-    }
-
-    /// Fails the task's calls from now on. Gives the first failure, which may be an earlier one.
-    ///
-    /// The senders go on: a tail has only confirmed records, and a store that has a newer owner refuses them.
-    pub(crate) fn fail(&self, error: Error) -> Error {
-        let failure = self.state.lock().failure.get_or_insert(error).clone();
-        self.changed.notify_waiters();
-        self.failed.notify_one();
-        failure
-    }
-
-    /// As [`Owner::fail`], for a store's refusal. It also ends the senders.
-    pub(crate) fn fail_refused(&self, error: Error) -> Error {
-        let failure = self.fail(error.clone());
-        self.state.lock().refusal.get_or_insert(error);
-        self.failed.notify_one();
-        self.stores.iter().for_each(|store| store.work.notify_one());
-        failure
-    }
-
-    /// Changes the state, and does what follows from the tails' new size.
-    pub(crate) fn update<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
-        let mut state = self.state.lock();
-        let before_bytes = state.tail_bytes();
-        let outcome = change(&mut state);
-        let tail_bytes = state.tail_bytes();
-        self.client.metrics.tail_bytes.add(tail_bytes);
-        self.client.metrics.tail_bytes.subtract(before_bytes);
-        if tail_bytes >= self.client.config.tail_bytes / 2 {
-            // A store with a small share would free little, at the price of a tiny file.
-            let worthwhile_bytes = tail_bytes / (4 * self.stores.len().max(1) as u64);
-            for (partition, store) in state.partitions.iter_mut().zip(&self.stores) {
-                if partition.tail.size_bytes() >= worthwhile_bytes && partition.tail.relieve() {
-                    store.work.notify_one();
-                }
-            }
-        }
-        drop(state);
-        self.changed.notify_waiters();
-        outcome
-    }
-
-    /// Waits until the state is `ready`, or the task has failed.
-    pub(crate) async fn until(&self, ready: impl Fn(&State) -> bool) -> Result<(), Error> {
-        loop {
-            let changed = self.changed.notified();
-            if ready(&*self.lock()?) {
-                return Ok(());
-            }
-            changed.await;
-        }
-    }
-
-    /// Has all that is committed made durable, and waits for that.
-    pub(crate) async fn flush(&self) -> Result<(), Error> {
-        self.lock()?.partitions.iter_mut().for_each(|partition| partition.tail.flush());
-        self.stores.iter().for_each(|store| store.work.notify_one());
-        let is_durable = |Partition { tail, .. }: &_| tail.durable() == tail.offsets().committed;
-        self.until(|state| state.partitions.iter().all(is_durable)).await
-    }
-
-    /// What the primary should tell operators, if `store` has committed more than `sent` or the
-    /// tails are full.
-    pub(crate) fn backlog(&self, store: usize, sent: Offset) -> Option<wire::Backlog> {
-        let state = self.state.lock();
-        let committed = state.partitions[store].tail.offsets().committed;
-        let blocked = state.tail_bytes() >= self.client.config.tail_bytes.max(1);
-        (blocked || committed > sent).then_some(wire::Backlog { committed: committed.0, blocked })
-    }
-
-    /// Waits while the tails are full.
-    pub(crate) async fn room(&self) -> Result<(), Error> {
-        let Shared { env, config, metrics, .. } = &*self.client;
-        let has_room = |state: &State| state.tail_bytes() < config.tail_bytes.max(1);
-        if has_room(&*self.lock()?) {
-            return Ok(());
-        }
-        let (since, mut counted_ms, mut said) = (env.now(), 0, false);
-        loop {
-            let outcome = env.timeout(BLOCKED_TICK, self.until(has_room)).await;
-            let blocked_ms = (env.now() - since).as_millis() as u64;
-            metrics.blocked_ms.add(blocked_ms - std::mem::replace(&mut counted_ms, blocked_ms));
-            if let Ok(outcome) = outcome {
-                return outcome;
-            }
-            if !std::mem::replace(&mut said, true) && !self.is_import {
-                let task = &self.router.task;
-                tracing::warn!(%task, "the tail is full: waiting for the store to flush");
-            }
-        }
-    }
-}
-
-impl Drop for Owner {
-    fn drop(&mut self) {
-        self.client.metrics.tail_bytes.subtract(self.state.get_mut().tail_bytes());
-    }
-}

@@ -14,8 +14,8 @@ use tidemark_protocol::wire::{self, reply, request};
 use tidemark_rpc::Lane;
 use tokio::sync::Notify;
 
-use super::Owner;
 use crate::constants::{MAX_SEGMENT_DELAY, READERS_PAUSE, READERS_WAIT, SEND_TIMEOUT};
+use crate::owner_state::Owner;
 use crate::route::Node;
 
 pub(super) struct SegmentPacer {

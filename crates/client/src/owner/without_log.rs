@@ -7,16 +7,17 @@ use tidemark_protocol::wire::{self, open::Start};
 use tidemark_protocol::{ChangelogId, Format, Offset, Records, SnapshotId, TaskId};
 
 use super::committer::start_committer;
-use super::open::{IfDropped, open_without_log_epoch, store_names};
-use super::{Owner, Target, start_senders};
-use crate::client::Shared;
-use crate::{Error, Extent, LogError, Producer, StoreSpec, Task};
+use super::open::{IfDropped, OpenTask, open_without_log_epoch, store_names};
+use super::{Target, start_senders};
+use crate::owner_state::Owner;
+use crate::shared::Shared;
+use crate::{Error, Extent, LogError, Producer, StoreSpec};
 
 pub(crate) async fn open_without_log(
     client: &Arc<Shared>,
     task: TaskId,
     stores: &[(StoreSpec, Option<SnapshotId>)],
-) -> Result<Task, Error> {
+) -> Result<OpenTask, Error> {
     let names = store_names(stores.iter().map(|(spec, _)| spec))?;
     let target = |(name, (spec, snapshot)): (_, &(StoreSpec, Option<SnapshotId>))| Target {
         id: task.partition(name),
@@ -43,7 +44,8 @@ pub(crate) async fn open_without_log(
     counter.committed = stores.iter().map(|(_, partition)| partition.tail.durable()).collect();
     counter.ends.clone_from(&counter.committed);
     let owner = Arc::new(Owner::new(client.clone(), client.router(&task), stores));
-    Ok(Task::new(start_committer(&owner, Box::new(counter), None), start_senders(&owner), owner))
+    let committer = start_committer(&owner, Box::new(counter), None);
+    Ok(OpenTask { committer, senders: start_senders(&owner), owner })
 }
 
 /// Gives each record an offset, as a log would, and keeps none.

@@ -16,7 +16,7 @@ use crate::constants::{
     FILTER_LIST_ATTEMPTS, FILTER_PAUSES, FILTER_REVIEW_PERIOD, SEND_TIMEOUT, TRIM_PAUSE,
 };
 use crate::error::reason;
-use crate::owner::Owner;
+use crate::owner_state::Owner;
 use crate::partition::{LoadStep, Partition};
 
 /// Starts a loader for each of the owner's stores.

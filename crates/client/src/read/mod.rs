@@ -1,7 +1,7 @@
 //! An owner's read, from its queries to their answers.
 //!
 //! The partition answers what it knows. `round_trip` asks for the rest in one request, `hedge` picks the
-//! node, and `prefetch` keeps the answers that were asked for ahead of their reads, which are `announced`.
+//! node, and `prefetch` asks for answers ahead of their reads.
 //! The `filter_loader` lets a partition answer for absent keys too.
 //!
 //! Nothing here changes what the task would read next, so a read may be dropped at any point. Once
@@ -9,7 +9,6 @@
 //! and repeating a slow read still gets its answers. So does a large read, which is the likeliest to
 //! be slow, and to name a key twice.
 
-mod announced;
 mod filter_loader;
 mod hedge;
 mod prefetch;
@@ -22,26 +21,16 @@ use std::time::Duration;
 use tidemark_protocol::QueryRef;
 
 pub(crate) use self::filter_loader::start_filter_loaders;
-use self::prefetch::Purpose;
-pub(crate) use self::prefetch::{Prefetched, announce, has_first_page};
-pub(crate) use self::round_trip::checked_page;
-use self::round_trip::{Fetched, Request};
+pub(crate) use self::prefetch::{announce, has_first_page};
+use self::round_trip::Request;
 use self::want::{ReadAhead, Want};
 use crate::cache::{Cause, InlineRange};
 use crate::constants::{LARGE_READ_QUERIES, STAGED_KEYS};
-use crate::owner::{Owner, State};
+use crate::owner_state::{Fetched, Owner, Purpose, State};
 use crate::partition::Partition;
+use crate::query_types::packed_queries;
 use crate::read_batch::Answers;
 use crate::{Error, ReadBatch};
-
-/// Each query in `queries`, as it is packed and as it reads.
-fn packed_queries(mut queries: &[u8]) -> impl Iterator<Item = (&[u8], QueryRef<'_>)> + Clone {
-    std::iter::from_fn(move || {
-        let before = queries;
-        let query = QueryRef::take(&mut queries)?;
-        Some((&before[..before.len() - queries.len()], query))
-    })
-}
 
 fn unpack(mut query: &[u8]) -> QueryRef<'_> {
     QueryRef::take(&mut query).expect("the client has packed it")

@@ -3,12 +3,12 @@
 use smallvec::SmallVec;
 use tidemark_protocol::QueryRef;
 
-use super::round_trip::{Fetched, Reply};
-use super::{Prefetched, if_fresh, learn, unpack};
+use super::round_trip::Reply;
+use super::{if_fresh, learn, unpack};
 use crate::Rows;
 use crate::cache::{Cause, InlineRange, Miss};
 use crate::constants::PAGE_GROWTH;
-use crate::owner::Owner;
+use crate::owner_state::{Fetched, Owner, Prefetched};
 use crate::partition::Partition;
 use crate::read_batch::Answers;
 

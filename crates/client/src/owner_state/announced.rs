@@ -8,11 +8,11 @@ use std::collections::VecDeque;
 
 use tidemark_protocol::QueryRef;
 
-use super::packed_queries;
 use crate::constants::{MAX_ANNOUNCED_BYTES, REMEMBERED_BATCHES};
+use crate::query_types::packed_queries;
 
 #[derive(Default)]
-pub(super) struct Announced {
+pub(crate) struct Announced {
     /// Newest first.
     batches: VecDeque<Batch>,
 }
@@ -25,26 +25,26 @@ struct Batch {
 }
 
 impl Announced {
-    pub(super) fn is_empty(&self) -> bool {
+    pub(crate) fn is_empty(&self) -> bool {
         self.batches.is_empty()
     }
 
     /// Starts a batch, for [`Announced::push`].
-    pub(super) fn begin(&mut self) {
+    pub(crate) fn begin(&mut self) {
         let is_full = self.batches.len() == REMEMBERED_BATCHES;
         let mut batch = self.batches.pop_back_if(|_| is_full).unwrap_or_default();
         batch.queries.clear();
         self.batches.push_front(Batch { read_bytes: 0, ..batch });
     }
 
-    pub(super) fn push(&mut self, query: &[u8]) {
+    pub(crate) fn push(&mut self, query: &[u8]) {
         let batch = self.batches.front_mut().filter(|it| it.queries.len() < MAX_ANNOUNCED_BYTES);
         batch.into_iter().for_each(|batch| batch.queries.extend_from_slice(query));
     }
 
     /// The packed queries that were announced after `query`, which is being read. If it was not
     /// announced the oldest batch goes, so that a task which has stopped announcing soon stops searching.
-    pub(super) fn after(&mut self, query: QueryRef<'_>) -> &[u8] {
+    pub(crate) fn after(&mut self, query: QueryRef<'_>) -> &[u8] {
         let Some(found) = self.batches.iter_mut().position(|batch| batch.skip_past(query)) else {
             self.batches.pop_back();
             return &[];

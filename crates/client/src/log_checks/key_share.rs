@@ -8,14 +8,14 @@ use hashbrown::HashMap;
 use crate::constants::VERIFY_BYTES_PER_KEY;
 
 /// A value for each key whose hash is in a range, which narrows until they fit.
-pub(super) struct KeyShare<V> {
+pub(crate) struct KeyShare<V> {
     hashes: RangeInclusive<u128>,
     max_keys: usize,
-    pub(super) keys: HashMap<u128, V, FixedState>,
+    pub(crate) keys: HashMap<u128, V, FixedState>,
 }
 
 impl<V> KeyShare<V> {
-    pub(super) fn first(memory_bytes: u64) -> Self {
+    pub(crate) fn first(memory_bytes: u64) -> Self {
         // The estimate is for a value of 16 bytes beside its key of 16.
         let bytes_per_key = VERIFY_BYTES_PER_KEY * size_of::<(u128, V)>() as u64 / 32;
         let max_keys = (memory_bytes / bytes_per_key).max(1) as usize;
@@ -23,7 +23,7 @@ impl<V> KeyShare<V> {
     }
 
     /// Does nothing if `key` is in another share.
-    pub(super) fn insert(&mut self, key: u128, value: V) {
+    pub(crate) fn insert(&mut self, key: u128, value: V) {
         if !self.hashes.contains(&key) {
             return;
         }
@@ -35,7 +35,7 @@ impl<V> KeyShare<V> {
         }
     }
 
-    pub(super) fn next(mut self) -> Option<Self> {
+    pub(crate) fn next(mut self) -> Option<Self> {
         let (low, high) = self.hashes.into_inner();
         let next = high.checked_add(1)?;
         self.keys.clear();

@@ -1,0 +1,166 @@
+//! What all tasks and readers of a client share, and the requests that several of them send.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidemark_env::{Env, Spawned};
+use tidemark_protocol::wire::{self, reply, request};
+use tidemark_protocol::{Ceiling, ChangelogId, Epoch, Format, Offset, PartitionId, TaskId};
+use tidemark_rpc::{CallError, Lane, Network};
+
+use crate::cache::Budget;
+use crate::constants::{MAX_ROUTES, UNLOADED_PAUSE};
+use crate::metrics::Metrics;
+use crate::route::{IfBusy, Nodes, Router, failure_detector_loop};
+use crate::{Config, Error};
+
+pub(crate) struct Shared {
+    pub(crate) env: Env,
+    pub(crate) config: Config,
+    pub(crate) cache: Arc<Budget>,
+    pub(crate) metrics: Metrics,
+    pub(crate) nodes: Arc<Nodes>,
+    routers: Mutex<BTreeMap<TaskId, Arc<Router>>>,
+    _failure_detector: Spawned<()>,
+}
+
+impl Shared {
+    pub(crate) fn new(env: Env, network: Arc<dyn Network>, config: Config) -> Self {
+        let nodes = Arc::new(Nodes::new(env.clone(), network, config.seeds.clone()));
+        Self {
+            cache: Arc::new(Budget::new(config.cache_bytes)),
+            metrics: Metrics::default(),
+            _failure_detector: env.spawn(failure_detector_loop(nodes.clone(), config.hedge_after)),
+            nodes,
+            routers: Mutex::default(),
+            env,
+            config,
+        }
+    }
+
+    pub(crate) fn router(&self, task: &TaskId) -> Arc<Router> {
+        let mut routers = self.routers.lock();
+        if let Some(router) = routers.get(task) {
+            return router.clone();
+        }
+        if routers.len() >= MAX_ROUTES {
+            routers.retain(|_, router| Arc::strong_count(router) > 1);
+        }
+        let router = Arc::new(Router::new(self.nodes.clone(), task.clone()));
+        routers.insert(task.clone(), router.clone());
+        router
+    }
+
+    /// Sends an `Open` or a `Describe` to the primary of `task`.
+    pub(crate) async fn description(
+        &self,
+        task: &TaskId,
+        body: request::Body,
+    ) -> Result<wire::Description, Error> {
+        match self.router(task).request(body, self.config.timeout, IfBusy::Wait).await? {
+            reply::Body::Description(description) => Ok(description),
+            _ => Err(Error::malformed("it is not a description")),
+        }
+    }
+
+    pub(crate) async fn describe(
+        &self,
+        partition: &PartitionId,
+    ) -> Result<wire::Description, Error> {
+        let describe = wire::Describe { partition: Some(partition.to_wire()), refresh: false };
+        self.description(&partition.task, request::Body::Describe(describe)).await
+    }
+
+    /// Fails, and names the command to run, if the cluster's format is too low for `feature`.
+    pub(crate) async fn require_format(
+        &self,
+        partition: &PartitionId,
+        needed: Format,
+        feature: &str,
+    ) -> Result<(), Error> {
+        let format = Format::new(self.describe(partition).await?.format);
+        format.require(needed, feature).map_err(|refusal| Error::Invalid(refusal.message))
+    }
+
+    pub(crate) async fn refresh(
+        &self,
+        partition: &PartitionId,
+    ) -> Result<wire::Description, Error> {
+        let began = self.env.now();
+        loop {
+            let description = self.describe_for_drop(partition).await?;
+            if !description.is_unloaded {
+                return Ok(description);
+            }
+            if self.env.now() - began >= self.config.timeout {
+                return Err(Error::Retry(format!("its node has no memory to load {partition}")));
+            }
+            self.env.sleep(UNLOADED_PAUSE).await;
+        }
+    }
+
+    pub(crate) async fn describe_for_drop(
+        &self,
+        partition: &PartitionId,
+    ) -> Result<wire::Description, Error> {
+        let describe = wire::Describe { partition: Some(partition.to_wire()), refresh: true };
+        self.description(&partition.task, request::Body::Describe(describe)).await
+    }
+
+    /// Naming the incarnation keeps a late copy of the request from dropping the next one, and naming
+    /// the generation keeps it from dropping one that is restored.
+    pub(crate) async fn drop_partition(
+        &self,
+        partition: &PartitionId,
+        (incarnation, generation): (u64, Option<u64>),
+        unless_owned: bool,
+        ceiling: Option<Ceiling>,
+        replay: Option<(&ChangelogId, Offset)>,
+    ) -> Result<(), CallError> {
+        let (id, ceiling) = (Some(partition.to_wire()), ceiling.map(Ceiling::into));
+        let drop = wire::DropStore {
+            partition: id,
+            incarnation,
+            generation,
+            unless_owned,
+            ceiling,
+            owner_epoch: None,
+            releases_snapshots: false,
+            log_start: replay.map(|(_, start)| start.0),
+            changelog_id: replay.map(|(id, _)| id.bytes().clone()).unwrap_or_default(),
+        };
+        let router = self.router(&partition.task);
+        router
+            .request(request::Body::DropStore(drop), self.config.timeout, IfBusy::TimeOut)
+            .await?;
+        Ok(())
+    }
+
+    /// Drops a partition unless another owner has opened it since `epoch`. Its rows are kept until a
+    /// replay from `log_start` has given them back.
+    pub(crate) async fn drop_as_owner(
+        &self,
+        id: &PartitionId,
+        epoch: Epoch,
+        log_start: Offset,
+    ) -> Result<(), Error> {
+        let (partition, owner_epoch) = (Some(id.to_wire()), Some(epoch.0));
+        let log_start = Some(log_start.0);
+        let drop = wire::DropStore { partition, owner_epoch, log_start, ..Default::default() };
+        let router = self.router(&id.task);
+        router
+            .request(request::Body::DropStore(drop), self.config.timeout, IfBusy::TimeOut)
+            .await?;
+        Ok(())
+    }
+
+    /// Sends a request about the node itself, once.
+    pub(crate) async fn ask_node(
+        &self,
+        address: &str,
+        body: request::Body,
+    ) -> Result<reply::Body, Error> {
+        Ok(self.nodes.call_address(address, Lane::Bulk, body, self.config.timeout).await?)
+    }
+}
