@@ -3,7 +3,6 @@ package dev.tidemark.client;
 import static dev.tidemark.client.read.Constants.MAX_DEAD_ROWS;
 import static dev.tidemark.client.route.Constants.LOCATE_TIMEOUT_NANOS;
 
-import com.google.protobuf.ByteString;
 import dev.tidemark.client.Wire.Describe;
 import dev.tidemark.client.Wire.Description;
 import dev.tidemark.client.Wire.DropStore;
@@ -26,7 +25,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 
 /** One worker's connections and memory. Calls wait for their answers, and throw {@link Failure}. */
 public final class Client implements AutoCloseable {
@@ -87,12 +85,27 @@ public final class Client implements AutoCloseable {
   /** A partition that does not exist is described too. */
   public Description describe(Wire.Partition id) {
     return description(
-        id, Request.newBuilder().setDescribe(Describe.newBuilder().setPartition(id)));
+        request(id, Request.newBuilder().setDescribe(Describe.newBuilder().setPartition(id))));
   }
 
   /** Makes the caller the owner. It must then replay the log from the partition's offset. */
   public Partition open(Open open, PartitionCounters counters) {
-    var opened = description(open.getPartition(), Request.newBuilder().setOpen(open));
+    var id = open.getPartition();
+    return start(id, description(request(id, Request.newBuilder().setOpen(open))), counters);
+  }
+
+  /**
+   * Makes the caller the owner of a partition that has no log, and fences the last one. Its rows
+   * become those of {@code snapshot}, which may be {@link Snapshots#EMPTY}. All snapshots stay. The
+   * retention may differ from the last open's. The future's callbacks must not block.
+   */
+  public CompletableFuture<Partition> openWithoutLog(
+      Wire.Partition id, Wire.Settings settings, long snapshot, PartitionCounters counters) {
+    var opening = new OpenWithoutLog(this, id, settings, snapshot).attempt();
+    return opening.thenApply(opened -> start(id, opened, counters));
+  }
+
+  private Partition start(Wire.Partition id, Description opened, PartitionCounters counters) {
     if (opened.getApplied() != opened.getDurable() || opened.getIncarnation() == 0) {
       throw Failure.malformed("it does not describe a store that has just been opened");
     }
@@ -101,7 +114,7 @@ public final class Client implements AutoCloseable {
       throw new Failure(
           Failure.Kind.INVALID, "its node is older than Tidemark 0.1.0: upgrade the nodes first");
     }
-    var partition = new Partition(this, open.getPartition(), opened, counters);
+    var partition = new Partition(this, id, opened, counters);
     partition.start();
     return partition;
   }
@@ -129,26 +142,15 @@ public final class Client implements AutoCloseable {
 
   /** Whether {@code test} holds for the key of every durable row. It needs no open. */
   public boolean allKeysMatch(Wire.Partition id, Description store, Predicate<byte[]> test) {
-    for (var start = ByteString.EMPTY; ; ) {
-      var rows = Wire.StoreRead.newBuilder().setStore(id.getStore());
-      rows.setIncarnation(store.getIncarnation()).setAtLeast(store.getDurable());
-      rows.addRanges(Wire.Range.newBuilder().setStart(start));
-      var read = Wire.Read.newBuilder().setJob(id.getJob()).setTask(id.getTask()).addStores(rows);
-      read.setPacked(true).setMaxDeadRows(maxDeadRows);
-      var answers = request(id, Request.newBuilder().setRead(read)).getAnswers();
-      if (answers.getStoresCount() != 1 || answers.getStores(0).getPagesCount() != 1) {
-        throw Failure.malformed("it does not answer what was asked");
-      }
-      var page = answers.getStores(0).getPages(0);
-      var slice = new Range(start.toByteArray(), null).slice(page, false);
-      if (!slice.rows().stream().allMatch(row -> test.test(row.key))) {
-        return false;
-      }
-      if (!page.getMore()) {
-        return true;
-      }
-      start = ByteString.copyFrom(slice.range().end());
-    }
+    var durable = Wire.StoreRead.newBuilder().setAtLeast(store.getDurable());
+    durable.setIncarnation(store.getIncarnation());
+    return !StoredRows.scan(this, id, durable, Range.ALL)
+        .filter(row -> !test.test(row.key))
+        .hasNext();
+  }
+
+  public Snapshots snapshots() {
+    return new Snapshots(this);
   }
 
   /** The address of each task's primary. Empty unless all are found within a short time. */
@@ -184,20 +186,22 @@ public final class Client implements AutoCloseable {
     return routers.computeIfAbsent(task, key -> new Router(nodes, key));
   }
 
-  private Description description(Wire.Partition id, Request.Builder request) {
-    var reply = request(id, request);
+  static Description description(Reply reply) {
     if (!reply.hasDescription()) {
       throw Failure.malformed("it is not a description");
     }
     return reply.getDescription();
   }
 
-  Reply request(Wire.Partition id, Request.Builder request) {
+  /** Tries until the primary answers, or for the configured timeout. */
+  CompletableFuture<Reply> send(Wire.Partition id, Request.Builder request) {
     var router = router(id);
     var built = request.build();
-    Supplier<CompletableFuture<Reply>> send =
-        () -> Retry.start(router, config.timeout(), left -> router.call(built.toBuilder(), left));
-    return router.await(send.get(), retries, send);
+    return Retry.start(router, config.timeout(), left -> router.call(built.toBuilder(), left));
+  }
+
+  Reply request(Wire.Partition id, Request.Builder request) {
+    return router(id).await(send(id, request), retries, () -> send(id, request));
   }
 
   @Override

@@ -35,6 +35,9 @@ public final class Constants {
   /** Caches leave 1/4 of it free, since a write is on the heap before it has evicted anything. */
   static final int HEADROOM_SHARE = 4;
 
+  /** The most that a partition without a log writes before it commits. */
+  static final long MAX_SEGMENT_BYTES = 256 << 10;
+
   /** An entry that is no longer read stays for at most this many passes. */
   public static final int MAX_CREDIT_PASSES = 8;
 

@@ -5,6 +5,7 @@ import static dev.tidemark.client.Constants.HEADROOM_SHARE;
 import static dev.tidemark.client.Constants.LARGEST_PAGE_SHARE;
 import static dev.tidemark.client.Constants.LEAST_CACHE_SHARE;
 import static dev.tidemark.client.Constants.MAX_ADMITTED_PAGE_BYTES;
+import static dev.tidemark.client.Constants.MAX_SEGMENT_BYTES;
 import static dev.tidemark.client.Constants.MIN_CACHE_BYTES;
 import static dev.tidemark.client.Constants.PREFETCH_SHARE;
 
@@ -170,6 +171,11 @@ public final class MemoryBudget {
 
   public long largestPageBytes() {
     return budgetBytes / LARGEST_PAGE_SHARE;
+  }
+
+  /** A partition without a log commits once its open transaction has this much. */
+  long segmentBytes() {
+    return Math.min(MAX_SEGMENT_BYTES, reserveBytes / HEADROOM_SHARE / (partitions.size() + 1));
   }
 
   /** How much one reader may prefetch ahead. */

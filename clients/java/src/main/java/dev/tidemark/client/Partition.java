@@ -11,6 +11,7 @@ import dev.tidemark.client.send.SegmentSender;
 import dev.tidemark.client.state.PartitionState;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The owner's handle to one partition. One thread writes, and any may read. Calls throw {@link
@@ -32,6 +33,12 @@ public final class Partition implements RowReader, AutoCloseable {
   private final Wire.Ceiling ceiling;
   private volatile long time;
 
+  /** The writes since the last commit, if there is no log that has them. Otherwise null. */
+  private final RecordPacker unlogged;
+
+  private long unloggedBytes;
+  private long nextOffset;
+
   Partition(Client client, Wire.Partition id, Description opened, PartitionCounters counters) {
     this.client = client;
     storeId = opened.getStoreId();
@@ -41,6 +48,8 @@ public final class Partition implements RowReader, AutoCloseable {
             : opened.getExpectsMarker() ? Marker.DUE : Marker.UNKNOWN;
     ceiling = opened.getCeiling();
     time = opened.getStreamTimeMs();
+    unlogged = opened.getSettings().getWithoutLog() ? new RecordPacker() : null;
+    nextOffset = opened.getDurable();
     state = new PartitionState(id, opened, client.memory, client.clock, counters);
     router = client.router(id);
     var trips =
@@ -153,6 +162,47 @@ public final class Partition implements RowReader, AutoCloseable {
       if (state.overlay.time != time) {
         time = state.overlay.time;
       }
+    }
+    if (unlogged != null) {
+      unlogged.add(key, value, time);
+      nextOffset++;
+      unloggedBytes += 1 + key.length + (value == null ? 0 : value.length);
+      if (unloggedBytes >= state.memory.segmentBytes()) {
+        commit();
+      }
+    }
+  }
+
+  /**
+   * Without a log: the next write's offset. It is above that of any row which the partition has.
+   */
+  public long nextOffset() {
+    checkHasNoLog();
+    return nextOffset;
+  }
+
+  /** Without a log: lets the writes so far go to the primary, as {@link #put} does now and then. */
+  public void commit() {
+    checkHasNoLog();
+    if (unloggedBytes > 0) {
+      unloggedBytes = 0;
+      commit(nextOffset, false, unlogged);
+    }
+  }
+
+  /**
+   * Without a log: commits, and takes a snapshot with an id from {@link Snapshots#newId}. The
+   * future completes once that is durable, however long it takes, or fails when the ownership ends.
+   * Its callbacks must not block. Later writes may follow at once.
+   */
+  public CompletableFuture<Void> snapshot(long id) {
+    commit();
+    return state.snapshot(id);
+  }
+
+  private void checkHasNoLog() {
+    if (unlogged == null) {
+      throw new IllegalStateException(this + " has a log, which counts its offsets");
     }
   }
 

@@ -26,7 +26,14 @@ class LayersTest {
   void packagesUseOnlyTheLayersBelowThem() {
     var handles =
         belongToAnyOf(
-            Client.class, Partition.class, ReadBatch.class, Lookahead.class, PageCursor.class);
+            Client.class,
+            Partition.class,
+            ReadBatch.class,
+            Lookahead.class,
+            PageCursor.class,
+            Snapshots.class,
+            StoredRows.class,
+            OpenWithoutLog.class);
     var layers = layeredArchitecture().consideringOnlyDependenciesInLayers();
     layers = layers.layer("handles").definedBy(handles);
     layers = layers.layer("words").definedBy(resideInAPackage(ROOT).and(not(handles)));

@@ -232,6 +232,10 @@ public final class SegmentSender {
     append.setExpectsMarker(segment.markerFollows()).setExpectsNoMarker(!segment.markerFollows());
     append.setRecords(records).setChecksum(RecordPacker.checksum(records));
     backlog(segment.end()).ifPresent(append::setBacklog);
+    if (last && segment.snapshot() != null) {
+      append.setSnapshot(segment.snapshot().id());
+      append.setPreviousSnapshot(segment.snapshot().previous());
+    }
     if (part.getIndex() > 0 || !last) {
       append.setPart(part.setLast(last));
     }

@@ -17,6 +17,7 @@ import dev.tidemark.client.tail.Tail;
 import dev.tidemark.client.tail.Tail.Segment;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -63,11 +64,12 @@ public final class PartitionState implements MemoryBudget.User {
     incarnation = opened.getIncarnation();
     overlay = new Overlay(opened.getSettings(), opened.getStreamTimeMs());
     cache = new KnownRanges(opened.getSettings(), counters);
-    if (opened.getDurable() == 0) {
+    boolean wasEmptied = opened.getSettings().getWithoutLog() && opened.getOpenedAtSnapshot() == 0;
+    if (opened.getDurable() == 0 || wasEmptied) {
       // An empty store is wholly known, until something is evicted.
       cache.learn(new Slice(Range.ALL, false, List.of()), null, false);
     }
-    tail = new Tail(opened.getDurable());
+    tail = new Tail(opened.getDurable(), opened.getLastSnapshot());
   }
 
   /** Joins the budget. {@code wakeSender} runs under the lock whenever the sender may have work. */
@@ -123,6 +125,14 @@ public final class PartitionState implements MemoryBudget.User {
     memory.addTailBytes(-freedBytes);
   }
 
+  /** Asks for a snapshot of all that is committed. The clock's thread completes the result. */
+  public synchronized CompletableFuture<Void> snapshot(long snapshot) {
+    check();
+    var durable = tail.takeSnapshot(snapshot).durable();
+    wakeSender.run();
+    return durable;
+  }
+
   /** Asks for a flush, and returns whether the tail was empty in time. */
   public synchronized boolean flush(Duration limit) {
     tail.flush();
@@ -153,6 +163,9 @@ public final class PartitionState implements MemoryBudget.User {
       if (!left.isEmpty()) {
         overlay.release(left.stream().map(Segment::rows).toList());
         left.forEach(segment -> account(segment, -1));
+      }
+      for (var snapshot : tail.snapshots.progress(progress)) {
+        clock.schedule(0, () -> snapshot.durable().complete(null));
       }
       notifyAll();
     }
@@ -227,6 +240,9 @@ public final class PartitionState implements MemoryBudget.User {
       memory.addIndexBytes(-indexBytes);
       indexBytes = 0;
       memory.remove(this);
+      for (var snapshot : tail.snapshots.clear()) {
+        clock.schedule(0, () -> snapshot.durable().completeExceptionally(cause));
+      }
       report();
       wakeSender.run();
       notifyAll();

@@ -26,7 +26,10 @@ public final class Tail {
     }
   }
 
-  /** One or more segments, joined. {@code again} says that some of it has been sent before. */
+  /**
+   * One or more segments, joined. {@code again} says that some of it has been sent before. {@code
+   * snapshot} is to be taken at its end, or is null.
+   */
   public record Outgoing(
       long start,
       long end,
@@ -34,10 +37,13 @@ public final class Tail {
       List<ByteString> batches,
       boolean flush,
       boolean flushNext,
-      boolean again) {}
+      boolean again,
+      PendingSnapshots.Snapshot snapshot) {}
 
   /** By their ends. */
   private final TreeMap<Long, Segment> segments = new TreeMap<>();
+
+  public final PendingSnapshots snapshots;
 
   public long committed;
   public long applied;
@@ -67,8 +73,9 @@ public final class Tail {
   /** What the primary lacks is spread over this many more messages. */
   private int slicesLeft;
 
-  /** For a store that was opened at {@code offset}. */
-  public Tail(long offset) {
+  /** For a store that was opened at {@code offset}, after {@code lastSnapshot}. */
+  public Tail(long offset, long lastSnapshot) {
+    snapshots = new PendingSnapshots(lastSnapshot);
     committed = applied = durable = floor = sent = flushTo = offset;
   }
 
@@ -105,6 +112,11 @@ public final class Tail {
     return (parts.size() - 1) * SEGMENT_BYTES;
   }
 
+  /** Asks for a snapshot of all that is committed. */
+  public PendingSnapshots.Snapshot takeSnapshot(long id) {
+    return snapshots.add(id, committed, sent >= committed);
+  }
+
   /** Asks for all that is committed to be made durable. */
   public void flush() {
     flushTo = committed;
@@ -136,9 +148,9 @@ public final class Tail {
     }
   }
 
-  /** Whether to pause before the next slice. Nothing holds up a flush that was asked for. */
+  /** Whether to pause before the next slice. Nothing holds up a flush or a snapshot. */
   public boolean isPaced() {
-    return slicesLeft > 0 && durable >= flushTo;
+    return slicesLeft > 0 && durable >= flushTo && snapshots.isEmpty();
   }
 
   public boolean hasUnsent() {
@@ -153,7 +165,11 @@ public final class Tail {
     long sizeBytes = 0;
     var unsent = segments.tailMap(applied, false).values();
     int left = isPaced() ? (unsent.size() - 1) / slicesLeft + 1 : segments.size();
+    var snapshot = snapshots.nextFrom(applied);
     for (var segment : unsent) {
+      if (snapshot != null && snapshot.offset() == end) {
+        break;
+      }
       sizeBytes += segment.packedBytes();
       int limitBytes = left-- > 0 ? RecordPacker.TARGET_MESSAGE_BYTES : MIN_SLICE_BYTES;
       boolean enough = wasRefused || sizeBytes > limitBytes;
@@ -163,7 +179,9 @@ public final class Tail {
       batches.addAll(segment.batches);
       end = segment.end;
     }
-    if (end == applied) {
+    boolean hasSnapshot =
+        snapshot != null && snapshot.offset() == end && (snapshot.isInSegment() || end == applied);
+    if (end == applied && !hasSnapshot) {
       return null;
     }
     boolean flush = durable < flushTo && flushTo <= end;
@@ -171,11 +189,12 @@ public final class Tail {
         new Outgoing(
             applied,
             end,
-            segments.get(end).markerFollows,
+            end > applied && segments.get(end).markerFollows,
             batches,
             flush,
             flush && isUrgent,
-            applied < sent);
+            applied < sent,
+            hasSnapshot ? snapshot : null);
     isUrgent &= !flush;
     sent = Math.max(sent, end);
     return outgoing;
@@ -187,7 +206,8 @@ public final class Tail {
       return null;
     }
     boolean flush = durable < flushTo && durable < applied;
-    return Watch.newBuilder().setApplied(applied).setFloor(floor).setFlush(flush);
+    var watch = Watch.newBuilder().setApplied(applied).setFloor(floor).setFlush(flush);
+    return snapshots.isEmpty() ? watch : watch.setLastSnapshot(snapshots.lastDurable);
   }
 
   /** The primary is at {@code offset}, which may be lower than before if it is a new one. */

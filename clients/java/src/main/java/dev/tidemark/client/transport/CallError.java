@@ -60,7 +60,7 @@ public final class CallError extends Exception {
 
   private Kind kind() {
     return switch (reason()) {
-      case INVALID, DENIED -> Kind.INVALID;
+      case INVALID, DENIED, OLD_FORMAT, UNKNOWN_SNAPSHOT -> Kind.INVALID;
       // A store that this owner opened is unknown only if it has been dropped.
       case FENCED, UNKNOWN_STORE -> Kind.FENCED;
       case CORRUPT, MISMATCH -> Kind.CORRUPT;

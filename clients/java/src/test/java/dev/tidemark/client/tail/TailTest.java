@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 /** How a tail of 200 segments is sent to a new primary. */
 class TailTest {
-  private final Tail tail = new Tail(0);
+  private final Tail tail = new Tail(0, 0);
 
   /** How many segments each message has. */
   private List<Long> sendAgain(boolean asksForFlush) {

@@ -1,0 +1,80 @@
+package dev.tidemark.client;
+
+import dev.tidemark.client.Wire.Describe;
+import dev.tidemark.client.Wire.Description;
+import dev.tidemark.client.Wire.Open;
+import dev.tidemark.client.Wire.Request;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Opens a partition that has no log. Nothing can tell who should be its owner, so the last to open
+ * is: it reads the epoch and opens after that, until no other open has come between.
+ */
+final class OpenWithoutLog {
+  private static final int FIRST_FORMAT = 2;
+
+  private final Client client;
+  private final Open.Builder open;
+  private final Backoff backoff = new Backoff();
+
+  /** Only the pauses count, since each request has a timeout of its own. */
+  private long leftNanos;
+
+  OpenWithoutLog(Client client, Wire.Partition id, Wire.Settings settings, long snapshot) {
+    this.client = client;
+    open = Open.newBuilder().setPartition(id).setSettings(settings.toBuilder().setWithoutLog(true));
+    if (snapshot == Snapshots.EMPTY) {
+      open.setEmpty(Wire.Done.getDefaultInstance());
+    } else {
+      open.setSnapshot(snapshot);
+    }
+    leftNanos = client.config.timeout().toNanos();
+  }
+
+  CompletableFuture<Description> attempt() {
+    var describe = Describe.newBuilder().setPartition(open.getPartition());
+    return send(Request.newBuilder().setDescribe(describe))
+        .thenCompose(this::openAfter)
+        .thenApply(this::check)
+        .exceptionallyCompose(this::retryIfFenced);
+  }
+
+  private CompletableFuture<Description> send(Request.Builder request) {
+    return client.send(open.getPartition(), request).thenApply(Client::description);
+  }
+
+  private CompletableFuture<Description> openAfter(Description present) {
+    // A node of format 1 may not know the request's fields, and would open the partition as it is.
+    if (present.getFormat() < FIRST_FORMAT) {
+      throw new Failure(
+          Failure.Kind.INVALID,
+          "a store without a log needs format 2: upgrade all nodes, then run `tidemark raise-format`");
+    }
+    return send(Request.newBuilder().setOpen(open.setAfterEpoch(present.getEpoch())));
+  }
+
+  private Description check(Description opened) {
+    if (!opened.getSettings().getWithoutLog()
+        || opened.getOpenedAtSnapshot() != open.getSnapshot()) {
+      throw Failure.malformed("it does not begin with the snapshot that was named");
+    }
+    return opened;
+  }
+
+  /** The other open may be a zombie's, or this one's own with its reply lost. */
+  private CompletableFuture<Description> retryIfFenced(Throwable thrown) {
+    if (!(thrown.getCause() instanceof Failure failure) || failure.kind() != Failure.Kind.FENCED) {
+      return CompletableFuture.failedFuture(thrown);
+    }
+    if (leftNanos <= 0) {
+      throw new Failure(
+          Failure.Kind.RETRY,
+          "lost the race to open "
+              + Client.show(open.getPartition())
+              + " repeatedly: do two jobs have the same name?");
+    }
+    long pauseNanos = backoff.nextNanos();
+    leftNanos -= pauseNanos;
+    return client.clock.after(pauseNanos).thenCompose(none -> attempt());
+  }
+}
