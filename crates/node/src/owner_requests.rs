@@ -32,7 +32,12 @@ pub(crate) struct OwnerRequests {
 impl OwnerRequests {
     pub async fn open(&self, request: wire::Open) -> Result<wire::Description, Refusal> {
         let open = CheckedOpen::from_wire(&request)?;
-        let primary = self.primary(request.partition.as_ref()).await?;
+        let mut primary = self.primary(request.partition.as_ref()).await?;
+        // An operator may have put a manifest in place that needs no replay, and an idle primary has not seen it.
+        if open_and_drop::has_lost_rows(&primary, &open) {
+            let replica = self.registry.named(request.partition.as_ref())?;
+            primary = Box::pin(self.claimer.refreshed_primary(&replica)).await?;
+        }
         // Without a log the files that matter are those of the snapshot, which the open brings in.
         if open.start.is_none() {
             self.check_files(&primary).await?;

@@ -217,17 +217,3 @@ fn seeds_that_once_failed_pass() {
         assert_eq!(run(seed).violation, None, "seed {seed}");
     }
 }
-
-/// Expected to fail: see docs/known-issues.md. Any change of timing makes a seed take another course.
-#[test]
-#[should_panic(expected = "an orphan stays")]
-fn the_last_upload_of_a_node_that_exits_leaves_no_orphan_in_an_idle_partition() {
-    assert_eq!(run(1_000_770_000_385).violation, None);
-}
-
-/// Expected to fail, as the one above.
-#[test]
-#[should_panic(expected = "its log was trimmed ahead of its replay")]
-fn an_open_sees_the_second_of_two_restored_manifests_on_a_trimmed_log() {
-    assert_eq!(run(770_040_134).violation, None);
-}

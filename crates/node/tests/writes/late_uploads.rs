@@ -32,6 +32,18 @@ async fn nor_does_a_dead_nodes_put_leave_one_of_an_idle_store() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_last_upload_of_a_node_that_exits_leaves_an_idle_partition_within_15_minutes() {
+    let (rig, path) = idle_store().await;
+    let rig = rig.crash().await;
+    rig.open(3, 1).await;
+    // The scans that follow the claim and the old node's departure are over.
+    rig.env.sleep(2 * MINUTE).await;
+    rig.storage.put(&path, "rows".into()).await.unwrap();
+    rig.env.sleep(15 * MINUTE).await;
+    assert_eq!(rig.storage.list("files").await.unwrap().len(), 1, "an orphan stays");
+}
+
+#[tokio::test(start_paused = true)]
 async fn not_even_if_the_cluster_is_founded_anew() {
     let (Rig { env, storage, node, .. }, path) = idle_store().await;
     drop(node);

@@ -57,15 +57,15 @@ pub(super) async fn run(world: Arc<World>, operator: Process, client: Client) {
         world.sleep(rng.up_to(world.plan.pace * 6)).await;
         let partition = rng.any(world.plan.partitions_with_snapshots()).expect("there are some");
         let outcome = match rng.below(400) {
-            0 if !has_log(&partition) => drop_store(&world, &client, &partition).await,
-            1..8 => {
+            0..3 if !has_log(&partition) => drop_store(&world, &client, &partition).await,
+            3..10 => {
                 let (world, client, partition) = (world.clone(), client.clone(), partition.clone());
                 operator.detach(async move {
                     check(&world, &partition, update(&world, &client, &partition, true).await);
                 });
                 Ok(())
             }
-            8..200 => update(&world, &client, &partition, false).await,
+            10..200 => update(&world, &client, &partition, false).await,
             200..260 if !has_log(&partition) => {
                 read_last_complete(&world, &client, &partition).await
             }
@@ -172,7 +172,7 @@ async fn read_last_complete(
 }
 
 async fn drop_store(world: &World, client: &Client, partition: &PartitionId) -> Result<(), Error> {
-    let releases_snapshots = world.rng.one_in(4);
+    let releases_snapshots = world.rng.one_in(2);
     world
         .note(format_args!("the operator drops {partition}; with snapshots: {releases_snapshots}"));
     let earlier = {

@@ -82,6 +82,20 @@ async fn nor_does_one_of_a_store_that_only_an_import_has_filled() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_open_sees_the_second_of_two_restored_manifests_on_a_trimmed_log() {
+    let world = world_from(0).await;
+    let empty = begin_import(&world).await;
+    assert_eq!(replay(&world).await, Ok(3));
+    let newer = world.storage.get(MANIFEST).await.unwrap().bytes;
+    world.storage.put(MANIFEST, empty).await.unwrap();
+    assert_eq!(world.client.refresh(&world.partition).await.unwrap().durable, 0);
+    // The primary has nothing to write, so nothing tells it of this one.
+    world.storage.put(MANIFEST, newer).await.unwrap();
+    world.log.state.lock().trim_to(3);
+    assert_eq!(replay(&world).await, Ok(3));
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_empty_backup_is_replayed_if_the_log_starts_where_the_rows_began() {
     let world = world_from(0).await;
     let empty = begin_import(&world).await;
