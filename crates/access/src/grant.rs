@@ -103,7 +103,16 @@ fn need(request: &request::Body) -> Need<'_> {
 impl Grant {
     /// Refuses a request that is outside the grant.
     pub fn authorize(&self, request: &request::Body) -> Result<(), Refusal> {
-        let needed = match need(request) {
+        self.check(need(request))
+    }
+
+    /// The same for a packed read, which is always an owner's.
+    pub fn authorize_packed_read(&self, job: &Name) -> Result<(), Refusal> {
+        self.check(Need::Job(Right::Write, job.as_str()))
+    }
+
+    fn check(&self, need: Need<'_>) -> Result<(), Refusal> {
+        let needed = match need {
             Need::Nothing => return Ok(()),
             Need::Job(right, job) if self.covers(right, job) => return Ok(()),
             Need::Cluster(right) if self.covers_cluster(right) => return Ok(()),

@@ -8,6 +8,7 @@ use tidemark_cluster::ClusterId;
 use tidemark_env::{Env, Pool, Spawned};
 use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{Format, Reason, Refusal, TaskId};
+use tidemark_rpc::{PendingAnswer, TaskRead};
 use tidemark_tree::Forest;
 
 use crate::constants::{PROBE_READ_TIMEOUT, RAISE_FORMAT_TIMEOUT, READ_TIMING_INTERVAL};
@@ -16,7 +17,7 @@ use crate::lifecycle_phase::{Lifecycle, Phase};
 use crate::membership::Membership;
 use crate::orphan_scan::OrphanScanner;
 use crate::owner_requests::OwnerRequests;
-use crate::read::{FilterReader, Reader, StreamViews};
+use crate::read::{FilterReader, Found, ReadRequest, Reader, StreamViews};
 use crate::refusals::with_storage_timeout;
 use crate::registry::Registry;
 use crate::report::{History, Metrics, Reporter, StoreLister};
@@ -59,15 +60,28 @@ impl Session {
         Self { handlers: Arc::downgrade(handlers), cluster, views, reads }
     }
 
-    async fn read(
+    async fn read_wire(
         self: Arc<Self>,
         node: Arc<Handlers>,
-        request: wire::Read,
+        read: wire::Read,
     ) -> Result<wire::Answers, Refusal> {
-        let began = self.is_timed(&request).then(|| node.env.now());
-        let answers = node.reader.read(&self.views, &request).await;
-        began.inspect(|&began| node.history.note_read(node.env.now() - began));
-        answers
+        let mut found = Found::default();
+        self.find(&node, &ReadRequest::of_wire(&read)?, &mut found).await?;
+        found.into_wire(&read, &self.views, &node.reader.view_quota)
+    }
+
+    /// Samples reads for the latency histogram. One that may wait for an offset would distort it.
+    async fn find(
+        &self,
+        node: &Handlers,
+        read: &ReadRequest<'_>,
+        found: &mut Found,
+    ) -> Result<(), Refusal> {
+        let outcome = node.reader.read(&self.views, read, found).await;
+        if self.reads.add(1).is_multiple_of(READ_TIMING_INTERVAL) && !read.may_wait_for_offset() {
+            node.history.note_read(found.took);
+        }
+        outcome
     }
 
     fn answer_relayed(self: Arc<Self>, node: &Handlers, relay: wire::Relay) -> PendingReply {
@@ -81,13 +95,6 @@ impl Session {
             *counters.last_relayed.lock() = Some(node.env.now());
         }
         tidemark_rpc::Session::answer(self, request)
-    }
-
-    /// Samples reads for the latency histogram. One that may wait for an offset would distort it.
-    fn is_timed(&self, read: &wire::Read) -> bool {
-        let is_owners = |store: &wire::StoreRead| store.incarnation != 0;
-        self.reads.add(1).is_multiple_of(READ_TIMING_INTERVAL)
-            && read.stores.iter().all(|store| is_owners(store) || store.at_least == 0)
     }
 }
 
@@ -103,14 +110,23 @@ impl tidemark_rpc::Session for Session {
         }
     }
 
+    fn read(self: Arc<Self>, read: TaskRead, answer: &mut PendingAnswer) {
+        answer.set(async move {
+            let (node, mut found) =
+                (self.handlers.upgrade().ok_or_else(stopped)?, Found::default());
+            self.find(&node, &ReadRequest::of_packed(&read)?, &mut found).await?;
+            Ok(found.take_packed(read.header.id))
+        });
+    }
+
     fn answer(self: Arc<Self>, request: request::Body) -> PendingReply {
         use reply::Body as Reply;
         use request::Body as Request;
         let Some(node) = self.handlers.upgrade() else {
-            return ready(Err(Refusal::new(Reason::Unavailable, "the node has stopped"))).boxed();
+            return ready(Err(stopped())).boxed();
         };
         match request {
-            Request::Read(it) => reply(Reply::Answers, self.read(node, it)),
+            Request::Read(it) => reply(Reply::Answers, self.read_wire(node, it)),
             Request::Append(it) => {
                 reply(Reply::Progress, async move { node.owner.append(it).await })
             }
@@ -217,6 +233,10 @@ async fn read_filter(
 fn locate(member: &Membership, locate: &wire::Locate) -> Result<wire::Route, Refusal> {
     let route = member.route(&TaskId::new(&locate.job, locate.task)?);
     if route.version == 0 { Err(not_joined()) } else { Ok(route) }
+}
+
+fn stopped() -> Refusal {
+    Refusal::new(Reason::Unavailable, "the node has stopped")
 }
 
 fn not_joined() -> Refusal {

@@ -14,7 +14,7 @@ use tonic::codec::{DecodeBuf, Decoder};
 use tonic_prost::ProstEncoder;
 
 use crate::wire::{Replies, Reply, Request, Requests, request};
-use crate::{Invalid, MAX_ENTRIES_PER_MESSAGE};
+use crate::{Entry, Invalid, MAX_ENTRIES_PER_MESSAGE};
 
 /// A buffer of this size is worth keeping for the next message.
 const SMALL_MESSAGE_BYTES: usize = 32 << 10;
@@ -25,6 +25,11 @@ pub const UNCOUNTED_MESSAGE_BYTES: usize = 16 << 10;
 pub trait Parcel: Message + Default + 'static {
     /// How many entries the encoded message holds. `None` if it is malformed.
     fn count_entries(bytes: &[u8]) -> Option<usize>;
+
+    /// Checks what protobuf takes for mere bytes.
+    fn check(&self) -> Result<(), Invalid> {
+        Ok(())
+    }
 
     /// Decodes bytes that came off the network, and are contiguous.
     fn unpack(bytes: impl Buf) -> Result<Self, Invalid> {
@@ -38,7 +43,8 @@ pub trait Parcel: Message + Default + 'static {
                 "a message holds at most {MAX_ENTRIES_PER_MESSAGE} requests, stores, keys and ranges"
             )));
         }
-        Self::decode(bytes).map_err(|error| Invalid::new(error.to_string()))
+        let message = Self::decode(bytes).map_err(|error| Invalid::new(error.to_string()))?;
+        message.check().map(|()| message)
     }
 }
 
@@ -54,6 +60,10 @@ impl Parcel for Requests {
     fn count_entries(bytes: &[u8]) -> Option<usize> {
         const REQUESTS: u32 = 1;
         sum_fields(bytes, &[REQUESTS], Request::count_entries)
+    }
+
+    fn check(&self) -> Result<(), Invalid> {
+        Entry::check_all(&self.packed)
     }
 }
 
@@ -183,7 +193,7 @@ mod tests {
                 vec![read(1, len - 2, 0)],
                 vec![read(1, 0, len - 2)],
             ] {
-                let bytes = Requests { requests }.encode_to_vec();
+                let bytes = Requests { requests, ..Default::default() }.encode_to_vec();
                 assert_eq!(Requests::unpack(&bytes[..]).is_ok(), fits);
             }
         }

@@ -9,6 +9,7 @@ mod key_filter;
 mod key_prefix;
 mod key_range;
 mod names;
+mod packed_frame;
 mod packed_read;
 mod range_page;
 mod records;
@@ -26,6 +27,9 @@ pub use crate::key_filter::{CLIPPED_KEY_BYTES, FilterLayout, clip_key, key_hash}
 pub use crate::key_prefix::Prefix;
 pub use crate::key_range::{Direction, KeyRange, KeyRangeRef, compare_keys};
 pub use crate::names::{ChangelogId, Name, PartitionId, TaskId};
+pub use crate::packed_frame::{
+    AnswerRef, Entry, Handle, NodeTimes, OwnerFloor, PartitionRef, ReadAt, ReadHeader, ReadRef,
+};
 pub use crate::packed_read::{QueryRef, RangeRef, ResultRef};
 pub use crate::range_page::{Page, lay_over};
 pub use crate::records::{Record, Records, RecordsBuilder, Segment, check_bound, check_key};

@@ -21,10 +21,14 @@ pub struct Name(Arc<str>);
 impl Name {
     /// Accepts 1 to 249 of `A-Za-z0-9._-`, not starting with a dot.
     pub fn new(name: &str) -> Result<Self, Invalid> {
+        Self::check(name).map(|()| Self(name.into()))
+    }
+
+    pub(crate) fn check(name: &str) -> Result<(), Invalid> {
         let allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
         let fits = (1..=MAX_NAME_BYTES).contains(&name.len());
         if fits && !name.starts_with('.') && name.bytes().all(allowed) {
-            return Ok(Self(name.into()));
+            return Ok(());
         }
         let shown: String = name.chars().take(40).collect();
         Err(Invalid::new(format!(

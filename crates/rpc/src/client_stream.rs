@@ -176,7 +176,7 @@ impl Calls {
             requests.push(request);
             batch_bytes += size_bytes;
         }
-        Poll::Ready(Some(Requests { requests }))
+        Poll::Ready(Some(Requests { requests, ..Default::default() }))
     }
 
     /// Gives the caller to wake, if one still waits for this reply.

@@ -13,6 +13,10 @@ pub(crate) const MAX_UNANSWERED: usize = 16_384;
 pub(crate) const LINGER: Duration = Duration::from_millis(1);
 /// Only this many reads of a message are waited for, since each reply searches their list.
 pub(crate) const MAX_LINGERING_READS: usize = 32;
+/// A buffer of packed answers starts this large: room for a tick's.
+pub(crate) const ANSWER_BUFFER_BYTES: usize = 32 << 10;
+/// A thread keeps this many: one for the message that it is making, and one for the next answer.
+pub(crate) const SPARE_ANSWER_BUFFERS: usize = 2;
 
 // The client's connections
 
@@ -91,6 +95,8 @@ pub(crate) const REFLECTION_CALL_BYTES: u64 =
 pub(crate) const ALLOCATION_BYTES: usize = 16;
 /// The future and the state of a request that waits, without its message and its entries.
 pub(crate) const WAITING_REQUEST_BYTES: u64 = 4 << 10;
+/// A bound handle without its names. It may keep the allocation of an evicted replica.
+pub(crate) const BINDING_BYTES: u64 = 512;
 /// A decoded request without its entries, at most.
 pub(crate) const DECODED_REQUEST_BYTES: u64 = 512;
 /// A message up to this size is charged only if its requests have to wait. Decoded, it takes a

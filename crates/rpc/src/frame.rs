@@ -1,4 +1,4 @@
-//! Length-prefixed frames, and their decoder. `docs/protocol.md` describes the format.
+//! Length-prefixed frames, and their decoder. `docs/internals/frames.md` describes the format.
 
 use std::io;
 use std::pin::pin;
@@ -31,6 +31,8 @@ pub enum FrameKind {
     Heartbeat = 2,
     /// A node's last frame: a gRPC status code in one byte, and a text.
     Close = 3,
+    /// The field `packed` of a message, without protobuf around it.
+    Packed = 4,
 }
 
 /// Why a connection has no further frame.
@@ -173,7 +175,8 @@ impl FrameReader {
 
 fn kind(byte: u8) -> Result<FrameKind, FrameError> {
     use FrameKind::*;
-    let known = [Message, Hello, Heartbeat, Close].into_iter().find(|&kind| kind as u8 == byte);
+    let known =
+        [Message, Hello, Heartbeat, Close, Packed].into_iter().find(|&kind| kind as u8 == byte);
     known.ok_or(FrameError::Unexpected(byte))
 }
 

@@ -9,6 +9,7 @@ use futures::FutureExt;
 use prost::Message;
 use tidemark_access::{Buffer, Socket};
 use tidemark_env::Spawned;
+use tidemark_protocol::Entry;
 use tidemark_protocol::wire::Requests;
 use tokio::io::AsyncReadExt;
 use tonic::Status;
@@ -109,18 +110,20 @@ impl OpenStream {
                 return Poll::Ready(broken);
             }
             // The error for a malformed frame follows the replies to those before it.
-            let Some(unencoded) = ready!(replies) else {
+            let Some((mut replies, _charge)) = ready!(replies) else {
                 return Poll::Ready(inbound.failure.take().expect("only a failure ends requests"));
             };
             // Encoding copies them. If that evicts the connection, it is not even begun.
-            let encoded_bytes = unencoded.0.encoded_len() as u64;
+            let packed = std::mem::take(&mut replies.packed);
+            let encoded_bytes = (packed.len() + replies.encoded_len()) as u64;
             if encoded_bytes > SMALL_MESSAGE_BYTES {
                 self.charge(encoded_bytes);
                 if self.inbound.caller.connection.is_closed() {
                     return Poll::Ready(Ok(no_memory()));
                 }
             }
-            self.inbound.socket.send_message(&unencoded.0);
+            self.inbound.socket.send_message(&packed, &replies);
+            drop((packed, replies));
             // A caller that takes a long run of replies slowly is alive, though nothing is read.
             self.inbound.socket.note_life();
         }
@@ -143,6 +146,13 @@ impl Inbound {
                 match self.caller.unpack(payload) {
                     Ok(requests) => return Poll::Ready(Some(requests)),
                     Err(why) => Ok(why),
+                }
+            }
+            Ok((FrameKind::Packed, packed)) => {
+                self.caller.message_bytes.store(packed.len() as u64, Relaxed);
+                match Entry::check_all(&packed) {
+                    Ok(()) => return Poll::Ready(Some(Requests { requests: Vec::new(), packed })),
+                    Err(why) => invalid(&why),
                 }
             }
             Ok((kind, _)) => invalid(&FrameError::Unexpected(kind as u8)),

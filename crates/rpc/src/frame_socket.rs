@@ -74,8 +74,14 @@ impl FrameSocket {
         self.start_frame(kind, payload.len()).extend_from_slice(payload);
     }
 
-    pub fn send_message(&mut self, message: &impl Message) {
-        message.encode_raw(self.start_frame(FrameKind::Message, message.encoded_len()));
+    /// Queues a frame for each of the two that is not empty. `packed` was taken out of `message`.
+    pub fn send_message(&mut self, packed: &[u8], message: &impl Message) {
+        if !packed.is_empty() {
+            self.send(FrameKind::Packed, packed);
+        }
+        if let len @ 1.. = message.encoded_len() {
+            message.encode_raw(self.start_frame(FrameKind::Message, len));
+        }
     }
 
     /// Gives the buffer to put the payload in. It grows once and exactly: doubling would copy a
@@ -180,8 +186,8 @@ mod tests {
         let mut socket = FrameSocket::new(Env::system(), Box::new(socket), &[]);
         let route = Route { primary: "x".repeat(8 << 20), version: 1, ..Default::default() };
         let reply = Reply { id: 1, body: Some(reply::Body::Route(route)) };
-        let message = Replies { replies: vec![reply] };
-        socket.send_message(&message);
+        let message = Replies { replies: vec![reply], ..Default::default() };
+        socket.send_message(&[], &message);
         assert_eq!(socket.held_bytes(), (HEADER_BYTES + message.encoded_len()) as u64);
     }
 }

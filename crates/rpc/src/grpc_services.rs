@@ -23,8 +23,9 @@ use tonic_health::pb::{HealthCheckRequest, HealthCheckResponse};
 use crate::Service;
 use crate::body_buffer_limit::{Encoded, Inbound, Queued, encode};
 use crate::constants::{HEALTH_POLL_INTERVAL, MAX_HEALTH_OR_REFLECTION_BYTES};
-use crate::principal::{PrincipalStream, Waiting, revoked};
-use crate::server_stream::{answer, exchange_with};
+use crate::principal::{PrincipalStream, may_drop, revoked};
+use crate::reply_size::size_in_memory;
+use crate::server_stream::{answer, exchange_with, reply};
 
 pub(crate) const HEALTH_PATH: &str = "/grpc.health.v1.Health/";
 pub(crate) const REFLECTION_PATH: &str = "/grpc.reflection.";
@@ -139,12 +140,15 @@ impl Tidemark for Adapter {
         if caller.login.clone().revoked().now_or_never().is_some() {
             return Err(revoked());
         }
-        let (waiting, (finish, finished)) = (Waiting::new(&request, false), oneshot::channel());
+        let (id, may_drop) = (request.id, may_drop(&request, false));
+        let (finish, finished) = oneshot::channel();
         let charges = (caller.charge_message(), caller.charge_request(request.entries()));
         let answer = answer(self.service.session(), Some(&caller), request, false);
         let connection = caller.connection.clone();
         caller.env.clone().detach(async move {
-            drop(finish.send(caller.finish(waiting, answer, charges).await));
+            let reply = reply(id, caller.finish(may_drop, answer, charges).await);
+            let charge = caller.charge_reply(size_in_memory(&reply));
+            drop(finish.send((reply, charge)));
         });
         let unencoded = finished.await.map_err(|_| Status::unavailable("the node is stopping"))?;
         let reply = stream::iter([unencoded]).map(move |it| encode(&connection, &it.0));

@@ -1,9 +1,31 @@
-//! What a reply takes in memory, which may be many times its encoded size.
+//! A reply in either form, and what it takes in memory, which may be many times its encoded size.
 
 use prost::Message;
 use tidemark_protocol::wire::{Activity, Answer, NodeReport, NodeStatus, Reply, Usage, reply};
 
+use crate::PackedAnswers;
 use crate::constants::ALLOCATION_BYTES;
+
+/// What a stream sends for one request or packed read.
+pub(crate) enum Outgoing {
+    Reply(Reply),
+    /// With the read's id.
+    Packed(u64, PackedAnswers),
+}
+
+impl Outgoing {
+    pub fn id(&self) -> u64 {
+        let (Self::Reply(Reply { id, .. }) | Self::Packed(id, _)) = self;
+        *id
+    }
+
+    pub fn size_in_memory(&self) -> u64 {
+        match self {
+            Self::Reply(reply) => size_in_memory(reply),
+            Self::Packed(_, answer) => size_of::<Self>() as u64 + answer.capacity_bytes(),
+        }
+    }
+}
 
 /// The encoded size stands for its keys, values and names. The rest is what its lists take.
 pub(crate) fn size_in_memory(reply: &Reply) -> u64 {

@@ -186,7 +186,7 @@ async fn a_node_shows_that_it_is_alive_while_a_grpc_message_arrives_slowly() {
         std::io::Result::Ok(())
     };
     let request = wire::Request { body: Some(locate(0, "x".repeat(8 << 20))), id: 1, cluster: 0 };
-    let requests = stream::iter([wire::Requests { requests: vec![request] }]);
+    let requests = stream::iter([wire::Requests { requests: vec![request], ..Default::default() }]);
     let mut replies = Grpc::default().connect(&address, requests.boxed());
     tokio::select! {
         biased;
@@ -261,7 +261,8 @@ async fn reads_that_came_together_leave_together_unless_one_is_slow() {
             let body = request::Body::Read(wire::Read { task, ..Default::default() });
             wire::Request { id, cluster: 0, body: Some(body) }
         };
-        let requests = wire::Requests { requests: (1..).zip(tasks).map(read).collect() };
+        let requests =
+            wire::Requests { requests: (1..).zip(tasks).map(read).collect(), ..Default::default() };
         let mut replies =
             exchange(Env::seeded(1), Arc::new(Reads), stream::iter([requests]).boxed());
         replies.next().await.unwrap().replies.len()
@@ -327,7 +328,7 @@ async fn a_cancelled_call_is_not_sent_and_a_late_reply_reaches_no_other() {
     let id = sent.next().await.unwrap().requests[0].id;
     let replies = [(late.id, 1), (id + 7, 7), (id, 3), (id, 4)];
     let replies = replies.map(|(id, task)| wire::Reply { id, body: Some(route(task, "".into())) });
-    reply.send(wire::Replies { replies: replies.into() }).unwrap();
+    reply.send(wire::Replies { replies: replies.into(), ..Default::default() }).unwrap();
     assert_eq!(next.await, Ok(route(3, "".into())));
 }
 
@@ -447,7 +448,7 @@ async fn a_reply_and_its_copy_both_count_while_it_is_encoded() {
 async fn each_unread_reply_of_a_grpc_call_counts() {
     let (address, ledger, mut taken) = start_witness(1 << 30).await;
     let request = |id| wire::Request { id, cluster: 0, body: Some(locate(0, "".into())) };
-    let message = wire::Requests { requests: (1..10).map(request).collect() };
+    let message = wire::Requests { requests: (1..10).map(request).collect(), ..Default::default() };
     let requests = stream::iter([message]).chain(stream::pending()).boxed();
     let mut replies = Grpc::default().connect(&address, requests);
     // The third is encoded once the first has left, and the second cannot leave unless it is read.
@@ -465,7 +466,8 @@ async fn a_connection_that_its_requests_evict_lets_go_of_them_at_once() {
     let (address, _, mut taken) = start_witness(4 << 20).await;
     let mut requests = vec![wire::Request::default(); 8000];
     requests[0].body = Some(locate(0, "".into()));
-    let messages = stream::iter([wire::Requests { requests }]).chain(stream::pending());
+    let messages =
+        stream::iter([wire::Requests { requests, ..Default::default() }]).chain(stream::pending());
     assert!(!matches!(
         Frames::default().connect(&address, messages.boxed()).next().await,
         Some(Ok(_))

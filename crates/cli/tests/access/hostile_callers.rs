@@ -13,7 +13,7 @@ use tokio::net::TcpStream;
 use tonic::Code;
 use tonic_health::pb::{HealthCheckRequest, HealthCheckResponse};
 
-use crate::raw_frames::{self, CLOSE, HEARTBEAT, HELLO, MESSAGE, PREFACE, frame};
+use crate::raw_frames::{self, CLOSE, HEARTBEAT, HELLO, MESSAGE, PACKED, PREFACE, frame};
 use crate::raw_grpc::{Call, Connection, framed, header};
 use crate::raw_stream::Stream;
 use crate::{STORE, TIMEOUT, Transport, World, eventually, on_each_transport, read, write};
@@ -316,7 +316,7 @@ async fn frames_out_of_place_end_their_connection() {
         connection.send(start.into());
         assert_eq!(connection.admitted().await, Err(Code::Unavailable));
     }
-    for later in [hello, frame(CLOSE, &[0]), frame(4, &[])] {
+    for later in [hello, frame(CLOSE, &[0]), frame(PACKED, &[9]), frame(5, &[])] {
         let mut call = attack.stream().await;
         call.send(later);
         assert_eq!(call.next().await, Err(Code::InvalidArgument));

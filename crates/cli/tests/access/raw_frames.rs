@@ -12,6 +12,7 @@ pub const MESSAGE: u8 = 0;
 pub const HELLO: u8 = 1;
 pub const HEARTBEAT: u8 = 2;
 pub const CLOSE: u8 = 3;
+pub const PACKED: u8 = 4;
 
 /// It reads only when it is asked to.
 pub struct Connection {
@@ -65,7 +66,8 @@ impl Connection {
         self.payload(MESSAGE).await
     }
 
-    async fn payload(&mut self, expected: u8) -> Result<Vec<u8>, Code> {
+    /// The next frame that is no heartbeat, which must be of this kind.
+    pub async fn payload(&mut self, expected: u8) -> Result<Vec<u8>, Code> {
         loop {
             match self.frame().await.map_err(|_| Code::Unavailable)? {
                 (HEARTBEAT, _) => {}

@@ -137,5 +137,5 @@ pub fn framed(message: &impl Message) -> Bytes {
 /// One message, with ids from 1.
 pub fn framed_requests(bodies: impl IntoIterator<Item = request::Body>) -> Bytes {
     let requests = (1..).zip(bodies).map(|(id, body)| Request { id, cluster: 0, body: Some(body) });
-    framed(&Requests { requests: requests.collect() })
+    framed(&Requests { requests: requests.collect(), ..Default::default() })
 }

@@ -8,8 +8,9 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_env::Instant;
-use tidemark_protocol::{Direction, KeyRange, QueryRef, RangeRef, wire};
+use tidemark_protocol::{Direction, KeyRange, QueryRef, RangeRef};
 
+use super::request::{ReadRequest, StoreRequest};
 use super::source::Source;
 use crate::constants::{DEAD_ROW_PROGRESS_BYTES, DEAD_ROW_PROGRESS_TTL};
 
@@ -35,16 +36,20 @@ struct Passed {
 /// A read's first query, if that is a range. Only that is sure of a result.
 #[derive(Clone, Copy)]
 pub(super) struct FirstRange<'a> {
-    read: &'a wire::Read,
+    task: (&'a str, u32),
+    asked: &'a StoreRequest<'a>,
     source: &'a Source,
     store: usize,
     range: RangeRef<'a>,
 }
 
 impl<'a> FirstRange<'a> {
-    pub fn of(read: &'a wire::Read, queries: &'a [u8], sources: &'a [Source]) -> Option<Self> {
-        let QueryRef::Range(store, range) = QueryRef::all(queries).next()? else { return None };
-        Some(Self { read, source: &sources[store], store, range })
+    pub fn of(read: &'a ReadRequest<'_>, sources: &'a [Source]) -> Option<Self> {
+        let QueryRef::Range(store, range) = QueryRef::all(&read.queries).next()? else {
+            return None;
+        };
+        let (task, asked) = ((read.job, read.task), &read.stores[store]);
+        Some(Self { task, asked, source: &sources[store], store, range })
     }
 
     /// The packed query for what is left of it after `key`.
@@ -57,14 +62,14 @@ impl<'a> FirstRange<'a> {
     }
 
     fn search(self) -> Search {
-        let (Source { view, offset, epoch, .. }, store) =
-            (self.source, &self.read.stores[self.store]);
+        let (Source { view, offset, epoch, .. }, store) = (self.source, self.asked);
         let KeyRange { start, end } = self.range.keys.into();
         let (generation, incarnation) = (view.generation().0, view.meta().incarnation.0);
         // An owner may have rows left out that have expired by its own stream time.
-        let (owner, pinned, time) = (store.incarnation, store.view, store.stream_time_ms);
+        let (owner, pinned, time) =
+            (store.floor.incarnation.0, store.view, store.floor.stream_time.0);
         Search {
-            partition: (self.read.job.clone(), store.store.clone(), self.read.task),
+            partition: (self.task.0.into(), store.name.into(), self.task.1),
             state: [generation, epoch.0, incarnation, offset.0, owner, pinned, time],
             keys: (start, end),
             is_reverse: self.range.direction == Direction::Reverse,

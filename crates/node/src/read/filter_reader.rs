@@ -1,6 +1,6 @@
 //! Answers an owner that loads the filters of its partition's files.
 
-use tidemark_protocol::{Reason, Refusal, wire};
+use tidemark_protocol::{Incarnation, Offset, OwnerFloor, Reason, Refusal, wire};
 use tidemark_tree::View;
 use tokio::sync::Semaphore;
 
@@ -55,8 +55,9 @@ impl FilterReader {
             // Allocated only now, since it is larger than the quota of a waiting request allows for.
             Box::pin(async {
                 let replica = sources.registry.named(partition.as_ref())?;
-                let store = wire::StoreRead { incarnation, at_least, ..Default::default() };
-                work(sources.durable_state(&replica, &store).await?.view).await
+                let (incarnation, at_least) = (Incarnation(incarnation), Offset(at_least));
+                let floor = OwnerFloor { incarnation, at_least, ..Default::default() };
+                work(sources.durable_state(&replica, floor).await?.view).await
             })
             .await
         };

@@ -1,5 +1,6 @@
 //! A read's way through a node: the `reader` finds each store's `source`, and gives the
-//! lookups to the tree's read engine, one wave after another, until the reply is full.
+//! lookups to the tree's read engine, one wave after another, until the reply is full. Both forms on
+//! the wire become one `request`, and are answered from what it has `found`.
 //!
 //! `miss_limiter` bounds the lookups that wait for object storage, `pinned_views` keeps the source of
 //! a long scan, and `standby_gate` decides when a standby answers for its primary. `dead_row_progress`
@@ -7,16 +8,20 @@
 
 mod dead_row_progress;
 mod filter_reader;
+mod found;
 mod miss_limiter;
 mod pinned_views;
 mod reader;
+mod request;
 mod source;
 mod standby_gate;
 
 pub(crate) use self::dead_row_progress::DeadRowProgress;
 pub(crate) use self::filter_reader::FilterReader;
+pub(crate) use self::found::Found;
 pub(crate) use self::miss_limiter::MissLimiter;
 pub(crate) use self::pinned_views::{StreamViews, ViewQuota};
 pub(crate) use self::reader::Reader;
+pub(crate) use self::request::ReadRequest;
 pub(crate) use self::source::Sources;
 pub(crate) use self::standby_gate::StandbyGate;

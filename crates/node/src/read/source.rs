@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use smallvec::SmallVec;
 use tidemark_env::Env;
-use tidemark_protocol::{Epoch, Incarnation, Offset, Reason, Refusal, SnapshotId, Timestamp, wire};
+use tidemark_protocol::{Epoch, Offset, OwnerFloor, Reason, Refusal, SnapshotId};
 use tidemark_tree::{Snapshot, View};
 
+use super::request::{PerStore, ReadRequest, StoreRequest};
 use super::{StandbyGate, StreamViews};
 use crate::counters::Counters;
 use crate::primary::{PrimaryPartition, State};
@@ -36,22 +36,21 @@ pub(crate) struct Sources {
 
 impl Sources {
     /// The usual case of [`Sources::find`], which needs no future: an owner reads from replicas that
-    /// are awake, and at or above its floors. `counts` has the queries of each store.
-    pub(super) fn all_at_hand(
+    /// are awake, and at or above its floors. Adds to `sources` until a store is not of that kind.
+    pub(super) fn add_at_hand(
         &self,
-        read: &wire::Read,
-        counts: &[usize],
-    ) -> Option<SmallVec<[Source; 4]>> {
-        self.registry.with_task(&read.job, read.task, |replicas| {
-            let at_hand = |(store, &count): (&wire::StoreRead, &usize)| {
-                let replica = replicas.iter().find(|it| it.id.store.as_str() == store.store)?;
-                let is_usual = store.view == 0 && store.incarnation != 0 && replica.tree.is_awake();
-                let source = check_view(is_usual.then(|| replica.tree.view())?, store);
-                replica.note_use();
-                source.ok().inspect(|_| _ = replica.work.add(count))
-            };
-            read.stores.iter().zip(counts).map(at_hand).collect()
-        })?
+        read: &ReadRequest<'_>,
+        sources: &mut PerStore<Source>,
+    ) -> Option<()> {
+        for store in &read.stores {
+            let by_name = || self.registry.existing(read.job, store.name, read.task);
+            let replica = store.binding.map_or_else(by_name, |it| it.resolve(by_name))?;
+            let is_usual = store.view == 0 && store.is_owners() && replica.tree.is_awake();
+            sources.push(check_view(is_usual.then(|| replica.tree.view())?, store.floor).ok()?);
+            replica.note_use();
+            replica.work.add(store.queries);
+        }
+        Some(())
     }
 
     /// The pinned view that the read names; or durable state for the owner, who alone names an
@@ -59,24 +58,22 @@ impl Sources {
     pub(super) async fn find(
         &self,
         views: &StreamViews,
-        read: &wire::Read,
-        store: &wire::StoreRead,
-        queries: usize,
+        read: &ReadRequest<'_>,
+        store: &StoreRequest<'_>,
         wait: Duration,
     ) -> Result<Source, Refusal> {
-        let (job, name) = (&read.job, &store.store);
-        let replica = match store.incarnation {
-            0 => self.registry.find_for_reader(job, name, read.task).await?,
-            _ => Some(self.registry.find(job, name, read.task)?),
+        let replica = match store.is_owners() {
+            false => self.registry.find_for_reader(read.job, store.name, read.task).await?,
+            true => Some(self.registry.find(read.job, store.name, read.task)?),
         };
         let replica = replica.ok_or_else(unknown_store)?;
-        replica.work.add(queries);
-        let at_least = Offset(store.at_least);
+        replica.work.add(store.queries);
+        let at_least = store.floor.at_least;
         if store.view != 0 {
             let source = views.get(store.view, &replica.id, self.env.now())?;
             if source.offset < at_least { Err(behind(source.offset, at_least)) } else { Ok(source) }
-        } else if store.incarnation != 0 {
-            self.durable_state(&replica, store).await
+        } else if store.is_owners() {
+            self.durable_state(&replica, store.floor).await
         } else {
             Box::pin(async {
                 let mut primary = self.claimer.primary(&replica, IfCorrupt::Refuse).await?;
@@ -86,7 +83,7 @@ impl Sources {
                 }
                 // The wait may be long, and the replica could not be evicted while it had a reference.
                 drop(replica);
-                external_state(&primary, SnapshotId::new(store.snapshot), at_least, wait).await
+                external_state(&primary, store.snapshot, at_least, wait).await
             })
             .await
         }
@@ -96,10 +93,10 @@ impl Sources {
     pub(super) async fn durable_state(
         &self,
         replica: &Replica,
-        store: &wire::StoreRead,
+        owner: OwnerFloor,
     ) -> Result<Source, Refusal> {
         self.gate.admit(replica).await?;
-        if let Ok(source) = check_view(replica.tree.view(), store) {
+        if let Ok(source) = check_view(replica.tree.view(), owner) {
             return Ok(source);
         }
         // This replica may just be behind, so only the manifest in storage can fence the owner.
@@ -107,7 +104,7 @@ impl Sources {
         self.counters.reads_behind.add(1);
         let view = Box::pin(replica.tree.refresh()).await;
         let view = view.inspect_err(|error| self.registry.note_failure(&replica.id.task, error));
-        check_view(view.map_err(refusal)?, store)
+        check_view(view.map_err(refusal)?, owner)
     }
 }
 
@@ -186,8 +183,8 @@ fn durable_snapshot(
 }
 
 /// For an owner's read.
-fn check_view(view: Option<View>, store: &wire::StoreRead) -> Result<Source, Refusal> {
-    let (incarnation, floor) = (Incarnation(store.incarnation), Offset(store.at_least));
+fn check_view(view: Option<View>, owner: OwnerFloor) -> Result<Source, Refusal> {
+    let OwnerFloor { incarnation, at_least: floor, stream_time } = owner;
     let Some(view) = view.filter(|view| view.meta().incarnation >= incarnation) else {
         return Err(Refusal::new(
             Reason::UnknownStore,
@@ -207,7 +204,7 @@ fn check_view(view: Option<View>, store: &wire::StoreRead) -> Result<Source, Ref
         return Err(Refusal::new(Reason::Fenced, message));
     }
     let (offset, epoch) = (meta.offset, meta.epoch);
-    let view = view.for_reader_at(Timestamp(store.stream_time_ms));
+    let view = view.for_reader_at(stream_time);
     Ok(Source { offset, epoch, snapshot: None, holds_batches: false, view })
 }
 

@@ -106,11 +106,7 @@ impl Registry {
         store: &str,
         task: u32,
     ) -> Result<Arc<Replica>, Refusal> {
-        let among = |stores: &Vec<Arc<Replica>>| {
-            stores.iter().find(|replica| replica.id.store.as_str() == store).cloned()
-        };
-        let known = self.jobs.read().get(job).and_then(|tasks| among(tasks.get(&task)?));
-        let replica = match known {
+        let replica = match self.existing(job, store, task) {
             Some(replica) => replica,
             None => {
                 let id = PartitionId::new(job, store, task)?;
@@ -119,7 +115,7 @@ impl Registry {
                 unknown.check_limit(&id.task.job)?;
                 let mut jobs = self.jobs.write();
                 let stores = jobs.entry(id.task.job.clone()).or_default().entry(task).or_default();
-                among(stores).unwrap_or_else(|| {
+                among(stores, store).unwrap_or_else(|| {
                     unknown.add(&id.task.job);
                     self.len.fetch_add(1, Relaxed);
                     self.long_name_bytes.fetch_add(id.long_name_bytes(), Relaxed);
@@ -323,14 +319,9 @@ impl Registry {
         self.shortage.lock().unserved.len()
     }
 
-    /// Applies `work` to the replicas that the node has of a task, with the map locked.
-    pub fn with_task<T>(
-        &self,
-        job: &str,
-        task: u32,
-        work: impl FnOnce(&[Arc<Replica>]) -> T,
-    ) -> Option<T> {
-        Some(work(self.jobs.read().get(job)?.get(&task)?))
+    /// The node's replica, if it has one.
+    pub fn existing(&self, job: &str, store: &str, task: u32) -> Option<Arc<Replica>> {
+        among(self.jobs.read().get(job)?.get(&task)?, store)
     }
 
     /// As [`Registry::find`], for the partition that a request names.
@@ -387,4 +378,8 @@ impl Registry {
         replica.primary().inspect(|primary| primary.end());
         true
     }
+}
+
+fn among(replicas: &[Arc<Replica>], store: &str) -> Option<Arc<Replica>> {
+    replicas.iter().find(|replica| replica.id.store.as_str() == store).cloned()
 }

@@ -7,6 +7,7 @@ mod dead_rows;
 mod manifests;
 mod many_files;
 mod memory;
+mod packed;
 
 use std::ops::Range;
 use std::sync::Arc;

@@ -1,5 +1,6 @@
 //! Runs a request's lookups to their end: the engine, the loads that it asks for, and the engine again.
 
+use std::borrow::Cow;
 use std::future::poll_fn;
 use std::task::Poll;
 use std::time::Duration;
@@ -92,8 +93,15 @@ impl ReadOutput {
 
     /// The results, in the form of [`ResultRef`].
     pub fn finish(mut self) -> Vec<u8> {
-        let results = &mut self.results.0;
-        if results.len() <= SPARE_BUFFER_BYTES { results.clone() } else { std::mem::take(results) }
+        self.take_results().into_owned()
+    }
+
+    /// The same, but small ones are only lent, since their buffer is used again.
+    pub fn take_results(&mut self) -> Cow<'_, [u8]> {
+        match &mut self.results.0 {
+            large if large.len() > SPARE_BUFFER_BYTES => std::mem::take(large).into(),
+            small => small[..].into(),
+        }
     }
 
     pub(super) fn next_query(&mut self) -> usize {

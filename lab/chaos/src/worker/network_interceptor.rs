@@ -8,7 +8,7 @@ use futures::stream::{self, BoxStream, StreamExt};
 use parking_lot::Mutex;
 use tidemark_checker::{Digest, Event, Forgery, Micros, NodeCall, Observation, Reply};
 use tidemark_protocol::wire::{self, Replies, Requests, reply, request};
-use tidemark_protocol::{Reason, Records};
+use tidemark_protocol::{AnswerRef, Entry, Handle, Reason, Records};
 use tidemark_rpc::{Broken, CallError, Frames, Lane, Network, Peers};
 
 use super::Worker;
@@ -32,7 +32,7 @@ pub(super) struct DelayedRequest {
 pub(super) struct DelayedAnswer {
     /// The lowest offset at which it was read.
     pub offset: u64,
-    reply: wire::Reply,
+    packed: Vec<u8>,
     stream: mpsc::UnboundedSender<Replies>,
 }
 
@@ -54,6 +54,8 @@ struct Stream {
     worker: Arc<Worker>,
     address: String,
     calls: Mutex<BTreeMap<u64, (Micros, Call)>>,
+    /// The task that each handle is bound to.
+    tasks: Mutex<BTreeMap<Handle, u32>>,
     late: mpsc::UnboundedSender<Replies>,
 }
 
@@ -70,17 +72,21 @@ impl Network for NetworkInterceptor {
         requests: BoxStream<'static, Requests>,
     ) -> BoxStream<'static, Result<Replies, Broken>> {
         let (late, late_replies) = mpsc::unbounded();
-        let (worker, calls) = (self.worker.clone(), Mutex::default());
-        let outward = Arc::new(Stream { worker, address: address.into(), calls, late });
+        let (worker, (calls, tasks)) = (self.worker.clone(), Default::default());
+        let outward = Arc::new(Stream { worker, address: address.into(), calls, tasks, late });
         let inward = outward.clone();
         let requests = requests.map(move |mut batch| {
             batch.requests.retain(|request| outward.lets_out(request));
+            Entry::all(&batch.packed).for_each(|entry| outward.note(entry));
             batch
         });
         let route = self.worker.worker_config.nodes.get(address).map_or(address, String::as_str);
         let replies = self.frames.connect(route, requests.boxed()).map(move |batch| {
-            let replies = batch?.replies.into_iter().filter_map(|reply| inward.let_in(reply));
-            Ok(Replies { replies: replies.collect() })
+            let (Replies { replies, packed }, mut let_in) = (batch?, Vec::new());
+            replies.iter().for_each(|reply| inward.note_reply(reply));
+            let answers = AnswerRef::all(&packed).filter(|&answer| inward.lets_in(answer));
+            answers.for_each(|answer| answer.pack(&mut let_in));
+            Ok(Replies { replies, packed: let_in.into() })
         });
         let ended = stream::iter([Err(Broken::Lost("the stream ended".into()))]);
         stream::select(replies.chain(ended), late_replies.map(Ok)).boxed()
@@ -112,20 +118,37 @@ impl Stream {
         true
     }
 
-    fn let_in(&self, reply: wire::Reply) -> Option<wire::Reply> {
-        let call = self.calls.lock().remove(&reply.id);
-        match (call, &reply.body) {
-            (Some((_, Call::Read { task })), Some(reply::Body::Answers(answers))) => {
-                if let Some(delayed) = &mut self.worker.control(task).delayed_answers {
-                    let offset = answers.stores.iter().map(|answer| answer.offset).min()?;
-                    delayed.push(DelayedAnswer { offset, reply, stream: self.late.clone() });
-                    return None;
-                }
+    fn note(&self, entry: Entry<'_>) {
+        match entry {
+            Entry::Bind(handle, partition) => {
+                self.tasks.lock().insert(handle, row_encoding::task_of(partition.task));
             }
-            (Some((sent, call)), Some(body)) => self.record(sent, call, body),
-            _ => {}
+            Entry::Free(_) => {}
+            Entry::Read(read) => {
+                let (handle, _) = read.stores().next().expect("a read has a store");
+                let call = Call::Read { task: self.tasks.lock()[&handle] };
+                let now = self.worker.worker_config.clock.now();
+                self.calls.lock().insert(read.header.id, (now, call));
+            }
         }
-        Some(reply)
+    }
+
+    fn lets_in(&self, answer: AnswerRef<'_>) -> bool {
+        let call = self.calls.lock().remove(&answer.id);
+        let Some((_, Call::Read { task })) = call else { return true };
+        let Some(delayed) = &mut self.worker.control(task).delayed_answers else { return true };
+        let (offset, mut packed) = (answer.stores().map(|at| at.offset.0).min(), Vec::new());
+        answer.pack(&mut packed);
+        let offset = offset.expect("an answer has a store");
+        delayed.push(DelayedAnswer { offset, packed, stream: self.late.clone() });
+        false
+    }
+
+    fn note_reply(&self, reply: &wire::Reply) {
+        let call = self.calls.lock().remove(&reply.id);
+        if let (Some((sent, call)), Some(body)) = (call, &reply.body) {
+            self.record(sent, call, body);
+        }
     }
 
     fn record(&self, sent: Micros, call: Call, body: &reply::Body) {
@@ -168,7 +191,6 @@ impl Call {
     fn of(body: &request::Body) -> Option<Self> {
         Some(match body {
             request::Body::Relay(relay) => return Self::of(&relay.clone().into_request()?),
-            request::Body::Read(read) => Self::Read { task: row_encoding::task_of(read.task) },
             request::Body::Open(open) => {
                 Self::Open { store_ref: StoreRef::of(&open.partition)?, log_end: open.log_end }
             }
@@ -224,7 +246,8 @@ impl DelayedRequest {
 impl DelayedAnswer {
     /// Whether its stream was still there to take it.
     pub fn deliver(self) -> bool {
-        self.stream.unbounded_send(Replies { replies: vec![self.reply] }).is_ok()
+        let message = Replies { replies: Vec::new(), packed: self.packed.into() };
+        self.stream.unbounded_send(message).is_ok()
     }
 }
 

@@ -23,7 +23,7 @@ pub fn split(mut bytes: &[u8]) -> (Vec<(u8, Vec<u8>)>, bool) {
     let mut frames = Vec::new();
     while let Some((&[kind, a, b, c, d], rest)) = bytes.split_first_chunk() {
         let len = u32::from_be_bytes([a, b, c, d]) as usize;
-        if kind > 3 || len > MAX_PAYLOAD_BYTES {
+        if kind > 4 || len > MAX_PAYLOAD_BYTES {
             return (frames, false);
         }
         let Some((payload, rest)) = rest.split_at_checked(len) else { break };
@@ -67,7 +67,7 @@ pub async fn run(round: &mut Round) {
                 payload.resize(random.usize(..MAX_PAYLOAD_BYTES), 0);
                 random.fill(&mut payload);
             }
-            bytes.extend(encode(random.u8(..4), &payload));
+            bytes.extend(encode(random.u8(..5), &payload));
         }
         if random.u32(..4) > 0 {
             mutate(random, &mut bytes);

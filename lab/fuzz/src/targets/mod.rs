@@ -36,6 +36,7 @@ pub static TARGETS: &[Target] = targets! {
     "cluster": cluster::run, 2500 x 20, 2 MiB;
     "cluster-checksummed": cluster::checksummed, 15000 x 20, 48 MiB;
     "request": rpc::requests, 5000 x 400, 64 MiB;
+    "packed-read": rpc::packed_reads, 5000 x 400, 64 MiB;
     "socket": rpc::grpc_socket, 500 x 200, 64 MiB;
     "frame": frame::run, 1000 x 1000, 16 MiB;
     "frame-socket": rpc::frame_socket, 500 x 200, 64 MiB;

@@ -13,7 +13,10 @@ use tidemark_node::{Config, Node};
 use tidemark_protocol::wire::open::Start;
 use tidemark_protocol::wire::request::Body;
 use tidemark_protocol::wire::{self, Request, Requests, reply};
-use tidemark_protocol::{Parcel, Record, Records, RecordsBuilder, Timestamp};
+use tidemark_protocol::{
+    AnswerRef, Entry, Handle, Incarnation, Offset, OwnerFloor, Parcel, PartitionId, QueryRef,
+    ReadHeader, Record, Records, RecordsBuilder, ResultRef, Timestamp,
+};
 use tidemark_rpc::{Frames, Lane, Peers, Service, Session, exchange, serve};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
@@ -175,6 +178,24 @@ impl NodeUnderTest {
         }
     }
 
+    /// The entries of a packed frame that would succeed.
+    async fn sample_entries(&self, random: &mut Rng) -> Vec<u8> {
+        let (state, handle) = (self.describe(TARGET).await, Handle(random.u16(..4)));
+        let stores = vec![self.store_read(random, &state)];
+        let (mut entries, mut queries) = (Vec::new(), Vec::new());
+        wire::Read { stores, ..Default::default() }.listed().for_each(|it| it.pack(&mut queries));
+        let (incarnation, at_least) = (Incarnation(state.incarnation), Offset(state.durable));
+        let store = (handle, OwnerFloor { incarnation, at_least, ..Default::default() });
+        handle.pack_bind(&PartitionId::new("job", TARGET, 1).unwrap(), &mut entries);
+        for id in 0..random.u64(1..4) {
+            let (skip_cold, max_dead_rows) = (random.bool(), random.u32(..3));
+            let header = ReadHeader { id, cluster: 0, skip_cold, max_dead_rows };
+            header.pack([store].into_iter(), &queries, &mut entries);
+        }
+        handle.pack_free(&mut entries);
+        entries
+    }
+
     fn store_read(&self, random: &mut Rng, state: &wire::Description) -> wire::StoreRead {
         let (start, end) =
             (noise(random, 1).into(), random.bool().then(|| noise(random, 2).into()));
@@ -303,7 +324,9 @@ pub async fn requests(round: &mut Round) {
         if let Ok(reply::Body::Answers(answers)) = node.call(good).await {
             node.view = Some(answers.stores[0].view).filter(|&it| it != 0).unwrap_or(node.view);
         }
-        let mut bytes = Requests { requests: vec![node.sample(random).await] }.encode_to_vec();
+        let mut bytes =
+            Requests { requests: vec![node.sample(random).await], ..Default::default() }
+                .encode_to_vec();
         protobuf_mutation::mutate(random, &mut bytes);
         let Some(batch) = Requests::unpack(&bytes[..]).ok().filter(|_| !drains(&bytes)) else {
             continue;
@@ -316,6 +339,35 @@ pub async fn requests(round: &mut Round) {
         assert_eq!(refusals.len(), asked);
         round.note(refusals.contains(&false));
         env.sleep(Duration::from_millis(round.random.u64(..100))).await;
+        check_bystander(node.call(read_bystander()).await.unwrap());
+    }
+}
+
+/// Every read of a well-formed packed frame gets one answer or refusal, and a client's decoders take
+/// any mutation of the answers. An input counts as accepted if it has an answer.
+pub async fn packed_reads(round: &mut Round) {
+    let node = NodeUnderTest::start(&mut round.random).await;
+    while round.wants_input() {
+        let (env, random) = (&node.env, &mut round.random);
+        _ = node.call(node.sample(random).await.body.unwrap()).await;
+        let mut entries = node.sample_entries(random).await;
+        mutation::mutate(random, &mut entries);
+        if Entry::check_all(&entries).is_err() {
+            continue;
+        }
+        let asked = Entry::all(&entries).filter(|entry| matches!(entry, Entry::Read(_))).count();
+        let message = Requests { packed: entries.into(), ..Default::default() };
+        let replies = exchange(env.clone(), node.session.clone(), stream::iter([message]).boxed());
+        let replies: Vec<_> = env.timeout(TIMEOUT, replies.collect()).await.expect("no answer");
+        let mut answers: Vec<u8> = replies.iter().flat_map(|it| it.packed.clone()).collect();
+        let refused: usize = replies.iter().map(|it| it.replies.len()).sum();
+        assert_eq!(AnswerRef::all(&answers).count() + refused, asked);
+        mutation::mutate(random, &mut answers);
+        for AnswerRef { mut results, .. } in AnswerRef::all(&answers) {
+            let results = std::iter::from_fn(|| ResultRef::take(&mut results));
+            results.for_each(|result| _ = result.fits(QueryRef::Get(0, &[])));
+        }
+        round.note(refused < asked);
         check_bystander(node.call(read_bystander()).await.unwrap());
     }
 }
@@ -342,7 +394,8 @@ async fn socket(
     let (env, address) = (node.env.clone(), listener.local_addr().unwrap());
     let _server = env.spawn(serve(env.clone(), node.node.clone(), listener).map(drop));
     while round.wants_input() {
-        let message = Requests { requests: vec![node.sample(&mut round.random).await] };
+        let message =
+            Requests { requests: vec![node.sample(&mut round.random).await], ..Default::default() };
         let bytes = mutated(&mut round.random, message.encode_to_vec());
         let mut stream = TcpStream::connect(address).await.unwrap();
         // A reset leaves no port waiting, of which there would be too few.
@@ -376,7 +429,7 @@ fn mutated_frames(random: &mut Rng, mut message: Vec<u8>) -> Vec<u8> {
     match layer {
         2..6 => mutation::mutate(random, &mut frames[layer as usize % 2]),
         6..8 => {
-            frames.insert(random.usize(..=2), frame::encode(random.u8(..5), &noise(random, 12)))
+            frames.insert(random.usize(..=2), frame::encode(random.u8(..6), &noise(random, 12)))
         }
         _ => {}
     }

@@ -6,9 +6,9 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{
-    Epoch, Generation, Incarnation, Offset, Reason, Record, Refusal, ResultRef,
+    AnswerRef, Epoch, Generation, Incarnation, Offset, ReadAt, Reason, Record, Refusal, ResultRef,
 };
-use tidemark_rpc::Session;
+use tidemark_rpc::{PendingAnswer, Session, TaskRead};
 
 use crate::failpoints::Failpoint;
 use crate::machine::Process;
@@ -75,6 +75,19 @@ impl Session for CheckedSession {
         })
     }
 
+    fn read(self: Arc<Self>, mut read: TaskRead, answer: &mut PendingAnswer) {
+        let most = &mut read.header.max_dead_rows;
+        *most = self.world.plan.max_dead_rows.unwrap_or(*most);
+        let request = request::Body::Read(read.to_wire());
+        self.note_call(&request);
+        let mut unchecked = PendingAnswer::new(std::future::pending());
+        self.session.clone().read(read, &mut unchecked);
+        answer.set(unchecked.inspect(move |answer| {
+            let reply = answer.as_ref().map(|packed| reply_to_read(packed.as_ref()));
+            self.depart(&request, None, &reply.map_err(Refusal::clone));
+        }));
+    }
+
     fn answer(self: Arc<Self>, mut request: request::Body) -> BoxFuture<'static, Answer> {
         if let (request::Body::Read(read), Some(most)) =
             (&mut request, self.world.plan.max_dead_rows)
@@ -85,13 +98,7 @@ impl Session for CheckedSession {
         if let request::Body::Probe(_) = request {
             return self.session.clone().answer(request);
         }
-        self.world.trace.count("call");
-        self.world.note(format_args!(
-            "{:?} asks {:?}: {}",
-            self.caller,
-            self.node,
-            WithoutPayload(&request)
-        ));
+        self.note_call(&request);
         if let request::Body::Append(wire::Append { snapshot: 1.., start, end, .. }) = request {
             self.world.trace.count(if start < end {
                 "snapshot with a segment"
@@ -120,6 +127,12 @@ impl CheckedSession {
         session: Arc<dyn Session>,
     ) -> Self {
         Self { world, caller, node, session }
+    }
+
+    fn note_call(&self, request: &request::Body) {
+        let Self { world, caller, node, .. } = self;
+        world.trace.count("call");
+        world.note(format_args!("{caller:?} asks {node:?}: {}", WithoutPayload(request)));
     }
 
     fn arrive(&self, request: &request::Body) -> Option<(Partition, Arrival)> {
@@ -308,6 +321,15 @@ impl CheckedSession {
         calls.opens.push(open);
         Ok(())
     }
+}
+
+/// The reply that says what a `packed` answer does.
+fn reply_to_read(mut packed: &[u8]) -> reply::Body {
+    let answer = AnswerRef::take(&mut packed).expect("a node packs a whole answer");
+    let store =
+        |at: ReadAt| wire::Answer { offset: at.offset.0, epoch: at.epoch.0, ..Default::default() };
+    let (stores, results) = (answer.stores().map(store).collect(), answer.results.to_vec().into());
+    reply::Body::Answers(wire::Answers { stores, results, ..Default::default() })
 }
 
 impl NodeCalls {

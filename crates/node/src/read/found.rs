@@ -1,0 +1,78 @@
+//! What a read has found, and its two forms on the wire.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_protocol::{
+    NodeTimes, Page, PartitionId, RangeRef, ReadAt, Refusal, SnapshotId, wire,
+};
+use tidemark_rpc::PackedAnswers;
+use tidemark_tree::ReadOutput;
+
+use super::request::PerStore;
+use super::source::Source;
+use super::{StreamViews, ViewQuota};
+
+#[derive(Default)]
+pub(crate) struct Found {
+    pub(super) sources: PerStore<Source>,
+    pub(super) output: ReadOutput,
+    pub took: Duration,
+}
+
+impl Found {
+    /// The answer to the packed read of this `id`.
+    pub fn take_packed(&mut self, id: u64) -> PackedAnswers {
+        let stores = self.sources.iter().map(|it| ReadAt { offset: it.offset, epoch: it.epoch });
+        PackedAnswers::new((id, self.times()), stores, self.output.take_results())
+    }
+
+    /// The answer to `read`. It pins the source of each partial answer, for callers that want the rest at
+    /// the same offset.
+    pub fn into_wire(
+        self,
+        read: &wire::Read,
+        views: &Arc<StreamViews>,
+        quota: &Arc<ViewQuota>,
+    ) -> Result<wire::Answers, Refusal> {
+        let answer = |(store, source): (&wire::StoreRead, &Source)| wire::Answer {
+            offset: source.offset.0,
+            epoch: source.epoch.0,
+            view: store.view,
+            snapshot: SnapshotId::number_or_zero(source.snapshot),
+            ..Default::default()
+        };
+        let NodeTimes { node_us, disk_us, storage_us } = self.times();
+        let mut stores: Vec<_> = read.stores.iter().zip(&self.sources).map(answer).collect();
+        let mut results = self.output.finish().into();
+        if read.queries.is_empty() {
+            read.list_results(&std::mem::take(&mut results), &mut stores);
+        }
+        for ((store, source), answer) in read.stores.iter().zip(self.sources).zip(&mut stores) {
+            if store.pin && store.view == 0 && (store.more_keys || !is_complete(store, answer)) {
+                let partition = PartitionId::new(&read.job, &store.store, read.task)?;
+                answer.view = views.pin(quota, partition, source)?;
+            }
+        }
+        Ok(wire::Answers { stores, results, node_us, disk_us, storage_us })
+    }
+
+    fn times(&self) -> NodeTimes {
+        let micros = |time: Duration| time.as_micros().try_into().unwrap_or(u32::MAX);
+        NodeTimes {
+            node_us: micros(self.took),
+            disk_us: micros(self.output.disk_wait),
+            storage_us: micros(self.output.storage_wait),
+        }
+    }
+}
+
+fn is_complete(store: &wire::StoreRead, answer: &wire::Answer) -> bool {
+    let whole = |(range, page): (&wire::Range, &wire::Page)| {
+        let rows = || Page::from_wire(page.clone()).map_or(0, |page| page.live_rows());
+        !page.more || rows() == RangeRef::from(range).limit
+    };
+    answer.lookups.len() == store.keys.len()
+        && answer.pages.len() == store.ranges.len()
+        && store.ranges.iter().zip(&answer.pages).all(whole)
+}
