@@ -4,7 +4,7 @@ One file for each key decision: the problem and how we knew, the options with th
 failed, and the wrong guesses. Designs that were built and lost are in [alternatives](alternatives/README.md).
 
 **Where to start.** Read [how it works](../docs/concepts.md), with [the glossary](../docs/glossary.md) for the words, and
-[the benchmark](../docs/benchmark.md) for the job and the scenarios that most entries measure. Then read
+[the benchmark](../lab/bench/README.md) for the job and the scenarios that most entries measure. Then read
 [first-design](first-design.md) and [own-engine](own-engine.md). Of the rest,
 [serving-threads](serving-threads.md) and [overloaded-disk](overloaded-disk.md) are short and typical, and
 [simulation](simulation.md) shows how it is all tested.
@@ -12,12 +12,14 @@ failed, and the wrong guesses. Designs that were built and lost are in [alternat
 **How to read an entry.** It tells what we knew when it was written, and a long one goes through several
 passes in the order of time. A note that begins with **Later** marks what has been overtaken since.
 [docs/](../docs) describes the store as it is, and [performance.md](../docs/performance.md) has the present
-figures. Entries, and the commands in them, have today's flags and fault names. To repeat a run at `e916ed7` or earlier, use [the former names](../docs/glossary.md#former-names), such as `--patience` for `--timeout`.
+figures. Entries, and the commands in them, have today's flags and fault names. To repeat a run at `e916ed7` or earlier, use [the former names](before-the-first-release.md#former-names), such as `--patience` for `--timeout`.
 
 Unless an entry says otherwise, its figures come from a 32-core machine that was busy with other work, so
 trust its ratios more than its times. "A load of 120" is that machine's load average. "Scale 0.1" is
 `tidemark bench --scale 0.1`, a tenth of the full benchmark. "µs a payment" is CPU time. Figures in bold are
 either what was chosen or a target that was missed.
+
+[early-measurements](early-measurements.md) keeps the figures that the manual no longer gives, and [before-the-first-release](before-the-first-release.md) its notes on unreleased builds.
 
 **Bugs** that a review of `c677d2f` found, and those found while they were fixed, have a file each in [bugs](bugs), named by the symptom.
 [cost-of-the-fixes](cost-of-the-fixes.md) adds them up.

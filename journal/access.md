@@ -66,4 +66,4 @@ end of revoked streams, and the limits on decoded requests, waiting requests and
 and brings a second HTTP stack and a client for STS to do it. We read the two files ourselves, and leave
 roles and single sign-on to the `aws` command, which whoever has such a profile has too.
 
-What TLS costs is in [performance.md](../docs/performance.md#tls).
+What TLS costs is in [performance.md](early-measurements.md#tls).

@@ -6,7 +6,7 @@ Kafka Streams jobs get [`TidemarkAssignor`](#for-kafka-streams) by default.
 
 ## The problem
 
-With tasks spread over 6 nodes we did [0.8 times RocksDB's work for each core](../docs/performance.md#against-embedded-engines), and 1.4 times with tasks placed by
+With tasks spread over 6 nodes we did [0.8 times RocksDB's work for each core](early-measurements.md#against-embedded-engines), and 1.4 times with tasks placed by
 their primary. But only the benchmark could place them, so the better figure was nobody's. Its code sorted the tasks by primary and cut the list into equal
 counts. That ignores load, and a change near the head of the list shifts tasks all the way down it.
 

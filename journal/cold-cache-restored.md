@@ -32,7 +32,7 @@ GETs, against its bound of 150.
 
 ## The first runs
 
-One each, with a debug build, on a machine of 32 cores with a load of about 30. [performance.md](../docs/performance.md#the-eased-cold-cache) has the figures.
+One each, with a debug build, on a machine of 32 cores with a load of about 30. [performance.md](early-measurements.md#the-eased-cold-cache) has the figures.
 
 - **At scale 0.05 the job had not caught up with its own cold start when the node was killed.** Read p99 was about 40 s then. So the 40 s
   of warm-up are a test in themselves, which the early read had hidden.

@@ -2,7 +2,7 @@
 
 **In short.** Nodes cache rows and not only blocks, save their hottest rows beside the files, and keep to a
 budget of GETs. At a tenth of the scale, reads are fast again 7 s after a kill. At full scale that target
-[is missed](../docs/performance.md#failures).
+[is missed](early-measurements.md#failures).
 
 **Later** the scenario was [restored](cold-cache-restored.md). All figures here are from its eased form.
 
@@ -149,7 +149,7 @@ The rest of the time went to what followed. `cold-cache --scale 0.1`, on new see
 
 The last two changes were not measured apart. Single seconds still pass 10 ms, with no fault too. It has not
 run at full scale. **Later** it did, with 2,400 tasks. It kept to its GETs and
-[missed the target on latency](../docs/performance.md#failures).
+[missed the target on latency](early-measurements.md#failures).
 
 ## Fewer hedges
 

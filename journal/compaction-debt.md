@@ -94,7 +94,7 @@ Debt does not grow in `peak`. Over five stretches of 40 s at scale 0.08 its mean
 - The run at 33 GB kept up for a minute, with seconds at 8 and 13 ms, and fell behind as the machine filled.
   It used 1.3 cores, and made no GET for a miss. We take it to have waited for CPU, but **it has not been run
   on a quiet machine.** Storage held 27.7 GB for 32.7 GB of rows.
-  **Later** it [held its rate for ten minutes](../docs/performance.md#one-deep-task), though not its latency.
+  **Later** it [held its rate for ten minutes](early-measurements.md#one-deep-task), though not its latency.
 
 ## Where the reads wait
 

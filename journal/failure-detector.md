@@ -1,7 +1,7 @@
 # One failure detector for reads
 
 **Decision.** A client judges nodes, and not reads. One task counts each node's silence while reads wait for it, and a read only listens for a change of
-verdict. Its timer is cancelled when no read waits. [The protocol](../docs/protocol.md#which-node-the-owner-reads-from) has the five rules, which both clients follow.
+verdict. Its timer is cancelled when no read waits. [The protocol](../docs/internals/protocol.md#which-node-the-owner-reads-from) has the five rules, which both clients follow.
 
 **The problem.** Each read armed a timer of its own, and had up to seven mechanisms behind it, each added to correct the last: a probe, a hedge on silence, a
 delay that doubled, a hedge of slow reads, permits for those, a watch for the primary's return, and a timeout on the second node. The Java client had only some of them.

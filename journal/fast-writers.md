@@ -1,6 +1,6 @@
 # Fast writers on small nodes
 
-**Decision.** When memory is short, a fast writer's segments [spill to the disk cache](../docs/caches.md#spills), and become one flush
+**Decision.** When memory is short, a fast writer's segments [spill to the disk cache](../docs/internals/caches.md#spills), and become one flush
 of the usual size. A job has as many uploads under way as the node has memory for. That raises a small node's intake about fivefold,
 and does not remove the bound: an SST is still in memory for as long as its PUT takes.
 
@@ -53,6 +53,6 @@ the allocator returning pages, since the node is always at its limit. Without a 
 ## The bound on an open transaction
 
 Draw 89 writes 90 MB a second and commits every 30 s. The task must keep those rows to read them, and cannot commit by itself, since only the job knows its input position.
-So the job has to commit by size too, as Kafka Streams' KIP-892 proposes. [The sizing guide](../docs/sizing.md#large-transactions) says so. The client reports the open
+So the job has to commit by size too, as Kafka Streams' KIP-892 proposes. [The sizing guide](../docs/rust-client.md#large-transactions) says so. The client reports the open
 transaction's size, and refuses a write beyond 2 GiB. Blocking that write could never end, and spilling would give a worker a disk. The limit is high since a job that
 meets it fails, where it might have had the memory.

@@ -15,7 +15,7 @@ retention is shorter than the flush age are all above what the files hold. [Know
 | The owner keeps a filter of all its keys | It would serve ids with any retention, but takes hundreds of megabytes for a real task. The prototype gained nothing from it in `peak`. |
 | **The primary reports them** | 40 bytes more in each acknowledgement. |
 
-Bounds are an answer at an offset, that those keys have no row. So [rule 7](../docs/protocol.md) covers them, and they are dropped once the floor passes them. A range in reverse also stays in the
+Bounds are an answer at an offset, that those keys have no row. So [rule 7](../docs/internals/protocol.md) covers them, and they are dropped once the floor passes them. A range in reverse also stays in the
 task if the overlay fills its limit above the bounds. Such an answer enters the cache only if it is asked for again, or stepped over many deletes.
 
 ## Measured

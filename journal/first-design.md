@@ -44,7 +44,7 @@ The price is memory in the workers, and [a client that does real work](tail.md).
 
 Nodes agree on who holds what through conditional writes to the bucket, so there is no consensus service to
 run: see [slots-and-leases](slots-and-leases.md). The whole came to
-[seven rules](../docs/protocol.md#the-seven-rules). A model went through every interleaving of two tasks and
+[seven rules](../docs/internals/protocol.md#the-seven-rules). A model went through every interleaving of two tasks and
 two nodes, 82,354 states. It broke no promise, and without any one rule it broke one.
 
 ## What makes a read fast

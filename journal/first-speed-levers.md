@@ -8,7 +8,7 @@ The compiler alone gave 1.10 in its entry, so the code may have given little in 
 
 ## Every run
 
-Old is `5876ec2e` with fat LTO, and new is `e90e5e7e` with a profile too, both by Rust 1.95.0. [performance.md](../docs/performance.md#the-present-build) has the commands and the machine.
+Old is `5876ec2e` with fat LTO, and new is `e90e5e7e` with a profile too, both by Rust 1.95.0. [performance.md](early-measurements.md#the-present-build) has the commands and the machine.
 They took turns, old first, and each turn ran `peak` and then `spread`. Time ran out before the new build's third `spread`, which was not started.
 Every run held its rate, with no wrong answer or lost update. Times are in ms. Only the new build reports steal time.
 

@@ -2,7 +2,7 @@
 
 **Decided.** The Rust client and the nodes call each other in length-prefixed frames on TCP. That gives 5 to 7% more
 payments a core-second, and 11% or more where tasks are spread over 12 nodes. gRPC stays on the same port, for Java, health checks and simple clients,
-and as the fallback to an older node. [protocol.md](../docs/protocol.md#frames) has the format. Segments do not ride
+and as the fallback to an older node. [protocol.md](../docs/internals/protocol.md#frames) has the format. Segments do not ride
 with reads: [that gained too little](#not-kept-segments-that-ride-behind-reads).
 
 **The problem.** In `peak` a worker sends one message of about four small reads every 4 ms, and sleeps in between. So

@@ -39,7 +39,7 @@ With the guard, six runs with standbys passed. One in four had failed, so that i
 
 ## The benchmark
 
-The results are in [the guide](../docs/kafka-streams.md#measured).
+The results are in [the guide](early-measurements.md#kafka-streams).
 
 - **The first version was unfair to RocksDB.** Event time ran 160 times as fast as the clock, so it made and
   dropped segments all the time. Event time now runs at about the real rate.

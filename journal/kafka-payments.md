@@ -8,7 +8,7 @@ with 100 or 1,000 events a card, and 5.6 times with 10. The target is 4. Waits a
 
 ## The benchmark
 
-[The guide](../docs/kafka-streams.md#the-payments-job) has the method and the figures. These were the choices:
+[The guide](early-measurements.md#the-payments-job) has the method and the figures. These were the choices:
 
 - **Runs last for a time, and a model checks the scores.** With a fixed input, the slower side sets the length of a run, and a long run could not be compared at all.
   The model keeps only checksums. Both stores must agree with it on every record, and so with each other.

@@ -5,7 +5,7 @@ first. Rules are found by a search over a few reads that waited. For keys that a
 
 **The problem.** Streams reads one key at a time, so at a round trip of 1 ms a key that is not prefetched caps a thread near 1,000 records a second. The first
 rules were one field at a fixed place, behind separators or behind a label. With them a key in Avro ran at 0.18 of RocksDB's rate, and outer joins, foreign-key
-joins and chained lookups at 0.02 to 0.03. [The guide](../docs/kafka-streams.md#every-kind-of-job) has the figures now.
+joins and chained lookups at 0.02 to 0.03. [The guide](early-measurements.md#every-kind-of-job) has the figures now.
 
 ## The options
 

@@ -1,7 +1,7 @@
 # What is left between a Streams job and RocksDB's speed?
 
 **The decision.** Reads that can be foreseen are sent without a wait: the next page of a queue, and several pages of a long scan. An owner that is short of memory has
-its flushes run back to back. The client does not poll ahead of Streams. [The guide](../docs/kafka-streams.md#every-kind-of-job) has the table, and **the targets of 0.8
+its flushes run back to back. The client does not poll ahead of Streams. [The guide](early-measurements.md#every-kind-of-job) has the table, and **the targets of 0.8
 for each job and 1.2 for the median are missed.**
 
 **The problem.** Once keys were learned, few reads missed, and yet most jobs ran at 0.6 to 1.0 of RocksDB's rate. A profile by the wall clock showed why one by CPU did

@@ -3,7 +3,7 @@
 **Because it read on one core.** Each wave of lookups takes [start permits](memory-holes.md#the-options) for the blocks that it could hold, and a wave of a large read could take them all.
 That is [fixed](bugs/backlog-lowers-read-capacity.md). We first took it for a node near the limit of its CPU, but a collapsed cluster left two thirds of its cores idle.
 
-**The problem.** `failover` and `rebalance` [collapsed at half scale](../docs/performance.md#failures-since-then) on a contended host. In a full `failover`, slow round trips spent 50 ms in the node and none on its disk.
+**The problem.** `failover` and `rebalance` [collapsed at half scale](early-measurements.md#failures-since-then) on a contended host. In a full `failover`, slow round trips spent 50 ms in the node and none on its disk.
 
 ## Measured
 

@@ -17,7 +17,7 @@ settings gave 14,900 and 18,300. In half a minute, one large compaction more or 
 amplification from 2.7 to 4.6. And the disk was often saturated, so most variants ran on tmpfs, which
 leaves out what a read costs. Take differences under 10% as none. This should be done again on a quiet machine.
 
-**Later** the comparison itself [ran on one](../docs/performance.md#against-embedded-engines), with the
+**Later** the comparison itself [ran on one](early-measurements.md#against-embedded-engines), with the
 settings chosen here. The tuning was not repeated.
 
 ## RocksDB
@@ -76,7 +76,7 @@ One run each of 1 GB, one after the other, until the last record was written.
 - We took the sorting of each batch out of the restore, since a vector memtable sorts anyway. Side by side,
   the replay then took 24.8 s against 11.3 s, for the same CPU. It is back. Three of the five 1 GB runs behind
   the first table in the docs, and its 8 GB run, were made without it.
-  **Later** that table was replaced by [new runs](../docs/peers.md#restoring-from-the-log).
+  **Later** that table was replaced by [new runs](../lab/peers/README.md#restoring-from-the-log).
 
 ## RocksDB again, and a row cache
 

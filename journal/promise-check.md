@@ -128,7 +128,7 @@ What the first check did not reach, this one did not either. Nor did its audits 
 
 ## The faults behind the known bugs
 
-Chaos and the audit passed at `c677d2f` with all the review's bugs in it. [The checks](../docs/guarantees.md#running-the-tests) now have what those bugs needed.
+Chaos and the audit passed at `c677d2f` with all the review's bugs in it. [The checks](../lab/README.md#running-the-tests) now have what those bugs needed.
 Each seed below was drawn at random and run once, and every run is here. The commits are from `9981787` to `0499288`, which the second table has.
 The machine's load was 50 to 110 on 32 cores. **No run found a new bug in Tidemark.** One found one in Kafka.
 

@@ -17,7 +17,7 @@ A promise is *broken* if a run or one of the [known issues](../docs/known-issues
 
 | checked by | what that is |
 | --- | --- |
-| chaos, the audit | [The project's own checks](../docs/guarantees.md#who-checks) of Rust clients and of a Kafka Streams job. |
+| chaos, the audit | [The project's own checks](../lab/README.md#who-checks) of Rust clients and of a Kafka Streams job. |
 | histories | An outside recorder, written from the documents alone. It records what Rust clients send and get back under faults, and compares that with the log. Snapshots are compared with a model that their owner keeps. |
 | cases | That recorder's directed checks on real processes, most with no load. Some have a real broker, and a Streams job or a Rust job that was written from the guide. |
 | the comparison | The project's DSL job, which moves between RocksDB and Tidemark under faults. Its output is [compared with RocksDB's](audit.md#the-comparison-with-rocksdb). |

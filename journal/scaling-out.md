@@ -4,7 +4,7 @@
 
 Nothing had run at the full rate, since one machine could not carry it. The benchmark could already use a
 cluster that it had not started, but refused any scenario that ends a node, and one process read the
-whole log. The results are in [performance.md](../docs/performance.md#scaling-out).
+whole log. The results are in [performance.md](early-measurements.md#scaling-out).
 
 ## The benchmark on separate machines
 

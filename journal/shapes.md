@@ -1,7 +1,7 @@
 # Random workloads
 
 **Decision.** `tidemark bench shapes` draws workloads that are TOML files, runs their records one by one against a
-model, and compares Tidemark with embedded RocksDB. [docs/benchmark.md](../docs/benchmark.md#shapes) says how to use it.
+model, and compares Tidemark with embedded RocksDB. [docs/benchmark.md](../lab/bench/README.md#shapes) says how to use it.
 
 ## The problem
 

@@ -7,8 +7,8 @@ second by second, and profiled what it pointed to.
 
 | what came at once | how it showed | now |
 | --- | --- | --- |
-| All of a dead node's owners sent their whole tails. | Reads queued behind them on the survivors' threads. | A tail goes [in 40 slices](../docs/protocol.md#writing), over 1.5 s. |
-| New standbys were paced by their GETs, and a GET may be 32 MiB. | Downloads took more CPU than all reads. | [Each 512 KiB counts](../docs/caches.md#the-get-budget) as a GET. |
+| All of a dead node's owners sent their whole tails. | Reads queued behind them on the survivors' threads. | A tail goes [in 40 slices](../docs/internals/protocol.md#writing), over 1.5 s. |
+| New standbys were paced by their GETs, and a GET may be 32 MiB. | Downloads took more CPU than all reads. | [Each 512 KiB counts](../docs/internals/caches.md#the-get-budget) as a GET. |
 | Free pages were purged under a lock that every allocation needed. | All serving threads of a node stood still for 150 to 240 ms. | The timer's thread purges, without that lock. |
 | A transaction that ran again after an abort sorted its hottest card's records for each read. | The busiest task paused for up to 118 ms, with no fault, while the control took 1 ms. | A long chain of the overlay stays sorted until the next write. |
 

@@ -1,4 +1,4 @@
-# Each alert has a runbook under its name in docs/operations.md. The nodes are taken to be scraped
+# Each alert has a runbook under its name in docs/runbooks.md. The nodes are taken to be scraped
 # as the Prometheus job "tidemark". A stream processing job is the label stream_job.
 groups:
   - name: tidemark

@@ -23,7 +23,7 @@ So a second late record for the same window, first after a second restart, count
 
 | not chosen | why |
 | --- | --- |
-| a marker row, or an offset in the late row | A row is [a function of one record](../../docs/kafka-rows.md), which `import`, `rebuild` and `verify` rely on. |
+| a marker row, or an offset in the late row | A row is [a function of one record](../../docs/internals/kafka-rows.md), which `import`, `rebuild` and `verify` rely on. |
 | a marker among the input offsets | One number cannot say which late rows came before the last write that was on time, and which after. |
 | to move stream time by 1 ms at such a write | Other windows would expire too soon. |
 | to delete late rows when RocksDB would | A later task must find them first, by a scan of the store. |

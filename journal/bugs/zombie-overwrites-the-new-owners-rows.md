@@ -13,7 +13,7 @@ each send cannot mend that, since the pause can come between the two.
 - An owner that finds another's records first confirms that it is still a member of the group. It leaves them out, and at its next poll
   logs those keys again with its own rows, or deletes. Its segments wait for that and go as one, so the store stays an exact prefix of the changelog,
   and `verify`, an import and RocksDB need no new rule.
-- The owner may stop first. So each record [names its owner](../../docs/kafka-rows.md#a-zombies-records), and a replay does the same for each record that follows one of a later owner.
+- The owner may stop first. So each record [names its owner](../../docs/internals/kafka-rows.md#a-zombies-records), and a replay does the same for each record that follows one of a later owner.
   Owners are ordered by the changelog's end at their open. Epochs alone start over on a new cluster, where every new record would look late.
 - The last records below the store's offset tell which owners have written. If they are trimmed, the first late record shows it itself: it
   is not at the offset that its writer expected.

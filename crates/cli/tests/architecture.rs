@@ -40,8 +40,8 @@ fn each_crate_uses_exactly_what_the_map_says() {
 fn each_module_that_the_map_names_is_there() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     let text = fs::read_to_string(root.join("ARCHITECTURE.md")).unwrap();
-    // Paths in the bucket follow, and some of those start as a crate's name does.
-    let (map, _) = text.split_once("## In the bucket").unwrap();
+    // Some paths in the bucket start as a crate's name does.
+    let map: String = text.split("\n## ").filter(|it| !it.starts_with("In the bucket")).collect();
     let module = |name: &str| {
         let (name, module) = name.split_once('/')?;
         let source = root.join("crates").join(name).join("src");

@@ -13,7 +13,7 @@ pub struct Config {
     /// The token and the TLS settings for all nodes.
     pub credentials: Credentials,
     /// The cache that all tasks of this client share. Up to half of it goes to the filters of stores whose gets
-    /// mostly find nothing: see docs/owner-filter.md.
+    /// mostly find nothing: see docs/internals/owner-filter.md.
     pub cache_bytes: u64,
     /// A task blocks while its tails hold this much.
     pub tail_bytes: u64,

@@ -1,4 +1,4 @@
-//! How a changelog's records become rows: see `docs/kafka-rows.md`. No I/O.
+//! How a changelog's records become rows: see `docs/internals/kafka-rows.md`. No I/O.
 
 use std::fmt;
 use std::time::Duration;

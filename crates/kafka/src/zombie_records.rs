@@ -1,4 +1,4 @@
-//! Finds the records of a zombie without transactions: see `docs/kafka-rows.md`.
+//! Finds the records of a zombie without transactions: see `docs/internals/kafka-rows.md`.
 //!
 //! Only an owner can leave them out, since it must then log their keys again. So an import stops
 //! before those that nobody has replaced, and the next owner's replay takes it from there.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 
-// What a steady job keeps to. docs/benchmark.md defines it.
+// What a steady job keeps to. lab/bench/README.md defines it.
 
 /// The customer's limit for reads.
 pub(crate) const STEADY_READ_P99_MS: f64 = 10.0;

@@ -1,4 +1,4 @@
-//! A workload's TOML file. docs/benchmark.md explains it with an example.
+//! A workload's TOML file. lab/bench/README.md explains it with an example.
 
 use std::time::Duration;
 

@@ -8,7 +8,7 @@ use tokio::task::block_in_place;
 
 use crate::fixture::{CLEANED_SOON, Rows, TIMEOUT, World, eventually};
 
-/// A header's name, and its three numbers, each of one byte: see docs/kafka-rows.md.
+/// A header's name, and its three numbers, each of one byte: see docs/internals/kafka-rows.md.
 type Named = Option<(&'static str, [u8; 3])>;
 
 /// The first owner, which expects its record at this offset.

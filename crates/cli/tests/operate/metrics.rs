@@ -42,8 +42,8 @@ async fn the_alert_rules_pass_their_tests_and_each_has_a_runbook() {
         run(Command::new(&promtool).current_dir(root()).args(args), "").await.expect(0, "SUCCESS");
     }
     let [rules, tests, book] =
-        [RULES, tests, "docs/operations.md"].map(|path| read_to_string(root().join(path)).unwrap());
-    let headings: Vec<_> = book.lines().filter(|line| line.starts_with("### ")).collect();
+        [RULES, tests, "docs/runbooks.md"].map(|path| read_to_string(root().join(path)).unwrap());
+    let headings: Vec<_> = book.lines().filter(|line| line.starts_with("## ")).collect();
     let alerts = words(&rules, "Tidemark");
     assert!(alerts.contains("TidemarkLag"));
     assert_eq!(words(&tests, "Tidemark"), alerts);
@@ -58,7 +58,7 @@ async fn a_real_node_has_every_metric_that_a_rule_or_a_runbook_names() {
     let metrics = world.metrics("tidemark_job_records_total{stream_job=\"fraud\"}").await;
     let names: BTreeSet<_> =
         series(&metrics).filter_map(|it| it.split(['{', ' ']).next()).collect();
-    for path in [RULES, "docs/operations.md"] {
+    for path in [RULES, "docs/operations.md", "docs/runbooks.md"] {
         let text = read_to_string(root().join(path)).unwrap();
         let named = words(&text, "tidemark_");
         assert!(!named.is_empty());

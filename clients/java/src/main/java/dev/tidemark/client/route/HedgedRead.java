@@ -22,8 +22,8 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 
 /**
- * One attempt at a read, by the failure detector of docs/protocol.md. Any replica at or above the
- * floor may answer, so the standby is asked for a primary that is suspect or much slower.
+ * One attempt at a read, by the failure detector of crates/client/README.md. Any replica at or
+ * above the floor may answer, so the standby is asked for a primary that is suspect or much slower.
  *
  * <p>A read is sent to the other node too if that choice changes while it waits, or if it fails.
  * The first answer counts, and completes {@link #reply} on its connection's thread. Ticks and

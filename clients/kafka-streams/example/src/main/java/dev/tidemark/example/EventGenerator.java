@@ -82,7 +82,8 @@ final class EventGenerator implements AutoCloseable {
       recent[slot] = null;
       return made;
     }
-    // No two have the same time, if there is room: see "Duplicates" in docs/kafka-rows.md.
+    // No two have the same time, if there is room: see "Duplicates" in
+    // docs/internals/kafka-rows.md.
     int stepMs = Math.max(1, 1000 / shape.perSecond);
     int late = random.nextInt(10) == 0 ? random.nextInt(Math.min(stepMs, MOST_STEPS_LATE)) : 0;
     boolean isPayment = random.nextInt(10) > 0;

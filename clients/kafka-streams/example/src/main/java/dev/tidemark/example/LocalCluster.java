@@ -49,7 +49,7 @@ final class LocalCluster implements AutoCloseable {
       return new Plan(SMALL_JVM, SMALL_JVM, brokerCount, broker, "", 3, node);
     }
 
-    /** Object storage is as slow as in docs/benchmark.md. */
+    /** Object storage is as slow as in lab/bench/README.md. */
     static Plan timed(Options options, String node) {
       String java = options.find("java").orElse(TIMED_JVM);
       return new Plan(

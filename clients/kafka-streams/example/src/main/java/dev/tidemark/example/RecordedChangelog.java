@@ -21,7 +21,7 @@ record RecordedChangelog(List<Entry> entries, long end) {
     }
   }
 
-  /** The owner that a record's header names, as docs/kafka-rows.md tells. */
+  /** The owner that a record's header names, as docs/internals/kafka-rows.md tells. */
   record Writer(long since, long epoch) {
     static final Writer NONE = new Writer(-1, 0);
 

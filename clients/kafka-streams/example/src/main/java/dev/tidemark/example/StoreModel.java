@@ -10,8 +10,8 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /**
- * The expected contents of one store of one task, written from docs/kafka-rows.md and Kafka's
- * interfaces. Row keys are as on that page, in hex.
+ * The expected contents of one store of one task, written from docs/internals/kafka-rows.md and
+ * Kafka's interfaces. Row keys are as on that page, in hex.
  */
 final class StoreModel {
   /** Sorts after all hex. */

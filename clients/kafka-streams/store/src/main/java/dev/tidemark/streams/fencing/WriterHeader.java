@@ -8,7 +8,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
 /**
- * The header that names the owner who wrote a changelog record: docs/kafka-rows.md.
+ * The header that names the owner who wrote a changelog record: docs/internals/kafka-rows.md.
  *
  * @param log tells the topic from others, whose offsets mean nothing here. Mirrors keep headers.
  * @param since the changelog's end at the owner's open. Unlike the epoch, it rises from one owner

@@ -7,7 +7,7 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Comparator;
 
-/** How each kind of store's records become rows: docs/kafka-rows.md. */
+/** How each kind of store's records become rows: docs/internals/kafka-rows.md. */
 public enum RowLayout {
   KEY_VALUE("", 0),
   /** The key, the window's start, and a sequence number. */
