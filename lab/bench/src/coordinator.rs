@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 use crate::checker::{Backend, Checked, Followers, Models};
 use crate::connections::Connections;
 use crate::constants::{POLL, STUCK};
-use crate::deployment::{Deployment, Launch, storage_faults};
+use crate::deployment::{Deployment, Launch, set_storage_faults};
 use crate::event::{Action, Event};
 use crate::fault_injector::FaultInjector;
 use crate::message::{Command, RunConfig};
@@ -212,7 +212,7 @@ impl<'a> Run<'a> {
 
     async fn load(&mut self) -> Result<()> {
         if let Some(control) = &self.deployment.storage {
-            control.set_faults(&storage_faults(&self.scenario.storage, None)).await?;
+            set_storage_faults(control, &self.scenario.storage, None).await?;
         }
         let mut sample = self.sampler.read(self.deployment).await;
         let origin = Instant::now();

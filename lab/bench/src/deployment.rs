@@ -131,6 +131,8 @@ impl Deployment {
                 let stops = |event: &Event| matches!(event.action, Action::StopStorage { .. });
                 let stops = scenario.events.iter().any(stops);
                 ensure!(!stops || !s3.is_empty(), "only the S3 stand-ins can be told to stop");
+                let has_link = scenario.storage.link.is_some();
+                ensure!(!has_link || !s3.is_empty(), "only the S3 stand-ins can limit their link");
                 let listener = TcpListener::bind(listen).await;
                 Ok(Self {
                     listener: listener.with_context(|| format!("cannot listen on {listen}"))?,
@@ -229,10 +231,16 @@ pub(crate) async fn shut_down(cluster: &Cluster, workers: &[Process]) {
     cluster.stop(EXIT_TIMEOUT).await;
 }
 
-/// How the stand-in behaves under load. It starts out as fast as it can be, for the preload's sake.
-pub(crate) fn storage_faults(storage: &Storage, outage: Option<Outage>) -> Faults {
+/// Sets how the stand-ins behave under load. They start out as fast as they can be, for the preload's sake.
+pub(crate) async fn set_storage_faults(
+    control: &Control,
+    storage: &Storage,
+    outage: Option<Outage>,
+) -> Result<()> {
     let (latency, bytes_per_s) = (storage.latency, Some(storage.bandwidth.0));
-    Faults { latency, bytes_per_s, outage, ..Faults::default() }
+    let total_bytes_per_s = storage.link.map(|link| link.0.div_ceil(control.server_count() as u64));
+    let faults = Faults { latency, bytes_per_s, total_bytes_per_s, outage, ..Faults::default() };
+    control.set_faults(&faults).await
 }
 
 pub(crate) fn node_spec(

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::Scenario;
 use crate::constants::{COMPACTION_NEED_WINDOW_S, DRAIN_TIMEOUT};
-use crate::deployment::{Deployment, Processes, node_spec, storage_faults};
+use crate::deployment::{Deployment, Processes, node_spec, set_storage_faults};
 use crate::event::Action;
 use crate::manual_faults::NodeWatcher;
 use crate::progress::{Progress, ProgressSink};
@@ -207,11 +207,11 @@ impl<'a> FaultInjector<'a> {
         duration: Duration,
     ) -> Result<FaultFuture> {
         let control = deployment.storage.clone().context("the storage is not the stand-in")?;
-        control.set_faults(&storage_faults(&self.scenario.storage, Some(how))).await?;
-        let healed = storage_faults(&self.scenario.storage, None);
+        let storage = self.scenario.storage.clone();
+        set_storage_faults(&control, &storage, Some(how)).await?;
         let fault = async move {
             sleep(duration).await;
-            control.set_faults(&healed).await.map(|()| FaultResult::default())
+            set_storage_faults(&control, &storage, None).await.map(|()| FaultResult::default())
         };
         Ok(fault.boxed())
     }

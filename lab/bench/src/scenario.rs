@@ -130,6 +130,8 @@ pub(crate) struct Storage {
     pub latency: Latency,
     /// In one second, for each request.
     pub bandwidth: ByteSize,
+    /// In one second and each way, for all requests of all nodes together.
+    pub link: Option<ByteSize>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
@@ -209,6 +211,11 @@ impl Scenario {
         self.check_sizes()
     }
 
+    /// Limits the link to storage, which all nodes share, to this much a second each way.
+    pub fn limit_link(&mut self, size: ByteSize) {
+        self.storage.link = Some(size);
+    }
+
     /// Makes the run this long. Events come, and last, for the same parts of it as before.
     pub fn last(&mut self, duration: Duration) {
         let ratio = duration.as_secs_f64() / self.duration.as_secs_f64();
@@ -253,6 +260,7 @@ impl Scenario {
             "the tick must be from 1ms up to commit_every"
         );
         ensure!((0.0..=1.0).contains(&workers.abort_share), "abort_share must be 0 to 1");
+        ensure!(self.storage.link != Some(ByteSize(0)), "the link must be above 0");
         Ok(())
     }
 

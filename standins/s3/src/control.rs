@@ -35,6 +35,11 @@ impl Control {
         Self { servers: servers.into_iter().collect() }
     }
 
+    /// How many servers it controls.
+    pub fn server_count(&self) -> usize {
+        self.servers.len()
+    }
+
     /// Replaces all faults, the latency too. A server that restarts has those of its command line.
     pub async fn set_faults(&self, faults: &Faults) -> Result<()> {
         let body = serde_json::to_vec(faults)?;

@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use bytesize::ByteSize;
 use clap::value_parser;
 use tidemark_bench::{Baseline, Existing, Launch, Local, PeerComparison, Scenario};
 use tidemark_peers::Peer;
@@ -47,6 +48,9 @@ pub struct Args {
     /// Offer this many payments a second instead, on the same state
     #[arg(long, value_name = "N")]
     rate: Option<u64>,
+    /// Limit the link to storage, which all nodes share, to this much a second each way
+    #[arg(long, value_name = "SIZE")]
+    link: Option<ByteSize>,
     /// Report ratios to the earlier run that wrote this JSON report
     #[arg(long, value_name = "FILE")]
     baseline: Option<PathBuf>,
@@ -186,6 +190,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     args.tasks.inspect(|&tasks| scenario.spread(tasks));
     scenario.warm_up = args.warm_up.map_or(scenario.warm_up, Duration::from_secs);
     args.rate.inspect(|&rate| scenario.offer(rate));
+    args.link.inspect(|&link| scenario.limit_link(link));
     args.node_count.map(|count| scenario.share_among(count)).transpose()?;
     if let Some(cache_dir) = args.print_node_args {
         println!("{}", tidemark_bench::node_args(&scenario, &cache_dir).join(" "));
