@@ -10,6 +10,7 @@ import dev.tidemark.client.Wire.Locate;
 import dev.tidemark.client.Wire.Open;
 import dev.tidemark.client.Wire.Reply;
 import dev.tidemark.client.Wire.Request;
+import dev.tidemark.client.pages.PagePool;
 import dev.tidemark.client.route.Futures;
 import dev.tidemark.client.route.NodeDirectory;
 import dev.tidemark.client.route.Retry;
@@ -30,6 +31,7 @@ import java.util.function.Predicate;
 public final class Client implements AutoCloseable {
   final ClientConfig config;
   final MemoryBudget memory;
+  final PagePool pages;
   final Clock clock;
 
   /** Runs the senders of all partitions. */
@@ -60,13 +62,17 @@ public final class Client implements AutoCloseable {
     this.clock = clock;
     this.config = config;
     this.retries = retries;
+    pages = new PagePool(config.memoryBytes());
     memory = new MemoryBudget(config.memoryBytes(), clock);
     nodes = new NodeDirectory(config, clock);
   }
 
-  /** Throws if an address or a file cannot work, so that a job can stop at its start. */
+  /**
+   * Throws if an address, a file or the memory cannot work, so that a job can stop at its start.
+   */
   public static void check(ClientConfig config) {
     ConfigCheck.check(config);
+    PagePool.checkLimit(config.memoryBytes());
   }
 
   public ClientConfig config() {
@@ -207,6 +213,7 @@ public final class Client implements AutoCloseable {
   @Override
   public void close() {
     memory.closeAll();
+    pages.close();
     sender.shutdown();
     nodes.close();
   }

@@ -7,7 +7,7 @@ import java.util.List;
  * How a worker uses the store.
  *
  * @param seeds the addresses of any nodes
- * @param memoryBytes for the caches and tails of all partitions. Tails may take half of it.
+ * @param memoryBytes of direct memory, for the caches and tails of all partitions
  * @param hedgeAfter a read goes to the standby too once the primary has been silent for this long
  * @param timeout a read or an open gives up after this long
  */
@@ -19,4 +19,7 @@ public record ClientConfig(
     Credentials credentials) {
   /** What a job's settings call the seeds. */
   public static final String NODES = "tidemark.nodes";
+
+  /** And what they call the memory. */
+  public static final String MEMORY_BYTES = "tidemark.memory.bytes";
 }

@@ -32,7 +32,7 @@ public final class Constants {
   /** Whatever is written, caches keep 1/8 of what full tails leave. */
   static final int LEAST_CACHE_SHARE = 8;
 
-  /** Caches leave 1/4 of it free, since a write is on the heap before it has evicted anything. */
+  /** Caches leave 1/4 of it free, since a write takes memory before it has evicted anything. */
   static final int HEADROOM_SHARE = 4;
 
   /** The most that a partition without a log writes before it commits. */

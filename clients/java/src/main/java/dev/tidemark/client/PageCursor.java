@@ -38,7 +38,7 @@ public final class PageCursor {
       expired = owner.overlay.expired();
       // Between small spans, each gap would cost a round trip.
       if (ahead == null && owner.cache.skipKnown(unread, false) == null) {
-        page = owner.cache.read(unread, false, MAX_PAGE_ROWS, reader.dead());
+        page = reader.cachedPage(unread, false, MAX_PAGE_ROWS);
       }
     }
     if (page == null) {

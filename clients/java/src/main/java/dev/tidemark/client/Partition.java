@@ -5,6 +5,7 @@ import static dev.tidemark.client.read.Constants.SAMPLED_ROWS;
 import dev.tidemark.client.Wire.Description;
 import dev.tidemark.client.read.MultiGet;
 import dev.tidemark.client.read.PartitionReader;
+import dev.tidemark.client.read.Queries;
 import dev.tidemark.client.read.RoundTrips;
 import dev.tidemark.client.route.Router;
 import dev.tidemark.client.send.SegmentSender;
@@ -33,10 +34,7 @@ public final class Partition implements RowReader, AutoCloseable {
   private final Wire.Ceiling ceiling;
   private volatile long time;
 
-  /** The writes since the last commit, if there is no log that has them. Otherwise null. */
-  private final RecordPacker unlogged;
-
-  private long unloggedBytes;
+  private final boolean hasLog;
   private long nextOffset;
 
   Partition(Client client, Wire.Partition id, Description opened, PartitionCounters counters) {
@@ -48,9 +46,9 @@ public final class Partition implements RowReader, AutoCloseable {
             : opened.getExpectsMarker() ? Marker.DUE : Marker.UNKNOWN;
     ceiling = opened.getCeiling();
     time = opened.getStreamTimeMs();
-    unlogged = opened.getSettings().getWithoutLog() ? new RecordPacker() : null;
+    hasLog = !opened.getSettings().getWithoutLog();
     nextOffset = opened.getDurable();
-    state = new PartitionState(id, opened, client.memory, client.clock, counters);
+    state = new PartitionState(id, opened, client.memory, client.pages, client.clock, counters);
     router = client.router(id);
     var trips =
         new RoundTrips(state, router, client.config, client.retries, () -> client.maxDeadRows);
@@ -117,9 +115,26 @@ public final class Partition implements RowReader, AutoCloseable {
   }
 
   /** The row of {@code key}, with no value if it is absent. Null if that needs a node. */
+  public Row readKnown(byte[] key) {
+    var queries = new Queries(reader, false);
+    var get = queries.get(key);
+    return queries.readKnown() ? get.row() : null;
+  }
+
+  /**
+   * The first rows of {@code range}, as {@link ReadBatch#range} gives them. Null if that needs a
+   * node.
+   */
+  public ReadBatch.Page readKnown(Range range, int limit) {
+    var queries = new Queries(reader, false);
+    var scan = queries.scan(range, false, limit);
+    return queries.readKnown() ? new ReadBatch.Page(scan.rows(), scan.unread()) : null;
+  }
+
+  /** As {@link #readKnown(byte[])}, but it only foretells a read, and counts as no hit. */
   public Row peek(byte[] key) {
     synchronized (state) {
-      var row = state.cache.peek(() -> reader.knownRow(key.clone()));
+      var row = state.cache.peek(() -> reader.knownRow(key));
       return row == null || row.isLive(state.overlay.expired()) ? row : Row.ABSENT;
     }
   }
@@ -157,19 +172,21 @@ public final class Partition implements RowReader, AutoCloseable {
   public void put(byte[] key, byte[] value, long timestamp) {
     RecordPacker.check(key, value);
     reader.preserve(key);
+    boolean isCommitDue;
     synchronized (state) {
+      if (state.failure() != null) {
+        // Its memory has been given back. The next read or commit throws.
+        return;
+      }
       state.cache.write(state.overlay.put(key, value, timestamp), reader.dead());
       if (state.overlay.time != time) {
         time = state.overlay.time;
       }
+      isCommitDue = !hasLog && state.overlay.openBytes() >= state.memory.segmentBytes();
     }
-    if (unlogged != null) {
-      unlogged.add(key, value, time);
-      nextOffset++;
-      unloggedBytes += 1 + key.length + (value == null ? 0 : value.length);
-      if (unloggedBytes >= state.memory.segmentBytes()) {
-        commit();
-      }
+    nextOffset++;
+    if (isCommitDue) {
+      commit();
     }
   }
 
@@ -184,9 +201,9 @@ public final class Partition implements RowReader, AutoCloseable {
   /** Without a log: lets the writes so far go to the primary, as {@link #put} does now and then. */
   public void commit() {
     checkHasNoLog();
-    if (unloggedBytes > 0) {
-      unloggedBytes = 0;
-      commit(nextOffset, false, unlogged);
+    state.check();
+    if (nextOffset > offsets().committed()) {
+      state.commit(nextOffset, false, null);
     }
   }
 
@@ -201,7 +218,7 @@ public final class Partition implements RowReader, AutoCloseable {
   }
 
   private void checkHasNoLog() {
-    if (unlogged == null) {
+    if (hasLog) {
       throw new IllegalStateException(this + " has a log, which counts its offsets");
     }
   }

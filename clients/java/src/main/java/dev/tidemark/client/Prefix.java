@@ -32,10 +32,15 @@ public class Prefix implements Comparable<Prefix> {
     hash = (int) (mixed * GOLDEN_RATIO >>> 32);
   }
 
-  Prefix(Prefix prefix) {
-    key = prefix.key;
-    length = prefix.length;
-    hash = prefix.hash;
+  private Prefix(byte[] key, int hash, int length) {
+    this.key = key;
+    this.length = length;
+    this.hash = hash;
+  }
+
+  /** With an array of its own, which has nothing else. */
+  public final Prefix copy() {
+    return new Prefix(Arrays.copyOf(key, length), hash, length);
   }
 
   /** Up to and with the first bytes 00 01, or else the whole key. */
@@ -92,7 +97,9 @@ public class Prefix implements Comparable<Prefix> {
 
   @Override
   public final boolean equals(Object other) {
-    return other instanceof Prefix that && Arrays.equals(key, 0, length, that.key, 0, that.length);
+    return other instanceof Prefix that
+        && hash == that.hash
+        && Arrays.equals(key, 0, length, that.key, 0, that.length);
   }
 
   @Override

@@ -12,11 +12,11 @@ public final class RecordPacker {
   public static final int TARGET_MESSAGE_BYTES = 1 << 20;
 
   /** Small enough that Java's collectors take a batch for an ordinary object. */
-  private static final int BATCH_BYTES = 256 << 10;
+  public static final int BATCH_BYTES = 256 << 10;
 
   private static final int MAX_KEY_BYTES = 16 << 10;
   private static final int MAX_VALUE_BYTES = 8 << 20;
-  private static final int MAX_HEADER_BYTES = 20;
+  public static final int MAX_HEADER_BYTES = 20;
   private static final int SMALL_BYTES = 4096;
 
   private List<byte[]> batches = new ArrayList<>();
@@ -33,9 +33,7 @@ public final class RecordPacker {
     if (length + most > open.length) {
       open = Arrays.copyOf(open, Math.max(2 * open.length, length + most));
     }
-    addVarint(key.length);
-    addVarint(value == null ? 0 : value.length + 1);
-    addVarint(timestamp);
+    length = packHeader(open, length, key, value, timestamp);
     addBytes(key);
     if (value != null) {
       addBytes(value);
@@ -72,47 +70,6 @@ public final class RecordPacker {
     return taken;
   }
 
-  /** Steps through the records of one batch. */
-  public static final class Cursor {
-    private final byte[] batch;
-    private int at;
-
-    /** Where the key is. The value follows it. */
-    public int start;
-
-    public int keyBytes;
-
-    /** -1 for a delete. */
-    public int valueBytes;
-
-    public Cursor(byte[] batch) {
-      this.batch = batch;
-    }
-
-    /** Returns false at the end. */
-    public boolean next() {
-      if (at == batch.length) {
-        return false;
-      }
-      keyBytes = (int) varint();
-      valueBytes = (int) varint() - 1;
-      varint();
-      start = at;
-      at += keyBytes + Math.max(0, valueBytes);
-      return true;
-    }
-
-    private long varint() {
-      long number = 0;
-      for (int shift = 0; ; shift += 7) {
-        number |= (batch[at] & 0x7fL) << shift;
-        if (batch[at++] >= 0) {
-          return number;
-        }
-      }
-    }
-  }
-
   /** The rows of a packed page, in its order. */
   static List<Row> unpack(ByteString packed) {
     var rows = new ArrayList<Row>();
@@ -144,11 +101,21 @@ public final class RecordPacker {
     }
   }
 
-  private void addVarint(long number) {
+  /**
+   * Writes what comes before a record's key to {@code target} at {@code at}, and returns its end.
+   */
+  public static int packHeader(byte[] target, int at, byte[] key, byte[] value, long timestamp) {
+    at = packVarint(target, at, key.length);
+    at = packVarint(target, at, value == null ? 0 : value.length + 1);
+    return packVarint(target, at, timestamp);
+  }
+
+  private static int packVarint(byte[] target, int at, long number) {
     for (; (number & ~0x7fL) != 0; number >>>= 7) {
-      open[length++] = (byte) (number | 0x80);
+      target[at++] = (byte) (number | 0x80);
     }
-    open[length++] = (byte) number;
+    target[at] = (byte) number;
+    return at + 1;
   }
 
   private void addBytes(byte[] bytes) {

@@ -37,15 +37,17 @@ class LayersTest {
     var layers = layeredArchitecture().consideringOnlyDependenciesInLayers();
     layers = layers.layer("handles").definedBy(handles);
     layers = layers.layer("words").definedBy(resideInAPackage(ROOT).and(not(handles)));
-    for (var name : List.of("transport", "route", "tail", "cache", "state", "send", "read")) {
+    for (var name :
+        List.of("transport", "route", "pages", "tail", "cache", "state", "send", "read")) {
       layers = layers.layer(name).definedBy(ROOT + "." + name + "..");
     }
     layers = layers.whereLayer("words").mayNotAccessAnyLayer();
     layers = layers.whereLayer("transport").mayOnlyAccessLayers("words");
     layers = layers.whereLayer("route").mayOnlyAccessLayers("words", "transport");
-    layers = layers.whereLayer("tail").mayOnlyAccessLayers("words");
-    layers = layers.whereLayer("cache").mayOnlyAccessLayers("words");
-    layers = layers.whereLayer("state").mayOnlyAccessLayers("words", "tail", "cache");
+    layers = layers.whereLayer("pages").mayOnlyAccessLayers("words");
+    layers = layers.whereLayer("tail").mayOnlyAccessLayers("words", "pages");
+    layers = layers.whereLayer("cache").mayOnlyAccessLayers("words", "pages");
+    layers = layers.whereLayer("state").mayOnlyAccessLayers("words", "pages", "tail", "cache");
     layers = layers.whereLayer("send").mayOnlyBeAccessedByLayers("handles");
     layers = layers.whereLayer("read").mayOnlyBeAccessedByLayers("handles");
     layers = layers.whereLayer("handles").mayNotBeAccessedByAnyLayer();

@@ -50,6 +50,23 @@ class PartitionTest {
     }
   }
 
+  @Test
+  void aReadOfWhatIsKnownNeverAsksANode() {
+    try (var owner = new TestOwner(roomy, job, PREFIXED)) {
+      var partition = owner.put("p\0\1a", "1").put("p\0\1b", "2").commit().partition;
+      DevCluster.flushAndEvict(partition);
+      var prefix = Range.prefix(bytes("p\0\1"));
+      assertNull(partition.readKnown(prefix, 9));
+      assertNull(partition.readKnown(bytes("p\0\1a")));
+      assertEquals(0, partition.counters().misses.sum());
+      owner.keys(prefix);
+      assertNull(partition.readKnown(bytes("p\0\1c")).value);
+      var last = partition.readKnown(partition.readKnown(prefix, 1).rest(), 9);
+      assertEquals("2", new String(last.rows().get(0).value, UTF_8));
+      assertNull(last.rest());
+    }
+  }
+
   /** Enough rows for many pages, which overlap, empty, merge and are evicted. */
   @ParameterizedTest
   @ValueSource(ints = {1 << 16, 1 << 20, 1 << 26})

@@ -1,5 +1,6 @@
 package dev.tidemark.client.cache;
 
+import static dev.tidemark.client.cache.Constants.MAX_EXPECTED_WRITE_BYTES;
 import static dev.tidemark.client.cache.Constants.PREFETCH_CREDIT_PASSES;
 
 import dev.tidemark.client.PartitionCounters;
@@ -8,8 +9,7 @@ import dev.tidemark.client.Range;
 import dev.tidemark.client.Row;
 import dev.tidemark.client.Slice;
 import dev.tidemark.client.Wire;
-import java.util.HashMap;
-import java.util.Map;
+import dev.tidemark.client.pages.PagePool;
 import java.util.function.Supplier;
 
 /**
@@ -21,45 +21,24 @@ import java.util.function.Supplier;
  * too.
  *
  * <p>Single keys are in a hash table, the spans of each declared prefix in another, and all other
- * spans in one tree. A key may be in all three, and a write goes to each.
+ * spans in one tree. A key may be in all three, and a write goes to each. All rows are off the
+ * heap, in one {@link EntryLog}, and reads return copies.
  *
  * <p>Where a method takes {@code dead}, no reader needs the rows written up to that stream time.
  */
 public final class KnownRanges {
-
-  /** One key, present or absent. */
-  private static final class KnownKey extends EvictionClock.Entry {
-    /** This object, its key, and its entry in the hash table. */
-    private static final int OVERHEAD_BYTES = 104;
-
-    final Prefix key;
-    Row row;
-
-    KnownKey(Prefix key, Row row) {
-      this.key = key;
-      this.row = row;
-    }
-
-    @Override
-    public long sizeBytes() {
-      // A write brings an array of its own for the same key.
-      return OVERHEAD_BYTES + key.length + row.sizeBytes();
-    }
-  }
 
   /** Some known rows. {@code rest} is what their scan has left at a gap, or null for no gap. */
   public record Count(int rows, Range rest) {}
 
   private final boolean escaped;
   private final PartitionCounters counters;
-  private final EvictionClock clock = new EvictionClock();
-  private final Map<Prefix, KnownKey> keys = new HashMap<>();
+  final EntryLog log;
+  private final KnownKeys keys;
+  private final SpanDirectory spans;
 
-  /** None is empty. */
-  private final Map<Prefix, SpanIndex> byPrefix = new HashMap<>();
-
-  private final SpanIndex ordered = new SpanIndex(this, null);
-  private long sizeBytes;
+  /** The room that a new span of a prefix leaves, since a write mostly follows a read. */
+  int expectedWriteBytes;
 
   /** See {@link #keepLast}. */
   int keptRows = Integer.MAX_VALUE;
@@ -67,29 +46,54 @@ public final class KnownRanges {
   /** See {@link #peek}. */
   private boolean isPeeking;
 
-  public KnownRanges(Wire.Settings settings, PartitionCounters counters) {
+  public KnownRanges(Wire.Settings settings, PartitionCounters counters, PagePool pool) {
     escaped = settings.getEscapedPrefix();
     this.counters = counters;
+    log = new EntryLog(pool, new Entries());
+    keys = new KnownKeys(pool, log);
+    spans = new SpanDirectory(this, pool);
   }
 
+  /** The memory that it holds. */
   public long sizeBytes() {
-    return sizeBytes;
+    return log.bytes.sizeBytes() + keys.table.sizeBytes() + spans.sizeBytes();
+  }
+
+  /** The part of that which its entries take. */
+  public long entryBytes() {
+    return log.liveBytes() + spans.heapBytes;
   }
 
   /** The row of {@code key}, which has no value if it is absent. Null if that is not known. */
   public Row get(byte[] key) {
-    var known = knownKey(key);
-    if (known != null) {
-      noteHit(known, known.row.sizeBytes());
-      return known.row;
+    long entry = keys.find(key);
+    if (entry != EntryTable.NONE) {
+      var row = keys.row(entry, key);
+      noteHit(entry, row.sizeBytes());
+      return row;
     }
     var span = spanOf(key);
     if (span == null) {
       return null;
     }
-    var row = span.rows.get(key);
-    noteHit(span, row == null ? 0 : row.sizeBytes());
-    return row == null ? Row.ABSENT : row;
+    int at = span.rows.search(key);
+    var row = at < 0 ? Row.ABSENT : span.rows.rowAt(at, key);
+    noteHit(span.rows.address, at < 0 ? 0 : row.sizeBytes());
+    return row;
+  }
+
+  /** Whether {@code key} is known. If so it waits for its read, as if it had been prefetched. */
+  public boolean expect(byte[] key) {
+    long entry = keys.find(key);
+    if (entry == EntryTable.NONE) {
+      var span = spanOf(key);
+      if (span == null) {
+        return false;
+      }
+      entry = span.rows.address;
+    }
+    keepForRead(entry);
+    return true;
   }
 
   /**
@@ -107,15 +111,20 @@ public final class KnownRanges {
 
   /** A scan's first rows, up to {@code limit} or a gap. Null if it starts in a gap. */
   public Slice read(Range range, boolean reverse, int limit, long dead) {
+    return read(range, reverse, limit, Long.MAX_VALUE, dead);
+  }
+
+  /** The same, but it goes on to no further span once it has copied {@code limitBytes}. */
+  public Slice read(Range range, boolean reverse, int limit, long limitBytes, long dead) {
     var own = spansOfPrefix(range.start());
-    var slice = own == null ? null : own.read(range, reverse, limit, dead);
-    return slice != null ? slice : ordered.read(range, reverse, limit, dead);
+    var slice = own == null ? null : own.read(range, reverse, limit, limitBytes, dead);
+    return slice != null ? slice : spans.ordered.read(range, reverse, limit, limitBytes, dead);
   }
 
   /** What a scan of {@code range} has left when it comes to a gap. Null if it comes to none. */
   public Range skipKnown(Range range, boolean reverse) {
     var own = spansOfPrefix(range.start());
-    return ordered.skipKnown(own == null ? range : own.skipKnown(range, reverse), reverse);
+    return spans.ordered.skipKnown(own == null ? range : own.skipKnown(range, reverse), reverse);
   }
 
   /**
@@ -127,11 +136,11 @@ public final class KnownRanges {
     int rows = 0;
     while (range != null && rows < limit) {
       var span = own == null ? null : own.first(range, reverse);
-      if (span == null && (span = ordered.first(range, reverse)) == null) {
+      if (span == null && (span = spans.ordered.first(range, reverse)) == null) {
         return new Count(rows, range);
       }
       if (isPeeking) {
-        noteHit(span, 0);
+        keepForRead(span.rows.address);
       }
       rows += span.rows.position(range.end()) - span.rows.position(range.start());
       range = range.rest(span.range, reverse);
@@ -139,16 +148,18 @@ public final class KnownRanges {
     return new Count(rows, null);
   }
 
-  /** Where the answers to reads within {@code prefix} go. That is null for any other read. */
+  /**
+   * Where the answers to reads within {@code prefix} go. That is null for any other read. The
+   * result is valid until the cache is next called.
+   */
   public SpanIndex spansFor(Prefix prefix) {
     if (!escaped
         || prefix == null
         || !prefix.isClosed()
         || !prefix.equals(Prefix.escaped(prefix.key))) {
-      return ordered;
+      return spans.ordered;
     }
-    var spans = byPrefix.get(prefix);
-    return spans != null ? spans : new SpanIndex(this, prefix);
+    return spans.of(prefix);
   }
 
   /**
@@ -161,96 +172,109 @@ public final class KnownRanges {
 
   /** Applies a put or a delete wherever its key is known. */
   public void write(Row row, long dead) {
-    var known = knownKey(row.key);
-    if (known != null) {
-      sizeBytes += row.sizeBytes() - known.row.sizeBytes();
-      known.row = row;
+    log.compact();
+    long entry = keys.find(row.key);
+    if (entry != EntryTable.NONE) {
+      keys.replace(entry, row);
     }
     var own = spansOfPrefix(row.key);
     if (own != null) {
       own.write(row, dead);
     }
-    ordered.write(row, dead);
+    if (own != null && row.value != null) {
+      int size = SpanEntry.sizeOf(row);
+      expectedWriteBytes = size <= MAX_EXPECTED_WRITE_BYTES ? size : 0;
+    }
+    spans.ordered.write(row, dead);
   }
 
   /** Takes in the present row of a key, or its absence. */
   public void learn(Row row, boolean isPrefetched) {
-    var known = new KnownKey(new Prefix(row.key, row.key.length), row);
-    if (keys.putIfAbsent(known.key, known) == null) {
-      known.isPrefetched = isPrefetched;
-      added(known);
+    if (keys.find(row.key) == EntryTable.NONE) {
+      long entry = keys.add(row);
+      added(entry, isPrefetched);
+      log.setPrefetched(entry, isPrefetched);
     }
   }
 
-  /** Takes in the present rows of a range within {@code prefix}, and returns where they went. */
+  /** Takes in the present rows of a range within {@code prefix}. Returns {@link #spansFor} that. */
   public SpanIndex learn(Slice slice, Prefix prefix, boolean isPrefetched) {
-    var spans = spansFor(prefix);
-    spans.learn(slice, isPrefetched);
-    if (spans != ordered) {
-      byPrefix.put(spans.prefix, spans);
-    }
-    return spans;
+    log.compact();
+    var index = spansFor(prefix);
+    index.learn(slice, isPrefetched);
+    return index;
   }
 
   /** Evicts the spans that start in {@code range}. */
   public void forget(Range range, Prefix prefix) {
-    spansFor(prefix).within(range).forEach(this::evict);
+    spansFor(prefix).forget(range);
+    log.compact();
   }
 
-  /** See {@link EvictionClock#advance}. */
+  /** See {@link EntryLog#advance}. */
   public void evict(int share) {
-    clock.advance(share, this::evict);
+    log.advance(share);
   }
 
-  private void evict(EvictionClock.Entry entry) {
-    if (entry instanceof Span span) {
-      span.index.remove(span);
-      if (span.index.isEmpty()) {
-        byPrefix.remove(span.index.prefix);
-      }
-    } else {
-      removed(keys.remove(((KnownKey) entry).key));
-    }
+  /** Forgets all, and gives its memory back. */
+  public void clear() {
+    keys.table.clear();
+    spans.clear();
+    log.clear();
   }
 
-  void noteHit(EvictionClock.Entry entry, long returnedBytes) {
+  void noteHit(long entry, long returnedBytes) {
     if (isPeeking) {
-      entry.credit = Math.max(entry.credit, PREFETCH_CREDIT_PASSES);
-    } else if (entry.isPrefetched) {
-      entry.isPrefetched = false;
-      entry.credit = 1;
+      keepForRead(entry);
+    } else if (log.isPrefetched(entry)) {
+      log.setPrefetched(entry, false);
+      log.setCredit(entry, 0);
       counters.usedPrefetches.increment();
     } else {
-      entry.earn(returnedBytes);
+      log.earn(entry, returnedBytes);
     }
   }
 
-  void added(EvictionClock.Entry entry) {
-    entry.credit = entry.isPrefetched || isPeeking ? PREFETCH_CREDIT_PASSES : entry.credit;
-    clock.add(entry);
-    sizeBytes += entry.sizeBytes();
+  void added(long entry, boolean isPrefetched) {
+    if (isPrefetched || isPeeking) {
+      keepForRead(entry);
+    }
   }
 
-  void resized(EvictionClock.Entry entry, long beforeBytes) {
-    sizeBytes += entry.sizeBytes() - beforeBytes;
+  private void keepForRead(long entry) {
+    log.setCredit(entry, Math.max(log.credit(entry), PREFETCH_CREDIT_PASSES));
   }
 
-  void removed(EvictionClock.Entry entry) {
-    clock.remove(entry);
-    sizeBytes -= entry.sizeBytes();
-  }
-
-  private KnownKey knownKey(byte[] key) {
-    return keys.isEmpty() ? null : keys.get(new Prefix(key, key.length));
-  }
-
+  /** Null if {@code key} has no declared prefix, or none has spans. */
   private SpanIndex spansOfPrefix(byte[] key) {
-    return byPrefix.isEmpty() ? null : byPrefix.get(Prefix.escaped(key));
+    var prefix = spans.hasPrefixes() ? Prefix.escaped(key) : null;
+    return prefix != null && prefix.isClosed() ? spans.of(prefix) : null;
   }
 
   private Span spanOf(byte[] key) {
     var own = spansOfPrefix(key);
     var span = own == null ? null : own.spanOf(key);
-    return span != null ? span : ordered.spanOf(key);
+    return span != null ? span : spans.ordered.spanOf(key);
+  }
+
+  private final class Entries implements EntryLog.Index {
+    @Override
+    public void moved(long from, long to) {
+      if (log.kind(to) == EntryLog.Kind.KEY) {
+        keys.table.move(from, to);
+      } else {
+        spans.moved(from, to);
+      }
+    }
+
+    @Override
+    public void evict(long entry) {
+      if (log.kind(entry) == EntryLog.Kind.KEY) {
+        keys.table.remove(entry);
+        log.free(entry);
+      } else {
+        spans.evict(entry);
+      }
+    }
   }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.client.cache;
 
+import static dev.tidemark.client.cache.Constants.MAX_SPAN_BYTES;
 import static dev.tidemark.client.cache.Constants.MIN_DROPPED_ROWS;
 
 import dev.tidemark.client.Prefix;
@@ -7,10 +8,9 @@ import dev.tidemark.client.Range;
 import dev.tidemark.client.Row;
 import dev.tidemark.client.Slice;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 
 /** Spans that do not overlap, in key order. It joins small neighbours, and splits a large span. */
 public final class SpanIndex {
@@ -19,42 +19,45 @@ public final class SpanIndex {
   /** The declared prefix that has all its spans, or null if they may lie anywhere. */
   final Prefix prefix;
 
-  /** By their starts. */
-  private final TreeMap<byte[], Span> spans = new TreeMap<>(Range::compare);
+  final SpanMap spans;
 
-  SpanIndex(KnownRanges cache, Prefix prefix) {
+  SpanIndex(KnownRanges cache, SpanDirectory directory, Prefix prefix) {
     this.cache = cache;
     this.prefix = prefix;
-  }
-
-  boolean isEmpty() {
-    return spans.isEmpty();
+    spans = new SpanMap(directory, this);
   }
 
   /** The span that has {@code key}, or null. */
   Span spanOf(byte[] key) {
-    var span = value(spans.floorEntry(key));
+    var span = spans.floor(key);
     return span != null && span.range.contains(key) ? span : null;
   }
 
-  /** A scan's first rows, up to {@code limit} or a gap. Null if it starts in a gap. */
-  Slice read(Range range, boolean reverse, int limit, long dead) {
+  /** See {@link KnownRanges#read}. */
+  Slice read(Range range, boolean reverse, int limit, long limitBytes, long dead) {
     var span = first(range, reverse);
     if (span == null) {
       return null;
     }
     var found = new ArrayList<Row>();
     for (var unread = range; ; ) {
+      int before = found.size();
       if (!copy(span, unread, reverse, limit, dead, found)) {
         return new Slice(range, reverse, found).first(limit);
       }
       unread = unread.rest(span.range, reverse);
-      var next = unread == null || found.size() == limit ? null : first(unread, reverse);
+      for (int at = before; unread != null && at < found.size(); at++) {
+        limitBytes -= found.get(at).sizeBytes();
+      }
+      var next =
+          unread == null || found.size() == limit || limitBytes <= 0
+              ? null
+              : first(unread, reverse);
       if (next == null) {
         return new Slice(range.before(unread, reverse), reverse, found);
       }
       // So that the next read of a queue's head steps over one span, and not all that were emptied.
-      span = span.rows.count() > 0 ? next : reverse ? join(next, span) : join(span, next);
+      span = span.rows.count > 0 ? next : reverse ? join(next, span) : join(span, next);
     }
   }
 
@@ -66,18 +69,19 @@ public final class SpanIndex {
     long returnedBytes = 0;
     boolean hasDeadRows = false;
     while (from < to && found.size() < limit) {
-      var row = span.rows.at(reverse ? --to : from++);
-      if (row.written <= dead) {
+      int at = reverse ? --to : from++;
+      if (span.rows.writtenAt(at) <= dead) {
         hasDeadRows = true;
       } else {
+        var row = span.rows.rowAt(at, span.rows.keyAt(at));
         found.add(row);
         returnedBytes += row.sizeBytes();
       }
     }
     if (hasDeadRows) {
-      removeDeadRows(span, dead);
+      span.removeDeadRows(dead);
     }
-    cache.noteHit(span, returnedBytes);
+    cache.noteHit(span.rows.address, returnedBytes);
     return from == to;
   }
 
@@ -92,27 +96,33 @@ public final class SpanIndex {
   /** The part of {@code range} before the next span, for a scan that starts in a gap. */
   public Range gap(Range range, boolean reverse) {
     if (reverse) {
-      var below = lastBelow(range.end());
+      var below = spans.lower(range.end());
       return below == null ? range : range.intersection(new Range(below.range.end(), null));
     }
-    return range.intersection(new Range(range.start(), spans.higherKey(range.start())));
+    var above = spans.higher(range.start());
+    return above == null
+        ? range
+        : range.intersection(new Range(range.start(), above.range.start()));
   }
 
-  /** The spans that start in {@code range}. */
-  List<Span> within(Range range) {
-    var from = spans.tailMap(range.start(), true);
-    return List.copyOf((range.end() == null ? from : from.headMap(range.end())).values());
+  /** Removes the spans that start in {@code range}. */
+  void forget(Range range) {
+    for (Span span;
+        (span = spans.lower(range.end())) != null && range.contains(span.range.start()); ) {
+      remove(span);
+    }
   }
 
   /** The span that ends at {@code bound}, or null. */
   public Span endingAt(byte[] bound) {
-    var span = bound == null ? null : lastBelow(bound);
+    var span = bound == null ? null : spans.lower(bound);
     return span != null && span.range.endsAt(bound) ? span : null;
   }
 
   /** The span that starts at {@code bound}, or null. */
   public Span startingAt(byte[] bound) {
-    return bound == null ? null : spans.get(bound);
+    var span = bound == null ? null : spans.floor(bound);
+    return span != null && Arrays.equals(span.range.start(), bound) ? span : null;
   }
 
   /** Applies a put or a delete, if its key is in a span. */
@@ -122,28 +132,21 @@ public final class SpanIndex {
       return;
     }
     // Windows expire from the bottom, where no read comes any more.
-    if (span.rows.count() > 0 && span.rows.at(0).written <= dead) {
-      removeDeadRows(span, dead);
+    if (span.rows.count > 0 && span.rows.writtenAt(0) <= dead) {
+      span.removeDeadRows(dead);
     }
-    long before = span.sizeBytes();
-    if (row.value == null) {
-      span.rows.remove(row.key);
-    } else {
-      span.rows.put(row);
+    span.write(row);
+    if (row.value != null) {
       dropOldRows(span);
+      splitIfLarge(span);
     }
-    cache.resized(span, before);
-    splitIfLarge(span, true);
   }
 
   /** See {@link KnownRanges#keepLast}. It waits for a few to be over, since it moves the others. */
   private void dropOldRows(Span span) {
-    int overRows = span.rows.count() - cache.keptRows;
+    int overRows = span.rows.count - cache.keptRows;
     if (prefix != null && overRows >= Math.max(MIN_DROPPED_ROWS, cache.keptRows / 2)) {
-      spans.remove(span.range.start());
-      span.range = new Range(span.rows.at(overRows).key, span.range.end());
-      span.rows.removeIf(row -> !span.range.contains(row.key));
-      spans.put(span.range.start(), span);
+      span.dropFirst(overRows);
     }
   }
 
@@ -164,22 +167,52 @@ public final class SpanIndex {
       while (to < rows.size() && gap.contains(rows.get(to).key)) {
         to++;
       }
-      var span = new Span(this, gap);
-      span.rows.append(rows.subList(from, to));
-      span.isPrefetched = isPrefetched;
-      fill(span, slice.reverse());
+      fill(gap, rows.subList(from, to), slice.reverse(), isPrefetched, isPrefetched);
       rest = skipKnown(rest.rest(gap, false), false);
     }
   }
 
-  private void fill(Span span, boolean reverse) {
-    var lower = endingAt(span.range.start());
-    var upper = startingAt(span.range.end());
-    add(span);
+  /**
+   * Makes spans of a gap. Of those that are prefetched, only the one at which a scan starts {@code
+   * isCounted} as used when it is read.
+   */
+  private void fill(
+      Range gap, List<Row> rows, boolean reverse, boolean isPrefetched, boolean isCounted) {
+    long rowBytes = 0;
+    for (var row : rows) {
+      rowBytes += SpanEntry.sizeOf(row);
+    }
+    if (rowBytes > MAX_SPAN_BYTES && rows.size() > 1) {
+      int half = rows.size() / 2;
+      var middle = rows.get(half).key;
+      fill(
+          new Range(gap.start(), middle),
+          rows.subList(0, half),
+          reverse,
+          isPrefetched,
+          isCounted && !reverse);
+      fill(
+          new Range(middle, gap.end()),
+          rows.subList(half, rows.size()),
+          reverse,
+          isPrefetched,
+          isCounted && reverse);
+      return;
+    }
+    var draft = new SpanEntry.Draft(gap, (int) rowBytes);
+    rows.forEach(draft::add);
+    var span = new Span(this, cache.log, draft, prefix == null ? 0 : cache.expectedWriteBytes);
+    cache.added(span.rows.address, isPrefetched);
+    cache.log.setPrefetched(span.rows.address, isCounted);
+    var lower = endingAt(gap.start());
+    var upper = startingAt(gap.end());
+    spans.add(span);
     if (upper != null && span.shouldJoin(upper)) {
       join(span, upper);
     }
-    splitIfLarge(lower != null && lower.shouldJoin(span) ? join(lower, span) : span, reverse);
+    if (lower != null && lower.shouldJoin(span)) {
+      join(lower, span);
+    }
   }
 
   /** The span that a scan of {@code range} starts in, or null. */
@@ -187,23 +220,8 @@ public final class SpanIndex {
     if (!reverse) {
       return spanOf(range.start());
     }
-    var span = lastBelow(range.end());
+    var span = spans.lower(range.end());
     return span != null && span.range.reaches(range.end()) ? span : null;
-  }
-
-  /** The last span that starts below {@code bound}, which is null for no end. */
-  private Span lastBelow(byte[] bound) {
-    return value(bound == null ? spans.lastEntry() : spans.lowerEntry(bound));
-  }
-
-  private static Span value(Map.Entry<byte[], Span> entry) {
-    return entry == null ? null : entry.getValue();
-  }
-
-  private void removeDeadRows(Span span, long dead) {
-    long before = span.sizeBytes();
-    span.rows.removeIf(row -> row.written <= dead);
-    cache.resized(span, before);
   }
 
   /** Returns {@code lower}, which has taken in {@code upper}. */
@@ -212,33 +230,24 @@ public final class SpanIndex {
       throw new IllegalStateException("the gap between two spans would become known");
     }
     remove(upper);
-    long before = lower.sizeBytes();
     lower.join(upper);
-    cache.resized(lower, before);
     return lower;
   }
 
-  /** If it was prefetched, the part at which a scan in that direction starts still counts as so. */
-  private void splitIfLarge(Span span, boolean reverse) {
+  /** If it was prefetched, its last part still counts as so, since that is where writes go. */
+  private void splitIfLarge(Span span) {
     if (span.isTooLarge()) {
-      long before = span.sizeBytes();
       var upper = span.split();
-      cache.resized(span, before);
-      upper.isPrefetched = reverse && span.isPrefetched;
-      span.isPrefetched &= !reverse;
-      splitIfLarge(span, reverse);
-      add(upper);
-      splitIfLarge(upper, reverse);
+      cache.log.setPrefetched(upper.rows.address, cache.log.isPrefetched(span.rows.address));
+      cache.log.setPrefetched(span.rows.address, false);
+      spans.add(upper);
+      splitIfLarge(span);
+      splitIfLarge(upper);
     }
   }
 
-  private void add(Span span) {
-    spans.put(span.range.start(), span);
-    cache.added(span);
-  }
-
   void remove(Span span) {
-    spans.remove(span.range.start());
-    cache.removed(span);
+    spans.remove(span);
+    cache.log.free(span.rows.address);
   }
 }

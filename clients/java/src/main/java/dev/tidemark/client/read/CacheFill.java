@@ -66,8 +66,8 @@ public final class CacheFill {
     var gap = spans.gap(range, reverse);
     var lower = spans.endingAt(gap.start());
     var upper = spans.startingAt(gap.end());
-    int rowsAbove = lower == null ? 0 : lower.rowsAbove;
-    int rowsBelow = upper == null ? 0 : upper.rowsBelow;
+    int rowsAbove = lower == null ? 0 : lower.rowsAhead(false);
+    int rowsBelow = upper == null ? 0 : upper.rowsAhead(true);
     int rowsAhead = reverse ? rowsBelow : rowsAbove;
     add(new Scan(gap, reverse, limit + rowsAhead, prefix, rowsAhead > 0));
     // Where time follows the key, a read's end keeps rising, and beyond it lie only the owner's
@@ -98,7 +98,7 @@ public final class CacheFill {
   /** Caches an answer that is at or above the floor. It may cover only the first results. */
   CacheFill learn(Answer answer) {
     check(answer, keys.size(), scans.size());
-    long bytesBefore = cache.sizeBytes();
+    long bytesBefore = cache.entryBytes();
     for (int at = 0; at < answer.getLookupsCount(); at++) {
       var row = learn(keys.get(at), answer.getLookups(at));
       firstRow = at == 0 ? row : firstRow;
@@ -109,7 +109,7 @@ public final class CacheFill {
     }
     if (isPrefetch && (scans.isEmpty() || !scans.get(0).continues)) {
       reader.notePrefetched(
-          answer.getLookupsCount() + answer.getPagesCount(), cache.sizeBytes() - bytesBefore);
+          answer.getLookupsCount() + answer.getPagesCount(), cache.entryBytes() - bytesBefore);
     }
     owner.report();
     return this;
@@ -167,10 +167,8 @@ public final class CacheFill {
     int rows = (int) Math.min(Math.min(2 * sent.size(), MAX_READ_AHEAD_ROWS), fitting);
     var range = kept.range();
     var span = kept.reverse() ? spans.startingAt(range.start()) : spans.endingAt(range.end());
-    if (span != null && kept.reverse()) {
-      span.rowsBelow = rows;
-    } else if (span != null) {
-      span.rowsAbove = rows;
+    if (span != null) {
+      span.setRowsAhead(kept.reverse(), rows);
     }
     return rows;
   }

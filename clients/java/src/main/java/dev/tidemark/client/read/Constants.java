@@ -41,6 +41,12 @@ public final class Constants {
   /** A scan's first page is small, since many scans stop early. */
   public static final int FIRST_SCAN_ROWS = 64;
 
+  /**
+   * A page from the cache is a copy. It has about this many bytes at most for each row of its
+   * limit.
+   */
+  static final int PAGE_BYTES_PER_ROW = 512;
+
   /** Each further page of a scan is this many times as long. */
   static final int PAGE_GROWTH = 4;
 

@@ -3,6 +3,7 @@ package dev.tidemark.client.read;
 import static dev.tidemark.client.read.Constants.FIRST_PREFETCH_KEYS;
 import static dev.tidemark.client.read.Constants.MAX_PREFETCH_BYTES;
 import static dev.tidemark.client.read.Constants.MAX_PREFETCH_KEYS;
+import static dev.tidemark.client.read.Constants.PAGE_BYTES_PER_ROW;
 
 import dev.tidemark.client.Failure;
 import dev.tidemark.client.PartitionCounters;
@@ -129,9 +130,16 @@ public final class PartitionReader {
     return new ScanCursor(this, range, reverse, isWithin ? prefix : null);
   }
 
+  /**
+   * What the cache has of a scan's next page, or null. Large rows make it shorter. Needs the lock.
+   */
+  public Slice cachedPage(Range range, boolean reverse, int limit) {
+    return cache.read(range, reverse, limit, (long) limit * PAGE_BYTES_PER_ROW, dead());
+  }
+
   /** The first part of a scan, or null if that needs a node. */
   Slice knownPage(Range range, boolean reverse, int limit, Prefix prefix) {
-    Supplier<Slice> lookup = () -> cache.read(range, reverse, limit, dead());
+    Supplier<Slice> lookup = () -> cachedPage(range, reverse, limit);
     if (prefix != null) {
       return known(lookup, () -> comingPrefixes.get(prefix));
     }
@@ -181,7 +189,7 @@ public final class PartitionReader {
     int rows = prefix == null ? limit : Math.max(limit, depth.plan().rows());
     synchronized (owner) {
       // Another thread may have filled the gap meanwhile.
-      var known = cache.read(range, reverse, limit, dead());
+      var known = cachedPage(range, reverse, limit);
       if (known != null) {
         return known;
       } else if (hasAskedNode) {
@@ -302,7 +310,7 @@ public final class PartitionReader {
   /** Returns false if there is nothing to ask for. */
   private boolean addKey(Prefetch prefetch, byte[] key) {
     // This also caches a write, which the floor may pass before its key is read.
-    if (cache.peek(() -> knownRow(key)) != null) {
+    if (cache.expect(key) || cache.peek(() -> knownRow(key)) != null) {
       return false;
     }
     prefetch.fill.addKey(key);

@@ -111,24 +111,38 @@ public final class Queries {
 
   /** Completes once all have their results, or fails with a {@link Failure}. Call it once. */
   public CompletableFuture<Void> send(Outbox outbox) {
-    step(
-        outbox,
-        () -> {
-          owner.check();
-          expired = owner.overlay.expired();
-        });
+    step(outbox, this::begin);
     return done;
+  }
+
+  /** In place of {@link #send}: takes what memory knows, and returns whether that was all. */
+  public boolean readKnown() {
+    synchronized (owner) {
+      begin();
+      return takeKnown();
+    }
+  }
+
+  private void begin() {
+    owner.check();
+    expired = owner.overlay.expired();
+  }
+
+  private boolean takeKnown() {
+    gets.removeIf(this::readKnown);
+    scans.removeIf(this::readKnown);
+    return gets.isEmpty() && scans.isEmpty();
   }
 
   /** One round. It begins with {@code first}, under the partition's lock. */
   private void step(Outbox outbox, Runnable first) {
     try {
+      boolean hasAll;
       synchronized (owner) {
         first.run();
-        gets.removeIf(this::readKnown);
-        scans.removeIf(this::readKnown);
+        hasAll = takeKnown();
       }
-      if (gets.isEmpty() && scans.isEmpty()) {
+      if (hasAll) {
         done.complete(null);
       } else if (!done.isDone()) {
         var sent = reader.trips.send(lane(), toWire(), outbox);

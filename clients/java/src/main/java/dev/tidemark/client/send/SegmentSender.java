@@ -7,6 +7,7 @@ import static dev.tidemark.client.send.Constants.WATCH_AFTER_NANOS;
 import static dev.tidemark.client.send.Constants.WATCH_WAIT_MS;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.tidemark.client.Backoff;
 import dev.tidemark.client.Clock;
 import dev.tidemark.client.Failure;
@@ -20,6 +21,7 @@ import dev.tidemark.client.Wire.Request;
 import dev.tidemark.client.Wire.Watch;
 import dev.tidemark.client.route.Router;
 import dev.tidemark.client.state.PartitionState;
+import dev.tidemark.client.tail.Batch;
 import dev.tidemark.client.tail.Tail;
 import dev.tidemark.client.tail.Tail.Outgoing;
 import dev.tidemark.client.transport.AdaptiveTimeout;
@@ -218,12 +220,12 @@ public final class SegmentSender {
   }
 
   /** Sends what fits one message of the batches that are {@code left}, and then the rest. */
-  private void appendPart(Outgoing segment, Deque<ByteString> left, Part.Builder part) {
+  private void appendPart(Outgoing segment, Deque<Batch> left, Part.Builder part) {
     var records = ByteString.EMPTY;
     while (!left.isEmpty()
         && (records.isEmpty()
             || records.size() + left.peek().size() <= RecordPacker.TARGET_MESSAGE_BYTES)) {
-      records = records.concat(left.remove());
+      records = records.concat(UnsafeByteOperations.unsafeWrap(owner.read(left.remove())));
     }
     boolean last = left.isEmpty();
     var append = Append.newBuilder().setPartition(owner.id).setEpoch(owner.epoch);

@@ -1,7 +1,5 @@
 package dev.tidemark.client.state;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import dev.tidemark.client.Clock;
 import dev.tidemark.client.Failure;
 import dev.tidemark.client.MemoryBudget;
@@ -12,6 +10,8 @@ import dev.tidemark.client.Wire;
 import dev.tidemark.client.Wire.Description;
 import dev.tidemark.client.Wire.Progress;
 import dev.tidemark.client.cache.KnownRanges;
+import dev.tidemark.client.pages.PagePool;
+import dev.tidemark.client.tail.Batch;
 import dev.tidemark.client.tail.Overlay;
 import dev.tidemark.client.tail.Tail;
 import dev.tidemark.client.tail.Tail.Segment;
@@ -27,8 +27,6 @@ import java.util.function.BooleanSupplier;
  * <p>Its monitor is the partition's lock. That guards all three, and is never held during a call.
  */
 public final class PartitionState implements MemoryBudget.User {
-  private static final Overlay.Sealed NO_ROWS = new Overlay.Sealed(0, 0, 0);
-
   public final Wire.Partition id;
   public final long epoch;
   public final long incarnation;
@@ -54,6 +52,7 @@ public final class PartitionState implements MemoryBudget.User {
       Wire.Partition id,
       Description opened,
       MemoryBudget memory,
+      PagePool pool,
       Clock clock,
       PartitionCounters counters) {
     this.clock = clock;
@@ -62,8 +61,8 @@ public final class PartitionState implements MemoryBudget.User {
     this.counters = counters;
     epoch = opened.getEpoch();
     incarnation = opened.getIncarnation();
-    overlay = new Overlay(opened.getSettings(), opened.getStreamTimeMs());
-    cache = new KnownRanges(opened.getSettings(), counters);
+    overlay = new Overlay(opened.getSettings(), opened.getStreamTimeMs(), pool);
+    cache = new KnownRanges(opened.getSettings(), counters, pool);
     boolean wasEmptied = opened.getSettings().getWithoutLog() && opened.getOpenedAtSnapshot() == 0;
     if (opened.getDurable() == 0 || wasEmptied) {
       // An empty store is wholly known, until something is evicted.
@@ -78,26 +77,22 @@ public final class PartitionState implements MemoryBudget.User {
     memory.add(this);
   }
 
-  /** Moves the open transaction, whose packed records are {@code batches}, into the tail. */
-  public void commit(long end, boolean markerFollows, List<byte[]> batches) {
+  /** Moves the open transaction into the tail. See {@link Overlay#seal} for {@code logged}. */
+  public void commit(long end, boolean markerFollows, List<byte[]> logged) {
     synchronized (this) {
-      add(
-          end,
-          markerFollows,
-          batches.stream().map(UnsafeByteOperations::unsafeWrap).toList(),
-          overlay.seal(batches));
+      add(end, markerFollows, overlay.seal(logged));
     }
     settle();
   }
 
   /** Adds a segment with no records. */
   public synchronized void skip(long end) {
-    add(end, false, List.of(), NO_ROWS);
+    add(end, false, Overlay.Sealed.NONE);
   }
 
-  private void add(long end, boolean markerFollows, List<ByteString> batches, Overlay.Sealed rows) {
+  private void add(long end, boolean markerFollows, Overlay.Sealed rows) {
     check();
-    var segment = new Segment(end, markerFollows, batches, rows);
+    var segment = new Segment(end, markerFollows, rows);
     tail.add(segment);
     account(segment, 1);
     wakeSender.run();
@@ -108,6 +103,12 @@ public final class PartitionState implements MemoryBudget.User {
     packedBytes += sign * segment.packedBytes();
     tailBytes += bytes;
     memory.addTailBytes(bytes);
+  }
+
+  /** The records of one of the tail's batches. */
+  public synchronized byte[] read(Batch batch) {
+    check();
+    return batch.bytes().get();
   }
 
   /** See {@link Tail#limitSending}. */
@@ -231,7 +232,10 @@ public final class PartitionState implements MemoryBudget.User {
     }
   }
 
-  /** Ends the ownership. Returns the first failure, which may be an earlier one. */
+  /**
+   * Ends the ownership, and gives its memory back. Returns the first failure, which may be an
+   * earlier one.
+   */
   public synchronized Failure fail(Failure cause) {
     if (failure == null) {
       failure = cause;
@@ -239,6 +243,8 @@ public final class PartitionState implements MemoryBudget.User {
       tailBytes = 0;
       memory.addIndexBytes(-indexBytes);
       indexBytes = 0;
+      cache.clear();
+      overlay.clear();
       memory.remove(this);
       for (var snapshot : tail.snapshots.clear()) {
         clock.schedule(0, () -> snapshot.durable().completeExceptionally(cause));

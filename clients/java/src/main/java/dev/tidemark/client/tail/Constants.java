@@ -11,8 +11,8 @@ final class Constants {
   /** A slice may always have this much, which costs a node no more than a few reads. */
   static final int MIN_SLICE_BYTES = 16 << 10;
 
-  /** An overlay has room for this many writes at least. A power of two. */
-  static final int MIN_LOGGED_WRITES = 16;
+  /** An overlay that has writes has at least this many hash buckets. A power of two. */
+  static final int MIN_BUCKETS = 32;
 
   private Constants() {}
 }

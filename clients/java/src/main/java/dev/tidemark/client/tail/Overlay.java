@@ -2,10 +2,10 @@ package dev.tidemark.client.tail;
 
 import dev.tidemark.client.Prefix;
 import dev.tidemark.client.Range;
-import dev.tidemark.client.RecordPacker;
 import dev.tidemark.client.Row;
 import dev.tidemark.client.Slice;
 import dev.tidemark.client.Wire;
+import dev.tidemark.client.pages.PagePool;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -14,53 +14,58 @@ import java.util.stream.LongStream;
  * The owner's writes above the floor, deletes included. A node may lack them, so the newest of each
  * key is laid over each of its answers. No I/O.
  *
- * <p>Committed writes are read from the tail's packed records. The tail's size limits how much can
- * be written while a flush is under way, so they are not kept twice.
+ * <p>The tail sends the same bytes. Its size limits how much can be written while a flush is under
+ * way, so they are not kept twice.
  */
 public final class Overlay {
   /**
-   * A transaction whose writes end before number {@code end}, and what they pin beside the tail.
+   * One or more transactions, whose writes end before number {@code end}.
+   *
+   * @param batches their records, as the log has them
+   * @param pinnedBytes what they take beside those
+   * @param sharedBytes how much of the batches is in the overlay's own memory
    */
-  public record Sealed(long end, long pinnedBytes, long copiedBytes) {
-    Sealed and(Sealed other) {
+  public record Sealed(long end, List<Batch> batches, long pinnedBytes, long sharedBytes) {
+    public static final Sealed NONE = new Sealed(0, List.of(), 0, 0);
+
+    static Sealed join(List<Sealed> parts) {
       return new Sealed(
-          Math.max(end, other.end),
-          pinnedBytes + other.pinnedBytes,
-          copiedBytes + other.copiedBytes);
+          parts.stream().mapToLong(Sealed::end).max().orElse(0),
+          parts.stream().flatMap(part -> part.batches.stream()).toList(),
+          parts.stream().mapToLong(Sealed::pinnedBytes).sum(),
+          parts.stream().mapToLong(Sealed::sharedBytes).sum());
     }
   }
-
-  /** The header of a write's own array. */
-  private static final int ARRAY_BYTES = 20;
 
   private final boolean escaped;
   public final long retentionMs;
 
   /** Hashed by prefix. */
-  private final WriteLog log = new WriteLog();
+  private final WriteLog log;
 
   /** The writes before {@link #orderedEnd}. It grows only when a range crosses prefixes. */
-  private final WriteOrder ordered = new WriteOrder(log);
+  private final WriteOrder ordered;
 
   private long orderedEnd;
 
   /** The open transaction's first write. */
-  private long open = log.end;
+  private long open;
 
-  /** Of the writes that have a copy of their own. */
-  private long copiedBytes;
+  /** What the tail counts as its own. */
+  private long sharedBytes;
 
-  private long openBytes;
   public long time;
 
-  public Overlay(Wire.Settings settings, long time) {
+  public Overlay(Wire.Settings settings, long time, PagePool pool) {
+    log = new WriteLog(pool);
+    ordered = new WriteOrder(log);
     escaped = settings.getEscapedPrefix();
     retentionMs = settings.getRetentionMs();
     this.time = time;
   }
 
   public long sizeBytes() {
-    return log.sizeBytes() + ordered.sizeBytes() + copiedBytes;
+    return log.sizeBytes() + ordered.sizeBytes() - sharedBytes;
   }
 
   public Prefix prefix(byte[] key) {
@@ -84,48 +89,50 @@ public final class Overlay {
     while (write != WriteLog.NONE && log.compare(write, key) != 0) {
       write = log.older(write);
     }
-    return write == WriteLog.NONE ? null : log.row(write);
+    return write == WriteLog.NONE ? null : log.row(write, key);
   }
 
   /** Adds a write to the open transaction, and returns its row. */
   public Row put(byte[] key, byte[] value, long timestamp) {
     time = Math.max(time, timestamp);
     var row = new Row(key, value, time);
-    log.add(row, prefix(key).hashCode());
-    long bytes = ARRAY_BYTES + log.sizeBytes(log.end - 1);
-    copiedBytes += bytes;
-    openBytes += bytes;
+    log.add(row, prefix(key).hashCode(), timestamp);
     return row;
   }
 
+  /** Of the open transaction's records. */
+  public long openBytes() {
+    return log.packedBytes(open);
+  }
+
   /**
-   * Ends the open transaction, whose records are in {@code batches}. A write keeps its copy unless
-   * the record in the same place is its own.
+   * Ends the open transaction. {@code logged} are its records as the log has them, or null if there
+   * is no log. They are kept only if they differ from the writes, as in their order.
    */
-  public Sealed seal(List<byte[]> batches) {
-    long writes = log.end - open;
-    long sharedBytes = 0;
-    for (var batch : batches) {
-      for (var record = new RecordPacker.Cursor(batch); open < log.end && record.next(); open++) {
-        if (log.share(open, batch, record.start, record.keyBytes, record.valueBytes)) {
-          sharedBytes += ARRAY_BYTES + log.sizeBytes(open);
-        }
-      }
-    }
-    long keptBytes = openBytes - sharedBytes;
-    copiedBytes -= sharedBytes;
-    openBytes = 0;
+  public Sealed seal(List<byte[]> logged) {
+    long indexBytes = (log.end - open) * WriteLog.INDEX_BYTES;
+    var sealed =
+        logged == null || log.matches(open, logged)
+            ? new Sealed(log.end, log.batches(open), indexBytes, openBytes())
+            : new Sealed(
+                log.end, logged.stream().map(Batch::of).toList(), indexBytes + openBytes(), 0);
+    sharedBytes += sealed.sharedBytes;
     open = log.end;
-    return new Sealed(open, keptBytes + writes * WriteLog.SLOT_BYTES, keptBytes);
+    return sealed;
   }
 
   /** The floor has passed these transactions, which are the oldest. */
   public void release(List<Sealed> passed) {
-    for (var sealed : passed) {
-      copiedBytes -= sealed.copiedBytes;
-    }
-    log.forget(passed.stream().mapToLong(Sealed::end).max().orElse(0));
+    var all = Sealed.join(passed);
+    sharedBytes -= all.sharedBytes;
+    log.forget(all.end);
     ordered.trim();
+  }
+
+  /** Gives all its memory back. */
+  public void clear() {
+    open = log.end;
+    release(List.of(new Sealed(open, List.of(), 0, sharedBytes)));
   }
 
   /** The present row of a key that a node has looked up. The owner may have written it since. */
@@ -173,7 +180,8 @@ public final class Overlay {
     int from = order == null ? 0 : order.position(range.start());
     int to = order == null ? 0 : order.position(range.end());
     for (int puts = 0; from < to; ) {
-      var row = log.row(order.at(reverse ? --to : from++));
+      long write = order.at(reverse ? --to : from++);
+      var row = log.row(write, log.key(write));
       writes.rows().add(row);
       if (row.value != null && ++puts == limit) {
         return writes.first(writes.rows().size());

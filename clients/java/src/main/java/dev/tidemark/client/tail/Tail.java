@@ -3,7 +3,6 @@ package dev.tidemark.client.tail;
 import static dev.tidemark.client.tail.Constants.CATCH_UP_SLICES;
 import static dev.tidemark.client.tail.Constants.MIN_SLICE_BYTES;
 
-import com.google.protobuf.ByteString;
 import dev.tidemark.client.Failure;
 import dev.tidemark.client.Failure.Kind;
 import dev.tidemark.client.RecordPacker;
@@ -19,10 +18,9 @@ public final class Tail {
   private static final long SEGMENT_BYTES = 192;
 
   /** The records of one transaction, or of one read from the log. It starts where the last ends. */
-  public record Segment(
-      long end, boolean markerFollows, List<ByteString> batches, Overlay.Sealed rows) {
+  public record Segment(long end, boolean markerFollows, Overlay.Sealed rows) {
     public long packedBytes() {
-      return SEGMENT_BYTES + batches.stream().mapToLong(ByteString::size).sum();
+      return SEGMENT_BYTES + rows.batches().stream().mapToLong(Batch::size).sum();
     }
   }
 
@@ -34,7 +32,7 @@ public final class Tail {
       long start,
       long end,
       boolean markerFollows,
-      List<ByteString> batches,
+      List<Batch> batches,
       boolean flush,
       boolean flushNext,
       boolean again,
@@ -103,12 +101,10 @@ public final class Tail {
     if (later.size() < 2) {
       return 0;
     }
-    var parts = List.copyOf(later.values());
-    var batches = parts.stream().flatMap(part -> part.batches.stream()).toList();
-    var rows = parts.stream().map(Segment::rows).reduce(Overlay.Sealed::and).orElseThrow();
+    var parts = later.values().stream().map(Segment::rows).toList();
     boolean markerFollows = segments.get(committed).markerFollows;
     later.clear();
-    segments.put(committed, new Segment(committed, markerFollows, batches, rows));
+    segments.put(committed, new Segment(committed, markerFollows, Overlay.Sealed.join(parts)));
     return (parts.size() - 1) * SEGMENT_BYTES;
   }
 
@@ -160,7 +156,7 @@ public final class Tail {
 
   /** What to send now, or null. */
   public Outgoing next() {
-    var batches = new ArrayList<ByteString>();
+    var batches = new ArrayList<Batch>();
     long end = applied;
     long sizeBytes = 0;
     var unsent = segments.tailMap(applied, false).values();
@@ -176,7 +172,7 @@ public final class Tail {
       if (segment.end > sendLimit || (enough && end > applied)) {
         break;
       }
-      batches.addAll(segment.batches);
+      batches.addAll(segment.rows.batches());
       end = segment.end;
     }
     boolean hasSnapshot =

@@ -1,14 +1,17 @@
 package dev.tidemark.client.tail;
 
-import static dev.tidemark.client.tail.Constants.MIN_LOGGED_WRITES;
+import static dev.tidemark.client.tail.Constants.MIN_BUCKETS;
 
+import dev.tidemark.client.RecordPacker;
 import dev.tidemark.client.Row;
-import java.util.Arrays;
+import dev.tidemark.client.pages.PagePool;
+import dev.tidemark.client.pages.PagedBytes;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * Writes in the order in which they were made, each known by its number. They are a ring of numbers
- * that point into buffers, so that a write costs no object, and the tail's own buffers can hold the
- * bytes.
+ * Writes in the order in which they were made, each known by its number. They are packed as an
+ * {@code Append} carries them, so the tail needs no copy. Each has a slot of a fixed size beside.
  *
  * <p>Each write links to the one before it in its hash bucket. A chain ends where it leaves the
  * log, so forgetting the oldest writes needs no change to it.
@@ -17,127 +20,173 @@ final class WriteLog {
   /** No write has this number. */
   static final long NONE = -1;
 
-  private static final int START = 0;
-  private static final int KEY_BYTES = 1;
+  /** The address of its key. The value is right behind. */
+  private static final int KEY = 0;
+
+  private static final int WRITTEN = 8;
+  private static final int KEY_BYTES = 16;
 
   /** -1 for a delete. */
-  private static final int VALUE_BYTES = 2;
+  private static final int VALUE_BYTES = 20;
 
-  private static final int HASH = 3;
+  private static final int HASH = 24;
 
   /** How far back the bucket's previous write is, or 0. */
-  private static final int LINK = 4;
+  private static final int LINK = 28;
 
-  private static final int FIELDS = 5;
+  private static final int SLOT_BYTES = 32;
 
-  /** What the arrays take for each write that they have room for. */
-  static final int SLOT_BYTES = (FIELDS + 1) * Integer.BYTES + 2 * Long.BYTES;
+  /** What a write takes beside its record: its slot and a bucket. */
+  static final int INDEX_BYTES = SLOT_BYTES + Long.BYTES;
 
-  /** Each has a key at {@link #START}, and its value right behind. */
-  private byte[][] buffers = new byte[MIN_LOGGED_WRITES][];
+  private final PagePool pool;
+  private final PagedBytes records;
+  private final PagedBytes slots;
+  private final byte[] header = new byte[RecordPacker.MAX_HEADER_BYTES];
 
-  private int[] fields = new int[MIN_LOGGED_WRITES * FIELDS];
-  private long[] times = new long[MIN_LOGGED_WRITES];
+  /** Each bucket's newest write, plus 1. */
+  private PagedBytes buckets;
 
-  /** Each bucket's newest write. */
-  private long[] buckets = new long[MIN_LOGGED_WRITES];
+  /** A power of two, or 0 while there are no writes. */
+  private long bucketCount;
 
-  /** The oldest write. Numbers start at 1, so that a bucket of 0 is empty. */
-  long first = 1;
+  /** The oldest write. */
+  long first;
 
   /** The next write. */
-  long end = 1;
+  long end;
 
-  long sizeBytes() {
-    return (long) (buffers.length - MIN_LOGGED_WRITES) * SLOT_BYTES;
+  WriteLog(PagePool pool) {
+    this.pool = pool;
+    records = new PagedBytes(pool);
+    slots = new PagedBytes(pool);
+    buckets = new PagedBytes(pool);
   }
 
-  private int slot(long write) {
-    return (int) write & (buffers.length - 1);
+  long sizeBytes() {
+    return records.sizeBytes() + slots.sizeBytes() + buckets.sizeBytes();
   }
 
   private int field(long write, int field) {
-    return fields[slot(write) * FIELDS + field];
+    return slots.getInt(write * SLOT_BYTES + field);
   }
 
-  /** {@code hash} is the same for all writes of a key. */
-  void add(Row row, int hash) {
-    if (end - first == buffers.length) {
-      resize(2 * buffers.length);
+  private long keyAddress(long write) {
+    return slots.getLong(write * SLOT_BYTES + KEY);
+  }
+
+  private long bucket(int hash) {
+    return (hash & (bucketCount - 1)) * Long.BYTES;
+  }
+
+  /** {@code hash} is the same for all writes of a key. {@code timestamp} is its record's own. */
+  void add(Row row, int hash, long timestamp) {
+    if (end - first == bucketCount) {
+      rehash(Math.max(MIN_BUCKETS, 2 * bucketCount));
     }
     int valueBytes = row.value == null ? -1 : row.value.length;
-    var bytes = Arrays.copyOf(row.key, row.key.length + Math.max(0, valueBytes));
+    int headerBytes = RecordPacker.packHeader(header, 0, row.key, row.value, timestamp);
+    long key = records.append(headerBytes + row.key.length + Math.max(0, valueBytes)) + headerBytes;
+    records.write(key - headerBytes, header, 0, headerBytes);
+    records.write(key, row.key);
     if (row.value != null) {
-      System.arraycopy(row.value, 0, bytes, row.key.length, valueBytes);
+      records.write(key + row.key.length, row.value);
     }
-    int slot = slot(end);
-    buffers[slot] = bytes;
-    times[slot] = row.written;
-    fields[slot * FIELDS + START] = 0;
-    fields[slot * FIELDS + KEY_BYTES] = row.key.length;
-    fields[slot * FIELDS + VALUE_BYTES] = valueBytes;
-    fields[slot * FIELDS + HASH] = hash;
-    link(end++);
+    long slot = slots.append(SLOT_BYTES);
+    slots.putLong(slot + KEY, key);
+    slots.putLong(slot + WRITTEN, row.written);
+    slots.putInt(slot + KEY_BYTES, row.key.length);
+    slots.putInt(slot + VALUE_BYTES, valueBytes);
+    slots.putInt(slot + HASH, hash);
+    link(end++, row.key);
   }
 
-  private void link(long write) {
+  /** {@code key} is that of {@code write}, or null if it is not at hand. */
+  private void link(long write, byte[] key) {
     int hash = field(write, HASH);
-    long previous = buckets[slot(hash)];
+    long previous = buckets.getLong(bucket(hash)) - 1;
     // So that a key which is written all the time does not make a long chain.
-    if (previous >= first && field(previous, HASH) == hash && compare(previous, write) == 0) {
+    if (previous >= first
+        && field(previous, HASH) == hash
+        && compare(previous, key == null ? key(write) : key) == 0) {
       previous = before(previous);
     }
-    fields[slot(write) * FIELDS + LINK] = previous < first ? 0 : (int) (write - previous);
-    buckets[slot(hash)] = write;
+    slots.putInt(write * SLOT_BYTES + LINK, previous < first ? 0 : (int) (write - previous));
+    buckets.putLong(bucket(hash), write + 1);
   }
 
-  private void resize(int capacity) {
-    var oldBuffers = buffers;
-    var oldFields = fields;
-    var oldTimes = times;
-    buffers = new byte[capacity][];
-    fields = new int[capacity * FIELDS];
-    times = new long[capacity];
-    buckets = new long[capacity];
+  private void rehash(long count) {
+    buckets.clear();
+    buckets = PagedBytes.zeros(pool, count * Long.BYTES);
+    bucketCount = count;
     for (long write = first; write < end; write++) {
-      int old = (int) write & (oldBuffers.length - 1);
-      buffers[slot(write)] = oldBuffers[old];
-      times[slot(write)] = oldTimes[old];
-      System.arraycopy(oldFields, old * FIELDS, fields, slot(write) * FIELDS, FIELDS);
-      link(write);
+      link(write, null);
     }
   }
 
-  /**
-   * Lets {@code write} use the key and value at {@code start} of {@code buffer} in place of its own
-   * copy, if the key and the lengths are its own. Returns whether they are.
-   */
-  boolean share(long write, byte[] buffer, int start, int keyBytes, int valueBytes) {
-    if (field(write, VALUE_BYTES) != valueBytes || compare(write, buffer, start, keyBytes) != 0) {
-      return false;
+  /** Where the record of {@code write} starts. It may be {@link #end}. */
+  private long recordAddress(long write) {
+    if (write == first) {
+      return records.first();
     }
-    buffers[slot(write)] = buffer;
-    fields[slot(write) * FIELDS + START] = start;
-    return true;
+    long last = write - 1;
+    return keyAddress(last) + field(last, KEY_BYTES) + Math.max(0, field(last, VALUE_BYTES));
+  }
+
+  /** Of the records from {@code write} on. */
+  long packedBytes(long write) {
+    return records.end() - recordAddress(write);
+  }
+
+  /** Whether {@code batches} have exactly the records from {@code write} on. */
+  boolean matches(long write, List<byte[]> batches) {
+    long at = recordAddress(write);
+    for (var batch : batches) {
+      if (at + batch.length > records.end() || records.compare(at, batch.length, batch) != 0) {
+        return false;
+      }
+      at += batch.length;
+    }
+    return at == records.end();
+  }
+
+  /** The records from {@code write} on. They can be read until they are forgotten. */
+  List<Batch> batches(long write) {
+    var batches = new ArrayList<Batch>();
+    while (write < end) {
+      long start = recordAddress(write++);
+      if (records.end() - start <= RecordPacker.BATCH_BYTES) {
+        write = end;
+      }
+      while (write < end && recordAddress(write + 1) - start <= RecordPacker.BATCH_BYTES) {
+        write++;
+      }
+      int length = (int) (recordAddress(write) - start);
+      batches.add(new Batch(length, () -> records.read(start, length)));
+    }
+    return batches;
   }
 
   /** Forgets the writes before {@code write}. */
   void forget(long write) {
-    for (; first < write; first++) {
-      buffers[slot(first)] = null;
+    if (write <= first) {
+      return;
     }
-    int capacity = buffers.length;
-    while (capacity > MIN_LOGGED_WRITES && end - first < capacity / 8) {
-      capacity /= 2;
+    records.release(recordAddress(write));
+    slots.release(write * SLOT_BYTES);
+    first = write;
+    long count = first == end ? 0 : bucketCount;
+    while (count > MIN_BUCKETS && end - first < count / 8) {
+      count /= 2;
     }
-    if (capacity < buffers.length) {
-      resize(capacity);
+    if (count < bucketCount) {
+      rehash(count);
     }
   }
 
   /** The newest write with this hash, or {@link #NONE}. */
   long newest(int hash) {
-    return withHash(buckets[slot(hash)], hash);
+    return first == end ? NONE : withHash(buckets.getLong(bucket(hash)) - 1, hash);
   }
 
   /** The next older write with the same hash. Some that a newer one has replaced are left out. */
@@ -157,39 +206,19 @@ final class WriteLog {
     return link == 0 ? NONE : write - link;
   }
 
-  /** By their keys. */
-  int compare(long write, long other) {
-    return compare(write, buffers[slot(other)], field(other, START), field(other, KEY_BYTES));
-  }
-
   int compare(long write, byte[] key) {
-    return compare(write, key, 0, key.length);
-  }
-
-  private int compare(long write, byte[] bytes, int from, int length) {
-    int start = field(write, START);
-    int end = start + field(write, KEY_BYTES);
-    return Arrays.compareUnsigned(buffers[slot(write)], start, end, bytes, from, from + length);
-  }
-
-  /** See {@link WriteOrder#word}. {@code from} counts from the start of its key. */
-  long word(long write, int from) {
-    int start = field(write, START);
-    return WriteOrder.word(buffers[slot(write)], start + from, start + field(write, KEY_BYTES));
-  }
-
-  /** Of its key and value. */
-  int sizeBytes(long write) {
-    return field(write, KEY_BYTES) + Math.max(0, field(write, VALUE_BYTES));
+    return records.compare(keyAddress(write), field(write, KEY_BYTES), key);
   }
 
   /** A copy. */
-  Row row(long write) {
-    var buffer = buffers[slot(write)];
-    int start = field(write, START);
-    int middle = start + field(write, KEY_BYTES);
+  byte[] key(long write) {
+    return records.read(keyAddress(write), field(write, KEY_BYTES));
+  }
+
+  /** The row of {@code write}, whose key is {@code key}. */
+  Row row(long write, byte[] key) {
     int valueBytes = field(write, VALUE_BYTES);
-    var value = valueBytes < 0 ? null : Arrays.copyOfRange(buffer, middle, middle + valueBytes);
-    return new Row(Arrays.copyOfRange(buffer, start, middle), value, times[slot(write)]);
+    var value = valueBytes < 0 ? null : records.read(keyAddress(write) + key.length, valueBytes);
+    return new Row(key, value, slots.getLong(write * SLOT_BYTES + WRITTEN));
   }
 }

@@ -14,7 +14,11 @@ final class WriteOrder {
   /** For each write: its number, and its abbreviated key in two words. */
   private static final int WORDS = 3;
 
-  private record Entry(long write, long high, long low) {}
+  private record Entry(long write, byte[] key, long high, long low) {
+    Entry(long write, byte[] key) {
+      this(write, key, word(key, 0), word(key, Long.BYTES));
+    }
+  }
 
   private final WriteLog log;
   private long[] entries = EMPTY;
@@ -37,8 +41,8 @@ final class WriteOrder {
     if (bound == null) {
       return count;
     }
-    long boundHigh = word(bound, 0, bound.length);
-    long boundLow = word(bound, Long.BYTES, bound.length);
+    long boundHigh = word(bound, 0);
+    long boundLow = word(bound, Long.BYTES);
     int low = 0;
     for (int high = count; low < high; ) {
       int middle = (low + high) >>> 1;
@@ -52,21 +56,18 @@ final class WriteOrder {
     return low;
   }
 
-  /** The 8 bytes from {@code from} on, big-endian, with zeros from {@code end} on. */
-  static long word(byte[] bytes, int from, int end) {
+  /** The 8 bytes from {@code from} on, big-endian, padded with zeros. */
+  private static long word(byte[] bytes, int from) {
     long word = 0;
     for (int at = from; at < from + Long.BYTES; at++) {
-      word = word << Byte.SIZE | (at < end ? bytes[at] & 0xff : 0);
+      word = word << Byte.SIZE | (at < bytes.length ? bytes[at] & 0xff : 0);
     }
     return word;
   }
 
   /** Merges in writes that are newer than all that it has. */
   void add(LongStream newer) {
-    var added =
-        newer
-            .mapToObj(write -> new Entry(write, log.word(write, 0), log.word(write, Long.BYTES)))
-            .toArray(Entry[]::new);
+    var added = newer.mapToObj(write -> new Entry(write, log.key(write))).toArray(Entry[]::new);
     Arrays.sort(added, this::byKeyAndAge);
     if ((count + added.length) * WORDS > entries.length) {
       entries = Arrays.copyOf(entries, (count + count / 4 + added.length) * WORDS);
@@ -104,12 +105,12 @@ final class WriteOrder {
   private int byKey(Entry entry, Entry other) {
     int order = Long.compareUnsigned(entry.high, other.high);
     order = order != 0 ? order : Long.compareUnsigned(entry.low, other.low);
-    return order != 0 ? order : log.compare(entry.write, other.write);
+    return order != 0 ? order : Arrays.compareUnsigned(entry.key, other.key);
   }
 
   private int compare(int position, Entry entry) {
     int order = compareAbbreviated(position, entry.high, entry.low);
-    return order != 0 ? order : log.compare(at(position), entry.write);
+    return order != 0 ? order : log.compare(at(position), entry.key);
   }
 
   private int compareAbbreviated(int position, long high, long low) {

@@ -4,7 +4,6 @@ import static dev.tidemark.client.tail.Constants.CATCH_UP_SLICES;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
-import com.google.protobuf.ByteString;
 import dev.tidemark.client.Wire.Progress;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,7 +17,8 @@ class TailTest {
   /** How many segments each message has. */
   private List<Long> sendAgain(boolean asksForFlush) {
     for (int end = 1; end <= 200; end++) {
-      tail.add(new Tail.Segment(end, false, List.of(ByteString.copyFrom(new byte[4000])), null));
+      var rows = new Overlay.Sealed(end, List.of(Batch.of(new byte[4000])), 0, 0);
+      tail.add(new Tail.Segment(end, false, rows));
     }
     tail.noteRefused(true);
     if (asksForFlush) {

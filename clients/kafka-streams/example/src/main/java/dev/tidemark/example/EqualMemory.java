@@ -42,9 +42,4 @@ record EqualMemory(long totalBytes) {
         : "rocksdb.config.setter=%s %s=%d"
             .formatted(BoundedRocksDb.class.getName(), BoundedRocksDb.MEMORY_BYTES, totalBytes);
   }
-
-  /** The client's memory is on the heap, and RocksDB's is not. */
-  long heapBytes(StoreEngine engine) {
-    return JOB_HEAP_BYTES + (engine == StoreEngine.TIDEMARK ? clientBytes() : 0);
-  }
 }

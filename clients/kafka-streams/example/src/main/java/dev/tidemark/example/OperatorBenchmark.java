@@ -158,7 +158,7 @@ final class OperatorBenchmark {
     var equal = equalMemory(options);
     if (equal.isPresent()) {
       store = equal.get().properties(engine);
-      java = options.find("java").orElse("-Xmx" + equal.get().heapBytes(engine));
+      java = options.find("java").orElse("-Xmx" + EqualMemory.JOB_HEAP_BYTES);
     }
     String more =
         "--operator %s num.stream.threads=2 topic.retention.ms=-1 %s %s"

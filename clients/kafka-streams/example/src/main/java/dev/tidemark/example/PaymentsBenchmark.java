@@ -149,7 +149,7 @@ final class PaymentsBenchmark {
     String store = "";
     if (engine != Engine.MEMORY) {
       var measured = StoreEngine.valueOf(engine.name());
-      heapBytes = memory.heapBytes(measured);
+      heapBytes = EqualMemory.JOB_HEAP_BYTES;
       store = memory.properties(measured);
     }
     String words =

@@ -96,7 +96,7 @@ public final class TidemarkConfig extends AbstractConfig {
               HEAP_SHARE_BYTES,
               atLeast(1 << 16),
               HIGH,
-              "Heap for all caches and tails.")
+              "Direct memory for all caches and tails.")
           .define(PREFETCH, Type.BOOLEAN, true, LOW, "Fetch rows for polled records ahead.")
           .define(PREFETCH_KEYS, Type.CLASS, null, LOW, "Names keys that cannot be learnt.")
           .define(

@@ -31,7 +31,7 @@ public record JobSettings(
     boolean wipesFolders,
     List<String> acceptedLoss) {
   // The properties that errors and warnings name.
-  public static final String MEMORY_BYTES = "tidemark.memory.bytes";
+  public static final String MEMORY_BYTES = ClientConfig.MEMORY_BYTES;
   public static final String PREFETCH = "tidemark.prefetch";
   public static final String PREFETCH_KEYS = "tidemark.prefetch.keys";
   public static final String MAX_TIMESTAMP_AHEAD_MS = "tidemark.max.timestamp.ahead.ms";

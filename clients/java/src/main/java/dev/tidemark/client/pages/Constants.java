@@ -1,0 +1,18 @@
+package dev.tidemark.client.pages;
+
+/** This package's tunable choices. */
+final class Constants {
+  /** Each partition has a few pages that are partly empty, so a budget has at least this many. */
+  static final int MIN_PAGES = 16 << 10;
+
+  static final int MIN_PAGE_BYTES = 256;
+  static final int MAX_PAGE_BYTES = 32 << 10;
+
+  /** Direct memory is taken from the JVM this much at a time. */
+  static final int SLAB_BYTES = 4 << 20;
+
+  /** Sockets need direct memory too. They are left this much, or as much as a smaller budget. */
+  static final long SPARE_DIRECT_BYTES = 32 << 20;
+
+  private Constants() {}
+}

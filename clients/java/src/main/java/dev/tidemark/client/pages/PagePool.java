@@ -1,0 +1,107 @@
+package dev.tidemark.client.pages;
+
+import static dev.tidemark.client.pages.Constants.MAX_PAGE_BYTES;
+import static dev.tidemark.client.pages.Constants.MIN_PAGES;
+import static dev.tidemark.client.pages.Constants.MIN_PAGE_BYTES;
+import static dev.tidemark.client.pages.Constants.SLAB_BYTES;
+import static dev.tidemark.client.pages.Constants.SPARE_DIRECT_BYTES;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import dev.tidemark.client.ClientConfig;
+import dev.tidemark.client.Failure;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One worker's pages. All have one size, so a page that a cache frees can hold any partition's
+ * tail, and nothing fragments.
+ *
+ * <p>It takes direct memory as that is needed, up to the budget. Pages beyond the budget, as for a
+ * transaction that cannot be split, are on the heap and are not kept.
+ */
+public final class PagePool {
+  private static final Logger LOG = LoggerFactory.getLogger(PagePool.class);
+
+  /** A power of two. */
+  final int pageBytes;
+
+  private final Deque<ByteBuffer> free = new ArrayDeque<>();
+
+  /** How many more direct pages it may take from the JVM. */
+  private long pagesLeft;
+
+  private boolean isClosed;
+
+  public PagePool(long budgetBytes) {
+    checkLimit(budgetBytes);
+    long fittingBytes = Long.highestOneBit(budgetBytes / MIN_PAGES);
+    pageBytes = (int) Math.max(MIN_PAGE_BYTES, Math.min(fittingBytes, MAX_PAGE_BYTES));
+    pagesLeft = budgetBytes / pageBytes;
+  }
+
+  /** Throws unless the JVM's limit on direct memory has room for the budget. */
+  public static void checkLimit(long budgetBytes) {
+    var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    long setBytes =
+        jvm == null ? 0 : Long.parseLong(jvm.getVMOption("MaxDirectMemorySize").getValue());
+    long limitBytes = setBytes > 0 ? setBytes : Runtime.getRuntime().maxMemory();
+    long spareBytes = Math.min(budgetBytes, SPARE_DIRECT_BYTES);
+    if (budgetBytes > limitBytes - spareBytes) {
+      throw new Failure(
+          Failure.Kind.INVALID,
+          "%s needs %d MiB of direct memory and sockets need some more, but the JVM allows %d MiB. Lower the setting, or start the JVM with -XX:MaxDirectMemorySize=%dm or more"
+              .formatted(
+                  ClientConfig.MEMORY_BYTES,
+                  budgetBytes >> 20,
+                  limitBytes >> 20,
+                  (budgetBytes + spareBytes - 1 >>> 20) + 1));
+    }
+  }
+
+  /** A page with any contents. */
+  synchronized ByteBuffer take() {
+    if (free.isEmpty() && pagesLeft > 0) {
+      addSlab();
+    }
+    var page = free.isEmpty() ? ByteBuffer.allocate(pageBytes) : free.pop();
+    return page.order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  private void addSlab() {
+    int pages = (int) Math.min(pagesLeft, SLAB_BYTES / pageBytes);
+    ByteBuffer slab;
+    try {
+      slab = ByteBuffer.allocateDirect(pages * pageBytes);
+    } catch (OutOfMemoryError e) {
+      // The caller is in the middle of a write, which must not be left half done.
+      LOG.warn(
+          "Others have used up the JVM's direct memory, so the rest of {} is on the heap. Raise -XX:MaxDirectMemorySize: {}",
+          ClientConfig.MEMORY_BYTES,
+          e.getMessage());
+      pagesLeft = 0;
+      return;
+    }
+    pagesLeft -= pages;
+    for (int page = 0; page < pages; page++) {
+      free.add(slab.slice(page * pageBytes, pageBytes));
+    }
+  }
+
+  synchronized void give(ByteBuffer page) {
+    if (page.isDirect() && !isClosed) {
+      free.push(page);
+    }
+  }
+
+  /** Lets go of all pages. The JVM frees them when it next collects, or needs direct memory. */
+  public synchronized void close() {
+    isClosed = true;
+    pagesLeft = 0;
+    free.clear();
+  }
+}
