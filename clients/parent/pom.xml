@@ -16,6 +16,8 @@
     <slf4j.version>2.0.20</slf4j.version>
     <tidemark.root>${project.basedir}/../..</tidemark.root>
     <tidemark.binary>${tidemark.root}/target/debug/tidemark</tidemark.binary>
+    <!-- Builds that may run at once, and share modules, each name a folder of their own. -->
+    <tidemark.target>target</tidemark.target>
   </properties>
 
   <dependencyManagement>
@@ -49,6 +51,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${tidemark.target}</directory>
     <pluginManagement>
       <plugins>
         <plugin>
@@ -66,6 +69,75 @@
               <goals>
                 <goal>generate</goal>
               </goals>
+            </execution>
+          </executions>
+        </plugin>
+        <plugin>
+          <artifactId>maven-shade-plugin</artifactId>
+          <version>3.6.2</version>
+          <executions>
+            <execution>
+              <phase>compile</phase>
+              <goals>
+                <goal>shade</goal>
+              </goals>
+              <configuration>
+                <createDependencyReducedPom>false</createDependencyReducedPom>
+                <artifactSet>
+                  <!-- Annotations, which nothing reads at run time. -->
+                  <excludes>
+                    <exclude>com.google.android:annotations</exclude>
+                    <exclude>com.google.code.findbugs:*</exclude>
+                    <exclude>com.google.errorprone:*</exclude>
+                    <exclude>com.google.j2objc:*</exclude>
+                    <exclude>org.codehaus.mojo:*</exclude>
+                    <exclude>org.jspecify:*</exclude>
+                  </excludes>
+                </artifactSet>
+                <filters>
+                  <filter>
+                    <artifact>*:*</artifact>
+                    <excludes>
+                      <exclude>**/*.proto</exclude>
+                      <exclude>**/module-info.class</exclude>
+                      <exclude>META-INF/MANIFEST.MF</exclude>
+                      <exclude>META-INF/*netty.versions.properties</exclude>
+                      <exclude>META-INF/maven/**</exclude>
+                      <exclude>META-INF/native-image/**</exclude>
+                      <exclude>META-INF/proguard/**</exclude>
+                      <exclude>META-INF/services/*BlockHound*</exclude>
+                    </excludes>
+                  </filter>
+                </filters>
+                <relocations>
+                  <relocation>
+                    <pattern>com.google</pattern>
+                    <shadedPattern>dev.tidemark.shaded.com.google</shadedPattern>
+                  </relocation>
+                  <relocation>
+                    <pattern>io.grpc</pattern>
+                    <shadedPattern>dev.tidemark.shaded.io.grpc</shadedPattern>
+                  </relocation>
+                  <relocation>
+                    <pattern>io.perfmark</pattern>
+                    <shadedPattern>dev.tidemark.shaded.io.perfmark</shadedPattern>
+                  </relocation>
+                  <relocation>
+                    <!-- A job may compile our schema itself, to read its stores from outside. -->
+                    <pattern>dev.tidemark.client.Wire</pattern>
+                    <shadedPattern>dev.tidemark.shaded.Wire</shadedPattern>
+                  </relocation>
+                  <relocation>
+                    <!-- Netty finds its native libraries by the name of its package. -->
+                    <pattern>^META-INF/native/(lib)?io_grpc_</pattern>
+                    <shadedPattern>META-INF/native/$1dev_tidemark_shaded_io_grpc_</shadedPattern>
+                    <rawString>true</rawString>
+                  </relocation>
+                </relocations>
+                <transformers>
+                  <transformer implementation="org.apache.maven.plugins.shade.resource.ServicesResourceTransformer"/>
+                </transformers>
+              </configuration>
             </execution>
           </executions>
         </plugin>

@@ -58,6 +58,20 @@ public final class Snapshots {
     }
   }
 
+  /** The partition's durable snapshots, oldest first. It costs a GET. */
+  public CompletableFuture<List<Wire.Snapshot>> list(Wire.Partition id) {
+    var peek = Wire.Peek.newBuilder().setPartition(id).setSnapshots(true);
+    var reply = client.send(id, Request.newBuilder().setPeek(peek));
+    return reply.thenApply(it -> Client.description(it).getSnapshotsList());
+  }
+
+  /** The size of the partition's present files, and so about that of a snapshot just taken. */
+  public CompletableFuture<Long> storedBytes(Wire.Partition id) {
+    var describe = Wire.Describe.newBuilder().setPartition(id);
+    var reply = client.send(id, Request.newBuilder().setDescribe(describe));
+    return reply.thenApply(it -> Client.description(it).getStoredBytes());
+  }
+
   /** The snapshot's rows in {@code range}. Its calls wait for the node, which is a page ahead. */
   public RowIterator scan(Wire.Partition id, long snapshot, Range range) {
     if (snapshot == EMPTY) {
