@@ -1,0 +1,185 @@
+package dev.tidemark.flink;
+
+import dev.tidemark.client.Failure;
+import dev.tidemark.flink.checkpoint.CheckpointRestore;
+import dev.tidemark.flink.checkpoint.Checkpointer;
+import dev.tidemark.flink.checkpoint.SnapshotSweeper;
+import dev.tidemark.flink.config.Settings;
+import dev.tidemark.flink.config.Shards;
+import dev.tidemark.flink.config.TidemarkOptions;
+import dev.tidemark.flink.savepoint.CanonicalRestore;
+import dev.tidemark.flink.savepoint.CanonicalSavepoint;
+import dev.tidemark.flink.store.StoreNames;
+import dev.tidemark.flink.store.Stores;
+import dev.tidemark.flink.table.Catalog;
+import dev.tidemark.flink.timers.TimerQueues;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.concurrent.RunnableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.flink.api.common.typeutils.TypeSerializer;
+import org.apache.flink.configuration.IllegalConfigurationException;
+import org.apache.flink.configuration.TaskManagerOptions;
+import org.apache.flink.core.fs.CloseableRegistry;
+import org.apache.flink.metrics.MetricGroup;
+import org.apache.flink.runtime.checkpoint.CheckpointOptions;
+import org.apache.flink.runtime.execution.Environment;
+import org.apache.flink.runtime.execution.SuppressRestartsException;
+import org.apache.flink.runtime.state.AbstractStateBackend;
+import org.apache.flink.runtime.state.BackendBuildingException;
+import org.apache.flink.runtime.state.CheckpointStreamFactory;
+import org.apache.flink.runtime.state.KeyGroupRange;
+import org.apache.flink.runtime.state.KeyGroupedInternalPriorityQueue;
+import org.apache.flink.runtime.state.Keyed;
+import org.apache.flink.runtime.state.KeyedStateHandle;
+import org.apache.flink.runtime.state.PriorityComparable;
+import org.apache.flink.runtime.state.SavepointKeyedStateHandle;
+import org.apache.flink.runtime.state.SavepointSnapshotStrategy;
+import org.apache.flink.runtime.state.SnapshotExecutionType;
+import org.apache.flink.runtime.state.SnapshotResult;
+import org.apache.flink.runtime.state.SnapshotStrategyRunner;
+import org.apache.flink.runtime.state.StateBackend;
+import org.apache.flink.runtime.state.StreamCompressionDecorator;
+import org.apache.flink.util.FlinkRuntimeException;
+import org.apache.flink.util.IOUtils;
+import org.apache.flink.util.StateMigrationException;
+
+/** What a subtask has under either state API: its stores, states, timers and checkpoints. */
+final class SubtaskState<K> {
+  final TypeSerializer<K> keys;
+  final Catalog catalog;
+  final Checkpointer<K> checkpointer;
+  final KeyGroupRange keyGroups;
+
+  /** Closing it cancels running checkpoints, and ends the ownership of all partitions. */
+  final CloseableRegistry resources = new CloseableRegistry();
+
+  private final Stores stores;
+  private final int maxParallelism;
+  private final StreamCompressionDecorator compression;
+  private final boolean savepointsAreCanonical;
+
+  /** Opens the subtask's partitions, with the state that Flink's handles name. */
+  static <K> SubtaskState<K> open(
+      Settings settings,
+      String checkpointDirectory,
+      StateBackend.KeyedStateBackendParameters<K> parameters)
+      throws IOException {
+    Stores stores = null;
+    try {
+      var names =
+          StoreNames.of(settings.get(TidemarkOptions.JOB), parameters.getOperatorIdentifier());
+      var layout =
+          Shards.of(
+              settings.get(TidemarkOptions.SHARDS),
+              parameters.getNumberOfKeyGroups(),
+              parameters.getKeyGroupRange());
+      stores =
+          new Stores(settings.client(memoryBytes(settings, parameters.getEnv())), names, layout);
+      try (var untilRestored =
+          parameters.getCancelStreamRegistry().registerCloseableTemporarily(stores)) {
+        return new SubtaskState<>(settings, checkpointDirectory, parameters, stores);
+      }
+    } catch (IOException | StateMigrationException | RuntimeException e) {
+      IOUtils.closeQuietly(stores);
+      // No restart mends a setting, a token or a snapshot that is gone.
+      boolean isFinal =
+          e instanceof IllegalConfigurationException
+              || (e instanceof Failure failure && failure.kind() == Failure.Kind.INVALID);
+      throw new BackendBuildingException(
+          e.getMessage(), isFinal ? new SuppressRestartsException(e) : e);
+    }
+  }
+
+  private static long memoryBytes(Settings settings, Environment environment) {
+    var wanted = settings.get(TidemarkOptions.MEMORY);
+    var offHeap =
+        environment
+            .getTaskManagerInfo()
+            .getConfiguration()
+            .getOptional(TaskManagerOptions.TASK_OFF_HEAP_MEMORY);
+    if (offHeap.isPresent() && offHeap.get().compareTo(wanted) < 0) {
+      throw new IllegalConfigurationException(
+          "tidemark.memory is %s, so %s must be at least that, but is %s. Tidemark uses no managed memory, so you can take it from there",
+          wanted, TaskManagerOptions.TASK_OFF_HEAP_MEMORY.key(), offHeap.get());
+    }
+    return wanted.getBytes();
+  }
+
+  private SubtaskState(
+      Settings settings,
+      String checkpointDirectory,
+      StateBackend.KeyedStateBackendParameters<K> parameters,
+      Stores stores)
+      throws IOException, StateMigrationException {
+    var environment = parameters.getEnv();
+    this.stores = stores;
+    resources.registerCloseable(stores);
+    keyGroups = parameters.getKeyGroupRange();
+    maxParallelism = parameters.getNumberOfKeyGroups();
+    compression = AbstractStateBackend.getCompressionDecorator(environment.getExecutionConfig());
+    savepointsAreCanonical =
+        settings.get(TidemarkOptions.NATIVE_SAVEPOINTS)
+            == TidemarkOptions.NativeSavepoints.CANONICAL;
+    catalog = new Catalog(stores, parameters.getTtlTimeProvider());
+
+    long restoredCheckpoint = environment.getTaskStateManager().getRestoreCheckpointId().orElse(0L);
+    var sweeper =
+        new SnapshotSweeper(
+            stores, parameters.getJobID(), checkpointDirectory, Math.max(0, restoredCheckpoint));
+    var handles = parameters.getStateHandles().stream().filter(Objects::nonNull).toList();
+    var userCode = environment.getUserCodeClassLoader().asClassLoader();
+    if (handles.stream().anyMatch(SavepointKeyedStateHandle.class::isInstance)) {
+      keys =
+          new CanonicalRestore<>(catalog, parameters.getKeySerializer(), maxParallelism)
+              .restore(handles, keyGroups, userCode);
+    } else {
+      keys =
+          new CheckpointRestore<K>(handles, userCode)
+              .restore(parameters.getKeySerializer(), stores, catalog, sweeper);
+    }
+    checkpointer = new Checkpointer<>(stores, catalog, keys, sweeper, resources);
+    addMetrics(parameters.getMetricGroup().addGroup(TidemarkStateBackend.NAME));
+  }
+
+  private void addMetrics(MetricGroup group) {
+    var counters = stores.counters;
+    group.gauge("cacheHits", counters.hits::sum);
+    group.gauge("nodeRequests", counters.misses::sum);
+    group.gauge("readWaitMs", () -> TimeUnit.NANOSECONDS.toMillis(counters.waitNanos.sum()));
+    group.gauge(
+        "tailBytes",
+        () -> stores.shards().stream().mapToLong(it -> it.partition.tailBytes()).sum());
+  }
+
+  <T extends PriorityComparable<? super T> & Keyed<?>> KeyGroupedInternalPriorityQueue<T> timers(
+      String name, TypeSerializer<T> serializer, TimerQueues.Upcoming upcoming) {
+    try {
+      return TimerQueues.open(
+          catalog.registerQueue(name, serializer), keyGroups, maxParallelism, upcoming);
+    } catch (StateMigrationException e) {
+      throw new FlinkRuntimeException(e);
+    }
+  }
+
+  RunnableFuture<SnapshotResult<KeyedStateHandle>> snapshot(
+      long checkpoint, long timestamp, CheckpointStreamFactory streams, CheckpointOptions options)
+      throws Exception {
+    var type = options.getCheckpointType();
+    if (!type.isSavepoint() || !savepointsAreCanonical) {
+      return checkpointer.snapshot(checkpoint, type, streams);
+    }
+    // Flink never asks an async operator for a canonical savepoint, but takes one for a native one.
+    var strategy = new SavepointSnapshotStrategy<>(canonicalSavepoint());
+    return new SnapshotStrategyRunner<>(
+            "Tidemark's canonical savepoint",
+            strategy,
+            resources,
+            SnapshotExecutionType.ASYNCHRONOUS)
+        .snapshot(checkpoint, timestamp, streams, options);
+  }
+
+  CanonicalSavepoint<K> canonicalSavepoint() {
+    return new CanonicalSavepoint<>(stores, catalog, keys, maxParallelism, compression);
+  }
+}

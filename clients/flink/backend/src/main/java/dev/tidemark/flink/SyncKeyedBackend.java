@@ -1,0 +1,177 @@
+package dev.tidemark.flink;
+
+import dev.tidemark.client.Prefix;
+import dev.tidemark.flink.rows.KeyCodec;
+import dev.tidemark.flink.rows.Shape;
+import dev.tidemark.flink.sync.SyncState;
+import dev.tidemark.flink.table.Schema;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.RunnableFuture;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+import org.apache.flink.api.common.state.State;
+import org.apache.flink.api.common.state.StateDescriptor;
+import org.apache.flink.api.common.typeutils.TypeSerializer;
+import org.apache.flink.api.java.tuple.Tuple2;
+import org.apache.flink.runtime.checkpoint.CheckpointOptions;
+import org.apache.flink.runtime.state.AbstractKeyedStateBackend;
+import org.apache.flink.runtime.state.CheckpointStreamFactory;
+import org.apache.flink.runtime.state.InternalKeyContextImpl;
+import org.apache.flink.runtime.state.KeyGroupedInternalPriorityQueue;
+import org.apache.flink.runtime.state.Keyed;
+import org.apache.flink.runtime.state.KeyedStateHandle;
+import org.apache.flink.runtime.state.PriorityComparable;
+import org.apache.flink.runtime.state.SavepointResources;
+import org.apache.flink.runtime.state.SnapshotExecutionType;
+import org.apache.flink.runtime.state.SnapshotResult;
+import org.apache.flink.runtime.state.StateBackend;
+import org.apache.flink.runtime.state.StateSnapshotTransformer;
+import org.apache.flink.runtime.state.heap.HeapPriorityQueueElement;
+import org.apache.flink.runtime.state.metrics.LatencyTrackingStateConfig;
+import org.apache.flink.runtime.state.metrics.SizeTrackingStateConfig;
+import org.apache.flink.streaming.api.operators.TimerSerializer;
+import org.apache.flink.util.StateMigrationException;
+
+/** A subtask's backend for Flink's synchronous state API. */
+final class SyncKeyedBackend<K> extends AbstractKeyedStateBackend<K> {
+  private final SubtaskState<K> subtask;
+  private final Map<String, SyncState<K, ?, ?>> states = new HashMap<>();
+
+  SyncKeyedBackend(
+      SubtaskState<K> subtask,
+      StateBackend.KeyedStateBackendParameters<K> parameters,
+      LatencyTrackingStateConfig latencies,
+      SizeTrackingStateConfig sizes) {
+    super(
+        parameters.getKvStateRegistry(),
+        subtask.keys,
+        parameters.getEnv().getUserCodeClassLoader().asClassLoader(),
+        parameters.getEnv().getExecutionConfig(),
+        parameters.getTtlTimeProvider(),
+        latencies,
+        sizes,
+        subtask.resources,
+        new InternalKeyContextImpl<>(subtask.keyGroups, parameters.getNumberOfKeyGroups()));
+    this.subtask = subtask;
+  }
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public <N, V, E, S extends State, I extends S> I createOrUpdateInternalState(
+      TypeSerializer<N> namespaces,
+      StateDescriptor<S, V> descriptor,
+      StateSnapshotTransformer.StateSnapshotTransformFactory<E> transform)
+      throws StateMigrationException {
+    var registered =
+        subtask.catalog.registerState(
+            descriptor.getName(),
+            descriptor.getType(),
+            namespaces,
+            descriptor.getSerializer(),
+            descriptor.getTtlConfig());
+    var state = SyncState.of(this, registered, descriptor);
+    states.put(descriptor.getName(), state);
+    return (I) state;
+  }
+
+  @Override
+  public <T extends HeapPriorityQueueElement & PriorityComparable<? super T> & Keyed<?>>
+      KeyGroupedInternalPriorityQueue<T> create(String name, TypeSerializer<T> serializer) {
+    return subtask.timers(
+        name,
+        serializer,
+        (keyGroup, upcoming) -> {
+          if (serializer instanceof TimerSerializer<?, ?> ofTimers) {
+            var timers = upcoming.get();
+            states.values().forEach(state -> state.prefetch(keyGroup, ofTimers, timers));
+          }
+        });
+  }
+
+  @Override
+  public <N> Stream<K> getKeys(String state, N namespace) {
+    return getKeys(List.of(state), namespace);
+  }
+
+  @Override
+  public <N> Stream<K> getKeys(List<String> names, N namespace) {
+    var schemas = names.stream().flatMap(name -> subtask.catalog.schemas(name).stream()).toList();
+    return keyGroups()
+        .flatMap(
+            keyGroup ->
+                keysIn(keyGroup, schemas)
+                    .filter(it -> namespace.equals(it.f1))
+                    .map(it -> it.f0)
+                    .distinct());
+  }
+
+  @Override
+  public <N> Stream<Tuple2<K, N>> getKeysAndNamespaces(String state) {
+    var schemas = subtask.catalog.schemas(state);
+    return keyGroups().flatMap(keyGroup -> keysIn(keyGroup, schemas));
+  }
+
+  private Stream<Integer> keyGroups() {
+    return StreamSupport.stream(keyGroupRange.spliterator(), false);
+  }
+
+  /** They are all read first, since the caller may write for each. */
+  private <N> Stream<Tuple2<K, N>> keysIn(int keyGroup, List<Schema> schemas) {
+    var found = new ArrayList<Tuple2<K, N>>();
+    for (var schema : schemas) {
+      var table = subtask.catalog.table(schema);
+      if (table.shape != Shape.QUEUE && schema.keyGroups().contains(keyGroup)) {
+        var codec =
+            new KeyCodec<K, N>(table.id, table.shape, keySerializer, schema.namespaceSerializer());
+        table
+            .rows(keyGroup)
+            .map(row -> Prefix.escaped(row.key))
+            .distinct()
+            .forEach(prefix -> found.add(codec.parse(prefix.key)));
+      }
+    }
+    return found.stream();
+  }
+
+  @Override
+  public int numKeyValueStateEntries() {
+    return Math.toIntExact(
+        subtask.catalog.names().stream().flatMap(this::getKeysAndNamespaces).count());
+  }
+
+  @Override
+  public RunnableFuture<SnapshotResult<KeyedStateHandle>> snapshot(
+      long checkpoint, long timestamp, CheckpointStreamFactory streams, CheckpointOptions options)
+      throws Exception {
+    return subtask.snapshot(checkpoint, timestamp, streams, options);
+  }
+
+  @Override
+  public SavepointResources<K> savepoint() {
+    return new SavepointResources<>(
+        subtask.canonicalSavepoint(), SnapshotExecutionType.ASYNCHRONOUS);
+  }
+
+  @Override
+  public void notifyCheckpointComplete(long checkpoint) {
+    subtask.checkpointer.onComplete(checkpoint);
+  }
+
+  @Override
+  public void notifyCheckpointAborted(long checkpoint) {
+    subtask.checkpointer.onAbort(checkpoint);
+  }
+
+  @Override
+  public boolean isSafeToReuseKVState() {
+    return true;
+  }
+
+  @Override
+  public String getBackendTypeIdentifier() {
+    return TidemarkStateBackend.NAME;
+  }
+}

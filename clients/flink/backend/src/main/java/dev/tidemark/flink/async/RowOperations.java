@@ -1,0 +1,269 @@
+package dev.tidemark.flink.async;
+
+import dev.tidemark.client.Partition;
+import dev.tidemark.client.Range;
+import dev.tidemark.client.Row;
+import dev.tidemark.flink.rows.Codec;
+import dev.tidemark.flink.rows.Shape;
+import dev.tidemark.flink.table.Catalog;
+import dev.tidemark.flink.table.StateTable;
+import java.util.AbstractMap;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.apache.flink.api.common.state.StateTtlConfig;
+import org.apache.flink.api.common.state.v2.State;
+import org.apache.flink.api.common.typeutils.TypeSerializer;
+import org.apache.flink.api.common.typeutils.base.MapSerializer;
+import org.apache.flink.api.java.tuple.Tuple2;
+import org.apache.flink.runtime.asyncprocessing.StateRequestHandler;
+import org.apache.flink.runtime.asyncprocessing.StateRequestType;
+import org.apache.flink.runtime.state.ttl.TtlValue;
+
+/** Turns the calls of one state into steps on its rows. Arguments are serialized at once. */
+final class RowOperations {
+  /** Most collections are small, and a page of this size does not count as a bulk read. */
+  private static final int FIRST_PAGE_ROWS = 256;
+
+  private static final int LATER_PAGE_ROWS = 4096;
+
+  /** Asks to move the elements of these lists to the end of the current one. */
+  record MergeLists(List<byte[]> prefixes) {}
+
+  /** Asks to replace a value, which may be null, with a function of it. */
+  record Modify<V>(Function<V, V> function) {}
+
+  private final StateTable table;
+  private final StateRequestHandler handler;
+  private final TypeSerializer<Object> values;
+  private final TypeSerializer<Object> mapKeys;
+  private final boolean hasTtl;
+  private final boolean hidesExpired;
+  private final Codec codec = new Codec();
+
+  @SuppressWarnings("unchecked")
+  RowOperations(Catalog.KeyedState<?, ?> state, StateRequestHandler handler) {
+    table = state.table();
+    this.handler = handler;
+    values = table.shape.rowSerializer(state.values());
+    mapKeys =
+        table.shape == Shape.MAP
+            ? ((MapSerializer<Object, ?>) state.values()).getKeySerializer()
+            : null;
+    hasTtl = table.ttl().isEnabled();
+    hidesExpired =
+        table.ttl().getStateVisibility() == StateTtlConfig.StateVisibility.NeverReturnExpired;
+  }
+
+  static boolean writes(StateRequestType type) {
+    return switch (type) {
+      case VALUE_GET,
+          REDUCING_GET,
+          AGGREGATING_GET,
+          LIST_GET,
+          MAP_GET,
+          MAP_CONTAINS,
+          MAP_IS_EMPTY,
+          MAP_ITER,
+          MAP_ITER_KEY,
+          MAP_ITER_VALUE,
+          ITERATOR_LOADING ->
+          false;
+      default -> true;
+    };
+  }
+
+  private byte[] encode(Object value) {
+    return codec.value(
+        table.shape, values, hasTtl && value != null ? new TtlValue<>(value, table.now()) : value);
+  }
+
+  private boolean isVisible(byte[] value) {
+    return value != null && !(hidesExpired && table.hasExpired(value));
+  }
+
+  private Object decode(byte[] value) {
+    var stored = codec.readValue(table.shape, values, value);
+    return hasTtl && stored != null ? ((TtlValue<?>) stored).getUserValue() : stored;
+  }
+
+  private Object decodeIfVisible(byte[] value) {
+    return isVisible(value) ? decode(value) : null;
+  }
+
+  /** The rows of one key and namespace. */
+  final class Scope {
+    private final State state;
+    private final int keyGroup;
+    private final byte[] prefix;
+    private final Partition partition;
+
+    Scope(State state, int keyGroup, byte[] prefix) {
+      this.state = state;
+      this.keyGroup = keyGroup;
+      this.prefix = prefix;
+      partition = table.shard(keyGroup).partition;
+    }
+
+    Step plan(StateRequestType type, Object argument) {
+      return switch (type) {
+        case VALUE_GET, REDUCING_GET, AGGREGATING_GET ->
+            Step.get(partition, prefix, RowOperations.this::decodeIfVisible);
+        case VALUE_UPDATE, REDUCING_ADD, AGGREGATING_ADD -> Step.write(put(prefix, argument));
+        case CLEAR ->
+            table.shape == Shape.VALUE ? Step.write(put(prefix, null)) : clearThen(Step.Done.VOID);
+        case LIST_GET -> readList();
+        case LIST_ADD -> append(List.of(encode(argument)));
+        case LIST_ADD_ALL -> append(encodeAll(argument));
+        case LIST_UPDATE -> clearThen(append(encodeAll(argument)));
+        case MAP_GET -> Step.get(partition, rowKey(argument), RowOperations.this::decodeIfVisible);
+        case MAP_CONTAINS -> Step.get(partition, rowKey(argument), RowOperations.this::isVisible);
+        case MAP_PUT ->
+            Step.write(put(rowKey(((Tuple2<?, ?>) argument).f0), ((Tuple2<?, ?>) argument).f1));
+        case MAP_PUT_ALL -> putAll((Map<?, ?>) argument);
+        case MAP_REMOVE -> Step.write(put(rowKey(argument), null));
+        case MAP_IS_EMPTY -> isEmpty(Range.prefix(prefix), 1);
+        case MAP_ITER, MAP_ITER_KEY, MAP_ITER_VALUE ->
+            readMap(type, Range.prefix(prefix), FIRST_PAGE_ROWS);
+        case CUSTOMIZED ->
+            argument instanceof Modify<?> modify
+                ? modify(modify)
+                : merge(((MergeLists) argument).prefixes.iterator(), new ArrayList<>());
+        default -> throw new UnsupportedOperationException("Tidemark has no state request " + type);
+      };
+    }
+
+    private byte[] rowKey(Object mapKey) {
+      return codec.key(prefix, mapKeys, mapKey);
+    }
+
+    /** In this API, writing null removes a value or a map's entry. */
+    private Runnable put(byte[] key, Object value) {
+      var bytes = value == null ? null : encode(value);
+      return () -> table.put(keyGroup, key, bytes);
+    }
+
+    @SuppressWarnings("unchecked")
+    private <V> Step modify(Modify<V> modify) {
+      return Step.get(
+          partition,
+          prefix,
+          present -> {
+            put(prefix, modify.function.apply((V) decodeIfVisible(present))).run();
+            return null;
+          });
+    }
+
+    private Step putAll(Map<?, ?> map) {
+      var puts =
+          map.entrySet().stream().map(it -> put(rowKey(it.getKey()), it.getValue())).toList();
+      return Step.write(() -> puts.forEach(Runnable::run));
+    }
+
+    private List<byte[]> encodeAll(Object list) {
+      return list == null
+          ? List.of()
+          : ((List<?>) list).stream().map(RowOperations.this::encode).toList();
+    }
+
+    private Step append(List<byte[]> elements) {
+      return Step.write(() -> elements.forEach(element -> table.append(keyGroup, prefix, element)));
+    }
+
+    private Step scan(Range range, int limit, Consumer<Row> action, Supplier<Step> next) {
+      return Step.page(
+          partition,
+          range,
+          limit,
+          page -> {
+            page.rows().forEach(action);
+            return page.rest() == null
+                ? next.get()
+                : scan(page.rest(), LATER_PAGE_ROWS, action, next);
+          });
+    }
+
+    private void delete(Row row) {
+      table.put(keyGroup, row.key, null);
+    }
+
+    private Step clearThen(Step next) {
+      return scan(Range.prefix(prefix), FIRST_PAGE_ROWS, this::delete, () -> next);
+    }
+
+    private Step merge(Iterator<byte[]> sources, List<byte[]> taken) {
+      if (!sources.hasNext()) {
+        return append(taken);
+      }
+      Consumer<Row> take = row -> taken.add(row.value);
+      return scan(
+          Range.prefix(sources.next()),
+          FIRST_PAGE_ROWS,
+          take.andThen(this::delete),
+          () -> merge(sources, taken));
+    }
+
+    /** All at once, so that a job which appends while it iterates comes to an end. */
+    private Step readList() {
+      var elements = new ArrayList<>();
+      Consumer<Row> collect =
+          row -> {
+            if (isVisible(row.value)) {
+              elements.add(decode(row.value));
+            }
+          };
+      return scan(
+          Range.prefix(prefix),
+          FIRST_PAGE_ROWS,
+          collect,
+          () ->
+              new Step.Done(
+                  new PageIterator(state, StateRequestType.LIST_GET, handler, elements, null)));
+    }
+
+    private Step isEmpty(Range range, int limit) {
+      return Step.page(
+          partition,
+          range,
+          limit,
+          page -> {
+            boolean hasEntry = page.rows().stream().anyMatch(row -> isVisible(row.value));
+            return hasEntry || page.rest() == null
+                ? new Step.Done(!hasEntry)
+                : isEmpty(page.rest(), FIRST_PAGE_ROWS);
+          });
+    }
+
+    private Step readMap(StateRequestType type, Range range, int limit) {
+      return Step.page(
+          partition,
+          range,
+          limit,
+          page -> {
+            var items =
+                page.rows().stream()
+                    .filter(row -> isVisible(row.value))
+                    .map(row -> item(type, row))
+                    .toList();
+            var rest = page.rest() == null ? null : readMap(type, page.rest(), LATER_PAGE_ROWS);
+            return items.isEmpty() && rest != null
+                ? rest
+                : new Step.Done(new PageIterator(state, type, handler, items, rest));
+          });
+    }
+
+    private Object item(StateRequestType type, Row row) {
+      if (type == StateRequestType.MAP_ITER_VALUE) {
+        return decode(row.value);
+      }
+      var key = codec.read(mapKeys, row.key, prefix.length);
+      return type == StateRequestType.MAP_ITER_KEY
+          ? key
+          : new AbstractMap.SimpleImmutableEntry<>(key, decode(row.value));
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package dev.tidemark.flink.checkpoint;
+
+import dev.tidemark.client.Snapshots;
+import dev.tidemark.client.Wire;
+import dev.tidemark.flink.cluster.SnapshotPath;
+import dev.tidemark.flink.rows.RowKeys;
+import dev.tidemark.flink.store.StoreNames;
+import dev.tidemark.flink.store.Stores;
+import dev.tidemark.flink.table.Catalog;
+import dev.tidemark.flink.table.MigrationPlan;
+import dev.tidemark.flink.table.Schema;
+import dev.tidemark.flink.table.StateTable;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.flink.api.common.typeutils.TypeSerializer;
+import org.apache.flink.core.memory.DataInputViewStreamWrapper;
+import org.apache.flink.runtime.state.IncrementalRemoteKeyedStateHandle;
+import org.apache.flink.runtime.state.KeyedStateHandle;
+import org.apache.flink.util.StateMigrationException;
+
+/** Restores a subtask from the handles of a checkpoint or a native savepoint. */
+public final class CheckpointRestore<K> {
+  /** What one earlier subtask has left. */
+  private record Source<K>(
+      long checkpoint, Metadata<K> metadata, Map<Wire.Partition, Long> snapshots) {}
+
+  private final List<Source<K>> sources = new ArrayList<>();
+
+  /** Only reads the handles. */
+  public CheckpointRestore(List<KeyedStateHandle> handles, ClassLoader userCode)
+      throws IOException {
+    for (var any : handles) {
+      if (!(any instanceof IncrementalRemoteKeyedStateHandle handle)) {
+        throw Metadata.foreign();
+      }
+      Metadata<K> metadata;
+      try (var in = new BufferedInputStream(handle.getMetaDataStateHandle().openInputStream())) {
+        metadata = Metadata.read(new DataInputViewStreamWrapper(in), userCode);
+      }
+      var snapshots = new HashMap<Wire.Partition, Long>();
+      for (var files : List.of(handle.getSharedState(), handle.getPrivateState())) {
+        for (var file : files) {
+          var path = SnapshotPath.parse(file.getLocalPath());
+          snapshots.put(path.partition(), path.id());
+        }
+      }
+      sources.add(new Source<>(handle.getCheckpointId(), metadata, snapshots));
+    }
+  }
+
+  /**
+   * Opens the stores at their snapshots. Rows are copied only if the job's name, the operator's id
+   * or the number of shards has changed. Returns the serializer of keys to go on with.
+   */
+  public TypeSerializer<K> restore(
+      TypeSerializer<K> newKeys, Stores stores, Catalog catalog, SnapshotSweeper sweeper)
+      throws StateMigrationException {
+    var keys =
+        MigrationPlan.keySerializer(
+            "key serializer",
+            newKeys,
+            sources.stream()
+                .map(it -> it.metadata.serializers().getKeySerializerSnapshot())
+                .toList());
+    var retentionsMs = new HashMap<>(Map.of(StoreNames.MAIN, 0L));
+    var snapshots = new HashMap<Wire.Partition, Long>();
+    for (var source : sources) {
+      source
+          .metadata
+          .retentionsMs()
+          .forEach((storeId, ms) -> retentionsMs.merge(storeId, ms, CheckpointRestore::longer));
+      if (isInPlace(source, stores)) {
+        snapshots.putAll(source.snapshots);
+      }
+      sweeper.inherit(source.checkpoint, source.metadata.abandoned());
+    }
+    stores.open(retentionsMs, snapshots);
+    for (var source : sources) {
+      for (var whole : source.metadata.schemas()) {
+        var keyGroups = whole.keyGroups().getIntersection(stores.layout.keyGroups());
+        if (keyGroups.getNumberOfKeyGroups() > 0) {
+          var schema = new Schema(keyGroups, whole.meta(), whole.hasTtl());
+          catalog.restore(schema);
+          if (!isInPlace(source, stores)) {
+            copy(source, schema, stores.snapshots(), catalog.table(schema));
+          }
+        }
+      }
+    }
+    return keys;
+  }
+
+  /** Subtasks differ if only some have registered a state since its TTL changed. 0 is for ever. */
+  private static long longer(long oneMs, long otherMs) {
+    return oneMs == 0 || otherMs == 0 ? 0 : Math.max(oneMs, otherMs);
+  }
+
+  private boolean isInPlace(Source<K> source, Stores stores) {
+    return source.metadata.names().equals(stores.names)
+        && source.metadata.groupsPerShard() == stores.layout.groupsPerShard();
+  }
+
+  private void copy(Source<K> source, Schema schema, Snapshots snapshots, StateTable table) {
+    for (int keyGroup : schema.keyGroups()) {
+      var partition =
+          source
+              .metadata
+              .names()
+              .partition(schema.storeId(), keyGroup / source.metadata.groupsPerShard());
+      long snapshot = source.snapshots.getOrDefault(partition, Snapshots.EMPTY);
+      try (var rows = snapshots.scan(partition, snapshot, RowKeys.range(keyGroup, table.id))) {
+        rows.forEachRemaining(row -> table.copy(keyGroup, row.key, row.value));
+      }
+    }
+  }
+}

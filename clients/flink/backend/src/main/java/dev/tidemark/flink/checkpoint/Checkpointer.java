@@ -1,0 +1,97 @@
+package dev.tidemark.flink.checkpoint;
+
+import dev.tidemark.client.Snapshots;
+import dev.tidemark.flink.store.Shard;
+import dev.tidemark.flink.store.SnapshotSet;
+import dev.tidemark.flink.store.Stores;
+import dev.tidemark.flink.table.Catalog;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.RunnableFuture;
+import org.apache.flink.api.common.typeutils.TypeSerializer;
+import org.apache.flink.core.fs.CloseableRegistry;
+import org.apache.flink.runtime.checkpoint.SnapshotType;
+import org.apache.flink.runtime.state.CheckpointStreamFactory;
+import org.apache.flink.runtime.state.DoneFuture;
+import org.apache.flink.runtime.state.KeyedStateHandle;
+import org.apache.flink.runtime.state.SnapshotResult;
+
+/** Takes a subtask's checkpoints and native savepoints. Call it on the task's thread. */
+public final class Checkpointer<K> {
+  private final Stores stores;
+  private final Catalog catalog;
+  private final TypeSerializer<K> keys;
+  private final SnapshotSweeper sweeper;
+  private final CloseableRegistry onClose;
+
+  /**
+   * Each shard's snapshot in the latest checkpoint. An earlier one is never reused: the latest may
+   * have completed without our being told, and Flink has then released the earlier.
+   */
+  private Map<Shard, ShardSnapshot> latest = Map.of();
+
+  /** The new snapshots of each checkpoint whose outcome is unknown. */
+  private final NavigableMap<Long, List<ShardSnapshot>> unconfirmed = new TreeMap<>();
+
+  public Checkpointer(
+      Stores stores,
+      Catalog catalog,
+      TypeSerializer<K> keys,
+      SnapshotSweeper sweeper,
+      CloseableRegistry onClose) {
+    this.stores = stores;
+    this.catalog = catalog;
+    this.keys = keys;
+    this.sweeper = sweeper;
+    this.onClose = onClose;
+  }
+
+  /** Only starts the snapshots. The result waits until they are durable. */
+  public RunnableFuture<SnapshotResult<KeyedStateHandle>> snapshot(
+      long checkpoint, SnapshotType type, CheckpointStreamFactory streams) throws IOException {
+    if (catalog.names().isEmpty()) {
+      return DoneFuture.of(SnapshotResult.empty());
+    }
+    long id = type.isSavepoint() ? Snapshots.newId() : sweeper.beginCheckpoint(checkpoint);
+    var metadata = Metadata.of(stores, catalog, keys, sweeper.unswept());
+    boolean mayReuse =
+        type.getSharingFilesStrategy() == SnapshotType.SharingFilesStrategy.FORWARD_BACKWARD;
+    var all = new LinkedHashMap<Shard, ShardSnapshot>();
+    var changed = new ArrayList<Shard>();
+    for (var shard : stores.shards()) {
+      shard.check();
+      var last = latest.get(shard);
+      if (mayReuse && last != null && last.standsFor(shard)) {
+        all.put(shard, last);
+      } else if (!shard.isUntouched()) {
+        all.put(shard, new ShardSnapshot(shard, id, last));
+        changed.add(shard);
+      }
+    }
+    if (!type.isSavepoint()) {
+      latest = all;
+      unconfirmed.put(checkpoint, changed.stream().map(all::get).toList());
+    }
+    var handle =
+        new HandleWriter(stores, checkpoint, type, metadata, List.copyOf(all.values()), id);
+    return PendingSnapshot.start(new SnapshotSet(changed, id), handle, streams, onClose);
+  }
+
+  public void onComplete(long checkpoint) {
+    var snapshots = unconfirmed.get(checkpoint);
+    if (snapshots != null) {
+      unconfirmed.headMap(checkpoint, true).clear();
+      snapshots.forEach(snapshot -> snapshot.confirm(stores.snapshots()));
+      sweeper.onCheckpointComplete();
+    }
+  }
+
+  public void onAbort(long checkpoint) {
+    unconfirmed.remove(checkpoint);
+  }
+}

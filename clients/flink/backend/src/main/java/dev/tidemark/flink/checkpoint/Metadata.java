@@ -1,0 +1,108 @@
+package dev.tidemark.flink.checkpoint;
+
+import dev.tidemark.flink.store.StoreNames;
+import dev.tidemark.flink.store.Stores;
+import dev.tidemark.flink.table.Catalog;
+import dev.tidemark.flink.table.Schema;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.flink.api.common.typeutils.TypeSerializer;
+import org.apache.flink.core.memory.DataInputView;
+import org.apache.flink.core.memory.DataOutputView;
+import org.apache.flink.runtime.state.KeyGroupRange;
+import org.apache.flink.runtime.state.KeyedBackendSerializationProxy;
+
+/** A handle's meta stream: all that a restore needs beside the snapshots. It is stored data. */
+record Metadata<K>(
+    StoreNames names,
+    int groupsPerShard,
+    Map<Integer, Long> retentionsMs,
+    List<AbandonedCheckpoints> abandoned,
+    List<Schema> schemas,
+    KeyedBackendSerializationProxy<K> serializers) {
+  /** "TDMK". */
+  private static final int MAGIC = 0x54444d4b;
+
+  /** Also stands for the layout of rows. */
+  private static final int VERSION = 1;
+
+  /** Call it on the task's thread. */
+  static <K> Metadata<K> of(
+      Stores stores,
+      Catalog catalog,
+      TypeSerializer<K> keys,
+      List<AbandonedCheckpoints> abandoned) {
+    var schemas = catalog.schemas();
+    var serializers =
+        new KeyedBackendSerializationProxy<>(
+            keys, schemas.stream().map(Schema::meta).toList(), false);
+    return new Metadata<>(
+        stores.names,
+        stores.layout.groupsPerShard(),
+        stores.retentionsMs(),
+        abandoned,
+        schemas,
+        serializers);
+  }
+
+  void write(DataOutputView out) throws IOException {
+    out.writeInt(MAGIC);
+    out.writeInt(VERSION);
+    out.writeUTF(names.job());
+    out.writeUTF(names.operator());
+    out.writeInt(groupsPerShard);
+    out.writeInt(retentionsMs.size());
+    for (var store : retentionsMs.entrySet()) {
+      out.writeInt(store.getKey());
+      out.writeLong(store.getValue());
+    }
+    out.writeInt(abandoned.size());
+    for (var checkpoints : abandoned) {
+      out.writeInt(checkpoints.jobTag());
+      out.writeLong(checkpoints.after());
+      out.writeLong(checkpoints.before());
+    }
+    serializers.write(out);
+    for (var schema : schemas) {
+      out.writeInt(schema.keyGroups().getStartKeyGroup());
+      out.writeInt(schema.keyGroups().getEndKeyGroup());
+      out.writeBoolean(schema.hasTtl());
+    }
+  }
+
+  static <K> Metadata<K> read(DataInputView in, ClassLoader userCode) throws IOException {
+    if (in.readInt() != MAGIC) {
+      throw foreign();
+    }
+    int version = in.readInt();
+    if (version != VERSION) {
+      throw new IOException(
+          "the checkpoint has version " + version + ", which needs a newer tidemark-flink jar");
+    }
+    var names = new StoreNames(in.readUTF(), in.readUTF());
+    int groupsPerShard = in.readInt();
+    var retentionsMs = new TreeMap<Integer, Long>();
+    for (int left = in.readInt(); left > 0; left--) {
+      retentionsMs.put(in.readInt(), in.readLong());
+    }
+    var abandoned = new ArrayList<AbandonedCheckpoints>();
+    for (int left = in.readInt(); left > 0; left--) {
+      abandoned.add(new AbandonedCheckpoints(in.readInt(), in.readLong(), in.readLong()));
+    }
+    var serializers = new KeyedBackendSerializationProxy<K>(userCode);
+    serializers.read(in);
+    var schemas = new ArrayList<Schema>();
+    for (var meta : serializers.getStateMetaInfoSnapshots()) {
+      schemas.add(new Schema(KeyGroupRange.of(in.readInt(), in.readInt()), meta, in.readBoolean()));
+    }
+    return new Metadata<>(names, groupsPerShard, retentionsMs, abandoned, schemas, serializers);
+  }
+
+  static IOException foreign() {
+    return new IOException(
+        "another state backend took this checkpoint or native savepoint. To move a job to Tidemark, take a canonical savepoint");
+  }
+}

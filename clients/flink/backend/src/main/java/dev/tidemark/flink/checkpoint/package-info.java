@@ -1,0 +1,2 @@
+/** Checkpoints and native savepoints as snapshots, and restores from them. */
+package dev.tidemark.flink.checkpoint;

@@ -1,0 +1,95 @@
+package dev.tidemark.flink.cluster;
+
+import java.io.IOException;
+import java.net.URI;
+import org.apache.flink.core.fs.BlockLocation;
+import org.apache.flink.core.fs.FSDataInputStream;
+import org.apache.flink.core.fs.FSDataOutputStream;
+import org.apache.flink.core.fs.FileStatus;
+import org.apache.flink.core.fs.FileSystem;
+import org.apache.flink.core.fs.Path;
+
+/**
+ * Turns Flink's delete of a checkpoint's file into the release of a snapshot. Flink's metadata can
+ * hold only its own kinds of handle, so each snapshot poses as a file. It has no bytes to read.
+ */
+final class SnapshotFileSystem extends FileSystem {
+  private final URI root;
+
+  SnapshotFileSystem(URI root) {
+    this.root = root;
+  }
+
+  @Override
+  public boolean delete(Path path, boolean recursive) throws IOException {
+    Releases.release(SnapshotPath.parse(path.toString()));
+    return true;
+  }
+
+  @Override
+  public URI getUri() {
+    return root;
+  }
+
+  @Override
+  public Path getWorkingDirectory() {
+    return new Path(root);
+  }
+
+  @Override
+  public Path getHomeDirectory() {
+    return new Path(root);
+  }
+
+  @Override
+  public boolean isDistributedFS() {
+    return true;
+  }
+
+  @Override
+  public FileStatus getFileStatus(Path path) throws IOException {
+    throw notAFile(path);
+  }
+
+  @Override
+  public BlockLocation[] getFileBlockLocations(FileStatus file, long start, long length)
+      throws IOException {
+    throw notAFile(file.getPath());
+  }
+
+  @Override
+  public FSDataInputStream open(Path path, int bufferSize) throws IOException {
+    throw notAFile(path);
+  }
+
+  @Override
+  public FSDataInputStream open(Path path) throws IOException {
+    throw notAFile(path);
+  }
+
+  @Override
+  public FileStatus[] listStatus(Path path) throws IOException {
+    throw notAFile(path);
+  }
+
+  @Override
+  public boolean mkdirs(Path path) throws IOException {
+    throw notAFile(path);
+  }
+
+  @Override
+  public FSDataOutputStream create(Path path, FileSystem.WriteMode mode) throws IOException {
+    throw notAFile(path);
+  }
+
+  @Override
+  public boolean rename(Path from, Path to) throws IOException {
+    throw notAFile(from);
+  }
+
+  private static IOException notAFile(Path path) {
+    return new IOException(
+        path
+            + " is no file: the scheme only names Tidemark's snapshots. To move a job to another backend, take a canonical savepoint");
+  }
+}

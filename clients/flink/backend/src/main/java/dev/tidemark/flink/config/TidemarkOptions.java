@@ -1,0 +1,68 @@
+package dev.tidemark.flink.config;
+
+import dev.tidemark.client.ClientConfig;
+import dev.tidemark.client.Credentials;
+import java.time.Duration;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.apache.flink.configuration.ConfigOption;
+import org.apache.flink.configuration.ConfigOptions;
+import org.apache.flink.configuration.MemorySize;
+
+/** The backend's settings in Flink's configuration. docs/flink.md describes them. */
+public final class TidemarkOptions {
+  /** Where operators of the synchronous state API keep their state. */
+  public enum SyncState {
+    TIDEMARK,
+    ROCKSDB
+  }
+
+  /** What a savepoint of Flink's type "native" is. */
+  public enum NativeSavepoints {
+    SNAPSHOT,
+    CANONICAL
+  }
+
+  static final String PREFIX = "tidemark.";
+
+  /** Filled by the declarations below. */
+  static final SortedSet<String> NAMES = new TreeSet<>();
+
+  public static final ConfigOption<List<String>> NODES =
+      key(ClientConfig.NODES).stringType().asList().noDefaultValue();
+  public static final ConfigOption<String> JOB = text("tidemark.job");
+  public static final ConfigOption<Integer> SHARDS =
+      key("tidemark.shards").intType().noDefaultValue();
+  public static final ConfigOption<MemorySize> MEMORY =
+      key("tidemark.memory").memoryType().defaultValue(MemorySize.ofMebiBytes(256));
+  public static final ConfigOption<SyncState> SYNC =
+      key("tidemark.sync").enumType(SyncState.class).defaultValue(SyncState.TIDEMARK);
+  public static final ConfigOption<NativeSavepoints> NATIVE_SAVEPOINTS =
+      key("tidemark.native-savepoints")
+          .enumType(NativeSavepoints.class)
+          .defaultValue(NativeSavepoints.SNAPSHOT);
+  public static final ConfigOption<Duration> HEDGE_AFTER =
+      key("tidemark.hedge.after").durationType().defaultValue(Duration.ofMillis(10));
+  public static final ConfigOption<Duration> REQUEST_TIMEOUT =
+      key("tidemark.request.timeout").durationType().defaultValue(Duration.ofSeconds(30));
+  public static final ConfigOption<String> TLS_CA_FILE = text(Credentials.TLS_CA_FILE);
+  public static final ConfigOption<String> TLS_SERVER_NAME = text(Credentials.TLS_SERVER_NAME);
+  public static final ConfigOption<String> TLS_CERTIFICATE_FILE =
+      text(Credentials.TLS_CERTIFICATE_FILE);
+  public static final ConfigOption<String> TLS_KEY_FILE = text(Credentials.TLS_KEY_FILE);
+  public static final ConfigOption<String> TOKEN_FILE = text(Credentials.TOKEN_FILE);
+  public static final ConfigOption<Boolean> INSECURE =
+      key(Credentials.INSECURE).booleanType().defaultValue(false);
+
+  private TidemarkOptions() {}
+
+  private static ConfigOptions.OptionBuilder key(String name) {
+    NAMES.add(name);
+    return ConfigOptions.key(name);
+  }
+
+  private static ConfigOption<String> text(String name) {
+    return key(name).stringType().noDefaultValue();
+  }
+}

@@ -1,0 +1,2 @@
+/** The state backend that a job names. It wires the packages below; see docs/flink.md. */
+package dev.tidemark.flink;

@@ -1,0 +1,59 @@
+package dev.tidemark.flink.rows;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Objects;
+import org.apache.flink.api.common.typeutils.TypeSerializer;
+import org.apache.flink.core.memory.DataInputDeserializer;
+import org.apache.flink.core.memory.DataOutputSerializer;
+
+/** Serializes with buffers that it reuses, so it is for one thread. */
+public final class Codec {
+  private final DataOutputSerializer out = new DataOutputSerializer(128);
+  private final DataInputDeserializer in = new DataInputDeserializer();
+
+  /** A row's value. */
+  public <T> byte[] value(Shape shape, TypeSerializer<T> serializer, T value) {
+    out.clear();
+    try {
+      if (shape == Shape.MAP) {
+        out.writeBoolean(value == null);
+      } else {
+        Objects.requireNonNull(value, "a list state cannot hold null");
+      }
+      if (value != null) {
+        serializer.serialize(value, out);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return out.getCopyOfBuffer();
+  }
+
+  /** The key of a map's entry, or of a timer. */
+  public <T> byte[] key(byte[] prefix, TypeSerializer<T> serializer, T suffix) {
+    out.clear();
+    try {
+      serializer.serialize(suffix, out);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return RowKeys.withSuffix(prefix, out.getSharedBuffer(), 0, out.length());
+  }
+
+  /** The object in a row's value. Null for no row. */
+  public <T> T readValue(Shape shape, TypeSerializer<T> serializer, byte[] value) {
+    return value == null || shape.isNull(value)
+        ? null
+        : read(serializer, value, shape.valueOffset());
+  }
+
+  public <T> T read(TypeSerializer<T> serializer, byte[] bytes, int from) {
+    in.setBuffer(bytes, from, bytes.length - from);
+    try {
+      return serializer.deserialize(in);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package dev.tidemark.flink.store;
+
+import dev.tidemark.client.MemoryBudget;
+import dev.tidemark.client.Partition;
+import dev.tidemark.client.Range;
+import dev.tidemark.client.ReadBatch;
+import dev.tidemark.client.Row;
+import dev.tidemark.client.Wire;
+import java.time.Duration;
+import java.util.ArrayList;
+
+/** One open partition. Only the task's thread writes. */
+public final class Shard {
+  /** How often a write that waits for memory checks whether its partition has failed. */
+  private static final Duration FAILURE_CHECK_INTERVAL = Duration.ofMillis(100);
+
+  public final Wire.Partition id;
+  public final Partition partition;
+  private final MemoryBudget memory;
+  private final boolean beganEmpty;
+  private long writtenBytes;
+
+  Shard(Wire.Partition id, Partition partition, boolean beganEmpty) {
+    this.id = id;
+    this.partition = partition;
+    this.beganEmpty = beganEmpty;
+    memory = partition.client().memory();
+  }
+
+  /** Waits while the TaskManager's tails are full. A null value deletes. */
+  public void put(byte[] key, byte[] value, long timestamp) {
+    while (memory.isFull()) {
+      check();
+      memory.awaitRoom(FAILURE_CHECK_INTERVAL);
+    }
+    partition.put(key, value, timestamp);
+    writtenBytes += key.length + (value == null ? 0 : value.length);
+  }
+
+  /** The first rows of {@code range}. It leaves no cursor open. */
+  public ReadBatch.Page page(Range range, int limit) {
+    var rows = new ArrayList<Row>();
+    try (var cursor = partition.range(range, false)) {
+      while (rows.size() < limit && cursor.hasNext()) {
+        rows.add(cursor.next());
+      }
+    }
+    var rest =
+        rows.size() < limit ? null : new Range(Range.after(rows.get(limit - 1).key), range.end());
+    return new ReadBatch.Page(rows, rest);
+  }
+
+  /** Throws if the ownership has ended. */
+  public void check() {
+    var failure = partition.failure();
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  /** Since it was opened. It rises with every write. */
+  public long writtenBytes() {
+    return writtenBytes;
+  }
+
+  /** Whether it has never had a row, and so needs no snapshot. */
+  public boolean isUntouched() {
+    return beganEmpty && writtenBytes == 0;
+  }
+}

@@ -1,0 +1,137 @@
+package dev.tidemark.flink.store;
+
+import dev.tidemark.client.ClientConfig;
+import dev.tidemark.client.Partition;
+import dev.tidemark.client.PartitionCounters;
+import dev.tidemark.client.Snapshots;
+import dev.tidemark.client.Wire;
+import dev.tidemark.flink.cluster.SharedClient;
+import dev.tidemark.flink.config.Shards;
+import java.io.Closeable;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.flink.util.ExceptionUtils;
+
+/** A subtask's open stores. The task's thread opens them, and any thread may close them. */
+public final class Stores implements Closeable {
+  public final StoreNames names;
+  public final Shards layout;
+  public final PartitionCounters counters = new PartitionCounters();
+  private final SharedClient shared;
+  private final Map<Integer, Store> stores = new ConcurrentHashMap<>();
+  private final List<Partition> opened = new ArrayList<>();
+  private boolean isClosed;
+
+  public Stores(ClientConfig config, StoreNames names, Shards layout) {
+    this.names = names;
+    this.layout = layout;
+    shared = new SharedClient(config);
+  }
+
+  public Snapshots snapshots() {
+    return shared.client.snapshots();
+  }
+
+  /**
+   * Opens all shards of these stores at once, and fences their last owners. A partition that {@code
+   * snapshots} lacks begins empty.
+   *
+   * <p>It waits even if it is interrupted, or a late open would fence the task's next attempt.
+   */
+  public void open(Map<Integer, Long> retentionsMs, Map<Wire.Partition, Long> snapshots) {
+    var opening = new HashMap<Integer, List<CompletableFuture<Shard>>>();
+    retentionsMs.forEach(
+        (storeId, retentionMs) -> {
+          var shards = new ArrayList<CompletableFuture<Shard>>();
+          for (int index = 0; index < layout.count(); index++) {
+            var id = names.partition(storeId, layout.first() + index);
+            shards.add(open(id, retentionMs, snapshots.getOrDefault(id, Snapshots.EMPTY)));
+          }
+          opening.put(storeId, shards);
+        });
+    join(opening.values().stream().flatMap(List::stream).toList());
+    opening.forEach(
+        (storeId, shards) ->
+            stores.put(storeId, new Store(layout, retentionsMs.get(storeId), join(shards))));
+  }
+
+  private CompletableFuture<Shard> open(Wire.Partition id, long retentionMs, long snapshot) {
+    var settings = Wire.Settings.newBuilder().setEscapedPrefix(true).setRetentionMs(retentionMs);
+    return shared
+        .client
+        .openWithoutLog(id, settings.build(), snapshot, counters)
+        .thenApply(partition -> new Shard(id, adopt(partition), snapshot == Snapshots.EMPTY));
+  }
+
+  private Partition adopt(Partition partition) {
+    synchronized (opened) {
+      if (!isClosed) {
+        opened.add(partition);
+        return partition;
+      }
+    }
+    partition.close();
+    throw new CancellationException("the task was cancelled");
+  }
+
+  private static <T> List<T> join(List<CompletableFuture<T>> futures) {
+    try {
+      CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new)).join();
+    } catch (CompletionException e) {
+      ExceptionUtils.rethrow(e.getCause());
+    }
+    return futures.stream().map(CompletableFuture::join).toList();
+  }
+
+  /** The store, which is opened empty and without a retention unless it is open. */
+  public Store get(int storeId) {
+    var store = stores.get(storeId);
+    return store != null ? store : get(storeId, 0);
+  }
+
+  /** The store with this retention. Only an open changes that, so it may be opened again. */
+  public Store get(int storeId, long retentionMs) {
+    var store = stores.get(storeId);
+    if (store == null) {
+      open(Map.of(storeId, retentionMs), Map.of());
+    } else if (store.retentionMs != retentionMs) {
+      var present = new SnapshotSet(store.shards, Snapshots.newId());
+      try {
+        present.await();
+        store.shards.forEach(shard -> shard.partition.close());
+        open(Map.of(storeId, retentionMs), present.ids());
+      } finally {
+        present.release();
+      }
+    }
+    return stores.get(storeId);
+  }
+
+  /** By the id of each open store. */
+  public Map<Integer, Long> retentionsMs() {
+    var retentions = new TreeMap<Integer, Long>();
+    stores.forEach((storeId, store) -> retentions.put(storeId, store.retentionMs));
+    return retentions;
+  }
+
+  /** Those of all open stores. */
+  public List<Shard> shards() {
+    return stores.values().stream().flatMap(store -> store.shards.stream()).toList();
+  }
+
+  @Override
+  public void close() {
+    synchronized (opened) {
+      isClosed = true;
+    }
+    opened.forEach(Partition::close);
+    shared.close();
+  }
+}

@@ -1,0 +1,54 @@
+package dev.tidemark.flink.sync;
+
+import dev.tidemark.flink.rows.Shape;
+import dev.tidemark.flink.store.Shard;
+import dev.tidemark.flink.table.Catalog;
+import java.util.Collection;
+import java.util.List;
+import org.apache.flink.api.common.functions.ReduceFunction;
+import org.apache.flink.runtime.state.AbstractKeyedStateBackend;
+
+/** A state with one row for each key and namespace. */
+abstract class SingleRowState<K, N, V> extends SyncState<K, N, V> {
+  SingleRowState(AbstractKeyedStateBackend<K> backend, Catalog.KeyedState<N, V> state) {
+    super(backend, state);
+  }
+
+  public final V getInternal() {
+    return codec.readValue(Shape.VALUE, getValueSerializer(), query(shard(), prefix()));
+  }
+
+  public final void updateInternal(V value) {
+    table.put(
+        keyGroup(),
+        prefix(),
+        value == null ? null : codec.value(Shape.VALUE, getValueSerializer(), value));
+  }
+
+  @Override
+  public final void clear() {
+    updateInternal(null);
+  }
+
+  @Override
+  final byte[] query(Shard shard, byte[] prefix) {
+    return shard.partition.get(prefix);
+  }
+
+  final void merge(N target, Collection<N> sources, ReduceFunction<V> merger) throws Exception {
+    V merged = null;
+    for (N source : sources == null ? List.<N>of() : sources) {
+      setCurrentNamespace(source);
+      V value = source == null ? null : getInternal();
+      if (value != null) {
+        clear();
+        merged = merged == null ? value : merger.reduce(merged, value);
+      }
+    }
+    setCurrentNamespace(target);
+    if (merged != null) {
+      V present = getInternal();
+      updateInternal(present == null ? merged : merger.reduce(merged, present));
+    }
+  }
+}

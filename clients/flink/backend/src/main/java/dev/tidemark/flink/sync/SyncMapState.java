@@ -1,0 +1,180 @@
+package dev.tidemark.flink.sync;
+
+import dev.tidemark.client.Range;
+import dev.tidemark.client.Row;
+import dev.tidemark.flink.rows.Shape;
+import dev.tidemark.flink.store.Shard;
+import dev.tidemark.flink.table.Catalog;
+import java.io.ByteArrayOutputStream;
+import java.util.AbstractMap;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.function.Function;
+import org.apache.flink.api.common.typeutils.TypeSerializer;
+import org.apache.flink.api.common.typeutils.base.MapSerializer;
+import org.apache.flink.runtime.state.AbstractKeyedStateBackend;
+import org.apache.flink.runtime.state.internal.InternalMapState;
+import org.apache.flink.util.Preconditions;
+
+final class SyncMapState<K, N, U, V> extends SyncState<K, N, Map<U, V>>
+    implements InternalMapState<K, N, U, V> {
+  private final TypeSerializer<U> mapKeys;
+  private final TypeSerializer<V> mapValues;
+
+  SyncMapState(AbstractKeyedStateBackend<K> backend, Catalog.KeyedState<N, Map<U, V>> state) {
+    super(backend, state);
+    mapKeys = ((MapSerializer<U, V>) state.values()).getKeySerializer();
+    mapValues = Shape.MAP.rowSerializer(state.values());
+  }
+
+  private byte[] rowKey(U key) {
+    return codec.key(prefix(), mapKeys, key);
+  }
+
+  @Override
+  public V get(U key) {
+    return codec.readValue(Shape.MAP, mapValues, shard().partition.get(rowKey(key)));
+  }
+
+  @Override
+  public boolean contains(U key) {
+    return shard().partition.get(rowKey(key)) != null;
+  }
+
+  @Override
+  public void put(U key, V value) {
+    table.put(keyGroup(), rowKey(key), codec.value(Shape.MAP, mapValues, value));
+  }
+
+  @Override
+  public void putAll(Map<U, V> map) {
+    if (map != null) {
+      map.forEach(this::put);
+    }
+  }
+
+  @Override
+  public void remove(U key) {
+    table.put(keyGroup(), rowKey(key), null);
+  }
+
+  @Override
+  public void clear() {
+    new PagedRows(shard(), prefix()).forEachRemaining(row -> table.put(keyGroup(), row.key, null));
+  }
+
+  @Override
+  public boolean isEmpty() {
+    return shard().page(Range.prefix(prefix()), 1).rows().isEmpty();
+  }
+
+  @Override
+  public Iterable<Map.Entry<U, V>> entries() {
+    return view(entry -> entry);
+  }
+
+  @Override
+  public Iterable<U> keys() {
+    return view(Map.Entry::getKey);
+  }
+
+  @Override
+  public Iterable<V> values() {
+    return view(Map.Entry::getValue);
+  }
+
+  @Override
+  public Iterator<Map.Entry<U, V>> iterator() {
+    return entries().iterator();
+  }
+
+  private <T> Iterable<T> view(Function<Map.Entry<U, V>, T> part) {
+    int keyGroup = keyGroup();
+    var prefix = prefix();
+    return () ->
+        new Iterator<>() {
+          private final PagedRows rows = new PagedRows(table.shard(keyGroup), prefix);
+          private StoredEntry last;
+
+          @Override
+          public boolean hasNext() {
+            return rows.hasNext();
+          }
+
+          @Override
+          public T next() {
+            last = new StoredEntry(keyGroup, prefix.length, rows.next());
+            return part.apply(last);
+          }
+
+          @Override
+          public void remove() {
+            Preconditions.checkState(last != null, "remove() must follow next()");
+            last.write(null);
+          }
+        };
+  }
+
+  /** It deserializes only what is asked for, and writes changes through. */
+  private final class StoredEntry implements Map.Entry<U, V> {
+    private final int keyGroup;
+    private final int keyStart;
+    private final byte[] rowKey;
+    private byte[] rowValue;
+    private U key;
+    private V value;
+
+    StoredEntry(int keyGroup, int keyStart, Row row) {
+      this.keyGroup = keyGroup;
+      this.keyStart = keyStart;
+      rowKey = row.key;
+      rowValue = row.value;
+    }
+
+    @Override
+    public U getKey() {
+      key = key != null ? key : codec.read(mapKeys, rowKey, keyStart);
+      return key;
+    }
+
+    @Override
+    public V getValue() {
+      value = value != null ? value : codec.readValue(Shape.MAP, mapValues, rowValue);
+      return value;
+    }
+
+    @Override
+    public V setValue(V next) {
+      V old = getValue();
+      write(codec.value(Shape.MAP, mapValues, next));
+      value = next;
+      return old;
+    }
+
+    void write(byte[] next) {
+      Preconditions.checkState(rowValue != null, "the entry has been removed");
+      table.put(keyGroup, rowKey, next);
+      rowValue = next;
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return new AbstractMap.SimpleEntry<>(this).equals(other);
+    }
+
+    @Override
+    public int hashCode() {
+      return new AbstractMap.SimpleEntry<>(this).hashCode();
+    }
+  }
+
+  @Override
+  byte[] query(Shard shard, byte[] prefix) {
+    var out = new ByteArrayOutputStream();
+    for (var row : new PagedRows(shard, prefix).toList()) {
+      out.write(row.key, prefix.length, row.key.length - prefix.length);
+      out.write(row.value, 0, Shape.MAP.isNull(row.value) ? 1 : row.value.length);
+    }
+    return out.size() == 0 ? null : out.toByteArray();
+  }
+}

@@ -1,0 +1,160 @@
+package dev.tidemark.flink.timers;
+
+import dev.tidemark.client.Range;
+import dev.tidemark.client.ReadBatch;
+import dev.tidemark.flink.rows.Codec;
+import dev.tidemark.flink.rows.RowKeys;
+import dev.tidemark.flink.table.Catalog;
+import dev.tidemark.flink.table.StateTable;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.TreeSet;
+import org.apache.flink.api.common.typeutils.TypeSerializer;
+import org.apache.flink.runtime.state.InternalPriorityQueue;
+import org.apache.flink.runtime.state.heap.AbstractHeapPriorityQueueElement;
+import org.apache.flink.util.CloseableIterator;
+
+/**
+ * One key group's timers. Each is a row, and the earliest are also on the heap. Reads go on from
+ * the last row that was read, so they never pass the deletes of the timers that have fired.
+ */
+final class KeyGroupTimers<T> extends AbstractHeapPriorityQueueElement
+    implements InternalPriorityQueue<T> {
+  private static final byte[] NO_VALUE = new byte[0];
+
+  /** How many timers are announced at once, so that their state comes in one round trip. */
+  private static final int ANNOUNCED_TIMERS = 128;
+
+  private final StateTable table;
+  private final TypeSerializer<T> serializer;
+  private final int keyGroup;
+  private final int capacity;
+  private final TimerQueues.Upcoming upcoming;
+  private final Range all;
+  private final Codec codec = new Codec();
+
+  /** The keys of all rows before {@link #unread}. */
+  private final TreeSet<byte[]> head = new TreeSet<>(Range::compare);
+
+  /** Null if the head has all timers. */
+  private Range unread;
+
+  /** The head's first timer, or null if it has not been deserialized. */
+  private T first;
+
+  private int pollsUntilAnnouncement;
+
+  KeyGroupTimers(
+      Catalog.Queue<T> queue,
+      int keyGroup,
+      int capacity,
+      ReadBatch.Page firstPage,
+      TimerQueues.Upcoming upcoming) {
+    table = queue.table();
+    serializer = queue.elements();
+    this.keyGroup = keyGroup;
+    this.capacity = capacity;
+    this.upcoming = upcoming;
+    all = Range.prefix(RowKeys.queuePrefix(keyGroup, table.id));
+    take(firstPage);
+  }
+
+  private void take(ReadBatch.Page page) {
+    page.rows().forEach(row -> head.add(row.key));
+    unread = page.rest();
+  }
+
+  private T timer(byte[] key) {
+    return codec.read(serializer, key, all.start().length);
+  }
+
+  private boolean isUnread(byte[] key) {
+    return unread != null && unread.contains(key);
+  }
+
+  @Override
+  public T peek() {
+    if (first == null) {
+      while (head.isEmpty() && unread != null) {
+        take(table.shard(keyGroup).page(unread, capacity / 2));
+      }
+      first = head.isEmpty() ? null : timer(head.first());
+    }
+    return first;
+  }
+
+  @Override
+  public T poll() {
+    T timer = peek();
+    if (timer != null) {
+      if (pollsUntilAnnouncement == 0) {
+        pollsUntilAnnouncement = Math.min(head.size(), ANNOUNCED_TIMERS);
+        upcoming.accept(
+            keyGroup, () -> head.stream().limit(ANNOUNCED_TIMERS).map(this::timer).toList());
+      }
+      pollsUntilAnnouncement--;
+      table.put(keyGroup, head.pollFirst(), null);
+      first = null;
+    }
+    return timer;
+  }
+
+  /** Returns whether the first timer may have changed, as {@link #remove} does. */
+  @Override
+  public boolean add(T timer) {
+    var key = codec.key(all.start(), serializer, timer);
+    if (isUnread(key)) {
+      table.put(keyGroup, key, NO_VALUE);
+      return head.isEmpty();
+    }
+    // Windows register the same timer for every record.
+    if (head.contains(key)) {
+      return false;
+    }
+    table.put(keyGroup, key, NO_VALUE);
+    head.add(key);
+    if (head.size() > capacity) {
+      unread = new Range(head.pollLast(), all.end());
+    }
+    return forgetIfFirst(key);
+  }
+
+  @Override
+  public boolean remove(T timer) {
+    var key = codec.key(all.start(), serializer, timer);
+    boolean wasFirst = head.isEmpty() ? unread != null : forgetIfFirst(key);
+    if (isUnread(key) || head.remove(key)) {
+      table.put(keyGroup, key, null);
+    }
+    return wasFirst;
+  }
+
+  private boolean forgetIfFirst(byte[] key) {
+    boolean isFirst = Arrays.equals(key, head.first());
+    first = isFirst ? null : first;
+    return isFirst;
+  }
+
+  @Override
+  public void addAll(Collection<? extends T> timers) {
+    if (timers != null) {
+      timers.forEach(this::add);
+    }
+  }
+
+  @Override
+  public boolean isEmpty() {
+    return peek() == null;
+  }
+
+  @Override
+  public int size() {
+    return unread == null ? head.size() : Math.toIntExact(table.rows(keyGroup).count());
+  }
+
+  @Override
+  public CloseableIterator<T> iterator() {
+    return CloseableIterator.adapterForIterator(
+        table.rows(keyGroup).map(row -> timer(row.key)).iterator());
+  }
+}

@@ -1,0 +1,54 @@
+package dev.tidemark.flink.timers;
+
+import dev.tidemark.client.Range;
+import dev.tidemark.client.ReadBatch;
+import dev.tidemark.flink.rows.RowKeys;
+import dev.tidemark.flink.table.Catalog;
+import java.util.HashMap;
+import java.util.List;
+import java.util.function.Supplier;
+import org.apache.flink.runtime.state.KeyGroupRange;
+import org.apache.flink.runtime.state.KeyGroupedInternalPriorityQueue;
+import org.apache.flink.runtime.state.Keyed;
+import org.apache.flink.runtime.state.PriorityComparable;
+import org.apache.flink.runtime.state.heap.KeyGroupPartitionedPriorityQueue;
+
+/** Builds a subtask's queue of timers from one queue for each key group. */
+public final class TimerQueues {
+  /** How many timers of one queue a subtask keeps on the heap, if its key groups allow. */
+  private static final int HEAD_TIMERS = 1 << 16;
+
+  /** Each key group keeps at least this many, and reads this many at the start. */
+  private static final int MIN_HEAD_TIMERS = 128;
+
+  /** Is told of timers shortly before they fire. */
+  public interface Upcoming {
+    void accept(int keyGroup, Supplier<List<?>> timers);
+  }
+
+  private TimerQueues() {}
+
+  /** Reads the first timers of all key groups in one round trip. */
+  public static <T extends PriorityComparable<? super T> & Keyed<?>>
+      KeyGroupedInternalPriorityQueue<T> open(
+          Catalog.Queue<T> queue, KeyGroupRange keyGroups, int maxParallelism, Upcoming upcoming) {
+    var table = queue.table();
+    var batch = new ReadBatch();
+    var firstPages = new HashMap<Integer, Supplier<ReadBatch.Page>>();
+    for (int keyGroup : keyGroups) {
+      var range = Range.prefix(RowKeys.queuePrefix(keyGroup, table.id));
+      firstPages.put(
+          keyGroup, batch.range(table.shard(keyGroup).partition, range, false, MIN_HEAD_TIMERS));
+    }
+    batch.send().join();
+    int capacity = Math.max(MIN_HEAD_TIMERS, HEAD_TIMERS / keyGroups.getNumberOfKeyGroups());
+    return new KeyGroupPartitionedPriorityQueue<T, KeyGroupTimers<T>>(
+        timer -> timer.getKey(),
+        (left, right) -> left.comparePriorityTo(right),
+        (keyGroup, total, keys, order) ->
+            new KeyGroupTimers<>(
+                queue, keyGroup, capacity, firstPages.remove(keyGroup).get(), upcoming),
+        keyGroups,
+        maxParallelism);
+  }
+}

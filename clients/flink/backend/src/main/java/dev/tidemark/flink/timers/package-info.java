@@ -1,0 +1,2 @@
+/** Timers, as rows in the order of their time. */
+package dev.tidemark.flink.timers;

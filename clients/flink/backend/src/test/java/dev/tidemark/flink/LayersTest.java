@@ -1,0 +1,41 @@
+package dev.tidemark.flink;
+
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.library.Architectures;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The layers that ARCHITECTURE.md lists for the Flink backend. */
+class LayersTest {
+  private static final String ROOT = "dev.tidemark.flink";
+  private static final List<List<String>> ROWS =
+      List.of(
+          List.of(".config", ".rows"),
+          List.of(".cluster"),
+          List.of(".store"),
+          List.of(".table"),
+          List.of(".checkpoint", ".savepoint", ".sync", ".async", ".timers"),
+          List.of(""));
+
+  @Test
+  void aPackageUsesOnlyTheRowsAboveIt() {
+    var layers = Architectures.layeredArchitecture().consideringOnlyDependenciesInLayers();
+    var above = new ArrayList<String>();
+    for (var row : ROWS) {
+      var packages = row.stream().map(ROOT::concat).toList();
+      for (var name : packages) {
+        var layer = layers.layer(name).definedBy(name).whereLayer(name);
+        layers =
+            above.isEmpty()
+                ? layer.mayNotAccessAnyLayer()
+                : layer.mayOnlyAccessLayers(above.toArray(String[]::new));
+      }
+      above.addAll(packages);
+    }
+    var code = TidemarkStateBackend.class.getProtectionDomain().getCodeSource().getLocation();
+    layers
+        .ensureAllClassesAreContainedInArchitecture()
+        .check(new ClassFileImporter().importUrl(code));
+  }
+}

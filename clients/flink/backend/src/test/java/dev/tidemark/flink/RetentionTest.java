@@ -1,0 +1,91 @@
+package dev.tidemark.flink;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import dev.tidemark.flink.config.TidemarkOptions;
+import java.time.Duration;
+import java.util.List;
+import org.apache.flink.api.common.state.ListState;
+import org.apache.flink.api.common.state.ListStateDescriptor;
+import org.apache.flink.api.common.state.StateTtlConfig;
+import org.apache.flink.api.common.typeutils.base.StringSerializer;
+import org.apache.flink.runtime.state.AbstractKeyedStateBackend;
+import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What the nodes keep of states with a TTL. */
+class RetentionTest {
+  @AutoClose private final TestJob job = new TestJob();
+
+  private static StateTtlConfig.Builder ttl(long ms) {
+    return StateTtlConfig.newBuilder(Duration.ofMillis(ms));
+  }
+
+  private static ListState<Integer> list(
+      AbstractKeyedStateBackend<Integer> subtask, int key, StateTtlConfig.Builder ttl)
+      throws Exception {
+    var descriptor = new ListStateDescriptor<>("list", Integer.class);
+    if (ttl != null) {
+      descriptor.enableTimeToLive(ttl.build());
+    }
+    subtask.setCurrentKey(key);
+    return subtask.getPartitionedState("", StringSerializer.INSTANCE, descriptor);
+  }
+
+  private static List<Integer> storedKeys(AbstractKeyedStateBackend<Integer> subtask) {
+    return subtask.getKeys("list", "").sorted().toList();
+  }
+
+  @Test
+  void rowsAreDroppedByTheLatestTtlAndALongerOneBringsNoneBack() throws Exception {
+    var subtask = job.sync();
+    list(subtask, 1, ttl(100)).add(0);
+    job.clock.addAndGet(100);
+    list(subtask, 2, ttl(100)).add(0);
+    subtask = job.sync(job.checkpoint(subtask, 1));
+    job.clock.addAndGet(999);
+    list(subtask, 3, ttl(1000)).add(0);
+    assertEquals(List.of(2, 3), storedKeys(subtask));
+    job.clock.addAndGet(1);
+    list(subtask, 3, ttl(1000)).add(0);
+    assertEquals(List.of(3), storedKeys(subtask));
+  }
+
+  @BeforeEach
+  void useFewShards() {
+    // Each shard has a time of its own, which only its writes move.
+    job.config.set(TidemarkOptions.SHARDS, 1);
+  }
+
+  @Test
+  void withoutBackgroundCleanupRowsStayUntilACanonicalSavepointLeavesThemOut() throws Exception {
+    var ttl = ttl(100).disableCleanupInBackground().cleanupFullSnapshot();
+    var subtask = job.sync();
+    list(subtask, 1, ttl).add(0);
+    job.clock.addAndGet(100);
+    list(subtask, 2, ttl).add(0);
+    assertEquals(List.of(1, 2), storedKeys(subtask));
+    assertEquals(List.of(2), storedKeys(job.sync(TestJob.canonicalSavepoint(subtask))));
+  }
+
+  @Test
+  void aStateThatOnlyOneSubtaskHasMigratedSurvivesAScaleIn() throws Exception {
+    job.config.set(TidemarkOptions.SHARDS, 2);
+    var whole = job.sync();
+    for (int key = 0; key < 50; key++) {
+      list(whole, key, null).addAll(List.of(key, -key));
+    }
+    var plain = job.checkpoint(whole, 1);
+    var migrated = job.sync(0, 2, plain);
+    list(migrated, storedKeys(migrated).get(0), ttl(100));
+    var joined = job.sync(job.checkpoint(migrated, 2), job.checkpoint(job.sync(1, 2, plain), 2));
+    TestJob.assertFails("only a part of the state list is migrated", joined::savepoint);
+    var again = job.sync(job.checkpoint(joined, 3));
+    for (int key = 0; key < 50; key++) {
+      list(again, key, ttl(100)).add(7);
+      Assertions.assertIterableEquals(List.of(key, -key, 7), list(again, key, ttl(100)).get());
+    }
+  }
+}

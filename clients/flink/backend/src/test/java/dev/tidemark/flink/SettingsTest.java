@@ -1,0 +1,86 @@
+package dev.tidemark.flink;
+
+import static dev.tidemark.flink.TestJob.assertFails;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.tidemark.flink.config.Settings;
+import dev.tidemark.flink.config.Shards;
+import dev.tidemark.flink.config.TidemarkOptions;
+import java.util.List;
+import org.apache.flink.api.common.state.ValueStateDescriptor;
+import org.apache.flink.api.common.typeutils.base.StringSerializer;
+import org.apache.flink.configuration.IllegalConfigurationException;
+import org.apache.flink.runtime.state.KeyGroupRange;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SettingsTest {
+  @AutoClose private final TestJob job = new TestJob();
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      tidemark.job             | ' '      | set tidemark.job
+      tidemark.job             | my job   | a name has 1 to 249
+      tidemark.nodes           | ' '      | tidemark.nodes takes one address or more
+      tidemark.nodes           | a:port   | tidemark.nodes takes one address or more
+      tidemark.shard           | 4        | tidemark.shard is no setting
+      tidemark.shards          | 0        | tidemark.shards must be at least 1
+      tidemark.shards          | many     | tidemark.shards
+      tidemark.memory          | 256      | tidemark.memory must be at least
+      tidemark.sync            | heap     | tidemark.sync
+      tidemark.request.timeout | 0s       | tidemark.request.timeout must be above 0
+      tidemark.token.file      | /no/file | tidemark.token.file
+      state.changelog.enabled  | true     | does not work with state.changelog.enabled
+      """)
+  void aBadSettingStopsTheJobWithItsCause(String name, String value, String cause) {
+    job.config.setString(name, value);
+    var thrown = assertThrows(IllegalConfigurationException.class, job::backend);
+    assertTrue(thrown.getMessage().contains(cause), thrown.getMessage());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a:1,b:2", " a:1, b:2 ", "a:1;b:2", "[a:1, b:2]"})
+  void nodesMayBeListedInAnyUsualWay(String nodes) {
+    job.config.setString("tidemark.nodes", nodes);
+    assertEquals(List.of("a:1", "b:2"), new Settings(job.config).client(0).seeds());
+  }
+
+  @Test
+  void shardsThatDoNotFitAreRefusedWithThoseThatDo() {
+    job.config.set(TidemarkOptions.SHARDS, 5);
+    assertFails("These do: [1, 2, 3, 4, 6, 12]", job::sync);
+    job.config.set(TidemarkOptions.SHARDS, 4);
+    assertFails(
+        "the parallelism must divide tidemark.shards, which is 4. These do: [1, 2, 4]",
+        () -> job.sync(0, 3));
+    assertFails("needs tidemark.shards", () -> Shards.of(null, 2048, KeyGroupRange.of(0, 2047)));
+  }
+
+  @Test
+  void syncOperatorsMayStayOnRocksDb() throws Exception {
+    job.config.setString("tidemark.sync", "rocksdb");
+    assertEquals("rocksdb", job.sync().getBackendTypeIdentifier());
+    assertEquals("tidemark", job.async().backend.getBackendTypeIdentifier());
+  }
+
+  @Test
+  void aValueThatIsTooLargeFailsWithItsStatesName() throws Exception {
+    var subtask = job.sync();
+    subtask.setCurrentKey(1);
+    var state =
+        subtask.getPartitionedState(
+            "", StringSerializer.INSTANCE, new ValueStateDescriptor<>("photo", byte[].class));
+    assertFails(
+        "could not write the state photo: a value of", () -> state.update(new byte[9 << 20]));
+    assertNull(state.value());
+  }
+}

@@ -1,0 +1,208 @@
+package dev.tidemark.flink;
+
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.tidemark.client.Client;
+import dev.tidemark.client.DevCluster;
+import dev.tidemark.flink.cluster.Releases;
+import dev.tidemark.flink.cluster.SnapshotPath;
+import dev.tidemark.flink.config.Settings;
+import dev.tidemark.flink.config.TidemarkOptions;
+import dev.tidemark.flink.rows.RowKeys;
+import dev.tidemark.flink.store.StoreNames;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.RunnableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.flink.api.common.JobID;
+import org.apache.flink.api.common.state.CheckpointListener;
+import org.apache.flink.api.common.typeutils.base.IntSerializer;
+import org.apache.flink.configuration.Configuration;
+import org.apache.flink.core.execution.SavepointFormatType;
+import org.apache.flink.core.fs.CloseableRegistry;
+import org.apache.flink.metrics.groups.UnregisteredMetricsGroup;
+import org.apache.flink.runtime.checkpoint.CheckpointOptions;
+import org.apache.flink.runtime.checkpoint.CheckpointType;
+import org.apache.flink.runtime.checkpoint.SavepointType;
+import org.apache.flink.runtime.checkpoint.SnapshotType;
+import org.apache.flink.runtime.operators.testutils.MockEnvironment;
+import org.apache.flink.runtime.state.AbstractKeyedStateBackend;
+import org.apache.flink.runtime.state.CheckpointStorageLocationReference;
+import org.apache.flink.runtime.state.CheckpointStreamFactory;
+import org.apache.flink.runtime.state.CheckpointableKeyedStateBackend;
+import org.apache.flink.runtime.state.IncrementalRemoteKeyedStateHandle;
+import org.apache.flink.runtime.state.KeyGroupRangeAssignment;
+import org.apache.flink.runtime.state.KeyedStateBackendParametersImpl;
+import org.apache.flink.runtime.state.KeyedStateHandle;
+import org.apache.flink.runtime.state.SharedStateRegistry;
+import org.apache.flink.runtime.state.SharedStateRegistryImpl;
+import org.apache.flink.runtime.state.SnapshotResult;
+import org.apache.flink.runtime.state.Snapshotable;
+import org.apache.flink.runtime.state.StateBackend;
+import org.apache.flink.runtime.state.memory.MemCheckpointStreamFactory;
+import org.apache.flink.streaming.api.operators.StreamOperatorStateHandler;
+import org.apache.flink.util.Disposable;
+import org.apache.flink.util.ExceptionUtils;
+import org.apache.flink.util.concurrent.FutureUtils;
+import org.junit.jupiter.api.function.Executable;
+
+/** Opens one operator's subtasks, with keys of type Integer, and plays the JobManager for them. */
+public final class TestJob implements AutoCloseable {
+  static final int KEY_GROUPS = 12;
+
+  final Configuration config = SuiteBackend.newJob();
+  final AtomicLong clock = new AtomicLong(1_000_000);
+  final SharedStateRegistry sharedState = new SharedStateRegistryImpl();
+  JobID id = new JobID();
+  private final MockEnvironment environment = MockEnvironment.builder().build();
+  private final List<Disposable> backends = new ArrayList<>();
+
+  TidemarkStateBackend backend() {
+    return new TidemarkStateBackend(config, getClass().getClassLoader());
+  }
+
+  StateBackend.KeyedStateBackendParameters<Integer> parameters(
+      int subtask, int parallelism, KeyedStateHandle... handles) {
+    var keyGroups =
+        KeyGroupRangeAssignment.computeKeyGroupRangeForOperatorIndex(
+            KEY_GROUPS, parallelism, subtask);
+    var own =
+        Stream.of(handles)
+            .map(it -> it.getIntersection(keyGroups))
+            .filter(Objects::nonNull)
+            .toList();
+    return new KeyedStateBackendParametersImpl<>(
+        environment,
+        id,
+        SuiteBackend.SUBTASK,
+        IntSerializer.INSTANCE,
+        KEY_GROUPS,
+        keyGroups,
+        null,
+        clock::get,
+        new UnregisteredMetricsGroup(),
+        own,
+        new CloseableRegistry());
+  }
+
+  /** The only subtask. */
+  public AbstractKeyedStateBackend<Integer> sync(KeyedStateHandle... handles) {
+    return sync(0, 1, handles);
+  }
+
+  AbstractKeyedStateBackend<Integer> sync(
+      int subtask, int parallelism, KeyedStateHandle... handles) {
+    try {
+      return disposedAtEnd(
+          backend().createKeyedStateBackend(parameters(subtask, parallelism, handles)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  AsyncSubtask async(KeyedStateHandle... handles) throws IOException {
+    return new AsyncSubtask(
+        disposedAtEnd(backend().createAsyncKeyedStateBackend(parameters(0, 1, handles))));
+  }
+
+  private <T extends Disposable> T disposedAtEnd(T backend) {
+    backends.add(backend);
+    return backend;
+  }
+
+  static CheckpointStreamFactory streams() {
+    return new MemCheckpointStreamFactory(64 << 20);
+  }
+
+  static CheckpointOptions options(SnapshotType type) {
+    return new CheckpointOptions(type, CheckpointStorageLocationReference.getDefault());
+  }
+
+  static KeyedStateHandle finish(RunnableFuture<SnapshotResult<KeyedStateHandle>> snapshot)
+      throws Exception {
+    return FutureUtils.runIfNotDoneAndGet(snapshot).getJobManagerOwnedSnapshot();
+  }
+
+  /** Takes one, and tells nobody. */
+  static KeyedStateHandle snapshot(
+      Snapshotable<SnapshotResult<KeyedStateHandle>> subtask, long number, SnapshotType type)
+      throws Exception {
+    return finish(subtask.snapshot(number, 0, streams(), options(type)));
+  }
+
+  /** Takes a checkpoint and completes it. */
+  <B extends Snapshotable<SnapshotResult<KeyedStateHandle>> & CheckpointListener>
+      KeyedStateHandle checkpoint(B subtask, long number) throws Exception {
+    var handle = snapshot(subtask, number, CheckpointType.CHECKPOINT);
+    handle.registerSharedStates(sharedState, number);
+    subtask.notifyCheckpointComplete(number);
+    return handle;
+  }
+
+  static KeyedStateHandle canonicalSavepoint(CheckpointableKeyedStateBackend<?> subtask)
+      throws Exception {
+    var options = options(SavepointType.savepoint(SavepointFormatType.CANONICAL));
+    return finish(
+        StreamOperatorStateHandler.prepareCanonicalSavepoint(subtask, new CloseableRegistry())
+            .snapshot(0, 0, streams(), options));
+  }
+
+  /** The paths of the snapshots that these handles name. */
+  static Set<String> snapshotsOf(KeyedStateHandle... handles) {
+    return Stream.of(handles)
+        .map(IncrementalRemoteKeyedStateHandle.class::cast)
+        .flatMap(it -> Stream.concat(it.getSharedState().stream(), it.getPrivateState().stream()))
+        .map(it -> it.getLocalPath())
+        .collect(Collectors.toSet());
+  }
+
+  /** Those that the bucket has of a {@link Sample}'s stores, once all releases are durable. */
+  Set<String> storedSnapshots() {
+    Releases.flush();
+    var names = StoreNames.of(config.get(TidemarkOptions.JOB), SuiteBackend.SUBTASK);
+    var stores =
+        List.of(
+            StoreNames.MAIN,
+            RowKeys.stateId("expiring value"),
+            RowKeys.stateId("expiring list"),
+            RowKeys.stateId("expiring map"));
+    var paths = new HashSet<String>();
+    try (var client = new Client(DevCluster.shared().config(Settings.MIN_MEMORY_BYTES))) {
+      for (int shard = 0; shard < KEY_GROUPS; shard++) {
+        for (int store : stores) {
+          var partition = names.partition(store, shard);
+          client
+              .snapshots()
+              .list(partition)
+              .join()
+              .forEach(it -> paths.add(new SnapshotPath(partition, it.getId()).toString()));
+        }
+      }
+    }
+    return paths;
+  }
+
+  static void assertFails(String words, Executable call) {
+    var thrown = assertThrows(Throwable.class, call);
+    assertTrue(
+        ExceptionUtils.findThrowableWithMessage(thrown, words).isPresent(),
+        () -> ExceptionUtils.stringifyException(thrown));
+  }
+
+  @Override
+  public void close() throws Exception {
+    for (var backend : backends) {
+      backend.dispose();
+    }
+    environment.close();
+    FlushesReleases.flushReleases();
+  }
+}
