@@ -11,7 +11,6 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <grpc.version>1.85.1</grpc.version>
     <protobuf.version>3.25.9</protobuf.version>
     <slf4j.version>2.0.20</slf4j.version>
     <tidemark.root>${project.basedir}/../..</tidemark.root>
@@ -83,17 +82,6 @@
               </goals>
               <configuration>
                 <createDependencyReducedPom>false</createDependencyReducedPom>
-                <artifactSet>
-                  <!-- Annotations, which nothing reads at run time. -->
-                  <excludes>
-                    <exclude>com.google.android:annotations</exclude>
-                    <exclude>com.google.code.findbugs:*</exclude>
-                    <exclude>com.google.errorprone:*</exclude>
-                    <exclude>com.google.j2objc:*</exclude>
-                    <exclude>org.codehaus.mojo:*</exclude>
-                    <exclude>org.jspecify:*</exclude>
-                  </excludes>
-                </artifactSet>
                 <filters>
                   <filter>
                     <artifact>*:*</artifact>
@@ -101,11 +89,7 @@
                       <exclude>**/*.proto</exclude>
                       <exclude>**/module-info.class</exclude>
                       <exclude>META-INF/MANIFEST.MF</exclude>
-                      <exclude>META-INF/*netty.versions.properties</exclude>
                       <exclude>META-INF/maven/**</exclude>
-                      <exclude>META-INF/native-image/**</exclude>
-                      <exclude>META-INF/proguard/**</exclude>
-                      <exclude>META-INF/services/*BlockHound*</exclude>
                     </excludes>
                   </filter>
                 </filters>
@@ -115,23 +99,9 @@
                     <shadedPattern>dev.tidemark.shaded.com.google</shadedPattern>
                   </relocation>
                   <relocation>
-                    <pattern>io.grpc</pattern>
-                    <shadedPattern>dev.tidemark.shaded.io.grpc</shadedPattern>
-                  </relocation>
-                  <relocation>
-                    <pattern>io.perfmark</pattern>
-                    <shadedPattern>dev.tidemark.shaded.io.perfmark</shadedPattern>
-                  </relocation>
-                  <relocation>
                     <!-- A job may compile our schema itself, to read its stores from outside. -->
                     <pattern>dev.tidemark.client.Wire</pattern>
                     <shadedPattern>dev.tidemark.shaded.Wire</shadedPattern>
-                  </relocation>
-                  <relocation>
-                    <!-- Netty finds its native libraries by the name of its package. -->
-                    <pattern>^META-INF/native/(lib)?io_grpc_</pattern>
-                    <shadedPattern>META-INF/native/$1dev_tidemark_shaded_io_grpc_</shadedPattern>
-                    <rawString>true</rawString>
                   </relocation>
                 </relocations>
                 <transformers>

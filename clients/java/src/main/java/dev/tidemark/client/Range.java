@@ -2,6 +2,7 @@ package dev.tidemark.client;
 
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.Arrays;
+import java.util.List;
 
 /** The keys from {@code start} up to but not including {@code end}, which is null for no end. */
 public record Range(byte[] start, byte[] end) {
@@ -97,10 +98,8 @@ public record Range(byte[] start, byte[] end) {
     return range.setReverse(reverse).setLimit(limit).build();
   }
 
-  /** What {@code page} covers. Throws unless it is a valid first page of this range. */
-  public Slice slice(Wire.Page page, boolean reverse) {
-    var rows = RecordPacker.unpack(page.getPacked());
-    page.getRowsList().forEach(row -> rows.add(new Row(row)));
+  /** What a node's {@code rows} cover. Throws unless they are a valid first page of this range. */
+  public Slice slice(List<Row> rows, boolean more, boolean reverse) {
     for (int at = 1; at < rows.size(); at++) {
       if ((reverse ? -1 : 1) * compare(rows.get(at - 1).key, rows.get(at).key) >= 0) {
         throw Failure.malformed("a page is out of order");
@@ -109,14 +108,14 @@ public record Range(byte[] start, byte[] end) {
       }
     }
     if (rows.isEmpty()
-        ? page.getMore()
+        ? more
         : !contains(rows.get(0).key) || !contains(rows.get(rows.size() - 1).key)) {
       throw Failure.malformed("a page does not fit its range");
     }
     var all = new Slice(this, reverse, rows);
     if (rows.isEmpty() || rows.get(rows.size() - 1).value != null) {
-      return page.getMore() ? all.first(rows.size()) : all;
-    } else if (!page.getMore()) {
+      return more ? all.first(rows.size()) : all;
+    } else if (!more) {
       throw Failure.malformed("a range ends in a delete");
     }
     // The node has stopped among dead rows, and this is the last that it has passed.

@@ -1,6 +1,7 @@
 package dev.tidemark.client;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,7 +15,7 @@ public final class RecordPacker {
   /** Small enough that Java's collectors take a batch for an ordinary object. */
   public static final int BATCH_BYTES = 256 << 10;
 
-  private static final int MAX_KEY_BYTES = 16 << 10;
+  public static final int MAX_KEY_BYTES = 16 << 10;
   private static final int MAX_VALUE_BYTES = 8 << 20;
   public static final int MAX_HEADER_BYTES = 20;
   private static final int SMALL_BYTES = 4096;
@@ -71,9 +72,8 @@ public final class RecordPacker {
   }
 
   /** The rows of a packed page, in its order. */
-  static List<Row> unpack(ByteString packed) {
+  public static List<Row> unpack(CodedInputStream input) {
     var rows = new ArrayList<Row>();
-    var input = packed.newCodedInput();
     try {
       while (!input.isAtEnd()) {
         int keyBytes = input.readRawVarint32();

@@ -50,7 +50,10 @@ final class StoredRows {
       throw new Failure(
           Failure.Kind.INVALID, "its node knows no snapshots: upgrade the nodes first");
     }
-    var page = unread.slice(answer.getPages(0), false);
+    var packed = answer.getPages(0);
+    var page =
+        unread.slice(
+            RecordPacker.unpack(packed.getPacked().newCodedInput()), packed.getMore(), false);
     unread = unread.rest(page.range(), false);
     asked = unread == null ? null : ask();
     return RowIterator.of(page.rows());

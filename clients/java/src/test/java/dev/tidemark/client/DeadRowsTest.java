@@ -79,7 +79,8 @@ class DeadRowsTest {
         List.of(
             Wire.Page.newBuilder().setPacked(deleteA),
             Wire.Page.newBuilder().setPacked(deleteA.concat(putB)).setMore(true))) {
-      assertThrows(Failure.class, () -> Range.ALL.slice(page.build(), false));
+      var rows = RecordPacker.unpack(page.getPacked().newCodedInput());
+      assertThrows(Failure.class, () -> Range.ALL.slice(rows, page.getMore(), false));
     }
   }
 }

@@ -69,13 +69,13 @@ class LayersTest {
   }
 
   @Test
-  void onlyTheTransportKnowsGrpc() {
+  void onlyTheTransportKnowsSockets() {
     noClasses()
         .that()
         .resideOutsideOfPackage(ROOT + ".transport..")
         .should()
         .dependOnClassesThat()
-        .resideInAPackage("io.grpc..")
+        .resideInAnyPackage("java.net..", "javax.net..")
         .check(CLASSES);
   }
 }

@@ -34,7 +34,7 @@ public final class NodeProxies implements AutoCloseable {
     private final Connection node;
 
     Proxy(String address) throws IOException {
-      node = new Connection(address, new CredentialsLoader(Credentials.NONE), Clock.SYSTEM);
+      node = new Connection(address, new CredentialsLoader(Credentials.NONE));
       listener.handler = this::pass;
     }
 

@@ -64,8 +64,7 @@ class OverloadTest {
   void requestsThatWereGivenUpDoNotPileUpForANodeThatTakesNone() throws IOException {
     primary.reading = new CompletableFuture<>();
     var megabyte = Append.newBuilder().setRecords(ByteString.copyFrom(new byte[1 << 20]));
-    var connection =
-        new Connection(primary.address, new CredentialsLoader(Credentials.NONE), Clock.SYSTEM);
+    var connection = new Connection(primary.address, new CredentialsLoader(Credentials.NONE));
     try {
       for (int tries = 0; tries < 50; tries++) {
         var reply = connection.call(Request.newBuilder().setAppend(megabyte));
@@ -85,8 +84,7 @@ class OverloadTest {
   void aSegmentThatIsUnderWayGoesAheadOfThoseThatWaitForTheLink() throws IOException {
     primary.reading = new CompletableFuture<>();
     var megabyte = Append.newBuilder().setRecords(ByteString.copyFrom(new byte[1 << 20]));
-    var connection =
-        new Connection(primary.address, new CredentialsLoader(Credentials.NONE), Clock.SYSTEM);
+    var connection = new Connection(primary.address, new CredentialsLoader(Credentials.NONE));
     try {
       for (int segments = 0; segments < 20; segments++) {
         connection.call(Request.newBuilder().setAppend(megabyte));

@@ -3,13 +3,13 @@ package dev.tidemark.client;
 import static dev.tidemark.client.TestOwner.bytes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import com.google.protobuf.ByteString;
-import dev.tidemark.client.Wire.StoreRead;
 import dev.tidemark.client.transport.Node.Lane;
+import dev.tidemark.client.transport.QueryList;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -120,13 +120,11 @@ class PartitionTest {
   void anAnswerThatTheFloorHasPassedIsNotUsed() {
     try (var owner = new TestOwner(roomy, job)) {
       DevCluster.flushAndEvict(owner.put("k", "old").commit().partition);
-      var read = StoreRead.newBuilder().addKeys(ByteString.copyFromUtf8("k"));
+      var read = new QueryList().addKey(bytes("k"));
       var stale = owner.partition.reader.trips.ask(Lane.QUICK, read, answer -> answer);
-      var reply =
-          Wire.Reply.newBuilder().setAnswers(Wire.Answers.newBuilder().addStores(stale)).build();
-      assertEquals(stale, owner.partition.reader.trips.current(reply));
+      assertTrue(owner.partition.reader.trips.isCurrent(stale));
       DevCluster.flushAndEvict(owner.put("k", "new").commit().partition);
-      assertNull(owner.partition.reader.trips.current(reply));
+      assertFalse(owner.partition.reader.trips.isCurrent(stale));
     }
   }
 
@@ -167,6 +165,10 @@ class PartitionTest {
       DevCluster.flushAndEvict(owner.put("k".repeat(16 << 10), largest).commit().partition);
       assertEquals(3001, owner.keys(Range.ALL).size());
       assertTrue(largest.equals(owner.get("k".repeat(16 << 10))));
+      DevCluster.flushAndEvict(owner.partition);
+      var longBound = bytes("k".repeat(70_000));
+      assertEquals(0, owner.keys(new Range(longBound, null)).size());
+      assertEquals(1, owner.keys(new Range(bytes("kk"), longBound)).size());
     }
   }
 

@@ -5,18 +5,18 @@ import dev.tidemark.client.Wire.Replies;
 import dev.tidemark.client.Wire.Reply;
 import dev.tidemark.client.Wire.Request;
 import dev.tidemark.client.Wire.Requests;
-import dev.tidemark.client.transport.Connection;
-import io.grpc.Metadata;
-import io.grpc.Server;
-import io.grpc.ServerCall;
-import io.grpc.ServerServiceDefinition;
-import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import dev.tidemark.client.transport.FrameSocket;
+import dev.tidemark.client.transport.FrameSocket.Kind;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetSocketAddress;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
@@ -44,19 +44,20 @@ public final class ScriptedNode implements AutoCloseable {
   final AtomicInteger refused = new AtomicInteger();
 
   public final String address;
-  private final Server server;
+  private final ServerSocket server;
+  private final List<Socket> sockets = new CopyOnWriteArrayList<>();
+  private final ExecutorService threads =
+      Executors.newCachedThreadPool(new DaemonThreads("scripted"));
 
   public ScriptedNode() {
-    var service = ServerServiceDefinition.builder(Connection.EXCHANGE.getServiceName());
-    var builder = NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0));
-    builder.addService(service.addMethod(Connection.EXCHANGE, this::listen).build());
     try {
-      server = builder.flowControlWindow(1 << 20).build().start();
+      server = new ServerSocket(0, 100, InetAddress.getByName("127.0.0.1"));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    address = "127.0.0.1:" + server.getPort();
+    address = "127.0.0.1:" + server.getLocalPort();
     route = Wire.Route.newBuilder().setPrimary(address).setVersion(1).build();
+    threads.submit(this::accept);
   }
 
   /** Applies any segment, and finds any key, with itself as its value. */
@@ -97,29 +98,82 @@ public final class ScriptedNode implements AutoCloseable {
     return CompletableFuture.completedFuture(reply);
   }
 
-  private ServerCall.Listener<Requests> listen(ServerCall<Requests, Replies> call, Metadata sent) {
-    call.sendHeaders(new Metadata());
-    reading.thenRun(() -> call.request(Integer.MAX_VALUE));
-    return new ServerCall.Listener<>() {
-      @Override
-      public void onMessage(Requests requests) {
-        messages.incrementAndGet();
-        if (isSilent) {
-          return;
-        }
-        for (var request : requests.getRequestsList()) {
-          handler.apply(request).thenAccept(reply -> send(reply.setId(request.getId())));
-        }
-      }
+  private Void accept() throws IOException {
+    while (true) {
+      var socket = server.accept();
+      sockets.add(socket);
+      socket.setTcpNoDelay(true);
+      threads.submit(() -> listen(socket));
+    }
+  }
 
-      private synchronized void send(Reply.Builder reply) {
-        call.sendMessage(Replies.newBuilder().addReplies(reply).build());
+  private Void listen(Socket socket) throws Exception {
+    try (socket) {
+      socket.getInputStream().readNBytes(FrameSocket.PREFACE.length);
+      var frames = new FrameSocket(socket);
+      frames.read();
+      send(frames, Kind.HELLO, new byte[0]);
+      threads.submit(() -> sendHeartbeats(frames));
+      reading.get();
+      for (var packed = new PackedTranslator(); ; ) {
+        var frame = frames.read();
+        if (frame.kind() == Kind.MESSAGE) {
+          handle(frames, Requests.parseFrom(frame.payload()).getRequestsList(), false);
+        } else if (frame.kind() == Kind.PACKED) {
+          handle(frames, packed.requests(frame.payload()), true);
+        }
       }
-    };
+    }
+  }
+
+  private void handle(FrameSocket frames, List<Request> requests, boolean arePacked) {
+    messages.incrementAndGet();
+    for (var request : isSilent ? List.<Request>of() : requests) {
+      handler
+          .apply(request)
+          .thenAccept(
+              reply -> {
+                if (arePacked && reply.hasAnswers()) {
+                  send(
+                      frames,
+                      Kind.PACKED,
+                      PackedTranslator.answer(request, reply.getAnswers().getStores(0)));
+                } else {
+                  var replies = Replies.newBuilder().addReplies(reply.setId(request.getId()));
+                  send(frames, Kind.MESSAGE, replies.build().toByteArray());
+                }
+              });
+    }
+  }
+
+  private static Void sendHeartbeats(FrameSocket frames) throws InterruptedException {
+    while (true) {
+      Thread.sleep(1000);
+      send(frames, Kind.HEARTBEAT, new byte[0]);
+    }
+  }
+
+  private static void send(FrameSocket frames, Kind kind, byte[] payload) {
+    synchronized (frames) {
+      try {
+        frames.write(kind, payload, payload.length);
+        frames.flush();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
   }
 
   @Override
   public void close() {
-    server.shutdownNow();
+    try {
+      server.close();
+      threads.shutdownNow();
+      for (var socket : sockets) {
+        socket.close();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -6,19 +6,16 @@ import static dev.tidemark.client.read.Constants.FIRST_SCAN_ROWS;
 import static dev.tidemark.client.read.Constants.MAX_QUICK_ROWS;
 import static dev.tidemark.client.read.Constants.MAX_READ_AHEAD_ROWS;
 
-import com.google.protobuf.UnsafeByteOperations;
-import dev.tidemark.client.Failure;
 import dev.tidemark.client.Prefix;
 import dev.tidemark.client.Range;
 import dev.tidemark.client.Row;
 import dev.tidemark.client.Slice;
-import dev.tidemark.client.Wire;
-import dev.tidemark.client.Wire.Answer;
-import dev.tidemark.client.Wire.StoreRead;
 import dev.tidemark.client.cache.KnownRanges;
 import dev.tidemark.client.cache.SpanIndex;
 import dev.tidemark.client.state.PartitionState;
 import dev.tidemark.client.transport.Node.Lane;
+import dev.tidemark.client.transport.PackedAnswer;
+import dev.tidemark.client.transport.QueryList;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -34,10 +31,13 @@ public final class CacheFill {
   private final List<byte[]> keys = new ArrayList<>();
   private final List<Scan> scans = new ArrayList<>();
 
-  /** The answer for the first key, once there is one. It has no value if the key is absent. */
+  /**
+   * The answer to a first query that is a get, once there is one. It has no value if the key is
+   * absent.
+   */
   Row firstRow;
 
-  /** The answer for the first range, once there is one. */
+  /** The same for a range. */
   Slice firstPage;
 
   CacheFill(PartitionReader reader, boolean isPrefetch) {
@@ -88,50 +88,46 @@ public final class CacheFill {
     return scans.stream().anyMatch(scan -> scan.limit > MAX_QUICK_ROWS) ? Lane.BULK : Lane.QUICK;
   }
 
-  StoreRead.Builder toWire() {
-    var read = StoreRead.newBuilder();
-    keys.forEach(key -> read.addKeys(UnsafeByteOperations.unsafeWrap(key)));
-    scans.forEach(scan -> read.addRanges(scan.range.toWire(scan.reverse, scan.limit)));
+  /** Keeps only the first query. */
+  void dropReadAhead() {
+    scans.subList(keys.isEmpty() ? 1 : 0, scans.size()).clear();
+  }
+
+  QueryList toWire() {
+    var read = new QueryList();
+    keys.forEach(read::addKey);
+    scans.forEach(scan -> read.addRange(scan.range, scan.reverse, scan.limit));
     return read;
   }
 
-  /** Caches an answer that is at or above the floor. It may cover only the first results. */
-  CacheFill learn(Answer answer) {
-    check(answer, keys.size(), scans.size());
+  /** Caches an answer that is at or above the floor. Returns whether it covers the first query. */
+  boolean learn(PackedAnswer answer) {
     long bytesBefore = cache.entryBytes();
-    for (int at = 0; at < answer.getLookupsCount(); at++) {
-      var row = learn(keys.get(at), answer.getLookups(at));
-      firstRow = at == 0 ? row : firstRow;
-    }
-    for (int at = 0; at < answer.getPagesCount(); at++) {
-      var page = learn(scans.get(at), answer.getPages(at));
-      firstPage = at == 0 ? page : firstPage;
+    for (var result : answer.resultsFor(keys.size() + scans.size())) {
+      int at = result.query();
+      if (at < keys.size()) {
+        var row = learn(result.row(keys.get(at)));
+        firstRow = at == 0 ? row : firstRow;
+      } else {
+        var page = learn(scans.get(at - keys.size()), result);
+        firstPage = at == 0 ? page : firstPage;
+      }
     }
     if (isPrefetch && (scans.isEmpty() || !scans.get(0).continues)) {
-      reader.notePrefetched(
-          answer.getLookupsCount() + answer.getPagesCount(), cache.entryBytes() - bytesBefore);
+      reader.notePrefetched(answer.results().size(), cache.entryBytes() - bytesBefore);
     }
     owner.report();
-    return this;
+    return firstRow != null || firstPage != null;
   }
 
-  /** Throws unless it has some results, and no more than were asked for. */
-  static void check(Answer answer, int keys, int ranges) {
-    if (answer.getLookupsCount() > keys
-        || answer.getPagesCount() > ranges
-        || answer.getLookupsCount() + answer.getPagesCount() == 0) {
-      throw Failure.malformed("it does not answer what was asked");
-    }
-  }
-
-  Row learn(byte[] key, Wire.Lookup lookup) {
-    var row = owner.overlay.layOver(key, lookup);
+  Row learn(Row stored) {
+    var row = owner.overlay.layOver(stored);
     cache.learn(row, isPrefetch);
     return row;
   }
 
-  Slice learn(Scan scan, Wire.Page page) {
-    var stored = scan.range.slice(page, scan.reverse);
+  Slice learn(Scan scan, PackedAnswer.Result page) {
+    var stored = scan.range.slice(page.rows(), page.more(), scan.reverse);
     // A busy key may have thousands of writes in the tail, where its read needs a few.
     int ownRows = scan.prefix == null ? MAX_PAGE_ROWS : Math.max(scan.limit, FIRST_SCAN_ROWS);
     var present = owner.overlay.layOver(stored, ownRows);

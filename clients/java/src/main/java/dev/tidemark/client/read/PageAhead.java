@@ -3,14 +3,13 @@ package dev.tidemark.client.read;
 import static dev.tidemark.client.Constants.MAX_PAGE_ROWS;
 import static dev.tidemark.client.read.Constants.READS_IN_FLIGHT;
 
-import dev.tidemark.client.Failure;
 import dev.tidemark.client.Range;
 import dev.tidemark.client.Slice;
-import dev.tidemark.client.Wire.Reply;
-import dev.tidemark.client.Wire.StoreRead;
 import dev.tidemark.client.state.PartitionState;
 import dev.tidemark.client.transport.Node.Lane;
 import dev.tidemark.client.transport.Outbox;
+import dev.tidemark.client.transport.PackedAnswer;
+import dev.tidemark.client.transport.QueryList;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +20,7 @@ import java.util.function.Consumer;
  * several are under way at once. The overlay is laid over each only when it is taken.
  */
 public final class PageAhead {
-  private record Part(Range range, StoreRead.Builder read, CompletableFuture<Reply> sent) {}
+  private record Part(Range range, QueryList read, CompletableFuture<PackedAnswer> sent) {}
 
   private final PartitionReader reader;
   private final PartitionState owner;
@@ -42,7 +41,7 @@ public final class PageAhead {
   }
 
   private Part ask(Range range) {
-    var read = StoreRead.newBuilder().addRanges(range.toWire(reverse, MAX_PAGE_ROWS));
+    var read = new QueryList().addRange(range, reverse, MAX_PAGE_ROWS);
     return new Part(range, read, reader.trips.send(Lane.BULK, read, Outbox.NONE));
   }
 
@@ -63,10 +62,8 @@ public final class PageAhead {
             Lane.BULK,
             part.read,
             answer -> {
-              if (answer.getPagesCount() != 1) {
-                throw Failure.malformed("it does not answer what was asked");
-              }
-              var stored = part.range.slice(answer.getPages(0), reverse);
+              var result = answer.resultsFor(1).get(0);
+              var stored = part.range.slice(result.rows(), result.more(), reverse);
               reader.pageBounds.note(part.range, stored);
               var present = owner.overlay.layOver(stored, MAX_PAGE_ROWS);
               use.accept(present);

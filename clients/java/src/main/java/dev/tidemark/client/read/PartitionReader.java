@@ -13,12 +13,12 @@ import dev.tidemark.client.RecordPacker;
 import dev.tidemark.client.Row;
 import dev.tidemark.client.RowIterator;
 import dev.tidemark.client.Slice;
-import dev.tidemark.client.Wire.Reply;
 import dev.tidemark.client.cache.KnownRanges;
 import dev.tidemark.client.state.PartitionState;
 import dev.tidemark.client.tail.Overlay;
 import dev.tidemark.client.transport.CallError;
 import dev.tidemark.client.transport.Node.Lane;
+import dev.tidemark.client.transport.PackedAnswer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -99,10 +99,15 @@ public final class PartitionReader {
       sequence.noteMiss(prefix, fill);
     }
     owner.settle();
-    while (fill.firstRow == null) {
-      trips.ask(fill.lane(), fill.toWire(), fill::learn);
+    return fetchFirst(fill.lane(), fill).firstRow;
+  }
+
+  /** Waits for the result of the first query. An answer may have only that of another. */
+  private CacheFill fetchFirst(Lane lane, CacheFill fill) {
+    while (!trips.ask(lane, fill.toWire(), fill::learn)) {
+      fill.dropReadAhead();
     }
-    return fill.firstRow;
+    return fill;
   }
 
   /** Null if that needs a node. Needs the lock. */
@@ -202,7 +207,7 @@ public final class PartitionReader {
       }
     }
     var lane = prefix != null && !hasAskedNode ? Lane.QUICK : fill.lane();
-    return trips.ask(lane, fill.toWire(), fill::learn).firstPage;
+    return fetchFirst(lane, fill).firstPage;
   }
 
   /** Saves the old row of {@code key}, which is about to be written, for the open cursors. */
@@ -350,11 +355,10 @@ public final class PartitionReader {
     }
   }
 
-  private void finish(Prefetch prefetch, Reply reply) {
+  private void finish(Prefetch prefetch, PackedAnswer answer) {
     synchronized (owner) {
       try {
-        var answer = reply == null ? null : trips.current(reply);
-        if (answer != null) {
+        if (answer != null && trips.isCurrent(answer)) {
           prefetch.fill.learn(answer);
         }
       } catch (Failure failure) {

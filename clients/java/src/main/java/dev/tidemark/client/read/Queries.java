@@ -4,20 +4,17 @@ import static dev.tidemark.client.Constants.MAX_PAGE_ROWS;
 import static dev.tidemark.client.read.Constants.MAX_PREFETCH_KEYS;
 import static dev.tidemark.client.read.Constants.MAX_QUICK_ROWS;
 
-import com.google.protobuf.UnsafeByteOperations;
 import dev.tidemark.client.Failure;
 import dev.tidemark.client.Range;
 import dev.tidemark.client.RecordPacker;
 import dev.tidemark.client.Row;
 import dev.tidemark.client.Slice;
-import dev.tidemark.client.Wire;
-import dev.tidemark.client.Wire.Answer;
-import dev.tidemark.client.Wire.Reply;
-import dev.tidemark.client.Wire.StoreRead;
 import dev.tidemark.client.route.Futures;
 import dev.tidemark.client.state.PartitionState;
 import dev.tidemark.client.transport.Node.Lane;
 import dev.tidemark.client.transport.Outbox;
+import dev.tidemark.client.transport.PackedAnswer;
+import dev.tidemark.client.transport.QueryList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -198,36 +195,34 @@ public final class Queries {
     return isLarge ? Lane.BULK : Lane.QUICK;
   }
 
-  private StoreRead.Builder toWire() {
-    var read = StoreRead.newBuilder();
-    gets.forEach(get -> read.addKeys(UnsafeByteOperations.unsafeWrap(get.key)));
-    scans.forEach(scan -> read.addRanges(scan.unread.toWire(scan.reverse, scan.wantedRows())));
+  private QueryList toWire() {
+    var read = new QueryList();
+    gets.forEach(get -> read.addKey(get.key));
+    scans.forEach(scan -> read.addRange(scan.unread, scan.reverse, scan.wantedRows()));
     return read;
   }
 
-  private void take(Reply reply, Throwable thrown) {
+  private void take(PackedAnswer answer, Throwable thrown) {
     Futures.throwIfUnchecked(thrown);
-    // A read that was cancelled has no reply.
-    var answer = reply == null ? null : reader.trips.current(reply);
-    if (answer != null) {
+    // A read that was cancelled has no answer.
+    if (answer != null && reader.trips.isCurrent(answer)) {
       take(answer);
       owner.report();
     }
   }
 
-  /** An answer may cover only the first keys and ranges. */
-  private void take(Answer answer) {
-    CacheFill.check(answer, gets.size(), scans.size());
+  private void take(PackedAnswer answer) {
     var fill = new CacheFill(reader, false);
-    for (int at = 0; at < answer.getLookupsCount(); at++) {
-      var get = gets.get(at);
-      Wire.Lookup lookup = answer.getLookups(at);
-      finish(get, isBulk ? owner.overlay.layOver(get.key, lookup) : fill.learn(get.key, lookup));
-    }
-    for (int at = 0; at < answer.getPagesCount(); at++) {
-      var scan = scans.get(at);
-      var asked = new CacheFill.Scan(scan.unread, scan.reverse, scan.wantedRows(), null, false);
-      scan.take(fill.learn(asked, answer.getPages(at)), expired);
+    for (var result : answer.resultsFor(gets.size() + scans.size())) {
+      if (result.query() < gets.size()) {
+        var get = gets.get(result.query());
+        var stored = result.row(get.key);
+        finish(get, isBulk ? owner.overlay.layOver(stored) : fill.learn(stored));
+      } else {
+        var scan = scans.get(result.query() - gets.size());
+        var asked = new CacheFill.Scan(scan.unread, scan.reverse, scan.wantedRows(), null, false);
+        scan.take(fill.learn(asked, result), expired);
+      }
     }
   }
 }

@@ -3,11 +3,6 @@ package dev.tidemark.client.read;
 import dev.tidemark.client.ClientConfig;
 import dev.tidemark.client.Clock;
 import dev.tidemark.client.Failure;
-import dev.tidemark.client.Wire.Answer;
-import dev.tidemark.client.Wire.Read;
-import dev.tidemark.client.Wire.Reply;
-import dev.tidemark.client.Wire.Request;
-import dev.tidemark.client.Wire.StoreRead;
 import dev.tidemark.client.route.HedgedRead;
 import dev.tidemark.client.route.Retry;
 import dev.tidemark.client.route.Router;
@@ -15,6 +10,9 @@ import dev.tidemark.client.state.PartitionState;
 import dev.tidemark.client.transport.CallError;
 import dev.tidemark.client.transport.Node.Lane;
 import dev.tidemark.client.transport.Outbox;
+import dev.tidemark.client.transport.PackedAnswer;
+import dev.tidemark.client.transport.PackedRead;
+import dev.tidemark.client.transport.QueryList;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -48,14 +46,13 @@ public final class RoundTrips {
   }
 
   /** Waits for an answer that is at or above the floor, and uses it under the same lock. */
-  public <T> T ask(Lane lane, StoreRead.Builder read, Function<Answer, T> use) {
+  public <T> T ask(Lane lane, QueryList read, Function<PackedAnswer, T> use) {
     return take(send(lane, read, Outbox.NONE), lane, read, use);
   }
 
   /** Hedges and retries until the request's timeout. The floor may pass the reply at any time. */
-  CompletableFuture<Reply> send(Lane lane, StoreRead.Builder read, Outbox outbox) {
+  CompletableFuture<PackedAnswer> send(Lane lane, QueryList read, Outbox outbox) {
     owner.counters.misses.increment();
-    var request = read.build();
     long started = clock.nanos();
     return Retry.start(
         router,
@@ -63,20 +60,22 @@ public final class RoundTrips {
         leftNanos -> {
           // It gets at least as long as the read has waited, or one that needs more never ends.
           long limitNanos = Math.max(router.readTimeout(lane).nanos(), clock.nanos() - started);
-          return attempt(lane, request, Math.min(leftNanos, limitNanos), outbox).reply;
+          return attempt(lane, read, Math.min(leftNanos, limitNanos), outbox).reply;
         });
   }
 
   /** The same as {@link #ask}, for a read that was {@code sent} earlier. */
   <T> T take(
-      CompletableFuture<Reply> sent, Lane lane, StoreRead.Builder read, Function<Answer, T> use) {
-    Supplier<CompletableFuture<Reply>> again = () -> send(lane, read, Outbox.NONE);
+      CompletableFuture<PackedAnswer> sent,
+      Lane lane,
+      QueryList read,
+      Function<PackedAnswer, T> use) {
+    Supplier<CompletableFuture<PackedAnswer>> again = () -> send(lane, read, Outbox.NONE);
     try {
       for (; ; sent = again.get()) {
-        var reply = await(sent, again);
+        var answer = await(sent, again);
         synchronized (owner) {
-          var answer = current(reply);
-          if (answer != null) {
+          if (isCurrent(answer)) {
             return use.apply(answer);
           }
         }
@@ -103,35 +102,28 @@ public final class RoundTrips {
   }
 
   /** Sends one attempt, with no retries. */
-  HedgedRead hedge(Lane lane, StoreRead.Builder read) throws CallError {
-    return attempt(lane, read.build(), router.readTimeout(lane).nanos(), Outbox.NONE);
+  HedgedRead hedge(Lane lane, QueryList read) throws CallError {
+    return attempt(lane, read, router.readTimeout(lane).nanos(), Outbox.NONE);
   }
 
-  private HedgedRead attempt(Lane lane, StoreRead read, long limitNanos, Outbox outbox)
+  private HedgedRead attempt(Lane lane, QueryList read, long limitNanos, Outbox outbox)
       throws CallError {
     return router.read(owner.counters, lane, () -> request(read), limitNanos, outbox);
   }
 
   /** It takes no lock, since the clock's thread calls it. */
-  private Request.Builder request(StoreRead read) {
+  private PackedRead request(QueryList read) {
     owner.check();
-    var store = read.toBuilder().setAtLeast(owner.tail.floor);
-    store.setStore(owner.id.getStore()).setIncarnation(owner.incarnation);
-    var task = Read.newBuilder().setJob(owner.id.getJob()).setTask(owner.id.getTask());
-    task.setPacked(true).setMaxDeadRows(maxDeadRows.getAsInt());
-    return Request.newBuilder().setRead(task.addStores(store));
+    return new PackedRead(
+        owner.id, owner.incarnation, owner.tail.floor, maxDeadRows.getAsInt(), read);
   }
 
-  /** The reply's answer, or null if the floor has passed it. Needs the lock. */
-  public Answer current(Reply reply) {
+  /** False if the floor has passed the answer. Needs the lock. */
+  public boolean isCurrent(PackedAnswer answer) {
     owner.check();
-    if (reply.getAnswers().getStoresCount() != 1) {
-      throw Failure.malformed("it does not answer a read");
-    }
-    var answer = reply.getAnswers().getStores(0);
-    if (answer.getEpoch() > owner.epoch || answer.getOffset() > owner.tail.committed) {
+    if (answer.epoch() > owner.epoch || answer.offset() > owner.tail.committed) {
       throw new Failure(Failure.Kind.FENCED, "a newer owner has opened " + owner);
     }
-    return answer.getOffset() < owner.tail.floor ? null : answer;
+    return answer.offset() >= owner.tail.floor;
   }
 }

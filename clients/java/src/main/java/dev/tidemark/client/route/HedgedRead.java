@@ -7,8 +7,6 @@ import static dev.tidemark.client.route.Constants.TICKS_PER_TIMEOUT;
 import dev.tidemark.client.Clock;
 import dev.tidemark.client.PartitionCounters;
 import dev.tidemark.client.Wire.Refusal.Reason;
-import dev.tidemark.client.Wire.Reply;
-import dev.tidemark.client.Wire.Request;
 import dev.tidemark.client.route.ReadTimes.End;
 import dev.tidemark.client.route.ReadTimes.Side;
 import dev.tidemark.client.route.Router.Route;
@@ -16,6 +14,8 @@ import dev.tidemark.client.transport.CallError;
 import dev.tidemark.client.transport.Node;
 import dev.tidemark.client.transport.Node.Lane;
 import dev.tidemark.client.transport.Outbox;
+import dev.tidemark.client.transport.PackedAnswer;
+import dev.tidemark.client.transport.PackedRead;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
@@ -43,7 +43,7 @@ public final class HedgedRead {
       Set.of(Reason.UNKNOWN_STORE, Reason.CORRUPT, Reason.DENIED);
 
   /** The first good answer of either node. To cancel it ends the attempt. */
-  public final CompletableFuture<Reply> reply = new CompletableFuture<>();
+  public final CompletableFuture<PackedAnswer> reply = new CompletableFuture<>();
 
   /** For a caller that has something better to do than to wait. */
   public final CompletableFuture<Doubt> doubt = new CompletableFuture<>();
@@ -53,7 +53,7 @@ public final class HedgedRead {
   private final Ticker ticker;
   private final PartitionCounters counters;
   private final Lane lane;
-  private final Supplier<Request.Builder> request;
+  private final Supplier<PackedRead> request;
   private final long limitNanos;
   private final Route route;
   private final ReadTimes times;
@@ -75,7 +75,7 @@ public final class HedgedRead {
       Router router,
       PartitionCounters counters,
       Lane lane,
-      Supplier<Request.Builder> request,
+      Supplier<PackedRead> request,
       long limitNanos,
       Outbox outbox)
       throws CallError {
@@ -120,7 +120,7 @@ public final class HedgedRead {
         });
   }
 
-  private void win(Call call, Reply answer) {
+  private void win(Call call, PackedAnswer answer) {
     var sent = hedge;
     if (sent != null && !reply.isDone() && call == first && sent.wasSuspect) {
       first.node.liveness.noteLostHedge(sent.doublings);
@@ -227,7 +227,7 @@ public final class HedgedRead {
   /** The request to one node. */
   private final class Call {
     final Node node;
-    final CompletableFuture<Reply> reply;
+    final CompletableFuture<PackedAnswer> reply;
     final long sent = clock.nanos();
     private long repliesSeen;
     private int silentTicks;
@@ -235,7 +235,7 @@ public final class HedgedRead {
     Call(Node node, Outbox outbox) {
       this.node = node;
       repliesSeen = node.liveness.replies();
-      reply = node.call(lane, request.get(), outbox);
+      reply = node.read(lane, request.get(), outbox);
     }
 
     /** Silence is counted in ticks, so a pause of the JVM counts as one at most. */

@@ -3,29 +3,28 @@ package dev.tidemark.client.route;
 import dev.tidemark.client.Backoff;
 import dev.tidemark.client.Clock;
 import dev.tidemark.client.Failure;
-import dev.tidemark.client.Wire.Reply;
 import dev.tidemark.client.transport.CallError;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** Repeats an attempt until it succeeds, is refused for good, or the time is up. */
-public final class Retry {
+public final class Retry<T> {
   /** One try at a call, which may take the time given. */
-  public interface Attempt {
-    CompletableFuture<Reply> start(long limitNanos) throws CallError;
+  public interface Attempt<T> {
+    CompletableFuture<T> start(long limitNanos) throws CallError;
   }
 
-  private final CompletableFuture<Reply> result = new CompletableFuture<>();
+  private final CompletableFuture<T> result = new CompletableFuture<>();
   private final Backoff backoff = new Backoff();
   private final Router router;
   private final Clock clock;
-  private final Attempt attempt;
+  private final Attempt<T> attempt;
   private final long deadline;
 
   /** Null until an attempt has failed in time. */
   private CallError earlier;
 
-  private Retry(Router router, Duration timeout, Attempt attempt) {
+  private Retry(Router router, Duration timeout, Attempt<T> attempt) {
     this.router = router;
     this.attempt = attempt;
     clock = router.clock;
@@ -33,14 +32,15 @@ public final class Retry {
   }
 
   /** The result fails with a {@link Failure}. To cancel it ends the attempts. */
-  public static CompletableFuture<Reply> start(Router router, Duration timeout, Attempt attempt) {
-    var retry = new Retry(router, timeout, attempt);
+  public static <T> CompletableFuture<T> start(
+      Router router, Duration timeout, Attempt<T> attempt) {
+    var retry = new Retry<>(router, timeout, attempt);
     retry.attempt();
     return retry.result;
   }
 
   private void attempt() {
-    CompletableFuture<Reply> reply;
+    CompletableFuture<T> reply;
     try {
       reply = attempt.start(Math.max(1, deadline - clock.nanos()));
     } catch (CallError | RuntimeException | Error e) {

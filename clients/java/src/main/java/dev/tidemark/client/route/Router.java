@@ -19,6 +19,7 @@ import dev.tidemark.client.transport.CallError;
 import dev.tidemark.client.transport.Node;
 import dev.tidemark.client.transport.Node.Lane;
 import dev.tidemark.client.transport.Outbox;
+import dev.tidemark.client.transport.PackedRead;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -131,7 +132,7 @@ public final class Router {
   public HedgedRead read(
       PartitionCounters counters,
       Lane lane,
-      Supplier<Request.Builder> request,
+      Supplier<PackedRead> request,
       long limitNanos,
       Outbox outbox)
       throws CallError {

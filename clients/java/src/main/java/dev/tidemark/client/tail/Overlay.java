@@ -136,13 +136,9 @@ public final class Overlay {
   }
 
   /** The present row of a key that a node has looked up. The owner may have written it since. */
-  public Row layOver(byte[] key, Wire.Lookup lookup) {
-    var row = get(key);
-    if (row != null) {
-      return row;
-    }
-    var value = lookup.hasValue() ? lookup.getValue().toByteArray() : null;
-    return new Row(key, value, lookup.getWrittenMs());
+  public Row layOver(Row stored) {
+    var row = get(stored.key);
+    return row != null ? row : stored;
   }
 
   /**

@@ -54,7 +54,7 @@ public final class ConfigCheck {
 
   private static void checkLoopback(Address seed) {
     try {
-      new Resolver(seed, InetAddress::getAllByName, true).find(target -> null);
+      new Resolver(seed, InetAddress::getAllByName, true).find(null);
     } catch (Resolver.TokenExposed e) {
       throw invalid(e.getMessage());
     } catch (IOException unknownHost) {

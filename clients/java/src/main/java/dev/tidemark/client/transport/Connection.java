@@ -1,217 +1,249 @@
 package dev.tidemark.client.transport;
 
 import static dev.tidemark.client.transport.Constants.CONNECT_TIMEOUT_MS;
-import static dev.tidemark.client.transport.Constants.HANDSHAKE_TIMEOUT_MS;
-import static dev.tidemark.client.transport.Constants.MAX_SHARED_MESSAGE_BYTES;
-import static dev.tidemark.client.transport.Constants.WINDOW_BYTES;
+import static dev.tidemark.client.transport.Constants.HEARTBEAT_INTERVAL;
+import static dev.tidemark.client.transport.Constants.SEND_BUFFER_BYTES;
+import static dev.tidemark.client.transport.Constants.SILENCE_TIMEOUT_MS;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tidemark.client.Clock;
+import com.google.protobuf.CodedInputStream;
+import dev.tidemark.client.DaemonThreads;
 import dev.tidemark.client.Wire.Refusal;
 import dev.tidemark.client.Wire.Replies;
 import dev.tidemark.client.Wire.Reply;
 import dev.tidemark.client.Wire.Request;
 import dev.tidemark.client.Wire.Requests;
-import io.grpc.CallOptions;
-import io.grpc.ClientCall;
-import io.grpc.ConnectivityState;
-import io.grpc.ManagedChannel;
-import io.grpc.Metadata;
-import io.grpc.MethodDescriptor;
-import io.grpc.Status;
-import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
-import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
-import io.grpc.protobuf.lite.ProtoLiteUtils;
+import dev.tidemark.client.transport.FrameSocket.Frame;
+import dev.tidemark.client.transport.FrameSocket.Kind;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.ProxySelector;
+import java.net.Socket;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 
-/** The client side of one gRPC stream. A broken one is replaced, not reconnected. */
-public final class Connection extends ClientCall.Listener<Replies> {
-  private static final int MAX_MESSAGE_BYTES = 16 << 20;
-
-  public static final MethodDescriptor<Requests, Replies> EXCHANGE =
-      MethodDescriptor.newBuilder(
-              ProtoLiteUtils.marshaller(Requests.getDefaultInstance()),
-              ProtoLiteUtils.marshaller(Replies.getDefaultInstance()))
-          .setType(MethodDescriptor.MethodType.BIDI_STREAMING)
-          .setFullMethodName("tidemark.v1.Tidemark/Exchange")
-          .build();
-
+/**
+ * One connection to a node. A broken one is replaced, not reconnected.
+ *
+ * <p>One thread connects, then reads and completes the replies. Another writes. So no caller ever
+ * waits for the socket.
+ */
+public final class Connection {
   private final String address;
+  private final Resolver resolver;
   private final CredentialsLoader loader;
   private final CredentialsLoader.Contents credentials;
-  private final ManagedChannel channel;
-  private final ClientCall<Requests, Replies> stream;
-  private final Map<Long, CompletableFuture<Reply>> waiting = new ConcurrentHashMap<>();
+  private final Map<Long, Call> waiting = new ConcurrentHashMap<>();
+  private final SendQueue queue = new SendQueue();
+  private final AtomicLong lastId = new AtomicLong();
+  private final AtomicReference<CallError> broken = new AtomicReference<>();
 
-  /** gRPC buffers without limit, so requests queue here, where they can be cancelled. */
-  private final NavigableMap<Long, Request> unsent = new ConcurrentSkipListMap<>();
+  /** Below any TLS, so that closing it waits for nothing. */
+  private volatile Socket socket = new Socket();
 
-  /**
-   * The same for requests that start a segment, which wait behind all others. So on a slow link
-   * only a few segments are under way at once, and each ends before the node gives up on its parts.
-   */
-  private final NavigableMap<Long, Request> unstarted = new ConcurrentSkipListMap<>();
+  /** Null until the node has answered the hello. */
+  private volatile Thread writer;
 
-  private volatile CallError broken;
-  private long lastId;
-  private boolean admitted;
-
-  public Connection(String address, CredentialsLoader loader, Clock clock) throws IOException {
-    this(address, loader, clock, InetAddress::getAllByName);
+  public Connection(String address, CredentialsLoader loader) throws IOException {
+    this(address, loader, InetAddress::getAllByName);
   }
 
-  @SuppressWarnings("deprecation") // Its replacement is a registry for the whole process.
-  Connection(String address, CredentialsLoader loader, Clock clock, Resolver.Lookup lookup)
-      throws IOException {
+  Connection(String address, CredentialsLoader loader, Resolver.Lookup lookup) throws IOException {
     this.address = address;
     this.loader = loader;
     credentials = loader.load();
-    var builder = NettyChannelBuilder.forTarget(Resolver.TARGET, credentials.channel());
-    builder.nameResolverFactory(
-        new Resolver(Address.parse(address), lookup, loader.needsLoopback()));
-    if (credentials.serverName() != null) {
-      builder.overrideAuthority(credentials.serverName());
-    }
-    channel =
-        builder
-            .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
-            // The shortest that gRPC for Java allows.
-            .keepAliveTime(10, TimeUnit.SECONDS)
-            .keepAliveTimeout(5, TimeUnit.SECONDS)
-            .flowControlWindow(WINDOW_BYTES)
-            .maxInboundMessageSize(MAX_MESSAGE_BYTES)
-            .disableRetry()
-            .directExecutor()
-            .build();
-    stream = channel.newCall(EXCHANGE, CallOptions.DEFAULT);
-    stream.start(this, credentials.headers());
-    stream.request(Integer.MAX_VALUE);
-    clock.schedule(TimeUnit.MILLISECONDS.toNanos(HANDSHAKE_TIMEOUT_MS), this::closeUnlessConnected);
+    resolver = new Resolver(Address.parse(address), lookup, loader.needsLoopback());
+    thread("tidemark-reader", this::connectAndRead).start();
   }
 
-  /** gRPC has no time limit for the handshake, and sends no keep-alives until it is done. */
-  private void closeUnlessConnected() {
-    if (channel.getState(false) == ConnectivityState.CONNECTING) {
-      channel.shutdownNow();
-    }
+  private interface Loop {
+    void run() throws IOException, InterruptedException;
+  }
+
+  private Thread thread(String name, Loop loop) {
+    return new DaemonThreads(name)
+        .newThread(
+            () -> {
+              try {
+                loop.run();
+              } catch (IOException | InterruptedException | RuntimeException | Error e) {
+                fail(explain(e));
+              }
+            });
   }
 
   boolean isOpen() {
-    return broken == null;
+    return broken.get() == null;
   }
 
   /**
    * The reply fails with a {@link CallError}. Cancelling it removes a request that is still queued.
    */
   public CompletableFuture<Reply> call(Request.Builder request) {
-    return call(request, Outbox.NONE);
-  }
-
-  CompletableFuture<Reply> call(Request.Builder request, Outbox outbox) {
     var reply = new CompletableFuture<Reply>();
-    synchronized (this) {
-      long id = ++lastId;
-      waiting.put(id, reply);
-      (startsSegment(request) ? unstarted : unsent).put(id, request.setId(id).build());
-      reply.whenComplete((body, error) -> forget(id));
-    }
-    outbox.add(this);
-    if (broken != null) {
-      reply.completeExceptionally(broken);
-    }
+    send(new Call.Message(request.setId(lastId.incrementAndGet()).build(), reply), Outbox.NONE);
     return reply;
   }
 
-  private static boolean startsSegment(Request.Builder request) {
-    var relay = request.getRelay();
-    var append = relay.hasAppend() ? relay.getAppend() : request.getAppend();
-    return (request.hasAppend() || relay.hasAppend()) && append.getPart().getIndex() == 0;
+  /** The same for an owner's read. */
+  CompletableFuture<PackedAnswer> read(PackedRead read, long cluster, Outbox outbox) {
+    var reply = new CompletableFuture<PackedAnswer>();
+    send(new Call.Read(lastId.incrementAndGet(), cluster, read, reply), outbox);
+    return reply;
   }
 
-  private void forget(long id) {
-    waiting.remove(id);
-    unsent.remove(id);
-    unstarted.remove(id);
+  private void send(Call call, Outbox outbox) {
+    waiting.put(call.id(), call);
+    call.reply()
+        .whenComplete(
+            (reply, thrown) -> {
+              waiting.remove(call.id());
+              if (thrown != null) {
+                queue.remove(call);
+              }
+            });
+    outbox.add(queue, call);
+    if (!isOpen()) {
+      call.reply().completeExceptionally(broken.get());
+    }
+  }
+
+  private void connectAndRead() throws IOException {
+    connect();
+    var frames = new FrameSocket(credentials.secure(socket, resolver.address()));
+    frames.greet(credentials.hello());
+    var first = readUnlessClosed(frames);
+    if (first.kind() != Kind.HELLO) {
+      throw new FrameSocket.UnknownKind(first.kind().ordinal());
+    }
+    writer = thread("tidemark-writer", () -> write(frames));
+    writer.start();
+    while (isOpen()) {
+      take(readUnlessClosed(frames));
+    }
+  }
+
+  /** To the first of the name's addresses that accepts. */
+  private void connect() throws IOException {
+    for (var targets = resolver.find(ProxySelector.getDefault()).iterator(); ; ) {
+      var target = targets.next();
+      socket = new Socket(target.proxy());
+      if (!isOpen()) {
+        socket.close();
+      }
+      try {
+        socket.connect(target.address(), CONNECT_TIMEOUT_MS);
+        socket.setSendBufferSize(SEND_BUFFER_BYTES);
+        socket.setTcpNoDelay(true);
+        socket.setSoTimeout(SILENCE_TIMEOUT_MS);
+        return;
+      } catch (IOException e) {
+        socket.close();
+        if (!targets.hasNext()) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private static Frame readUnlessClosed(FrameSocket frames) throws IOException {
+    var frame = frames.read();
+    var payload = frame.payload();
+    if (frame.kind() == Kind.CLOSE && payload.length > 0) {
+      throw new Diagnosis.ClosedByNode(
+          payload[0], new String(payload, 1, payload.length - 1, UTF_8));
+    }
+    return frame;
+  }
+
+  private void take(Frame frame) throws IOException {
+    switch (frame.kind()) {
+      case MESSAGE -> Replies.parseFrom(frame.payload()).getRepliesList().forEach(this::take);
+      case PACKED -> {
+        for (var input = CodedInputStream.newInstance(frame.payload()); !input.isAtEnd(); ) {
+          var answer = PackedAnswer.read(input);
+          if (waiting.get(answer.id()) instanceof Call.Read read) {
+            read.reply().complete(answer);
+          }
+        }
+      }
+      case HEARTBEAT -> {}
+      default -> throw new FrameSocket.UnknownKind(frame.kind().ordinal());
+    }
+  }
+
+  private void take(Reply reply) {
+    var call = waiting.get(reply.getId());
+    if (call != null && reply.hasRefusal()) {
+      call.reply().completeExceptionally(new CallError(reply.getRefusal()));
+    } else if (call instanceof Call.Message message) {
+      message.reply().complete(reply);
+    }
+  }
+
+  private void write(FrameSocket frames) throws IOException, InterruptedException {
+    var reads = new PackedEntries();
+    while (isOpen()) {
+      var calls = queue.take(HEARTBEAT_INTERVAL);
+      var requests = Requests.newBuilder();
+      for (var call : calls) {
+        if (call instanceof Call.Read read) {
+          reads.add(read.id(), read.cluster(), read.read());
+        } else {
+          requests.addRequests(((Call.Message) call).request());
+        }
+      }
+      if (requests.getRequestsCount() < calls.size() || calls.isEmpty()) {
+        var kind = calls.isEmpty() ? Kind.HEARTBEAT : Kind.PACKED;
+        frames.write(kind, reads.payload.array(), reads.payload.length());
+        reads.payload.clear();
+      }
+      if (requests.getRequestsCount() > 0) {
+        frames.write(requests.build());
+      }
+      frames.flush();
+    }
   }
 
   public void close() {
-    channel.shutdownNow();
+    fail(new CallError(address + ": the client is closed"));
   }
 
-  @Override
-  public void onReady() {
-    flush();
-  }
-
-  /** Sends what is queued, as far as the stream takes it. */
-  synchronized void flush() {
-    while (stream.isReady()) {
-      var message = Requests.newBuilder();
-      long roomBytes = fill(message, unsent, MAX_SHARED_MESSAGE_BYTES);
-      if (unsent.isEmpty()) {
-        fill(message, unstarted, roomBytes);
-      }
-      if (message.getRequestsCount() == 0) {
-        return;
-      }
-      stream.sendMessage(message.build());
+  private void fail(CallError error) {
+    if (!broken.compareAndSet(null, error)) {
+      return;
+    }
+    try {
+      socket.close();
+    } catch (IOException e) {
+      // It is of no more use either way.
+    }
+    waiting.values().forEach(call -> call.reply().completeExceptionally(error));
+    if (writer != null) {
+      writer.interrupt();
     }
   }
 
-  /** Moves the oldest requests to {@code message}, and returns the room that is left. */
-  private static long fill(Requests.Builder message, Map<Long, Request> queue, long roomBytes) {
-    for (var requests = queue.values().iterator(); requests.hasNext(); requests.remove()) {
-      var request = requests.next();
-      if (request.getSerializedSize() > roomBytes && message.getRequestsCount() > 0) {
-        break;
-      }
-      roomBytes -= request.getSerializedSize();
-      message.addRequests(request);
-    }
-    return roomBytes;
-  }
-
-  @Override
-  public void onHeaders(Metadata headers) {
-    admitted = true;
-  }
-
-  @Override
-  public void onMessage(Replies replies) {
-    for (var reply : replies.getRepliesList()) {
-      var caller = waiting.get(reply.getId());
-      if (caller != null && reply.hasRefusal()) {
-        caller.completeExceptionally(new CallError(reply.getRefusal()));
-      } else if (caller != null) {
-        caller.complete(reply);
-      }
-    }
-  }
-
-  @Override
-  public void onClose(Status status, Metadata trailers) {
-    var diagnosis = Diagnosis.of(status);
+  private CallError explain(Throwable thrown) {
+    boolean wasAdmitted = writer != null;
+    var diagnosis = Diagnosis.of(thrown);
     var message = address + ": " + diagnosis.why();
-    // Calls in flight on a revoked token can be retried: the next stream may have a new token.
-    boolean denied = status.getCode() == Status.Code.UNAUTHENTICATED && !admitted && !hasNewToken();
-    denied |= status.getCause() instanceof Resolver.TokenExposed;
+    // Calls in flight on a revoked token can be retried: the next connection may have a new one.
+    boolean isDenied =
+        thrown instanceof Diagnosis.ClosedByNode closed
+            ? closed.isUnauthenticated() && !wasAdmitted && !hasNewToken()
+            : thrown instanceof Resolver.TokenExposed;
     var refusal = Refusal.newBuilder().setReason(Refusal.Reason.DENIED).setMessage(message);
-    broken =
-        denied
-            ? new CallError(refusal.build())
-            : new CallError(message, !admitted && diagnosis.isMistake());
-    waiting.values().forEach(caller -> caller.completeExceptionally(broken));
-    close();
+    return isDenied
+        ? new CallError(refusal.build())
+        : new CallError(message, !wasAdmitted && diagnosis.isMistake());
   }
 
-  /** The token may have been replaced, and then revoked, while this stream was being opened. */
+  /** The token may have been replaced, and then revoked, while this connection was being made. */
   private boolean hasNewToken() {
     try {
       return !Objects.equals(loader.load().token(), credentials.token());

@@ -1,17 +1,27 @@
 package dev.tidemark.client.transport;
 
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
 /** This package's tunable choices. */
 final class Constants {
-  /** The HTTP/2 flow-control window. */
-  static final int WINDOW_BYTES = 4 << 20;
+  /** Each connection buffers this much in either direction. */
+  static final int SOCKET_BUFFER_BYTES = 32 << 10;
+
+  /** The kernel buffers at most this much. What it has can no longer be cancelled or overtaken. */
+  static final int SEND_BUFFER_BYTES = 1 << 20;
+
+  /** A connection has handles for this many partitions. They take memory in the node. */
+  static final int MAX_HANDLES = 4096;
 
   /** For opening a connection. */
   static final int CONNECT_TIMEOUT_MS = 2000;
 
-  /** For that and the handshakes of TLS and HTTP/2: as long as keep-alives take to end one. */
-  static final long HANDSHAKE_TIMEOUT_MS = 15_000;
+  /** Either side sends a heartbeat once it has sent nothing for this long. */
+  static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(2);
+
+  /** A connection is given up once its node has been silent for this long, in a handshake too. */
+  static final int SILENCE_TIMEOUT_MS = 6000;
 
   /** On a slow link, the timeouts of reads and segments grow up to this. */
   static final long MAX_ADAPTIVE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(16);

@@ -7,25 +7,26 @@ import static dev.tidemark.client.Credentials.TOKEN_FILE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.client.Credentials;
-import io.grpc.ChannelCredentials;
-import io.grpc.InsecureChannelCredentials;
-import io.grpc.Metadata;
-import io.grpc.TlsChannelCredentials;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.PrivateKey;
+import java.security.cert.Certificate;
+import java.util.List;
 import java.util.regex.Pattern;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManagerFactory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Reads the files of {@link Credentials}, and keeps the latest contents that were valid. */
 public final class CredentialsLoader {
   private static final Logger LOG = LoggerFactory.getLogger(CredentialsLoader.class);
-  private static final Metadata.Key<String> AUTHORIZATION =
-      Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
-
   private static final String BYTE_ORDER_MARK = "\uFEFF";
   private static final String TOKEN_PREFIX = "tidemark_";
 
@@ -33,26 +34,28 @@ public final class CredentialsLoader {
   private static final Pattern CUT_TOKEN = Pattern.compile(TOKEN_PREFIX + "[0-9a-f]{0,63}");
 
   /** Each may be null. */
-  record Contents(
-      byte[] authority, String serverName, byte[] certificate, byte[] key, String token) {
-    ChannelCredentials channel() throws IOException {
-      if (authority == null) {
-        return InsecureChannelCredentials.create();
+  record Contents(SSLContext tls, String serverName, String token) {
+    /** Adds TLS to a socket that is connected to {@code address}, if that is configured. */
+    Socket secure(Socket plain, Address address) throws IOException {
+      if (tls == null) {
+        return plain;
       }
-      var tls =
-          TlsChannelCredentials.newBuilder().trustManager(new ByteArrayInputStream(authority));
-      if (certificate != null) {
-        tls.keyManager(new ByteArrayInputStream(certificate), new ByteArrayInputStream(key));
-      }
-      return tls.build();
+      // A name may have a port, which no certificate has.
+      var name =
+          serverName == null
+              ? address.host()
+              : serverName.replaceFirst("^([^:]+|\\[.*]):\\d+$", "$1");
+      var socket =
+          (SSLSocket) tls.getSocketFactory().createSocket(plain, name, address.port(), true);
+      var parameters = socket.getSSLParameters();
+      parameters.setEndpointIdentificationAlgorithm("HTTPS");
+      socket.setSSLParameters(parameters);
+      socket.startHandshake();
+      return socket;
     }
 
-    Metadata headers() {
-      var headers = new Metadata();
-      if (token != null) {
-        headers.put(AUTHORIZATION, "Bearer " + token);
-      }
-      return headers;
+    byte[] hello() {
+      return (token == null ? "" : "Bearer " + token).getBytes(UTF_8);
     }
   }
 
@@ -90,13 +93,45 @@ public final class CredentialsLoader {
   }
 
   private Contents read() throws IOException {
-    var authority = read(TLS_CA_FILE, files.authority(), pem -> Pem.encode(Pem.certificates(pem)));
+    var authority = read(TLS_CA_FILE, files.authority(), Pem::certificates);
     var chain = read(TLS_CERTIFICATE_FILE, files.certificate(), Pem::certificates);
     // A certificate and its key are seldom replaced in the same instant, so they may not match.
-    var key = read(TLS_KEY_FILE, files.key(), pem -> Pem.encode(Pem.key(pem, chain.get(0))));
+    var key = read(TLS_KEY_FILE, files.key(), pem -> Pem.key(pem, chain.get(0)));
     var token = read(TOKEN_FILE, files.token(), CredentialsLoader::token);
-    var certificate = chain == null ? null : Pem.encode(chain);
-    return new Contents(authority, files.serverName(), certificate, key, token);
+    try {
+      return new Contents(
+          authority == null ? null : tls(authority, chain, key), files.serverName(), token);
+    } catch (GeneralSecurityException e) {
+      throw new IOException(TLS_CERTIFICATE_FILE + " cannot be used: " + e.getMessage(), e);
+    }
+  }
+
+  /** {@code chain} and {@code key} may be null. */
+  private static SSLContext tls(
+      List<Certificate> authority, List<Certificate> chain, PrivateKey key)
+      throws GeneralSecurityException, IOException {
+    // Two stores, or the client's own certificate would be trusted too.
+    var trusted = emptyStore();
+    for (var certificate : authority) {
+      trusted.setCertificateEntry("authority-" + trusted.size(), certificate);
+    }
+    var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    trust.init(trusted);
+    var own = emptyStore();
+    if (key != null) {
+      own.setKeyEntry("client", key, new char[0], chain.toArray(Certificate[]::new));
+    }
+    var keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+    keys.init(own, new char[0]);
+    var context = SSLContext.getInstance("TLS");
+    context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
+    return context;
+  }
+
+  private static KeyStore emptyStore() throws GeneralSecurityException, IOException {
+    var store = KeyStore.getInstance(KeyStore.getDefaultType());
+    store.load(null, null);
+    return store;
   }
 
   private interface Parser<T> {

@@ -5,8 +5,9 @@ import static dev.tidemark.client.Credentials.TLS_CERTIFICATE_FILE;
 import static dev.tidemark.client.Credentials.TLS_KEY_FILE;
 import static dev.tidemark.client.Credentials.TLS_SERVER_NAME;
 
-import io.grpc.Status;
-import io.grpc.netty.shaded.io.netty.handler.ssl.NotSslRecordException;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.net.UnknownHostException;
 import java.security.cert.CertificateException;
 import java.util.Objects;
@@ -14,8 +15,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * Why a connection has ended, in words that say what to change. gRPC's own are like "General
- * OpenSslEngine problem".
+ * Why a connection has ended, in words that say what to change.
  *
  * @param isMistake a setting is wrong, as opposed to a node that is down or cut off
  */
@@ -24,16 +24,34 @@ record Diagnosis(String why, boolean isMistake) {
   private static final Pattern CERTIFICATE_ALERT =
       Pattern.compile("(?i)alert\\W*_?(\\w*certificate\\w*|unknown_ca|decrypt_error)");
 
-  private static final String NO_HTTP2 = "First received frame was not SETTINGS";
-
   /** How a record with an alert of TLS begins. */
-  private static final String TLS_ALERT_BYTES = "bytes: 1503";
+  private static final int TLS_ALERT = 0x15;
 
-  static Diagnosis of(Status status) {
-    var causes = Stream.iterate(status.getCause(), Objects::nonNull, Throwable::getCause).toList();
-    var root = causes.isEmpty() ? null : causes.get(causes.size() - 1);
-    var said = root == null ? status.getDescription() : root.getMessage();
-    var text = Objects.requireNonNullElse(said, "it closed the stream");
+  /** What a node of release 0.1.0 says of a packed read. */
+  private static final String NO_PACKED_READS = "unexpected frame of kind 4";
+
+  /** The node has sent its last frame. */
+  static final class ClosedByNode extends IOException {
+    private static final long serialVersionUID = 1;
+    private static final int UNAUTHENTICATED = 16;
+
+    private final int code;
+
+    ClosedByNode(int code, String why) {
+      super(why);
+      this.code = code;
+    }
+
+    boolean isUnauthenticated() {
+      return code == UNAUTHENTICATED;
+    }
+  }
+
+  static Diagnosis of(Throwable thrown) {
+    var causes = Stream.iterate(thrown, Objects::nonNull, Throwable::getCause).toList();
+    var root = causes.get(causes.size() - 1);
+    var text =
+        root instanceof IOException || root != thrown ? "" + root.getMessage() : root.toString();
     var alert = CERTIFICATE_ALERT.matcher(text);
     if (root instanceof UnknownHostException) {
       return new Diagnosis("its host is unknown (" + text + ")", !text.contains("Temporary"));
@@ -45,14 +63,18 @@ record Diagnosis(String why, boolean isMistake) {
       return mistake(
           "it needs a client certificate that it trusts (%s): check %s and %s",
           alert.group(1), TLS_CERTIFICATE_FILE, TLS_KEY_FILE);
-    } else if (root instanceof NotSslRecordException) {
+    } else if (text.contains("unrecognized SSL message")) {
       return mistake("it does not use TLS, but %s is set", TLS_CA_FILE);
-    } else if (text.startsWith(NO_HTTP2) && text.contains(TLS_ALERT_BYTES)) {
+    } else if (root instanceof FrameSocket.UnknownKind kind && kind.number == TLS_ALERT) {
       return mistake("it uses TLS: set %s", TLS_CA_FILE);
-    } else if (text.startsWith(NO_HTTP2) || text.startsWith("HTTP status code 405")) {
+    } else if (root instanceof FrameSocket.UnknownKind) {
       return mistake("it is not a node's port: use the one of the node's --listen");
-    } else if (text.startsWith("Network closed")) {
+    } else if (text.contains(NO_PACKED_READS)) {
+      return mistake("it is older than this client: upgrade the nodes first");
+    } else if (root instanceof EOFException) {
       return new Diagnosis("it closed the connection: it has stopped, or is not a node", false);
+    } else if (root instanceof SocketTimeoutException) {
+      return new Diagnosis("it has been silent for too long", false);
     }
     return new Diagnosis(text, false);
   }

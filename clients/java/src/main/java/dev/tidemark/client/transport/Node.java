@@ -5,9 +5,11 @@ import dev.tidemark.client.Wire.Reply;
 import dev.tidemark.client.Wire.Request;
 import java.io.IOException;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,24 +55,25 @@ public final class Node {
 
   /** Sends one request, without retries. A node of a different cluster refuses it. */
   public CompletableFuture<Reply> call(Lane lane, Request.Builder request, long limitNanos) {
-    return clock.limit(call(lane, request, Outbox.NONE), limitNanos);
+    return callAnyCluster(lane, request.setCluster(cluster.getAsLong()), limitNanos);
   }
 
-  /** The same with no timer, for a caller that keeps its own deadline. */
-  public CompletableFuture<Reply> call(Lane lane, Request.Builder request, Outbox outbox) {
-    return send(lane, request.setCluster(cluster.getAsLong()), outbox);
+  /** The same for an owner's read, whose caller keeps its own deadline. */
+  public CompletableFuture<PackedAnswer> read(Lane lane, PackedRead read, Outbox outbox) {
+    return send(lane, connection -> connection.read(read, cluster.getAsLong(), outbox));
   }
 
   /** Sends the request without the cluster's id. */
   public CompletableFuture<Reply> callAnyCluster(
       Lane lane, Request.Builder request, long limitNanos) {
-    return clock.limit(send(lane, request, Outbox.NONE), limitNanos);
+    return clock.limit(send(lane, connection -> connection.call(request)), limitNanos);
   }
 
-  private CompletableFuture<Reply> send(Lane lane, Request.Builder request, Outbox outbox) {
-    CompletableFuture<Reply> reply;
+  private <T> CompletableFuture<T> send(
+      Lane lane, Function<Connection, CompletableFuture<T>> call) {
+    CompletableFuture<T> reply;
     try {
-      reply = connection(lane).call(request, outbox);
+      reply = call.apply(connection(lane));
     } catch (IOException | IllegalArgumentException e) {
       reply = CompletableFuture.failedFuture(new CallError(address + ": " + e.getMessage()));
     }
@@ -102,14 +105,19 @@ public final class Node {
     }
     var connection = connections.get(lane);
     if (connection == null || !connection.isOpen()) {
-      connection = new Connection(address, credentials, clock);
+      connection = new Connection(address, credentials);
       connections.put(lane, connection);
     }
     return connection;
   }
 
-  public synchronized void close() {
-    closed = true;
-    connections.values().forEach(Connection::close);
+  public void close() {
+    List<Connection> open;
+    synchronized (this) {
+      closed = true;
+      open = List.copyOf(connections.values());
+    }
+    // Without the lock, since this runs the callbacks of their calls.
+    open.forEach(Connection::close);
   }
 }

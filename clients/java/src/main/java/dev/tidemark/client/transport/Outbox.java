@@ -1,10 +1,11 @@
 package dev.tidemark.client.transport;
 
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 
-/** Holds requests back until {@link #flush}, so that those for one node share a message. */
+/** Holds reads back until {@link #flush}, so that those for one node share a frame. */
 public final class Outbox {
   /** Holds nothing back. */
   public static final Outbox NONE = new Outbox();
@@ -13,31 +14,26 @@ public final class Outbox {
     NONE.flush();
   }
 
-  private final Set<Connection> waiting = new HashSet<>();
+  private final Map<SendQueue, List<Call>> held = new HashMap<>();
   private volatile boolean isFlushed;
 
-  /** A request has been queued on {@code connection}. */
-  void add(Connection connection) {
-    if (isFlushed || !hold(connection)) {
-      connection.flush();
+  void add(SendQueue queue, Call call) {
+    if (isFlushed || !hold(queue, call)) {
+      queue.add(List.of(call));
     }
   }
 
-  private synchronized boolean hold(Connection connection) {
+  private synchronized boolean hold(SendQueue queue, Call call) {
     if (!isFlushed) {
-      waiting.add(connection);
+      held.computeIfAbsent(queue, none -> new ArrayList<>()).add(call);
     }
     return !isFlushed;
   }
 
-  /** Sends what was held back. Later requests, such as retries, go at once. */
-  public void flush() {
-    List<Connection> connections;
-    synchronized (this) {
-      isFlushed = true;
-      connections = List.copyOf(waiting);
-      waiting.clear();
-    }
-    connections.forEach(Connection::flush);
+  /** Sends what was held back. Later reads, such as retries, go at once. */
+  public synchronized void flush() {
+    isFlushed = true;
+    held.forEach(SendQueue::add);
+    held.clear();
   }
 }

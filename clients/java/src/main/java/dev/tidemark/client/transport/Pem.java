@@ -1,7 +1,5 @@
 package dev.tidemark.client.transport;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import java.io.ByteArrayInputStream;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -11,7 +9,6 @@ import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.Signature;
 import java.security.cert.Certificate;
-import java.security.cert.CertificateEncodingException;
 import java.security.cert.CertificateFactory;
 import java.security.spec.InvalidKeySpecException;
 import java.security.spec.PKCS8EncodedKeySpec;
@@ -113,26 +110,5 @@ final class Pem {
       throw new GeneralSecurityException("it is cut short");
     }
     return Base64.getMimeDecoder().decode(body);
-  }
-
-  static byte[] encode(List<Certificate> chain) {
-    var pem = new StringBuilder();
-    try {
-      for (var certificate : chain) {
-        pem.append(encode("CERTIFICATE", certificate.getEncoded()));
-      }
-    } catch (CertificateEncodingException e) {
-      throw new IllegalStateException("a certificate that was parsed has its encoding", e);
-    }
-    return pem.toString().getBytes(US_ASCII);
-  }
-
-  static byte[] encode(PrivateKey key) {
-    return encode("PRIVATE KEY", key.getEncoded()).getBytes(US_ASCII);
-  }
-
-  private static String encode(String label, byte[] der) {
-    var body = Base64.getMimeEncoder().encodeToString(der);
-    return "-----BEGIN %s-----\n%s\n-----END %1$s-----\n".formatted(label, body);
   }
 }

@@ -1,14 +1,11 @@
 package dev.tidemark.client.transport;
 
 import dev.tidemark.client.Credentials;
-import io.grpc.EquivalentAddressGroup;
-import io.grpc.NameResolver;
-import io.grpc.ProxyDetector;
-import io.grpc.Status;
-import io.grpc.StatusOr;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.ProxySelector;
 import java.net.URI;
 import java.net.UnknownHostException;
 import java.util.ArrayList;
@@ -16,13 +13,14 @@ import java.util.Collections;
 import java.util.List;
 
 /**
- * Finds the addresses for one {@link Connection}. gRPC's own resolver refuses a name with an
- * underscore, as Docker makes them. It also keeps a name's addresses in order, so that every
- * connection would go to the first, even if that accepts them and then hangs.
+ * Finds the addresses for one {@link Connection}. They are in random order, or every connection
+ * would go to a name's first, even if that accepts them and then hangs.
+ *
+ * @param needsLoopback see {@link Credentials#needsLoopback}
  */
-final class Resolver extends NameResolver.Factory {
-  /** gRPC gets this for a target, since not every address fits a URI. */
-  static final String TARGET = "tidemark:///node";
+record Resolver(Address address, Lookup lookup, boolean needsLoopback) {
+  /** Where to connect, and through what. */
+  record Target(InetSocketAddress address, Proxy proxy) {}
 
   /** As {@link InetAddress#getAllByName}. */
   interface Lookup {
@@ -40,66 +38,27 @@ final class Resolver extends NameResolver.Factory {
     }
   }
 
-  private final Address address;
-  private final Lookup lookup;
-  private final boolean needsLoopback;
-
-  /** See {@link Credentials#needsLoopback}. */
-  Resolver(Address address, Lookup lookup, boolean needsLoopback) {
-    this.address = address;
-    this.lookup = lookup;
-    this.needsLoopback = needsLoopback;
-  }
-
-  @Override
-  public String getDefaultScheme() {
-    return URI.create(TARGET).getScheme();
-  }
-
-  @Override
-  public NameResolver newNameResolver(URI target, NameResolver.Args args) {
-    return new NameResolver() {
-      @Override
-      public String getServiceAuthority() {
-        return address.toString();
-      }
-
-      /** Once, since a connection that fails is replaced. */
-      @Override
-      public void start(Listener2 listener) {
-        args.getOffloadExecutor()
-            .execute(
-                () -> {
-                  try {
-                    var found = StatusOr.fromValue(find(args.getProxyDetector()));
-                    listener.onResult(
-                        ResolutionResult.newBuilder().setAddressesOrError(found).build());
-                  } catch (IOException | RuntimeException e) {
-                    listener.onError(Status.UNAVAILABLE.withCause(e));
-                  }
-                });
-      }
-
-      @Override
-      public void shutdown() {}
-    };
-  }
-
-  /** Every connection goes to what this returns, so here the token is kept on this machine. */
-  List<EquivalentAddressGroup> find(ProxyDetector proxies) throws IOException {
+  /**
+   * Every connection goes to what this returns, so here the token is kept on this machine. {@code
+   * proxies} may be null.
+   */
+  List<Target> find(ProxySelector proxies) throws IOException {
+    var uri = URI.create("https://" + address);
+    // A name with an underscore is no host to a URI.
     var proxy =
-        proxies.proxyFor(InetSocketAddress.createUnresolved(address.host(), address.port()));
-    if (proxy != null && needsLoopback) {
+        proxies == null || uri.getHost() == null ? Proxy.NO_PROXY : proxies.select(uri).get(0);
+    if (proxy.type() == Proxy.Type.HTTP && needsLoopback) {
       throw new TokenExposed(address);
-    } else if (proxy != null) {
-      return List.of(new EquivalentAddressGroup(proxy));
+    } else if (proxy.type() == Proxy.Type.HTTP) {
+      return List.of(
+          new Target(InetSocketAddress.createUnresolved(address.host(), address.port()), proxy));
     }
-    var found = new ArrayList<EquivalentAddressGroup>();
+    var found = new ArrayList<Target>();
     for (var one : lookup.all(address.host())) {
       if (needsLoopback && !one.isLoopbackAddress()) {
         throw new TokenExposed(address);
       }
-      found.add(new EquivalentAddressGroup(new InetSocketAddress(one, address.port())));
+      found.add(new Target(new InetSocketAddress(one, address.port()), Proxy.NO_PROXY));
     }
     Collections.shuffle(found);
     return found;

@@ -1,5 +1,2 @@
-/**
- * Requests to one node: its address, credentials and connections, and whether it seems alive. Only
- * this package knows gRPC.
- */
+/** Talks to one node, in frames: credentials, connections, packed reads and liveness. */
 package dev.tidemark.client.transport;

@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.Client;
 import dev.tidemark.client.ClientConfig;
-import dev.tidemark.client.Clock;
 import dev.tidemark.client.Credentials;
 import dev.tidemark.client.DevCluster;
 import dev.tidemark.client.Failure;
@@ -142,8 +141,7 @@ class ConnectionTest {
     try {
       while (connections.size() < tries) {
         var connection =
-            new Connection(
-                name, new CredentialsLoader(Credentials.NONE), Clock.SYSTEM, host -> addresses);
+            new Connection(name, new CredentialsLoader(Credentials.NONE), host -> addresses);
         connections.add(connection);
         replies.add(connection.call(Wire.Request.newBuilder().setLocate(Wire.Locate.newBuilder())));
       }

@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.Client;
 import dev.tidemark.client.ClientConfig;
-import dev.tidemark.client.Clock;
 import dev.tidemark.client.Credentials;
 import dev.tidemark.client.DevCluster;
 import dev.tidemark.client.Failure;
@@ -91,7 +90,7 @@ class CredentialsTest {
           return InetAddress.getAllByName(host);
         };
     var loader = new CredentialsLoader(credentials(null, token));
-    var connection = new Connection(DEV.nodes().get(0), loader, Clock.SYSTEM, replacing);
+    var connection = new Connection(DEV.nodes().get(0), loader, replacing);
     var reply = connection.call(Wire.Request.newBuilder().setLocate(Wire.Locate.newBuilder()));
     var error = CallError.of(assertThrows(CompletionException.class, reply::join));
     assertTrue(error.getMessage().contains("token"), error::getMessage);
@@ -116,7 +115,7 @@ class CredentialsTest {
       if (length >= 0) {
         Files.write(folder.resolve(name), Arrays.copyOf(whole, length));
       }
-      var connection = new Connection(DEV.nodes().get(0), loader, Clock.SYSTEM);
+      var connection = new Connection(DEV.nodes().get(0), loader);
       try {
         assertTrue(connection.call(locate).get().hasRoute());
       } finally {

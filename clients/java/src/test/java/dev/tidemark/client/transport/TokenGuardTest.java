@@ -47,14 +47,13 @@ class TokenGuardTest {
   @ParameterizedTest
   @ValueSource(strings = {"192.0.2.1", "127.0.0.1 192.0.2.1", "2001:db8::1", "0.0.0.0"})
   void aNameThatResolvesBeyondLoopbackGetsNoToken(String ips) throws IOException {
-    assertThrows(Resolver.TokenExposed.class, () -> resolver(ips, true).find(target -> null));
-    assertFalse(resolver(ips, false).find(target -> null).isEmpty());
+    assertThrows(Resolver.TokenExposed.class, () -> resolver(ips, true).find(null));
+    assertFalse(resolver(ips, false).find(null).isEmpty());
   }
 
   @Test
   void everyLoopbackAddressGetsTheToken() throws IOException {
-    assertEquals(
-        4, resolver("127.0.0.1 127.3.2.1 ::1 ::ffff:7f00:1", true).find(it -> null).size());
+    assertEquals(4, resolver("127.0.0.1 127.3.2.1 ::1 ::ffff:7f00:1", true).find(null).size());
   }
 
   @Test

@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.Client;
 import dev.tidemark.client.ClientConfig;
-import dev.tidemark.client.Clock;
 import dev.tidemark.client.Credentials;
 import dev.tidemark.client.DevCluster;
 import dev.tidemark.client.Failure;
@@ -87,8 +86,7 @@ class WrongAddressTest {
           throw new UnknownHostException(host + ": " + why);
         };
     var loader = new CredentialsLoader(Credentials.NONE);
-    var reply =
-        new Connection("typo:7400", loader, Clock.SYSTEM, lookup).call(Wire.Request.newBuilder());
+    var reply = new Connection("typo:7400", loader, lookup).call(Wire.Request.newBuilder());
     return CallError.of(assertThrows(CompletionException.class, reply::join));
   }
 
