@@ -11,15 +11,18 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
+use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tidemark_env::{Env, Instant, Spawned};
-use tidemark_protocol::TARGET_MESSAGE_BYTES;
 use tidemark_protocol::wire::{Replies, Reply, Request, Requests, reply, request};
+use tidemark_protocol::{AnswerRef, TARGET_MESSAGE_BYTES};
 
 use crate::constants::MAX_BATCH_LEN;
+use crate::cork::wake_sender;
+use crate::packed_reads::{PackedRead, UnsentReads};
 use crate::{Broken, Network};
 
 pub(crate) struct Connection {
@@ -28,7 +31,15 @@ pub(crate) struct Connection {
 }
 
 /// `None` if the deadline passed first.
-type Outcome = Option<Result<reply::Body, Broken>>;
+pub(crate) type Outcome = Option<Result<Received, Broken>>;
+
+/// What a node has sent for one call.
+pub(crate) enum Received {
+    /// Boxed, so that slots stay small for reads.
+    Reply(Box<reply::Body>),
+    /// One whole answer.
+    Packed(Bytes),
+}
 
 /// Holds one entry for each caller that is still waiting, which bounds it.
 #[derive(Default)]
@@ -37,6 +48,7 @@ struct Calls {
     vacant: Vec<u32>,
     /// With their sizes. The second queue has those that start a segment.
     unsent: [VecDeque<(Request, usize)>; 2],
+    unsent_reads: UnsentReads,
     /// No later than any deadline.
     alarm: Option<Instant>,
     /// Takes `unsent`.
@@ -88,16 +100,30 @@ impl Connection {
     }
 
     pub(crate) fn call(&self, mut request: Request, size_bytes: usize, deadline: Instant) -> Call {
+        self.start(deadline, |calls, id| {
+            request.id = id;
+            calls.unsent[usize::from(starts_segment(&request))].push_back((request, size_bytes));
+        })
+    }
+
+    pub(crate) fn read(&self, mut read: PackedRead<'_>, deadline: Instant) -> Call {
+        self.start(deadline, |calls, id| {
+            read.header.id = id;
+            calls.unsent_reads.push(read);
+        })
+    }
+
+    /// `queue` is given the call's id.
+    fn start(&self, deadline: Instant, queue: impl FnOnce(&mut Calls, u64)) -> Call {
         let mut calls = self.calls.lock();
         let id = calls.occupy(deadline);
-        request.id = id;
-        calls.unsent[usize::from(starts_segment(&request))].push_back((request, size_bytes));
-        let mut wakers = [calls.sender.take(), None];
+        queue(&mut calls, id);
+        let (sender, mut receiver) = (calls.sender.take(), None);
         if calls.alarm.is_none_or(|alarm| deadline < alarm) {
-            (calls.alarm, wakers[1]) = (Some(deadline), calls.receiver.take());
+            (calls.alarm, receiver) = (Some(deadline), calls.receiver.take());
         }
         drop(calls);
-        wakers.into_iter().flatten().for_each(Waker::wake);
+        sender.into_iter().chain(receiver).for_each(wake_sender);
         Call { calls: self.calls.clone(), id, is_answered: false }
     }
 }
@@ -133,6 +159,7 @@ impl Drop for Call {
     fn drop(&mut self) {
         let mut calls = self.calls.lock();
         if !self.is_answered {
+            calls.unsent_reads.cancel(self.id);
             for queue in &mut calls.unsent {
                 if let Some(index) = queue.iter().position(|(request, _)| request.id == self.id) {
                     queue.remove(index);
@@ -162,12 +189,13 @@ impl Calls {
             return Poll::Ready(None);
         }
         let count: usize = self.unsent.iter().map(VecDeque::len).sum();
-        if count == 0 {
+        let packed = self.unsent_reads.take();
+        if count == 0 && packed.is_empty() {
             set_waker(&mut self.sender, cx);
             return Poll::Pending;
         }
         let mut requests = Vec::with_capacity(count.min(MAX_BATCH_LEN));
-        let mut batch_bytes = 0;
+        let mut batch_bytes = packed.len();
         while batch_bytes < TARGET_MESSAGE_BYTES
             && requests.len() < MAX_BATCH_LEN
             && let Some((request, size_bytes)) =
@@ -176,15 +204,13 @@ impl Calls {
             requests.push(request);
             batch_bytes += size_bytes;
         }
-        Poll::Ready(Some(Requests { requests, ..Default::default() }))
+        Poll::Ready(Some(Requests { requests, packed }))
     }
 
     /// Gives the caller to wake, if one still waits for this reply.
-    fn deliver(&mut self, Reply { id, body }: Reply) -> Option<Waker> {
-        let unknown = || Broken::Lost("its reply is empty, or of an unknown kind".into());
+    fn deliver(&mut self, id: u64, reply: Result<Received, Broken>) -> Option<Waker> {
         let slot = self.slots.get_mut(id as u32 as usize)?;
-        (u64::from(slot.generation) == id >> 32)
-            .then(|| slot.state.end(Some(body.ok_or_else(unknown))))?
+        (u64::from(slot.generation) == id >> 32).then(|| slot.state.end(Some(reply)))?
     }
 
     /// Ends the calls whose deadlines have come, and sets the alarm for the others.
@@ -230,8 +256,11 @@ impl Receiver {
     fn poll(&mut self, cx: &mut Context<'_>) -> Poll<()> {
         let why = loop {
             match self.replies.poll_next_unpin(cx) {
-                Poll::Ready(Some(Ok(batch))) => self.deliver(batch),
-                Poll::Ready(Some(Err(why))) => break why,
+                Poll::Ready(Some(batch)) => {
+                    if let Err(why) = batch.and_then(|batch| self.deliver(batch)) {
+                        break why;
+                    }
+                }
                 Poll::Ready(None) => break Broken::Lost("it closed the stream".into()),
                 Poll::Pending => {
                     self.poll_alarm(cx);
@@ -243,11 +272,22 @@ impl Receiver {
         Poll::Ready(())
     }
 
-    fn deliver(&self, batch: Replies) {
-        for reply in batch.replies {
-            let caller = self.calls.lock().deliver(reply);
+    fn deliver(&self, Replies { replies, mut packed }: Replies) -> Result<(), Broken> {
+        let deliver = |id, reply| {
+            let caller = self.calls.lock().deliver(id, reply);
             caller.into_iter().for_each(Waker::wake);
+        };
+        while !packed.is_empty() {
+            let mut rest = &packed[..];
+            let malformed = || Broken::Lost("its packed answer is malformed".into());
+            let id = AnswerRef::take(&mut rest).ok_or_else(malformed)?.id;
+            deliver(id, Ok(Received::Packed(packed.split_to(packed.len() - rest.len()))));
         }
+        for Reply { id, body } in replies {
+            let unknown = || Broken::Lost("its reply is empty, or of an unknown kind".into());
+            deliver(id, body.map(|body| Received::Reply(body.into())).ok_or_else(unknown));
+        }
+        Ok(())
     }
 
     fn poll_alarm(&mut self, cx: &mut Context<'_>) {

@@ -1,18 +1,22 @@
 //! A process's pool of connections: one for each node and lane, shared by all callers.
 
 use std::collections::BTreeMap;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use prost::Message;
-use tidemark_env::Env;
+use tidemark_env::{Env, Instant};
 use tidemark_protocol::wire::{Request, reply, request};
 use tidemark_protocol::{
-    MAX_ENTRIES_PER_MESSAGE, MAX_MESSAGE_BYTES, Reason, Refusal, TARGET_MESSAGE_BYTES,
+    MAX_ENTRIES_PER_MESSAGE, MAX_MESSAGE_BYTES, PartitionId, Reason, Refusal, TARGET_MESSAGE_BYTES,
 };
 
-use crate::client_stream::Connection;
+use crate::client_stream::{Call, Connection, Outcome, Received};
+use crate::packed_reads::{HandleIssuer, PackedRead, StoreHandle};
 use crate::{Broken, Network};
 
 /// A request must fit a message even behind a nearly full batch.
@@ -49,12 +53,43 @@ pub struct Peers {
     env: Env,
     network: Arc<dyn Network>,
     lanes: [Mutex<BTreeMap<String, Arc<Connection>>>; 2],
+    handles: HandleIssuer,
+}
+
+/// A node that is read from often. It remembers its connections, so use it with only one [`Peers`].
+pub struct Peer {
+    address: String,
+    lanes: [Mutex<Option<Arc<Connection>>>; 2],
+}
+
+impl Peer {
+    /// The node at `address`.
+    pub fn new(address: &str) -> Self {
+        Self { address: address.into(), lanes: Default::default() }
+    }
+}
+
+/// A packed read under way. It gives one whole [`AnswerRef`](tidemark_protocol::AnswerRef).
+pub struct ReadCall<'a> {
+    call: Call,
+    address: &'a str,
+}
+
+impl Future for ReadCall<'_> {
+    type Output = Result<Bytes, CallError>;
+
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
+        Pin::new(&mut self.call).poll(cx).map(|outcome| match received(self.address, outcome)? {
+            Received::Packed(answer) => Ok(answer),
+            Received::Reply(_) => Err(mismatched(self.address)),
+        })
+    }
 }
 
 impl Peers {
     /// Connects on first use, and again after a stream breaks.
     pub fn new(env: Env, network: Arc<dyn Network>) -> Self {
-        Self { env, network, lanes: Default::default() }
+        Self { env, network, lanes: Default::default(), handles: HandleIssuer::default() }
     }
 
     /// Sends one request once, and waits up to `limit` for its reply. Dropping the future cancels
@@ -86,18 +121,29 @@ impl Peers {
             return Err(CallError::Refused(Refusal::new(Reason::Invalid, message).into()));
         }
         let call = self.connection(address, lane).call(request, size_bytes, self.env.now() + limit);
-        match call.await {
-            Some(Ok(reply::Body::Refusal(refusal))) => Err(CallError::Refused(refusal.into())),
-            Some(Ok(body)) => Ok(body),
-            Some(Err(Broken::Denied(why))) => {
-                let message = format!("cannot call the node at {address}: {why}");
-                Err(CallError::Refused(Refusal::new(Reason::Denied, message).into()))
-            }
-            Some(Err(Broken::Lost(why))) => {
-                Err(CallError::Unreachable(format!("cannot reach the node at {address}: {why}")))
-            }
-            None => Err(CallError::TimedOut),
+        match received(address, call.await)? {
+            Received::Reply(body) => Ok(*body),
+            Received::Packed(_) => Err(mismatched(address)),
         }
+    }
+
+    /// A handle for reads of `partition` through these connections.
+    pub fn handle(&self, partition: PartitionId) -> StoreHandle {
+        self.handles.issue(partition)
+    }
+
+    /// Queues one packed read at once. Dropping the future cancels it if it has not been sent yet.
+    pub fn read<'a>(
+        &self,
+        peer: &'a Peer,
+        lane: Lane,
+        read: PackedRead<'_>,
+        deadline: Instant,
+    ) -> ReadCall<'a> {
+        let (address, mut known) = (&peer.address, peer.lanes[lane as usize].lock());
+        known.take_if(|connection| !connection.is_open());
+        let connection = known.get_or_insert_with(|| self.connection(address, lane));
+        ReadCall { call: connection.read(read, deadline), address }
     }
 
     fn connection(&self, address: &str, lane: Lane) -> Arc<Connection> {
@@ -111,4 +157,25 @@ impl Peers {
         connections.insert(address.to_owned(), connection.clone());
         connection
     }
+}
+
+fn received(address: &str, outcome: Outcome) -> Result<Received, CallError> {
+    match outcome.ok_or(CallError::TimedOut)? {
+        Ok(Received::Reply(body)) => match *body {
+            reply::Body::Refusal(refusal) => Err(CallError::Refused(refusal.into())),
+            _ => Ok(Received::Reply(body)),
+        },
+        Ok(packed) => Ok(packed),
+        Err(Broken::Denied(why)) => {
+            let message = format!("cannot call the node at {address}: {why}");
+            Err(CallError::Refused(Refusal::new(Reason::Denied, message).into()))
+        }
+        Err(Broken::Lost(why)) => {
+            Err(CallError::Unreachable(format!("cannot reach the node at {address}: {why}")))
+        }
+    }
+}
+
+fn mismatched(address: &str) -> CallError {
+    CallError::Unreachable(format!("the node at {address} has sent a reply of the wrong kind"))
 }

@@ -141,8 +141,8 @@ async fn reads_of_many_empty_keys_never_add_up_to_a_message_that_the_node_reject
 
 /// Passes connections on to `node`, and tells the first byte of each.
 ///
-/// An older node takes every connection for HTTP/2. With `is_old` this one is made to do the same.
-async fn proxy(node: String, is_old: bool) -> (String, mpsc::UnboundedReceiver<u8>) {
+/// The node is made to take every connection for HTTP/2, as a proxy for gRPC would.
+async fn proxy(node: String) -> (String, mpsc::UnboundedReceiver<u8>) {
     let (env, listener) = (Env::system(), TcpListener::bind("127.0.0.1:0").await.unwrap());
     let (address, (tell, told)) = (listener.local_addr().unwrap(), mpsc::unbounded_channel());
     env.clone().detach(async move {
@@ -150,7 +150,7 @@ async fn proxy(node: String, is_old: bool) -> (String, mpsc::UnboundedReceiver<u
             let (first, mut far) =
                 (near.read_u8().await.unwrap(), TcpStream::connect(&node).await.unwrap());
             tell.send(first).unwrap();
-            far.write_u8(if is_old { first.to_ascii_uppercase() } else { first }).await.unwrap();
+            far.write_u8(first.to_ascii_uppercase()).await.unwrap();
             env.detach(async move { _ = tokio::io::copy_bidirectional(&mut near, &mut far).await });
         }
     });
@@ -158,15 +158,12 @@ async fn proxy(node: String, is_old: bool) -> (String, mpsc::UnboundedReceiver<u
 }
 
 #[tokio::test]
-async fn frames_are_used_unless_the_node_knows_only_grpc() {
-    for (is_old, expected) in [(false, &b"t"[..]), (true, b"tP")] {
-        let ((address, mut told), peers) = (proxy(start().await, is_old).await, frames());
-        for task in 0..3 {
-            let reply = peers.call(&address, Lane::Quick, locate(task, "".into()), TIMEOUT).await;
-            assert_eq!(reply, Ok(route(task, "".into())));
-        }
-        assert_eq!(Vec::from_iter(std::iter::from_fn(|| told.try_recv().ok())), expected);
-    }
+async fn a_proxy_that_knows_only_http2_gets_a_clear_error_and_no_second_connection() {
+    let (address, mut told) = proxy(start().await).await;
+    let error = frames().call(&address, Lane::Quick, locate(0, "".into()), TIMEOUT).await;
+    let error = error.unwrap_err().to_string();
+    assert!(error.contains("a proxy must pass TCP through"), "{error}");
+    assert_eq!(Vec::from_iter(std::iter::from_fn(|| told.try_recv().ok())), b"t");
 }
 
 /// A client's ping would wait behind its message, and time out.

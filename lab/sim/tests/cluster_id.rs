@@ -50,7 +50,9 @@ impl Network for Socket {
         };
         let mut alive = alive.subscribe();
         let replies = exchange(world.env.clone(), node.session(), requests).inspect(move |batch| {
-            if batch.replies.iter().any(|it| !matches!(it.body, Some(reply::Body::Refusal(_)))) {
+            if !batch.packed.is_empty()
+                || batch.replies.iter().any(|it| !matches!(it.body, Some(reply::Body::Refusal(_))))
+            {
                 world.served.lock().insert(link.clone());
             }
         });

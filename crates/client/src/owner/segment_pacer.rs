@@ -57,7 +57,7 @@ impl SegmentPacer {
             self.wanted.notified().await;
             // An owner without a tail is silent.
             let has_tail = || owner.state.lock().partitions[store].tail.size_bytes() > 0;
-            let Some(primary) = owner.router.route().primary.filter(|_| has_tail()) else {
+            let Some(primary) = owner.router.route().primary.clone().filter(|_| has_tail()) else {
                 continue;
             };
             // The first question is answered at once, so a store that has readers never holds a commit.

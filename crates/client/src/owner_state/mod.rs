@@ -10,6 +10,7 @@ use std::sync::Arc;
 use parking_lot::{Mutex, MutexGuard};
 use tidemark_env::Instant;
 use tidemark_protocol::{Ceiling, Epoch, Format, Incarnation, Offset, PartitionId, Settings, wire};
+use tidemark_rpc::StoreHandle;
 use tokio::sync::Notify;
 
 pub(crate) use self::prefetched::{Fetched, Kept, Prefetched, Purpose};
@@ -23,6 +24,8 @@ pub(crate) struct Owner {
     pub(crate) client: Arc<Shared>,
     pub(crate) router: Arc<Router>,
     pub(crate) stores: Vec<Opened>,
+    /// What reads name each of them by.
+    pub(crate) handles: Vec<StoreHandle>,
     pub(crate) state: Mutex<State>,
     /// An import reads as fast as it can, so its tail is meant to be full.
     pub(crate) is_import: bool,
@@ -87,7 +90,8 @@ impl Owner {
         router: Arc<Router>,
         stores: Vec<(Opened, Partition)>,
     ) -> Self {
-        let (stores, partitions) = stores.into_iter().unzip();
+        let (stores, partitions): (Vec<Opened>, _) = stores.into_iter().unzip();
+        let handles = stores.iter().map(|store| client.nodes.handle(store.id.clone())).collect();
         let prefetched = Prefetched::new(client.env.random());
         let busy_at = Instant::default();
         let state = State {
@@ -103,6 +107,7 @@ impl Owner {
             client,
             router,
             stores,
+            handles,
             state: Mutex::new(state),
             is_import: false,
             changed: Notify::new(),

@@ -27,6 +27,9 @@ impl AdaptiveTimeout {
     /// since the process may have been paused. It shrinks by an eighth once a read or a whole segment `is_done`.
     pub(crate) fn note(&self, took: Duration, is_done: bool) {
         let mut current = self.current.lock();
+        if *current == self.least && took + took <= self.least {
+            return;
+        }
         let kept = if is_done { *current * 7 / 8 } else { *current };
         *current = kept.max(2 * took.min(*current)).clamp(self.least, MAX_ADAPTIVE_TIMEOUT);
     }

@@ -6,12 +6,18 @@
 //! A quiet node may be waiting for object storage, so it is first sent a probe, which it answers from
 //! memory. It is suspect if it sends nothing at all for its timeout, and until it answers again.
 
+use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::task::{Poll, ready};
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::task::AtomicWaker;
+use tidemark_env::Instant;
 use tokio::sync::Notify;
+use tokio::sync::futures::Notified;
 
 use super::liveness::Finding;
 use super::nodes::{Node, Nodes};
@@ -21,8 +27,10 @@ use crate::constants::{TICKS_PER_ROUND, TICKS_PER_TIMEOUT};
 pub(crate) struct FailureDetector {
     /// How many nodes have reads waiting for them.
     busy_nodes: AtomicU32,
-    /// That number has left 0, or has come back to it.
-    toggled: Notify,
+    /// Woken when that number leaves 0, or comes back to it.
+    toggled: AtomicWaker,
+    /// The timer runs.
+    is_ticking: AtomicBool,
     /// Waiting reads should look again: a verdict has changed, or a round has ended.
     changed: Notify,
     ticks: AtomicU64,
@@ -35,23 +43,34 @@ impl Drop for WaitingRead<'_> {
     fn drop(&mut self) {
         let Self(detector, node) = self;
         if node.liveness.end_read() && detector.busy_nodes.fetch_sub(1, Relaxed) == 1 {
-            detector.toggled.notify_one();
+            detector.toggled.wake();
         }
     }
 }
 
 impl FailureDetector {
-    pub(crate) fn watch<'a>(&'a self, node: &'a Node) -> WaitingRead<'a> {
-        if node.liveness.begin_read() && self.busy_nodes.fetch_add(1, Relaxed) == 0 {
-            self.toggled.notify_one();
+    pub(crate) fn watch<'a>(&'a self, node: &'a Node, now: Instant) -> WaitingRead<'a> {
+        if node.liveness.begin_read() {
+            // The timer is about to start, and its first period is a whole tick of this node's.
+            if !self.is_ticking.load(Relaxed) {
+                node.liveness.tick(now);
+            }
+            if self.busy_nodes.fetch_add(1, Relaxed) == 0 {
+                self.toggled.wake();
+            }
         }
         WaitingRead(self, node)
+    }
+
+    /// Completes at the first change of a verdict after this call, or at the end of the round.
+    pub(crate) fn changed(&self) -> Notified<'_> {
+        self.changed.notified()
     }
 
     /// Completes once `condition` holds. It is checked at each change of a verdict, and each round.
     pub(crate) async fn until(&self, mut condition: impl FnMut() -> bool) {
         loop {
-            let changed = self.changed.notified();
+            let changed = self.changed();
             if condition() {
                 return;
             }
@@ -62,12 +81,6 @@ impl FailureDetector {
     pub(super) fn set_suspect(&self, node: &Node, is_suspect: bool) {
         if node.liveness.set_suspect(is_suspect) {
             self.changed.notify_waiters();
-        }
-    }
-
-    async fn until_busy_is(&self, is_busy: bool) {
-        while (self.busy_nodes.load(Relaxed) > 0) != is_busy {
-            self.toggled.notified().await;
         }
     }
 
@@ -90,10 +103,19 @@ impl FailureDetector {
 
 /// Runs the detector of `nodes`, with this `timeout` for a node that has lost no hedge.
 pub(crate) async fn failure_detector_loop(nodes: Arc<Nodes>, timeout: Duration) {
-    let detector = &nodes.detector;
-    loop {
-        detector.until_busy_is(true).await;
-        detector.tick(&nodes);
-        _ = nodes.env.timeout(timeout / TICKS_PER_TIMEOUT, detector.until_busy_is(false)).await;
-    }
+    let (detector, mut timer) = (&nodes.detector, None);
+    poll_fn(|cx| {
+        detector.toggled.register(cx.waker());
+        while detector.busy_nodes.load(Relaxed) > 0 {
+            detector.is_ticking.store(true, Relaxed);
+            let period = timer.get_or_insert_with(|| nodes.env.sleep(timeout / TICKS_PER_TIMEOUT));
+            ready!(period.poll_unpin(cx));
+            timer = None;
+            detector.tick(&nodes);
+        }
+        timer = None;
+        detector.is_ticking.store(false, Relaxed);
+        Poll::Pending
+    })
+    .await
 }

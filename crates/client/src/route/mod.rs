@@ -13,7 +13,7 @@ mod relay;
 mod router;
 
 pub(crate) use self::adaptive_timeout::AdaptiveTimeout;
-pub(crate) use self::failure_detector::failure_detector_loop;
+pub(crate) use self::failure_detector::{WaitingRead, failure_detector_loop};
 pub(crate) use self::nodes::{Node, Nodes};
 pub(crate) use self::read_times::{End, ReadTimes, Side};
 pub(crate) use self::router::{IfBusy, Route, Router};

@@ -15,8 +15,8 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tidemark_env::{Env, Instant};
 use tidemark_protocol::wire::{self, reply, request};
-use tidemark_protocol::{Reason, TaskId};
-use tidemark_rpc::{CallError, Lane, Network, Peers};
+use tidemark_protocol::{PartitionId, Reason, TaskId};
+use tidemark_rpc::{CallError, Lane, Network, PackedRead, Peer, Peers, ReadCall, StoreHandle};
 
 use super::failure_detector::FailureDetector;
 use super::liveness::Liveness;
@@ -27,6 +27,7 @@ use crate::metrics::Metric;
 
 pub(crate) struct Node {
     pub(crate) address: String,
+    peer: Peer,
     pub(crate) liveness: Liveness,
     pub(super) reach: Reach,
     /// Its last route came with a lapsed lease.
@@ -96,6 +97,7 @@ impl Nodes {
             .retain(|address, node| Arc::strong_count(node) > 1 || self.seeds.contains(address));
         let node = Arc::new(Node {
             address: address.into(),
+            peer: Peer::new(address),
             liveness: Liveness::default(),
             reach: Reach::default(),
             lapsed: AtomicBool::new(false),
@@ -119,19 +121,41 @@ impl Nodes {
     ) -> Result<reply::Body, CallError> {
         self.requests.add(1);
         let reply = self.peers.call_member(self.cluster(), &node.address, lane, body, limit).await;
-        match &reply {
-            Err(error) if reason(error) == Some(Reason::WrongCluster) => {
+        self.note_reply(node, lane, reply.as_ref().err());
+        reply
+    }
+
+    pub(crate) fn handle(&self, partition: PartitionId) -> StoreHandle {
+        self.peers.handle(partition)
+    }
+
+    /// Sends one packed read once. Give its outcome to [`Nodes::note_reply`].
+    pub(crate) fn read<'a>(
+        &self,
+        node: &'a Node,
+        lane: Lane,
+        mut read: PackedRead<'_>,
+        deadline: Instant,
+    ) -> ReadCall<'a> {
+        self.requests.add(1);
+        read.header.cluster = self.cluster();
+        self.peers.read(&node.peer, lane, read, deadline)
+    }
+
+    /// Notes what a reply, or the `error` in its place, says of the node's life.
+    pub(crate) fn note_reply(&self, node: &Node, lane: Lane, error: Option<&CallError>) {
+        match error {
+            Some(error) if reason(error) == Some(Reason::WrongCluster) => {
                 self.detector.set_suspect(node, true)
             }
-            Ok(_) | Err(CallError::Refused(_)) if lane == Lane::Quick => {
+            None | Some(CallError::Refused(_)) if lane == Lane::Quick => {
                 node.liveness.note_reply();
                 self.detector.set_suspect(node, false);
             }
-            Ok(_) => self.known.lock().stranded = None,
-            Err(CallError::Unreachable(_)) => self.detector.set_suspect(node, true),
+            None => self.known.lock().stranded = None,
+            Some(CallError::Unreachable(_)) => self.detector.set_suspect(node, true),
             _ => {}
         }
-        reply
     }
 
     /// Sends one request once to whichever node listens at `address`, of any cluster.

@@ -13,11 +13,11 @@ use tidemark_protocol::{Reason, TaskId};
 use tidemark_rpc::{CallError, Lane};
 
 use super::nodes::{Node, Nodes};
-use super::{AdaptiveTimeout, ReadTimes};
+use super::{AdaptiveTimeout, ReadTimes, Side};
 use crate::constants::{READ_ATTEMPT_TIMEOUT, RELOCATE_AFTER, RETRIES};
 use crate::error::{is_final, reason};
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(crate) struct Route {
     pub(crate) primary: Option<Arc<Node>>,
     pub(crate) standby: Option<Arc<Node>>,
@@ -30,6 +30,10 @@ pub(crate) struct Route {
 impl Route {
     pub(crate) fn is_primary(&self, node: &Arc<Node>) -> bool {
         self.primary.as_ref().is_some_and(|primary| Arc::ptr_eq(primary, node))
+    }
+
+    pub(crate) fn side(&self, node: &Arc<Node>) -> Side {
+        if self.is_primary(node) { Side::Primary } else { Side::Standby }
     }
 }
 
@@ -46,7 +50,7 @@ pub(crate) struct Router {
     pub(crate) nodes: Arc<Nodes>,
     /// For an attempt at a read, by lane. They outlast an owner that a slow read has failed.
     pub(crate) read_timeouts: [AdaptiveTimeout; 2],
-    route: Mutex<Route>,
+    route: Mutex<Arc<Route>>,
     locating: SingleFlight<Result<(), CallError>>,
     next_background_refresh: Mutex<Instant>,
 }
@@ -67,7 +71,7 @@ impl Router {
         &self.nodes.env
     }
 
-    pub(crate) fn route(&self) -> Route {
+    pub(crate) fn route(&self) -> Arc<Route> {
         self.route.lock().clone()
     }
 
@@ -88,7 +92,8 @@ impl Router {
             };
             let are_same = is_same(&primary, &known.primary) && is_same(&standby, &known.standby);
             let read_times = if are_same { known.read_times.clone() } else { Arc::default() };
-            *known = Route { primary, standby, read_times, cluster, version: route.version };
+            *known =
+                Arc::new(Route { primary, standby, read_times, cluster, version: route.version });
         }
         newer
     }
@@ -97,7 +102,7 @@ impl Router {
     async fn refresh(self: &Arc<Self>) -> Result<(), CallError> {
         let router = self.clone();
         let locate = async move {
-            let primary = router.route().primary;
+            let primary = router.route().primary.clone();
             let route = Box::pin(router.nodes.locate(&router.task, primary.as_deref())).await;
             route.map(|route| _ = router.learn(&route))
         };
@@ -137,17 +142,17 @@ impl Router {
 
     /// The primary, located first if none is known.
     pub(crate) async fn primary(self: &Arc<Self>, limit: Duration) -> Result<Arc<Node>, CallError> {
-        if let Some(primary) = self.route().primary {
+        if let Some(primary) = self.route().primary.clone() {
             return Ok(primary);
         }
         self.env().timeout(limit, self.refresh()).await.map_err(|_| CallError::TimedOut)??;
         let unplaced = || CallError::Unreachable(format!("task {} has no primary yet", self.task));
-        self.route().primary.ok_or_else(unplaced)
+        self.route().primary.clone().ok_or_else(unplaced)
     }
 
     /// Starts to find out whether the primary can be reached only through the standby.
     fn check_reach(&self) {
-        if let Route { primary: Some(primary), standby: Some(standby), .. } = &self.route() {
+        if let Route { primary: Some(primary), standby: Some(standby), .. } = &*self.route() {
             self.nodes.check_reach(&self.task, [primary, standby]);
         }
     }
@@ -236,9 +241,20 @@ impl Router {
         self: &Arc<Self>,
         timeout: Duration,
         if_busy: IfBusy,
-        attempt: impl Fn(Duration) -> F,
+        attempt: impl FnMut(Duration) -> F,
     ) -> Result<T, CallError> {
-        let mut deadline = self.env().now() + timeout;
+        self.persist_since(self.env().now(), timeout, if_busy, attempt).await
+    }
+
+    /// The same, for a first attempt that `began` earlier.
+    pub(crate) async fn persist_since<T, F: Future<Output = Result<T, CallError>>>(
+        self: &Arc<Self>,
+        began: Instant,
+        timeout: Duration,
+        if_busy: IfBusy,
+        mut attempt: impl FnMut(Duration) -> F,
+    ) -> Result<T, CallError> {
+        let mut deadline = began + timeout;
         let (mut backoff, mut left) = (RETRIES, timeout);
         loop {
             let error = match attempt(left).await {

@@ -6,6 +6,7 @@ mod held_commits;
 mod limits;
 mod log;
 mod nodes;
+mod read_all;
 mod waits;
 
 use std::sync::Arc;

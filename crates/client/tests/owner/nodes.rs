@@ -61,7 +61,7 @@ pub struct State {
     pub requests: Vec<(String, request::Body)>,
     script: Option<Script>,
     takeovers: u64,
-    epoch: u64,
+    pub epoch: u64,
     parts: Vec<Bytes>,
 }
 
