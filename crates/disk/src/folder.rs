@@ -155,7 +155,7 @@ impl Folder {
             false => self.open_with(name, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?,
         };
         let written =
-            if self.in_memory { write_in_slices(file, bytes) } else { write_aligned(file, bytes) };
+            if self.in_memory { (&file).write_all(bytes) } else { write_aligned(file, bytes) };
         written.inspect_err(|_| self.delete(name))
     }
 
@@ -186,17 +186,6 @@ impl Folder {
         }
         Ok(file)
     }
-}
-
-/// A write to memory never blocks, so it offers its core to other threads now and then.
-fn write_in_slices(mut file: File, bytes: &[u8]) -> io::Result<()> {
-    for (index, part) in bytes.chunks(WRITE_BYTES).enumerate() {
-        if index > 0 {
-            std::thread::yield_now();
-        }
-        file.write_all(part)?;
-    }
-    Ok(())
 }
 
 /// The allocator starts a large buffer on a page, and then only its last page has to be copied.

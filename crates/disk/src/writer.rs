@@ -102,6 +102,7 @@ impl WriterState {
     }
 
     fn run(&self, offers: &Receiver<Offer>) {
+        tidemark_env::give_way_to_woken_threads();
         let mut full_until = Instant::now();
         loop {
             let offer = offers.recv_timeout(DELETE_INTERVAL);

@@ -434,6 +434,10 @@ pub const EXTRA_RUN_FLUSHES: [f64; 2] = [1000.0, 4500.0];
 pub const MIN_FLUSH_BYTES: f64 = 4096.0;
 /// Everything is compacted once younger runs could replace this share of the oldest.
 pub const REPLACED_SHARE: f64 = 0.8;
+/// A run counts as due once younger ones have this share of what the binomial schedule waits for.
+pub const DUE_SHARE: f64 = 0.9;
+/// A new primary moves its thresholds by up to this share. See journal/waves.md.
+pub const MAX_STAGGER: f64 = 0.45;
 /// A run is rewritten once its expired rows make up this share of the tree.
 pub const EXPIRED_SHARE: f64 = 0.45;
 /// In a smaller tree, space is cheaper than the requests to reclaim it.
@@ -484,9 +488,18 @@ pub const RECLAIM_MAX_DEBT_PART: u64 = 64;
 pub const COMPACTION_SIZE_CLASSES: usize = 4;
 /// Each size class takes compactions this many times as large as the one before.
 pub const COMPACTION_SIZE_CLASS_RATIO: u64 = 8;
-/// Compactions may write this many times the node's recent flushes, whatever their backlog. Most
-/// trees need about 2, so a lone compaction is not kept waiting, and only waves are cut.
-pub const COMPACTED_PER_FLUSHED_BYTE: f64 = 3.0;
+/// Compactions may write this many times the node's recent flushes, whatever their backlog. Trees of
+/// a few dozen flushes need just under 2. For deeper ones the backlog raises the rate.
+pub const COMPACTED_PER_FLUSHED_BYTE: f64 = 2.25;
+/// While its tree has a free run slot, a compaction asks for at most this many times the tree's rate
+/// of flushes. Those merge with each other meanwhile, and at this ratio that costs little.
+pub const MAX_COMPACTION_SPEED: f64 = 64.0;
+/// The gap between a tree's flushes is a mean in which the latest has this weight.
+pub const FLUSH_GAP_WEIGHT: f64 = 0.25;
+/// The runs that flushes merge may take this share of the compactions' rate.
+pub const MAX_MERGE_SHARE: f64 = 0.75;
+/// They may be this far ahead of it.
+pub const MAX_MERGE_DEBT: Duration = Duration::from_secs(1);
 /// Those flushes are a mean over about this long.
 pub const FLUSH_RATE_WINDOW: Duration = Duration::from_secs(5);
 /// They may always write this much, which takes about a twentieth of a core.
@@ -528,13 +541,10 @@ pub const STORAGE_CHUNKS_AHEAD: usize = 5;
 /// A compaction has no more uploads after its oldest. About half have ended by the time that has, which
 /// leaves as many as its standby downloads at once.
 pub const COMPACTION_UPLOADS_AT_ONCE: usize = 2 * MIN_LOADS_IN_FLIGHT as usize;
-/// A flush or a compaction lets other work run after this many bytes of rows.
+/// A flush or a compaction lets other work run after this many bytes of rows, which take about 0.3 ms.
 pub const OUTPUT_BYTES_PER_YIELD: usize = 256 << 10;
 /// A large row that is copied as it is packed counts with this part of its size.
 pub const COPY_COST_PART: usize = 8;
-/// A compaction then offers its core to other threads too, about every 0.3 ms. A flush does so only
-/// after this many slices, since Linux charges for a whole time slice each time and writers wait.
-pub const FLUSH_SLICES_PER_CORE_YIELD: u32 = 4;
 /// Spilled SSTs may take this part of the disk cache.
 pub const SPILL_DISK_PART: u64 = 4;
 /// Reads of one that time out are tried this often, since no other copy can stand in for it.

@@ -4,6 +4,9 @@
 //! stated in sizes rather than in counts of flushes, so it fits any tree that it is given. Two
 //! rules on top keep space under twice the live data, one spares rows that will soon expire, and
 //! one purges dead rows that slow ranges down. [`reclaim`] is for a node whose disk is filling up.
+//!
+//! Trees that began together would follow the schedule in step, whatever their sizes. So each new
+//! primary staggers its thresholds.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -13,9 +16,9 @@ use tidemark_protocol::Timestamp;
 use super::disk_pressure::ReclaimThreshold;
 use super::stats::CompactionStats;
 use crate::constants::{
-    EXPIRED_SHARE, EXPIRING_SHARE, EXTRA_RUN_FLUSHES, LONG_COMPACTION_BYTES, MAX_EXPIRING_RUNS,
-    MAX_LEFT_OUT_SHARE, MAX_STALL, MIN_FLUSH_BYTES, REPLACED_SHARE, SMALL_TREE_BYTES,
-    STALL_FIRST_BYTES_PER_S, STALL_HALVING_BYTES, TARGET_RUNS,
+    DUE_SHARE, EXPIRED_SHARE, EXPIRING_SHARE, EXTRA_RUN_FLUSHES, LONG_COMPACTION_BYTES,
+    MAX_EXPIRING_RUNS, MAX_LEFT_OUT_SHARE, MAX_STALL, MIN_FLUSH_BYTES, REPLACED_SHARE,
+    SMALL_TREE_BYTES, STALL_FIRST_BYTES_PER_S, STALL_HALVING_BYTES, TARGET_RUNS,
 };
 use crate::format::MAX_RUNS;
 use crate::format::TreeSettings;
@@ -49,8 +52,9 @@ pub fn choose(
         let expired = expired_bytes(oldest, settings, now);
         // While a tree only grows this frees nothing, so a replay has it done once, at its end.
         let only_grows = stats.is_filling && !is_overwritten(runs);
-        if !dies_of_age && !only_grows && younger > REPLACED_SHARE * (oldest.bytes as f64 - expired)
-        {
+        // Never later, which would break the bound on space.
+        let share = REPLACED_SHARE * (1.0 - stats.stagger.abs());
+        if !dies_of_age && !only_grows && younger > share * (oldest.bytes as f64 - expired) {
             return Some(shorten(0));
         }
         if expired > EXPIRED_SHARE * total(|run| run.bytes) as f64 {
@@ -59,7 +63,8 @@ pub fn choose(
     }
     let is_expiring = |run: &&RunShape| {
         let age_ms = now.0.saturating_sub(run.oldest.0);
-        dies_of_age && age_ms as f64 >= EXPIRING_SHARE * settings.retention_ms as f64
+        let share = EXPIRING_SHARE * (1.0 + stats.stagger);
+        dies_of_age && age_ms as f64 >= share * settings.retention_ms as f64
     };
     let first = runs.iter().take(MAX_EXPIRING_RUNS).take_while(is_expiring).count().max(busy);
     let smallest = runs.iter().map(|run| run.bytes.max(1) as f64).fold(f64::MAX, f64::min);
@@ -68,8 +73,9 @@ pub fn choose(
     let flushes = total(|run| run.bytes) as f64 / flush_bytes.max(MIN_FLUSH_BYTES);
     let target = TARGET_RUNS + EXTRA_RUN_FLUSHES.iter().filter(|&&deep| flushes > deep).count();
     let run_slots = if busy == 0 { target } else { (target + 1).min(MAX_RUNS - 2).max(busy + 1) };
+    let enough = DUE_SHARE * (1.0 + stats.stagger);
     (runs.len() > run_slots)
-        .then(|| shorten(first + most_due(&runs[first..], run_slots - first, flush_bytes)))
+        .then(|| shorten(first + most_due(&runs[first..], run_slots - first, flush_bytes, enough)))
 }
 
 /// A compaction into the oldest of `runs` that is likely to free what `threshold` asks for.
@@ -110,8 +116,8 @@ fn weights(runs: &[RunShape]) -> Vec<f64> {
 ///
 /// In the binomial schedule, a run that has `p` run slots for itself and younger ones, and has been
 /// compacted `d` times, contains `C(p + d, d)` flushes. It is compacted again when the younger ones
-/// add up to `p / (d + 1)` of it.
-fn most_due(runs: &[RunShape], run_slots: usize, flush_bytes: f64) -> usize {
+/// add up to `p / (d + 1)` of it. The oldest run that has `enough` of that is taken, or else the nearest.
+fn most_due(runs: &[RunShape], run_slots: usize, flush_bytes: f64, enough: f64) -> usize {
     let size = |run: &RunShape| run.bytes.max(1) as f64;
     let due_share = |index: usize| {
         let (bytes, run_slots) = (size(&runs[index]), (run_slots - index) as f64);
@@ -123,7 +129,7 @@ fn most_due(runs: &[RunShape], run_slots: usize, flush_bytes: f64) -> usize {
             due_bytes *= 1.0 + run_slots / compactions;
         }
         let younger: f64 = runs[index + 1..].iter().map(size).sum();
-        (younger / bytes * (compactions + 1.0) / run_slots).min(0.9)
+        (younger / bytes * (compactions + 1.0) / run_slots).min(enough)
     };
     // The oldest wins a tie.
     (0..run_slots).rev().max_by(|&a, &b| due_share(a).total_cmp(&due_share(b))).unwrap_or(0)

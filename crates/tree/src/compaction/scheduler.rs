@@ -87,7 +87,9 @@ impl State {
 
 impl CompactionScheduler {
     pub fn start(manifest: &Arc<ManifestWriter>) -> Arc<Self> {
-        let scheduler = Arc::new(Self { manifest: manifest.clone(), state: Mutex::default() });
+        let stats = CompactionStats::staggered(manifest.io.resources.env.random());
+        let state = Mutex::new(State { stats, ..State::default() });
+        let scheduler = Arc::new(Self { manifest: manifest.clone(), state });
         scheduler.schedule();
         let read_trigger = manifest.io.resources.env.spawn(scheduler.clone().read_trigger_loop());
         scheduler.state.lock().read_trigger = Some(read_trigger);
@@ -137,8 +139,8 @@ impl CompactionScheduler {
     }
 
     /// Reserves the runs that would be compacted with a flush of `record_bytes` as soon as it ended,
-    /// if they are small and at hand. Merging into those spares an SST and a commit, and without a disk
-    /// cache a GET.
+    /// if they are small and at hand, and the pacer has room. Merging into those spares an SST and a
+    /// commit, and without a disk cache a GET.
     pub fn reserve_due_runs(&self, record_bytes: u64, meta: &PartitionMeta) -> Vec<Arc<Run>> {
         let mut state = self.state.lock();
         let (version, now) = (self.manifest.version(), meta.stream_time);
@@ -158,7 +160,7 @@ impl CompactionScheduler {
             None => !resources.gets.is_scarce(),
         };
         let is_quick = is_at_hand && input_bytes(due) + bytes <= MAX_MERGING_FLUSH_BYTES;
-        if !is_quick || resources.pacer.is_limited() {
+        if !is_quick || !resources.pacer.try_charge(input_bytes(due)) {
             return Vec::new();
         }
         state.reserved.extend_from_slice(due);
@@ -220,7 +222,10 @@ impl CompactionScheduler {
         for Compaction { inputs, is_urgent, demand, overdue, .. } in running {
             *overdue = is_overdue.then(|| io.resources.gets.overdue_compactions.add(1));
             let free_run_slots = if *is_urgent { 0 } else { MAX_RUNS - version.runs.len() };
-            let within = stats.time_to_compact(free_run_slots.min(MAX_RUNS - TARGET_RUNS - 1));
+            let within = stats.time_to_compact(
+                input_bytes(inputs),
+                free_run_slots.min(MAX_RUNS - TARGET_RUNS - 1),
+            );
             *demand = Some(io.resources.pacer.demand(input_bytes(inputs), within));
         }
     }

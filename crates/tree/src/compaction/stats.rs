@@ -6,8 +6,9 @@ use std::time::Duration;
 use tidemark_env::Instant;
 
 use crate::constants::{
-    COMPACTION_REQUESTS_TIME, COMPACTION_STATS_SAMPLES, FIRST_PURGE_PART, MAX_FLUSH_GAP,
-    MIN_COMPACTION_TIME, MIN_PURGE_ROWS, SKIPS_PER_COMPACTED_ROW, URGENT_GAP_SHARE,
+    COMPACTION_REQUESTS_TIME, COMPACTION_STATS_SAMPLES, FIRST_PURGE_PART, FLUSH_GAP_WEIGHT,
+    MAX_COMPACTION_SPEED, MAX_FLUSH_GAP, MAX_STAGGER, MIN_COMPACTION_TIME, MIN_FLUSH_BYTES,
+    MIN_PURGE_ROWS, SKIPS_PER_COMPACTED_ROW, URGENT_GAP_SHARE,
 };
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -21,12 +22,15 @@ pub struct CompactionStats {
     pub purged_rows: Option<u64>,
     /// The tree is being filled from its log, and nobody reads it yet.
     pub is_filling: bool,
+    /// The share by which the picker's thresholds are moved, up or down. It fades with each flush: by
+    /// then the tree is out of step with the others, and the usual thresholds rewrite least.
+    pub stagger: f64,
     per_flush: Ratio,
     /// The size of a flush's run, for each byte of its records.
     packing: Ratio,
     intake: Ratio,
     last_flush: Option<Instant>,
-    /// Between the last two flushes.
+    /// A moving average, or zero before the second flush.
     flush_gap: Duration,
 }
 
@@ -46,9 +50,16 @@ impl Ratio {
 }
 
 impl CompactionStats {
+    /// For a new primary, with a stagger that is drawn from the `random` bits.
+    pub fn staggered(random: u64) -> Self {
+        let stagger = MAX_STAGGER * (2.0 * random as f64 / u64::MAX as f64 - 1.0);
+        Self { stagger, ..Self::default() }
+    }
+
     pub fn note_flush(&mut self, size_bytes: u64) {
         self.flushed_bytes += size_bytes;
         self.per_flush.add(size_bytes, 1);
+        self.stagger *= 1.0 - 1.0 / COMPACTION_STATS_SAMPLES;
     }
 
     pub fn note_packing(&mut self, record_bytes: u64, run_bytes: u64) {
@@ -61,14 +72,24 @@ impl CompactionStats {
     }
 
     pub fn note_flush_time(&mut self, now: Instant) {
-        self.flush_gap = self.last_flush.replace(now).map_or(Duration::ZERO, |last| now - last);
+        let Some(last) = self.last_flush.replace(now) else { return };
+        let weight = if self.flush_gap.is_zero() { 1.0 } else { FLUSH_GAP_WEIGHT };
+        self.flush_gap =
+            self.flush_gap.mul_f64(1.0 - weight) + (now - last).min(MAX_FLUSH_GAP).mul_f64(weight);
     }
 
-    /// How long a compaction may take, if its tree has `free_run_slots`.
-    pub fn time_to_compact(&self, free_run_slots: usize) -> Duration {
-        let gaps = (free_run_slots as f64).max(URGENT_GAP_SHARE);
-        let until_cap = self.flush_gap.min(MAX_FLUSH_GAP).mul_f64(gaps);
-        until_cap.saturating_sub(COMPACTION_REQUESTS_TIME).max(MIN_COMPACTION_TIME)
+    /// How long a compaction of `input_bytes` may take, if its tree has `free_run_slots`.
+    pub fn time_to_compact(&self, input_bytes: u64, free_run_slots: usize) -> Duration {
+        // Not if ranges are waiting for it to drop dead rows.
+        let may_last = free_run_slots > 0 && self.skipped_rows == 0;
+        let flushes = self
+            .flush_bytes()
+            .filter(|_| may_last)
+            .map_or(0.0, |bytes| input_bytes as f64 / bytes.max(MIN_FLUSH_BYTES));
+        let gaps =
+            (free_run_slots as f64).max(URGENT_GAP_SHARE).max(flushes / MAX_COMPACTION_SPEED);
+        let time = self.flush_gap.mul_f64(gaps);
+        time.saturating_sub(COMPACTION_REQUESTS_TIME).max(MIN_COMPACTION_TIME)
     }
 
     /// Notes the end of a compaction that was chosen at `flushed_bytes`.
@@ -105,9 +126,21 @@ mod tests {
             for at_ms in [1000, 1000 + gap_ms] {
                 stats.note_flush_time(Instant::at(Duration::from_millis(at_ms)));
             }
-            stats.time_to_compact(free_run_slots).as_secs_f64()
+            stats.time_to_compact(1, free_run_slots).as_secs_f64()
         };
         let cases = [seconds(60_000, 3), seconds(5000, 3), seconds(5000, 0), seconds(300, 3)];
         assert_eq!(cases, [29.0, 14.0, 0.25, 0.025]);
+    }
+
+    #[test]
+    fn neither_one_early_flush_nor_a_large_input_makes_a_compaction_rush() {
+        let mut stats = CompactionStats::default();
+        for at_s in [10, 15, 16] {
+            stats.note_flush(1 << 20);
+            stats.note_flush_time(Instant::at(Duration::from_secs(at_s)));
+        }
+        assert_eq!(stats.time_to_compact(10 << 20, 2), Duration::from_secs(7));
+        assert_eq!(stats.time_to_compact(640 << 20, 2), Duration::from_secs(39));
+        assert_eq!(stats.time_to_compact(640 << 20, 0), MIN_COMPACTION_TIME);
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! The rate is a multiple of the node's recent flushes, which is enough in a steady state. It rises
 //! above that as far as the backlog demands: each compaction asks for the rate at which it ends
-//! before its tree is out of run slots. Jobs take turns, a slice each.
+//! before its tree is out of run slots. Jobs take turns, a slice each. Runs that a flush merges count too.
 
 use std::time::Duration;
 
@@ -13,8 +13,8 @@ use tidemark_protocol::Name;
 
 use super::metrics::{Gauge, GaugeGuard};
 use crate::constants::{
-    COMPACTED_PER_FLUSHED_BYTE, COMPACTION_BURST, FLUSH_RATE_WINDOW, MAX_PACING_PAUSE,
-    MIN_COMPACTION_BYTES_PER_S,
+    COMPACTED_PER_FLUSHED_BYTE, COMPACTION_BURST, FLUSH_RATE_WINDOW, MAX_MERGE_DEBT,
+    MAX_MERGE_SHARE, MAX_PACING_PAUSE, MIN_COMPACTION_BYTES_PER_S,
 };
 
 pub struct CompactionPacer {
@@ -28,6 +28,8 @@ pub struct CompactionPacer {
 #[derive(Default)]
 struct State {
     bucket: TokenBucket,
+    /// Holds the merges of flushes to their share of the rate.
+    merges: TokenBucket,
     /// An exponentially decaying mean, as of `flushed_at`.
     flushed_bytes_per_s: f64,
     flushed_at: Instant,
@@ -64,8 +66,17 @@ impl CompactionPacer {
         self.state.lock().limit_bytes_per_s = bytes_per_s;
     }
 
-    pub fn is_limited(&self) -> bool {
-        self.state.lock().limit_bytes_per_s.is_some()
+    /// Counts the `bytes` of runs that a flush is about to merge, unless that would be a burst or an
+    /// operator has set a limit. A flush cannot wait, so compactions do in its place.
+    pub fn try_charge(&self, bytes: u64) -> bool {
+        let cost = Duration::from_secs_f64(bytes as f64 / self.bytes_per_s().max(1) as f64);
+        let (now, mut state) = (self.env.now(), self.state.lock());
+        let has_room = state.limit_bytes_per_s.is_none() && state.merges.debt(now) < MAX_MERGE_DEBT;
+        if has_room {
+            state.merges.take(now, cost.div_f64(MAX_MERGE_SHARE));
+            state.bucket.take(now, cost);
+        }
+        has_room
     }
 
     /// The most that compactions may write now.
@@ -143,9 +154,28 @@ mod tests {
             pacer.note_flush(10 * MB);
         }
         let ratio = pacer.bytes_per_s() as f64 / (100 * MB) as f64;
-        assert_eq!(ratio.round(), COMPACTED_PER_FLUSHED_BYTE);
+        assert!((ratio - COMPACTED_PER_FLUSHED_BYTE).abs() < 0.1);
         pacer.env.sleep(10 * FLUSH_RATE_WINDOW).await;
         assert_eq!(pacer.bytes_per_s(), MIN_COMPACTION_BYTES_PER_S);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn merges_of_flushes_count_toward_the_rate_and_leave_some_of_it_to_compactions() {
+        let (pacer, mut merged_mb) = (CompactionPacer::new(Env::seeded(1)), 0.0);
+        let _demand = pacer.demand(100 * MB, Duration::from_secs(1));
+        let merge = async {
+            loop {
+                merged_mb += f64::from(pacer.try_charge(MB));
+                pacer.env.sleep(Duration::from_millis(1)).await;
+            }
+        };
+        let seconds = tokio::select! {
+            biased;
+            seconds = write(&pacer, "job", 1, 1000) => seconds,
+            never = merge => never,
+        };
+        assert_eq!(((merged_mb + 1000.0) / seconds).round(), 100.0);
+        assert!((merged_mb / seconds / 100.0 - MAX_MERGE_SHARE).abs() < 0.02);
     }
 
     #[tokio::test(start_paused = true)]

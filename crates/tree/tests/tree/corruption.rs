@@ -107,7 +107,8 @@ async fn a_file_that_a_compaction_replaced_is_outdated_and_not_corrupt() {
     let reader = world.node(&Config::default(), None);
     let old = reader.refresh().await;
     let writer = world.node(&Config::default(), None).claim().await;
-    for number in 0..9 {
+    // Enough flushes to compact the oldest run, whatever the tree's stagger.
+    for number in (0..9).cycle().take(27) {
         put(&writer, number..number + 6).await.unwrap();
     }
     world.settle().await;

@@ -1,6 +1,7 @@
 //! The picker, run on sizes alone. `--nocapture` shows the figures.
 
 use super::*;
+use crate::constants::MAX_STAGGER;
 
 const ROW_BYTES: f64 = 200.0;
 
@@ -19,6 +20,8 @@ struct Load {
     speed: f64,
     /// The disk is so full that a compaction is worth it if it frees this share. 0: there is room.
     threshold: f64,
+    /// See [`CompactionStats::stagger`].
+    stagger: f64,
 }
 
 #[derive(Debug, Default)]
@@ -27,6 +30,8 @@ struct Outcome {
     most_runs: usize,
     mean_runs: f64,
     most_space: f64,
+    /// What had been compacted after each flush.
+    compacted_bytes: Vec<f64>,
 }
 
 /// A run is the flushes of some span, and a compaction the runs that it takes, the bytes left to
@@ -134,6 +139,7 @@ impl Simulation {
 
 fn simulate(load: Load) -> Outcome {
     let mut tree = Simulation { load, written: vec![0.0], ..Simulation::default() };
+    tree.stats.stagger = load.stagger;
     let (mut rng, mut outcome) = (fastrand::Rng::with_seed(1), Outcome::default());
     let sizes: Vec<_> =
         (0..load.flushes).map(|_| load.unevenness.max(1.0).powf(rng.f64())).collect();
@@ -142,6 +148,7 @@ fn simulate(load: Load) -> Outcome {
         tree.flush((load.flush_bytes * size / mean).round());
         tree.compaction(if load.speed == 0.0 { f64::MAX } else { load.speed * load.flush_bytes });
         let stored: f64 = tree.runs.iter().map(|(span, _)| tree.bytes(span)).sum();
+        outcome.compacted_bytes.push(tree.compacted_bytes);
         outcome.most_runs = outcome.most_runs.max(tree.runs.len());
         outcome.mean_runs += tree.runs.len() as f64 / load.flushes as f64;
         if flush > load.flushes / 2 {
@@ -150,7 +157,7 @@ fn simulate(load: Load) -> Outcome {
         }
     }
     outcome.amplification = 1.0 + tree.compacted_bytes / tree.written[tree.written.len() - 1];
-    println!("{load:?}: {outcome:.2?}");
+    println!("{load:?}: {:.2?}", Outcome { compacted_bytes: Vec::new(), ..outcome });
     outcome
 }
 
@@ -177,6 +184,29 @@ fn runs_space_and_rewriting_stay_within_their_bounds() {
         let outcome = simulate(load);
         assert!(outcome.most_runs <= TARGET_RUNS + usize::from(load.flushes > 400));
         assert!(outcome.amplification <= 8.0 && outcome.most_space < 2.0);
+    }
+}
+
+#[test]
+fn a_stagger_keeps_space_and_rewriting_within_their_bounds() {
+    for load in
+        loads().flat_map(|load| [-MAX_STAGGER, MAX_STAGGER].map(|stagger| Load { stagger, ..load }))
+    {
+        let outcome = simulate(load);
+        assert!(outcome.amplification <= 8.0 && outcome.most_space < 2.0);
+    }
+}
+
+#[test]
+fn staggered_trees_that_began_together_have_much_lower_waves_of_compactions() {
+    for load in loads_of(40) {
+        let [in_step, staggered] = [0.0, MAX_STAGGER].map(|most| {
+            let tree = |number| simulate(Load { stagger: most * f64::from(number) / 20.0, ..load });
+            let trees = Vec::from_iter((-20..=20).map(|number| tree(number).compacted_bytes));
+            let at = |flush: usize| trees.iter().map(|it| it[flush] - it[flush - 1]).sum();
+            (20..load.flushes as usize).map(at).fold(0.0, f64::max)
+        });
+        assert!(staggered < 0.7 * in_step, "{load:?}: {staggered} for {in_step}");
     }
 }
 
