@@ -10,6 +10,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::RwLock;
+use tidemark_env::Prefetches;
 use tidemark_tree::{FileCache, FileRead};
 
 use crate::constants::MIN_SHARED_CACHE_BYTES;
@@ -108,7 +109,7 @@ fn read_of(entry: Arc<Entry>, range: Range<u64>) -> Option<Read> {
         return None;
     }
     entry.reads.fetch_add(1, Relaxed);
-    Some(Read { entry, range, memory: Vec::new(), found: None })
+    Some(Read { position: 0, entry, range, memory: Vec::new(), found: None })
 }
 
 #[async_trait]
@@ -120,26 +121,28 @@ impl FileCache for DiskCache {
     }
 
     fn read_batch<'a>(&'a self, mut wanted: Vec<FileRead<'a>>) -> BoxFuture<'a, Vec<FileRead<'a>>> {
-        let begin = |wanted: &mut FileRead<'_>| {
-            let read = read_of(self.entry(wanted)?, wanted.range.clone())?;
-            Some(Read { memory: std::mem::take(&mut wanted.buffer), ..read })
+        let (mut reads, hints) = (Vec::with_capacity(wanted.len()), &mut Prefetches::default());
+        for (position, wanted) in wanted.iter_mut().enumerate() {
+            if let Some(read) = self.entry(wanted).and_then(|it| read_of(it, wanted.range.clone()))
+            {
+                read.entry.prefetch_file(hints);
+                reads.push(Read { position, memory: std::mem::take(&mut wanted.buffer), ..read });
+            }
+        }
+        hints.issue();
+        let finish = |wanted: &mut [FileRead<'_>], Read { position, memory, found, .. }| {
+            (wanted[position].buffer, wanted[position].found) = (memory, found);
         };
         if self.reader.is_inline() {
-            for wanted in &mut wanted {
-                if let Some(mut read) = begin(wanted) {
-                    self.reader.read_inline(&mut read);
-                    (wanted.buffer, wanted.found) = (read.memory, read.found);
-                }
+            for mut read in reads {
+                self.reader.read_inline(&mut read);
+                finish(&mut wanted, read);
             }
             return Box::pin(std::future::ready(wanted));
         }
-        let begun = wanted.iter_mut().enumerate().filter_map(|(at, it)| Some((at, begin(it)?)));
-        let (positions, reads): (Vec<_>, Vec<_>) = begun.unzip();
         Box::pin(async move {
-            for (at, read) in positions.into_iter().zip(self.reader.read_all(reads).await) {
-                if let Some(read) = read {
-                    (wanted[at].buffer, wanted[at].found) = (read.memory, read.found);
-                }
+            for read in self.reader.read_all(reads).await {
+                finish(&mut wanted, read);
             }
             wanted
         })
@@ -169,7 +172,8 @@ impl FileCache for DiskCache {
         let start = fastrand::u64(..size_bytes.max(1));
         // It does not count among the file's reads, which keep it in the cache.
         let range = start..size_bytes.min(start + 1);
-        let read = Read { entry: entry.clone(), range, memory: Vec::new(), found: None };
+        let read =
+            Read { position: 0, entry: entry.clone(), range, memory: Vec::new(), found: None };
         let is_read = self.reader.read(read).await.is_some_and(|read| read.found.is_some());
         Some(is_read || entry.removed.load(Relaxed))
     }

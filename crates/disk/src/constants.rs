@@ -71,7 +71,7 @@ pub(crate) const MAX_BUSY_TIMEOUTS: u32 = 8;
 /// The size of the cache of file descriptors, unless a quarter of the process's limit is less.
 pub(crate) const MAX_OPEN_FILES: u64 = 1 << 17;
 /// One read in this many updates its file's recency in that cache. The others skip the lookup.
-pub(crate) const READS_PER_RECENCY_UPDATE: u64 = 16;
+pub(crate) const READS_PER_RECENCY_UPDATE: u64 = 64;
 /// Attempts to lock the folder. A node that was just killed may keep its lock for a moment.
 pub(crate) const LOCK_ATTEMPTS: u32 = 20;
 /// Delay between those attempts.

@@ -7,6 +7,7 @@ use std::sync::{Arc, Weak};
 
 use indexmap::{IndexMap, IndexSet};
 use parking_lot::Mutex;
+use tidemark_env::Prefetches;
 
 use crate::aligned_buffer::PAGE_BYTES;
 use crate::constants::{EVICTION_SAMPLE, NEW_FRACTION};
@@ -20,6 +21,17 @@ pub(crate) struct Entry {
     pub removed: AtomicBool,
     /// A short cut to the file, for as long as the folder keeps it open.
     pub opened: Mutex<Weak<File>>,
+}
+
+impl Entry {
+    /// Prefetches the descriptor, and the counts of references that lie before it.
+    pub fn prefetch_file(&self, hints: &mut Prefetches) {
+        let (file, counts_bytes) = (self.opened.lock().as_ptr(), 2 * size_of::<usize>());
+        hints.add_bytes(
+            file.cast::<u8>().wrapping_sub(counts_bytes),
+            counts_bytes + size_of::<File>(),
+        );
+    }
 }
 
 #[derive(Default)]

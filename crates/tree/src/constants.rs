@@ -159,6 +159,8 @@ pub const BLOCKS_PER_LZ4_TRIAL: u32 = 64;
 /// One in this many blocks from the disk cache enters the block cache. Inserting one costs about as
 /// much as reading it again, and a hot one is soon picked.
 pub const DISK_READS_PER_CACHED_BLOCK: u64 = 8;
+/// One in this many, while most of a tree's cached blocks are evicted before their next read.
+pub const THRASHING_READS_PER_CACHED_BLOCK: u64 = 64;
 /// An SST is downloaded whole once reads have sent a GET for each this much of it.
 pub const DOWNLOAD_BYTES_PER_MISS: u64 = 256 << 10;
 /// But never for fewer misses than this.

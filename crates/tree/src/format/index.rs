@@ -11,7 +11,7 @@ use std::ops::Range;
 use prost::encoding::{decode_varint, encode_varint};
 use smallvec::SmallVec;
 use tidemark_env::Prefetches;
-use tidemark_protocol::compare_keys;
+use tidemark_protocol::{Direction, KeyRangeRef, compare_keys};
 
 use super::abbreviated_key::{shared_bytes, suffix};
 use crate::error::Problem;
@@ -138,12 +138,29 @@ impl Index {
 
     /// The only block that can contain `key`. No block before it holds a higher key.
     pub fn block_of(&self, key: &[u8]) -> BlockHandle {
-        self.search(key, Ordering::is_le)
+        self.search(key, Ordering::is_le).0
     }
 
     /// The last block that can contain a key below `end`.
     pub fn block_below(&self, end: Option<&[u8]>) -> BlockHandle {
-        end.map_or_else(|| self.handle(self.blocks - 1), |end| self.search(end, Ordering::is_lt))
+        end.map_or_else(|| self.handle(self.blocks - 1), |end| self.search(end, Ordering::is_lt).0)
+    }
+
+    /// The block in which a range begins, and whether the range is sure to end there too. It is if the
+    /// separator at the block's far side parts from the range's bounds before they part from each other.
+    pub fn first_block(&self, keys: KeyRangeRef<'_>, direction: Direction) -> (BlockHandle, bool) {
+        let common_bytes = keys.end.map_or(0, |end| shared_bytes(keys.start, end));
+        match (direction, keys.end) {
+            (Direction::Forward, _) => {
+                let (handle, [_, next_bytes]) = self.search(keys.start, Ordering::is_le);
+                (handle, next_bytes < common_bytes)
+            }
+            (Direction::Reverse, Some(end)) => {
+                let (handle, [own_bytes, _]) = self.search(end, Ordering::is_lt);
+                (handle, own_bytes < common_bytes)
+            }
+            (Direction::Reverse, None) => (self.block_below(None), false),
+        }
     }
 
     pub fn handle(&self, number: u32) -> BlockHandle {
@@ -185,8 +202,9 @@ impl Index {
         })
     }
 
-    /// The last block whose separator compares with `key` as `fits` wants, or else the first.
-    fn search(&self, key: &[u8], fits: impl Fn(Ordering) -> bool) -> BlockHandle {
+    /// The last block whose separator compares with `key` as `fits` wants, or else the first. With the bytes
+    /// that `key` shares with that separator, and at most with the next.
+    fn search(&self, key: &[u8], fits: impl Fn(Ordering) -> bool) -> (BlockHandle, [usize; 2]) {
         let group = self.group_of(key, &fits);
         let mut entries = self.entries_from(group).take(GROUP_BLOCKS as usize);
         let (first, mut found) = entries.next().expect("no group is empty");
@@ -197,13 +215,13 @@ impl Index {
                 let key = &key[separator.shared_bytes..];
                 let same_bytes = shared_bytes(separator.rest, key);
                 if !fits(separator.rest.get(same_bytes).cmp(&key.get(same_bytes))) {
-                    break;
+                    return (found, [matched_bytes, separator.shared_bytes + same_bytes]);
                 }
                 matched_bytes = separator.shared_bytes + same_bytes;
             }
             found = handle;
         }
-        found
+        (found, [matched_bytes, usize::MAX])
     }
 
     fn entries_from(&self, group: usize) -> impl Iterator<Item = (Separator<'_>, BlockHandle)> {
@@ -262,7 +280,7 @@ mod tests {
 
     proptest! {
         #[test]
-        fn a_search_misses_no_key(keys in prop::collection::btree_set(key(), 1..80), probe in key()) {
+        fn a_search_misses_no_key(keys in prop::collection::btree_set(key(), 1..80), probe in key(), more in key()) {
             let keys = Vec::from_iter(keys);
             let mut builder = IndexBuilder::default();
             for (number, key) in keys.iter().enumerate() {
@@ -278,6 +296,15 @@ mod tests {
             let below = keys.partition_point(|key| *key < probe) as u32;
             for found in [index.block_of(&probe), index.block_below(Some(&probe))] {
                 prop_assert!((below.saturating_sub(1)..=below).contains(&found.number));
+            }
+            for shared in 0..=probe.len() {
+                let other = [&probe[..shared], &more].concat();
+                let (start, end) = (probe.as_slice().min(&other), Some(probe.as_slice().max(&other)));
+                let (first, last) = (index.block_of(start), index.block_below(end));
+                for (direction, expected) in [(Direction::Forward, first), (Direction::Reverse, last)] {
+                    let (found, is_only) = index.first_block(KeyRangeRef { start, end }, direction);
+                    prop_assert!(found == expected && (!is_only || last.number <= first.number));
+                }
             }
         }
     }

@@ -86,6 +86,9 @@ impl<'a> Engine<'a> {
     ) -> bool {
         let mut probes = Probes::new();
         probe_filters(self.sources, queries.take(STAGED_LOOKUPS), &mut probes);
+        let ranges = probes.iter().filter(|probe| matches!(probe.query, QueryRef::Range(..)));
+        let iters: usize = ranges.map(|probe| probe.runs.count()).sum();
+        self.iters.reserve(iters);
         for &Probe { query, hash, runs } in &probes {
             let (source, number) = (&self.sources[query.store()], output.next_query());
             let is_empty = runs.is_empty() && source.view.unflushed.is_empty();
@@ -97,7 +100,6 @@ impl<'a> Engine<'a> {
                 QueryRef::Range(_, range) => {
                     source.version.rows.note_page();
                     (!is_empty && !range.is_empty()).then(|| {
-                        self.iters.reserve(probes.len());
                         let (first, limits) = (self.iters.len(), (runs, self.page_bytes));
                         let mut merge = MergeIter::new(source, range, limits, &mut self.iters);
                         if let DeadRows::EndInDelete(most) = self.dead_rows {
@@ -114,7 +116,7 @@ impl<'a> Engine<'a> {
             if self.lookups.is_empty() {
                 self.lookups.reserve(probes.len());
                 self.ready.reserve(probes.len());
-                self.loads.reserve(probes.len());
+                self.loads.reserve(probes.len() + iters);
             }
             self.ready.push(self.lookups.len() as u32);
             self.lookups.push(Lookup { query, number, has_missed: false, awaited_loads: 0, state });

@@ -8,6 +8,7 @@ use tidemark_protocol::{Direction, QueryRef};
 
 use super::range_query::RangeQuery;
 use super::source::{RunSet, Source};
+use super::view::View;
 use crate::constants::{MAX_PREFETCHED_TABLE_FILES, STAGED_LOOKUPS};
 use crate::format::{Filter, abbreviated_key};
 use crate::sst::{LedKey, Loaded, TableFile};
@@ -31,13 +32,26 @@ struct Candidate<'a> {
     filter: Option<(&'a Filter, u64)>,
 }
 
-/// Prefetches the table of each of `sources`.
-pub fn prefetch_tables(sources: &[Source<'_>]) {
-    let hints = &mut Prefetches::default();
-    for files in sources.iter().map(|source| &source.table.files) {
-        hints.add(&files[..files.len().min(MAX_PREFETCHED_TABLE_FILES)]);
+/// Adds a source for each of `views`, and prefetches what every lookup in it touches.
+pub fn open_sources<'a>(
+    views: impl Iterator<Item = &'a View>,
+    sources: &mut SmallVec<[Source<'a>; 4]>,
+) {
+    let (views, hints) = (SmallVec::<[_; 16]>::from_iter(views), &mut Prefetches::default());
+    for View { version, .. } in views.iter().copied() {
+        hints.add(&*version.table);
+        hints.add(&*version.io);
+        version.rows.prefetch(hints);
     }
     hints.issue();
+    sources.reserve(views.len());
+    for source in views.into_iter().map(Source::new) {
+        let files = &source.table.files;
+        hints.add(&*source.table);
+        hints.add(&files[..files.len().min(MAX_PREFETCHED_TABLE_FILES)]);
+        hints.issue();
+        sources.push(source);
+    }
 }
 
 pub fn probe_filters<'a>(

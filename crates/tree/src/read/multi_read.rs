@@ -12,7 +12,7 @@ use tidemark_protocol::{QueryRef, RangeRef, Record, ResultRef};
 
 use super::buffer::Buffer;
 use super::engine::Engine;
-use super::filter_probe::prefetch_tables;
+use super::filter_probe::open_sources;
 use super::loader::{Failure, Loader};
 use super::source::Source;
 use super::view::View;
@@ -152,9 +152,8 @@ pub async fn multi_read<'a>(
     output: &mut ReadOutput,
 ) -> Result<(), Error> {
     let mut sources = SmallVec::<[Source<'_>; 4]>::new();
-    views.for_each(|view| sources.push(Source::new(view)));
+    open_sources(views, &mut sources);
     let Some(first) = sources.first() else { return Ok(()) };
-    prefetch_tables(&sources);
     let (env, disk) = (&first.version.io.resources.env, first.version.io.resources.disk.as_deref());
     let mut engine = Engine::new(&sources, limits.memory, limits.page_bytes);
     engine.cut_cold = limits.cut_cold && disk.is_none();

@@ -15,7 +15,7 @@ use crate::constants::{
 };
 use crate::format::{Block, BlockHandle, Entry, Index, PackedBlock};
 use crate::resources::{Allowance, Loan};
-use crate::sst::{LedKey, TableFile, TableRun};
+use crate::sst::{TableFile, TableRun};
 use crate::version::MemoryBatch;
 
 /// The result of [`RunIter::seek`].
@@ -209,8 +209,8 @@ impl<'a> RunIter<'a> {
         };
         let is_quick = || other.sst.is_likely_on_disk();
         match query.direction {
-            Direction::Forward => own.is_above(LedKey::new(&other.sst.meta.last)) && is_quick(),
-            Direction::Reverse => own.is_below(LedKey::new(&other.sst.meta.first)) && is_quick(),
+            Direction::Forward => other.ends_before(own) && is_quick(),
+            Direction::Reverse => own.ends_before(other) && is_quick(),
         }
     }
 
@@ -368,7 +368,13 @@ impl<'a> RunIter<'a> {
                 self.next = match self.unfinished.take() {
                     Some(number) if self.blocks_left(file, number, query) == 0 => None,
                     Some(number) => Some(block_after(file, number, query.direction)),
-                    None => first_block(file, query)?,
+                    None if may_have_rows(file, query)? => {
+                        let (handle, is_only) =
+                            index(file).first_block(query.keys, query.direction);
+                        self.last = is_only.then_some(handle.number);
+                        Some(handle)
+                    }
+                    None => None,
                 };
             }
             if let Some(handle) = self.next {
@@ -507,19 +513,15 @@ fn index(file: &TableFile) -> &Index {
     &file.loaded().expect("the file at hand has been searched").index_filter.index
 }
 
-fn first_block(file: &TableFile, query: &RangeQuery<'_>) -> Result<Option<BlockHandle>, IterState> {
+fn may_have_rows(file: &TableFile, query: &RangeQuery<'_>) -> Result<bool, IterState> {
     if query.rules_out(file) {
-        return Ok(None);
+        return Ok(false);
     }
     let loaded = file.loaded().ok_or(IterState::Stalled)?;
-    let may_have_rows = match query.prefix_hash(file) {
+    Ok(match query.prefix_hash(file) {
         Some(hash) => loaded.prefixes.may_hold(hash),
         None => loaded.index_filter.overlaps(query.keys),
-    };
-    Ok(may_have_rows.then(|| match query.direction {
-        Direction::Forward => index(file).block_of(query.keys.start),
-        Direction::Reverse => index(file).block_below(query.keys.end),
-    }))
+    })
 }
 
 fn block_after(file: &TableFile, number: u32, direction: Direction) -> BlockHandle {

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use parking_lot::Mutex;
 use tidemark_protocol::Name;
@@ -58,7 +58,14 @@ const NAMES: [&str; 19] = [
     "prefills",
 ];
 
-/// Striped, so that cores that read different trees seldom write the same cache line.
+thread_local! {
+    static STRIPE: usize = {
+        static THREADS: AtomicUsize = AtomicUsize::new(0);
+        THREADS.fetch_add(1, Relaxed) % STRIPES
+    };
+}
+
+/// Striped by thread, so that a count's cache line stays with one core.
 #[derive(Default)]
 pub struct Counters([Stripe; STRIPES]);
 
@@ -67,8 +74,8 @@ pub struct Counters([Stripe; STRIPES]);
 struct Stripe([AtomicU64; NAMES.len()]);
 
 impl Counters {
-    pub fn add(&self, stripe: u64, counter: Counter, amount: u64) {
-        self.0[stripe as usize % STRIPES].0[counter as usize].fetch_add(amount, Relaxed);
+    pub fn add(&self, counter: Counter, amount: u64) {
+        self.0[STRIPE.with(|stripe| *stripe)].0[counter as usize].fetch_add(amount, Relaxed);
     }
 
     pub fn total(&self, counter: Counter) -> u64 {

@@ -6,6 +6,7 @@
 //! disk admission.
 
 mod background_buffer_limits;
+mod block_admission;
 mod block_cache_purge;
 mod compaction_limiter;
 mod compaction_pacer;

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidemark_env::Instant;
+use tidemark_env::{Instant, Prefetches};
 use tidemark_protocol::KeyRange;
 use tokio::sync::Notify;
 
@@ -71,6 +71,13 @@ impl RowCache {
             hits: AtomicU64::default(),
             changed: Notify::new(),
         })
+    }
+
+    /// Prefetches what a lookup touches even if the cache is empty.
+    #[inline]
+    pub fn prefetch(&self, hints: &mut Prefetches) {
+        hints.add(&self.io);
+        hints.add(&self.is_empty);
     }
 
     pub fn note_get(&self) {

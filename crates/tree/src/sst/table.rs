@@ -140,6 +140,9 @@ impl<'a> TableRun<'a> {
     /// 64 bytes.
     #[inline]
     pub fn files_for(self, key: LedKey<'_>) -> &'a [TableFile] {
+        if let [file] = self.files {
+            return if file.is_below(key) || file.is_above(key) { &[] } else { self.files };
+        }
         let files = &self.files[self.files.partition_point(|file| file.is_below(key))..];
         &files[..files.iter().take_while(|file| !file.is_above(key)).count()]
     }
@@ -185,6 +188,13 @@ impl TableFile {
     pub fn is_above(&self, key: LedKey<'_>) -> bool {
         let whole = || self.sst.meta.first[..].cmp(abbreviated_key::clip(key.bytes));
         self.leads[0].cmp(&key.lead).then_with(whole).is_gt()
+    }
+
+    /// Whether all its keys are certainly below those of `other`.
+    #[inline]
+    pub fn ends_before(&self, other: &Self) -> bool {
+        let whole = || self.sst.meta.last.cmp(&other.sst.meta.first);
+        self.leads[1].cmp(&other.leads[0]).then_with(whole).is_lt()
     }
 
     /// `None` if not even its index is in memory.
