@@ -57,6 +57,7 @@ either what was chosen or a target that was missed.
 | [warm-up-plan](warm-up-plan.md) | What should a replica load before reads ask for it? | What one pure function says, in four lanes by urgency. |
 | [disk-cache](disk-cache.md) | What is the cheapest way to read 3 KB from a local disk? | io_uring, or a plain `pread` on tmpfs. |
 | [pacing](pacing.md) | How does background work keep out of the way of reads? | Compactions run at a rate that follows flushes and their backlog, and yield the core between slices. |
+| [waves](waves.md) | Why did compactions still come in waves? | Trees were in step, and merging flushes were not paced. Thresholds are now staggered. |
 | [fast-writers](fast-writers.md) | Why did fast writers fall behind on small nodes? | Memory was held for two requests to storage. Segments now spill to the disk cache. |
 | [large-values](large-values.md) | Why did overwrites of large values cost four times what RocksDB's do? | Wake-ups, and memory held for requests. They now cost 2 to 2.6 times as much, which misses the target. |
 | [background-cpu](background-cpu.md) | What does a node spend beside reads? | A flush merges what is due, on the thread that makes its requests. About 8 µs a payment are left, and the aim of 5 is missed. |

@@ -3,6 +3,8 @@
 **Decision.** A node's compactions write at three times its recent flushes, or faster if one of them would otherwise end after its tree is out of run slots.
 Jobs take turns. Flushes and compactions offer their core to other threads between slices. **The effect on read latency at full scale is not measured yet.**
 
+**Later** [the rate, the deadline and the yields changed](waves.md).
+
 ## The problem
 
 Slow seconds coincided with [waves of compactions](stalls.md#waves-of-compactions) at 3.7 times the mean. Each compaction ran as fast as its thread could.

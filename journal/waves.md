@@ -1,0 +1,65 @@
+# Why did compactions still come in waves?
+
+**The decision.** Each new primary staggers its picker's thresholds. The runs that a flush merges count toward [the pacer](pacing.md), and a compaction's
+deadline follows its tree's mean rate of flushes. Flush, storage and disk-write threads take a long time slice, so that readers preempt them.
+**The effect on read latency at full scale is not measured.**
+
+## The problem
+
+About 20 s after the load of `peak` starts, compactions wrote 3 to 5 times their mean, although they were paced. A series of `compacted_bytes` beside
+`compaction_pace_bytes_per_s` showed three causes.
+
+- **The schedule does not depend on a tree's size.** With 8 run slots, everything is compacted at about the 9th, the 45th and the 165th flush. The preload makes 40 flushes, and the
+  45th comes 25 s later. Any job whose tasks start together and flush by age has such waves.
+- **Merging flushes were not paced.** A flush takes up to 8 MiB of runs with it, which in `peak` is most compactions.
+- **One tree could lift the pacing of its whole node.** A deadline was counted in the tree's *last* gap between flushes. After one early flush it was 25 ms, and the pace of
+  two nodes went from 34 MB a second to 5,400.
+
+## The stagger
+
+The picker's model ran 100 trees with equal flushes, for five times the tree's size in flushes. Each cell has the bytes compacted for each byte flushed,
+and the worst flush period over the mean.
+
+| trees of 40 flushes; of 300 | growing | overwritten | expiring |
+| --- | --- | --- | --- |
+| in step | 3.55, 15.5; 4.51, 14.6 | 2.11, 11.2; 3.73, 8.6 | 1.65, 6.4; 3.70, 5.2 |
+| only the binomial threshold varies | 3.59, 15.4; 4.81, 13.7 | 2.15, 10.0; 3.85, 7.7 | 1.65, 6.2; 3.77, 3.0 |
+| all three thresholds vary, for good | 3.62, 3.6; 5.43, 5.4 | 2.20, 2.5; 4.00, 3.9 | 1.67, 2.7; 3.91, 2.5 |
+| **all three, fading over 128 flushes** | 3.47, 4.0; 4.96, 8.8 | 2.15, 2.5; 3.71, 6.1 | 1.65, 3.1; 3.71, 2.3 |
+
+A lasting stagger costs trees of 2,000 flushes 4 to 10% more writing. One that fades costs them nothing, and trees that are out of step stay so.
+The widths differed a little between these rows and the code, which has one constant for all three.
+
+## The pace
+
+The rate is 2.25 times the node's flushes, where it was 3 and merging flushes came on top. Those may take three quarters of it. Beyond that a flush leaves its runs to a compaction.
+
+The gap between flushes is now a moving average. And a large compaction no longer has to end within three flushes: younger runs merge with each other while it lasts, so the tree
+does not reach its cap. It asks for 64 times its tree's rate of flushes at most. A tree at its cap, a full disk and ranges among dead rows hurry it as before.
+
+`peak --scale 0.04 --cache-on-tmpfs`, both builds at once for 47 s, at a load average of 120. This is one pair, and has the stagger too.
+
+| | compacted, MB a second: mean, worst 5 s | highest pace | most runs |
+| --- | --- | --- | --- |
+| before | 13.1, 33.1 | 5,416 | 12 |
+| after | 11.0, 17.9 | 46 | 10 |
+
+## The core
+
+Compactions run at nice 10 and yield. But most of what a compacted byte costs is spent on other threads: its upload, the standby's download, and two writes to a disk cache. Flushes
+and leases wait for those threads, so a low priority would be dangerous.
+
+A reader that sleeps for a millisecond and works for 0.4 shared one core with a thread that works in bursts of 3 ms. Linux 7.3, 1,500 wake-ups each. The last column is that thread's share of the core when the reader never sleeps.
+
+| the background thread | the reader's delay: p90, p99, µs | share |
+| --- | --- | --- |
+| as it is | 2,293, 2,852 | 0.30 |
+| `SCHED_BATCH` | 2,350, 2,857 | 0.30 |
+| nice 10 | 2,172, 2,778 | 0.09 |
+| nice 10 and `sched_yield`, as compactions are | 241, 1,038 | 0.06 |
+| `SCHED_IDLE` | 91, 3,062 | 0.00 |
+| **a time slice of 20 ms** | **108**, 3,192 | **0.30** |
+
+So a long slice spares most readers the wait, though not the last hundredth, and starves nobody. It needs Linux 6.12. It replaces the yields of flushes and of writes to tmpfs.
+
+**Wrong guess:** that a long slice [does nothing](node-cpu.md#the-third-pass). Beside a thread that never sleeps it does, since a reader preempts that anyway.
