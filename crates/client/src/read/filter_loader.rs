@@ -143,7 +143,8 @@ impl FilterLoader {
                 }
             };
             let (partition, incarnation) = (Some(opened.id.to_wire()), opened.incarnation.0);
-            let request = wire::ReadFilter { partition, incarnation, file, start };
+            let request =
+                wire::ReadFilter { partition, incarnation, file, start, of_prefixes: false };
             match self.call(request::Body::ReadFilter(request)).await {
                 Ok(reply::Body::FilterPage(page)) => {
                     self.with_partition(|it| it.filter.take_page(&page))?;

@@ -34,9 +34,9 @@ impl FilterReader {
         sources: &Sources,
         request: wire::ReadFilter,
     ) -> Result<wire::FilterPage, Refusal> {
-        let wire::ReadFilter { partition, incarnation, file, start } = request;
+        let wire::ReadFilter { partition, incarnation, file, start, of_prefixes } = request;
         let read = |view: View| async move {
-            let page = view.read_filter(&file, start).await.map_err(refusal)?;
+            let page = view.read_filter(&file, start, of_prefixes).await.map_err(refusal)?;
             page.ok_or_else(|| Refusal::new(Reason::ViewLost, "the file has been replaced"))
         };
         self.with_view(sources, partition, (incarnation, 0), read).await

@@ -1,7 +1,7 @@
 //! Gives an owner the filters of a view's files, so that it can answer for absent keys itself. No row is read.
 
 use bytes::Bytes;
-use tidemark_protocol::wire;
+use tidemark_protocol::{Prefix, wire};
 
 use super::View;
 use crate::constants::{FILTER_PAGE_BYTES, MAX_LISTED_FILTERS};
@@ -39,11 +39,13 @@ impl View {
         })
     }
 
-    /// One page of a listed file's filter, from slot `start` on. `None` if the view has no such file.
+    /// One page of a listed file's filter of keys or of escaped prefixes, from slot `start` on.
+    /// `None` if the view has no such file.
     pub async fn read_filter(
         &self,
         id: &[u8],
         start: u32,
+        of_prefixes: bool,
     ) -> Result<Option<wire::FilterPage>, Error> {
         let Some(file) = self.version.files().find(|file| id_of(&file.meta) == id) else {
             return Ok(None);
@@ -56,13 +58,20 @@ impl View {
         }
         let memory = ReadMemory::new(&self.version.io.resources.reads);
         let _loan = memory.allowance(true).borrow(FILTER_PAGE_BYTES as u64).await?;
-        let loaded = file.with_filters().filter(|it| !it.lacks_keys).ok_or(Error::NoRoom)?;
-        let layout = loaded.keys.layout();
+        let loaded =
+            file.with_filters().filter(|it| of_prefixes || !it.lacks_keys).ok_or(Error::NoRoom)?;
+        let filter = match (of_prefixes, file.meta.prefix()) {
+            (false, _) => &loaded.keys,
+            (true, Prefix::Escaped) => &loaded.prefixes,
+            (true, Prefix::Bytes(_)) => &Filter::default(),
+        };
+        let layout = filter.layout();
         Ok(Some(wire::FilterPage {
             seed: layout.seed(),
             segment_length: layout.segment_length(),
             size_bytes: layout.slots() as u32,
-            fingerprints: loaded.keys.low_bytes(start as usize, FILTER_PAGE_BYTES).into(),
+            of_prefixes,
+            fingerprints: filter.low_bytes(start as usize, FILTER_PAGE_BYTES).into(),
         }))
     }
 }

@@ -4,6 +4,7 @@ mod cached_scans;
 mod caches;
 mod compactions;
 mod corruption;
+mod file_filters;
 mod fixture;
 mod known_ranges;
 mod late_filters;

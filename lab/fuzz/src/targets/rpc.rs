@@ -172,7 +172,13 @@ impl NodeUnderTest {
         match runs.into_iter().flat_map(|run| run.files).next() {
             Some(wire::FilterFile { id: file, size_bytes, .. }) => {
                 let start = random.u32(..=2 * size_bytes);
-                Body::ReadFilter(wire::ReadFilter { partition, incarnation, file, start })
+                Body::ReadFilter(wire::ReadFilter {
+                    partition,
+                    incarnation,
+                    file,
+                    start,
+                    of_prefixes: start % 2 == 1,
+                })
             }
             None => Body::ListFilters(list),
         }

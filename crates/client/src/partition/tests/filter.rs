@@ -72,6 +72,7 @@ fn filter_of(hashes: &[u64], seed: u64) -> Option<wire::FilterPage> {
         fingerprints[layout.slots_of(mixed)[0]] = FilterLayout::fingerprint(mixed) as u8;
     }
     hashes.iter().all(|&hash| layout.may_hold(&fingerprints, hash)).then(|| wire::FilterPage {
+        of_prefixes: false,
         seed,
         segment_length: SEGMENT_LENGTH,
         size_bytes: FILTER_BYTES,
