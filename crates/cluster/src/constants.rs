@@ -54,6 +54,8 @@ pub(crate) const SLOW_DELAY: Duration = Duration::from_millis(5);
 /// A node must be slow for this many leases, so that no single stall moves a task. Meanwhile clients
 /// read from its standbys.
 pub(crate) const SLOW_FOR_LEASES: u32 = 3;
+/// It must be slow this many times as long while slots move to or from it, or its GETs are queued.
+pub(crate) const LOADING_SLOW_FOR_FACTOR: u32 = 2;
 /// A time in which it is not slow takes this many times as much off that.
 pub(crate) const SLOWNESS_DECAY: u32 = 2;
 /// A node whose load is over this share of every peer's is not held to be slow.

@@ -310,6 +310,39 @@ async fn a_slow_node_waits_for_standbys_that_never_get_warm_only_if_its_tasks_ar
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_slow_node_loses_its_tasks_although_slots_move_to_it_or_its_gets_are_queued() {
+    for is_moving in [true, false] {
+        let mut world = World::running(1, 4, 12).await;
+        (world.nodes[0].stays_cold, world.nodes[0].storage_gets_queued) = (is_moving, !is_moving);
+        if is_moving {
+            assert!(world.nodes[3].member.drain().now_or_never().is_none());
+        }
+        world.ail(0, Ailments { answer_delay: ms(30), ..Ailments::default() });
+        assert_loses_its_tasks(&mut world, 0, 40, Trouble::SlowAnswers).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_task_stalls_for_10_s_on_a_node_whose_storage_is_too_slow_for_a_lease_of_1_s() {
+    for (seed, delay_ms) in (0..12).zip([500, 700, 900, 1200].into_iter().cycle()) {
+        let (mut world, node) = (World::new(seed), seed as usize % 3);
+        world.lease = Some(ms(1000));
+        world.start(3);
+        world.run(5).await;
+        world.open(12);
+        world.run(5).await;
+        *world.nodes[node].link.faults.lock() = slow_storage(delay_ms);
+        world.run(10).await;
+        for second in 10..120 {
+            let primaries = world.primaries();
+            let found = (primaries[node], primaries.iter().sum());
+            assert_eq!(found, (0, 12), "{delay_ms} ms, second {second}");
+            world.run(1).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_node_that_is_slow_on_and_off_does_not_flap() {
     let mut world = World::running(1, 3, 12).await;
     for _ in 0..20 {
@@ -437,8 +470,8 @@ async fn no_verdict_gives_a_task_two_writers_and_every_trouble_ends() {
             world.run((world.env.random() % 12) as u32).await;
         }
         heal(&world);
-        world.run(30).await;
-        assert_eq!(world.primaries().iter().sum::<usize>(), 10);
+        world.run(25).await;
+        world.tasks.iter_mut().for_each(|task| task.longest_stall = task.stalled);
         for waited_s in 0.. {
             if world.nodes.iter().all(|node| node.member.trouble() == Trouble::None) {
                 break;
@@ -447,6 +480,8 @@ async fn no_verdict_gives_a_task_two_writers_and_every_trouble_ends() {
             world.run(1).await;
         }
         world.run(30).await;
+        // Tasks are handed back whenever a probation ends, so at no one moment must all have a writer.
+        assert!(world.longest_stall() < Duration::from_secs(2));
         // A trial upload may land again after its delete.
         world.store.lock().objects.retain(|path, _| !path.starts_with("cluster/heartbeats/"));
         world.assert_settled();

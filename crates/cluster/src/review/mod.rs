@@ -58,15 +58,17 @@ pub(crate) struct Limits {
 }
 
 impl Limits {
-    /// A short lease asks for a quick takeover of the dead, and not for a harsher judgement.
+    /// A short lease asks for a quick takeover of the dead, and not for a harsher judgement. But storage
+    /// must be fast enough for it to run.
     pub fn of(lease: Duration) -> Self {
+        let no_storage = (lease / 2).mul_f64(STORAGE_FAILS_SHARE);
         let lease = lease.max(DEFAULT_LEASE);
         Self {
             period: lease / 8,
             probe_timeout: lease / 4,
             storage_timeout: lease / 2,
             no_answers: (lease / 4).mul_f64(UNREACHABLE_SHARE),
-            no_storage: (lease / 2).mul_f64(STORAGE_FAILS_SHARE),
+            no_storage,
             no_uploads: lease,
             slow_storage: lease / 8,
             slow_for: lease * SLOW_FOR_LEASES,

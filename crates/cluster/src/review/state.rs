@@ -11,7 +11,9 @@ use super::Limits;
 use super::delay::{RecentDelay, RequestTimer};
 use super::probation::Probation;
 use super::verdict::{Evidence, Witness, is_failure, is_slowness};
-use crate::constants::{MAX_ADDRESS_BYTES, MAX_HEARD_PEERS, OUTLIER_FACTOR};
+use crate::constants::{
+    LOADING_SLOW_FOR_FACTOR, MAX_ADDRESS_BYTES, MAX_HEARD_PEERS, OUTLIER_FACTOR,
+};
 use crate::placement::MemberEntry;
 
 #[derive(Default)]
@@ -132,8 +134,8 @@ impl Review {
         !self.watched.is_empty() && self.watched.values().all(|it| it.last() >= limits.no_answers)
     }
 
-    /// Judges the node, which is `member` if the placement of these `members` lists it. One that
-    /// `is_moving` slots, is throttled or is busier than its peers has an excuse for being slow.
+    /// Judges the node, which is `member` if the placement of these `members` lists it. One that is
+    /// busier than its peers is not held to be slow. One that `is_moving` slots or is throttled gets more time.
     pub(super) fn judge(
         &mut self,
         now: Instant,
@@ -158,10 +160,11 @@ impl Review {
         let evidence =
             Evidence { limits, own: &own, storage: self.storage.mean(), witnesses, is_cut_off };
         let verdict = evidence.verdict();
-        let is_excused = is_slowness(verdict)
-            && self.trouble() == Trouble::None
-            && (is_moving || self.is_throttled || evidence.is_busier());
+        let is_excused =
+            is_slowness(verdict) && self.trouble() == Trouble::None && evidence.is_busier();
         self.verdict = if is_excused { Trouble::None } else { verdict };
-        self.probation.note(now, self.verdict, member.is_some(), limits);
+        let is_loading = is_moving || self.is_throttled;
+        let slow_for = limits.slow_for * if is_loading { LOADING_SLOW_FOR_FACTOR } else { 1 };
+        self.probation.note(now, self.verdict, member.is_some(), Limits { slow_for, ..limits });
     }
 }
