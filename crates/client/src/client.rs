@@ -183,6 +183,11 @@ impl Client {
         self.0.ask_node(address, body).await.map(drop)
     }
 
+    /// Asks the node at `address` to hand over all its partitions, and then to exit for good.
+    pub async fn drain(&self, address: &str) -> Result<(), Error> {
+        self.0.ask_node(address, request::Body::Drain(wire::Drain {})).await.map(drop)
+    }
+
     /// Counters and gauges over all tasks, each name ending in its unit.
     pub fn metrics(&self) -> Vec<(&'static str, u64)> {
         let mut metrics = self.0.metrics.list();

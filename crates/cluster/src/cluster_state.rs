@@ -60,6 +60,8 @@ pub(crate) struct ClusterState {
     pub index: Option<u32>,
     /// Since when `index` has been `None`.
     pub joining_since: Option<Instant>,
+    /// The longest that it has seen meanwhile. It may have to wait that out, even if no placement lists it.
+    pub longest_lease: Duration,
     /// When `index` was last set.
     pub admitted: Instant,
     /// The member that a peer's probe has last reached, and when one first did.
@@ -77,6 +79,8 @@ pub(crate) struct ClusterState {
     pub moving: bool,
     pub planning: bool,
     pub is_draining: bool,
+    /// It drains only to restart, so others need not copy its replicas.
+    pub is_restarting: bool,
     /// The drain has stopped waiting for other nodes to warm up.
     pub drain_timed_out: bool,
     /// The drain has finished.
@@ -109,6 +113,7 @@ impl Shared {
         let joining_since = state.joining_since.unwrap_or_else(|| self.env.now());
         state.joining_since = member.is_none().then_some(joining_since);
         if member.is_some() {
+            state.longest_lease = Duration::ZERO;
             state.cluster = Some(state.placement.cluster);
             self.cluster.0.store(state.placement.cluster, Relaxed);
         }

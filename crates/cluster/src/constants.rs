@@ -126,9 +126,9 @@ pub(crate) const RELIEF_LASTS: Duration = Duration::from_secs(24 * 3600);
 
 // Moves.
 
-/// A move for balance goes ahead after this long, whether or not its target is warm.
+/// A move for balance is called off if its target is not warm after this long.
 pub(crate) const WARMING_TIMEOUT: Duration = Duration::from_secs(300);
-/// The same for the moves of a member in trouble, whose tasks suffer while it waits.
+/// The moves of a member in trouble go ahead cold after this long, since its tasks suffer while it waits.
 pub(crate) const TROUBLED_WARMING_TIMEOUT: Duration = Duration::from_secs(10);
 /// A large slot gets as long as it takes at this rate. That is half of what each of
 /// [`MAX_MOVES_TO_A_MEMBER`] new standbys gets at the default GET rate.
@@ -146,6 +146,18 @@ pub(crate) const DRAIN_CHECKS_PER_LEASE: u32 = 2;
 pub(crate) const BACKLOG_RISE_PART: u32 = 4;
 /// Within this share of a lease, primaries have seen a new member and have called it.
 pub(crate) const INTRODUCTION_SHARE: f64 = 0.5;
+
+// Restarts and lost zones.
+
+/// A node is waited for no longer than its replicas take at this rate, so that a second replica of little
+/// state is not missing for long. From 10 GB on, that is the whole default of 10 minutes.
+pub(crate) const AWAITED_BYTES_PER_S: u64 = 16 << 20;
+/// But one that has said that it restarts is waited for at least this long.
+pub(crate) const MIN_RESTART_WAIT: Duration = Duration::from_secs(60);
+/// How often the planner writes down how much longer a node is waited for.
+pub(crate) const ABSENCE_COUNTDOWN_STEP: Duration = Duration::from_secs(30);
+/// A lost zone's replicas are rebuilt only while that leaves the other members this full on average.
+pub(crate) const REBUILD_LIMIT: u64 = crate::NODE_CAPACITY / 10 * 8;
 
 // What an imbalance must outlast. The samples span two minutes, twice `LOAD_WINDOW`, so a burst that
 // is shorter than a minute never shows in all of them.

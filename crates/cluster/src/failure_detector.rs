@@ -155,6 +155,10 @@ impl FailureDetector {
         troubled.map(|lease| (lease.address.clone(), lease.trouble())).collect()
     }
 
+    pub fn longest_lease(&self) -> Duration {
+        self.entries.values().map(|entry| entry.duration).max().unwrap_or_default()
+    }
+
     /// Who would found the next cluster: the first live member among those not yet admitted.
     pub fn founder(&self, placement: &Placement) -> Option<MemberId> {
         let waits =

@@ -100,6 +100,18 @@ pub(crate) struct Lease {
     /// Some peer answers its probes.
     #[prost(bool, tag = "22")]
     pub reaches_a_peer: bool,
+    /// Empty if the node was given none.
+    #[prost(string, tag = "23")]
+    pub zone: String,
+    /// For how long its slots should be reserved for its node, were it to leave now.
+    #[prost(uint64, tag = "24")]
+    pub restart_timeout_ms: u64,
+    /// It is draining only to restart with its disk cache.
+    #[prost(bool, tag = "25")]
+    pub is_restarting: bool,
+    /// The slots whose move should be called off, since its target does not get warm. In order.
+    #[prost(uint32, repeated, tag = "26")]
+    pub overdue: Vec<u32>,
 }
 
 impl Lease {

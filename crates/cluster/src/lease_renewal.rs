@@ -10,7 +10,9 @@ use tidemark_protocol::wire::Trouble;
 use tidemark_storage::{Swap, Tag};
 
 use crate::cluster_state::{ClusterState, Shared};
-use crate::constants::{LEASE_VALID_SHARE, MAX_PROBATION_DOUBLINGS};
+use crate::constants::{
+    AWAITED_BYTES_PER_S, LEASE_VALID_SHARE, MAX_PROBATION_DOUBLINGS, MIN_RESTART_WAIT,
+};
 use crate::format::encode;
 use crate::lease::{Lease, MemberId, whole_ms};
 use crate::load::LoadTracker;
@@ -98,7 +100,9 @@ impl Renewer<'_> {
         let is_needed = |member: u32| {
             let stays = |(other, entry): (u32, &MemberEntry)| other != member && !entry.draining;
             // Other primaries decide when its standbys are replaced, so it can only stop waiting.
-            let needs = |slot: &Slot| match state.drain_timed_out {
+            let is_reserved =
+                |slot: &Slot| slot.reserved.is_some_and(|it| it.absence == self.id.random);
+            let needs = |slot: &Slot| match state.drain_timed_out || is_reserved(slot) {
                 true => slot.primary == member,
                 false => slot.role(member) != Role::None,
             };
@@ -113,10 +117,14 @@ impl Renewer<'_> {
 
     fn next_lease(&mut self) -> Lease {
         let Shared { env, config, state, .. } = self.shared;
-        let (placement, draining, drain_timed_out, is_unproven) = {
+        let (placement, [draining, is_restarting, drain_timed_out], is_unproven) = {
             let state = state.read();
             let is_unproven = self.shared.proven_since(&state).is_none();
-            (state.placement.clone(), state.is_draining, state.drain_timed_out, is_unproven)
+            (
+                state.placement.clone(),
+                [state.is_draining, state.is_restarting, state.drain_timed_out],
+                is_unproven,
+            )
         };
         if let Some(member) = placement.index_of(self.id) {
             let is_in_trouble = self.shared.review.lock().trouble() != Trouble::None;
@@ -131,7 +139,12 @@ impl Renewer<'_> {
             review.is_throttled = throttled;
             (review.trouble().into(), review.reaches_a_peer(Limits::of(config.lease)))
         };
+        let worth_waiting = Duration::from_secs(self.host.stored_bytes() / AWAITED_BYTES_PER_S);
+        let least_wait = if is_restarting { MIN_RESTART_WAIT } else { Duration::ZERO };
         Lease {
+            restart_timeout_ms: whole_ms(worth_waiting.max(least_wait).min(config.restart_timeout)),
+            is_restarting: draining && is_restarting,
+            overdue: self.tracker.overdue(),
             trouble,
             is_unproven,
             reaches_a_peer,
@@ -139,6 +152,7 @@ impl Renewer<'_> {
             refused: BTreeSet::from_iter(refused).into_iter().collect(),
             nonce: env.random(),
             address: config.address.clone(),
+            zone: config.zone.clone(),
             duration_ms: whole_ms(config.lease),
             acted_on: placement.version,
             cluster: placement.cluster,

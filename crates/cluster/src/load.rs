@@ -40,6 +40,8 @@ struct SlotLoad {
     /// The slot's move, and when it was first seen.
     moving: Option<(Move, Instant)>,
     warm: bool,
+    /// The move's target is not warm, and has been waited for long enough.
+    overdue: bool,
 }
 
 impl LoadTracker {
@@ -78,6 +80,10 @@ impl LoadTracker {
                 let address = placement.address(target);
                 tasks.iter().all(|report| report.warm_on.iter().any(|warm| warm == address))
             });
+            // A release cannot be called off, and a member in trouble must be rid of its tasks.
+            if slot_load.overdue && (is_in_trouble || slot.release().is_some()) {
+                (slot_load.warm, slot_load.overdue) = (true, false);
+            }
             (number, slot_load)
         };
         self.slots = placement.primary_slots(member).map(measure).collect();
@@ -110,6 +116,10 @@ impl LoadTracker {
 
     pub fn warm(&self) -> Vec<u32> {
         self.slots_where(|slot_load| slot_load.warm)
+    }
+
+    pub fn overdue(&self) -> Vec<u32> {
+        self.slots_where(|slot_load| slot_load.overdue)
     }
 
     pub fn moving(&self) -> Vec<u32> {
@@ -147,6 +157,7 @@ impl SlotLoad {
             last_loaded: now,
             moving: None,
             warm: false,
+            overdue: false,
         }
     }
 
@@ -178,7 +189,7 @@ impl SlotLoad {
     ) {
         let known = self.moving.filter(|&(known, _)| Some(known) == moving);
         self.moving = known.or(moving.map(|moving| (moving, now)));
-        self.warm =
-            self.moving.is_some_and(|(moving, began)| is_warm(moving.to) || now - began > limit);
+        self.warm = self.moving.is_some_and(|(moving, _)| is_warm(moving.to));
+        self.overdue = !self.warm && self.moving.is_some_and(|(_, began)| now - began > limit);
     }
 }

@@ -23,6 +23,8 @@ use crate::{Host, Role, Term, drain_progress, lease_renewal, review, stripe_hear
 pub struct Config {
     /// Where clients and other nodes reach it.
     pub address: String,
+    /// Its availability zone, or empty. A standby is placed in another zone than its primary.
+    pub zone: String,
     /// Lease duration: how long after the node fails its partitions are taken over.
     /// It should be several times as long as a slow request to storage.
     pub lease: Duration,
@@ -31,6 +33,9 @@ pub struct Config {
     /// How long a drain waits while other nodes make no progress with their warm-up. Then it hands the
     /// rest over cold.
     pub drain_timeout: Duration,
+    /// The longest that its slots are reserved for it after it has stopped or died, during which they have
+    /// no standby. Zero, the default, is for a node whose disk cache does not outlast it.
+    pub restart_timeout: Duration,
 }
 
 impl Config {
@@ -43,9 +48,11 @@ impl Config {
     pub fn new(address: String) -> Self {
         Self {
             address,
+            zone: String::new(),
             lease: DEFAULT_LEASE,
             slots: DEFAULT_SLOTS,
             drain_timeout: DEFAULT_DRAIN_TIMEOUT,
+            restart_timeout: Duration::ZERO,
         }
     }
 }
@@ -196,9 +203,12 @@ impl Member {
         // Starting from the primary spreads the clients' fallbacks over a large cluster.
         let (before, after) = placement.members.split_at(slot.primary as usize);
         let members = after.iter().chain(before).take(MEMBERS_IN_A_ROUTE);
+        let zone = |member: u32| placement.members[member as usize].zone.clone();
         wire::Route {
             primary: placement.address(slot.primary).into(),
             standby: slot.standby.map_or("", |member| placement.address(member)).into(),
+            primary_zone: zone(slot.primary),
+            standby_zone: slot.standby.map(zone).unwrap_or_default(),
             version: placement.version,
             members: members.map(|member| member.address.clone()).collect(),
             cluster: placement.cluster,
@@ -250,6 +260,13 @@ impl Member {
         self.shared.changed.subscribe()
     }
 
+    /// Makes the next drain that of a restart, if the node has a `restart_timeout`: it swaps roles with its
+    /// standbys, and nothing is copied. A drain that has begun stays what it is.
+    pub fn expect_restart(&self) {
+        let mut state = self.shared.state.write();
+        state.is_restarting |= !state.is_draining && !self.shared.config.restart_timeout.is_zero();
+    }
+
     /// Asks for everything to be moved away, and completes once the node has left. The last node
     /// has nobody to hand over to, and just releases.
     pub async fn drain(&self) {
@@ -275,6 +292,8 @@ impl Member {
             draining: state.is_draining,
             placement_version: state.placement.version,
             members: members.map(|member| member.address.clone()).collect(),
+            zone: self.shared.config.zone.clone(),
+            absent: state.own_placement().map(|it| it.absent_nodes()).unwrap_or_default(),
             metrics: Default::default(),
             cluster: state.cluster.unwrap_or(0),
             format: state.format.number(),
@@ -293,7 +312,7 @@ impl Member {
         let Shared { env, config, state, .. } = &*self.shared;
         let state = state.read();
         let leases = state.placement.members.iter().map(MemberEntry::lease);
-        let longest = leases.fold(config.lease, Duration::max);
+        let longest = leases.fold(config.lease.max(state.longest_lease), Duration::max);
         let waited = state.joining_since.map(|since| env.now() - since);
         waited
             .filter(|&waited| waited >= longest.saturating_mul(STUCK_JOINING_LEASES))

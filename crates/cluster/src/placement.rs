@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_protocol::{Format, TaskId};
+use tidemark_protocol::{Format, TaskId, wire};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::format::{Corrupt, UNKNOWN_FORMAT, decode, encode_in};
@@ -40,6 +40,38 @@ pub(crate) struct Placement {
     /// The highest format whose marker is written, so that nodes may use it. Or 0.
     #[prost(uint32, tag = "8")]
     pub marked_format: u32,
+    /// The nodes that slots are reserved for. None at format 1.
+    #[prost(message, repeated, tag = "9")]
+    pub absences: Vec<Absence>,
+}
+
+/// A node that has left, or is about to, and is expected back.
+#[derive(Clone, PartialEq, prost::Message)]
+pub(crate) struct Absence {
+    /// The random part of the id that its member had.
+    #[prost(fixed64, tag = "1")]
+    pub id: u64,
+    #[prost(string, tag = "2")]
+    pub address: String,
+    #[prost(string, tag = "3")]
+    pub zone: String,
+    /// For how much longer it is waited for.
+    #[prost(uint64, tag = "4")]
+    pub left_ms: u64,
+    /// No other member of its zone was left.
+    #[prost(bool, tag = "5")]
+    pub lost_with_its_zone: bool,
+}
+
+/// A slot's second replica is on the disk of an absent node.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub(crate) struct Reservation {
+    /// An [`Absence::id`].
+    #[prost(fixed64, tag = "1")]
+    pub absence: u64,
+    /// That node was the primary, and is to be again.
+    #[prost(bool, tag = "2")]
+    pub as_primary: bool,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -53,6 +85,9 @@ pub(crate) struct MemberEntry {
     pub lease_ms: u64,
     #[prost(bool, tag = "4")]
     pub draining: bool,
+    /// Empty if it has none, and at format 1.
+    #[prost(string, tag = "5")]
+    pub zone: String,
 }
 
 #[derive(Clone, Copy, PartialEq, prost::Message)]
@@ -72,10 +107,9 @@ pub(crate) struct Slot {
     /// As `load`, for its size.
     #[prost(uint64, tag = "6")]
     pub size: u64,
-    /// The [`MemberEntry::node`] that last lost its replica by draining or dying, or 0. Should that node
-    /// come back, its disk cache may still have the files.
-    #[prost(fixed32, tag = "7")]
-    pub former: u32,
+    // Tag 7 is retired: earlier versions name the node that last lost a replica.
+    #[prost(message, optional, tag = "8")]
+    pub reserved: Option<Reservation>,
 }
 
 #[derive(Clone, Copy, PartialEq, prost::Message)]
@@ -106,17 +140,17 @@ impl Move {
 }
 
 impl MemberEntry {
-    /// A hash of its address, which stays the same when its node restarts.
-    pub fn node(&self) -> u32 {
-        xxh3_64(self.address.as_bytes()) as u32
-    }
-
     pub fn lease(&self) -> Duration {
         Duration::from_millis(self.lease_ms)
     }
 }
 
 impl Slot {
+    /// The primary, and the standby if there is one.
+    pub fn replicas(&self) -> impl Iterator<Item = u32> + use<> {
+        [self.primary].into_iter().chain(self.standby)
+    }
+
     pub fn target(&self) -> Option<u32> {
         self.moving.map(|moving| moving.to)
     }
@@ -208,6 +242,18 @@ impl Placement {
 
     pub fn address(&self, member: u32) -> &str {
         &self.members[member as usize].address
+    }
+
+    /// The absences of the nodes that have left, and have not joined again.
+    pub fn absent_nodes(&self) -> Vec<wire::AbsentNode> {
+        let is_away =
+            |it: &&Absence| self.members.iter().all(|member| member.address != it.address);
+        let describe = |absence: &Absence| wire::AbsentNode {
+            address: absence.address.clone(),
+            zone: absence.zone.clone(),
+            awaited_ms: absence.left_ms,
+        };
+        self.absences.iter().filter(is_away).map(describe).collect()
     }
 
     /// Whether `id` is not in the placement and can never be admitted.

@@ -103,14 +103,19 @@ impl<'a> Planner<'a> {
         }
         let duty = self.detector.duty(me, &placement);
         let founder = if is_own { None } else { self.detector.founder(&placement) };
-        {
+        let has_waited = {
             let mut state = state.write();
             (state.planning, state.founder) = (duty == Duty::Planner, founder);
+            state.longest_lease = state.longest_lease.max(self.detector.longest_lease());
+            state.joining_since.is_some_and(|since| began - since > 3 * config.lease)
+        };
+        // A node that is kept waiting needs the leases' lengths, to know whether it is stuck.
+        if duty != Duty::None || has_waited {
+            self.read_leases(&placement, duty, latency).await;
         }
         if duty == Duty::None {
             return config.lease / 4;
         }
-        self.read_leases(&placement, duty, latency).await;
         if duty == Duty::Watcher {
             return config.lease / 16;
         }

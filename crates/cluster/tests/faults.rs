@@ -334,15 +334,23 @@ async fn a_node_that_starts_on_an_older_placement_waits_while_a_member_renews_an
 
 #[tokio::test(start_paused = true)]
 async fn a_node_that_waits_out_a_dead_members_longer_lease_does_not_say_that_it_is_stuck() {
-    let mut world = World::new(1);
-    world.lease = Some(Duration::from_secs(60));
-    world.start(1);
-    world.run(30).await;
-    (world.nodes, world.lease) = (Vec::new(), None);
-    world.start(1);
-    world.run(50).await;
-    let member = &world.nodes[0].member;
-    assert_eq!((member.is_admitted(), member.stuck_joining_for()), (false, Duration::ZERO));
+    for is_placement_deleted in [false, true] {
+        let mut world = World::new(1);
+        world.lease = Some(Duration::from_secs(60));
+        world.start(1);
+        world.run(30).await;
+        (world.nodes, world.lease) = (Vec::new(), None);
+        if is_placement_deleted {
+            world.store.lock().objects.remove("cluster/placement");
+        }
+        world.start(5);
+        world.run(50).await;
+        for member in world.nodes.iter().map(|node| &node.member) {
+            assert_eq!((member.is_admitted(), member.stuck_joining_for()), (false, Duration::ZERO));
+        }
+        world.run(90).await;
+        assert!(world.nodes.iter().all(|node| node.member.is_admitted()));
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -430,14 +438,22 @@ async fn a_drain_waits_for_as_long_as_the_others_make_progress() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_move_for_balance_waits_longer_for_a_slot_of_many_gigabytes() {
-    for (stored_bytes, goes_cold) in [(100 << 20, true), (30 << 30, false)] {
+async fn a_move_for_balance_never_goes_ahead_cold() {
+    for stored_bytes in [100 << 20, 30 << 30] {
         let mut world = World::running(0, 2, 12).await;
         world.tasks.iter_mut().for_each(|task| task.stored_bytes = stored_bytes);
         world.start(1);
         world.nodes[2].stays_cold = true;
-        world.run(330).await;
-        assert_eq!(world.primaries()[2] > 0, goes_cold);
+        world.run(30).await;
+        let version = |world: &World| world.nodes[0].member.status().placement_version;
+        let before = version(&world);
+        world.run(300).await;
+        assert_eq!(world.primaries()[2], 0);
+        // The moves of small slots have been called off, and planned again.
+        assert_eq!(version(&world) > before, stored_bytes < 1 << 30);
+        world.nodes[2].stays_cold = false;
+        world.run(15).await;
+        assert_eq!((world.primaries(), world.cold_starts()), (vec![4; 3], 0));
     }
 }
 

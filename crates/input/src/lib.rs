@@ -74,6 +74,14 @@ pub fn parse_address(text: &str) -> Result<String, Refused> {
     is_address.then(|| text.into()).ok_or(Refused(why))
 }
 
+/// An availability zone's name, in lower case so that two spellings are one zone. Blank is no zone.
+pub fn parse_zone(text: &str) -> Result<String, Refused> {
+    let text = text.trim();
+    let is_name = text.bytes().all(|it| it.is_ascii_alphanumeric() || b"-._".contains(&it));
+    let why = "a zone's name has up to 63 letters, digits, '-', '.' and '_', as in us-east-1a";
+    (is_name && text.len() <= 63).then(|| text.to_ascii_lowercase()).ok_or(Refused(why))
+}
+
 /// On or off, in any of the usual words.
 pub fn parse_switch(text: &str) -> Result<bool, Refused> {
     match &text.trim().to_ascii_lowercase()[..] {
@@ -86,6 +94,13 @@ pub fn parse_switch(text: &str) -> Result<bool, Refused> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_zone_is_trimmed_and_lowercased_and_an_unexpanded_variable_is_refused() {
+        assert_eq!(parse_zone(" US-East-1a\r"), Ok("us-east-1a".into()));
+        assert_eq!(parse_zone(" "), Ok(String::new()));
+        assert!(["$(ZONE)", "a,b", &"z".repeat(64)].iter().all(|it| parse_zone(it).is_err()));
+    }
 
     #[test]
     fn an_address_is_any_kind_of_host_with_a_port() {

@@ -40,7 +40,7 @@ function card(node, partitions) {
   return element(
     "div",
     { className: `card node ${node.state}`, address: node.address },
-    element("h3", {}, pageLink(node), node.planner && element("small", {}, "planner"), element("span", { className: "badge" }, node.state === "lapsed" ? "no lease" : node.state)),
+    element("h3", {}, pageLink(node), node.zone !== "" && element("small", {}, node.zone), node.planner && element("small", {}, "planner"), element("span", { className: "badge" }, node.state === "lapsed" ? "no lease" : node.state)),
     fields.map(field),
     hidden > 0 && element("h4", {}, `and ${whole(hidden)} more`),
     !isSilent && !node.partitions && element("h4", {}, "It is the primary of no partition."),

@@ -20,6 +20,7 @@ mod overview;
 mod raise_format;
 mod rates;
 mod troubles;
+mod zones;
 
 pub use crate::admin_client::AdminClient;
 pub use crate::drain::Drain;

@@ -63,6 +63,8 @@ pub struct NodeSummary {
     pub address: String,
     /// Its state. Nothing else is known of one that is silent.
     pub state: NodeState,
+    /// Its availability zone, or empty.
+    pub zone: String,
     /// Whether it writes the placement.
     pub planner: bool,
     /// The URL of its status page.
@@ -173,6 +175,7 @@ fn node(report: &NodeReport) -> NodeSummary {
     NodeSummary {
         address: report.address.clone(),
         state: NodeState::of(report),
+        zone: status.map(|status| status.zone.clone()).unwrap_or_default(),
         planner: status.is_some_and(|status| status.planner),
         page: report.page.clone(),
         version: report.version.clone(),

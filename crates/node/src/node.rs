@@ -82,6 +82,15 @@ impl Node {
         self.handlers.lifecycle.enter(Phase::Draining);
     }
 
+    /// As [`Node::drain`]. But a node that keeps its disk cache only swaps roles with its standbys, and its
+    /// slots are reserved for it.
+    pub fn drain_to_restart(&self) {
+        if self.handlers.lifecycle.is_serving() {
+            self.handlers.member.expect_restart();
+        }
+        self.drain();
+    }
+
     /// Completes once a drain has finished, whoever asked for it.
     pub async fn drained(&self) {
         self.handlers.lifecycle.reached(Phase::Drained).await;

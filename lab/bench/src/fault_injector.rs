@@ -147,7 +147,10 @@ impl<'a> FaultInjector<'a> {
                 let node = self.busiest_node(processes).await?;
                 processes.down.push(node.address());
                 let cache = processes.folders.cache_of(node.spec());
+                let client = self.client.clone();
                 let fault = async move {
+                    // A signal alone would tell the node that it restarts.
+                    client.drain(&node.address().to_string()).await?;
                     drain(&node).await?;
                     drop(tokio::fs::remove_dir_all(cache).await);
                     Ok(FaultResult::default())

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use bytesize::ByteSize;
-use tidemark_input::parse_address;
+use tidemark_input::{parse_address, parse_zone};
 use tidemark_node::Config;
 use tidemark_rpc::Limits;
 use tidemark_tree::Warmth;
@@ -34,6 +34,9 @@ pub struct Args {
     /// The address at which others reach this node [default: the one it listens on]
     #[arg(long, value_parser = parse_address, value_name = "HOST:PORT")]
     advertise: Option<String>,
+    /// The node's availability zone. Each standby is placed in another zone than its primary
+    #[arg(long, value_parser = parse_zone, value_name = "NAME")]
+    zone: Option<String>,
     /// The address of the status page, /metrics, /live and /ready [default: the IP of --listen, with
     /// port 7480 if that has 7400, or else any free one]
     #[arg(long, value_name = "ADDR")]
@@ -69,6 +72,10 @@ pub struct Args {
     /// How long a drain waits while other nodes get no warmer, before it hands the rest over cold
     #[arg(long, default_value = "45s", value_parser = parse_duration, value_name = "TIME")]
     drain_timeout: Duration,
+    /// The longest that the other nodes wait for this one to come back with its --cache-dir, before
+    /// they load its replicas themselves. With 0s, stopping it is a full drain
+    #[arg(long, default_value = "10m", value_parser = parse_duration, value_name = "TIME")]
+    pub(super) restart_timeout: Duration,
     /// How many slots tasks are hashed into: 16 or more for each node that the cluster may ever
     /// have. Only the node that creates the cluster decides
     #[arg(long, default_value = "5040", value_parser = clap::value_parser!(u32).range(1..=32_768), value_name = "N")]
@@ -160,6 +167,7 @@ impl Args {
         config.flush_bytes = self.flush_size.as_u64();
         config.tree.file_bytes = self.file_size.as_u64().min(u32::MAX.into()) as usize;
         config.flush_age = self.flush_age;
+        config.cluster.zone = self.zone.clone().unwrap_or_default();
         config.cluster.lease = self.lease;
         config.cluster.drain_timeout = self.drain_timeout;
         config.cluster.slots = self.slots;

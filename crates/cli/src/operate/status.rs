@@ -75,7 +75,10 @@ fn nodes(nodes: &[NodeSummary]) -> String {
     let row = |node: &NodeSummary| {
         let Figures { health, rates } = &node.figures;
         let mut row = [
-            node.address.clone(),
+            match &node.zone[..] {
+                "" => node.address.clone(),
+                zone => format!("{} ({zone})", node.address),
+            },
             word(node.state) + if node.planner { ", planner" } else { "" },
             node.page.clone(),
             age(node.uptime_s),

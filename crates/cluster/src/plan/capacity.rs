@@ -18,7 +18,7 @@ pub(super) struct Capacity {
 }
 
 impl Capacity {
-    pub fn new(members: usize, open: &[u32], in_use: &[(usize, Slot)], usage: &[Usage]) -> Self {
+    pub fn new(members: usize, nodes: usize, in_use: &[(usize, Slot)], usage: &[Usage]) -> Self {
         let mut sizes = vec![0; members];
         let (mut total, mut count) = (0, 0);
         for (number, slot) in in_use {
@@ -27,7 +27,7 @@ impl Capacity {
             replicas.into_iter().flatten().for_each(|member| sizes[member as usize] += size);
             (total, count) = (total + size, count + u64::from(size > 0));
         }
-        let mean = sizes.iter().sum::<u64>() / open.len().max(1) as u64;
+        let mean = 2 * total / nodes.max(2) as u64;
         let least_step = (total / count.max(1) / 2).max(1);
         Self { sizes, mean, least_step }
     }

@@ -1,24 +1,26 @@
 //! Samples of the slots' loads and sizes over the last two minutes, in the planner's memory.
 //!
 //! A move for the sake of balance must have been worth making at every sample, so a swing or a
-//! burst moves nothing. A change of members or of their standing empties the history: what it leaves uneven will last,
+//! burst moves nothing. A change of the nodes that share the load, unlike a restart, empties the history: what it leaves uneven will last,
 //! and is evened out at once. Only then are idle slots spread: tasks that fall idle where they are have
 //! made nothing uneven.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tidemark_env::Instant;
 
 use super::Step;
+use super::absences::Countdown;
 use super::balance::{Side, Usage};
-use super::standing::Standing;
 use crate::constants::{HISTORY_INTERVAL, HISTORY_SAMPLES, RELIEF_LASTS};
-use crate::placement::MemberEntry;
+use crate::lease::MemberId;
 
 #[derive(Default)]
 pub(crate) struct History {
-    members: Vec<MemberEntry>,
-    standings: Vec<Standing>,
+    pub(super) countdown: Countdown,
+    /// The addresses of the nodes that share the load, or are expected back to.
+    nodes: BTreeSet<String>,
+    members: Vec<MemberId>,
     /// Oldest first. Each has an entry for every slot.
     samples: VecDeque<Vec<Usage>>,
     /// Which members were throttled at each of those.
@@ -34,15 +36,29 @@ impl History {
     pub(super) fn record(
         &mut self,
         now: Instant,
-        Step { members, standings, throttled, .. }: &Step,
+        step @ Step { members, absences, throttled, .. }: &Step,
         usage: &[Usage],
         is_any_moving: bool,
     ) {
         // The number of slots can change with a reset.
         let is_reset = self.samples().any(|sample| sample.len() != usage.len());
-        if self.members != *members || self.standings != *standings || is_reset {
-            let (members, standings) = (members.to_vec(), standings.to_vec());
-            *self = Self { members, standings, ..Self::default() };
+        let serving = (0..).zip(*members).filter(|&(at, _)| step.is_staying(at));
+        let awaited = absences.iter().map(|absence| &absence.address);
+        let nodes = serving.map(|(_, it)| &it.address).chain(awaited.clone());
+        let nodes: BTreeSet<_> = nodes.cloned().collect();
+        // A node may come back at another address.
+        let is_awaited = |address| awaited.clone().any(|it| it == address);
+        let are_same =
+            nodes.len() == self.nodes.len() && nodes.difference(&self.nodes).all(is_awaited);
+        if !are_same || is_reset {
+            *self = Self { countdown: std::mem::take(&mut self.countdown), ..Self::default() };
+        }
+        self.nodes = nodes;
+        // These name members by their index.
+        let ids: Vec<_> = members.iter().map(|member| member.id).collect();
+        if self.members != ids {
+            self.throttled.iter_mut().for_each(|sample| *sample = vec![false; ids.len()]);
+            (self.members, self.reliefs) = (ids, BTreeMap::new());
         }
         if now >= self.next_due {
             if self.samples.len() == HISTORY_SAMPLES {

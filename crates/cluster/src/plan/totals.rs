@@ -35,11 +35,11 @@ pub(super) struct Totals<'a> {
 }
 
 impl<'a> Totals<'a> {
-    /// Of the slots `in_use`, which come with their numbers. The `open` members may be given more.
+    /// Of the slots `in_use`, which come with their numbers. So many `nodes` share them, the absent included.
     pub fn new(
         side: Side,
         members: usize,
-        open: &[u32],
+        nodes: usize,
         in_use: &[(usize, Slot)],
         usage: &'a [Usage],
     ) -> Self {
@@ -50,14 +50,15 @@ impl<'a> Totals<'a> {
                 busy[member as usize] += usize::from(usage[*number].is_busy());
             }
         }
-        let mean_load = loads.iter().sum::<u64>() / open.len().max(1) as u64;
+        let total: u64 = in_use.iter().map(|(number, _)| usage[*number].load).sum();
+        let mean_load = total / nodes.max(1) as u64;
         Self {
             side,
             usage,
             loads,
             busy,
             mean_load,
-            capacity: Capacity::new(members, open, in_use, usage),
+            capacity: Capacity::new(members, nodes, in_use, usage),
         }
     }
 

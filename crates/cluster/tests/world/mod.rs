@@ -59,8 +59,9 @@ impl Platform for Machine {
     }
 }
 
+/// A node's tasks, pending loads and stored bytes.
 #[derive(Default)]
-struct Reports(Mutex<Vec<TaskReport>>, Mutex<u64>);
+struct Reports(Mutex<Vec<TaskReport>>, Mutex<u64>, Mutex<u64>);
 
 struct TestHost {
     env: Env,
@@ -76,6 +77,10 @@ impl Host for TestHost {
 
     fn pending_loads(&self) -> u64 {
         *self.reports.1.lock()
+    }
+
+    fn stored_bytes(&self) -> u64 {
+        *self.reports.2.lock()
     }
 
     fn uploads(&self) -> Uploads {
@@ -133,18 +138,33 @@ pub struct World {
     pub nodes: Vec<Node>,
     pub tasks: Vec<Task>,
     pub slots: u32,
-    /// Clocks run up to this much fast or slow.
     /// Of the nodes that start from now on, in place of the default.
     pub lease: Option<Duration>,
+    pub restart_timeout: Duration,
+    /// Nodes are spread over this many zones, by the last character of their addresses.
+    pub zones: u8,
+    /// Clocks run up to this much fast or slow.
     pub drift_percent: u64,
     started: usize,
 }
 
 impl World {
     pub fn new(seed: u64) -> Self {
-        let (store, network, nodes, tasks) = Default::default();
+        let (store, network, nodes, tasks, restart_timeout) = Default::default();
         let (env, slots) = (Env::seeded(seed), Config::new(String::new()).slots);
-        Self { env, store, network, nodes, tasks, slots, lease: None, drift_percent: 0, started: 0 }
+        Self {
+            env,
+            store,
+            network,
+            nodes,
+            tasks,
+            slots,
+            lease: None,
+            restart_timeout,
+            zones: 0,
+            drift_percent: 0,
+            started: 0,
+        }
     }
 
     /// A cluster that has settled, and then opened its tasks.
@@ -179,7 +199,13 @@ impl World {
         let env = Env::new(Arc::new(Machine { env, clock_rate, paused: paused.subscribe() }));
         let storage = Storage::new(env.clone(), bucket);
         let config = Config { slots: self.slots, ..Config::new(address.clone()) };
-        let config = Config { lease: self.lease.unwrap_or(config.lease), ..config };
+        let zone = address.bytes().last().and_then(|last| last.checked_rem(self.zones));
+        let config = Config {
+            lease: self.lease.unwrap_or(config.lease),
+            restart_timeout: self.restart_timeout,
+            zone: zone.map(|zone| format!("zone-{zone}")).unwrap_or_default(),
+            ..config
+        };
         let network = self.network.clone();
         let host = TestHost {
             env: env.clone(),
@@ -230,6 +256,10 @@ impl World {
     pub async fn tick(&mut self) {
         self.env.sleep(TICK).await;
         self.nodes.iter().for_each(|node| node.reports.0.lock().clear());
+        let replicas_bytes = 2 * self.tasks.iter().map(|task| task.stored_bytes).sum::<u64>();
+        for node in &self.nodes {
+            *node.reports.2.lock() = replicas_bytes / self.nodes.len() as u64;
+        }
         for task in &mut self.tasks {
             task.tick(self.env.now(), &self.nodes);
         }

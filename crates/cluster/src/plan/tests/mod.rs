@@ -1,5 +1,8 @@
 //! The plan alone, against members that do at once whatever it asks.
 
+mod restarts;
+mod zones;
+
 use std::time::Duration;
 
 use super::*;
@@ -16,14 +19,21 @@ struct Model {
     random: fastrand::Rng,
     /// Changes of primary among the slots in use.
     moves: usize,
+    /// Each slot in use, with each address that has ever had to load it.
+    loaded: BTreeSet<(usize, String)>,
+}
+
+fn new_lease() -> Lease {
+    Lease { newest_format_number: Format::NEWEST.number(), ..Lease::default() }
 }
 
 impl Model {
     fn new(nodes: usize, slots: usize) -> Self {
-        let (placement, leases, late) = Default::default();
+        let (leases, late, loaded) = Default::default();
+        let placement = Placement::default().with_format(Format::NEWEST);
         let random = fastrand::Rng::with_seed(1);
         let (loads, sizes) = (vec![0; slots], vec![0; slots]);
-        let mut model = Self { placement, leases, late, loads, sizes, random, moves: 0 };
+        let mut model = Self { placement, leases, late, loads, sizes, random, moves: 0, loaded };
         model.add(nodes);
         model.settle();
         model
@@ -32,7 +42,57 @@ impl Model {
     fn add(&mut self, nodes: usize) {
         for _ in 0..nodes {
             let id = MemberId { born: self.placement.version, random: self.random.u64(..) };
-            self.leases.insert(id, Lease { address: id.to_string(), ..Lease::default() });
+            self.leases.insert(id, Lease { address: id.to_string(), ..new_lease() });
+        }
+    }
+
+    /// 600 tasks, whose replicas need this much of the nodes' capacity. Each node is waited for 10 minutes.
+    fn with_disks(nodes: usize, zones: &[&str], percent_full: u64) -> Self {
+        let mut model = Self::new(nodes, 5040);
+        for (lease, zone) in model.leases.values_mut().zip(zones.iter().cycle()) {
+            (lease.zone, lease.restart_timeout_ms) = (zone.to_string(), 600_000);
+        }
+        model.settle();
+        model.load(600);
+        model.sizes = model.loads.clone();
+        model.fill(percent_full);
+        model.settle();
+        model.loaded.clear();
+        model
+    }
+
+    /// Starts a node as `old` was started.
+    fn start_like(&mut self, old: &MemberEntry) {
+        let id = MemberId { born: self.placement.version, random: self.random.u64(..) };
+        let (address, zone) = (old.address.clone(), old.zone.clone());
+        let restart_timeout_ms = self.leases[&old.id].restart_timeout_ms;
+        self.leases.insert(id, Lease { address, zone, restart_timeout_ms, ..new_lease() });
+    }
+
+    /// The addresses of the primary and the standby of each slot in use.
+    fn routes(&self) -> Vec<Vec<String>> {
+        let address = |member| self.placement.address(member).to_owned();
+        self.placement.slots[..600].iter().map(|it| it.replicas().map(address).collect()).collect()
+    }
+
+    /// How many replicas have been loaded by nodes that had none in these `routes`.
+    fn copies_since(&self, routes: &[Vec<String>]) -> usize {
+        self.loaded.iter().filter(|(number, address)| !routes[*number].contains(address)).count()
+    }
+
+    fn without_standby(&self) -> usize {
+        self.routes().iter().filter(|route| route.len() == 1).count()
+    }
+
+    /// Plans every 10 s. The planner changes every minute and a half.
+    fn pass_minutes(&mut self, minutes: u32) {
+        let mut history = History::default();
+        for step in 0..6 * minutes {
+            if step % 10 == 0 {
+                history = History::default();
+            }
+            self.report();
+            self.plan_at(&mut history, Instant::at(HISTORY_INTERVAL * step));
         }
     }
 
@@ -78,6 +138,10 @@ impl Model {
         assert_eq!(next.check(), Ok(()));
         let moved = |&(slot, &load): &(&Slot, &u64)| slot.since == next.version && load > 0;
         self.moves += next.slots.iter().zip(&self.loads).filter(moved).count();
+        for (number, slot) in next.slots.iter().enumerate().filter(|it| self.loads[it.0] > 0) {
+            let members = slot.replicas().chain(slot.target());
+            self.loaded.extend(members.map(|member| (number, next.address(member).to_owned())));
+        }
         self.placement = next;
         true
     }
@@ -110,8 +174,7 @@ impl Model {
     fn fullest_percent(&self) -> u64 {
         let mut totals = vec![0; self.placement.members.len()];
         for (slot, size) in self.placement.slots.iter().zip(&self.sizes) {
-            totals[slot.primary as usize] += size;
-            totals[slot.standby.unwrap() as usize] += size;
+            slot.replicas().for_each(|member| totals[member as usize] += size);
         }
         totals.iter().max().unwrap() * 100 / NODE_CAPACITY
     }
@@ -382,44 +445,6 @@ fn a_thousand_nodes_with_a_hundred_thousand_partitions_settle_in_few_placements(
     assert!(placements <= 20 && model.moves <= 1000);
 }
 
-/// Restarts each of 14 nodes in turn. Gives the share of their replicas afterwards that they had before.
-fn percent_kept_through_restarts(fill_percent: u64, drains: bool) -> usize {
-    let mut model = Model::new(14, 5040);
-    model.load(600);
-    model.sizes = model.loads.clone();
-    model.fill(fill_percent);
-    model.settle();
-    let replicas = |model: &Model, address: &str| -> BTreeSet<usize> {
-        let is_there = |member| model.placement.address(member) == address;
-        let has = |slot: &Slot| is_there(slot.primary) || slot.standby.is_some_and(is_there);
-        (0..600).filter(|&number| has(&model.placement.slots[number])).collect()
-    };
-    let (mut kept, mut all) = (0, 0);
-    for _ in 0..14 {
-        let address = model.lease(0).address.clone();
-        let before = replicas(&model, &address);
-        model.lease(0).draining = drains;
-        model.settle();
-        model.lease(0).revoked = true;
-        model.settle();
-        let id = MemberId { born: model.placement.version, random: model.random.u64(..) };
-        model.leases.insert(id, Lease { address: address.clone(), ..Lease::default() });
-        model.settle();
-        model.assert_even(125);
-        let after = replicas(&model, &address);
-        (kept, all) = (kept + after.intersection(&before).count(), all + after.len());
-    }
-    kept * 100 / all
-}
-
-#[test]
-fn a_node_that_restarts_gets_back_the_slots_that_are_on_its_disk() {
-    let cases = [(30, true), (30, false), (72, true), (72, false)];
-    let kept =
-        cases.map(|(fill_percent, drains)| percent_kept_through_restarts(fill_percent, drains));
-    assert!(kept.iter().all(|&percent| percent >= 90), "{kept:?}");
-}
-
 #[test]
 fn throttled_members_are_relieved_though_their_tasks_get_little_done() {
     let mut model = Model::new(2, 120);
@@ -455,7 +480,7 @@ fn after_a_freeze(target_is_throttled: fn(u64) -> bool) -> [Vec<usize>; 2] {
     model.lease(2).revoked = true;
     model.settle();
     let id = MemberId { born: model.placement.version, random: 1 };
-    model.leases.insert(id, Lease { address, ..Lease::default() });
+    model.leases.insert(id, Lease { address, ..new_lease() });
     for second in 0..120 {
         let [primaries, standbys] = counts(&model);
         for member in 0..model.placement.members.len() {
@@ -494,35 +519,6 @@ fn among_throttled_members_tasks_that_are_idle_for_a_minute_move_nothing() {
         model.loads = slots.map(|slot| if is_idle(slot) { TASK_LOAD } else { 1000 }).collect();
         model.report();
         assert!(!model.plan_at(&mut history, Instant::at(HISTORY_INTERVAL * sample)));
-    }
-}
-
-#[test]
-fn nodes_that_all_restart_at_once_keep_their_replicas() {
-    for revoked_at_once in [14, 5, 1] {
-        let mut model = Model::new(14, 5040);
-        model.load(600);
-        model.settle();
-        let nodes = |model: &Model| -> Vec<BTreeSet<String>> {
-            let address = |member| model.placement.address(member).to_owned();
-            let of = |slot: &Slot| [slot.primary, slot.standby.unwrap()].map(address).into();
-            model.placement.slots[..600].iter().map(of).collect()
-        };
-        let (before, dead) = (nodes(&model), model.placement.members.clone());
-        for member in dead.iter().rev() {
-            model.late.insert(member.id);
-            let id = MemberId { born: model.placement.version, random: model.random.u64(..) };
-            model.leases.insert(id, Lease { address: member.address.clone(), ..Lease::default() });
-        }
-        for some in dead.chunks(revoked_at_once) {
-            some.iter().for_each(|it| model.leases.get_mut(&it.id).unwrap().revoked = true);
-            model.plan();
-        }
-        model.settle();
-        let kept =
-            before.iter().zip(nodes(&model)).map(|(old, new)| old.intersection(&new).count());
-        let percent = kept.sum::<usize>() * 100 / 1200;
-        assert!(percent >= 90, "{percent}% if {revoked_at_once} are revoked at once");
     }
 }
 
@@ -587,4 +583,20 @@ fn slots_come_to_rest_whatever_the_giants_and_the_count_that_throttles() {
         }
         assert!(last_change < 360, "{nodes} nodes, {giants} giants: step {last_change}");
     }
+}
+
+#[test]
+fn a_move_for_balance_whose_target_stays_cold_is_called_off() {
+    let mut model = Model::new(2, 12);
+    model.loads.fill(1000);
+    model.add(1);
+    model.report();
+    model.plan();
+    let number = model.placement.slots.iter().position(|slot| slot.moving.is_some()).unwrap();
+    let before = model.placement.slots[number];
+    model.report();
+    let lease = model.lease(before.primary as usize);
+    (lease.warm, lease.overdue) = (vec![], vec![number as u32]);
+    model.plan();
+    assert_eq!(model.placement.slots[number], Slot { moving: None, ..before });
 }

@@ -1,0 +1,178 @@
+//! Keeps a departed node's place in its slots for a while, so that nobody copies what is on its disk.
+//!
+//! A node that stops to restart, or dies, leaves an [`Absence`]. Each of its slots then runs on its
+//! other replica alone, with a [`Reservation`]. When the node is back it takes the same roles again. If
+//! the absence ends first, the slots get new standbys.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidemark_env::Instant;
+use tidemark_protocol::Format;
+
+use super::balance::Side;
+use super::round_robin::RoundRobin;
+use super::{Reports, Step};
+use crate::constants::{ABSENCE_COUNTDOWN_STEP, REBUILD_LIMIT};
+use crate::placement::{Absence, MemberEntry, Move, Phase, Placement, Reservation, Slot};
+
+/// For each absence, when this planner last counted its time down.
+#[derive(Default)]
+pub(super) struct Countdown(BTreeMap<u64, Instant>);
+
+impl Countdown {
+    /// What is left is written to the placement in steps, so that the next planner goes on from there.
+    fn count(&mut self, now: Instant, absences: &mut [Absence]) {
+        self.0.retain(|&id, _| absences.iter().any(|absence| absence.id == id));
+        for absence in absences {
+            let counted = self.0.entry(absence.id).or_insert(now);
+            let (elapsed, left) = (now - *counted, Duration::from_millis(absence.left_ms));
+            if elapsed >= left.min(ABSENCE_COUNTDOWN_STEP) {
+                (absence.left_ms, *counted) =
+                    (left.saturating_sub(elapsed).as_millis() as u64, now);
+            }
+        }
+    }
+}
+
+/// The absences for which slots may be reserved in the next placement, which has these `members`.
+/// `sizes` are those of the present slots.
+pub(super) fn next_absences(
+    present: &Placement,
+    reports: &Reports,
+    round_robin: &RoundRobin,
+    sizes: &[u64],
+    countdown: &mut Countdown,
+    now: Instant,
+) -> Vec<Absence> {
+    let (members, mut absences) = (round_robin.members, present.absences.clone());
+    let is_member = |id: u64| members.iter().any(|member| member.id.random == id);
+    // Format 1 stores no absence, so there one serves only a node that is back already.
+    let may_wait = present.format() > Format::V1;
+    for member in &present.members {
+        let Some(lease) = reports.get(&member.id).map(|report| report.lease) else { continue };
+        let has_left_unplanned = lease.revoked && !lease.draining;
+        if has_left_unplanned || lease.is_restarting && may_wait {
+            // Its time starts only once it has left.
+            absences.retain(|absence| absence.id != member.id.random);
+            absences.push(Absence {
+                id: member.id.random,
+                address: member.address.clone(),
+                zone: member.zone.clone(),
+                left_ms: if may_wait { lease.restart_timeout_ms } else { 0 },
+                lost_with_its_zone: false,
+            });
+        }
+    }
+    absences.sort_by_key(|absence| absence.id);
+    countdown.0.retain(|&id, _| !is_member(id));
+    countdown.count(now, &mut absences);
+    for absence in &mut absences {
+        absence.lost_with_its_zone |= round_robin.is_zone_lost(&absence.zone);
+    }
+    if !absences.is_empty() {
+        let joining = members.iter().filter(|member| present.index_of(member.id).is_none());
+        joining.for_each(|member| replace(&mut absences, member, present, members));
+    }
+    end_overdue(&mut absences, present, round_robin, sizes);
+    absences
+}
+
+/// A node with a new address takes the place of an absent one of its zone. It may be the same machine,
+/// and if not, it is the right one to load those slots.
+fn replace(absences: &mut [Absence], new: &MemberEntry, present: &Placement, all: &[MemberEntry]) {
+    let is_among = |all: &[MemberEntry], address: &str| all.iter().any(|it| it.address == address);
+    let is_known = is_among(&present.members, &new.address)
+        || absences.iter().any(|absence| absence.address == new.address);
+    let is_vacant = |it: &&mut Absence| it.zone == new.zone && !is_among(all, &it.address);
+    if !is_known && let Some(absence) = absences.iter_mut().find(is_vacant) {
+        absence.address = new.address.clone();
+    }
+}
+
+/// Ends the absences whose time is up. Those of a lost zone last until the other members have room for
+/// their replicas.
+fn end_overdue(
+    absences: &mut Vec<Absence>,
+    present: &Placement,
+    round_robin: &RoundRobin,
+    sizes: &[u64],
+) {
+    let away = absences.iter().filter(|it| round_robin.at_address(&it.address).is_none());
+    let mut missing = BTreeMap::from_iter(away.map(|absence| (absence.id, 0)));
+    for (slot, size) in present.slots.iter().zip(sizes) {
+        let replicas = slot.replicas().map(|member| present.members[member as usize].id.random);
+        let mut ids = slot.reserved.map(|it| it.absence).into_iter().chain(replicas);
+        if let Some(id) = ids.find(|id| missing.contains_key(id)) {
+            *missing.entry(id).or_default() += size;
+        }
+    }
+    let held = 2 * sizes.iter().sum::<u64>() - missing.values().sum::<u64>();
+    let mut room = (REBUILD_LIMIT * round_robin.open.len() as u64).saturating_sub(held);
+    absences.retain(|absence| {
+        let Some(&size) = missing.get(&absence.id) else { return true };
+        let lasts = absence.left_ms > 0 || absence.lost_with_its_zone && size > room;
+        if !lasts {
+            room = room.saturating_sub(size);
+        }
+        lasts
+    });
+}
+
+impl Step<'_> {
+    /// A reservation for `member`, if it is absent or about to be.
+    fn reservation(&self, member: &MemberEntry, as_primary: bool) -> Option<Reservation> {
+        Some(Reservation { absence: self.absence(member.id.random)?.id, as_primary })
+    }
+
+    fn absence(&self, id: u64) -> Option<&Absence> {
+        self.absences.iter().find(|absence| absence.id == id)
+    }
+
+    /// The member that takes up the reservation, once its node is back and fit.
+    pub(super) fn returned(&self, reservation: Reservation) -> Option<u32> {
+        self.round_robin.at_address(&self.absence(reservation.absence)?.address)
+    }
+
+    /// The present slot's reservation, and one for each replica that it loses in this step.
+    pub(super) fn reservations(&self, slot: &Slot) -> impl Iterator<Item = Reservation> {
+        let lost = slot.replicas().filter(|&member| self.renumbered[member as usize].is_none());
+        let new = lost.filter_map(|member| {
+            let as_primary = Side::Primary.member(slot) == Some(member);
+            self.reservation(&self.present_members[member as usize], as_primary)
+        });
+        slot.reserved.filter(|it| self.absence(it.absence).is_some()).into_iter().chain(new)
+    }
+
+    /// Makes, takes up or ends the reservation of a slot in use, which was `present` before this step.
+    pub(super) fn update_reservation(&self, present: &Slot, slot: &mut Slot) {
+        let primary = &self.members[slot.primary as usize];
+        let is_for_another = |it: &Reservation| self.returned(*it) != Some(slot.primary);
+        let lost = self.reservations(present).find(is_for_another);
+        slot.reserved = match (slot.standby, lost) {
+            (None, Some(reservation)) => match self.returned(reservation) {
+                Some(member) => {
+                    slot.standby = Some(member);
+                    let back = Move::new(member, Phase::WarmingPrimary, self.version);
+                    slot.moving = slot.moving.or(reservation.as_primary.then_some(back));
+                    None
+                }
+                // A primary that is to give its tasks up needs a standby now.
+                None if self.is_giving_up(slot.primary) && !self.round_robin.open.is_empty() => {
+                    None
+                }
+                None => Some(reservation),
+            },
+            (None, None) => None,
+            (Some(standby), _) if self.round_robin.is_open(standby) => {
+                let goes_elsewhere = slot.release().is_some_and(|release| release.to != standby);
+                self.reservation(primary, true).filter(|_| !goes_elsewhere)
+            }
+            (Some(_), _) if self.is_giving_up(slot.primary) || slot.moving.is_some() => None,
+            (Some(standby), _) => {
+                let as_primary = present.reserved.is_some_and(|it| it.as_primary);
+                self.reservation(&self.members[standby as usize], as_primary)
+            }
+        };
+    }
+}

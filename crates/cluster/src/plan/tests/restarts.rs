@@ -1,0 +1,135 @@
+//! Nodes that stop or die, and come back with their disks.
+
+use super::*;
+
+impl Model {
+    fn stop(&mut self, member: usize, is_killed: bool) -> MemberEntry {
+        let entry = self.placement.members[member].clone();
+        if !is_killed {
+            let lease = self.lease(member);
+            (lease.draining, lease.is_restarting) = (true, true);
+            self.settle();
+            assert_eq!(self.placement.primary_slots(member as u32).count(), 0);
+        }
+        self.lease(member).revoked = true;
+        self.settle();
+        entry
+    }
+}
+
+#[test]
+fn a_rolling_restart_copies_nothing_and_leaves_every_role_as_it_was() {
+    for (percent_full, is_killed) in [(30, true), (30, false), (72, true), (72, false)] {
+        for zones in [&[""][..], &["a", "b", "c"]] {
+            let mut model = Model::with_disks(14, zones, percent_full);
+            let before = model.routes();
+            for _ in 0..14 {
+                let stopped = model.stop(0, is_killed);
+                model.pass_minutes(1);
+                model.start_like(&stopped);
+                model.settle();
+                assert!(model.routes() == before);
+            }
+            model.assert_even(125);
+            assert_eq!(model.copies_since(&before), 0);
+        }
+    }
+}
+
+#[test]
+fn a_killed_node_that_is_back_before_its_lease_has_run_out_is_given_no_other_slots() {
+    let mut model = Model::with_disks(6, &[""], 50);
+    let before = model.routes();
+    model.start_like(&model.placement.members[2].clone());
+    model.settle();
+    model.stop(2, true);
+    assert!(model.routes() == before);
+    assert_eq!(model.copies_since(&before), 0);
+}
+
+#[test]
+fn the_slots_of_a_node_that_stays_away_get_new_standbys_although_planners_change() {
+    let mut model = Model::with_disks(6, &[""], 50);
+    model.stop(2, false);
+    model.pass_minutes(9);
+    assert!(model.without_standby() > 150);
+    model.pass_minutes(4);
+    assert_eq!((model.without_standby(), model.placement.absences.len()), (0, 0));
+    model.assert_even(125);
+}
+
+#[test]
+fn a_node_with_a_new_address_takes_the_place_of_one_that_is_away() {
+    let mut model = Model::with_disks(6, &[""], 50);
+    let mut expected = model.routes();
+    let old = model.stop(2, true);
+    model.start_like(&MemberEntry { address: "new".into(), ..old.clone() });
+    model.settle();
+    expected
+        .iter_mut()
+        .flatten()
+        .filter(|it| **it == old.address)
+        .for_each(|it| *it = "new".into());
+    assert!(model.routes() == expected);
+}
+
+#[test]
+fn a_second_node_can_stop_while_the_first_is_away() {
+    let mut model = Model::with_disks(6, &[""], 50);
+    let stopped = [model.stop(0, false), model.stop(0, false)];
+    stopped.iter().for_each(|old| model.start_like(old));
+    model.settle();
+    assert_eq!((model.without_standby(), model.placement.absences.len()), (0, 0));
+    model.assert_even(125);
+}
+
+#[test]
+fn a_node_that_is_drained_for_good_is_not_waited_for() {
+    let mut model = Model::with_disks(6, &[""], 50);
+    model.lease(0).draining = true;
+    model.settle();
+    assert!(model.placement.slots.iter().all(|slot| slot.replicas().all(|member| member != 0)));
+    model.stop(0, true);
+    assert_eq!(model.without_standby(), 0);
+}
+
+#[test]
+fn a_placement_of_format_1_gets_no_zones_and_no_absences() {
+    for is_killed in [true, false] {
+        let mut model = Model::with_disks(6, &["a", "b"], 50);
+        model.placement = model.placement.clone().with_format(Format::V1);
+        model.settle();
+        model.stop(0, is_killed);
+        assert!(model.placement.members.iter().all(|member| member.zone.is_empty()));
+        assert_eq!((model.without_standby(), model.placement.absences.len()), (0, 0));
+    }
+}
+
+#[test]
+fn nodes_that_all_restart_at_once_keep_their_replicas() {
+    for revoked_at_once in [14, 5, 1] {
+        let mut model = Model::new(14, 5040);
+        model.load(600);
+        model.settle();
+        let nodes = |model: &Model| -> Vec<BTreeSet<String>> {
+            let address = |member| model.placement.address(member).to_owned();
+            let of = |slot: &Slot| [slot.primary, slot.standby.unwrap()].map(address).into();
+            model.placement.slots[..600].iter().map(of).collect()
+        };
+        let (before, dead) = (nodes(&model), model.placement.members.clone());
+        for member in dead.iter().rev() {
+            model.late.insert(member.id);
+            let id = MemberId { born: model.placement.version, random: model.random.u64(..) };
+            model.leases.insert(id, Lease { address: member.address.clone(), ..new_lease() });
+        }
+        for some in dead.chunks(revoked_at_once) {
+            some.iter().for_each(|it| model.leases.get_mut(&it.id).unwrap().revoked = true);
+            model.plan();
+        }
+        model.settle();
+        let kept =
+            before.iter().zip(nodes(&model)).map(|(old, new)| old.intersection(&new).count());
+        let percent = kept.sum::<usize>() * 100 / 1200;
+        assert!(percent >= 90, "{percent}% if {revoked_at_once} are revoked at once");
+    }
+}

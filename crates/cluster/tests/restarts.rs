@@ -1,0 +1,85 @@
+//! Members that restart with their disks, and zones that fail. Time is virtual, and the world checks at
+//! every tick that no task has two writers.
+
+#[expect(dead_code, reason = "the rest is for other tests")]
+mod world;
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use world::World;
+
+async fn three_zones(seed: u64) -> World {
+    let mut world = World::new(seed);
+    (world.zones, world.restart_timeout, world.slots) = (3, Duration::from_secs(600), 120);
+    world.start(6);
+    world.run(5).await;
+    world.open(24);
+    world.tasks.iter_mut().for_each(|task| task.stored_bytes = 30 << 30);
+    world.run(20).await;
+    world
+}
+
+fn routes(world: &World) -> Vec<[String; 2]> {
+    let routes = world.tasks.iter().map(|task| world.nodes[0].member.route(&task.id));
+    routes.map(|route| [route.primary, route.standby]).collect()
+}
+
+/// No node follows a task that it had no replica of in the routes `before`.
+async fn run_without_copies(world: &mut World, seconds: u32, before: &[[String; 2]]) {
+    for _ in 0..seconds {
+        world.run(1).await;
+        for (task, route) in world.tasks.iter().zip(before) {
+            let followers = world.nodes[0].member.followers(&task.id);
+            assert!(followers.iter().all(|it| route.contains(it)), "{followers:?}, {route:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rolling_restart_hands_every_task_over_warm_and_back_and_copies_nothing() {
+    let mut world = three_zones(1).await;
+    let before = routes(&world);
+    for _ in 0..6 {
+        let member = world.nodes[0].member.clone();
+        member.expect_restart();
+        assert!(member.drain().now_or_never().is_none());
+        run_without_copies(&mut world, 4, &before).await;
+        assert!(member.drain().now_or_never().is_some());
+        drop(member);
+        let address = world.nodes.remove(0).address;
+        run_without_copies(&mut world, 90, &before).await;
+        world.start_at(address);
+        run_without_copies(&mut world, 15, &before).await;
+        assert_eq!(routes(&world), before);
+    }
+    assert_eq!(world.cold_starts(), 0);
+    world.assert_settled();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_node_is_waited_for_only_if_it_has_much_to_copy() {
+    for (stored_bytes, is_awaited) in [(1 << 20, false), (30 << 30, true)] {
+        let mut world = three_zones(1).await;
+        world.tasks.iter_mut().for_each(|task| task.stored_bytes = stored_bytes);
+        world.run(2).await;
+        world.nodes.remove(3);
+        world.run(8).await;
+        assert_eq!(routes(&world).iter().any(|[_, standby]| standby.is_empty()), is_awaited);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_task_of_a_lost_zone_has_a_warm_standby_and_goes_back_when_the_zone_returns() {
+    for seed in 0..6 {
+        let mut world = three_zones(seed).await;
+        let before = routes(&world);
+        let lost = [3, 0].map(|node| world.nodes.remove(node + seed as usize % 3).address);
+        run_without_copies(&mut world, 60, &before).await;
+        lost.into_iter().for_each(|address| world.start_at(address));
+        run_without_copies(&mut world, 15, &before).await;
+        assert_eq!((routes(&world), world.cold_starts()), (before, 0));
+        assert!(world.longest_stall() < Duration::from_secs(7));
+        world.assert_settled();
+    }
+}
