@@ -4,6 +4,7 @@ mod pause;
 mod peer_state;
 mod shared;
 mod task_loop;
+mod ticks;
 mod tidemark_state;
 
 use std::collections::BTreeMap;
@@ -23,6 +24,7 @@ use self::pause::{CommitBarrier, PausableLog};
 use self::peer_state::PeerState;
 use self::shared::Shared;
 use self::task_loop::TaskLoop;
+use self::ticks::Ticks;
 use self::tidemark_state::TidemarkState;
 use crate::constants::{FENCED_TASK_LINGER, IDLE_FLUSHES};
 use crate::control::{self, EchoConnection};
@@ -51,27 +53,34 @@ pub async fn work(address: &str) -> Result<()> {
     let echo = echo.map(EchoConnection::open).transpose()?;
     let barrier = Arc::new(CommitBarrier::default());
     let inputs = run_config.workload.inputs(run_config.seed);
-    let peer = run_config.peer.as_ref().map(|setup| PeerState::start(setup, &run_config, &inputs));
+    let shared = Rc::new(Shared::new(*run_config, outbox));
+    let peer = shared.run_config.peer.as_ref().map(|it| PeerState::start(it, &shared, &inputs));
     let worker = Rc::new(Worker {
         peer: peer.transpose()?,
         idle_client: Client::new(Config { cache_bytes: 0, ..config.clone() }),
         client: Client::new(config),
         log: Arc::new(PausableLog {
-            log: LogClient::new(&run_config.logs),
+            log: LogClient::new(&shared.run_config.logs),
             barrier: barrier.clone(),
         }),
         barrier,
         inputs,
-        shared: Rc::new(Shared::new(*run_config, outbox)),
+        ticks: Ticks::new(shared.clone()),
+        shared,
     });
     let tasks = LocalSet::new();
     tasks.spawn_local(worker.clone().report_seconds(echo));
     tasks.spawn_local(worker.shared.clone().forward_digests());
+    match &worker.peer {
+        Some(peer) => tasks.spawn_local(peer.ticks.clone().run()),
+        None => tasks.spawn_local(worker.ticks.clone().run()),
+    };
     tasks.run_until(worker.run_commands(inbox)).await.context("lost the coordinator")
 }
 
 struct Worker {
     shared: Rc<Shared>,
+    ticks: Rc<Ticks<TidemarkState>>,
     client: Client,
     /// So that the requests of idle tasks are counted apart.
     idle_client: Client,
@@ -154,7 +163,11 @@ impl Worker {
         if is_idle {
             return Ok(position);
         }
-        TaskLoop::new(self.shared.clone(), task, input, state, position).run().await
+        let state = slot.take().expect("it was put there above");
+        let task_loop = TaskLoop::new(self.shared.clone(), task, input, state, position);
+        let (state, outcome) = task_loop.run(&self.ticks).await;
+        *slot = Some(state);
+        outcome
     }
 
     /// Blocking the only thread stops the worker as surely as a signal would, on any machine.

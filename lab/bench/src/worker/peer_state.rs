@@ -4,24 +4,29 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use anyhow::Result;
+use futures::Stream;
+use futures::stream::FuturesUnordered;
 use tidemark_client::{Changelog, Error, TaskId};
-use tidemark_payments::{Input, Preload, Table};
+use tidemark_payments::{Input, Preload, State, Table};
 use tidemark_peers::{Embedded, Host, Setup};
 
 use super::shared::Shared;
-use super::task_loop::TaskLoop;
-use crate::message::{RunConfig, WorkerMessage};
+use super::task_loop::{TaskLoop, noting_waits};
+use super::ticks::{Joined, Outcome, ReadAll, Ticks};
+use crate::message::WorkerMessage;
 use crate::stores;
 
 pub(super) struct PeerState {
     pub host: Arc<dyn Host>,
+    pub ticks: Rc<Ticks<Embedded>>,
     /// For each task. Nodes share their memory among tasks, so a peer's is divided by state size.
     memory_bytes: Vec<u64>,
 }
 
 impl PeerState {
     /// `setup` has the memory of all workers together.
-    pub fn start(setup: &Setup, run_config: &RunConfig, inputs: &[Input]) -> Result<Self> {
+    pub fn start(setup: &Setup, shared: &Rc<Shared>, inputs: &[Input]) -> Result<Self> {
+        let run_config = &shared.run_config;
         let per_byte = setup.memory_bytes as f64 / inputs.iter().map(state_bytes).sum::<f64>();
         let memory_bytes: Vec<_> =
             inputs.iter().map(|input| (state_bytes(input) * per_byte) as u64).collect();
@@ -29,7 +34,7 @@ impl PeerState {
         let own = tasks.filter(|(worker, _)| *worker == run_config.worker as usize);
         let own_bytes = own.map(|(_, bytes)| bytes).sum();
         let host = Setup { memory_bytes: own_bytes, ..setup.clone() }.start()?;
-        Ok(Self { host, memory_bytes })
+        Ok(Self { host, ticks: Ticks::new(shared.clone()), memory_bytes })
     }
 
     /// Preloads the task and runs it. Gives the position that is committed at the end.
@@ -53,10 +58,24 @@ impl PeerState {
         Preload::run(input, &mut state, retention).await?;
         shared.send(WorkerMessage::Ready(task)).await;
         shared.started().await;
-        let position =
-            TaskLoop::new(shared.clone(), task, input, &mut state, input.window()).run().await?;
+        let task_loop = TaskLoop::new(shared.clone(), task, input, state, input.window());
+        let (state, position) = task_loop.run(&self.ticks).await;
+        let position = position?;
         state.close().await?;
         Ok(position)
+    }
+}
+
+impl ReadAll for Embedded {
+    fn read_all(
+        tasks: Vec<Joined<Self>>,
+    ) -> impl Stream<Item = (Joined<Self>, Outcome<Self>)> + Unpin + 'static {
+        let read = async |mut task: Joined<Self>| {
+            let (state, payments) = task.parts();
+            let outcome = noting_waits(state.read(payments)).await;
+            (task, outcome)
+        };
+        tasks.into_iter().map(read).collect::<FuturesUnordered<_>>()
     }
 }
 

@@ -63,11 +63,13 @@ impl Shared {
         Ticker::staggered(period, self.run_config.worker, self.run_config.workers.count)
     }
 
-    pub async fn queue_digest(self: &Rc<Self>, task: u32, digest: ReadDigest) {
+    pub fn queue_digest(&self, task: u32, digest: ReadDigest) {
         self.digests.borrow_mut().push((task, digest));
-        if self.digests.borrow().len() >= MAX_DIGESTS {
-            self.send_digests().await;
-        }
+    }
+
+    /// If so, a task sends them before it goes on.
+    pub fn has_too_many_digests(&self) -> bool {
+        self.digests.borrow().len() >= MAX_DIGESTS
     }
 
     pub async fn forward_digests(self: Rc<Self>) {

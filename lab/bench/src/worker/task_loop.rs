@@ -4,27 +4,40 @@ use std::future::poll_fn;
 use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use tidemark_payments::{Input, Job, Payment, ReadDigest, State};
+use tidemark_client::Error;
+use tidemark_payments::{Input, Job, Payment, ReadDigest};
 use tokio::task::{JoinHandle, spawn_local, yield_now};
 
 use super::shared::Shared;
+use super::ticks::{Outcome, ReadAll, Ticks};
 use crate::constants::{
     MAX_BATCH_PAYMENTS, MAX_PREFETCH_PAYMENTS, READ_STALL, RIG_TIME_PER_PAYMENT,
 };
 use crate::message::WorkerMessage;
 use crate::schedule::{Arrivals, Ticker};
 
-pub(super) struct TaskLoop<'a, S: State> {
+pub(super) struct TaskLoop<S> {
     shared: Rc<Shared>,
     task: u32,
-    input: &'a Input,
-    state: &'a mut S,
+    input: Input,
+    state: S,
+    ticker: Ticker,
+    /// When it last took input, and the first position that was not due then.
+    polled: (Duration, u64),
+    commit_at: Duration,
+    /// The worker's tick has begun to read the batch, and has not given the outcome.
+    is_being_read: bool,
+    /// Of a read or a write in the worker's tick.
+    failure: Option<Error>,
     job: Job,
     arrivals: Arrivals,
     random: fastrand::Rng,
+    /// Polled, and not yet processed.
     batch: Vec<Payment>,
+    /// When the read of that was issued.
+    issued: Duration,
     /// The positions that the open transaction has processed.
     open: Range<u64>,
     open_updates: u64,
@@ -32,27 +45,27 @@ pub(super) struct TaskLoop<'a, S: State> {
     answered: u64,
     prefetched: u64,
     last_read: Duration,
-    confirming: Option<JoinHandle<Result<(), S::Error>>>,
+    confirming: Option<JoinHandle<Result<(), Error>>>,
 }
 
-impl<'a, S: State<Error: 'static>> TaskLoop<'a, S> {
-    pub fn new(
-        shared: Rc<Shared>,
-        task: u32,
-        input: &'a Input,
-        state: &'a mut S,
-        from: u64,
-    ) -> Self {
+impl<S: ReadAll> TaskLoop<S> {
+    pub fn new(shared: Rc<Shared>, task: u32, input: &Input, state: S, from: u64) -> Self {
         Self {
             task,
-            input,
+            input: input.clone(),
             state,
+            ticker: shared.ticker(shared.run_config.workers.tick),
+            polled: (Duration::ZERO, u64::MAX),
+            commit_at: Duration::ZERO,
+            is_being_read: false,
+            failure: None,
             job: Job::new(input.clone()),
             arrivals: Arrivals::new(input, shared.run_config.load),
             random: fastrand::Rng::with_seed(
                 shared.run_config.seed ^ (u64::from(task) << 32) ^ from,
             ),
             batch: Vec::new(),
+            issued: Duration::ZERO,
             open: from..from,
             open_updates: 0,
             answered: from,
@@ -63,57 +76,119 @@ impl<'a, S: State<Error: 'static>> TaskLoop<'a, S> {
         }
     }
 
-    /// Runs until the worker finishes. Gives the position that is then committed.
-    pub async fn run(mut self) -> Result<u64, S::Error> {
-        let run_config = &self.shared.run_config;
-        let ticks = self.shared.ticker(run_config.workers.tick);
-        let commits = Ticker::staggered(
-            run_config.workers.commit_every,
-            self.task,
-            run_config.workload.tasks,
-        );
-        let mut commit_at = commits.after(self.shared.now());
-        while !self.shared.finishing.get() {
-            let now = self.shared.now();
-            let due = self.arrivals.due_by(now);
-            self.process(due).await?;
-            if now >= commit_at {
-                self.end_transaction().await?;
-                commit_at = commits.after(now);
-            }
-            if self.open.end < due {
+    /// Runs until the worker finishes, or the task fails. Gives its state back, and the position that is
+    /// then committed.
+    pub async fn run(self, ticks: &Ticks<S>) -> (S, Result<u64, Error>) {
+        let mut task = Box::new(self);
+        task.commit_at = task.commit_after(task.shared.now());
+        while !task.shared.finishing.get() {
+            let (polled_at, due) = task.polled;
+            if task.open.end < due || task.shared.now() >= task.ticker.after(polled_at) {
                 yield_now().await;
+                task.poll(task.shared.now());
             } else {
-                self.shared.sleep_until(ticks.after(now)).await;
+                task = ticks.join(task).await;
+            }
+            if let Err(error) = task.finish_tick().await {
+                return (task.state, Err(error));
             }
         }
-        self.commit().await?;
-        self.confirmed().await?;
-        Ok(self.open.end)
+        let committed = async {
+            task.commit().await?;
+            task.confirmed().await
+        };
+        let outcome = committed.await.map(|()| task.open.end);
+        (task.state, outcome)
     }
 
-    /// Processes one batch of the payments below `due`.
-    async fn process(&mut self, due: u64) -> Result<(), S::Error> {
-        let positions = self.open.end..due.min(self.open.end + MAX_BATCH_PAYMENTS);
-        if positions.is_empty() {
-            return Ok(());
+    /// Its state, and the payments that it has polled.
+    pub fn parts(&mut self) -> (&mut S, &[Payment]) {
+        (&mut self.state, &self.batch)
+    }
+
+    /// Takes one batch of the payments that are due `now`.
+    fn poll(&mut self, now: Duration) {
+        self.polled = (now, self.arrivals.due_by(now));
+        self.fill_batch(self.polled.1);
+    }
+
+    /// The same for the worker's tick. Says whether that has anything to read.
+    pub fn begin_tick(&mut self, now: Duration) -> bool {
+        self.poll(now);
+        self.is_being_read = !self.batch.is_empty();
+        self.is_being_read
+    }
+
+    /// Processes the batch, if the worker's tick has read it. A read that may be repeated is left to the task.
+    pub fn take_outcome(&mut self, outcome: Outcome<S>) {
+        self.is_being_read = false;
+        self.failure = match outcome {
+            Ok((answers, waited)) => self.process(&answers, waited).err(),
+            Err(Error::Retry(_)) => None,
+            Err(error) => Some(error),
+        };
+    }
+
+    /// Whether it has done all that its last poll called for, and in time for the next tick.
+    pub fn can_wait_for_tick(&self) -> bool {
+        let (polled_at, due) = self.polled;
+        self.failure.is_none()
+            && self.open.end >= due
+            && polled_at < self.commit_at
+            && self.issued + self.last_read < self.ticker.after(polled_at)
+            && !self.shared.has_too_many_digests()
+    }
+
+    /// Does what the last poll called for and the worker's tick has not done.
+    async fn finish_tick(&mut self) -> Result<(), Error> {
+        self.failure.take().map_or(Ok(()), Err)?;
+        self.read_and_process().await?;
+        let (polled_at, _) = self.polled;
+        if polled_at >= self.commit_at {
+            self.end_transaction().await?;
+            self.commit_at = self.commit_after(polled_at);
         }
-        let began = Instant::now();
+        Ok(())
+    }
+
+    fn commit_after(&self, now: Duration) -> Duration {
+        let config = &self.shared.run_config;
+        Ticker::staggered(config.workers.commit_every, self.task, config.workload.tasks).after(now)
+    }
+
+    /// With the next of the payments below `due`.
+    fn fill_batch(&mut self, due: u64) {
+        let positions = self.open.end..due.min(self.open.end + MAX_BATCH_PAYMENTS);
+        if !positions.is_empty() {
+            let began = self.shared.now();
+            self.batch.extend(positions.map(|position| self.input.payment(position)));
+            self.issued = self.charge_rig(began);
+        }
+    }
+
+    async fn read_and_process(&mut self) -> Result<(), Error> {
+        if !self.batch.is_empty() {
+            let (answers, waited) = self.read().await?;
+            self.process(&answers, waited)?;
+        }
+        if self.shared.has_too_many_digests() {
+            self.shared.send_digests().await;
+        }
+        Ok(())
+    }
+
+    fn process(&mut self, answers: &S::Answers, waited: bool) -> Result<(), Error> {
+        let end = self.open.end + self.batch.len() as u64;
+        self.time_reads(end, waited || self.open.end < self.prefetched);
+
+        let began = self.shared.now();
+        let digest = ReadDigest::new(&self.batch, answers);
+        self.charge_rig(began);
+        self.shared.queue_digest(self.task, digest);
+
+        self.open_updates += self.job.process(&mut self.state, &self.batch, answers)?;
+        self.open.end = end;
         self.batch.clear();
-        self.batch.extend(positions.clone().map(|position| self.input.payment(position)));
-        self.charge_rig(began);
-
-        let issued = self.shared.now();
-        let (answers, reached_node) = self.read().await?;
-        self.time_reads(positions.end, issued, reached_node);
-
-        let began = Instant::now();
-        let digest = ReadDigest::new(&self.batch, &answers);
-        self.charge_rig(began);
-        self.shared.queue_digest(self.task, digest).await;
-
-        self.open_updates += self.job.process(self.state, &self.batch, &answers)?;
-        self.open.end = positions.end;
         Ok(())
     }
 
@@ -121,20 +196,15 @@ impl<'a, S: State<Error: 'static>> TaskLoop<'a, S> {
     ///
     /// To prefetch, it must drop the read, which may waste a request. So only a read that is far
     /// slower than the last one is dropped, and each try gets twice the time.
-    async fn read(&mut self) -> Result<(S::Answers, bool), S::Error> {
-        let mut waited = self.open.end < self.prefetched;
-        let (began, mut timeout) = (Instant::now(), READ_STALL.max(4 * self.last_read));
+    async fn read(&mut self) -> Outcome<S> {
+        let mut timeout = READ_STALL.max(4 * self.last_read);
+        // The worker's tick may have made the first try.
+        let mut has_stalled = std::mem::take(&mut self.is_being_read);
         loop {
-            {
-                let mut read = pin!(self.state.read(&self.batch));
-                let watched = poll_fn(|context| {
-                    let poll = read.as_mut().poll(context);
-                    waited |= poll.is_pending();
-                    poll
-                });
-                if let Ok(answers) = tokio::time::timeout(timeout, watched).await {
-                    self.last_read = began.elapsed();
-                    return Ok((answers?, waited));
+            if !std::mem::take(&mut has_stalled) {
+                let read = noting_waits(self.state.read(&self.batch));
+                if let Ok(outcome) = tokio::time::timeout(timeout, read).await {
+                    return outcome;
                 }
             }
             // The batch is prefetched too, so that the next try waits for it and does not ask again.
@@ -148,8 +218,10 @@ impl<'a, S: State<Error: 'static>> TaskLoop<'a, S> {
         }
     }
 
-    fn time_reads(&mut self, end: u64, issued: Duration, reached_node: bool) {
+    fn time_reads(&mut self, end: u64, reached_node: bool) {
         let (now, mut work) = (self.shared.now(), self.shared.work.borrow_mut());
+        let issued = self.issued;
+        self.last_read = now - issued;
         work.issued_reads.record_many(now - issued, end.saturating_sub(self.answered));
         for position in self.answered..end {
             let latency = now.saturating_sub(self.arrivals.due_at(position));
@@ -162,27 +234,30 @@ impl<'a, S: State<Error: 'static>> TaskLoop<'a, S> {
         self.answered = self.answered.max(end);
     }
 
-    fn charge_rig(&self, began: Instant) {
-        let took = began.elapsed();
+    /// Gives the time.
+    fn charge_rig(&self, began: Duration) -> Duration {
+        let took = self.shared.now() - began;
         if took <= RIG_TIME_PER_PAYMENT * self.batch.len() as u32 {
             self.shared.work.borrow_mut().rig_cpu += took;
         }
+        began + took
     }
 
-    async fn end_transaction(&mut self) -> Result<(), S::Error> {
+    async fn end_transaction(&mut self) -> Result<(), Error> {
         if !self.open.is_empty() && self.random.f64() < self.shared.run_config.workers.abort_share {
             self.state.abort().await?;
             self.shared.work.borrow_mut().aborts += 1;
             let end = std::mem::replace(&mut self.open.end, self.open.start);
             self.open_updates = 0;
             while self.open.end < end {
-                self.process(end).await?;
+                self.fill_batch(end);
+                self.read_and_process().await?;
             }
         }
         self.commit().await
     }
 
-    async fn commit(&mut self) -> Result<(), S::Error> {
+    async fn commit(&mut self) -> Result<(), Error> {
         if self.open.is_empty() {
             return Ok(());
         }
@@ -211,10 +286,23 @@ impl<'a, S: State<Error: 'static>> TaskLoop<'a, S> {
         Ok(())
     }
 
-    async fn confirmed(&mut self) -> Result<(), S::Error> {
+    async fn confirmed(&mut self) -> Result<(), Error> {
         match self.confirming.take() {
             Some(confirming) => confirming.await.expect("nothing aborts it"),
             None => Ok(()),
         }
     }
+}
+
+/// Also gives whether `read` had to wait.
+pub(super) async fn noting_waits<T>(
+    read: impl Future<Output = Result<T, Error>>,
+) -> Result<(T, bool), Error> {
+    let (mut read, mut waited) = (pin!(read), false);
+    let watched = poll_fn(|context| {
+        let poll = read.as_mut().poll(context);
+        waited |= poll.is_pending();
+        poll
+    });
+    Ok((watched.await?, waited))
 }

@@ -3,9 +3,11 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use tidemark_client::{Direction, Error, PendingCommit, ReadBatch, Task, Timestamp};
+use futures::{Stream, StreamExt};
+use tidemark_client::{Direction, Error, PendingCommit, ReadBatch, Task, Timestamp, read_all};
 use tidemark_payments::{Answers, HISTORY_ROWS, Payment, State, Table};
 
+use super::ticks::{Joined, Outcome, ReadAll};
 use crate::stores::store;
 
 /// With the task's batch, unless a [`Found`] has that.
@@ -65,6 +67,24 @@ impl State for TidemarkState {
 
     async fn flush(&mut self) -> Result<(), Error> {
         self.0.flush().await
+    }
+}
+
+impl ReadAll for TidemarkState {
+    fn read_all(
+        tasks: Vec<Joined<Self>>,
+    ) -> impl Stream<Item = (Joined<Self>, Outcome<Self>)> + Unpin + 'static {
+        let with_queries = |mut task: Joined<Self>| {
+            let (state, payments) = task.parts();
+            let (found, node_reads) = (state.queries(payments), state.0.node_reads());
+            (task, found, node_reads)
+        };
+        let tasks = tasks.into_iter().map(with_queries);
+        let reads = read_all(tasks, |(task, found, _)| (&mut task.parts().0.0, &mut found.0));
+        reads.map(|((mut task, found, node_reads), outcome)| {
+            let reached_node = task.parts().0.0.node_reads() > node_reads;
+            (task, outcome.map(|()| (found, reached_node)))
+        })
     }
 }
 
