@@ -12,7 +12,7 @@ use crate::constants::{
     MIN_FAILURES, MIN_MISSES, MISS_SHARE, NAMED_STORE_SHARE, SLOW_FLUSH_MS, STALL_MS,
 };
 use crate::humanize::{Names, percent, time};
-use crate::{NodeState, troubles, zones};
+use crate::{NodeState, fills, troubles, zones};
 
 /// How much a finding matters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -59,6 +59,7 @@ pub(crate) fn findings(collected: &ClusterReports) -> Vec<Finding> {
     list.found.extend(troubles::findings(collected));
     list.nodes();
     list.found.extend(zones::findings(collected));
+    list.found.extend(fills::findings(collected));
     list.capacity();
     for (job, parts) in collected.by_job() {
         list.stream_time(&parts);

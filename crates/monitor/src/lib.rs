@@ -8,6 +8,7 @@ mod admin_client;
 mod collect_reports;
 mod constants;
 mod drain;
+mod fills;
 mod findings;
 mod http;
 mod humanize;

@@ -34,8 +34,9 @@ impl Network for NoNetwork {
     }
 }
 
+/// Its files, and whether it is full.
 #[derive(Default)]
-struct Disk(Mutex<BTreeMap<String, Bytes>>);
+struct Disk(Mutex<BTreeMap<String, Bytes>>, bool);
 
 #[async_trait::async_trait]
 impl FileCache for Disk {
@@ -44,7 +45,7 @@ impl FileCache for Disk {
     }
 
     async fn insert(&self, path: &str, bytes: Bytes) {
-        self.0.lock().insert(path.into(), bytes);
+        self.0.lock().extend((!self.1).then(|| (path.into(), bytes)));
     }
 
     fn contains(&self, path: &str) -> bool {
@@ -56,7 +57,7 @@ impl FileCache for Disk {
     }
 
     fn free_bytes(&self) -> u64 {
-        1 << 30
+        if self.1 { 0 } else { 1 << 30 }
     }
 
     fn remove(&self, path: &str) {

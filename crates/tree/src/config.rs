@@ -23,6 +23,8 @@ pub struct Config {
     pub delete_grace: Duration,
     /// The most GETs a second for files and manifests.
     pub gets_per_s: u32,
+    /// The most that is downloaded in a second to fill the disk cache, if not all that the link carries.
+    pub fill_bytes_per_s: Option<u64>,
     /// A hot set that keeps changing is saved once or twice in this time.
     pub hot_set_age: Duration,
     /// What a standby loads before it switches to a manifest.
@@ -40,6 +42,7 @@ impl Default for Config {
             stage_files: 8,
             delete_grace: Duration::from_secs(10),
             gets_per_s: 1000,
+            fill_bytes_per_s: None,
             hot_set_age: Duration::from_secs(360),
             warmth: Warmth::Everything,
         }

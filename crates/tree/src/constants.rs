@@ -590,8 +590,9 @@ pub const MIN_LOADS_IN_FLIGHT: u32 = 8;
 /// A lane loads this many indexes and filters from the disk cache at once. Reads queue behind them in
 /// the device.
 pub const DISK_LOADS_AT_ONCE: u32 = 4;
-/// A replica's turn in a lane ends once it has started to load this much.
-pub const TURN_BYTES: u64 = 256 << 20;
+/// A replica's turn in a lane ends after this many times the loads that it began with. So it can catch up
+/// with what is written meanwhile, and one that never does holds up no other for good.
+pub const TURN_BACKLOGS: usize = 2;
 /// A move target's SSTs may take this part of the free block cache, before they are decompressed.
 pub const MOVE_TARGET_BLOCKS_PART: u64 = 16;
 /// A standby waits no longer for downloads, since the owner's floor waits for the standby.
@@ -599,15 +600,25 @@ pub const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
 /// A new standby waits this long for its turn. After longer, it would download SSTs that compactions
 /// have replaced.
 pub const NEW_STANDBY_TIMEOUT: Duration = Duration::from_secs(1);
-/// Loads that only a failure would need get this part of the node's GET rate. After a node dies there
-/// are very many.
-pub const SPARE_GETS_PART: u32 = 4;
-/// Each of those loads counts as one GET for every this many bytes, which by default allows 125 MiB/s.
-/// Otherwise they would take all of the disk and a few cores, just when a node has the most reads.
-pub const SPARE_BYTES_PER_GET: u64 = 512 << 10;
-/// A full disk cache gets this long to drop the replicas that have moved away, before a standby
-/// that does not fit counts as warm.
-pub const FULL_DISK_WAIT: Duration = Duration::from_secs(4);
+/// The least and the most bytes of downloads that fill the disk cache at once. At 80 MB/s for each
+/// request, the most is 2.5 GB/s in files of the default size.
+pub const FILL_WINDOW_BYTES: RangeInclusive<u64> = 1 << 20..=1 << 30;
+/// This many are always allowed, so that one is being carried while the next waits for its first byte.
+pub const MIN_FILLS_IN_FLIGHT: usize = 2;
+/// A download has queued if it takes this long, beside its size at [`SLOW_FILL_BYTES_PER_S`].
+pub const FILL_DELAY: Duration = Duration::from_secs(1);
+/// Object storage is faster than this for each request, while the link has room.
+pub const SLOW_FILL_BYTES_PER_S: u64 = 32 << 20;
+/// Reads are being slowed if a read of the disk cache takes this long.
+pub const SLOW_DISK_READ: Duration = Duration::from_millis(2);
+/// Standbys and move targets then fill at this rate.
+pub const YIELDING_FILL_BYTES_PER_S: u64 = 64 << 20;
+/// The burst of the token bucket that keeps a fill to its rate.
+pub const FILL_BURST: Duration = Duration::from_millis(20);
+/// After a longer pause, progress is counted from zero again.
+pub const MAX_FILL_PAUSE: Duration = Duration::from_secs(10);
+/// How many downloaded files are offered to the disk cache at once. It declines any beyond its queue.
+pub const DOWNLOAD_WRITES_AT_ONCE: usize = 4;
 /// This part of the disk cache is left for what is written between two reviews of admission.
 pub const DISK_SLACK_PART: u64 = 64;
 /// The least time between two periodic reviews, each of which visits every tree.

@@ -24,7 +24,7 @@ use crate::row_cache::{RowCaches, row_eviction_loop};
 use crate::sst::{OpenSsts, PartitionIo, index_eviction_loop};
 use crate::tree::Tree;
 use crate::tree_inner::TreeInner;
-use crate::warm::{DiskAdmission, Lane, Lanes, prefill_loop};
+use crate::warm::{DiskAdmission, FillBudget, Lane, Lanes, prefill_loop};
 
 /// What all trees of a node share: storage, caches and budgets. Cheap to clone.
 #[derive(Clone)]
@@ -35,6 +35,7 @@ pub struct Forest {
     replicas: Arc<VersionSets>,
     admission: Arc<DiskAdmission>,
     lanes: Lanes,
+    fill_budget: Arc<FillBudget>,
     deletions: Arc<DeletionQueue>,
 }
 
@@ -68,8 +69,18 @@ impl Forest {
         ];
         tasks.extend(deletions.start(&resources, queued));
         resources.own(tasks);
-        let lanes = Lane::all(&resources);
-        Self { resources, open_ssts, row_caches, replicas, admission, lanes, deletions }
+        let fill_budget = FillBudget::new(env.clone());
+        let lanes = Lane::all(&resources, &fill_budget);
+        Self {
+            resources,
+            open_ssts,
+            row_caches,
+            replicas,
+            admission,
+            lanes,
+            fill_budget,
+            deletions,
+        }
     }
 
     /// A new replica of a partition, with nothing loaded. Makes no request.
@@ -207,7 +218,9 @@ impl Forest {
         let runs = || versions.iter().flat_map(|version| &version.runs);
         let max_runs = versions.iter().map(|version| version.runs.len()).max().unwrap_or(0);
         let served = versions.iter().filter(|version| version.io.stats.demand.is_served());
+        let served_bytes = served.clone().flat_map(|it| &it.runs).map(|run| run.shape.bytes).sum();
         let files = served.flat_map(|version| version.files());
+        let (fill_done_bytes, fill_bytes_per_s) = self.fill_budget.progress();
         let unfiltered = files.filter(|file| file.has_index_filter() && !file.has_filters());
         let gauges = [
             ("max_runs", max_runs as u64),
@@ -225,6 +238,10 @@ impl Forest {
             ("file_list_bytes", resources.file_lists.used_bytes()),
             ("undeleted_files", self.deletions.undeleted_files()),
             ("disk_wanted_bytes", resources.disk_usage.size_bytes.value()),
+            ("served_bytes", served_bytes),
+            ("fill_left_bytes", resources.disk_usage.unfilled_bytes.value()),
+            ("fill_done_bytes", fill_done_bytes),
+            ("fill_bytes_per_s", fill_bytes_per_s),
             ("standbys_without_disk_cache", self.admission.rejected_trees()),
             ("unflushed_bytes", resources.memory.used_bytes(Purpose::Unflushed)),
             ("buffer_bytes", resources.memory.used_bytes(Purpose::Buffers)),

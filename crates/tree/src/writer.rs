@@ -98,6 +98,16 @@ impl Writer {
             .spawn_on(Pool::Flush, flush::write_pipelined(self.manifest.clone(), batches))
     }
 
+    /// As [`Tree::lacking_bytes`](crate::Tree::lacking_bytes).
+    pub fn lacking_bytes(&self) -> u64 {
+        self.tree.warmer.lacking_bytes()
+    }
+
+    /// Whether reads have needed the disk cache or object storage since the last call.
+    pub fn take_was_read(&self) -> bool {
+        self.manifest.io.stats.demand.take_was_read()
+    }
+
     /// Whether two more runs would leave it below its cap, where a flush is merged into the last
     /// run.
     pub fn has_spare_run_slots(&self) -> bool {

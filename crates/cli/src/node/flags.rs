@@ -90,6 +90,9 @@ pub struct Args {
     /// fairly
     #[arg(long, default_value = "1000", value_parser = clap::value_parser!(u32).range(1..), value_name = "N")]
     storage_get_rate: u32,
+    /// The most to download in a second to fill the disk cache [default: all that the link carries]
+    #[arg(long, value_name = "SIZE")]
+    fill_rate: Option<ByteSize>,
     /// The most threads that answer requests [default: three quarters of the cores]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -112,6 +115,10 @@ enum Standby {
 
 impl Args {
     pub(super) fn check(&self) -> anyhow::Result<()> {
+        ensure!(
+            self.fill_rate.is_none_or(|rate| rate >= ByteSize::mb(1)),
+            "--fill-rate must be at least 1MB, which is a megabyte a second"
+        );
         ensure!(
             self.memory >= MIN_MEMORY,
             "--memory must be at least 128MiB, since it bounds the whole process, the program included"
@@ -179,6 +186,7 @@ impl Args {
         config.tree.ledger = memory.ledger.clone();
         config.tree.delete_grace = self.delete_grace;
         config.tree.gets_per_s = self.storage_get_rate;
+        config.tree.fill_bytes_per_s = self.fill_rate.map(|rate| rate.as_u64());
         config.tree.hot_set_age = self.flush_age.saturating_mul(FLUSHES_PER_HOT_SET);
         config.tree.warmth = match self.standby {
             Standby::None => Warmth::None,

@@ -12,8 +12,9 @@ use tidemark_tree::ManifestUpdate;
 
 use super::partition::Follower;
 use super::{PrimaryPartition, State};
-use crate::constants::{FOLLOW_BACKOFF, FOLLOW_POLL_INTERVAL, FOLLOW_TIMEOUT};
+use crate::constants::{FOLLOW_BACKOFF, FOLLOW_POLL_INTERVAL, FOLLOW_TIMEOUT, UNREAD_AFTER};
 use crate::counters::Counters;
+use crate::lifecycle_phase::Lifecycle;
 use crate::membership::Membership;
 
 /// Says whether the partition's task is idle, and so is not worth prewarming on another node.
@@ -22,6 +23,7 @@ pub(crate) type IsIdle = Box<dyn Fn() -> bool + Send + Sync>;
 pub(super) struct Followers {
     pub env: Env,
     pub member: Arc<Membership>,
+    pub lifecycle: Lifecycle,
     pub counters: Arc<Counters>,
     pub standby_timeout: Duration,
     pub primary: Arc<PrimaryPartition>,
@@ -100,14 +102,16 @@ impl Followers {
         }
         let mut updates = primary.writer.manifest_update();
         let mut backoff = Backoff::new(FOLLOW_BACKOFF[0], FOLLOW_BACKOFF[1]);
-        let mut was_quick = true;
+        let (mut was_quick, mut kept_serial, mut last_read) = (true, None, env.now());
         loop {
             let (latest, sent) = (updates.borrow_and_update().clone(), env.now());
             let mut warm = true;
             if !latest.bytes.is_empty() {
+                let has_manifest = kept_serial.take() == Some(latest.manifest_serial);
+                let update = if has_manifest { &latest.without_manifest } else { &latest.bytes };
                 let follow = request::Body::Follow(Follow {
                     partition: Some(primary.id.to_wire()),
-                    manifest_update: latest.bytes.clone(),
+                    manifest_update: update.clone(),
                     is_move_target,
                     last: false,
                 });
@@ -122,7 +126,10 @@ impl Followers {
                     continue;
                 };
                 backoff.reset();
-                warm = followed.warm;
+                kept_serial = followed.keeps_manifest.then_some(latest.manifest_serial);
+                warm = followed.warm
+                    && !(is_move_target
+                        && self.would_cool_reads(followed.lacking_bytes, &mut last_read));
                 primary.writer.note_followers_disk(followed.disk_percent);
                 // The first quick answer after a slow one may be owed to loads that began before it.
                 let is_quick = env.now() - sent < self.standby_timeout;
@@ -136,6 +143,18 @@ impl Followers {
                 () = env.sleep(FOLLOW_POLL_INTERVAL), if !warm => {}
             }
         }
+    }
+
+    /// Whether reads would miss more on a move target that lacks this much. A drain waits for room even
+    /// if nothing is being read, since it has a timeout of its own.
+    fn would_cool_reads(&self, lacking_bytes: u64, last_read: &mut Instant) -> bool {
+        let (writer, now) = (&self.primary.writer, self.env.now());
+        if writer.take_was_read() || !self.lifecycle.is_serving() {
+            *last_read = now;
+        }
+        lacking_bytes > 0
+            && now - *last_read < UNREAD_AFTER
+            && lacking_bytes > writer.lacking_bytes()
     }
 
     /// Runs during a request to a move target, which stops counting as caught up if it is slow.

@@ -3,15 +3,18 @@
 //! The floor never waits for a move target, so the target may be below it all through its warm-up.
 //! But a release ends the flushes, and then one manifest update is enough to catch up. Until the
 //! target has answered, the placement still names this node, which goes on serving the owner's reads.
+//! A target that is still downloading files is asked again, for as long as it makes progress.
 
-use tidemark_protocol::wire::{Follow, request};
+use tidemark_env::Env;
+use tidemark_protocol::wire::{Follow, reply, request};
 use tidemark_rpc::Lane;
 
 use super::PrimaryPartition;
-use crate::constants::HANDOVER_TIMEOUT;
+use crate::constants::{HANDOVER_POLL_INTERVAL, HANDOVER_STALL_TIMEOUT, HANDOVER_TIMEOUT};
 use crate::membership::Membership;
 
 pub(super) async fn hand_over(
+    env: &Env,
     member: &Membership,
     primary: &PrimaryPartition,
     move_target: &String,
@@ -29,8 +32,26 @@ pub(super) async fn hand_over(
         is_move_target: true,
         last: true,
     });
-    if let Err(error) = member.call(move_target, Lane::Bulk, follow, HANDOVER_TIMEOUT).await {
-        tracing::info!(partition = %primary.id, move_target, "handing over to a node that may be behind: {error}");
+    let (mut least_bytes, mut progressed) = (u64::MAX, env.now());
+    while member.released_to(&primary.id.task).as_ref() == Some(move_target) {
+        let lacking_bytes = match member
+            .call(move_target, Lane::Bulk, follow.clone(), HANDOVER_TIMEOUT)
+            .await
+        {
+            Ok(reply::Body::Followed(followed)) if !followed.warm => followed.lacking_bytes,
+            Ok(_) => break,
+            Err(error) => {
+                tracing::info!(partition = %primary.id, move_target, "handing over to a node that may be behind: {error}");
+                break;
+            }
+        };
+        if lacking_bytes < least_bytes {
+            (least_bytes, progressed) = (lacking_bytes, env.now());
+        } else if env.now() - progressed >= HANDOVER_STALL_TIMEOUT {
+            tracing::info!(partition = %primary.id, move_target, lacking_bytes, "handing over to a node whose downloads have stalled");
+            break;
+        }
+        env.sleep(HANDOVER_POLL_INTERVAL).await;
     }
     primary.state().hands_over = false;
     member.renew_now();

@@ -52,6 +52,7 @@ impl TermRunner {
         let followers = Arc::new(Followers {
             env: self.env.clone(),
             member: self.member.clone(),
+            lifecycle: self.lifecycle.clone(),
             counters: self.counters.clone(),
             standby_timeout: self.config.standby_timeout,
             primary: primary.clone(),
@@ -78,7 +79,7 @@ impl TermRunner {
             tokio::select! {
                 biased;
                 () = self.lifecycle.reached(Phase::Stopped) => {}
-                () = hand_over(&self.member, &primary, &move_target) => {}
+                () = hand_over(&self.env, &self.member, &primary, &move_target) => {}
             }
         }
     }

@@ -31,5 +31,10 @@ pub(crate) async fn follow(
     if warm {
         *replica.has_warmed_up.lock() = Some(true);
     }
-    Ok(wire::Followed { warm, disk_percent: forest.disk_percent() })
+    Ok(wire::Followed {
+        warm,
+        disk_percent: forest.disk_percent(),
+        lacking_bytes: tree.lacking_bytes(),
+        keeps_manifest: true,
+    })
 }

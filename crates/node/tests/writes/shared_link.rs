@@ -27,6 +27,8 @@ pub struct SharedLink {
     pub bytes_per_s: AtomicU64,
     /// Beside the time that its bytes take.
     pub latency_ms: AtomicU64,
+    /// What a ranged GET takes beside that.
+    pub range_latency_ms: AtomicU64,
     pub is_down: AtomicBool,
     /// The next PUT of a file gets no answer.
     pub drops_next_file: AtomicBool,
@@ -51,6 +53,7 @@ impl SharedLink {
             cloud,
             bytes_per_s: bytes_per_s.into(),
             latency_ms,
+            range_latency_ms: 0.into(),
             is_down,
             drops_next_file,
             refuses_deletes,
@@ -84,6 +87,7 @@ impl Bucket for SharedLink {
     }
 
     async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes, Error> {
+        self.env.sleep(Duration::from_millis(self.range_latency_ms.load(Relaxed))).await;
         self.carry(range.end - range.start).await?;
         self.cloud.get_range(path, range).await
     }
@@ -299,4 +303,17 @@ async fn a_drop_that_is_refused_changes_nothing() {
     link.is_down.store(false, Relaxed);
     env.sleep(Duration::from_secs(60)).await;
     assert!(rig.describe().await.unwrap().exists, "the refused drop has taken effect");
+}
+
+/// They have 60 MB between them, which takes the link a minute.
+#[tokio::test(start_paused = true)]
+async fn many_small_downloads_take_turns_at_a_slow_link() {
+    let env = Env::seeded(1);
+    let link = SharedLink::new(&env, 1_000_000);
+    let storage = Storage::new(env.clone(), link).with_circuit_breaker();
+    storage.put("file", vec![0; 500_000].into()).await.unwrap();
+    let began = env.now();
+    let downloads = (0..120).map(|_| storage.get_range("file", 0..500_000, || async { true }));
+    assert!(join_all(downloads).await.iter().all(Result::is_ok));
+    assert!(env.now() - began < Duration::from_secs(90), "{:?}", env.now() - began);
 }

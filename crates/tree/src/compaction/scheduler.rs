@@ -17,7 +17,8 @@ use super::picker;
 use super::stats::CompactionStats;
 use super::subcompaction::{compact_in_parts, parts_of};
 use crate::constants::{
-    CORRUPT_RUN_QUARANTINE, MAX_MERGING_FLUSH_BYTES, READ_TRIGGER_INTERVAL, TARGET_RUNS,
+    BACKGROUND_QUEUE_POLL, CORRUPT_RUN_QUARANTINE, MAX_MERGING_FLUSH_BYTES, READ_TRIGGER_INTERVAL,
+    TARGET_RUNS,
 };
 use crate::error::Error;
 use crate::format::{FlushId, MAX_RUNS, PartitionMeta, SstId};
@@ -265,6 +266,11 @@ impl CompactionScheduler {
             (&self.manifest, &self.manifest.io, &self.manifest.io.resources);
         let (cause, input_bytes) = (Cause::Compaction(number), input_bytes(&inputs));
         let flushed_bytes = self.state.lock().stats.flushed_bytes;
+        while manifest.version().runs.len() < MAX_RUNS
+            && inputs.iter().flat_map(|run| &run.files).any(|file| file.awaits_fill())
+        {
+            resources.env.sleep(BACKGROUND_QUEUE_POLL).await;
+        }
         if !inputs.iter().flat_map(|run| &run.files).all(|file| file.is_on_disk()) {
             resources.gets.wait_for_background_queue().await;
         }
@@ -308,6 +314,7 @@ impl CompactionScheduler {
 
     /// Commits `files` in place of the oldest input of a running compaction.
     async fn commit_stage(&self, number: u64, files: Vec<Arc<Sst>>) -> Result<(), Error> {
+        let ids = files.iter().map(|file| file.meta.id()).collect();
         let change = |base: &Version| {
             let mut state = self.state.lock();
             let compaction = state.compaction(number)?;
@@ -325,6 +332,7 @@ impl CompactionScheduler {
             Some(next)
         };
         self.manifest.commit(change).await?;
+        self.manifest.updates.forget_uploads(number, &ids);
         self.manifest.io.stats.count(Counter::CompactionStages, 1);
         let _old = self.state.lock().compaction(number).and_then(|it| it.staged.take());
         Ok(())

@@ -390,6 +390,9 @@ pub struct StoredManifestUpdate {
     /// About how many of its block reads in the last minute missed the block cache.
     #[prost(uint64, tag = 3)]
     pub heat: u64,
+    /// Set in place of the manifest, for a follower that has that: its generation.
+    #[prost(uint64, tag = 4)]
+    pub generation: u64,
 }
 
 impl StoredManifestUpdate {

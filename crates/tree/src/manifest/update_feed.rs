@@ -1,15 +1,15 @@
 //! What a primary tells its standbys: its manifest, and the SSTs that compactions have written so
 //! far.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidemark_protocol::{Incarnation, Offset};
+use tidemark_protocol::{Generation, Incarnation, Offset};
 use tokio::sync::watch;
 
-use crate::format::{PartitionMeta, SstMeta, StoredManifestUpdate};
+use crate::format::{PartitionMeta, SstId, SstMeta, StoredManifestUpdate};
 use crate::sst::PartitionIo;
 
 /// What a standby needs to keep up.
@@ -23,6 +23,10 @@ pub struct ManifestUpdate {
     pub dropped: bool,
     /// For [`Tree::follow`](crate::Tree::follow). Empty while there is no manifest.
     pub bytes: Bytes,
+    /// Counts this primary's manifests.
+    pub manifest_serial: u64,
+    /// In place of `bytes`, for a follower that has loaded an update with the same serial.
+    pub without_manifest: Bytes,
 }
 
 pub struct UpdateFeed {
@@ -37,6 +41,8 @@ struct State {
     offset: Offset,
     dropped: bool,
     manifest: Bytes,
+    manifest_serial: u64,
+    generation: Generation,
     /// By the number of their compaction.
     upcoming: BTreeMap<u64, Vec<SstMeta>>,
 }
@@ -56,10 +62,16 @@ impl UpdateFeed {
         self.updates.subscribe()
     }
 
-    pub(super) fn announce_manifest(&self, meta: &PartitionMeta, manifest: Bytes) {
+    pub(super) fn announce_manifest(
+        &self,
+        meta: &PartitionMeta,
+        generation: Generation,
+        manifest: Bytes,
+    ) {
         let mut state = self.state.lock();
         (state.incarnation, state.offset, state.dropped, state.manifest) =
             (meta.incarnation, meta.offset, meta.dropped, manifest);
+        (state.generation, state.manifest_serial) = (generation, state.manifest_serial + 1);
         self.send(&state);
     }
 
@@ -77,13 +89,35 @@ impl UpdateFeed {
         self.send(&state);
     }
 
+    /// For the SSTs of a compaction's stage, which a manifest names from now on.
+    pub fn forget_uploads(&self, compaction: u64, named: &BTreeSet<SstId>) {
+        if let Some(uploaded) = self.state.lock().upcoming.get_mut(&compaction) {
+            uploaded.retain(|meta| !named.contains(&meta.id()));
+        }
+    }
+
     fn send(&self, state: &State) {
-        let State { incarnation, offset, dropped, .. } = *state;
+        let State { incarnation, offset, dropped, manifest_serial, .. } = *state;
         let upcoming = state.upcoming.values().flatten().cloned().collect();
         let heat = self.io.stats.demand.measure_heat(self.io.resources.env.now());
-        let update = StoredManifestUpdate { manifest: state.manifest.clone(), upcoming, heat };
-        let bytes = update.to_bytes();
-        self.updates.send_replace(ManifestUpdate { incarnation, offset, dropped, bytes });
+        let update = StoredManifestUpdate {
+            manifest: Bytes::new(),
+            upcoming,
+            heat,
+            generation: state.generation.0,
+        };
+        let without_manifest = update.to_bytes();
+        let bytes =
+            StoredManifestUpdate { manifest: state.manifest.clone(), generation: 0, ..update }
+                .to_bytes();
+        self.updates.send_replace(ManifestUpdate {
+            incarnation,
+            offset,
+            dropped,
+            bytes,
+            manifest_serial,
+            without_manifest,
+        });
     }
 }
 

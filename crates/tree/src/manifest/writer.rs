@@ -278,7 +278,7 @@ impl ManifestWriter {
         let (version, _) = self.versions.switch_to_stored(version, None);
         self.current.store(version.clone());
         if let Some(meta) = &version.meta {
-            self.updates.announce_manifest(meta, bytes);
+            self.updates.announce_manifest(meta, version.generation, bytes);
         }
         version
     }

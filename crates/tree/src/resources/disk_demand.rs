@@ -20,7 +20,10 @@ pub struct DiskDemand {
     is_rejected: AtomicBool,
     /// What its open files would take on the disk.
     size_bytes: Gauge,
+    /// What is queued to fill the disk cache with its files.
+    pub unfilled_bytes: Gauge,
     new_reads: AtomicU64,
+    was_read: AtomicBool,
     heat: Mutex<(f64, Instant)>,
 }
 
@@ -41,6 +44,12 @@ impl DiskDemand {
     /// Counts block reads that missed the block cache.
     pub fn note_reads(&self, count: u64) {
         self.new_reads.fetch_add(count, Relaxed);
+        self.was_read.store(true, Relaxed);
+    }
+
+    /// Whether there has been such a read since the last call.
+    pub fn take_was_read(&self) -> bool {
+        self.was_read.swap(false, Relaxed)
     }
 
     /// About the reads of the last [`HEAT_WINDOW`]. The primary reports this to its standbys.
@@ -77,6 +86,8 @@ impl DiskDemand {
 pub struct DiskUsage {
     /// What all open files would take.
     pub size_bytes: Gauge,
+    /// What is queued to fill the disk cache.
+    pub unfilled_bytes: Gauge,
     /// Asks disk admission for a review.
     pub changed: Arc<Notify>,
 }

@@ -33,10 +33,11 @@ pub enum Counter {
     HotSetsSaved,
     HotSetsLoaded,
     Prefills,
+    FilledBytes,
 }
 
 /// In the order of [`Counter`].
-const NAMES: [&str; 19] = [
+const NAMES: [&str; 20] = [
     "flushed_bytes",
     "compacted_bytes",
     "spilled_bytes",
@@ -56,6 +57,7 @@ const NAMES: [&str; 19] = [
     "hot_sets_saved",
     "hot_sets_loaded",
     "prefills",
+    "filled_bytes",
 ];
 
 thread_local! {
@@ -123,13 +125,19 @@ impl JobCounters {
         jobs.entry(job.clone()).or_default().clone()
     }
 
+    /// Over all jobs.
+    pub fn total(&self, counter: Counter) -> u64 {
+        self.sum(counter as usize)
+    }
+
     /// Each counter's name, and its total over all jobs.
     pub fn totals(&self) -> Vec<(&'static str, u64)> {
+        (0..).zip(NAMES).map(|(counter, name)| (name, self.sum(counter))).collect()
+    }
+
+    fn sum(&self, counter: usize) -> u64 {
         let (jobs, departed) = &*self.0.lock();
-        let total = |counter| {
-            jobs.values().map(|job| job.sum(counter)).sum::<u64>() + departed.sum(counter)
-        };
-        (0..).zip(NAMES).map(|(counter, name)| (name, total(counter))).collect()
+        jobs.values().map(|job| job.sum(counter)).sum::<u64>() + departed.sum(counter)
     }
 }
 

@@ -62,7 +62,8 @@ use self::spill_space::SpillSpace;
 pub(crate) use self::weak_registry::WeakRegistry;
 use crate::config::Config;
 use crate::constants::{
-    MEMORY_BYTES_PER_GET, MIN_CONCURRENT_GETS, READ_AHEAD_MEMORY_PART, SMALL_READ_BYTES,
+    DOWNLOAD_WRITES_AT_ONCE, MEMORY_BYTES_PER_GET, MIN_CONCURRENT_GETS, READ_AHEAD_MEMORY_PART,
+    SMALL_READ_BYTES,
 };
 
 /// One for each node. Every tree, SST and view keeps it alive.
@@ -76,6 +77,8 @@ pub struct Resources {
     /// When a segment last found no room among the unflushed batches.
     pub refused_at: Mutex<Option<Instant>>,
     pub disk_usage: DiskUsage,
+    /// A permit for each downloaded file that is on its way into the disk cache.
+    pub disk_writes: Semaphore,
     pub spills: SpillSpace,
     background_tasks: OnceLock<Vec<Spawned<()>>>,
     pub gets: GetScheduler,
@@ -114,6 +117,7 @@ impl Resources {
             file_lists: FileListBudget::new(config.file_list_bytes, config.file_bytes as u64),
             refused_at: Mutex::default(),
             disk_usage: DiskUsage::default(),
+            disk_writes: Semaphore::new(DOWNLOAD_WRITES_AT_ONCE),
             spills: SpillSpace::default(),
             background_tasks: OnceLock::new(),
             connections: Semaphore::new(

@@ -1,31 +1,49 @@
 //! Carries out the plans of all replicas of a node.
 //!
-//! Each urgency has a lane, in which replicas take turns. A turn is long enough for all of a small
-//! replica, so they become warm one by one and not all at the end. A new plan replaces the loads that
-//! have not started, and keeps the replica's place.
+//! Each urgency has a lane, which serves tasks in the order in which they came. A task runs only once
+//! all its stores have their files, so tasks become warm one by one and not all at the end. A new plan
+//! replaces the loads that have not started, and keeps the task's place.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
+use parking_lot::Mutex;
 use tidemark_env::{Env, Pool};
-use tokio::sync::{Mutex, Semaphore, watch};
+use tidemark_protocol::TaskId;
+use tokio::sync::{Semaphore, watch};
 
+use super::fill_budget::FillBudget;
 use super::plan::{Part, Urgency};
 use crate::constants::{
-    DISK_LOADS_AT_ONCE, LOADS_IN_FLIGHT_PART, MIN_LOADS_IN_FLIGHT, SPARE_BYTES_PER_GET,
-    SPARE_GETS_PART, TURN_BYTES,
+    DISK_LOADS_AT_ONCE, LOADS_IN_FLIGHT_PART, MIN_LOADS_IN_FLIGHT, TURN_BACKLOGS,
 };
 use crate::error::Error;
-use crate::resources::{BufferLimit, Class, Priority, Resources};
+use crate::resources::{BufferLimit, Class, Counter, GaugeGuard, Priority, Resources};
 use crate::sst::Sst;
+
+/// A load in a backlog.
+pub struct QueuedLoad {
+    /// Warming must not keep an obsolete file from being deleted.
+    file: Weak<Sst>,
+    part: Part,
+    /// Counts it among the bytes that its replica and its node have yet to fill.
+    unfilled: Option<[GaugeGuard; 2]>,
+}
+
+impl QueuedLoad {
+    pub fn new(file: &Arc<Sst>, part: Part, urgency: Urgency) -> Self {
+        let (io, fills) = (&file.io, part == Part::Download && urgency.fills());
+        let gauges = [&io.stats.demand.unfilled_bytes, &io.resources.disk_usage.unfilled_bytes];
+        let unfilled = fills.then(|| gauges.map(|gauge| gauge.add(load_bytes(file, part))));
+        Self { file: Arc::downgrade(file), part, unfilled }
+    }
+}
 
 /// One replica's loads of one urgency.
 #[derive(Default)]
 pub struct Backlog {
-    /// Warming must not keep an obsolete file from being deleted.
-    pub waiting: VecDeque<(Weak<Sst>, Part)>,
+    pub waiting: VecDeque<QueuedLoad>,
     pub running: usize,
     /// It has a place in its lane.
     is_queued: bool,
@@ -45,88 +63,150 @@ pub type SharedBacklog = Arc<watch::Sender<Backlog>>;
 
 pub struct Lane {
     env: Env,
+    urgency: Urgency,
     priority: Priority,
-    /// Before each load, for each [`SPARE_BYTES_PER_GET`] of it.
-    pause: Duration,
-    turn: Mutex<()>,
+    queue: Mutex<TaskQueue>,
     slots: Arc<Semaphore>,
     /// How many of those a load from the disk cache takes.
     disk_slots: u32,
     buffers: BufferLimit,
+    fill_budget: Arc<FillBudget>,
+}
+
+/// A lane is being served for as long as this has any task.
+#[derive(Default)]
+struct TaskQueue {
+    /// The first has its turn.
+    order: VecDeque<TaskId>,
+    backlogs: BTreeMap<TaskId, VecDeque<SharedBacklog>>,
+    /// The backlogs of the first that have had their turn, and need another.
+    unfinished: VecDeque<SharedBacklog>,
+}
+
+impl TaskQueue {
+    /// Returns whether it was empty.
+    fn push(&mut self, task: &TaskId, backlog: SharedBacklog) -> bool {
+        let was_empty = self.order.is_empty();
+        if !self.backlogs.contains_key(task) {
+            self.order.push_back(task.clone());
+        }
+        self.backlogs.entry(task.clone()).or_default().push_back(backlog);
+        was_empty
+    }
+
+    fn pop(&mut self) -> Option<SharedBacklog> {
+        loop {
+            if let Some(backlog) = self.backlogs.get_mut(self.order.front()?)?.pop_front() {
+                return Some(backlog);
+            }
+            let task = self.order.pop_front()?;
+            self.backlogs.remove(&task);
+            for backlog in std::mem::take(&mut self.unfinished) {
+                self.push(&task, backlog);
+            }
+        }
+    }
 }
 
 /// In the order of [`Urgency`].
-pub type Lanes = [Arc<Lane>; 4];
+pub type Lanes = [Arc<Lane>; Urgency::ALL.len()];
 
 impl Lane {
-    pub fn all(resources: &Resources) -> Lanes {
-        let gets_per_s = resources.config.gets_per_s.max(1);
-        let slots = (gets_per_s / LOADS_IN_FLIGHT_PART).max(MIN_LOADS_IN_FLIGHT);
-        [Urgency::Reads, Urgency::Switch, Urgency::Soon, Urgency::Spare].map(|urgency| {
+    pub fn all(resources: &Resources, fill_budget: &Arc<FillBudget>) -> Lanes {
+        let slots = (resources.config.gets_per_s / LOADS_IN_FLIGHT_PART).max(MIN_LOADS_IN_FLIGHT);
+        Urgency::ALL.map(|urgency| {
             let (class, priority) = match urgency {
                 Urgency::Reads => (Class::Read, Priority::Warming),
                 _ => (Class::Background, Priority::Background),
             };
-            let pause = Duration::from_secs(1) * SPARE_GETS_PART / gets_per_s;
             Arc::new(Self {
                 env: resources.env.clone(),
+                urgency,
                 priority,
-                pause: if urgency == Urgency::Spare { pause } else { Duration::ZERO },
-                turn: Mutex::default(),
+                queue: Mutex::default(),
                 slots: Arc::new(Semaphore::new(slots as usize)),
                 disk_slots: slots / DISK_LOADS_AT_ONCE,
                 buffers: BufferLimit::new(&resources.memory, class),
+                fill_budget: fill_budget.clone(),
             })
         })
     }
 
-    /// Puts `loads` in place of those that wait in `backlog`.
-    pub fn submit(self: &Arc<Self>, backlog: &SharedBacklog, loads: VecDeque<(Weak<Sst>, Part)>) {
+    /// Puts `loads` in place of those that wait in `backlog`, which is one of the task's.
+    pub fn submit(
+        self: &Arc<Self>,
+        task: &TaskId,
+        backlog: &SharedBacklog,
+        loads: VecDeque<QueuedLoad>,
+    ) {
         let mut joins = false;
         backlog.send_modify(|backlog| {
             joins = !loads.is_empty() && !std::mem::replace(&mut backlog.is_queued, true);
             backlog.waiting = loads;
         });
-        if joins {
-            self.env.detach_on(Pool::Storage, self.clone().take_turns(backlog.clone()));
+        if joins && self.queue.lock().push(task, backlog.clone()) {
+            self.env.detach_on(Pool::Storage, self.clone().serve());
         }
     }
 
-    async fn take_turns(self: Arc<Self>, backlog: SharedBacklog) {
-        loop {
-            let (_turn, mut turn_bytes) = (self.turn.lock().await, 0);
-            while turn_bytes < TURN_BYTES {
-                let mut next = None;
-                backlog.send_modify(|backlog| {
-                    next = backlog.waiting.pop_front();
-                    backlog.is_queued = next.is_some();
-                    backlog.running += usize::from(next.is_some());
-                });
-                let Some((file, part)) = next else { return };
-                turn_bytes += self.start(file, part, Running(backlog.clone())).await;
-            }
+    async fn serve(self: Arc<Self>) {
+        while let Some(backlog) = self.next_backlog() {
+            self.give_turn(&backlog).await;
+            let mut is_unfinished = false;
+            backlog.send_modify(|backlog| {
+                is_unfinished = !backlog.waiting.is_empty();
+                backlog.is_queued = is_unfinished;
+            });
+            self.queue.lock().unfinished.extend(is_unfinished.then_some(backlog));
         }
     }
 
-    /// Waits until there is room for the load, and returns its size.
-    async fn start(&self, handle: Weak<Sst>, part: Part, running: Running) -> u64 {
-        let Some((file, due)) = still_due(&handle, part) else { return 0 };
-        let size_bytes = match due {
-            Part::IndexFilter => file.meta.index_filter_bytes.into(),
-            Part::Download | Part::Blocks => file.meta.size_bytes(),
-        };
+    fn next_backlog(&self) -> Option<SharedBacklog> {
+        let mut queue = self.queue.lock();
+        let next = queue.pop();
+        if next.is_none() {
+            self.fill_budget.leave(self.urgency);
+        }
+        next
+    }
+
+    async fn give_turn(&self, backlog: &SharedBacklog) {
+        let most_loads = TURN_BACKLOGS * backlog.borrow().waiting.len();
+        for _ in 0..most_loads {
+            let mut next = None;
+            backlog.send_modify(|backlog| {
+                next = backlog.waiting.pop_front();
+                backlog.running += usize::from(next.is_some());
+            });
+            let Some(load) = next else { return };
+            self.start(load, Running(backlog.clone())).await;
+        }
+    }
+
+    /// Waits until there is room for the load.
+    async fn start(&self, mut load: QueuedLoad, running: Running) {
+        let Some((file, due)) = still_due(&load.file, load.part) else { return };
+        // A load of an earlier plan is fetching it, so this one only waits.
+        let is_under_way = due == Part::Download && file.is_downloading();
+        load.unfilled.take_if(|_| is_under_way);
+        let size_bytes = if is_under_way { 0 } else { load_bytes(&file, due) };
         let slots = if file.is_on_disk() { self.disk_slots } else { 1 };
         let (io, priority) = (file.io.clone(), self.priority);
         drop(file);
-        if !self.pause.is_zero() {
-            self.env.sleep(self.pause * size_bytes.div_ceil(SPARE_BYTES_PER_GET) as u32).await;
-        }
         let slots = self.slots.clone().acquire_many_owned(slots).await;
+        let permit = match due == Part::Download && self.urgency.fills() && !is_under_way {
+            true => Some(self.fill_budget.acquire(&io.resources, self.urgency, size_bytes).await),
+            false => None,
+        };
         let grant = Arc::new(self.buffers.acquire(size_bytes).await);
         self.env.detach(async move {
+            // Dropped last, so that whoever waits for the backlog finds the gauges up to date.
             let _held = (running, slots);
+            let (load, permit) = (load, Mutex::new(permit));
             let attempt = || async {
-                let Some((file, part)) = still_due(&handle, due) else { return Ok(()) };
+                // Retries have none, so that files which keep failing hold up no others.
+                let permit = permit.lock().take();
+                let Some((file, part)) = still_due(&load.file, due) else { return Ok(()) };
                 let outcome = match part {
                     Part::IndexFilter => file.load_filters(priority).await,
                     Part::Download => file.download(grant.clone(), priority).await,
@@ -134,11 +214,22 @@ impl Lane {
                 };
                 // Later plans pass it over. A read that needs it will report that.
                 file.is_corrupt.store(matches!(outcome, Err(Error::Corrupt { .. })), Relaxed);
+                if let (Some(permit), Part::Download, Ok(())) = (permit, part, &outcome) {
+                    io.stats.count(Counter::FilledBytes, size_bytes);
+                    permit.finish();
+                }
                 outcome
             };
             let _ = io.retry_until_available(attempt).await;
         });
-        size_bytes
+    }
+}
+
+/// What a load fetches. Budgets and progress go by this, and know nothing else of a file.
+fn load_bytes(file: &Sst, part: Part) -> u64 {
+    match part {
+        Part::IndexFilter => file.meta.index_filter_bytes.into(),
+        Part::Download | Part::Blocks => file.meta.size_bytes(),
     }
 }
 

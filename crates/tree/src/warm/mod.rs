@@ -1,12 +1,14 @@
 //! What a replica should load before reads ask for it, and loading it.
 //!
 //! Each replica's `warmer` has its role, `plan` says what that calls for, and the node's `executor`
-//! does the work. `disk_admission` says which replicas may use the disk cache, and the primary's
+//! does the work. Downloads that fill the disk cache wait for the `fill_budget`.
+//! `disk_admission` says which replicas may use the disk cache, and the primary's
 //! `hot_set_uploader` saves the row cache for its successors. Without a disk cache, the
 //! `prefill_loop` fills the row caches that reads keep missing.
 
 mod disk_admission;
 mod executor;
+mod fill_budget;
 mod hot_set_uploader;
 mod plan;
 mod prefill_loop;
@@ -14,6 +16,7 @@ mod warmer;
 
 pub(crate) use self::disk_admission::DiskAdmission;
 pub(crate) use self::executor::{Lane, Lanes};
+pub(crate) use self::fill_budget::FillBudget;
 pub(crate) use self::hot_set_uploader::HotSetUploader;
 pub(crate) use self::plan::Role;
 pub(crate) use self::prefill_loop::prefill_loop;

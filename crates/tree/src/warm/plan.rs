@@ -30,10 +30,22 @@ pub enum Urgency {
     Reads,
     /// The switch to the next manifest waits for it, and so does the owner's floor.
     Switch,
-    /// It is going to be needed soon.
+    /// A running compaction has written it, or it is loaded from the disk cache.
     Soon,
-    /// It is needed only if the primary fails, so it is loaded slowly.
+    /// A move waits for it, or an external reader misses it.
+    Move,
+    /// It is needed only if the primary fails.
     Spare,
+}
+
+impl Urgency {
+    pub const ALL: [Self; 5] = [Self::Reads, Self::Switch, Self::Soon, Self::Move, Self::Spare];
+
+    /// Whether its downloads fill the disk cache. The others keep a warm replica up to date, and come
+    /// no faster than its primary writes.
+    pub fn fills(self) -> bool {
+        !matches!(self, Self::Switch | Self::Soon)
+    }
 }
 
 /// What to load of a file. Each includes its index and filters.
@@ -51,7 +63,7 @@ pub enum Part {
 pub enum Stage {
     /// The one that the replica is at.
     Current,
-    /// The first that it is going to have.
+    /// Any that it is going to have, before it has been warm.
     First,
     /// Only the one that it is about to switch to.
     Next,
@@ -119,9 +131,9 @@ pub fn plan(role: Role, warmth: Warmth, files: &[FileState], mut room: Room) -> 
             () => continue,
         };
         let urgency = match (role, file.stage) {
-            (Role::MoveTarget, _) | (_, Stage::Upcoming) => Urgency::Soon,
+            (Role::MoveTarget, _) | (Role::Hurried, Stage::Current) => Urgency::Move,
+            (_, Stage::Upcoming) => Urgency::Soon,
             (Role::Serving, Stage::Current) => Urgency::Reads,
-            (Role::Hurried, Stage::Current) => Urgency::Soon,
             // A read can have these from the disk in a moment, so a restarted node need not wait.
             (Role::Standby, _) if file.is_on_disk => Urgency::Soon,
             (Role::Standby, Stage::Current | Stage::First) => Urgency::Spare,
@@ -142,7 +154,7 @@ fn take(room_bytes: &mut u64, size_bytes: u64) -> bool {
 mod tests {
     use super::Part::{Blocks, Download, IndexFilter};
     use super::Stage::{Current, First, Next, Upcoming};
-    use super::Urgency::{Reads, Soon, Spare, Switch};
+    use super::Urgency::{Move, Reads, Soon, Spare, Switch};
     use super::*;
 
     const COLD: FileState = FileState {
@@ -188,7 +200,7 @@ mod tests {
         let room = Room { disk_bytes: None, block_bytes: 150, ..AMPLE };
         assert_eq!(
             loads(Role::MoveTarget, &[COLD; 2], room),
-            [(Soon, IndexFilter, 1), (Soon, Blocks, 0)]
+            [(Move, IndexFilter, 1), (Move, Blocks, 0)]
         );
     }
 

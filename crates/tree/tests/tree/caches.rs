@@ -329,34 +329,6 @@ async fn a_move_target_without_a_disk_loads_blocks_only_if_it_has_memory_to_spar
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_new_standby_takes_one_get_a_file_and_a_quarter_of_the_budget() {
-    let config = Config { gets_per_s: 100, file_bytes: 4000, ..Config::default() };
-    let world = filled(5000, &config).await;
-    let manifest_update =
-        world.node(&config, None).claim().await.manifest_update().borrow().clone();
-    let standby = world.node(&config, Some(Disk::new(1 << 30)));
-    let cut_short = world
-        .env
-        .timeout(Duration::from_secs(1), standby.tree.follow(manifest_update.bytes.clone()));
-    assert!(cut_short.await.is_err() && (20..=25).contains(&standby.requests()));
-    standby.tree.follow(manifest_update.bytes).await.unwrap();
-    assert_eq!(standby.requests(), world.files().await.len() as u64);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_new_standbys_large_files_count_as_several_gets_each() {
-    let config = Config { gets_per_s: 4, ..Config::default() };
-    let world = filled(300_000, &Config::default()).await;
-    let writer = world.node(&Config::default(), None).claim().await;
-    let manifest_update = writer.manifest_update().borrow().clone();
-    let standby = world.node(&config, Some(Disk::new(1 << 30)));
-    let began = world.env.now();
-    standby.tree.follow(manifest_update.bytes).await.unwrap();
-    let least_s = writer.view().unwrap().stored_bytes() / (512 << 10);
-    assert!(least_s > 2 * standby.requests() && (world.env.now() - began).as_secs() >= least_s);
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_standby_that_switched_before_its_downloads_ended_is_not_warm() {
     let (world, config) = (World::new(1), Config { file_bytes: 4000, ..Config::default() });
     let writer = world.node(&config, None).claim().await;
@@ -368,18 +340,6 @@ async fn a_standby_that_switched_before_its_downloads_ended_is_not_warm() {
         assert_eq!(standby.tree.is_warm(), is_warm);
     }
     drop(writer);
-    world.settle().await;
-    assert!(standby.tree.is_warm());
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_standby_with_a_full_disk_counts_as_warm_only_once_no_room_has_come() {
-    let world = filled(1000, &Config::default()).await;
-    let manifest_update =
-        world.node(&Config::default(), None).claim().await.manifest_update().borrow().clone();
-    let standby = world.node(&Config::default(), Some(Disk::new(1)));
-    standby.tree.follow(manifest_update.bytes).await.unwrap();
-    assert!(!standby.tree.is_warm());
     world.settle().await;
     assert!(standby.tree.is_warm());
 }
@@ -469,23 +429,6 @@ async fn indexes_that_do_not_fit_are_evicted_and_loaded_again() {
         );
     }
     assert!(node.metric("index_filter_evictions") > 0);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_standby_that_had_no_room_waits_for_it_again_as_a_move_target() {
-    let (world, config) = (filled(20_000, &Config::default()).await, Config::default());
-    let writer = world.node(&config, None).claim().await;
-    let update = writer.manifest_update().borrow().bytes.clone();
-    let standby = world.node(&config, Some(Disk::new(1000)));
-    standby.tree.follow(update.clone()).await.unwrap();
-    for is_move_target in [false, true] {
-        if is_move_target {
-            standby.tree.follow_as_move_target(update.clone()).await.unwrap();
-        }
-        assert!(!standby.tree.is_warm());
-        world.env.sleep(Duration::from_secs(5)).await;
-        assert!(standby.tree.is_warm());
-    }
 }
 
 #[tokio::test(start_paused = true)]

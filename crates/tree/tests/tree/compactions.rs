@@ -332,7 +332,8 @@ async fn a_standby_has_all_of_a_long_compaction_on_disk_when_it_switches() {
 async fn a_standby_that_joins_during_a_compaction_gets_each_file_once_and_says_when_it_has_all() {
     for (bytes_per_s, outlasts) in [(Some(300_000), true), (None, false)] {
         let (world, disk) = (World::new(1), Disk::new(u64::MAX));
-        let config = Config { file_bytes: 4 << 10, ..Config::default() };
+        let config =
+            Config { file_bytes: 4 << 10, fill_bytes_per_s: Some(1 << 20), ..Config::default() };
         let (primary, standby) =
             (world.node(&config, None), world.node(&config, Some(disk.clone())));
         let writer = primary.claim().await;

@@ -5,6 +5,7 @@ mod caches;
 mod compactions;
 mod corruption;
 mod file_filters;
+mod fills;
 mod fixture;
 mod known_ranges;
 mod late_filters;

@@ -154,6 +154,7 @@ impl History {
             Dice { rng: Rng::with_seed(seed), stem: Vec::new(), windowed: seed % 2 == 1, escaped };
         dice.stem = vec![9; dice.pick(&[0, 0, 0, 15, 70])];
         let config = Config {
+            fill_bytes_per_s: None,
             file_list_bytes: u64::MAX,
             stage_files: 8,
             hot_set_age: Duration::from_millis(200),

@@ -33,7 +33,12 @@ impl World {
 
     pub fn node(&self, config: &Config, disk: Option<Arc<Disk>>) -> Node {
         let (env, cloud) = (self.env.clone(), self.cloud.clone());
-        let link = Arc::new(Link { env: env.clone(), cloud, state: Mutex::default() });
+        let link = Arc::new(Link {
+            env: env.clone(),
+            cloud,
+            state: Mutex::default(),
+            wire: Default::default(),
+        });
         let storage = Storage::new(env.clone(), link.clone());
         let disk = disk.map(|disk| disk as Arc<dyn FileCache>);
         let forest = Forest::new(env, storage, disk, config.clone());
@@ -100,6 +105,8 @@ pub struct Link {
     env: Env,
     cloud: Arc<Cloud>,
     pub state: Mutex<LinkState>,
+    /// Responses take turns at it.
+    wire: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]
@@ -121,6 +128,9 @@ pub struct LinkState {
     pub strays: Vec<Bytes>,
     /// If set, it gets a copy of each response to a ranged GET. The node is given a clone of that.
     pub responses: Option<Vec<Bytes>>,
+    /// What the responses to ranged GETs share, and what they have carried.
+    pub bytes_per_ms: Option<usize>,
+    pub carried_bytes: u64,
 }
 
 impl Link {
@@ -151,6 +161,12 @@ impl Bucket for Link {
     async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes, Error> {
         self.send().await?;
         let bytes = self.cloud.get_range(path, range).await?;
+        let bytes_per_ms = self.state.lock().bytes_per_ms;
+        for piece in bytes_per_ms.into_iter().flat_map(|size| bytes.chunks(size)) {
+            let _wire = self.wire.lock().await;
+            self.env.sleep(Duration::from_millis(1)).await;
+            self.state.lock().carried_bytes += piece.len() as u64;
+        }
         Ok(match &mut self.state.lock().responses {
             Some(responses) => responses.push_mut(Bytes::copy_from_slice(&bytes)).clone(),
             None => bytes,
@@ -202,12 +218,13 @@ pub struct Disk {
     /// If set, a read takes a millisecond by this clock.
     pub latency: Mutex<Option<Env>>,
     pub has_room: Mutex<bool>,
+    pub is_busy: Mutex<bool>,
 }
 
 impl Disk {
     pub fn new(capacity_bytes: u64) -> Arc<Self> {
-        let (files, spare, latency, has_room) = Default::default();
-        Arc::new(Self { capacity_bytes, files, spare, latency, has_room })
+        let (files, spare, latency, has_room, is_busy) = Default::default();
+        Arc::new(Self { capacity_bytes, files, spare, latency, has_room, is_busy })
     }
 }
 
@@ -236,6 +253,10 @@ impl FileCache for Disk {
 
     fn contains(&self, path: &str) -> bool {
         self.files.lock().contains_key(path)
+    }
+
+    fn is_busy(&self) -> bool {
+        *self.is_busy.lock()
     }
 
     fn has_room(&self) -> bool {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde_json::{Map, Value};
 use tidemark_s3::Counts;
 
-use super::{Outcome, recovery};
+use super::{Outcome, fill, recovery};
 use crate::checker::Checked;
 use crate::constants::{DEBT_WINDOW_S, SETTLING_S, WORST_WINDOW_S};
 use crate::latencies::Latencies;
@@ -64,6 +64,7 @@ impl Fields {
         fields.trees(&outcome.checked, &span);
         fields.storage(&span);
         fields.strain(outcome, &span);
+        fill::measure(&mut fields, outcome.scenario, outcome.timeline);
         if let Some(embedding) = &outcome.scenario.embedding {
             fields.set("memory_budget_bytes", embedding.memory_bytes);
             fields.set("row_cache_share", embedding.row_cache_share);

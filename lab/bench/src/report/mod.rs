@@ -2,6 +2,7 @@
 
 mod baseline;
 mod fields;
+mod fill;
 mod html;
 mod peer_rounds;
 mod plot;

@@ -52,15 +52,23 @@ pub(super) fn reads_are_quick(stretch: &[Second]) -> bool {
     Work::total(stretch).reads.ms(0.99).is_some_and(|ms| ms < STEADY_READ_P99_MS)
 }
 
+fn within(times: &Latencies, limit_ms: f64) -> bool {
+    times.ms(0.99).is_none_or(|ms| ms < limit_ms)
+}
+
+/// Whether all tasks commit what they are offered, in time.
+pub(super) fn has_caught_up(stretch: &[Second], offered_payments_per_s: f64) -> bool {
+    let commits = Work::total(stretch).commits;
+    commits.count() as f64 >= RECOVERY_RATE_HELD * offered_payments_per_s * stretch.len() as f64
+        && within(&commits, STEADY_COMMIT_P99_MS)
+}
+
 pub(super) fn is_steady(stretch: &[Second], offered_payments_per_s: f64) -> bool {
     let work = Work::total(stretch);
-    let within = |times: &Latencies, limit| times.ms(0.99).is_none_or(|ms| ms < limit);
     let miss_gets: u64 = stretch.iter().map(|second| second.rise("miss_gets")).sum();
-    work.commits.count() as f64
-        >= RECOVERY_RATE_HELD * offered_payments_per_s * stretch.len() as f64
+    has_caught_up(stretch, offered_payments_per_s)
         && within(&work.reads, STEADY_READ_P99_MS)
         && within(&work.node_reads, STEADY_READ_P99_MS)
-        && within(&work.commits, STEADY_COMMIT_P99_MS)
         && stretch.iter().all(|second| second.end.gauges.get("max_runs") <= STEADY_MAX_RUNS)
         && miss_gets as f64 <= STEADY_GETS_PER_READ * READS_PER_PAYMENT * work.reads.count() as f64
 }

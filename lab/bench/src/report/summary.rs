@@ -59,6 +59,11 @@ const DETAIL: &[Line] = &[
     ),
     ("cores", "nodes {node_cores}, workers {worker_cores} (input and read digests {rig_cores})"),
     ("applied", "{applied_per_s} updates/s, {applied_per_node_per_s} for each node"),
+    (
+        "refill",
+        "the files take {download_s} s to download: all tasks had caught up after {caught_up_over_download} times that, the first ran after {first_task_over_download}; {fetched_over_stored} times their bytes were fetched",
+    ),
+    ("fill", "disk caches filled at {fill_link_share} of the link"),
     ("idle", "{idle_tasks} tasks, for which {idle_requests} requests were made"),
     ("placement", "{node_moves} moves between nodes, {needless_moves} of them needless"),
     ("apart", "checker {checker_cores} cores, stand-ins {stand_in_cores}"),

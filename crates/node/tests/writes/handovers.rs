@@ -1,0 +1,92 @@
+//! A node that drains to another, whose disk cache is full or whose link to storage is slow.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use parking_lot::Mutex;
+use tidemark_env::Env;
+use tidemark_node::{Config, Node};
+use tidemark_protocol::wire;
+use tidemark_rpc::{Broken, Network, Service, Session, exchange};
+use tidemark_storage::Storage;
+
+use super::shared_link::{SharedLink, random_row};
+use crate::{Disk, Rig};
+
+struct Nodes(Env, Mutex<BTreeMap<String, Arc<dyn Session>>>);
+
+impl Network for Nodes {
+    fn connect(
+        &self,
+        address: &str,
+        requests: BoxStream<'static, wire::Requests>,
+    ) -> BoxStream<'static, Result<wire::Replies, Broken>> {
+        exchange(self.0.clone(), self.1.lock()[address].clone(), requests).map(Ok).boxed()
+    }
+}
+
+/// The first is the primary of a partition that has a file, and the second its standby.
+async fn pair(env: &Env, link: &Arc<SharedLink>, disks: [Arc<Disk>; 2]) -> [Rig; 2] {
+    let network = Arc::new(Nodes(env.clone(), Mutex::default()));
+    let start = async |address: &str, disk: &Arc<Disk>| {
+        let mut config = Config::new(address.into());
+        (config.cluster.slots, config.flush_bytes) = (1, 1);
+        let (storage, ledger) =
+            (Storage::new(env.clone(), link.clone()), config.tree.ledger.clone());
+        let node =
+            Node::start(env.clone(), storage.clone(), Some(disk.clone()), network.clone(), config);
+        let node = node.await.unwrap();
+        network.1.lock().insert(address.into(), node.session());
+        env.sleep(Duration::from_secs(20)).await;
+        Rig { env: env.clone(), storage, session: node.session(), node, ledger }
+    };
+    let first = start("first", &disks[0]).await;
+    first.open(1, 0).await;
+    assert_eq!(first.append(random_row(env, 0, 0..1, 1000)).await, None);
+    [first, start("second", &disks[1]).await]
+}
+
+async fn until_primary(rig: &Rig) {
+    while rig.describe().await.is_err() {
+        rig.env.sleep(Duration::from_millis(20)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drain_waits_for_its_timeout_before_it_hands_over_to_a_node_that_has_fewer_files() {
+    for has_files in [true, false] {
+        let env = &Env::seeded(1);
+        let disks = [!has_files, true].map(|is_full| Arc::new(Disk(Mutex::default(), is_full)));
+        let [first, second] = pair(env, &SharedLink::new(env, 1 << 30), disks).await;
+        let began = env.now();
+        first.node.drain();
+        until_primary(&second).await;
+        let took_s = (env.now() - began).as_secs();
+        assert!(if has_files { 45..55 } else { 0..5 }.contains(&took_s), "{took_s} s");
+    }
+}
+
+/// One of these flushes ends just before the release, and its file takes the target over 6 s.
+#[tokio::test(start_paused = true)]
+async fn a_handover_waits_for_the_download_of_the_last_flush() {
+    for delay_ms in (0..3000).step_by(100) {
+        let env = &Env::seeded(1);
+        let (link, disks) =
+            (SharedLink::new(env, 1 << 30), [(); 2].map(|()| Arc::<Disk>::default()));
+        let [first, second] = pair(env, &link, disks.clone()).await;
+        first.node.drain();
+        env.sleep(Duration::from_millis(delay_ms)).await;
+        link.range_latency_ms.store(6500, Relaxed);
+        if first.append(random_row(env, 1, 1..2, 8_000_000)).await.is_some() {
+            return assert!(delay_ms > 0);
+        }
+        until_primary(&second).await;
+        let status = second.node.report(&wire::Report::default()).status.unwrap();
+        let cached_bytes: usize = disks[1].0.lock().values().map(|file| file.len()).sum();
+        assert!(cached_bytes as u64 >= status.metrics["stored_bytes"], "after {delay_ms} ms");
+    }
+}

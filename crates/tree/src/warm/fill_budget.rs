@@ -1,0 +1,189 @@
+//! The bytes that a node may be downloading to fill its disk cache, and who gets them first.
+//!
+//! The budget is a window of bytes under way. It grows while downloads are quick, and shrinks once
+//! they queue in the link or at the disk. So it takes all of the bandwidth without knowing it, and
+//! leaves the order of downloads to the lanes. A less urgent lane gets nothing while a more urgent one
+//! has downloads waiting.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidemark_env::{Env, Instant};
+use tidemark_limits::TokenBucket;
+use tokio::sync::Notify;
+
+use super::plan::Urgency;
+use crate::constants::{
+    FILL_BURST, FILL_DELAY, FILL_WINDOW_BYTES, MAX_FILL_PAUSE, MIN_FILLS_IN_FLIGHT, SLOW_DISK_READ,
+    SLOW_FILL_BYTES_PER_S, YIELDING_FILL_BYTES_PER_S,
+};
+use crate::resources::{Counter, Resources};
+
+/// One for each node.
+pub struct FillBudget {
+    env: Env,
+    state: Mutex<State>,
+    changed: Notify,
+}
+
+struct State {
+    window: Window,
+    /// Which lanes have downloads waiting, in the order of [`Urgency`].
+    is_wanted: [bool; Urgency::ALL.len()],
+    /// Spaces the downloads while their rate is limited.
+    pace: TokenBucket,
+    /// The node's reads of its disk cache, when the last download started.
+    disk_hits: u64,
+    fill: Option<Fill>,
+}
+
+/// A stretch of downloads without a long pause.
+#[derive(Clone, Copy)]
+struct Fill {
+    began: Instant,
+    /// When a download last started or ended.
+    last: Instant,
+    done_bytes: u64,
+}
+
+/// The downloads under way, and how many bytes they may come to. No I/O.
+struct Window {
+    limit_bytes: u64,
+    used_bytes: u64,
+    downloads: usize,
+}
+
+/// One download's part of the window.
+pub struct FillPermit {
+    budget: Arc<FillBudget>,
+    size_bytes: u64,
+    began: Instant,
+}
+
+impl FillBudget {
+    pub fn new(env: Env) -> Arc<Self> {
+        let (window, is_wanted, pace) = (Window::new(), Default::default(), TokenBucket::default());
+        let state = Mutex::new(State { window, is_wanted, pace, disk_hits: 0, fill: None });
+        Arc::new(Self { env, state, changed: Notify::new() })
+    }
+
+    /// Waits until a download may start. Its lane keeps less urgent ones out until [`Self::leave`].
+    pub async fn acquire(
+        self: &Arc<Self>,
+        resources: &Resources,
+        urgency: Urgency,
+        size_bytes: u64,
+    ) -> FillPermit {
+        self.state.lock().is_wanted[urgency as usize] = true;
+        loop {
+            let changed = self.changed.notified();
+            match self.try_start(urgency, size_bytes) {
+                Ok(()) => break,
+                Err(Some(pause)) => self.env.sleep(pause).await,
+                Err(None) => changed.await,
+            }
+        }
+        let permit = FillPermit { budget: self.clone(), size_bytes, began: self.env.now() };
+        // Reads gain more from these downloads than they lose.
+        let yields = urgency != Urgency::Reads && self.slows_reads(resources).await;
+        let limits =
+            [resources.config.fill_bytes_per_s, yields.then_some(YIELDING_FILL_BYTES_PER_S)];
+        if let Some(bytes_per_s) = limits.into_iter().flatten().min() {
+            self.state.lock().pace.take(self.env.now(), time_at(size_bytes, bytes_per_s));
+        }
+        permit
+    }
+
+    /// The lane has no more downloads waiting.
+    pub fn leave(&self, urgency: Urgency) {
+        if std::mem::take(&mut self.state.lock().is_wanted[urgency as usize]) {
+            self.changed.notify_waiters();
+        }
+    }
+
+    /// The bytes that the latest fill has downloaded so far, and how many in a second.
+    pub fn progress(&self) -> (u64, u64) {
+        let Some(Fill { began, done_bytes, .. }) = self.state.lock().fill else { return (0, 0) };
+        let passed_s = (self.env.now() - began).as_secs_f64().max(1.0);
+        (done_bytes, (done_bytes as f64 / passed_s) as u64)
+    }
+
+    /// Fails with the time to wait, if that is known.
+    fn try_start(&self, urgency: Urgency, size_bytes: u64) -> Result<(), Option<Duration>> {
+        let mut state = self.state.lock();
+        if state.is_wanted[..urgency as usize].contains(&true) || !state.window.fits(size_bytes) {
+            return Err(None);
+        }
+        // Timers are too coarse to space small files one by one.
+        if let Some(pause) = state.pace.debt(self.env.now()).checked_sub(FILL_BURST)
+            && !pause.is_zero()
+        {
+            return Err(Some(pause));
+        }
+        let (now, is_idle) = (self.env.now(), state.window.downloads == 0);
+        state.fill.take_if(|fill| is_idle && now - fill.last > MAX_FILL_PAUSE);
+        state.fill.get_or_insert(Fill { began: now, last: now, done_bytes: 0 }).last = now;
+        state.window.add(size_bytes);
+        Ok(())
+    }
+
+    /// Whether the disk cache is being read, and is slow to answer.
+    async fn slows_reads(&self, resources: &Resources) -> bool {
+        let hits = resources.counters.total(Counter::DiskHits);
+        let is_read = std::mem::replace(&mut self.state.lock().disk_hits, hits) != hits;
+        let Some(disk) = resources.disk.as_ref().filter(|_| is_read) else { return false };
+        disk.is_busy() || self.env.timeout(SLOW_DISK_READ, disk.try_read()).await.is_err()
+    }
+}
+
+impl FillPermit {
+    /// Its bytes are on the disk.
+    pub fn finish(self) {
+        let (now, mut state) = (self.budget.env.now(), self.budget.state.lock());
+        state.window.note_time(self.size_bytes, now - self.began);
+        if let Some(fill) = &mut state.fill {
+            (fill.last, fill.done_bytes) = (now, fill.done_bytes + self.size_bytes);
+        }
+    }
+}
+
+impl Drop for FillPermit {
+    fn drop(&mut self) {
+        self.budget.state.lock().window.remove(self.size_bytes);
+        self.budget.changed.notify_waiters();
+    }
+}
+
+impl Window {
+    fn new() -> Self {
+        Self { limit_bytes: *FILL_WINDOW_BYTES.start(), used_bytes: 0, downloads: 0 }
+    }
+
+    fn fits(&self, size_bytes: u64) -> bool {
+        self.downloads < MIN_FILLS_IN_FLIGHT || self.used_bytes + size_bytes <= self.limit_bytes
+    }
+
+    fn add(&mut self, size_bytes: u64) {
+        (self.used_bytes, self.downloads) = (self.used_bytes + size_bytes, self.downloads + 1);
+    }
+
+    fn remove(&mut self, size_bytes: u64) {
+        (self.used_bytes, self.downloads) = (self.used_bytes - size_bytes, self.downloads - 1);
+    }
+
+    /// A round of quick downloads doubles what is under way, and a round of slow ones halves it.
+    fn note_time(&mut self, size_bytes: u64, took: Duration) {
+        let limit_bytes = match took < FILL_DELAY + time_at(size_bytes, SLOW_FILL_BYTES_PER_S) {
+            // A window that is not used says nothing of a larger one.
+            true if 2 * self.used_bytes < self.limit_bytes => self.limit_bytes,
+            true => self.limit_bytes.max(self.used_bytes) + size_bytes,
+            false => self.limit_bytes.saturating_sub(size_bytes / 2),
+        };
+        self.limit_bytes = limit_bytes.clamp(*FILL_WINDOW_BYTES.start(), *FILL_WINDOW_BYTES.end());
+    }
+}
+
+fn time_at(size_bytes: u64, bytes_per_s: u64) -> Duration {
+    Duration::from_secs_f64(size_bytes as f64 / bytes_per_s.max(1) as f64)
+}
