@@ -10,16 +10,30 @@ import java.util.List;
  * @param memoryBytes of direct memory, for the caches and tails of all partitions
  * @param hedgeAfter a read goes to the standby too once the primary has been silent for this long
  * @param timeout a read or an open gives up after this long
+ * @param segmentDelay commits are sent together this often, unless there are external readers
  */
 public record ClientConfig(
     List<String> seeds,
     long memoryBytes,
     Duration hedgeAfter,
     Duration timeout,
-    Credentials credentials) {
+    Credentials credentials,
+    Duration segmentDelay) {
   /** What a job's settings call the seeds. */
   public static final String NODES = "tidemark.nodes";
 
   /** And what they call the memory. */
   public static final String MEMORY_BYTES = "tidemark.memory.bytes";
+
+  public static final Duration DEFAULT_SEGMENT_DELAY = Duration.ofSeconds(1);
+
+  /** With defaults for the rest. */
+  public ClientConfig(
+      List<String> seeds,
+      long memoryBytes,
+      Duration hedgeAfter,
+      Duration timeout,
+      Credentials credentials) {
+    this(seeds, memoryBytes, hedgeAfter, timeout, credentials, DEFAULT_SEGMENT_DELAY);
+  }
 }

@@ -56,7 +56,7 @@ public final class Partition implements RowReader, AutoCloseable {
   }
 
   void start() {
-    new SegmentSender(state, router, client.clock, client.sender, client.config.timeout()).start();
+    new SegmentSender(state, router, client.sender, client.config).start();
   }
 
   @Override

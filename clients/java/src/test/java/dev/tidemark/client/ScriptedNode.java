@@ -87,7 +87,7 @@ public final class ScriptedNode implements AutoCloseable {
     switch (request.getBodyCase()) {
       case LOCATE -> reply.setRoute(route);
       case DESCRIBE, OPEN -> reply.getDescriptionBuilder().setIncarnation(1).setStoreId(storeId);
-      case WATCH -> {
+      case WATCH, WATCH_READERS -> {
         return new CompletableFuture<>();
       }
       default -> {

@@ -22,5 +22,11 @@ public final class Constants {
   /** How long the primary may keep a {@code Watch} open. */
   static final int WATCH_WAIT_MS = 3000;
 
+  /** And a {@code WatchReaders}. */
+  static final int READERS_WAIT_MS = 30_000;
+
+  /** Once a reader has come, or that request has failed, it is sent again after this long. */
+  static final long READERS_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private Constants() {}
 }

@@ -9,6 +9,7 @@ import static dev.tidemark.client.send.Constants.WATCH_WAIT_MS;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tidemark.client.Backoff;
+import dev.tidemark.client.ClientConfig;
 import dev.tidemark.client.Clock;
 import dev.tidemark.client.Failure;
 import dev.tidemark.client.RecordPacker;
@@ -51,6 +52,7 @@ public final class SegmentSender {
   private final Clock clock;
   private final Executor thread;
   private final Duration strandedAfter;
+  private final SegmentPacer pacer;
   private final Backoff backoff = new Backoff();
   private final AdaptiveTimeout timeout = new AdaptiveTimeout(SEND_TIMEOUT_NANOS);
 
@@ -59,19 +61,23 @@ public final class SegmentSender {
 
   private boolean justAppended;
 
-  public SegmentSender(
-      PartitionState owner, Router router, Clock clock, Executor thread, Duration strandedAfter) {
+  public SegmentSender(PartitionState owner, Router router, Executor thread, ClientConfig config) {
     this.owner = owner;
     this.router = router;
-    this.clock = clock;
+    clock = owner.clock;
     this.thread = thread;
-    this.strandedAfter = strandedAfter;
+    strandedAfter = config.timeout();
+    pacer = new SegmentPacer(owner, router, thread, config.segmentDelay(), this::wake);
     tail = owner.tail;
   }
 
   public void start() {
-    owner.start(() -> work.complete(null));
+    owner.start(this::wake);
     after(work, this::step);
+  }
+
+  private void wake() {
+    work.complete(null);
   }
 
   /** Goes on with {@code next} once {@code event} has ended, unless the ownership has. */
@@ -109,13 +115,19 @@ public final class SegmentSender {
     work = new CompletableFuture<>();
     Outgoing segment;
     Watch.Builder watch;
+    long holdNanos;
     synchronized (owner) {
-      segment = tail.next();
+      holdNanos = tail.mayHold() ? pacer.holdNanos() : 0;
+      tail.isHeld = holdNanos > 0;
+      segment = tail.isHeld ? null : tail.next();
       watch = tail.watch();
     }
     boolean followsAppend = justAppended;
     justAppended = false;
-    if (segment != null) {
+    if (holdNanos > 0) {
+      after(clock.afterEither(work, holdNanos), this::step);
+    } else if (segment != null) {
+      pacer.noteSegment();
       append(segment);
     } else if (watch == null) {
       after(work, this::step);

@@ -1,5 +1,7 @@
 package dev.tidemark.client.state;
 
+import static dev.tidemark.client.Constants.HELD_COMMITS_LIMIT;
+
 import dev.tidemark.client.Clock;
 import dev.tidemark.client.Failure;
 import dev.tidemark.client.MemoryBudget;
@@ -143,6 +145,10 @@ public final class PartitionState implements MemoryBudget.User {
 
   /** Returns whether all that may be sent was applied in time. */
   public synchronized boolean drain(Duration limit) {
+    tail.awaited = tail.committed;
+    if (tail.isHeld) {
+      wakeSender.run();
+    }
     return await(() -> !tail.hasUnsent(), limit);
   }
 

@@ -11,6 +11,12 @@ final class Constants {
   /** A slice may always have this much, which costs a node no more than a few reads. */
   static final int MIN_SLICE_BYTES = 16 << 10;
 
+  /**
+   * Commits are not held back once they are this large together: a request's own cost is then
+   * small.
+   */
+  static final int MAX_HELD_BYTES = 256 << 10;
+
   /** An overlay that has writes has at least this many hash buckets. A power of two. */
   static final int MIN_BUCKETS = 32;
 

@@ -1,6 +1,7 @@
 package dev.tidemark.client.tail;
 
 import static dev.tidemark.client.tail.Constants.CATCH_UP_SLICES;
+import static dev.tidemark.client.tail.Constants.MAX_HELD_BYTES;
 import static dev.tidemark.client.tail.Constants.MIN_SLICE_BYTES;
 
 import dev.tidemark.client.Failure;
@@ -49,6 +50,12 @@ public final class Tail {
 
   /** Volatile, so that a read can name it without the lock. */
   public volatile long floor;
+
+  /** The sender holds commits back, to send them together. */
+  public boolean isHeld;
+
+  /** The owner has waited for the primary to apply all below this. */
+  public long awaited;
 
   /** Nothing above this offset may be sent yet. */
   private long sendLimit = Long.MAX_VALUE;
@@ -152,6 +159,25 @@ public final class Tail {
   public boolean hasUnsent() {
     var next = segments.higherKey(applied);
     return next != null && next <= sendLimit;
+  }
+
+  /**
+   * Whether the primary lacks only a few new commits, for which nobody waits. While the owner waits
+   * for the floor nothing is held, since only replies bring that.
+   */
+  public boolean mayHold() {
+    if (!hasUnsent()
+        || applied < Math.max(sent, awaited)
+        || floor < flushTo
+        || !snapshots.isEmpty()) {
+      return false;
+    }
+    long roomBytes = MAX_HELD_BYTES;
+    for (var unsent = segments.tailMap(applied, false).values().iterator();
+        roomBytes > 0 && unsent.hasNext(); ) {
+      roomBytes -= unsent.next().packedBytes();
+    }
+    return roomBytes > 0;
   }
 
   /** What to send now, or null. */

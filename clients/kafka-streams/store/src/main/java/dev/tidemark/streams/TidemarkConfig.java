@@ -48,6 +48,7 @@ public final class TidemarkConfig extends AbstractConfig {
   /** Not text, but the object that {@link Tidemark#rehearse} was given. */
   static final String REHEARSED_TOPOLOGY = "tidemark.rehearsed.topology";
 
+  public static final String SEGMENT_DELAY_MS = "tidemark.segment.delay.ms";
   public static final String HEDGE_AFTER_MS = "tidemark.hedge.after.ms";
   public static final String REQUEST_TIMEOUT_MS = "tidemark.request.timeout.ms";
   public static final String MAX_TIMESTAMP_AHEAD_MS = JobSettings.MAX_TIMESTAMP_AHEAD_MS;
@@ -109,6 +110,13 @@ public final class TidemarkConfig extends AbstractConfig {
               LOW,
               "When a read gives its task up.")
           .define(
+              SEGMENT_DELAY_MS,
+              Type.LONG,
+              ClientConfig.DEFAULT_SEGMENT_DELAY.toMillis(),
+              ConfigDef.Range.between(0, 60_000),
+              LOW,
+              "How often commits go to the node, while it has no external readers.")
+          .define(
               MAX_TIMESTAMP_AHEAD_MS,
               Type.LONG,
               3_600_000L,
@@ -150,7 +158,14 @@ public final class TidemarkConfig extends AbstractConfig {
     var nodes = getList(NODES).stream().map(String::strip).filter(not(String::isEmpty)).toList();
     var hedgeAfter = Duration.ofMillis(getInt(HEDGE_AFTER_MS));
     var timeout = Duration.ofMillis(getInt(REQUEST_TIMEOUT_MS));
-    client = new ClientConfig(nodes, getLong(MEMORY_BYTES), hedgeAfter, timeout, credentials());
+    client =
+        new ClientConfig(
+            nodes,
+            getLong(MEMORY_BYTES),
+            hedgeAfter,
+            timeout,
+            credentials(),
+            Duration.ofMillis(getLong(SEGMENT_DELAY_MS)));
   }
 
   /** An empty setting of ours is unset, as when a template has no value for it. */
