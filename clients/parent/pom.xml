@@ -90,10 +90,15 @@
                       <exclude>**/module-info.class</exclude>
                       <exclude>META-INF/MANIFEST.MF</exclude>
                       <exclude>META-INF/maven/**</exclude>
+                      <exclude>META-INF/versions/**</exclude>
                     </excludes>
                   </filter>
                 </filters>
                 <relocations>
+                  <relocation>
+                    <pattern>com.dynatrace</pattern>
+                    <shadedPattern>dev.tidemark.shaded.com.dynatrace</shadedPattern>
+                  </relocation>
                   <relocation>
                     <pattern>com.google</pattern>
                     <shadedPattern>dev.tidemark.shaded.com.google</shadedPattern>

@@ -34,7 +34,7 @@ public final class Client implements AutoCloseable {
   final PagePool pages;
   final Clock clock;
 
-  /** Runs the senders of all partitions. */
+  /** Runs the senders of all partitions, and loads their filters. */
   final ExecutorService sender =
       Executors.newSingleThreadExecutor(new DaemonThreads("tidemark-sender"));
 

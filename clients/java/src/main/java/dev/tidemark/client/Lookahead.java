@@ -82,15 +82,14 @@ public final class Lookahead implements RowReader {
     if (!awaited.isEmpty()) {
       owner.reader.awaitPrefetch(range.start(), awaited);
     }
-    var prefix = owner.state.overlay.prefix(range.start());
-    boolean isWithin = !owner.state.overlay.isSingle(prefix) && prefix.contains(range);
+boolean isWithin = owner.state.overlay.declaredPrefix(range) != null;
     // Real reads of a prefix take no more than is prefetched for them.
     int limit = isWithin ? owner.reader.depth.plan().rows() : PREFIX_PAGE_ROWS;
     Slice known;
     synchronized (owner.state) {
       known =
           owner.state.cache.peek(
-              () -> owner.state.cache.read(range, reverse, limit, owner.reader.dead()));
+              () -> owner.reader.knownRows(range, reverse, limit, Long.MAX_VALUE));
     }
     var rows = known == null ? List.<Row>of() : known.rows();
     var rest = known == null ? range : range.rest(known.range(), reverse);

@@ -48,6 +48,7 @@ public final class MemoryBudget {
   private final AtomicLong tailBytes = new AtomicLong();
   private final AtomicLong indexBytes = new AtomicLong();
   private final AtomicLong openBytes = new AtomicLong();
+  private final AtomicLong filterBytes = new AtomicLong();
   private final ReentrantLock evicting = new ReentrantLock();
 
   /** Whether writers report to {@link #addOpenBytes}, and so stop when it is exhausted. */
@@ -181,6 +182,21 @@ public final class MemoryBudget {
   /** How much one reader may prefetch ahead. */
   public long prefetchBytes() {
     return reserveBytes / PREFETCH_SHARE;
+  }
+
+  /** What filters may still take. In all they get half of what caches are sure to have. */
+  public long filterRoomBytes() {
+    return reserveBytes / 2 - filterBytes.get();
+  }
+
+  /** Returns false, and takes nothing, if there is no room. Negative {@code bytes} are given back. */
+  public boolean reserveForFilter(long bytes) {
+    if (filterBytes.addAndGet(bytes) > reserveBytes / 2 && bytes > 0) {
+      filterBytes.addAndGet(-bytes);
+      return false;
+    }
+    addIndexBytes(bytes);
+    return true;
   }
 
   public void addIndexBytes(long bytes) {

@@ -1,5 +1,7 @@
 package dev.tidemark.client;
 
+import dev.tidemark.client.read.FilterKeeper;
+
 import static dev.tidemark.client.read.Constants.SAMPLED_ROWS;
 
 import dev.tidemark.client.Wire.Description;
@@ -52,7 +54,7 @@ public final class Partition implements RowReader, AutoCloseable {
     router = client.router(id);
     var trips =
         new RoundTrips(state, router, client.config, client.retries, () -> client.maxDeadRows);
-    reader = new PartitionReader(state, trips);
+    reader = new PartitionReader(state, trips, filter -> new FilterKeeper(state, filter, router, client.sender));
   }
 
   void start() {
@@ -178,7 +180,7 @@ public final class Partition implements RowReader, AutoCloseable {
         // Its memory has been given back. The next read or commit throws.
         return;
       }
-      state.cache.write(state.overlay.put(key, value, timestamp), reader.dead());
+      state.put(key, value, timestamp, reader.dead());
       if (state.overlay.time != time) {
         time = state.overlay.time;
       }

@@ -10,6 +10,8 @@ import dev.tidemark.client.Row;
 import dev.tidemark.client.Slice;
 import dev.tidemark.client.Wire;
 import dev.tidemark.client.pages.PagePool;
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.Supplier;
 
 /**
@@ -203,6 +205,15 @@ public final class KnownRanges {
     var index = spansFor(prefix);
     index.learn(slice, isPrefetched);
     return index;
+  }
+
+  /** Takes in that a declared prefix has no rows. Within a {@link #peek}, that is a prefetch. */
+  public void learnEmpty(Prefix prefix) {
+    var all = new Range(Arrays.copyOf(prefix.key, prefix.length), prefix.end());
+    learn(new Slice(all, false, List.of()), prefix, isPeeking);
+    if (isPeeking) {
+      counters.prefetches.increment();
+    }
   }
 
   /** Evicts the spans that start in {@code range}. */

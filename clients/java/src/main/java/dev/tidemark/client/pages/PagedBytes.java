@@ -107,6 +107,10 @@ public final class PagedBytes {
     return pageBytes - offset(address);
   }
 
+  public byte getByte(long address) {
+return page(address).get(offset(address));
+}
+
   public int getInt(long address) {
     return page(address).getInt(offset(address));
   }

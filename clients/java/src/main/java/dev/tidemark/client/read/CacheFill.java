@@ -123,6 +123,7 @@ public final class CacheFill {
   Row learn(Row stored) {
     var row = owner.overlay.layOver(stored);
     cache.learn(row, isPrefetch);
+    reader.filterOf(owner.overlay.prefix(row.key)).noteAnswer(row.value == null);
     return row;
   }
 
@@ -131,6 +132,9 @@ public final class CacheFill {
     // A busy key may have thousands of writes in the tail, where its read needs a few.
     int ownRows = scan.prefix == null ? MAX_PAGE_ROWS : Math.max(scan.limit, FIRST_SCAN_ROWS);
     var present = owner.overlay.layOver(stored, ownRows);
+    if (owner.overlay.declaredPrefix(scan.range) != null) {
+      reader.prefixFilter.noteAnswer(present.rows().isEmpty());
+    }
     var kept = shorten(present, owner.memory.pageRoomBytes());
     var spans = cache.learn(kept, scan.prefix, isPrefetch);
     if (scan.range.rest(kept.range(), scan.reverse) != null) {

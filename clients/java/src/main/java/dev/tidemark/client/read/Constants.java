@@ -1,5 +1,7 @@
 package dev.tidemark.client.read;
 
+import java.util.concurrent.TimeUnit;
+
 /** This package's tunable choices. */
 public final class Constants {
   /** A page ends once its node has passed this many dead rows, or has taken too long before. */
@@ -73,6 +75,30 @@ public final class Constants {
 
   /** This many queues in one partition are read ahead without a wait. */
   static final int MAX_READ_AHEAD_MARKS = 4;
+
+  /** Whether a filter is wanted is judged by this many of a node's answers. */
+  static final int FILTER_SAMPLE = 64;
+
+  /** The least time between two loads of a filter. */
+  static final long FILTER_TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** While loads fail or are in vain, that time doubles up to this. */
+  static final long MAX_FILTER_PAUSE_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  /** A filter is reviewed after this many ticks. */
+  static final int FILTER_REVIEW_TICKS = 10;
+
+  /** It is then dropped unless it has answered 1/4 of its probes. */
+  static final int FILTER_HIT_SHARE = 4;
+
+  /** And one for this much of its size. */
+  static final int FILTER_BYTES_PER_HIT = 16 << 10;
+
+  /** A load gives up once it has listed the files this often. */
+  static final int FILTER_LIST_ATTEMPTS = 8;
+
+  /** For each request of a load. */
+  static final long FILTER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
 
   private Constants() {}
 }

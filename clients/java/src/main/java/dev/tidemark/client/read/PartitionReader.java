@@ -14,17 +14,20 @@ import dev.tidemark.client.Row;
 import dev.tidemark.client.RowIterator;
 import dev.tidemark.client.Slice;
 import dev.tidemark.client.cache.KnownRanges;
+import dev.tidemark.client.filter.KeyFilter;
 import dev.tidemark.client.state.PartitionState;
 import dev.tidemark.client.tail.Overlay;
 import dev.tidemark.client.transport.CallError;
 import dev.tidemark.client.transport.Node.Lane;
 import dev.tidemark.client.transport.PackedAnswer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The read path of one partition: what it knows first, then a prefetch, and then a node. */
@@ -39,6 +42,8 @@ public final class PartitionReader {
   private final KnownRanges cache;
   private final PartitionCounters counters;
   private final SequenceDetector sequence = new SequenceDetector();
+  final FilterKeeper keyFilter;
+  final FilterKeeper prefixFilter;
   final ReadAhead ahead = new ReadAhead();
 
   /** The prefetches that are under way, by each key that they ask for. */
@@ -52,7 +57,10 @@ public final class PartitionReader {
   /** A moving average of what a prefetched key or prefix adds to the cache. */
   private volatile double prefetchedBytes = 1;
 
-  public PartitionReader(PartitionState owner, RoundTrips trips) {
+  public PartitionReader(
+      PartitionState owner, RoundTrips trips, Function<KeyFilter, FilterKeeper> keeper) {
+    keyFilter = keeper.apply(owner.keyFilter);
+    prefixFilter = keeper.apply(owner.prefixFilter);
     this.owner = owner;
     this.trips = trips;
     overlay = owner.overlay;
@@ -113,10 +121,51 @@ public final class PartitionReader {
   /** Null if that needs a node. Needs the lock. */
   public Row knownRow(byte[] key) {
     var row = cache.get(key);
+    if (row == null && isFilteredOut(key)) {
+      return Row.ABSENT;
+    }
     if (row == null && (row = overlay.get(key)) != null) {
       cache.learn(row, false);
     }
     return row;
+  }
+
+  private boolean isFilteredOut(byte[] key) {
+    return (keyFilter.isWhole() || prefixFilter.isWhole()) && isFilteredOut(overlay.prefix(key));
+  }
+
+  private boolean isFilteredOut(Range range) {
+    var prefix = prefixFilter.isWhole() ? overlay.declaredPrefix(range) : null;
+    return prefix != null && isFilteredOut(prefix);
+  }
+
+  /** {@code prefix} is a declared one, or a whole key that has none. */
+  private boolean isFilteredOut(Prefix prefix) {
+    var filter = filterOf(prefix);
+    if (!filter.isWhole() || !filter.excludes(prefix, dead())) {
+      return false;
+    }
+    // Once it is written it passes the filter. The overlay then knows a key, but not all of a
+    // prefix.
+    if (filter == prefixFilter) {
+      cache.learnEmpty(prefix);
+    }
+    return true;
+  }
+
+  FilterKeeper filterOf(Prefix prefix) {
+    return overlay.isSingle(prefix) ? keyFilter : prefixFilter;
+  }
+
+  /**
+   * A scan's first rows, as {@link KnownRanges#read} gives them. Null if that needs a node. Needs
+   * the lock.
+   */
+  public Slice knownRows(Range range, boolean reverse, int limit, long limitBytes) {
+    var slice = cache.read(range, reverse, limit, limitBytes, dead());
+    return slice == null && isFilteredOut(range)
+        ? new Slice(range, reverse, new ArrayList<>())
+        : slice;
   }
 
   public RowIterator range(Range range, boolean reverse) {
@@ -139,7 +188,7 @@ public final class PartitionReader {
    * What the cache has of a scan's next page, or null. Large rows make it shorter. Needs the lock.
    */
   public Slice cachedPage(Range range, boolean reverse, int limit) {
-    return cache.read(range, reverse, limit, (long) limit * PAGE_BYTES_PER_ROW, dead());
+    return knownRows(range, reverse, limit, (long) limit * PAGE_BYTES_PER_ROW);
   }
 
   /** The first part of a scan, or null if that needs a node. */
@@ -331,7 +380,7 @@ public final class PartitionReader {
     depth.notePrefetch(start, prefix);
     var plan = depth.plan();
     var known = cache.peek(() -> cache.count(new Range(start, end), plan.reverse(), plan.rows()));
-    if (known.rest() == null) {
+    if (known.rest() == null || cache.peek(() -> isFilteredOut(known.rest()))) {
       return false;
     }
     prefetch.fill.addRange(known.rest(), plan.reverse(), plan.rows() - known.rows(), prefix);

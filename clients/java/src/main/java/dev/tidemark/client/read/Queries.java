@@ -180,7 +180,7 @@ public final class Queries {
   /** Returns whether it has its result. */
   private boolean readKnown(Scan scan) {
     while (scan.wantedRows() > 0) {
-      var slice = owner.cache.read(scan.unread, scan.reverse, scan.wantedRows(), reader.dead());
+      var slice = reader.knownRows(scan.unread, scan.reverse, scan.wantedRows(), Long.MAX_VALUE);
       if (slice == null) {
         return false;
       }

@@ -120,10 +120,6 @@ public final class RoundTrips {
 
   /** False if the floor has passed the answer. Needs the lock. */
   public boolean isCurrent(PackedAnswer answer) {
-    owner.check();
-    if (answer.epoch() > owner.epoch || answer.offset() > owner.tail.committed) {
-      throw new Failure(Failure.Kind.FENCED, "a newer owner has opened " + owner);
-    }
-    return answer.offset() >= owner.tail.floor;
+    return owner.isCurrent(answer.epoch(), answer.offset());
   }
 }

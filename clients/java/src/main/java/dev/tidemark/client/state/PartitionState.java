@@ -1,5 +1,7 @@
 package dev.tidemark.client.state;
 
+import dev.tidemark.client.filter.KeyFilter;
+
 import static dev.tidemark.client.Constants.HELD_COMMITS_LIMIT;
 
 import dev.tidemark.client.Clock;
@@ -23,10 +25,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /**
- * What an owner has of one partition: its tail, its overlay and its cache, and their share of the
+ * What an owner has of one partition: its tail, its overlay, its cache and its filters, and their share of the
  * worker's memory. It calls no node.
  *
- * <p>Its monitor is the partition's lock. That guards all three, and is never held during a call.
+ * <p>Its monitor is the partition's lock. That guards them all, and is never held during a call.
  */
 public final class PartitionState implements MemoryBudget.User {
   public final Wire.Partition id;
@@ -35,6 +37,8 @@ public final class PartitionState implements MemoryBudget.User {
   public final Tail tail;
   public final Overlay overlay;
   public final KnownRanges cache;
+  public final KeyFilter keyFilter;
+  public final KeyFilter prefixFilter;
   public final MemoryBudget memory;
   public final Clock clock;
   public final PartitionCounters counters;
@@ -65,6 +69,8 @@ public final class PartitionState implements MemoryBudget.User {
     incarnation = opened.getIncarnation();
     overlay = new Overlay(opened.getSettings(), opened.getStreamTimeMs(), pool);
     cache = new KnownRanges(opened.getSettings(), counters, pool);
+keyFilter = new KeyFilter(false, overlay, memory, pool);
+prefixFilter = new KeyFilter(true, overlay, memory, pool);
     boolean wasEmptied = opened.getSettings().getWithoutLog() && opened.getOpenedAtSnapshot() == 0;
     if (opened.getDurable() == 0 || wasEmptied) {
       // An empty store is wholly known, until something is evicted.
@@ -77,6 +83,22 @@ public final class PartitionState implements MemoryBudget.User {
   public synchronized void start(Runnable wakeSender) {
     this.wakeSender = wakeSender;
     memory.add(this);
+  }
+
+  /** Adds a write to the open transaction. Needs the lock. See {@link KnownRanges} for {@code dead}. */
+  public void put(byte[] key, byte[] value, long timestamp, long dead) {
+    cache.write(overlay.put(key, value, timestamp), dead);
+    keyFilter.noteWrite(key);
+    prefixFilter.noteWrite(key);
+  }
+
+  /** Whether to use what a node has read at {@code offset}: not if the floor has passed it. Needs the lock. */
+  public boolean isCurrent(long nodesEpoch, long offset) {
+    check();
+    if (nodesEpoch > epoch || offset > tail.committed) {
+      throw new Failure(Failure.Kind.FENCED, "a newer owner has opened " + this);
+    }
+    return offset >= tail.floor;
   }
 
   /** Moves the open transaction into the tail. See {@link Overlay#seal} for {@code logged}. */
@@ -201,8 +223,9 @@ public final class PartitionState implements MemoryBudget.User {
 
   public synchronized void report() {
     long cacheBytes = failure == null ? cache.sizeBytes() : 0;
+long filterBytes = keyFilter.sizeBytes() + prefixFilter.sizeBytes();
     long sizeBytes =
-        failure == null ? cacheBytes + overlay.sizeBytes() + packedBytes + indexBytes : 0;
+        failure == null ? cacheBytes + overlay.sizeBytes() + packedBytes + indexBytes + filterBytes : 0;
     memory.addBytes(sizeBytes - reportedBytes, cacheBytes - reportedCacheBytes);
     reportedBytes = sizeBytes;
     reportedCacheBytes = cacheBytes;
@@ -251,6 +274,8 @@ public final class PartitionState implements MemoryBudget.User {
       indexBytes = 0;
       cache.clear();
       overlay.clear();
+keyFilter.clear();
+prefixFilter.clear();
       memory.remove(this);
       for (var snapshot : tail.snapshots.clear()) {
         clock.schedule(0, () -> snapshot.durable().completeExceptionally(cause));

@@ -77,6 +77,12 @@ public final class Overlay {
     return !escaped || !prefix.isClosed();
   }
 
+  /** The declared prefix that has all of {@code range}, or null. */
+  public Prefix declaredPrefix(Range range) {
+    var prefix = escaped ? Prefix.escaped(range.start()) : null;
+    return prefix != null && prefix.isClosed() && prefix.contains(range) ? prefix : null;
+  }
+
   /** Rows written up to this stream time are gone. */
   public long expired() {
     // The retention is unsigned, so a negative one is longer than any stream time.
@@ -90,6 +96,20 @@ public final class Overlay {
       write = log.older(write);
     }
     return write == WriteLog.NONE ? null : log.row(write, key);
+  }
+
+  /** The number of its oldest write. */
+  public long firstWrite() {
+    return log.first;
+  }
+
+  /** The number of the next. */
+  public long endWrite() {
+    return log.end;
+  }
+
+  public byte[] keyOf(long write) {
+    return log.key(write);
   }
 
   /** Adds a write to the open transaction, and returns its row. */
@@ -190,8 +210,8 @@ public final class Overlay {
    * It has all the writes in {@code range}, and may have others. It may be null if there are none.
    */
   private WriteOrder orderOf(Range range) {
-    var prefix = prefix(range.start());
-    if (isSingle(prefix) || !prefix.contains(range)) {
+    var prefix = declaredPrefix(range);
+if (prefix == null) {
       if (orderedEnd < log.end) {
         ordered.add(LongStream.range(Math.max(orderedEnd, log.first), log.end));
         orderedEnd = log.end;

@@ -1,0 +1,153 @@
+package dev.tidemark.client;
+
+import static dev.tidemark.client.TestOwner.bytes;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An owner that looks up ids, most of which are new. Each is a key, or else a declared prefix. */
+class OwnerFilterTest {
+  private final long seed = Long.getLong("tidemark.seed", System.nanoTime());
+  private final Random random = new Random(seed);
+  private final List<String> ids = new ArrayList<>();
+  private final Map<String, Long> writtenAt = new HashMap<>();
+  private TestOwner owner;
+  private boolean arePrefixes;
+  private long retentionMs;
+  private long time;
+
+  private void open(boolean arePrefixes, long memoryBytes, long retentionMs) {
+    this.arePrefixes = arePrefixes;
+    this.retentionMs = retentionMs;
+    var settings =
+        Wire.Settings.newBuilder().setEscapedPrefix(arePrefixes).setRetentionMs(retentionMs);
+    owner =
+        new TestOwner(
+            DevCluster.shared().config(memoryBytes), DevCluster.newJob(), settings.build());
+    for (int run = 0; run < 3; run++) {
+      write(2000);
+      DevCluster.flushAndEvict(owner.commit().partition);
+    }
+  }
+
+  @AfterEach
+  void close() {
+    owner.close();
+    assertEquals(0, owner.client.memory().usedBytes());
+  }
+
+  /** Some differ only beyond what a file's bounds keep. */
+  private String newId() {
+    return (random.nextInt(4) == 0 ? "z".repeat(70) : "") + Long.toHexString(random.nextLong());
+  }
+
+  private void write(int count) {
+    for (; count > 0; count--) {
+      write(newId());
+    }
+  }
+
+  private void write(String id) {
+    owner.put(arePrefixes ? id + "\0\1row" : id, "v", ++time);
+    ids.add(id);
+    writtenAt.put(id, time);
+  }
+
+  private void check(String id) {
+    boolean isFound =
+        arePrefixes && random.nextBoolean()
+            ? !owner.keys(Range.prefix(bytes(id + "\0\1"))).isEmpty()
+            : owner.get(arePrefixes ? id + "\0\1row" : id) != null;
+    var at = writtenAt.get(id);
+    assertEquals(
+        at != null && (retentionMs == 0 || at + retentionMs > time),
+        isFound,
+        "-Dtidemark.seed=" + seed);
+  }
+
+  /** How many of them needed a node. */
+  private long checkNewIds(int count) {
+    long before = owner.partition.counters().misses.sum();
+    for (; count > 0; count--) {
+      check(newId());
+    }
+    return owner.partition.counters().misses.sum() - before;
+  }
+
+  private void awaitFilter() {
+    DevCluster.await("a filter that answers", () -> checkNewIds(100) < 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newIdsNeedNoNodeAndNoRowIsHiddenWhereverItWasWhenTheFilesWereListed(boolean arePrefixes) {
+    open(arePrefixes, 64 << 20, 0);
+    write(300);
+    owner.commit();
+    write(300);
+    awaitFilter();
+    write(300);
+    DevCluster.flushAndEvict(owner.commit().partition);
+    ids.subList(5500, ids.size()).forEach(this::check);
+    ids.subList(0, 300).forEach(this::check);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,0", "true,5000"})
+  void noRowIsHiddenWhileTheFilterIsRenewedAmongFlushes(boolean arePrefixes, long retentionMs) {
+    open(arePrefixes, 4 << 20, retentionMs);
+    // Many times the keys that the first filter has room for.
+    for (int round = 0; round < 20; round++) {
+      awaitFilter();
+      write(2000);
+      owner.commit().partition.flush(round % 4 == 0 ? DevCluster.LIMIT : Duration.ZERO);
+      owner.partition.state.evict(2);
+      random
+          .ints(100, Math.max(0, ids.size() - 12_000), ids.size())
+          .forEach(at -> check(ids.get(at)));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anIdThatWasFoundNewAndThenWrittenNeedsNoNodeEither(boolean arePrefixes) {
+    open(arePrefixes, 64 << 20, 0);
+    awaitFilter();
+    for (int count = 0; count < 20; count++) {
+      var id = newId();
+      check(id);
+      write(id);
+      long before = owner.partition.counters().misses.sum();
+      check(id);
+      assertEquals(before, owner.partition.counters().misses.sum());
+    }
+  }
+
+  @Test
+  void prefixesThatAreOnlyLookedUpStayWithinTheBudget() {
+    open(true, 1 << 20, 0);
+    awaitFilter();
+    checkNewIds(30_000);
+    assertTrue(owner.partition.cacheBytes() < 5 << 18);
+  }
+
+  @Test
+  void aFilterThatIsNoLongerUsedGivesItsMemoryBack() {
+    open(false, 64 << 20, 0);
+    long roomBytes = owner.client.memory().filterRoomBytes();
+    awaitFilter();
+    assertTrue(owner.client.memory().filterRoomBytes() < roomBytes);
+    DevCluster.await("the review", () -> owner.client.memory().filterRoomBytes() == roomBytes);
+  }
+}
