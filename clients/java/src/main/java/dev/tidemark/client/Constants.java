@@ -1,7 +1,5 @@
 package dev.tidemark.client;
 
-import java.time.Duration;
-
 /**
  * Tunable choices: those of the memory budget, and those that several packages share. What a user
  * can set is in {@link ClientConfig}.

@@ -189,7 +189,9 @@ public final class MemoryBudget {
     return reserveBytes / 2 - filterBytes.get();
   }
 
-  /** Returns false, and takes nothing, if there is no room. Negative {@code bytes} are given back. */
+  /**
+   * Returns false, and takes nothing, if there is no room. Negative {@code bytes} are given back.
+   */
   public boolean reserveForFilter(long bytes) {
     if (filterBytes.addAndGet(bytes) > reserveBytes / 2 && bytes > 0) {
       filterBytes.addAndGet(-bytes);

@@ -1,10 +1,9 @@
 package dev.tidemark.client;
 
-import dev.tidemark.client.read.FilterKeeper;
-
 import static dev.tidemark.client.read.Constants.SAMPLED_ROWS;
 
 import dev.tidemark.client.Wire.Description;
+import dev.tidemark.client.read.FilterKeeper;
 import dev.tidemark.client.read.MultiGet;
 import dev.tidemark.client.read.PartitionReader;
 import dev.tidemark.client.read.Queries;
@@ -54,7 +53,9 @@ public final class Partition implements RowReader, AutoCloseable {
     router = client.router(id);
     var trips =
         new RoundTrips(state, router, client.config, client.retries, () -> client.maxDeadRows);
-    reader = new PartitionReader(state, trips, filter -> new FilterKeeper(state, filter, router, client.sender));
+    reader =
+        new PartitionReader(
+            state, trips, filter -> new FilterKeeper(state, filter, router, client.sender));
   }
 
   void start() {

@@ -71,6 +71,47 @@ public final class RecordPacker {
     return taken;
   }
 
+  /** Steps through the records of one batch. */
+  public static final class Cursor {
+    private final byte[] batch;
+    private int at;
+
+    /** Where the key is. The value follows it. */
+    public int start;
+
+    public int keyBytes;
+
+    /** -1 for a delete. */
+    public int valueBytes;
+
+    public Cursor(byte[] batch) {
+      this.batch = batch;
+    }
+
+    /** Returns false at the end. */
+    public boolean next() {
+      if (at == batch.length) {
+        return false;
+      }
+      keyBytes = (int) varint();
+      valueBytes = (int) varint() - 1;
+      varint();
+      start = at;
+      at += keyBytes + Math.max(0, valueBytes);
+      return true;
+    }
+
+    private long varint() {
+      long number = 0;
+      for (int shift = 0; ; shift += 7) {
+        number |= (batch[at] & 0x7fL) << shift;
+        if (batch[at++] >= 0) {
+          return number;
+        }
+      }
+    }
+  }
+
   /** The rows of a packed page, in its order. */
   public static List<Row> unpack(CodedInputStream input) {
     var rows = new ArrayList<Row>();

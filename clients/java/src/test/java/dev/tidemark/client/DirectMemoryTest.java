@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Caches and tails are off the heap, within the budget. */
@@ -74,16 +75,33 @@ class DirectMemoryTest {
     assertThrows(Failure.class, () -> new Client(config));
   }
 
+  /** Kafka Streams gives a write its timestamp only as it logs it. */
   @Test
-  void theNodeGetsWhatTheLogHasThoughThatDiffersFromThePuts() {
+  void aWriteIsKeptOnceThoughItsLoggedRecordHasOtherBytes() {
     try (var owner = open()) {
-      owner.partition.put(bytes("k"), bytes("put"), 0);
+      owner.partition.limitSending(0);
+      owner.partition.put(bytes("k"), bytes("put".repeat(10_000)), 0);
       var logged = new RecordPacker();
-      logged.add(bytes("k"), bytes("log"), 0);
+      logged.add(bytes("k"), bytes("log".repeat(10_000)), 1L << 40);
       owner.partition.commit(1, false, logged);
+      assertTrue(owner.partition.tailBytes() < 31_000);
+      owner.partition.limitSending(1);
       DevCluster.flushAndEvict(owner.partition);
       assertEquals(0, owner.client.memory().usedBytes());
-      assertEquals("log", owner.get("k"));
+      assertEquals("log".repeat(10_000), owner.get("k"));
+    }
+  }
+
+  @Test
+  void writesThatAreLoggedInAnotherOrderKeepTheirValues() {
+    try (var owner = open()) {
+      owner.partition.limitSending(0);
+      var logged = new RecordPacker();
+      List.of("a", "b", "c").forEach(key -> owner.partition.put(bytes(key), bytes(key), 0));
+      List.of("c", "b", "a").forEach(key -> logged.add(bytes(key), bytes(key), 0));
+      owner.partition.commit(3, false, logged);
+      owner.partition.state.evict(1);
+      assertEquals("abc", owner.get("a") + owner.get("b") + owner.get("c"));
     }
   }
 }

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 /** What ends the wait of commits that would otherwise be held for a year. */
 class HeldCommitsTest {
   /** Less than the long poll takes, whose end sends them too. */
-private static final Duration SOON = Duration.ofSeconds(20);
+  private static final Duration SOON = Duration.ofSeconds(20);
 
   private final ClientConfig config =
       new ClientConfig(
@@ -24,7 +24,7 @@ private static final Duration SOON = Duration.ofSeconds(20);
           Credentials.NONE,
           Duration.ofDays(365));
 
-private final TestOwner owner = new TestOwner(config, DevCluster.newJob());
+  private final TestOwner owner = new TestOwner(config, DevCluster.newJob());
   private final Partition partition = owner.partition;
 
   @BeforeEach
@@ -51,7 +51,8 @@ private final TestOwner owner = new TestOwner(config, DevCluster.newJob());
 
   @Test
   void anExternalReaderGetsThemAndThenEachCommitAtOnce() {
-    var read = Wire.Read.newBuilder().setJob(partition.state.id.getJob()).setWaitMs((int) SOON.toMillis());
+    var read =
+        Wire.Read.newBuilder().setJob(partition.state.id.getJob()).setWaitMs((int) SOON.toMillis());
     read.addStoresBuilder()
         .setStore("s")
         .setAtLeast(partition.offsets().committed())

@@ -38,7 +38,8 @@ class LayersTest {
     layers = layers.layer("handles").definedBy(handles);
     layers = layers.layer("words").definedBy(resideInAPackage(ROOT).and(not(handles)));
     for (var name :
-        List.of("transport", "route", "pages", "tail", "cache", "filter", "state", "send", "read")) {
+        List.of(
+            "transport", "route", "pages", "tail", "cache", "filter", "state", "send", "read")) {
       layers = layers.layer(name).definedBy(ROOT + "." + name + "..");
     }
     layers = layers.whereLayer("words").mayNotAccessAnyLayer();
@@ -47,8 +48,9 @@ class LayersTest {
     layers = layers.whereLayer("pages").mayOnlyAccessLayers("words");
     layers = layers.whereLayer("tail").mayOnlyAccessLayers("words", "pages");
     layers = layers.whereLayer("cache").mayOnlyAccessLayers("words", "pages");
-layers = layers.whereLayer("filter").mayOnlyAccessLayers("words", "pages", "tail");
-    layers = layers.whereLayer("state").mayOnlyAccessLayers("words", "pages", "tail", "cache", "filter");
+    layers = layers.whereLayer("filter").mayOnlyAccessLayers("words", "pages", "tail");
+    layers =
+        layers.whereLayer("state").mayOnlyAccessLayers("words", "pages", "tail", "cache", "filter");
     layers = layers.whereLayer("send").mayOnlyBeAccessedByLayers("handles");
     layers = layers.whereLayer("read").mayOnlyBeAccessedByLayers("handles");
     layers = layers.whereLayer("handles").mayNotBeAccessedByAnyLayer();

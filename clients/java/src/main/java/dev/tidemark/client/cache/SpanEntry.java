@@ -74,7 +74,7 @@ final class SpanEntry {
 
   static boolean startsWith(PagedBytes bytes, long address, Prefix prefix) {
     return bytes.getInt(address + START_BYTES) >= prefix.length
-        && bytes.compareStart(address + START, prefix.key, prefix.length) == 0;
+        && bytes.compareStart(address + START, prefix.key, 0, prefix.length) == 0;
   }
 
   Range range() {

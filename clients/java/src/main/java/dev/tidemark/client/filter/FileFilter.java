@@ -44,7 +44,8 @@ final class FileFilter {
   void add(FilterPage page) {
     if (sizeBytes < 0) {
       // A filter that is larger than was listed has no room, and counts as none.
-      sizeBytes = Integer.compareUnsigned(page.getSizeBytes(), listedBytes) > 0 ? 0 : page.getSizeBytes();
+      sizeBytes =
+          Integer.compareUnsigned(page.getSizeBytes(), listedBytes) > 0 ? 0 : page.getSizeBytes();
       seed = page.getSeed();
       segmentLength = page.getSegmentLength();
     }
@@ -53,9 +54,13 @@ final class FileFilter {
     }
     var bytes = page.getFingerprints().toByteArray();
     boolean isValid =
-        Integer.bitCount(segmentLength) == 1 && sizeBytes % segmentLength == 0 && sizeBytes / segmentLength >= 3;
+        Integer.bitCount(segmentLength) == 1
+            && sizeBytes % segmentLength == 0
+            && sizeBytes / segmentLength >= 3;
     boolean isSame =
-        page.getSeed() == seed && page.getSegmentLength() == segmentLength && page.getSizeBytes() == sizeBytes;
+        page.getSeed() == seed
+            && page.getSegmentLength() == segmentLength
+            && page.getSizeBytes() == sizeBytes;
     if (!isValid || !isSame || bytes.length == 0 || fingerprints.end() + bytes.length > sizeBytes) {
       throw Failure.malformed("a page does not fit its filter");
     }

@@ -24,11 +24,12 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * A filter of one partition's whole keys, or of its declared prefixes. It needs the partition's lock.
+ * A filter of one partition's whole keys, or of its declared prefixes. It needs the partition's
+ * lock.
  *
- * <p>It has two parts. The files' filters are the node's own, as of a durable offset at or above the
- * floor. The written keys are all that the overlay had when those files were listed, and all since.
- * Every row is in one or the other, however far the floor rises.
+ * <p>It has two parts. The files' filters are the node's own, as of a durable offset at or above
+ * the floor. The written keys are all that the overlay had when those files were listed, and all
+ * since. Every row is in one or the other, however far the floor rises.
  */
 public final class KeyFilter {
   private static final Hasher64 XXH3 = Hashing.xxh3_64();
@@ -103,14 +104,18 @@ public final class KeyFilter {
     // It does not stop at the first that passes, so that no probe waits for the one before.
     boolean passes = written.mayHold(hash);
     for (var run : runs) {
-      for (int at = firstReaching(run, key); at < run.length && compareStarts(key, run[at].first) >= 0; at++) {
+      for (int at = firstReaching(run, key);
+          at < run.length && compareStarts(key, run[at].first) >= 0;
+          at++) {
         passes |= run[at].newest > dead && run[at].mayHold(hash);
       }
     }
     return !passes;
   }
 
-  /** 0 if either starts with the other: bounds are cut short, and a prefix stands for longer keys. */
+  /**
+   * 0 if either starts with the other: bounds are cut short, and a prefix stands for longer keys.
+   */
   private static int compareStarts(Prefix key, byte[] bound) {
     int length = Math.min(key.length, bound.length);
     return Arrays.compareUnsigned(key.key, 0, length, bound, 0, length);
@@ -136,7 +141,8 @@ public final class KeyFilter {
 
   /** How much of the files' filters it could hold now. */
   public long maxFileBytes() {
-    long roomBytes = reservedBytes + memory.filterRoomBytes() - WrittenKeys.sizeBytes(leastWrittenKeys());
+    long roomBytes =
+        reservedBytes + memory.filterRoomBytes() - WrittenKeys.sizeBytes(leastWrittenKeys());
     return Math.max(0, roomBytes / 100 * FILE_FILTER_PERCENT);
   }
 
@@ -172,14 +178,23 @@ public final class KeyFilter {
     }
   }
 
-  /** Drops the written keys too. Files never change, so what has come of those that stay is kept. */
+  /**
+   * Drops the written keys too. Files never change, so what has come of those that stay is kept.
+   */
   private void replaceFiles(FilterList list) {
     Map<ByteString, FileFilter> earlier = new HashMap<>();
     Arrays.stream(runs).flatMap(Arrays::stream).forEach(file -> earlier.put(file.id, file));
     runs = new FileFilter[list.getRunsCount()][];
-    Arrays.setAll(runs, run -> list.getRuns(run).getFilesList().stream()
-        .map(it -> earlier.containsKey(it.getId()) ? earlier.remove(it.getId()) : new FileFilter(it, pool))
-        .toArray(FileFilter[]::new));
+    Arrays.setAll(
+        runs,
+        run ->
+            list.getRuns(run).getFilesList().stream()
+                .map(
+                    it ->
+                        earlier.containsKey(it.getId())
+                            ? earlier.remove(it.getId())
+                            : new FileFilter(it, pool))
+                .toArray(FileFilter[]::new));
     earlier.values().forEach(file -> file.fingerprints.clear());
     unloaded.clear();
     Arrays.stream(runs).flatMap(Arrays::stream).filter(it -> !it.isLoaded()).forEach(unloaded::add);
@@ -209,7 +224,10 @@ public final class KeyFilter {
     var file = unloaded.peek();
     return file == null
         ? null
-        : ReadFilter.newBuilder().setFile(file.id).setStart((int) file.fingerprints.end()).setOfPrefixes(isOfPrefixes);
+        : ReadFilter.newBuilder()
+            .setFile(file.id)
+            .setStart((int) file.fingerprints.end())
+            .setOfPrefixes(isOfPrefixes);
   }
 
   /** Takes the reply for {@link #nextPage}. */

@@ -108,8 +108,8 @@ public final class PagedBytes {
   }
 
   public byte getByte(long address) {
-return page(address).get(offset(address));
-}
+    return page(address).get(offset(address));
+  }
 
   public int getInt(long address) {
     return page(address).getInt(offset(address));
@@ -168,25 +168,25 @@ return page(address).get(offset(address));
 
   /** Orders the {@code length} bytes at {@code address} and {@code other}, as keys. */
   public int compare(long address, int length, byte[] other) {
-    int order = compareStart(address, other, Math.min(length, other.length));
+    int order = compareStart(address, other, 0, Math.min(length, other.length));
     return order != 0 ? order : length - other.length;
   }
 
-  /** The same for the first {@code length} bytes of both. */
-  public int compareStart(long address, byte[] other, int length) {
+  /** The same for {@code length} bytes of each, which in {@code other} are at {@code from}. */
+  public int compareStart(long address, byte[] other, int from, int length) {
     for (int at = 0; at < length; ) {
       var page = page(address + at);
       int shift = offset(address + at) - at;
       int stop = Math.min(length, pageBytes - shift);
       for (; at + Long.BYTES <= stop; at += Long.BYTES) {
         long word = page.getLong(at + shift);
-        long otherWord = (long) WORDS.get(other, at);
+        long otherWord = (long) WORDS.get(other, from + at);
         if (word != otherWord) {
           return Long.compareUnsigned(Long.reverseBytes(word), Long.reverseBytes(otherWord));
         }
       }
       for (; at < stop; at++) {
-        int order = Byte.compareUnsigned(page.get(at + shift), other[at]);
+        int order = Byte.compareUnsigned(page.get(at + shift), other[from + at]);
         if (order != 0) {
           return order;
         }

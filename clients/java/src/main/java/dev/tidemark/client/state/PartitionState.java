@@ -1,9 +1,5 @@
 package dev.tidemark.client.state;
 
-import dev.tidemark.client.filter.KeyFilter;
-
-import static dev.tidemark.client.Constants.HELD_COMMITS_LIMIT;
-
 import dev.tidemark.client.Clock;
 import dev.tidemark.client.Failure;
 import dev.tidemark.client.MemoryBudget;
@@ -14,6 +10,7 @@ import dev.tidemark.client.Wire;
 import dev.tidemark.client.Wire.Description;
 import dev.tidemark.client.Wire.Progress;
 import dev.tidemark.client.cache.KnownRanges;
+import dev.tidemark.client.filter.KeyFilter;
 import dev.tidemark.client.pages.PagePool;
 import dev.tidemark.client.tail.Batch;
 import dev.tidemark.client.tail.Overlay;
@@ -25,8 +22,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /**
- * What an owner has of one partition: its tail, its overlay, its cache and its filters, and their share of the
- * worker's memory. It calls no node.
+ * What an owner has of one partition: its tail, its overlay, its cache and its filters, and their
+ * share of the worker's memory. It calls no node.
  *
  * <p>Its monitor is the partition's lock. That guards them all, and is never held during a call.
  */
@@ -69,8 +66,8 @@ public final class PartitionState implements MemoryBudget.User {
     incarnation = opened.getIncarnation();
     overlay = new Overlay(opened.getSettings(), opened.getStreamTimeMs(), pool);
     cache = new KnownRanges(opened.getSettings(), counters, pool);
-keyFilter = new KeyFilter(false, overlay, memory, pool);
-prefixFilter = new KeyFilter(true, overlay, memory, pool);
+    keyFilter = new KeyFilter(false, overlay, memory, pool);
+    prefixFilter = new KeyFilter(true, overlay, memory, pool);
     boolean wasEmptied = opened.getSettings().getWithoutLog() && opened.getOpenedAtSnapshot() == 0;
     if (opened.getDurable() == 0 || wasEmptied) {
       // An empty store is wholly known, until something is evicted.
@@ -85,14 +82,19 @@ prefixFilter = new KeyFilter(true, overlay, memory, pool);
     memory.add(this);
   }
 
-  /** Adds a write to the open transaction. Needs the lock. See {@link KnownRanges} for {@code dead}. */
+  /**
+   * Adds a write to the open transaction. Needs the lock. See {@link KnownRanges} for {@code dead}.
+   */
   public void put(byte[] key, byte[] value, long timestamp, long dead) {
     cache.write(overlay.put(key, value, timestamp), dead);
     keyFilter.noteWrite(key);
     prefixFilter.noteWrite(key);
   }
 
-  /** Whether to use what a node has read at {@code offset}: not if the floor has passed it. Needs the lock. */
+  /**
+   * Whether to use what a node has read at {@code offset}: not if the floor has passed it. Needs
+   * the lock.
+   */
   public boolean isCurrent(long nodesEpoch, long offset) {
     check();
     if (nodesEpoch > epoch || offset > tail.committed) {
@@ -104,6 +106,7 @@ prefixFilter = new KeyFilter(true, overlay, memory, pool);
   /** Moves the open transaction into the tail. See {@link Overlay#seal} for {@code logged}. */
   public void commit(long end, boolean markerFollows, List<byte[]> logged) {
     synchronized (this) {
+      check();
       add(end, markerFollows, overlay.seal(logged));
     }
     settle();
@@ -223,9 +226,11 @@ prefixFilter = new KeyFilter(true, overlay, memory, pool);
 
   public synchronized void report() {
     long cacheBytes = failure == null ? cache.sizeBytes() : 0;
-long filterBytes = keyFilter.sizeBytes() + prefixFilter.sizeBytes();
+    long filterBytes = keyFilter.sizeBytes() + prefixFilter.sizeBytes();
     long sizeBytes =
-        failure == null ? cacheBytes + overlay.sizeBytes() + packedBytes + indexBytes + filterBytes : 0;
+        failure == null
+            ? cacheBytes + overlay.sizeBytes() + packedBytes + indexBytes + filterBytes
+            : 0;
     memory.addBytes(sizeBytes - reportedBytes, cacheBytes - reportedCacheBytes);
     reportedBytes = sizeBytes;
     reportedCacheBytes = cacheBytes;
@@ -274,8 +279,8 @@ long filterBytes = keyFilter.sizeBytes() + prefixFilter.sizeBytes();
       indexBytes = 0;
       cache.clear();
       overlay.clear();
-keyFilter.clear();
-prefixFilter.clear();
+      keyFilter.clear();
+      prefixFilter.clear();
       memory.remove(this);
       for (var snapshot : tail.snapshots.clear()) {
         clock.schedule(0, () -> snapshot.durable().completeExceptionally(cause));

@@ -7,8 +7,4 @@ import java.util.function.Supplier;
  *
  * @param bytes needs the partition's lock, and works only while the batch is in the tail
  */
-public record Batch(int size, Supplier<byte[]> bytes) {
-  static Batch of(byte[] packed) {
-    return new Batch(packed.length, () -> packed);
-  }
-}
+public record Batch(int size, Supplier<byte[]> bytes) {}

@@ -19,21 +19,25 @@ import java.util.stream.LongStream;
  */
 public final class Overlay {
   /**
-   * One or more transactions, whose writes end before number {@code end}.
+   * One or more transactions, whose writes end before number {@code end}, and their bytes at {@code
+   * endAddress}.
    *
    * @param batches their records, as the log has them
    * @param pinnedBytes what they take beside those
-   * @param sharedBytes how much of the batches is in the overlay's own memory
    */
-  public record Sealed(long end, List<Batch> batches, long pinnedBytes, long sharedBytes) {
-    public static final Sealed NONE = new Sealed(0, List.of(), 0, 0);
+  public record Sealed(long end, long endAddress, List<Batch> batches, long pinnedBytes) {
+    public static final Sealed NONE = new Sealed(0, 0, List.of(), 0);
 
     static Sealed join(List<Sealed> parts) {
       return new Sealed(
           parts.stream().mapToLong(Sealed::end).max().orElse(0),
+          parts.stream().mapToLong(Sealed::endAddress).max().orElse(0),
           parts.stream().flatMap(part -> part.batches.stream()).toList(),
-          parts.stream().mapToLong(Sealed::pinnedBytes).sum(),
-          parts.stream().mapToLong(Sealed::sharedBytes).sum());
+          parts.stream().mapToLong(Sealed::pinnedBytes).sum());
+    }
+
+    long batchBytes() {
+      return batches.stream().mapToLong(Batch::size).sum();
     }
   }
 
@@ -47,9 +51,6 @@ public final class Overlay {
   private final WriteOrder ordered;
 
   private long orderedEnd;
-
-  /** The open transaction's first write. */
-  private long open;
 
   /** What the tail counts as its own. */
   private long sharedBytes;
@@ -122,37 +123,33 @@ public final class Overlay {
 
   /** Of the open transaction's records. */
   public long openBytes() {
-    return log.packedBytes(open);
+    return log.stagedBytes();
   }
 
-  /**
-   * Ends the open transaction. {@code logged} are its records as the log has them, or null if there
-   * is no log. They are kept only if they differ from the writes, as in their order.
-   */
+  /** Ends the open transaction. {@code logged} are its records, or null if there is no log. */
   public Sealed seal(List<byte[]> logged) {
-    long indexBytes = (log.end - open) * WriteLog.INDEX_BYTES;
-    var sealed =
-        logged == null || log.matches(open, logged)
-            ? new Sealed(log.end, log.batches(open), indexBytes, openBytes())
-            : new Sealed(
-                log.end, logged.stream().map(Batch::of).toList(), indexBytes + openBytes(), 0);
-    sharedBytes += sealed.sharedBytes;
-    open = log.end;
-    return sealed;
+    long indexBytes = (log.end - log.open) * WriteLog.INDEX_BYTES;
+    long start = log.committedEnd();
+    var batches = log.commit(logged == null ? List.of(log.readStaged()) : logged);
+    long batchBytes = batches.stream().mapToLong(Batch::size).sum();
+    long copiedBytes = log.committedEnd() - start - batchBytes;
+    sharedBytes += batchBytes;
+    return new Sealed(log.end, log.committedEnd(), batches, indexBytes + copiedBytes);
   }
 
   /** The floor has passed these transactions, which are the oldest. */
   public void release(List<Sealed> passed) {
     var all = Sealed.join(passed);
-    sharedBytes -= all.sharedBytes;
-    log.forget(all.end);
+    sharedBytes -= all.batchBytes();
+    log.forget(all.end, all.endAddress);
     ordered.trim();
   }
 
   /** Gives all its memory back. */
   public void clear() {
-    open = log.end;
-    release(List.of(new Sealed(open, List.of(), 0, sharedBytes)));
+    sharedBytes = 0;
+    log.clear();
+    ordered.trim();
   }
 
   /** The present row of a key that a node has looked up. The owner may have written it since. */
@@ -211,7 +208,7 @@ public final class Overlay {
    */
   private WriteOrder orderOf(Range range) {
     var prefix = declaredPrefix(range);
-if (prefix == null) {
+    if (prefix == null) {
       if (orderedEnd < log.end) {
         ordered.add(LongStream.range(Math.max(orderedEnd, log.first), log.end));
         orderedEnd = log.end;

@@ -21,7 +21,7 @@ public final class Tail {
   /** The records of one transaction, or of one read from the log. It starts where the last ends. */
   public record Segment(long end, boolean markerFollows, Overlay.Sealed rows) {
     public long packedBytes() {
-      return SEGMENT_BYTES + rows.batches().stream().mapToLong(Batch::size).sum();
+      return SEGMENT_BYTES + rows.batchBytes();
     }
   }
 

@@ -10,8 +10,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Writes in the order in which they were made, each known by its number. They are packed as an
- * {@code Append} carries them, so the tail needs no copy. Each has a slot of a fixed size beside.
+ * Writes in the order in which they were made, each known by its number. Each has a slot of a fixed
+ * size, which points at its record. Once it is committed that is the tail's own record, so it is
+ * not kept twice.
  *
  * <p>Each write links to the one before it in its hash bucket. A chain ends where it leaves the
  * log, so forgetting the oldest writes needs no change to it.
@@ -40,7 +41,11 @@ final class WriteLog {
   static final int INDEX_BYTES = SLOT_BYTES + Long.BYTES;
 
   private final PagePool pool;
-  private final PagedBytes records;
+
+  /** The records of the open transaction. */
+  private final PagedBytes staged;
+
+  private final PagedBytes committed;
   private final PagedBytes slots;
   private final byte[] header = new byte[RecordPacker.MAX_HEADER_BYTES];
 
@@ -53,18 +58,22 @@ final class WriteLog {
   /** The oldest write. */
   long first;
 
+  /** The open transaction's first. */
+  long open;
+
   /** The next write. */
   long end;
 
   WriteLog(PagePool pool) {
     this.pool = pool;
-    records = new PagedBytes(pool);
+    staged = new PagedBytes(pool);
+    committed = new PagedBytes(pool);
     slots = new PagedBytes(pool);
     buckets = new PagedBytes(pool);
   }
 
   long sizeBytes() {
-    return records.sizeBytes() + slots.sizeBytes() + buckets.sizeBytes();
+    return staged.sizeBytes() + committed.sizeBytes() + slots.sizeBytes() + buckets.sizeBytes();
   }
 
   private int field(long write, int field) {
@@ -73,6 +82,10 @@ final class WriteLog {
 
   private long keyAddress(long write) {
     return slots.getLong(write * SLOT_BYTES + KEY);
+  }
+
+  private PagedBytes recordsOf(long write) {
+    return write < open ? committed : staged;
   }
 
   private long bucket(int hash) {
@@ -86,11 +99,11 @@ final class WriteLog {
     }
     int valueBytes = row.value == null ? -1 : row.value.length;
     int headerBytes = RecordPacker.packHeader(header, 0, row.key, row.value, timestamp);
-    long key = records.append(headerBytes + row.key.length + Math.max(0, valueBytes)) + headerBytes;
-    records.write(key - headerBytes, header, 0, headerBytes);
-    records.write(key, row.key);
+    long key = staged.append(headerBytes + row.key.length + Math.max(0, valueBytes)) + headerBytes;
+    staged.write(key - headerBytes, header, 0, headerBytes);
+    staged.write(key, row.key);
     if (row.value != null) {
-      records.write(key + row.key.length, row.value);
+      staged.write(key + row.key.length, row.value);
     }
     long slot = slots.append(SLOT_BYTES);
     slots.putLong(slot + KEY, key);
@@ -124,55 +137,72 @@ final class WriteLog {
     }
   }
 
-  /** Where the record of {@code write} starts. It may be {@link #end}. */
-  private long recordAddress(long write) {
-    if (write == first) {
-      return records.first();
-    }
-    long last = write - 1;
-    return keyAddress(last) + field(last, KEY_BYTES) + Math.max(0, field(last, VALUE_BYTES));
+  /** Of the open transaction's records. */
+  long stagedBytes() {
+    return staged.end() - staged.first();
   }
 
-  /** Of the records from {@code write} on. */
-  long packedBytes(long write) {
-    return records.end() - recordAddress(write);
+  /** Those records. */
+  byte[] readStaged() {
+    return staged.read(staged.first(), (int) stagedBytes());
   }
 
-  /** Whether {@code batches} have exactly the records from {@code write} on. */
-  boolean matches(long write, List<byte[]> batches) {
-    long at = recordAddress(write);
-    for (var batch : batches) {
-      if (at + batch.length > records.end() || records.compare(at, batch.length, batch) != 0) {
-        return false;
-      }
-      at += batch.length;
-    }
-    return at == records.end();
+  /** Where the committed records end. */
+  long committedEnd() {
+    return committed.end();
   }
 
-  /** The records from {@code write} on. They can be read until they are forgotten. */
-  List<Batch> batches(long write) {
+  /**
+   * Commits the open transaction, and returns its {@code logged} records. They can be read until
+   * they are forgotten. A write takes the record in its place for its own, if that has its key and
+   * its length: only the log knows a write's timestamp. Any other write keeps a copy.
+   */
+  List<Batch> commit(List<byte[]> logged) {
     var batches = new ArrayList<Batch>();
-    while (write < end) {
-      long start = recordAddress(write++);
-      if (records.end() - start <= RecordPacker.BATCH_BYTES) {
-        write = end;
+    for (var batch : logged) {
+      int length = batch.length;
+      long start = committed.append(length);
+      committed.write(start, batch);
+      batches.add(new Batch(length, () -> committed.read(start, length)));
+      for (var record = new RecordPacker.Cursor(batch); open < end && record.next(); ) {
+        boolean isOwn =
+            record.keyBytes == field(open, KEY_BYTES)
+                && record.valueBytes == field(open, VALUE_BYTES)
+                && staged.compareStart(keyAddress(open), batch, record.start, record.keyBytes) == 0;
+        commitWrite(isOwn ? start + record.start : copyStaged());
       }
-      while (write < end && recordAddress(write + 1) - start <= RecordPacker.BATCH_BYTES) {
-        write++;
-      }
-      int length = (int) (recordAddress(write) - start);
-      batches.add(new Batch(length, () -> records.read(start, length)));
     }
+    while (open < end) {
+      commitWrite(copyStaged());
+    }
+    staged.clear();
     return batches;
   }
 
-  /** Forgets the writes before {@code write}. */
-  void forget(long write) {
+  private void commitWrite(long keyAddress) {
+    slots.putLong(open++ * SLOT_BYTES + KEY, keyAddress);
+  }
+
+  private long copyStaged() {
+    int length = field(open, KEY_BYTES) + Math.max(0, field(open, VALUE_BYTES));
+    long copy = committed.append(length);
+    committed.write(copy, staged.read(keyAddress(open), length));
+    return copy;
+  }
+
+  /** Forgets all, and gives its memory back. */
+  void clear() {
+    staged.clear();
+    open = end;
+    forget(end, committed.end());
+  }
+
+  /** Forgets the writes before {@code write}, and the records before {@code address}. */
+  void forget(long write, long address) {
+    committed.release(Math.max(address, committed.first()));
     if (write <= first) {
       return;
     }
-    records.release(recordAddress(write));
     slots.release(write * SLOT_BYTES);
     first = write;
     long count = first == end ? 0 : bucketCount;
@@ -207,18 +237,19 @@ final class WriteLog {
   }
 
   int compare(long write, byte[] key) {
-    return records.compare(keyAddress(write), field(write, KEY_BYTES), key);
+    return recordsOf(write).compare(keyAddress(write), field(write, KEY_BYTES), key);
   }
 
   /** A copy. */
   byte[] key(long write) {
-    return records.read(keyAddress(write), field(write, KEY_BYTES));
+    return recordsOf(write).read(keyAddress(write), field(write, KEY_BYTES));
   }
 
   /** The row of {@code write}, whose key is {@code key}. */
   Row row(long write, byte[] key) {
     int valueBytes = field(write, VALUE_BYTES);
-    var value = valueBytes < 0 ? null : records.read(keyAddress(write) + key.length, valueBytes);
+    var value =
+        valueBytes < 0 ? null : recordsOf(write).read(keyAddress(write) + key.length, valueBytes);
     return new Row(key, value, slots.getLong(write * SLOT_BYTES + WRITTEN));
   }
 }

@@ -17,7 +17,7 @@ class TailTest {
   /** How many segments each message has. */
   private List<Long> sendAgain(boolean asksForFlush) {
     for (int end = 1; end <= 200; end++) {
-      var rows = new Overlay.Sealed(end, List.of(Batch.of(new byte[4000])), 0, 0);
+      var rows = new Overlay.Sealed(end, 0, List.of(new Batch(4000, null)), 0);
       tail.add(new Tail.Segment(end, false, rows));
     }
     tail.noteRefused(true);
