@@ -14,24 +14,37 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** An owner that looks up ids, most of which are new. Each is a key, or else a declared prefix. */
+/** An owner that looks up ids, most of which are new. */
 class OwnerFilterTest {
+  /** What an id is to its row's key. */
+  enum Shape {
+    KEY("%s"),
+    PREFIX("%s\0\1row"),
+    WITHIN_A_PREFIX("map\0\1%s");
+
+    final String key;
+
+    Shape(String key) {
+      this.key = key;
+    }
+  }
+
   private final long seed = Long.getLong("tidemark.seed", System.nanoTime());
   private final Random random = new Random(seed);
   private final List<String> ids = new ArrayList<>();
   private final Map<String, Long> writtenAt = new HashMap<>();
   private TestOwner owner;
-  private boolean arePrefixes;
+  private Shape shape;
   private long retentionMs;
   private long time;
 
-  private void open(boolean arePrefixes, long memoryBytes, long retentionMs) {
-    this.arePrefixes = arePrefixes;
+  private void open(Shape shape, long memoryBytes, long retentionMs) {
+    this.shape = shape;
     this.retentionMs = retentionMs;
     var settings =
-        Wire.Settings.newBuilder().setEscapedPrefix(arePrefixes).setRetentionMs(retentionMs);
+        Wire.Settings.newBuilder().setEscapedPrefix(shape != Shape.KEY).setRetentionMs(retentionMs);
     owner =
         new TestOwner(
             DevCluster.shared().config(memoryBytes), DevCluster.newJob(), settings.build());
@@ -59,16 +72,16 @@ class OwnerFilterTest {
   }
 
   private void write(String id) {
-    owner.put(arePrefixes ? id + "\0\1row" : id, "v", ++time);
+    owner.put(shape.key.formatted(id), "v", ++time);
     ids.add(id);
     writtenAt.put(id, time);
   }
 
   private void check(String id) {
     boolean isFound =
-        arePrefixes && random.nextBoolean()
+        shape == Shape.PREFIX && random.nextBoolean()
             ? !owner.keys(Range.prefix(bytes(id + "\0\1"))).isEmpty()
-            : owner.get(arePrefixes ? id + "\0\1row" : id) != null;
+            : owner.get(shape.key.formatted(id)) != null;
     var at = writtenAt.get(id);
     assertEquals(
         at != null && (retentionMs == 0 || at + retentionMs > time),
@@ -90,9 +103,9 @@ class OwnerFilterTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void newIdsNeedNoNodeAndNoRowIsHiddenWhereverItWasWhenTheFilesWereListed(boolean arePrefixes) {
-    open(arePrefixes, 64 << 20, 0);
+  @EnumSource
+  void newIdsNeedNoNodeAndNoRowIsHiddenWhereverItWasWhenTheFilesWereListed(Shape shape) {
+    open(shape, 64 << 20, 0);
     write(300);
     owner.commit();
     write(300);
@@ -104,9 +117,9 @@ class OwnerFilterTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false,0", "true,5000"})
-  void noRowIsHiddenWhileTheFilterIsRenewedAmongFlushes(boolean arePrefixes, long retentionMs) {
-    open(arePrefixes, 4 << 20, retentionMs);
+  @CsvSource({"KEY,0", "PREFIX,5000"})
+  void noRowIsHiddenWhileTheFilterIsRenewedAmongFlushes(Shape shape, long retentionMs) {
+    open(shape, 4 << 20, retentionMs);
     // Many times the keys that the first filter has room for.
     for (int round = 0; round < 20; round++) {
       awaitFilter();
@@ -120,9 +133,9 @@ class OwnerFilterTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void anIdThatWasFoundNewAndThenWrittenNeedsNoNodeEither(boolean arePrefixes) {
-    open(arePrefixes, 64 << 20, 0);
+  @EnumSource
+  void anIdThatWasFoundNewAndThenWrittenNeedsNoNodeEither(Shape shape) {
+    open(shape, 64 << 20, 0);
     awaitFilter();
     for (int count = 0; count < 20; count++) {
       var id = newId();
@@ -136,7 +149,7 @@ class OwnerFilterTest {
 
   @Test
   void prefixesThatAreOnlyLookedUpStayWithinTheBudget() {
-    open(true, 1 << 20, 0);
+    open(Shape.PREFIX, 1 << 20, 0);
     awaitFilter();
     checkNewIds(30_000);
     assertTrue(owner.partition.cacheBytes() < 5 << 18);
@@ -144,7 +157,7 @@ class OwnerFilterTest {
 
   @Test
   void aFilterThatIsNoLongerUsedGivesItsMemoryBack() {
-    open(false, 64 << 20, 0);
+    open(Shape.KEY, 64 << 20, 0);
     long roomBytes = owner.client.memory().filterRoomBytes();
     awaitFilter();
     assertTrue(owner.client.memory().filterRoomBytes() < roomBytes);

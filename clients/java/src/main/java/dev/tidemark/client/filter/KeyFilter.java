@@ -88,8 +88,8 @@ public final class KeyFilter {
 
   public void noteWrite(byte[] key) {
     if (written != null) {
-      var prefix = overlay.prefix(key);
-      if (overlay.isSingle(prefix) != isOfPrefixes) {
+      var prefix = isOfPrefixes ? Prefix.escaped(key) : new Prefix(key, key.length);
+      if (!isOfPrefixes || prefix.isClosed()) {
         written.add(hash(prefix));
       }
     }

@@ -123,7 +123,10 @@ public final class CacheFill {
   Row learn(Row stored) {
     var row = owner.overlay.layOver(stored);
     cache.learn(row, isPrefetch);
-    reader.filterOf(owner.overlay.prefix(row.key)).noteAnswer(row.value == null);
+    reader.keyFilter.noteAnswer(row.value == null);
+    if (!owner.overlay.isSingle(owner.overlay.prefix(row.key))) {
+      reader.prefixFilter.noteAnswer(row.value == null);
+    }
     return row;
   }
 

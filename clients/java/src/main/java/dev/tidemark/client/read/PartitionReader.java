@@ -99,6 +99,9 @@ public final class PartitionReader {
     if (!overlay.isSingle(prefix)) {
       // As a range, so that the prefix's later keys become known too.
       var rows = fetchPage(new Range(key, Range.after(key)), false, 1, prefix, false).rows();
+      synchronized (owner) {
+        keyFilter.noteAnswer(rows.isEmpty());
+      }
       return rows.isEmpty() ? Row.ABSENT : rows.get(0);
     }
     var fill = new CacheFill(this, false);
@@ -131,7 +134,9 @@ public final class PartitionReader {
   }
 
   private boolean isFilteredOut(byte[] key) {
-    return (keyFilter.isWhole() || prefixFilter.isWhole()) && isFilteredOut(overlay.prefix(key));
+    var prefix = prefixFilter.isWhole() ? Prefix.escaped(key) : null;
+    return (prefix != null && prefix.isClosed() && isFilteredOut(prefix))
+        || (keyFilter.isWhole() && keyFilter.excludes(new Prefix(key, key.length), dead()));
   }
 
   private boolean isFilteredOut(Range range) {
@@ -139,22 +144,14 @@ public final class PartitionReader {
     return prefix != null && isFilteredOut(prefix);
   }
 
-  /** {@code prefix} is a declared one, or a whole key that has none. */
-  private boolean isFilteredOut(Prefix prefix) {
-    var filter = filterOf(prefix);
-    if (!filter.isWhole() || !filter.excludes(prefix, dead())) {
-      return false;
-    }
+  private boolean isFilteredOut(Prefix declared) {
+    boolean isAbsent = prefixFilter.excludes(declared, dead());
     // Once it is written it passes the filter. The overlay then knows a key, but not all of a
     // prefix.
-    if (filter == prefixFilter) {
-      cache.learnEmpty(prefix);
+    if (isAbsent) {
+      cache.learnEmpty(declared);
     }
-    return true;
-  }
-
-  FilterKeeper filterOf(Prefix prefix) {
-    return overlay.isSingle(prefix) ? keyFilter : prefixFilter;
+    return isAbsent;
   }
 
   /**

@@ -17,6 +17,9 @@ final class Constants {
    */
   static final int MAX_HELD_BYTES = 256 << 10;
 
+  /** A prefix that has more writes than this is kept sorted once it is read. */
+  static final int MAX_WALKED_WRITES = 16;
+
   /** An overlay that has writes has at least this many hash buckets. A power of two. */
   static final int MIN_BUCKETS = 32;
 

@@ -1,5 +1,7 @@
 package dev.tidemark.client.tail;
 
+import static dev.tidemark.client.tail.Constants.MAX_WALKED_WRITES;
+
 import dev.tidemark.client.Prefix;
 import dev.tidemark.client.Range;
 import dev.tidemark.client.Row;
@@ -7,7 +9,9 @@ import dev.tidemark.client.Slice;
 import dev.tidemark.client.Wire;
 import dev.tidemark.client.pages.PagePool;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 
 /**
@@ -47,10 +51,13 @@ public final class Overlay {
   /** Hashed by prefix. */
   private final WriteLog log;
 
-  /** The writes before {@link #orderedEnd}. It grows only when a range crosses prefixes. */
+  /** Of all writes. It grows only when a range crosses prefixes. */
   private final WriteOrder ordered;
 
-  private long orderedEnd;
+  /** Of each prefix that was read while it had too many writes to walk through, by its hash. */
+  private final Map<Integer, WriteOrder> busyPrefixes = new HashMap<>();
+
+  private long busyPrefixBytes;
 
   /** What the tail counts as its own. */
   private long sharedBytes;
@@ -66,7 +73,7 @@ public final class Overlay {
   }
 
   public long sizeBytes() {
-    return log.sizeBytes() + ordered.sizeBytes() - sharedBytes;
+    return log.sizeBytes() + ordered.sizeBytes() + busyPrefixBytes - sharedBytes;
   }
 
   public Prefix prefix(byte[] key) {
@@ -92,11 +99,23 @@ public final class Overlay {
 
   /** Null if {@code key} has not been written above the floor. */
   public Row get(byte[] key) {
-    long write = log.newest(prefix(key).hashCode());
-    while (write != WriteLog.NONE && log.compare(write, key) != 0) {
-      write = log.older(write);
-    }
+    long write = newestWrite(key);
     return write == WriteLog.NONE ? null : log.row(write, key);
+  }
+
+  private long newestWrite(byte[] key) {
+    int hash = prefix(key).hashCode();
+    var order = busyPrefixes.isEmpty() ? null : busyPrefixes.get(hash);
+    long unsorted = order == null ? 0 : order.end;
+    int walked = 0;
+    for (long write = log.newest(hash); write >= unsorted; write = log.older(write)) {
+      if (log.compare(write, key) == 0) {
+        return write;
+      } else if (++walked == MAX_WALKED_WRITES) {
+        return orderOf(hash).find(key);
+      }
+    }
+    return order == null ? WriteLog.NONE : order.find(key);
   }
 
   /** The number of its oldest write. */
@@ -142,14 +161,21 @@ public final class Overlay {
     var all = Sealed.join(passed);
     sharedBytes -= all.batchBytes();
     log.forget(all.end, all.endAddress);
-    ordered.trim();
+    trimOrders();
   }
 
   /** Gives all its memory back. */
   public void clear() {
     sharedBytes = 0;
     log.clear();
+    trimOrders();
+  }
+
+  private void trimOrders() {
     ordered.trim();
+    busyPrefixes.values().forEach(WriteOrder::trim);
+    busyPrefixes.values().removeIf(WriteOrder::isEmpty);
+    busyPrefixBytes = busyPrefixes.values().stream().mapToLong(WriteOrder::sizeBytes).sum();
   }
 
   /** The present row of a key that a node has looked up. The owner may have written it since. */
@@ -208,22 +234,32 @@ public final class Overlay {
    */
   private WriteOrder orderOf(Range range) {
     var prefix = declaredPrefix(range);
-    if (prefix == null) {
-      if (orderedEnd < log.end) {
-        ordered.add(LongStream.range(Math.max(orderedEnd, log.first), log.end));
-        orderedEnd = log.end;
-      }
-      return ordered;
+    if (prefix != null) {
+      return orderOf(prefix.hashCode());
     }
-    long newest = log.newest(prefix.hashCode());
+    if (ordered.end < log.end) {
+      ordered.add(LongStream.range(Math.max(ordered.end, log.first), log.end));
+    }
+    return ordered;
+  }
+
+  /** All the writes with this hash. Null if there are none. */
+  private WriteOrder orderOf(int hash) {
+    long newest = log.newest(hash);
     if (newest == WriteLog.NONE) {
       return null;
     }
-    var own = new WriteOrder(log);
-    own.add(
-        LongStream.iterate(newest, write -> write != WriteLog.NONE, log::older)
-            .filter(write -> log.compare(write, range.start()) >= 0)
-            .filter(write -> log.compare(write, range.end()) < 0));
-    return own;
+    var kept = busyPrefixes.get(hash);
+    var order = kept == null ? new WriteOrder(log) : kept;
+    long unsorted = order.end;
+    if (newest >= unsorted) {
+      long bytesBefore = order.sizeBytes();
+      int added = order.add(LongStream.iterate(newest, write -> write >= unsorted, log::older));
+      if (kept != null || added >= MAX_WALKED_WRITES) {
+        busyPrefixes.put(hash, order);
+        busyPrefixBytes += order.sizeBytes() - bytesBefore;
+      }
+    }
+    return order;
   }
 }

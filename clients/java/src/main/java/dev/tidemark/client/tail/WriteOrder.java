@@ -24,12 +24,25 @@ final class WriteOrder {
   private long[] entries = EMPTY;
   private int count;
 
+  /** The first write that was made after the last {@link #add}. */
+  long end;
+
   WriteOrder(WriteLog log) {
     this.log = log;
   }
 
   long sizeBytes() {
     return (long) entries.length * Long.BYTES;
+  }
+
+  boolean isEmpty() {
+    return count == 0;
+  }
+
+  /** The write of {@code key}, or {@link WriteLog#NONE}. */
+  long find(byte[] key) {
+    int position = position(key);
+    return position < count && log.compare(at(position), key) == 0 ? at(position) : WriteLog.NONE;
   }
 
   long at(int position) {
@@ -65,8 +78,8 @@ final class WriteOrder {
     return word;
   }
 
-  /** Merges in writes that are newer than all that it has. */
-  void add(LongStream newer) {
+  /** Merges in writes that are newer than all that it has. Returns how many those were. */
+  int add(LongStream newer) {
     var added = newer.mapToObj(write -> new Entry(write, log.key(write))).toArray(Entry[]::new);
     Arrays.sort(added, this::byKeyAndAge);
     if ((count + added.length) * WORDS > entries.length) {
@@ -91,6 +104,8 @@ final class WriteOrder {
     int moved = count + added.length - top;
     move(top, unmoved, moved);
     count = unmoved + moved;
+    end = log.end;
+    return added.length;
   }
 
   private void move(int from, int to, int length) {
