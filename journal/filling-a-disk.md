@@ -41,7 +41,7 @@ Debug builds, on a machine with a load of 100 to 300 on 32 cores. Times count fr
 A bare echo had a p99 of 9 to 10 ms in those runs, so they cannot show a steady job. That needs a quiet machine.
 An earlier run, with the cache on tmpfs, had its first task after 0.193.
 
-In `new-node`, the fill took 0.883, 0.966 of the link, where the target is 0.8. That link of 20 MB/s is below the old constant, so it shows that
+In `new-node`, the fill took 0.88, 0.97 and 0.90 of the link, where the target is 0.8. That link of 20 MB/s is below the old constant, so it shows that
 the window fills a link, and no gain. **No part was measured by itself,** nor was what an unlimited fill costs reads in `failover`.
 
 ## What failed

@@ -62,7 +62,7 @@ pub struct Args {
     flush_size: ByteSize,
     /// The largest SST. A small --memory lowers it
     #[arg(long, default_value = "32MiB", value_name = "SIZE")]
-    file_size: ByteSize,
+    pub(super) file_size: ByteSize,
     /// Flush a partition at the latest this long after a segment
     #[arg(long, default_value = "60s", value_parser = parse_duration, value_name = "TIME")]
     flush_age: Duration,
