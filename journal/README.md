@@ -45,6 +45,7 @@ either what was chosen or a target that was missed.
 | [compaction-debt](compaction-debt.md) | What do compactions that fall behind, and one very large task, do to reads? | Twelve runs cost little. Reads get slow when they wait for a core. |
 | [restored-manifest](restored-manifest.md) | What if an operator puts an older manifest back? | A lineage tells caches that history has forked, and a second object keeps epochs from coming again. |
 | [snapshots](snapshots.md) | How are snapshots kept, and what may be deleted? | In the partition's manifest, as stretches of one table of files. One function says which files are live. |
+| [backups-and-clones](backups-and-clones.md) | How is a running job backed up, restored and cloned? | Owners answer a request, and files are copied through the primaries. A clone is a store with a trimmed log. |
 | [tree-layers](tree-layers.md) | How do the tree's folders come to import one way? | Lower layers report upward through queues, and a test checks every import. |
 | [replay](replay.md) | How fast can one partition be filled, and who pays for it? | At a million records a second. A long replay streams through the tail, and its runs are written ahead. |
 

@@ -64,10 +64,4 @@ without. It is one run of each size, on a machine with four to nine times as man
 
 Every row of every snapshot was right.
 
-## What is to follow
-
-- **`snapshot create`** of a running job needs each task's commit, which only its owner knows. The command would leave an id with the primaries, `Progress` would
-  carry it to the owners, and each would call what is now `Task::start_snapshot` at its next commit. That costs one commit interval and the times above.
-  The input position, a label and an expiry are new fields of a snapshot.
-- **A restore with a log** must also write the log, or start a new one. The old restore by hand stays until then.
-- **Backup and clone** copy the files of one snapshot, since no file is shared between partitions.
+[backups-and-clones.md](backups-and-clones.md) has what was built on this.

@@ -16,6 +16,10 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .boxed(".tidemark.v1.Reply.body.probe")
         .boxed(".tidemark.v1.Request.body.probe")
         .boxed(".tidemark.v1.Request.body.relay")
+        .boxed(".tidemark.v1.Request.body.take_snapshot")
+        .boxed(".tidemark.v1.Request.body.add_snapshot")
+        .boxed(".tidemark.v1.Reply.body.snapshot_state")
+        .boxed(".tidemark.v1.Append.cut")
         // The simulation needs the same bytes in each run.
         .btree_map(".tidemark.v1.NodeStatus.troubles")
         // It would double every result that may hold a refusal.

@@ -91,6 +91,10 @@ fn need(request: &request::Body) -> Need<'_> {
             over(Write, &update.partition)
         }
         Body::UpdateSnapshots(update) => over(Admin, &update.partition),
+        Body::TakeSnapshot(take) => over(Admin, &take.partition),
+        Body::ReadSnapshot(read) => over(Read, &read.partition),
+        Body::AddSnapshot(add) => over(Admin, &add.partition),
+        Body::Restore(restore) => over(Admin, &restore.partition),
         Body::Verify(verify) => over(Admin, &verify.partition),
         // It reaches only the views of the caller's own stream.
         Body::Unpin(_) => Need::Nothing,

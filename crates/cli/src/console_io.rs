@@ -75,6 +75,12 @@ pub fn progress(doing: &'static str, length: Option<u64>) -> ProgressBar {
     }
 }
 
+/// As [`progress`], with the rate and the time that is left.
+pub fn byte_progress(doing: &'static str, length_bytes: u64) -> ProgressBar {
+    let template = "{msg} [{bar:32}] {bytes}/{total_bytes} {bytes_per_sec}, {eta} left";
+    show(ProgressBar::new(length_bytes), template, doing)
+}
+
 /// A spinner, for work of unknown length.
 pub fn waiting(doing: &'static str) -> ProgressBar {
     show(ProgressBar::no_length(), "{spinner} {msg} {elapsed}", doing)

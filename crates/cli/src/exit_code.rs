@@ -67,7 +67,6 @@ impl Exit {
 
 /// For an error of work on a log, which is refused for what the log or the store has, and not for
 /// the command's arguments.
-#[cfg(any(feature = "kafka", feature = "lab"))]
 pub fn log_work_error(error: Error) -> anyhow::Error {
     match error {
         Error::Invalid(_) => Exit::Failed.because(error.to_string()),

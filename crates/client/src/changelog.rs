@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use tidemark_protocol::{
-    ChangelogId, LogEpoch, Name, Offset, PartitionId, Records, Segment, Settings, TaskId, Timestamp,
+    ChangelogId, LogEpoch, Name, Offset, PartitionId, Records, Segment, Settings, TaskId,
+    Timestamp, wire,
 };
 
 use crate::Checkpoint;
@@ -35,6 +36,15 @@ pub trait Changelog: Send + Sync + 'static {
     /// lack no forgotten delete: a hanging transaction can take [`Extent::end`] back below old ones.
     /// `None` for a log in which that never goes back.
     async fn written_end(&self, _partition: &PartitionId) -> Result<Option<Offset>, LogError> {
+        Ok(None)
+    }
+
+    /// Where the partition's task is in its input, after every transaction that any of its partitions showed before this
+    /// call. Fences nobody. `None` for a log that cannot tell, whose idle tasks then have no named snapshot.
+    async fn input_position(
+        &self,
+        _partition: &PartitionId,
+    ) -> Result<Option<wire::Cut>, LogError> {
         Ok(None)
     }
 

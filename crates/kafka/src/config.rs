@@ -9,7 +9,7 @@ use rdkafka::client::DefaultClientContext;
 use rdkafka::config::RDKafkaLogLevel;
 use rdkafka::consumer::BaseConsumer;
 use rdkafka::error::KafkaError;
-use rdkafka::producer::{ProducerContext, ThreadedProducer};
+use rdkafka::producer::{FutureProducer, ProducerContext, ThreadedProducer};
 use tidemark_client::LogError;
 
 use crate::blocking_calls::Disposable;
@@ -138,6 +138,13 @@ impl KafkaConfig {
 
     pub(crate) fn admin_options(&self) -> AdminOptions {
         AdminOptions::new().request_timeout(Some(self.attempt_timeout()))
+    }
+
+    /// Without transactions.
+    pub(crate) fn plain_producer(&self) -> Result<Disposable<FutureProducer>, LogError> {
+        let timeout_ms = self.timeout.as_millis().to_string();
+        let fixed = [("enable.idempotence", "true"), ("message.timeout.ms", &timeout_ms)];
+        self.layered(&[], &fixed).create().map(Disposable::new).map_err(refusal)
     }
 
     pub(crate) fn producer<C: ProducerContext>(

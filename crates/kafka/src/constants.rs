@@ -71,3 +71,6 @@ pub(crate) const SAVES_PER_CHECKPOINT_LIFETIME: u32 = 100;
 pub(crate) const LONGEST_RENEWAL: Duration = Duration::from_secs(600);
 /// Without `--follow`, an import gives up after this many failures with no progress between them.
 pub(crate) const MAX_IMPORT_FAILURES: u32 = 3;
+
+/// Input positions that a named snapshot reads at once. Each may take a consumer.
+pub(crate) const MAX_CONCURRENT_POSITION_READS: usize = 64;

@@ -30,6 +30,9 @@ pub(crate) fn committed(
     partition: i32,
     timeout: Duration,
 ) -> Result<Vec<(String, u64, String)>, LogError> {
+    if topics.is_empty() {
+        return Ok(Vec::new());
+    }
     retry_for(timeout, || {
         let (mut list, mut found) = (TopicPartitionList::new(), Vec::new());
         topics.iter().for_each(|topic| _ = list.add_partition(topic, partition));

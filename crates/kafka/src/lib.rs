@@ -5,10 +5,13 @@
 //! `positions`. An [`Importer`] fills the store from them. `checkpoints` records when a store
 //! last caught up, since log compaction removes old tombstones, and `last_deletes` keeps their stream time.
 //! `topic_settings` reads what brokers say of a topic, and `connection_failures` names a refused login.
+//! `job_inputs` reads the input offsets for a named snapshot. A clone gets `clone_topics` and `clone_inputs`.
 
 mod blocking_calls;
 mod changelog;
 mod checkpoints;
+mod clone_inputs;
+mod clone_topics;
 mod config;
 mod connection_failures;
 mod constants;
@@ -17,6 +20,7 @@ mod earlier_positions;
 mod elections;
 mod group_offsets;
 mod import;
+mod job_inputs;
 mod last_deletes;
 mod librdkafka_ffi;
 mod position_admin;

@@ -14,6 +14,7 @@ use rdkafka::client::{Client, ClientContext};
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::error::RDKafkaErrorCode;
 use tidemark_client::LogError;
+use tidemark_protocol::wire::InputOffset;
 
 use crate::blocking_calls::coded_error;
 
@@ -151,6 +152,56 @@ pub(crate) fn describe_settings(
             (!value.is_null()).then(|| (string(c::rd_kafka_ConfigEntry_name(entry)), string(value)))
         });
         Ok(settings.collect())
+    }
+}
+
+/// All that a consumer group has committed. It does not wait for transactions that are open.
+pub(crate) fn group_offsets(
+    client: &Client<impl ClientContext>,
+    group: &str,
+    timeout: Duration,
+) -> Result<Vec<InputOffset>, LogError> {
+    let silent = || LogError::Unavailable(format!("Kafka did not tell the offsets of {group}"));
+    let name = CString::new(group).map_err(|error| LogError::Invalid(error.to_string()))?;
+    // SAFETY: as in `describe_topic`. A list of partitions has `cnt` elements.
+    unsafe {
+        let asked = c::rd_kafka_ListConsumerGroupOffsets_new(name.as_ptr(), ptr::null());
+        let asked =
+            Owned::new(asked, c::rd_kafka_ListConsumerGroupOffsets_destroy).ok_or_else(silent)?;
+        let mut asked = asked.0.as_ptr();
+        let send = |queue| {
+            c::rd_kafka_ListConsumerGroupOffsets(
+                client.native_ptr(),
+                &mut asked,
+                1,
+                ptr::null(),
+                queue,
+            )
+        };
+        let event = reply_to(client, send, timeout)?.ok_or_else(silent)?;
+        let (result, mut count) =
+            (c::rd_kafka_event_ListConsumerGroupOffsets_result(event.0.as_ptr()), 0);
+        let groups = c::rd_kafka_ListConsumerGroupOffsets_result_groups(result, &mut count);
+        let found = (count == 1).then(|| *groups).ok_or_else(silent)?;
+        let check = |error: c::rd_kafka_resp_err_t| match error.into() {
+            RDKafkaErrorCode::NoError => Ok(()),
+            code => Err(coded_error(code, format!("the offsets of {group}: {code}"))),
+        };
+        check(c::rd_kafka_error_code(c::rd_kafka_group_result_error(found)))?;
+        let (list, mut offsets) = (c::rd_kafka_group_result_partitions(found).as_ref(), Vec::new());
+        for entry in
+            list.iter().flat_map(|list| (0..list.cnt as usize).map(|it| &*list.elems.add(it)))
+        {
+            check(entry.err)?;
+            let metadata = bytes(entry.metadata, entry.metadata_size).unwrap_or_default();
+            offsets.extend(u64::try_from(entry.offset).map(|offset| InputOffset {
+                topic: string(entry.topic),
+                partition: entry.partition.cast_unsigned(),
+                offset,
+                metadata: String::from_utf8_lossy(metadata).into(),
+            }));
+        }
+        Ok(offsets)
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Serialize, Serializer};
-use tidemark_protocol::{Name, PartitionId, SnapshotId, wire};
+use tidemark_protocol::{Name, PartitionId, wire};
 use tidemark_rpc::CallError;
 
 use crate::AdminClient;
@@ -19,20 +19,25 @@ pub struct SnapshotListing {
     pub corrupt: Vec<PartitionId>,
 }
 
-/// The snapshots of one id in the partitions of one job.
+/// The snapshots of one name in the partitions of one job.
 #[derive(Clone, Debug, Serialize)]
 pub struct SnapshotSummary {
-    /// Their id.
-    pub id: SnapshotId,
+    /// Their name, or their id if they have none.
+    pub id: String,
     /// Their job.
     pub job: Name,
     /// The partitions that have one, dropped ones too.
     #[serde(serialize_with = "names")]
     pub partitions: Vec<PartitionId>,
+    /// Each of them, with its partition. An unfinished command may have left several in one.
+    #[serde(skip)]
+    pub parts: Vec<(PartitionId, u64)>,
     /// When the first was taken, in milliseconds since 1970, by its node's clock.
     pub created_ms: u64,
     /// How long ago that is, by the local clock.
     pub age_s: u64,
+    /// In how long the first of them expires.
+    pub expires_in_s: Option<u64>,
     /// Whether all are marked complete.
     pub is_complete: bool,
     /// The size of their files.
@@ -78,9 +83,10 @@ impl SnapshotListing {
                 continue;
             };
             for snapshot in description.snapshots {
-                let Some(id) = SnapshotId::new(snapshot.id) else { continue };
-                let (job, empty) = (partition.task.job.clone(), SnapshotSummary::empty);
-                let summary = by_id.entry((job.clone(), id)).or_insert_with(|| empty(job, id));
+                let (job, id, empty) =
+                    (partition.task.job.clone(), snapshot.name(), SnapshotSummary::empty);
+                let summary =
+                    by_id.entry((job.clone(), id.clone())).or_insert_with(|| empty(job, id));
                 summary.add(partition.clone(), &snapshot, now_ms);
             }
         }
@@ -91,14 +97,33 @@ impl SnapshotListing {
 }
 
 impl SnapshotSummary {
-    fn empty(job: Name, id: SnapshotId) -> Self {
-        let (partitions, age_s, stored_bytes, own_bytes) = Default::default();
+    fn empty(job: Name, id: String) -> Self {
+        let (partitions, parts, expires_in_s, age_s, stored_bytes, own_bytes) = Default::default();
         let (created_ms, is_complete) = (u64::MAX, true);
-        Self { id, job, partitions, created_ms, age_s, is_complete, stored_bytes, own_bytes }
+        Self {
+            id,
+            job,
+            partitions,
+            parts,
+            expires_in_s,
+            created_ms,
+            age_s,
+            is_complete,
+            stored_bytes,
+            own_bytes,
+        }
     }
 
     fn add(&mut self, partition: PartitionId, snapshot: &wire::Snapshot, now_ms: u64) {
-        self.partitions.push(partition);
+        self.parts.push((partition.clone(), snapshot.id));
+        if self.partitions.last() != Some(&partition) {
+            self.partitions.push(partition);
+        }
+        if let Some(label) = snapshot.label.as_ref().filter(|label| label.lifetime_ms > 0) {
+            let left_s =
+                snapshot.created_ms.saturating_add(label.lifetime_ms).saturating_sub(now_ms) / 1000;
+            self.expires_in_s = Some(self.expires_in_s.map_or(left_s, |it| it.min(left_s)));
+        }
         self.created_ms = self.created_ms.min(snapshot.created_ms);
         self.age_s = now_ms.saturating_sub(self.created_ms) / 1000;
         self.is_complete &= snapshot.is_complete;

@@ -1,4 +1,4 @@
-//! Finds orphaned files in partitions that no node has loaded.
+//! Finds orphaned files and expired snapshots, also in partitions that no node has loaded.
 //!
 //! A node's deletion queue is in memory, and ends with its process. A primary scans each partition
 //! that it claims, but nobody claims one that was dropped or is no longer used. So when a member
@@ -8,6 +8,9 @@
 //! doubling intervals, and so are all once a member has left, or a node has started on a bucket that
 //! is in use. Otherwise none is.
 //!
+//! A partition is also scanned when one of its snapshots expires. The node that took the snapshot knows that time.
+//! If it leaves, the scans that follow find it.
+//!
 //! The scan only reads. Where it finds orphans it asks the primary to delete them, so every delete
 //! still follows from a claim of a valid manifest.
 
@@ -15,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::StreamExt;
-use futures::future::join;
+use futures::future::join3;
 use futures::stream::FuturesUnordered;
 use tidemark_cluster::{Role, Term};
 use tidemark_env::{Backoff, Env};
@@ -29,6 +32,7 @@ use crate::constants::{
     LATE_PUT_SCAN_PERIOD, MAX_CONCURRENT_ORPHAN_SCANS, ORPHAN_SCAN_BACKOFF, ORPHAN_SCAN_DELAYS,
     ORPHAN_SCAN_TIMEOUT,
 };
+use crate::expiry_times::ExpiryTimes;
 use crate::membership::Membership;
 use crate::refusals::{refusal, with_storage_timeout};
 use crate::registry::{Claimer, IfCorrupt, Registry};
@@ -39,11 +43,19 @@ pub(crate) struct OrphanScanner {
     pub forest: Forest,
     pub registry: Arc<Registry>,
     pub claimer: Arc<Claimer>,
+    pub expiries: Arc<ExpiryTimes>,
 }
 
 impl OrphanScanner {
     pub async fn scan_loop(&self) {
-        join(self.departure_loop(), self.late_put_loop()).await;
+        join3(self.departure_loop(), self.late_put_loop(), self.expiry_loop()).await;
+    }
+
+    async fn expiry_loop(&self) {
+        loop {
+            let due = self.expiries.take_due(&self.env).await;
+            self.scan_each(Box::new(due.into_iter())).await;
+        }
     }
 
     async fn departure_loop(&self) {
@@ -138,7 +150,13 @@ impl OrphanScanner {
     }
 
     async fn scan_partition(&self, id: &PartitionId) -> Result<(), Refusal> {
-        if !self.forest.has_orphans(id.clone()).await.map_err(refusal)? {
+        let garbage = self.forest.find_garbage(id.clone()).await.map_err(refusal)?;
+        let has_expired = garbage.first_expiry_ms.is_some_and(|it| it <= self.env.wall_clock_ms());
+        garbage
+            .first_expiry_ms
+            .filter(|_| !has_expired)
+            .inspect(|&at_ms| self.expiries.note(id, at_ms));
+        if !garbage.has_orphans && !has_expired {
             return Ok(());
         }
         let request = wire::ScanForOrphans { partition: Some(id.to_wire()) };
@@ -154,10 +172,12 @@ impl OrphanScanner {
         }
     }
 
-    /// Claims the partition, and queues its orphans for deletion.
+    /// Claims the partition, releases its expired snapshots, and queues its orphans for deletion.
     pub async fn delete_orphans(&self, request: wire::ScanForOrphans) -> Result<(), Refusal> {
         let replica = self.registry.named(request.partition.as_ref())?;
         let primary = self.claimer.primary(&replica, IfCorrupt::Refuse).await?;
+        // This clock decides. A time that has passed is noted too, so that the next scan checks the release.
+        primary.release_expired()?.inspect(|&at_ms| self.expiries.note(&primary.id, at_ms));
         let queue = async { primary.writer.scan_for_orphans().await.map_err(refusal) };
         with_storage_timeout(&self.env, ORPHAN_SCAN_TIMEOUT, queue).await
     }

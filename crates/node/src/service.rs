@@ -21,6 +21,7 @@ use crate::read::{FilterReader, Found, ReadRequest, Reader, StreamViews};
 use crate::refusals::with_storage_timeout;
 use crate::registry::Registry;
 use crate::report::{History, Metrics, Reporter, StoreLister};
+use crate::snapshot_requests::SnapshotRequests;
 use crate::standby::{follow, pass_on};
 use crate::verify::Verifier;
 
@@ -38,6 +39,7 @@ pub(crate) struct Handlers {
     pub reader: Reader,
     pub filters: FilterReader,
     pub owner: OwnerRequests,
+    pub snapshots: SnapshotRequests,
     pub verifier: Verifier,
     pub orphans: OrphanScanner,
     pub lister: StoreLister,
@@ -145,9 +147,11 @@ impl tidemark_rpc::Session for Session {
             Request::DropStore(it) => {
                 reply(|()| DONE, async move { node.owner.drop_store(it).await })
             }
-            Request::UpdateSnapshots(it) => {
-                reply(|()| DONE, async move { node.owner.update_snapshots(it).await })
-            }
+            Request::UpdateSnapshots(_)
+            | Request::TakeSnapshot(_)
+            | Request::ReadSnapshot(_)
+            | Request::AddSnapshot(_)
+            | Request::Restore(_) => answer_about_snapshot(node, request),
             Request::Verify(it) => {
                 reply(Reply::Verified, async move { node.verifier.verify(it).await })
             }
@@ -187,6 +191,26 @@ impl tidemark_rpc::Session for Session {
                 ready(Ok(DONE)).boxed()
             }
         }
+    }
+}
+
+fn answer_about_snapshot(node: Arc<Handlers>, request: request::Body) -> PendingReply {
+    use reply::Body as Reply;
+    use request::Body as Request;
+    let state = |it: wire::SnapshotState| Reply::SnapshotState(it.into());
+    match request {
+        Request::UpdateSnapshots(it) => {
+            reply(|()| DONE, async move { node.owner.update_snapshots(it).await })
+        }
+        Request::TakeSnapshot(it) => reply(state, async move { node.snapshots.take(*it).await }),
+        Request::AddSnapshot(it) => reply(state, async move { node.snapshots.add(*it).await }),
+        Request::ReadSnapshot(it) => {
+            reply(Reply::SnapshotBytes, async move { node.snapshots.read(it).await })
+        }
+        Request::Restore(it) => {
+            reply(Reply::Description, async move { node.snapshots.restore(it).await })
+        }
+        _ => unreachable!("it is not about a snapshot"),
     }
 }
 

@@ -63,6 +63,8 @@ pub const MAX_READS_PER_REQUEST: usize = 4096;
 
 /// The most snapshots that one partition may have.
 pub const MAX_SNAPSHOTS: usize = 1024;
+/// How much of a snapshot's file one request or reply carries.
+pub const SNAPSHOT_PIECE_BYTES: usize = 4 << 20;
 
 /// The most stores that one read may name, since each takes a view.
 pub const MAX_STORES_PER_READ: usize = 256;

@@ -4,7 +4,7 @@ use std::fmt;
 use std::num::NonZeroU64;
 use std::str::FromStr;
 
-use crate::Invalid;
+use crate::{Invalid, wire};
 
 /// Names a snapshot within its partition, and is written as 16 hex digits. The snapshots that a job takes
 /// together may share one.
@@ -27,6 +27,26 @@ impl SnapshotId {
     /// The inverse of [`SnapshotId::new`].
     pub fn number_or_zero(id: Option<Self>) -> u64 {
         id.map_or(0, Self::number)
+    }
+}
+
+impl wire::Snapshot {
+    /// What commands call it: the name in its label, or else its id.
+    pub fn name(&self) -> String {
+        self.label.as_ref().map_or_else(|| format!("{:016x}", self.id), |label| label.name.clone())
+    }
+
+    /// Whether `text` is its [name](Self::name). A name counts once the snapshot is complete, and an id may lack its leading zeros.
+    pub fn is_named(&self, text: &str) -> bool {
+        match &self.label {
+            Some(label) => label.name == text && self.is_complete,
+            None => text.parse().is_ok_and(|id: SnapshotId| id.number() == self.id),
+        }
+    }
+
+    /// That of its label.
+    pub fn cut(&self) -> Option<&wire::Cut> {
+        self.label.as_ref()?.cut.as_ref()
     }
 }
 

@@ -1,7 +1,9 @@
 //! A reply in either form, and what it takes in memory, which may be many times its encoded size.
 
 use prost::Message;
-use tidemark_protocol::wire::{Activity, Answer, NodeReport, NodeStatus, Reply, Usage, reply};
+use tidemark_protocol::wire::{
+    Activity, Answer, NodeReport, NodeStatus, Reply, Snapshot, Usage, reply,
+};
 
 use crate::PackedAnswers;
 use crate::constants::ALLOCATION_BYTES;
@@ -43,7 +45,13 @@ pub(crate) fn size_in_memory(reply: &Reply) -> u64 {
         Some(Probe(it)) => size_of_val(&**it),
         Some(Route(it)) => list(&it.members, 1),
         Some(Refusal(it)) => it.route.iter().map(|route| list(&route.members, 1)).sum(),
-        Some(Description(it)) => list(&it.snapshots, 0),
+        Some(Description(it)) => {
+            list(&it.snapshots, 0) + it.snapshots.iter().map(cut).sum::<usize>()
+        }
+        Some(SnapshotState(it)) => {
+            size_of_val(&**it) + list(&it.missing_files, 0) + it.snapshot.as_ref().map_or(0, cut)
+        }
+        Some(SnapshotBytes(_)) => 0,
         Some(Progress(_) | Verified(_) | Done(_) | Followed(_) | Readers(_) | FilterPage(_))
         | None => 0,
     };
@@ -53,6 +61,10 @@ pub(crate) fn size_in_memory(reply: &Reply) -> u64 {
 /// For a list of which each entry has that many `allocations` of its own.
 fn list<T>(entries: &Vec<T>, allocations: usize) -> usize {
     entries.capacity() * size_of::<T>() + entries.len() * allocations * ALLOCATION_BYTES
+}
+
+fn cut(snapshot: &Snapshot) -> usize {
+    snapshot.cut().map_or(0, |cut| list(&cut.stores, 1) + list(&cut.inputs, 2))
 }
 
 fn answer(answer: &Answer) -> usize {

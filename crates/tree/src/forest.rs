@@ -111,11 +111,9 @@ impl Forest {
         inspect::summarize_manifest(&self.resources, &Paths::new(partition)).await
     }
 
-    /// Whether it has files that its manifest does not name. They may be uploads that a primary is
-    /// about to publish, so only [`Writer::scan_for_orphans`](crate::Writer::scan_for_orphans) may
-    /// delete any.
-    pub async fn has_orphans(&self, partition: PartitionId) -> Result<bool, Error> {
-        inspect::has_orphans(&self.resources, &Paths::new(partition)).await
+    /// Lists the partition's files, and reads its manifest.
+    pub async fn find_garbage(&self, partition: PartitionId) -> Result<inspect::Garbage, Error> {
+        inspect::find_garbage(&self.resources, &Paths::new(partition)).await
     }
 
     /// The partitions that have had a PUT since the last call which may yet land, and leave an orphan.

@@ -151,31 +151,36 @@ pub async fn summarize_manifest(
 fn summarize_snapshots(manifest: &Manifest) -> Vec<wire::Snapshot> {
     let snapshots = &manifest.kept.snapshots;
     let summarize = |(snapshot, own_bytes): (&Snapshot, u64)| wire::Snapshot {
-        id: snapshot.id.number(),
-        offset: snapshot.meta.offset.0,
-        epoch: snapshot.meta.epoch.0,
-        stream_time_ms: snapshot.meta.stream_time.0,
-        created_ms: snapshot.created_ms,
-        is_complete: snapshot.is_complete,
         stored_bytes: snapshots.ssts_of(snapshot).map(SstMeta::size_bytes).sum(),
         own_bytes,
+        ..snapshot.to_wire()
     };
     let predecessors = manifest.kept.predecessor.iter().flat_map(|it| it.ssts());
     let others = manifest.ssts().chain(predecessors).map(SstMeta::id).collect();
     snapshots.list().iter().zip(snapshots.own_bytes(&others)).map(summarize).collect()
 }
 
-/// See [`Forest::has_orphans`](crate::Forest::has_orphans).
-pub async fn has_orphans(resources: &Resources, paths: &Paths) -> Result<bool, Error> {
+/// What a partition has that is to be deleted, now or later.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Garbage {
+    /// It has files that its manifest does not name. They may be uploads that a primary is about to publish, so
+    /// only [`Writer::scan_for_orphans`](crate::Writer::scan_for_orphans) may delete any.
+    pub has_orphans: bool,
+    /// When the first of its snapshots expires, in milliseconds since 1970.
+    pub first_expiry_ms: Option<u64>,
+}
+
+/// See [`Forest::find_garbage`](crate::Forest::find_garbage).
+pub async fn find_garbage(resources: &Resources, paths: &Paths) -> Result<Garbage, Error> {
     let listed = list_files(resources, paths).await?;
-    if listed.is_empty() {
-        return Ok(false);
-    }
     let Some(manifest) = read_manifest(resources, paths, Priority::Read).await? else {
-        return Ok(false);
+        return Ok(Garbage::default());
     };
-    let live = live_files(&manifest);
-    Ok(listed.iter().any(|id| !live.contains(id)))
+    let (live, snapshots) = (live_files(&manifest), manifest.kept.snapshots.list());
+    Ok(Garbage {
+        has_orphans: listed.iter().any(|id| !live.contains(id)),
+        first_expiry_ms: snapshots.iter().filter_map(Snapshot::expires_ms).min(),
+    })
 }
 
 /// See [`Forest::check_file`](crate::Forest::check_file).

@@ -14,6 +14,7 @@
 //! - `read`: gets and ranges.
 //! - `manifest`: the current version, claims and commits.
 //! - `gc`, `compaction`, `flush`, `warm`: the background work.
+//! - `snapshot_copy`: a snapshot's files on their way out of a partition, or into one.
 //! - `inspect`, `open_snapshots`, `tree_inner`, `writer`, `tree`, `forest`: the public API, and the wiring.
 
 mod compaction;
@@ -30,6 +31,7 @@ mod open_snapshots;
 mod read;
 mod resources;
 mod row_cache;
+mod snapshot_copy;
 mod sst;
 mod tree;
 mod tree_inner;
@@ -42,14 +44,16 @@ pub use crate::constants::LATE_PUT_WINDOW;
 pub use crate::error::Error;
 pub use crate::forest::Forest;
 pub use crate::format::{
-    PartitionMeta, Replay, Row, Snapshot, SnapshotChanges, job_of, partition_of,
+    ImageFile, PartitionMeta, Replay, Row, Snapshot, SnapshotChanges, SnapshotImage, job_of,
+    partition_of,
 };
-pub use crate::inspect::{FileSummary, ListPosition, ManifestSummary, PartitionList};
+pub use crate::inspect::{FileSummary, Garbage, ListPosition, ManifestSummary, PartitionList};
 pub use crate::manifest::ManifestUpdate;
 pub use crate::read::{
     DeadRows, LookupBlocks, ReadLimits, ReadOutput, SoundFiles, View, multi_read,
 };
 pub use crate::resources::{FileCache, FileHint, FileRead, Hits, ReadMemory};
+pub use crate::snapshot_copy::{SnapshotCopier, SnapshotOffer};
 pub use crate::tree::Tree;
 pub use crate::version::{FrozenList, SharedList, UnflushedBatch};
 pub use crate::writer::Writer;

@@ -14,6 +14,7 @@ use crate::gc::{OrphanScanner, scan_for_orphans};
 use crate::manifest::{Claimed, ManifestUpdate, ManifestWriter};
 use crate::read::View;
 use crate::resources::Purpose;
+use crate::snapshot_copy::SnapshotCopier;
 use crate::tree_inner::TreeInner;
 use crate::version::{Contents, MemoryBatch, UnflushedBatch};
 use crate::warm::{HotSetUploader, Role};
@@ -25,6 +26,7 @@ pub struct Writer {
     compactions: Arc<CompactionScheduler>,
     orphans: OrphanScanner,
     hot_set: Arc<HotSetUploader>,
+    copier: SnapshotCopier,
     tree: Arc<TreeInner>,
 }
 
@@ -37,7 +39,13 @@ impl Writer {
         tree.warmer.promote(Role::Serving);
         let hot_set = HotSetUploader::start(&manifest);
         let compactions = CompactionScheduler::start(&manifest);
-        Self { manifest, compactions, orphans, hot_set, tree: tree.clone() }
+        let copier = SnapshotCopier::new(&manifest);
+        Self { manifest, compactions, orphans, hot_set, copier, tree: tree.clone() }
+    }
+
+    /// For backups, restores and clones.
+    pub fn copier(&self) -> &SnapshotCopier {
+        &self.copier
     }
 
     /// This primary's generation.
@@ -208,6 +216,7 @@ impl Writer {
         self.compactions.stop();
         self.orphans.stop();
         self.hot_set.stop();
+        self.copier.stop();
     }
 
     /// Completes if a compaction finds that another primary has claimed the tree, or if the replica

@@ -17,6 +17,11 @@ pub(crate) const KEPT_SNAPSHOTS: [usize; 6] = [0, 2, 3, 3, 6, 100];
 pub(crate) const OWNER_STEPS_WITHOUT_LOG: [usize; 4] = [5, 60, 200, 1000];
 /// Those that such an owner may change to.
 pub(crate) const RETENTIONS_MS: [u64; 4] = [0, 300, 5_000, 60_000];
+/// Seeds from this one on, up to the next kind, also take named snapshots, and back up, restore and clone them. All
+/// trim logs during replays, and one in four has a stream job's keys.
+pub const FIRST_BACKUP_SEED: u64 = 4_000_000_000_000;
+/// A primary keeps the files of a copy that has stopped for five minutes, by its own clock.
+pub(crate) const STOPPED_COPY_KEPT: Duration = Duration::from_secs(330);
 /// Seeds from this one on also get many keys that are never written, so that owners load filters. One in four has
 /// a stream job's keys.
 pub const FIRST_FILTER_SEED: u64 = 5_000_000_000_000;

@@ -24,6 +24,7 @@ enum Command {
         seeds: u64,
         /// The first of them. From 1000000000000 on, seeds have a stream job's keys and calls.
         /// From 2000000000000 on, they trim logs during replays. From 3000000000000 on, they take snapshots.
+        /// From 4000000000000 on, they also make backups and clones.
         /// From 5000000000000 on, owners load filters
         #[arg(long, default_value_t = 0)]
         from: u64,

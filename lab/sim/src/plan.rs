@@ -87,6 +87,8 @@ pub(crate) struct Plan {
     pub(crate) trims_replays: bool,
     /// See [`crate::oracle::snapshots`].
     pub(crate) takes_snapshots: bool,
+    /// Runs `actors::backup_operator`.
+    pub(crate) makes_backups: bool,
     /// See [`crate::half_working`].
     pub(crate) has_half_working_nodes: bool,
     pub(crate) fault_gap: Duration,
@@ -128,6 +130,7 @@ impl Plan {
             faults: Fault::draw(rng),
             trims_replays: false,
             takes_snapshots: false,
+            makes_backups: false,
             has_half_working_nodes: false,
             fault_gap: millis(&[2_000, 6_000, 15_000]),
             active: rng.millis(20_000..90_000),
@@ -155,6 +158,11 @@ impl Plan {
         self.faults.retain(|fault| *fault != Fault::CompactLog);
         self.faults.extend([Fault::DropStore, Fault::TrimLog]);
         Self { trims_replays: true, ..self }
+    }
+
+    /// A restore starts a replay, as a rebuild does.
+    pub(crate) fn for_backups(self) -> Self {
+        Self { makes_backups: true, ..self.for_trimmed_replays() }
     }
 
     /// The same with gets that mostly find nothing. The cache is mostly too small to answer the others, and

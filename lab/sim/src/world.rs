@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use crate::actors::{Nodes, Operator, Workers};
 use crate::constants::{
-    FIRST_FILTER_SEED, FIRST_HALF_WORKING_SEED, FIRST_SNAPSHOT_SEED, FIRST_STREAM_SEED,
-    FIRST_TRIM_SEED, MAX_DEAD_ROWS,
+    FIRST_BACKUP_SEED, FIRST_FILTER_SEED, FIRST_HALF_WORKING_SEED, FIRST_SNAPSHOT_SEED,
+    FIRST_STREAM_SEED, FIRST_TRIM_SEED, MAX_DEAD_ROWS,
 };
 use crate::failpoints::Failpoints;
 use crate::faults::ActiveFaults;
@@ -49,6 +49,8 @@ impl World {
             FIRST_HALF_WORKING_SEED.. => plan.with_half_working_nodes(),
             FIRST_FILTER_SEED.. if seed % 4 == 1 => plan.for_streams(&rng).for_filters(&rng),
             FIRST_FILTER_SEED.. => plan.for_filters(&rng),
+            FIRST_BACKUP_SEED.. if seed % 4 == 1 => plan.for_streams(&rng).for_backups(),
+            FIRST_BACKUP_SEED.. => plan.for_backups(),
             FIRST_STREAM_SEED..FIRST_TRIM_SEED => plan.for_streams(&rng),
             FIRST_SNAPSHOT_SEED.. if seed % 4 == 1 => plan.for_streams(&rng),
             FIRST_SNAPSHOT_SEED.. if seed % 4 != 3 => plan,

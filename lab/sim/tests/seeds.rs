@@ -1,14 +1,15 @@
 //! The promises hold on a few hundred seeds, and those seeds reach the situations that matter.
 
 use tidemark_sim::{
-    Batch, FIRST_FILTER_SEED, FIRST_HALF_WORKING_SEED, FIRST_SNAPSHOT_SEED, FIRST_STREAM_SEED,
-    FIRST_TRIM_SEED, run,
+    Batch, FIRST_BACKUP_SEED, FIRST_FILTER_SEED, FIRST_HALF_WORKING_SEED, FIRST_SNAPSHOT_SEED,
+    FIRST_STREAM_SEED, FIRST_TRIM_SEED, run,
 };
 
 const SEEDS: u64 = 500;
 const STREAM_SEEDS: u64 = 100;
 const TRIM_SEEDS: u64 = 60;
 const SNAPSHOT_SEEDS: u64 = 60;
+const BACKUP_SEEDS: u64 = 40;
 const FILTER_SEEDS: u64 = 60;
 const HALF_WORKING_SEEDS: u64 = 80;
 
@@ -149,6 +150,18 @@ const SNAPSHOT_SITUATIONS: &[&str] = &[
     "takeover",
 ];
 
+const BACKUP_SITUATIONS: &[&str] = &[
+    "backup made",
+    "clone made",
+    "named snapshot at rest",
+    "named snapshot by its owner",
+    "restore by a copy",
+    "restore in place",
+    "snapshot command interrupted",
+    "store put back",
+    "takeover",
+];
+
 const FILTER_SITUATIONS: &[&str] = &[
     "abort",
     "get answered by the owner's filter",
@@ -198,6 +211,11 @@ fn no_seed_loses_a_row_to_a_trim_during_a_replay() {
 #[test]
 fn no_seed_loses_changes_or_leaks_a_snapshot() {
     assert_sound(FIRST_SNAPSHOT_SEED, SNAPSHOT_SEEDS, SNAPSHOT_SITUATIONS.iter().copied());
+}
+
+#[test]
+fn no_seed_has_a_wrong_named_snapshot_backup_restore_or_clone() {
+    assert_sound(FIRST_BACKUP_SEED, BACKUP_SEEDS, BACKUP_SITUATIONS.iter().copied());
 }
 
 #[test]

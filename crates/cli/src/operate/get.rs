@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde_json::json;
 use tidemark_client::{At, Error, Offset, PartitionId, Reader, SnapshotId};
+use tidemark_protocol::Name;
 
 use super::key_format::KeyFormat;
 use crate::connect::NodeArgs;
@@ -33,8 +34,8 @@ pub struct Reading {
     #[arg(long, default_value = "10s", value_parser = parse_duration, value_name = "TIME")]
     wait: Duration,
     /// Read this snapshot, in place of the present state
-    #[arg(long, value_name = "ID")]
-    snapshot: Option<SnapshotId>,
+    #[arg(long, value_name = "NAME")]
+    snapshot: Option<Name>,
     #[command(flatten)]
     pub key_format: KeyFormat,
     #[command(flatten)]
@@ -52,7 +53,11 @@ impl Reading {
     ) -> anyhow::Result<T> {
         let client = self.nodes.client()?;
         let reader = || client.reader(partition.clone(), Offset(self.at_least), self.wait);
-        if let Some(id) = self.snapshot {
+        if let Some(name) = &self.snapshot {
+            let mut all = client.snapshots(partition).await?.into_iter();
+            let found = all.find(|it| it.is_named(name.as_str()));
+            let absent = || Exit::Absent.because(format!("{partition} has no snapshot {name}"));
+            let id = found.and_then(|it| SnapshotId::new(it.id)).ok_or_else(absent)?;
             return read(reader().at_snapshot(id)).await.map_err(|error| match error {
                 Error::Invalid(why) if why.contains("has no snapshot") => Exit::Absent.because(why),
                 other => other.into(),

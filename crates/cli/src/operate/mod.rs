@@ -1,5 +1,8 @@
 //! The commands for those who run a cluster.
 
+mod backup;
+#[cfg(feature = "kafka")]
+mod clone;
 mod drain;
 mod drop;
 #[cfg(any(feature = "kafka", feature = "lab"))]
@@ -15,8 +18,12 @@ mod raise_format;
 #[cfg(any(feature = "kafka", feature = "lab"))]
 mod rebuild;
 mod reset_placement;
+mod restore;
 mod scan;
 mod snapshot;
+mod snapshot_copy;
+#[cfg(any(feature = "kafka", feature = "lab"))]
+mod snapshot_create;
 mod status;
 mod stores;
 mod target;
@@ -45,8 +52,15 @@ pub enum Command {
     Scan(scan::Args),
     /// Delete a job's stores, one store or one partition, after asking
     Drop(drop::Args),
-    /// List snapshots, or delete them
+    /// Take, list or delete snapshots
     Snapshot(snapshot::Args),
+    /// Copy a snapshot to another bucket
+    Backup(backup::Args),
+    /// Take a job's stores back to a snapshot or a backup, from which they replay their changelogs
+    Restore(restore::Args),
+    /// Make a new job that starts from a snapshot or a backup: a rollback, or a test on real state
+    #[cfg(feature = "kafka")]
+    Clone(clone::Args),
     /// Show the input positions of a Rust job on Kafka, or keep, set or end them
     #[cfg(feature = "kafka")]
     Position(position::Args),
@@ -80,6 +94,10 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Scan(args) => scan::run(args),
         Command::Drop(args) => drop::run(args),
         Command::Snapshot(args) => snapshot::run(args),
+        Command::Backup(args) => backup::run(args),
+        Command::Restore(args) => restore::run(args),
+        #[cfg(feature = "kafka")]
+        Command::Clone(args) => clone::run(args),
         #[cfg(feature = "kafka")]
         Command::Position(args) => position::run(args),
         #[cfg(any(feature = "kafka", feature = "lab"))]

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_client::SnapshotUpdate;
 use tidemark_monitor::{SnapshotListing, SnapshotSummary};
-use tidemark_protocol::SnapshotId;
+use tidemark_protocol::{Name, SnapshotId};
 
 use super::stores::manifest_progress;
 use super::target::Target;
@@ -23,6 +23,9 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Command {
+    /// Take a named snapshot of a job. It can keep running
+    #[cfg(any(feature = "kafka", feature = "lab"))]
+    Create(super::snapshot_create::Args),
     /// Show the snapshots, with their age and the bytes that only they hold
     List(ListArgs),
     /// Release snapshots, after asking. The files that only they hold are deleted
@@ -46,8 +49,8 @@ struct DeleteArgs {
     #[arg(value_name = "JOB[/STORE[/NUMBER]]")]
     target: Target,
     /// The snapshots, as `list` shows them
-    #[arg(value_name = "ID", required = true)]
-    ids: Vec<SnapshotId>,
+    #[arg(value_name = "NAME", required = true)]
+    ids: Vec<Name>,
     #[command(flatten)]
     confirmation: Confirmation,
     #[command(flatten)]
@@ -59,6 +62,8 @@ struct DeleteArgs {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(Args { command }: Args) -> anyhow::Result<ExitCode> {
     match command {
+        #[cfg(any(feature = "kafka", feature = "lab"))]
+        Command::Create(args) => super::snapshot_create::run(args).await,
         Command::List(ListArgs { target, output, nodes }) => {
             let listing = list(&nodes, target.as_ref()).await?;
             output.print(&listing, || text(&listing))?;
@@ -71,8 +76,12 @@ pub async fn run(Args { command }: Args) -> anyhow::Result<ExitCode> {
 async fn delete(args: DeleteArgs) -> anyhow::Result<ExitCode> {
     let DeleteArgs { target, ids, confirmation, output, nodes } = args;
     let mut listing = list(&nodes, Some(&target)).await?;
-    listing.snapshots.retain(|snapshot| ids.contains(&snapshot.id));
-    if let Some(id) = ids.iter().find(|&&id| !listing.snapshots.iter().any(|it| it.id == id)) {
+    let is_named = |snapshot: &SnapshotSummary, name: &Name| {
+        snapshot.id == name.as_str()
+            || name.as_str().parse().is_ok_and(|id: SnapshotId| id.to_string() == snapshot.id)
+    };
+    listing.snapshots.retain(|snapshot| ids.iter().any(|id| is_named(snapshot, id)));
+    if let Some(id) = ids.iter().find(|id| !listing.snapshots.iter().any(|it| is_named(it, id))) {
         let why =
             format!("{target} has no snapshot {id}; nothing was changed{}", corrupt(&listing));
         return Err(Exit::Absent.because(why));
@@ -83,8 +92,8 @@ async fn delete(args: DeleteArgs) -> anyhow::Result<ExitCode> {
 
     let mut updates = BTreeMap::<_, SnapshotUpdate>::new();
     for snapshot in &listing.snapshots {
-        for partition in &snapshot.partitions {
-            updates.entry(partition).or_default().release.push(snapshot.id);
+        for (partition, id) in &snapshot.parts {
+            updates.entry(partition).or_default().release.extend(SnapshotId::new(*id));
         }
     }
     let (client, bar) = (nodes.client()?, progress("releasing", Some(updates.len() as u64)));
@@ -118,19 +127,21 @@ pub async fn list(nodes: &NodeArgs, target: Option<&Target>) -> anyhow::Result<S
 pub fn text(listing: &SnapshotListing) -> String {
     let row = |it: &SnapshotSummary| {
         [
-            it.id.to_string(),
+            it.id.clone(),
             match &it.partitions[..] {
                 [only] => only.to_string(),
                 _ => it.job.to_string(),
             },
             if it.is_complete { "yes" } else { "no" }.into(),
             age(it.age_s),
+            it.expires_in_s.map_or("-".into(), age),
             it.partitions.len().to_string(),
             size(it.stored_bytes),
             size(it.own_bytes),
         ]
     };
-    let heads = ["snapshot", "of", "complete", "age", "partitions", "size", "only it holds"];
+    let heads =
+        ["snapshot", "of", "complete", "age", "expires in", "partitions", "size", "only it holds"];
     let snapshots = match listing.snapshots.is_empty() {
         true => "There is no snapshot.".into(),
         false => table(heads, 3, listing.snapshots.iter().map(row)),

@@ -11,6 +11,23 @@ pub enum Target {
     Partition(PartitionId),
 }
 
+impl Target {
+    pub fn job(&self) -> &Name {
+        match self {
+            Self::Stores(job, _) => job,
+            Self::Partition(partition) => &partition.task.job,
+        }
+    }
+
+    /// For a `partition` of its job.
+    pub fn contains(&self, partition: &PartitionId) -> bool {
+        match self {
+            Self::Stores(_, store) => store.as_ref().is_none_or(|store| *store == partition.store),
+            Self::Partition(only) => only == partition,
+        }
+    }
+}
+
 impl FromStr for Target {
     type Err = Invalid;
 

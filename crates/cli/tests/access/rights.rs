@@ -44,15 +44,9 @@ fn requests(job: &str, store: &str) -> Vec<(request::Body, &'static str)> {
         })
     };
     let update_snapshots = |release: &[u64], only_without_log| {
-        let (complete, release) = (vec![1], release.into());
-        let (partition, flush) = (partition(), false);
-        UpdateSnapshots(wire::UpdateSnapshots {
-            partition,
-            complete,
-            release,
-            flush,
-            only_without_log,
-        })
+        let update = wire::UpdateSnapshots { partition: partition(), complete: vec![1], ..none() };
+        let release = release.into();
+        UpdateSnapshots(wire::UpdateSnapshots { release, only_without_log, ..update })
     };
     let drop_store = |unless_owned| {
         DropStore(wire::DropStore {
@@ -76,6 +70,10 @@ fn requests(job: &str, store: &str) -> Vec<(request::Body, &'static str)> {
         (update_snapshots(&[], false), WRITERS),
         (update_snapshots(&[1], true), WRITERS),
         (update_snapshots(&[1], false), ADMINS),
+        (TakeSnapshot(wire::TakeSnapshot { partition: partition(), ..none() }.into()), ADMINS),
+        (ReadSnapshot(wire::ReadSnapshot { partition: partition(), ..none() }), READERS),
+        (AddSnapshot(wire::AddSnapshot { partition: partition(), ..none() }.into()), ADMINS),
+        (Restore(wire::Restore { partition: partition(), ..none() }), ADMINS),
         (List(wire::List { job: job.into() }), ANYONE),
         (Report(wire::Report { job: job.into(), ..none() }), ANYONE),
         (Open(wire::Open { partition: partition(), proof, ..none() }), WRITERS),

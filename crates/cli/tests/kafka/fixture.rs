@@ -102,8 +102,13 @@ impl World {
     /// A command of `tidemark`, without the addresses.
     pub fn spec(&self, name: &str, args: &str) -> ProcessSpec {
         let (nodes, kafka) = (self.cluster.nodes[0].address(), self.broker.address());
-        let kafka =
-            if args.contains("--kafka ") { String::new() } else { format!("--kafka {kafka}") };
+        let kafka = if args.contains("--kafka ")
+            || ["backup ", "restore "].iter().any(|it| args.starts_with(it))
+        {
+            String::new()
+        } else {
+            format!("--kafka {kafka}")
+        };
         let nodes =
             if args.starts_with("position ") { String::new() } else { format!("--nodes {nodes}") };
         self.cluster.spec.process(name, format!("{args} {nodes} {kafka}").split_whitespace())

@@ -1,6 +1,7 @@
 //! What an operator sees and does, on clusters of real processes.
 
 mod background_job;
+mod backups;
 mod browser;
 mod commands;
 mod copied_bucket;

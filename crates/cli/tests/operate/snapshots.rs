@@ -54,7 +54,7 @@ async fn snapshots_are_listed_read_and_deleted() {
         .run(&format!("snapshot delete pay {FIRST} 77 --yes"))
         .await
         .expect(3, "nothing was changed");
-    world.run("snapshot delete pay latest --yes").await.expect(2, "hex digits");
+    world.run("snapshot delete pay latest --yes").await.expect(3, "has no snapshot latest");
     let in_one = format!("snapshot delete pay/cards/1 {FIRST}");
     world.answer(&in_one, "delete\n").await.expect(0, "deleted 1 snapshot in 1 partition");
     assert_eq!(world.snapshots("pay/cards").await, [(FIRST.into(), 1), (SECOND.into(), 2)]);

@@ -1,9 +1,10 @@
-//! Lists, marks and releases a partition's snapshots. None of that needs its owner.
+//! The calls about one partition's snapshots that are not its owner's. The crate `backup` makes commands of them.
 
-use tidemark_protocol::wire::{self, request};
-use tidemark_protocol::{PartitionId, Reason, SnapshotId};
+use bytes::Bytes;
+use tidemark_protocol::wire::{self, add_snapshot, reply, request, take_snapshot};
+use tidemark_protocol::{Name, PartitionId, Reason, SnapshotId, TaskId};
 
-use crate::constants::SNAPSHOT_UPDATE_WAIT;
+use crate::constants::{RETRIES, SNAPSHOT_UPDATE_WAIT};
 use crate::error::reason;
 use crate::route::IfBusy;
 use crate::{Client, Error};
@@ -22,6 +23,21 @@ pub struct SnapshotUpdate {
 }
 
 impl Client {
+    /// All partitions that the job has in the bucket, dropped ones too.
+    pub async fn partitions(&self, job: &Name) -> Result<Vec<PartitionId>, Error> {
+        let (task, list) =
+            (TaskId { job: job.clone(), index: 0 }, wire::List { job: job.to_string() });
+        let reply::Body::Listing(listing) =
+            self.ask_primary(&task, request::Body::List(list)).await?
+        else {
+            return Err(Error::malformed("it is not a listing"));
+        };
+        let partitions = listing.stores.iter().flat_map(|listed| {
+            listed.tasks.iter().map(|&task| PartitionId::new(&listed.job, &listed.store, task))
+        });
+        Ok(partitions.collect::<Result<_, _>>()?)
+    }
+
     /// The partition's durable snapshots, in the order in which they were taken.
     pub async fn snapshots(&self, partition: &PartitionId) -> Result<Vec<wire::Snapshot>, Error> {
         let peek = wire::Peek { partition: Some(partition.to_wire()), snapshots: true };
@@ -57,5 +73,81 @@ impl Client {
         }
         send(true).await?;
         Ok(())
+    }
+
+    /// Takes a partition with a log back to its snapshot `id`, and fences its owner. The next owner replays the
+    /// log from there. If the log has lost those records, the partition gets its later rows back instead.
+    pub async fn restore(&self, partition: &PartitionId, id: SnapshotId) -> Result<(), Error> {
+        let (env, mut backoff, mut found) = (&self.0.env, RETRIES, self.refresh(partition).await?);
+        let (incarnation, deadline) = (found.incarnation, env.now() + self.0.config.timeout);
+        while env.now() < deadline {
+            let (named, after_epoch) = (Some(partition.to_wire()), found.epoch);
+            let restore = wire::Restore { partition: named, id: id.number(), after_epoch };
+            match self.0.description(&partition.task, request::Body::Restore(restore)).await {
+                // By an open, or by this request if its reply was lost.
+                Err(Error::Fenced(_)) => backoff.wait(env).await,
+                outcome => return outcome.map(drop),
+            }
+            found = self.describe(partition).await?;
+            if found.opened_at_snapshot == id.number() && found.incarnation != incarnation {
+                return Ok(());
+            }
+        }
+        Err(Error::Retry(format!("{partition} keeps being opened, or storage is away")))
+    }
+
+    /// One step in taking a named snapshot. See [`wire::TakeSnapshot`].
+    pub async fn take_snapshot(
+        &self,
+        partition: &PartitionId,
+        id: u64,
+        label: wire::SnapshotLabel,
+        step: take_snapshot::Step,
+    ) -> Result<wire::SnapshotState, Error> {
+        let (label, step) = (Some(label), Some(step));
+        let take = wire::TakeSnapshot { partition: Some(partition.to_wire()), id, label, step };
+        self.snapshot_state(partition, request::Body::TakeSnapshot(take.into())).await
+    }
+
+    /// A snapshot's image, or a piece of one of its files. See [`wire::ReadSnapshot`].
+    pub async fn read_snapshot(
+        &self,
+        partition: &PartitionId,
+        id: u64,
+        file: Option<u32>,
+        offset: u64,
+    ) -> Result<Bytes, Error> {
+        let read = wire::ReadSnapshot { partition: Some(partition.to_wire()), id, file, offset };
+        match self.ask_primary(&partition.task, request::Body::ReadSnapshot(read)).await? {
+            reply::Body::SnapshotBytes(bytes) => Ok(bytes),
+            _ => Err(Error::malformed("it is not a part of a snapshot")),
+        }
+    }
+
+    /// One step in copying a snapshot into the partition. See [`wire::AddSnapshot`].
+    pub async fn add_snapshot(
+        &self,
+        partition: &PartitionId,
+        id: SnapshotId,
+        step: add_snapshot::Step,
+    ) -> Result<wire::SnapshotState, Error> {
+        let (id, step) = (id.number(), Some(step));
+        let add = wire::AddSnapshot { partition: Some(partition.to_wire()), id, step };
+        self.snapshot_state(partition, request::Body::AddSnapshot(add.into())).await
+    }
+
+    async fn snapshot_state(
+        &self,
+        partition: &PartitionId,
+        body: request::Body,
+    ) -> Result<wire::SnapshotState, Error> {
+        match self.ask_primary(&partition.task, body).await? {
+            reply::Body::SnapshotState(state) => Ok(*state),
+            _ => Err(Error::malformed("it does not tell of a snapshot")),
+        }
+    }
+
+    async fn ask_primary(&self, task: &TaskId, body: request::Body) -> Result<reply::Body, Error> {
+        Ok(self.0.router(task).request(body, self.0.config.timeout, IfBusy::TimeOut).await?)
     }
 }

@@ -187,18 +187,11 @@ impl Committer {
             }
             if let Ending::Commit { position, snapshot } = ending {
                 state.position = Some(position);
-                snapshot.inspect(|&id| self.take_snapshot(state, id));
+                snapshot.inspect(|&id| self.owner.take_snapshot(state, id));
             }
             state.unanswered -= 1;
             Ok(())
         })
-    }
-
-    fn take_snapshot(&self, state: &mut State, id: SnapshotId) {
-        for (partition, store) in state.partitions.iter_mut().zip(&self.owner.stores) {
-            partition.tail.take_snapshot(id);
-            store.work.notify_one();
-        }
     }
 
     async fn send_again(&mut self, batches: &[Vec<Records>]) -> Result<(), Error> {

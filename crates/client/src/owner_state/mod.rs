@@ -1,19 +1,23 @@
 //! The state that a task shares with all that works for it, under one lock.
 //!
-//! Beside the partitions it has the `prefetched` answers, and the reads that were `announced`.
+//! Beside the partitions it has the `prefetched` answers, the reads that were `announced`, and the `wanted_snapshots`.
 
 mod announced;
 mod prefetched;
+mod wanted_snapshots;
 
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
 use tidemark_env::Instant;
-use tidemark_protocol::{Ceiling, Epoch, Format, Incarnation, Offset, PartitionId, Settings, wire};
+use tidemark_protocol::{
+    Ceiling, Epoch, Format, Incarnation, Offset, PartitionId, Settings, SnapshotId, wire,
+};
 use tidemark_rpc::StoreHandle;
 use tokio::sync::Notify;
 
 pub(crate) use self::prefetched::{Fetched, Kept, Prefetched, Purpose};
+use self::wanted_snapshots::WantedSnapshots;
 use crate::constants::BLOCKED_TICK;
 use crate::partition::Partition;
 use crate::route::Router;
@@ -67,6 +71,7 @@ pub(crate) struct State {
     /// One for each store.
     pub(crate) partitions: Vec<Partition>,
     pub(crate) position: Option<u64>,
+    pub(crate) wanted_snapshots: WantedSnapshots,
     /// The commits and aborts that the log has yet to answer.
     pub(crate) unanswered: usize,
     pub(crate) prefetched: Prefetched,
@@ -97,6 +102,7 @@ impl Owner {
         let state = State {
             partitions,
             position: None,
+            wanted_snapshots: WantedSnapshots::default(),
             unanswered: 0,
             prefetched,
             busy_at,
@@ -169,6 +175,14 @@ impl Owner {
         drop(state);
         self.changed.notify_waiters();
         outcome
+    }
+
+    /// Has all stores take a snapshot where their tails end.
+    pub(crate) fn take_snapshot(&self, state: &mut State, id: SnapshotId) {
+        for (partition, store) in state.partitions.iter_mut().zip(&self.stores) {
+            partition.tail.take_snapshot(id);
+            store.work.notify_one();
+        }
     }
 
     /// Waits until the state is `ready`, or the task has failed.

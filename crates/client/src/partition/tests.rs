@@ -156,6 +156,7 @@ impl Rig {
         let (durable, rows) = &self.committed[self.writes as usize % self.committed.len()];
         let file_bounds = self.sends_bounds.then(|| rows.bounds(*durable, self.settings));
         let progress = wire::Progress {
+            wanted_snapshot: 0,
             last_snapshot: 0,
             applied,
             durable: durable.0,

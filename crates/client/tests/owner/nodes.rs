@@ -214,6 +214,7 @@ impl State {
         let (applied, durable) = (self.applied.offset, self.durable.offset);
         let placement_version = self.route().version;
         Ok(reply::Body::Progress(wire::Progress {
+            wanted_snapshot: 0,
             last_snapshot: 0,
             applied,
             durable,

@@ -16,7 +16,7 @@ impl PrimaryPartition {
         }
     }
 
-    /// A long poll: answers once the partition has external readers, or the floor has risen.
+    /// A long poll: answers once the partition has external readers, the floor has risen, or a snapshot is wanted.
     pub async fn watch_readers(
         &self,
         watch: &wire::WatchReaders,
@@ -25,7 +25,8 @@ impl PrimaryPartition {
         let answer = |state: &mut State, late| {
             state.offsets.check_epoch(Epoch(watch.epoch))?;
             let has_readers = self.env.now() < state.has_readers_until;
-            let is_due = late || has_readers || state.floor.offset() > floor;
+            let is_due =
+                late || has_readers || state.floor.offset() > floor || state.has_untold_request();
             Ok(is_due.then_some(wire::Readers { has_readers }))
         };
         self.wait_for(Duration::from_millis(watch.wait_ms.into()), answer).await

@@ -36,7 +36,6 @@ pub(super) struct Flush {
 impl State {
     /// Ends a flush at the applied offset, to record a snapshot there.
     pub(super) fn seal_flush(&mut self, now: Instant, snapshot: SnapshotId) {
-        self.offsets.set_last_snapshot(snapshot);
         let flush = self.cut_flush(now, Some(snapshot));
         self.sealed.extend(flush);
     }

@@ -99,10 +99,11 @@ impl Ingest {
         append: CheckedAppend,
     ) -> Result<wire::Progress, Refusal> {
         // No offset shows whether a new primary has this snapshot, so no segment may follow before it is durable.
-        let awaited = append.snapshot.filter(|_| append.start == append.end);
+        let awaited =
+            append.snapshot.as_ref().map(|it| it.id).filter(|_| append.start == append.end);
         let (epoch, progress) = (append.epoch, self.take_in(primary, append).await?);
         match awaited {
-            Some(snapshot) => Box::pin(snapshot.until_durable(primary, epoch)).await,
+            Some(id) => Box::pin(NewSnapshot::until_durable(id, primary, epoch)).await,
             None => Ok(progress),
         }
     }
@@ -325,7 +326,11 @@ impl Ingest {
         ) {
             primary.flush_wanted.notify_one();
         }
-        if let Some(snapshot) = append.snapshot.filter(|it| !it.is_repeated(state)) {
+        if let Some(snapshot) = append.snapshot.as_ref().filter(|it| !it.is_repeated(state)) {
+            if let Some(cut) = &snapshot.cut {
+                primary.note_answer(state, snapshot.id, cut);
+            }
+            state.offsets.set_last_snapshot(snapshot.id);
             state.seal_flush(self.env.now(), snapshot.id);
             primary.flush_wanted.notify_one();
         } else if append.flush_next {
@@ -346,6 +351,9 @@ fn state_for<'a>(
 ) -> Result<MutexGuard<'a, State>, Refusal> {
     let state = primary.leased_state()?;
     state.offsets.check_segment(append.epoch, append.start)?;
-    append.snapshot.map_or(Ok(()), |snapshot| snapshot.check(primary, &state, append.end))?;
+    append
+        .snapshot
+        .as_ref()
+        .map_or(Ok(()), |snapshot| snapshot.check(primary, &state, append.end))?;
     Ok(state)
 }

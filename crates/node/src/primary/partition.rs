@@ -13,6 +13,7 @@ use tokio::sync::Notify;
 
 use super::flush::Flush;
 use super::flush_schedule::FlushSchedule;
+use super::named_snapshots::WantedSnapshot;
 use super::offsets::Offsets;
 use super::snapshots::PendingSnapshots;
 use super::tail_floor::Floor;
@@ -46,6 +47,7 @@ pub(crate) struct State {
     /// The flushes that snapshots have sealed, and that have yet to begin. Oldest first.
     pub(super) sealed: VecDeque<Flush>,
     pub(super) snapshots: PendingSnapshots,
+    pub(super) wanted_snapshot: Option<Box<WantedSnapshot>>,
     /// The floor in the last reply to the owner.
     pub(super) floor_told: Offset,
     /// Found once for each durable position, since that visits every file.
@@ -88,6 +90,7 @@ impl State {
             schedule: FlushSchedule::new(env, config.flush_bytes, config.flush_age),
             sealed: VecDeque::new(),
             snapshots: PendingSnapshots::default(),
+            wanted_snapshot: None,
             floor_told: durable.offset,
             offsets: Offsets::new(durable),
             file_bounds: None,
@@ -194,6 +197,7 @@ impl PrimaryPartition {
                 || state.floor.offset().0 > watch.floor
                 || state.offsets.applied().offset.0 != watch.applied
                 || watch.last_snapshot.is_some_and(|known| known != state.last_durable_snapshot())
+                || state.has_untold_request()
             {
                 return Ok(Some(self.progress(state)));
             }
@@ -214,6 +218,7 @@ impl PrimaryPartition {
             placement_version: self.member.current_placement_version(),
             file_bounds: self.file_bounds(state),
             last_snapshot: state.last_durable_snapshot(),
+            wanted_snapshot: self.tell_request(state),
         }
     }
 
@@ -255,10 +260,11 @@ impl PrimaryPartition {
         let _ = self.wait_for(MAX_WAIT, durable).await;
     }
 
-    /// Whether the partition exists, or its drop or the release of a snapshot is not yet durable.
+    /// Whether the partition exists, or its drop or a change to its snapshots is not yet durable.
     pub fn exists(&self) -> bool {
         let State { offsets, snapshots, .. } = &*self.state();
-        let is_writing = !offsets.is_settled() || snapshots.has_updates();
+        let is_writing =
+            !offsets.is_settled() || snapshots.has_updates() || self.writer.copier().is_receiving();
         offsets.applied().exists() || offsets.durable().exists() || is_writing
     }
 

@@ -3,7 +3,8 @@
 //! A segment that takes a snapshot seals a flush, so that no later one is in it. Marks and releases go with
 //! every flush that starts until one of those is durable.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use tidemark_protocol::{
     Epoch, Format, Invalid, MAX_SNAPSHOTS, Offset, PartitionId, Reason, Refusal, SnapshotId, wire,
@@ -18,13 +19,15 @@ pub(super) struct PendingSnapshots {
     taking: BTreeSet<SnapshotId>,
     complete: BTreeSet<SnapshotId>,
     release: BTreeSet<SnapshotId>,
+    labels: BTreeMap<SnapshotId, Arc<wire::SnapshotLabel>>,
 }
 
 /// The snapshot that a segment asks for.
-#[derive(Clone, Copy)]
 pub(super) struct NewSnapshot {
     pub id: SnapshotId,
     pub previous: Option<SnapshotId>,
+    /// Set if it answers an operator's request.
+    pub cut: Option<Box<wire::Cut>>,
 }
 
 /// A checked `wire::UpdateSnapshots`.
@@ -39,12 +42,14 @@ impl PendingSnapshots {
     /// For a flush that starts now.
     pub fn start(&mut self, take: Option<SnapshotId>) -> SnapshotChanges {
         self.taking.extend(take);
-        SnapshotChanges { take, complete: self.complete.clone(), release: self.release.clone() }
+        let (complete, release) = (self.complete.clone(), self.release.clone());
+        SnapshotChanges { take, labels: self.labels.clone(), complete, release }
     }
 
     /// That flush is durable.
     pub fn finish(&mut self, changes: &SnapshotChanges) {
         self.abandon(changes);
+        self.labels.retain(|id, label| changes.labels.get(id) != Some(label));
         self.complete.retain(|id| !changes.complete.contains(id));
         self.release.retain(|id| !changes.release.contains(id));
     }
@@ -57,6 +62,35 @@ impl PendingSnapshots {
     /// Whether any snapshot is yet to be marked or released.
     pub fn has_updates(&self) -> bool {
         !self.complete.is_empty() || self.is_releasing_any()
+    }
+
+    pub fn is_taking(&self, id: SnapshotId) -> bool {
+        self.taking.contains(&id)
+    }
+
+    pub fn is_labelling(&self, id: SnapshotId) -> bool {
+        self.labels.contains_key(&id)
+    }
+
+    pub fn label(&mut self, id: SnapshotId, label: wire::SnapshotLabel) {
+        self.labels.insert(id, label.into());
+    }
+
+    pub fn mark_complete(&mut self, id: SnapshotId) {
+        self.complete.insert(id);
+    }
+
+    pub fn is_completing(&self, id: SnapshotId) -> bool {
+        self.complete.contains(&id)
+    }
+
+    pub fn release(&mut self, id: SnapshotId) {
+        self.release.insert(id);
+    }
+
+    /// Those of `view`, and those that are being taken.
+    pub fn count(&self, view: Option<&View>) -> usize {
+        self.taking.len() + view.map_or(0, |view| view.snapshots().len())
     }
 
     pub fn is_releasing_any(&self) -> bool {
@@ -74,7 +108,7 @@ impl PendingSnapshots {
     }
 
     /// A flush adds it to the `view` before it is finished here, so it is always in one of the two.
-    fn exists(&self, view: Option<&View>, id: SnapshotId) -> bool {
+    pub fn exists(&self, view: Option<&View>, id: SnapshotId) -> bool {
         self.taking.contains(&id) || view.is_some_and(|view| view.snapshot(id).is_some())
     }
 }
@@ -97,23 +131,24 @@ impl NewSnapshot {
         if append.part.is_some_and(|part| !part.last) {
             return Err(Invalid::new("only the last part of a segment may name a snapshot"));
         }
-        Ok(Some(Self { id, previous: SnapshotId::new(append.previous_snapshot) }))
+        let previous = SnapshotId::new(append.previous_snapshot);
+        Ok(Some(Self { id, previous, cut: append.cut.clone() }))
     }
 
     /// Whether this request has been carried out before. Only one without offsets can come twice.
-    pub fn is_repeated(self, state: &State) -> bool {
+    pub fn is_repeated(&self, state: &State) -> bool {
         state.offsets.applied().last_snapshot == Some(self.id) && self.previous != Some(self.id)
     }
 
     /// Whether it may be taken by a segment from the applied offset to `end`.
     pub fn check(
-        self,
+        &self,
         primary: &PrimaryPartition,
         state: &State,
         end: Offset,
     ) -> Result<(), Refusal> {
         primary.member.format().require(Format::V2, "a snapshot")?;
-        let (Self { id, previous }, meta) = (self, state.offsets.applied());
+        let (&Self { id, previous, .. }, meta) = (self, state.offsets.applied());
         if end == meta.offset && self.is_repeated(state) {
             return Ok(());
         }
@@ -122,15 +157,17 @@ impl NewSnapshot {
             return Err(Refusal::new(Reason::Fenced, why));
         }
         let (pending, view) = (&state.snapshots, primary.writer.view());
-        let count = pending.taking.len() + view.as_ref().map_or(0, |view| view.snapshots().len());
         let problem = if previous == Some(id)
             || pending.exists(view.as_ref(), id)
             || pending.is_releasing(id)
         {
             format!("it has had a snapshot {id}; draw a new id for each")
+        } else if self.cut.is_some() {
+            // An operator's request must not fail a job. If there is no room for it, it is released at once.
+            return Ok(());
         } else if !meta.owned || end < meta.ready_at || meta.replay.is_some_and(|it| end < it.end) {
             "it is still being filled, so it can have no snapshot yet".into()
-        } else if count >= MAX_SNAPSHOTS {
+        } else if pending.count(view.as_ref()) >= MAX_SNAPSHOTS {
             format!(
                 "it has {MAX_SNAPSHOTS} snapshots; release some with `tidemark snapshot delete`"
             )
@@ -142,13 +179,13 @@ impl NewSnapshot {
 
     /// Answers once it is durable, for an owner that may not send on before then.
     pub async fn until_durable(
-        self,
+        id: SnapshotId,
         primary: &PrimaryPartition,
         epoch: Epoch,
     ) -> Result<wire::Progress, Refusal> {
         let durable = |state: &mut State, late| {
             state.offsets.check_epoch(epoch)?;
-            match (state.snapshots.taking.contains(&self.id), late) {
+            match (state.snapshots.is_taking(id), late) {
                 (false, _) => Ok(Some(primary.progress(state))),
                 (true, false) => Ok(None),
                 (true, true) => Err(not_durable()),
@@ -190,7 +227,11 @@ impl CheckedUpdate {
         let view = primary.writer.view();
         let stored = |id| view.as_ref().and_then(|view| view.snapshot(id));
         let exists = |&&id: &&SnapshotId| state.snapshots.exists(view.as_ref(), id);
-        let is_unmarked = |&id: &SnapshotId| !stored(id).is_some_and(|it| it.is_complete);
+        // A named one is marked only by the command that takes it.
+        let is_unmarked = |&id: &SnapshotId| {
+            !stored(id).is_some_and(|it| it.is_complete || it.label.is_some())
+                && !state.snapshots.is_labelling(id)
+        };
         let complete =
             Vec::from_iter(self.complete.iter().filter(exists).copied().filter(is_unmarked));
         let release = Vec::from_iter(self.release.iter().filter(exists).copied());
@@ -216,6 +257,6 @@ impl CheckedUpdate {
     }
 }
 
-fn not_durable() -> Refusal {
+pub(super) fn not_durable() -> Refusal {
     Refusal::new(Reason::Unavailable, "the change to its snapshots is not durable yet")
 }

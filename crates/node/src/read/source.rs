@@ -123,8 +123,8 @@ async fn external_state(
             return durable_snapshot(primary, state, named, at_least, late);
         }
         let created = applied.exists() && applied.incarnation == durable.incarnation;
-        if !created && applied.is_put_back {
-            let why = "its state from before the drop is being put back";
+        if !created && (applied.is_put_back || applied.opened_at_snapshot.is_some()) {
+            let why = "an earlier state of it is being put back";
             return if late { Err(Refusal::new(Reason::Unavailable, why)) } else { Ok(None) };
         }
         let Some(view) = primary.writer.view().filter(|_| created) else {

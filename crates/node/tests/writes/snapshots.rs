@@ -289,7 +289,7 @@ async fn a_snapshots_files_outlive_a_drop_and_a_restart_and_go_with_its_release(
     rig.drop_store(incarnation).await;
     let rig = rig.crash().await;
     rig.sleep(3600).await;
-    let listed = rig.stored_snapshots().await[0];
+    let listed = rig.stored_snapshots().await.remove(0);
     assert!(listed.own_bytes > 0 && listed.own_bytes == listed.stored_bytes);
     assert_eq!((rig.file_paths().await, rig.keys_at(1).await.unwrap()), (files, "ab".into()));
     rig.release(1, true).await;

@@ -6,9 +6,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 
 use prost::Message;
-use tidemark_protocol::{MAX_SNAPSHOTS, SnapshotId, sum_fields};
+use tidemark_protocol::{MAX_SNAPSHOTS, SnapshotId, sum_fields, wire};
 
 use super::manifest::{MALFORMED, RunInfo, check_bounds, count_list};
 use super::partition_meta::PartitionMeta;
@@ -24,12 +25,14 @@ const ENTRIES_PER_SNAPSHOT: usize = 4;
 pub struct Snapshot {
     /// The id that its owner gave it.
     pub id: SnapshotId,
-    /// The primary's wall clock when it was taken. Operators see it, and nothing depends on it.
+    /// The primary's wall clock when it was taken. Its lifetime counts from here.
     pub created_ms: u64,
     /// Whether it has been marked complete.
     pub is_complete: bool,
     /// The partition's offset, stream time and settings at that point.
     pub meta: PartitionMeta,
+    /// Set if an operator has asked for it.
+    pub label: Option<Arc<wire::SnapshotLabel>>,
     /// Oldest first.
     runs: Vec<SnapshotRun>,
 }
@@ -88,14 +91,18 @@ struct StoredSnapshot {
     meta: Option<StoredMeta>,
     #[prost(message, repeated, tag = 5)]
     runs: Vec<SnapshotRun>,
+    #[prost(message, optional, tag = 6)]
+    label: Option<wire::SnapshotLabel>,
 }
 
 /// What one manifest write does to the snapshots, in this order.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct SnapshotChanges {
     /// Records the state that is published as a snapshot of this id.
     pub take: Option<SnapshotId>,
-    /// Marks these as complete. Here and below, an unknown id is passed over.
+    /// Gives these a label, in place of any that they have. Here and below, an unknown id is passed over.
+    pub labels: BTreeMap<SnapshotId, Arc<wire::SnapshotLabel>>,
+    /// Marks these as complete.
     pub complete: BTreeSet<SnapshotId>,
     /// Removes these. The files that only they have are deleted.
     pub release: BTreeSet<SnapshotId>,
@@ -109,6 +116,28 @@ impl SnapshotChanges {
 }
 
 impl Snapshot {
+    /// When it is to be released, in milliseconds since 1970.
+    pub fn expires_ms(&self) -> Option<u64> {
+        let label = self.label.as_ref().filter(|label| label.lifetime_ms > 0)?;
+        Some(self.created_ms.saturating_add(label.lifetime_ms))
+    }
+
+    /// Without its sizes.
+    pub fn to_wire(&self) -> wire::Snapshot {
+        wire::Snapshot {
+            id: self.id.number(),
+            offset: self.meta.offset.0,
+            epoch: self.meta.epoch.0,
+            stream_time_ms: self.meta.stream_time.0,
+            created_ms: self.created_ms,
+            is_complete: self.is_complete,
+            stored_bytes: 0,
+            own_bytes: 0,
+            label: self.label.as_deref().cloned(),
+            without_log: self.meta.without_log,
+        }
+    }
+
     /// Where its files are in the table.
     fn positions(&self) -> impl Iterator<Item = usize> {
         self.runs.iter().flat_map(SnapshotRun::positions)
@@ -199,6 +228,7 @@ impl Snapshots {
             created_ms,
             is_complete: false,
             meta,
+            label: None,
             runs: runs.iter().map(in_table).collect(),
         };
         let table = Vec::from_iter(self.files.iter().chain(runs.iter().flat_map(|run| &run.files)));
@@ -211,10 +241,16 @@ impl Snapshots {
         repack(list, &Vec::from_iter(&self.files), &[])
     }
 
-    pub fn mark_complete(&mut self, ids: &BTreeSet<SnapshotId>) {
-        self.list
-            .iter_mut()
-            .for_each(|snapshot| snapshot.is_complete |= ids.contains(&snapshot.id));
+    /// With all of `changes` but the new snapshot.
+    pub fn updated(&self, changes: &SnapshotChanges) -> Self {
+        let mut updated = self.filtered(|it| !changes.release.contains(&it.id));
+        for snapshot in &mut updated.list {
+            snapshot.is_complete |= changes.complete.contains(&snapshot.id);
+            if let Some(label) = changes.labels.get(&snapshot.id) {
+                snapshot.label = Some(label.clone());
+            }
+        }
+        updated
     }
 
     /// `None` if there are none. `runs` are the manifest's.
@@ -223,9 +259,9 @@ impl Snapshots {
         let current = Vec::from_iter(runs.iter().flat_map(|run| &run.files));
         let Self { files, list } =
             repack(self.list.iter().cloned(), &Vec::from_iter(&self.files), &current);
-        let stored = |Snapshot { id, created_ms, is_complete, meta, runs }| {
-            let meta = Some(StoredMeta::new(meta));
-            StoredSnapshot { id: id.number(), created_ms, is_complete, meta, runs }
+        let stored = |Snapshot { id, created_ms, is_complete, meta, label, runs }| {
+            let (meta, label) = (Some(StoredMeta::new(meta)), label.map(Arc::unwrap_or_clone));
+            StoredSnapshot { id: id.number(), created_ms, is_complete, meta, runs, label }
         };
         Some(StoredSnapshots { files, list: list.into_iter().map(stored).collect() })
     }
@@ -235,7 +271,7 @@ impl StoredSnapshots {
     /// `runs` are the manifest's.
     pub fn parse(self, runs: &[RunInfo]) -> Result<Snapshots, Problem> {
         let table = Vec::from_iter(runs.iter().flat_map(|run| &run.files).chain(&self.files));
-        let parse = |StoredSnapshot { id, created_ms, is_complete, meta, runs }| {
+        let parse = |StoredSnapshot { id, created_ms, is_complete, meta, runs, label }| {
             let (id, meta) = SnapshotId::new(id).zip(meta).ok_or(MALFORMED)?;
             let stretches = || runs.iter().flat_map(|run| &run.files).map(|it| it.positions());
             if stretches().any(|it| it.end > table.len())
@@ -243,7 +279,8 @@ impl StoredSnapshots {
             {
                 return Err(MALFORMED);
             }
-            Ok(Snapshot { id, created_ms, is_complete, meta: meta.parse()?, runs })
+            let (meta, label) = (meta.parse()?, label.map(Arc::new));
+            Ok(Snapshot { id, created_ms, is_complete, meta, label, runs })
         };
         let list: Vec<_> = self.list.into_iter().map(parse).collect::<Result<_, _>>()?;
         if list.len() > MAX_SNAPSHOTS || !list.iter().all(|snapshot| snapshot.meta.exists()) {
@@ -262,7 +299,11 @@ impl StoredSnapshots {
     /// As [`Manifest::count_entries`](super::Manifest::count_entries).
     pub fn count_entries(bytes: &[u8]) -> Option<usize> {
         let run = |run: &[u8]| Some(1 + count_list(run, 1)?);
-        let snapshot = |it: &[u8]| Some(ENTRIES_PER_SNAPSHOT + sum_fields(it, &[5], run)?);
+        let cut = |cut: &[u8]| Some(count_list(cut, 2)? + count_list(cut, 4)?);
+        let label = |label: &[u8]| Some(1 + sum_fields(label, &[4], cut)?);
+        let snapshot = |it: &[u8]| {
+            Some(ENTRIES_PER_SNAPSHOT + sum_fields(it, &[5], run)? + sum_fields(it, &[6], label)?)
+        };
         Some(count_list(bytes, 1)? + sum_fields(bytes, &[2], snapshot)?)
     }
 }

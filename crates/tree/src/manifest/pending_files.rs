@@ -19,8 +19,7 @@ pub struct PendingFiles {
 }
 
 impl PendingFiles {
-    pub fn new(base: &Arc<SuperVersion>, next: &Version) -> Self {
-        let added = next.added_since(base);
+    pub fn new(base: &Arc<SuperVersion>, added: Vec<Arc<Sst>>) -> Self {
         added.iter().for_each(|file| file.set_obsolete(false));
         Self { base: base.clone(), added }
     }

@@ -102,6 +102,15 @@ impl ManifestWriter {
         &self,
         change: impl FnOnce(&Version) -> Option<Version>,
     ) -> Result<(), Error> {
+        self.commit_with(&[], change).await
+    }
+
+    /// As [`ManifestWriter::commit`], for a version that keeps new `uploads` without having them open.
+    pub async fn commit_with(
+        &self,
+        uploads: &[Arc<Sst>],
+        change: impl FnOnce(&Version) -> Option<Version>,
+    ) -> Result<(), Error> {
         let (io, storage) = (&self.io, &self.io.resources.storage);
         let mut etag = self.etag.lock().await;
         let expected = match &*etag {
@@ -116,7 +125,8 @@ impl ManifestWriter {
         let base = self.version();
         let Some(next) = change(&base) else { return Ok(()) };
         let next = next.without_outgrown_hot_set(base.run_bytes());
-        let (added, began) = (next.added_since(&base), io.resources.env.now());
+        let (mut added, began) = (next.added_since(&base), io.resources.env.now());
+        added.extend_from_slice(uploads);
         let bytes = encode(&base, &next, &added);
         drop(copying);
         *etag = EtagState::InDoubt;
@@ -124,7 +134,7 @@ impl ManifestWriter {
         if added.iter().any(|file| began - file.opened >= SLOW_COMMIT) {
             self.check_fence(&next, true).await?;
         }
-        let pending = PendingFiles::new(&base, &next);
+        let pending = PendingFiles::new(&base, added.clone());
         // A generation is in the fence before it publishes a file, so no restore brings it back. Only a
         // claim's first flush waits for that.
         if !added.is_empty() {
@@ -160,7 +170,7 @@ impl ManifestWriter {
                 if self.has_stray_write.swap(attempts.load(Relaxed) > 1, Relaxed) {
                     self.fence.lock().await.save_committed(&next).await?;
                 }
-                delete_obsolete(&base, &next);
+                delete_obsolete(&base, &next, uploads);
                 self.check_fence(&next, io.resources.env.now() - began >= SLOW_COMMIT).await?;
                 *etag = EtagState::Ours(tag);
                 Ok(())
@@ -285,11 +295,11 @@ impl ManifestWriter {
 }
 
 /// Deletes the files that are live in `base`, and not in `next`, which has been committed in its place.
-fn delete_obsolete(base: &Version, next: &Version) {
+fn delete_obsolete(base: &Version, next: &Version, uploads: &[Arc<Sst>]) {
     let (io, live) = (&base.io, live_files(next));
     live_files(base).difference(&live).for_each(|&id| io.delete_once_unused(id));
     // A file that is only kept has no handle, which would remember that its delete may overtake a PUT.
-    for file in base.files_not_in(next) {
+    for file in base.files_not_in(next).iter().chain(uploads) {
         if file.is_in_doubt() && live.contains(&file.meta.id()) {
             io.resources.obsolete_files.delete_after_put_timeout(file.path.clone());
         }

@@ -1,5 +1,6 @@
 //! The processes that run the store's real code.
 
+mod backup_operator;
 mod nodes;
 mod operator;
 mod owner;

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tidemark_client::{Answer, Client, Error, Query, Range, Reader, Store};
 use tidemark_protocol::Offset;
 
-use crate::actors::{snapshot_keeper, workers, workload};
+use crate::actors::{backup_operator, snapshot_keeper, workers, workload};
 use crate::constants::READERS;
 use crate::machine::{Host, LogClient, Process};
 use crate::oracle::allowed_errors;
@@ -90,6 +90,9 @@ pub(super) fn start(world: &Arc<World>) {
     }
     if world.plan.takes_snapshots {
         process.detach(snapshot_keeper::run(world.clone(), process.clone(), client.clone()));
+    }
+    if world.plan.makes_backups {
+        process.detach(backup_operator::run(world.clone(), process.clone(), client.clone()));
     }
     *world.operator.0.lock() = Some((process, client));
 }

@@ -95,8 +95,13 @@ async fn update(
     let rng = &world.rng;
     let update = {
         let mut facts = world.snapshots.of(partition);
-        let mut release = Vec::from_iter(facts.stored.iter().map(|snapshot| snapshot.id));
-        let complete = Vec::from_iter(rng.any(release.clone()));
+        // Named ones mostly stay for long enough to be copied.
+        let stored = facts.stored.iter().filter(|it| it.label.is_none() || rng.one_in(50));
+        let mut release = Vec::from_iter(stored.map(|snapshot| snapshot.id));
+        let complete = rng
+            .any(release.clone())
+            .filter(|&id| facts.stored(id).is_some_and(|it| it.label.is_none()));
+        let complete = Vec::from_iter(complete);
         for _ in 0..rng.pick(&KEPT_SNAPSHOTS).min(release.len()) {
             release.remove(rng.pick(&[0, release.len() - 1, rng.below(release.len())]));
         }

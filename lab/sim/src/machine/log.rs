@@ -7,7 +7,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tidemark_client::{Changelog, Extent, LogError, Ownership, Producer};
 use tidemark_protocol::{
     ChangelogId, LogEpoch, Name, Offset, PartitionId, Records, RecordsBuilder, Segment, Settings,
-    TaskId,
+    TaskId, wire,
 };
 
 use crate::failpoints::Failpoint;
@@ -211,6 +211,12 @@ impl Changelog for LogClient {
     async fn extent(&self, partition: &PartitionId) -> Result<Extent, LogError> {
         let Partition { task, store } = self.partition(partition);
         self.call(task, move |_, log| Ok(log.stores[store].extent())).await
+    }
+
+    async fn input_position(&self, partition: &PartitionId) -> Result<Option<wire::Cut>, LogError> {
+        let position = |_: &World, log: &mut TaskLog| Ok((log.commits.len() as u64).checked_sub(1));
+        let position = self.call(self.partition(partition).task, position).await?;
+        Ok(Some(wire::Cut { position, ..Default::default() }))
     }
 
     async fn read(

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use crate::actors::ensure_running;
-use crate::constants::{CONVERGENCE_TIMEOUT, ORPHAN_SCAN_TIMEOUT, SILENCE};
+use crate::constants::{CONVERGENCE_TIMEOUT, ORPHAN_SCAN_TIMEOUT, SILENCE, STOPPED_COPY_KEPT};
 use crate::oracle::{manifests, snapshots};
 use crate::plan::Partition;
 use crate::world::World;
@@ -55,6 +55,11 @@ pub(crate) async fn check(world: &Arc<World>) {
 
     world.note(format_args!("readers stop"));
     world.operator.close();
+    if world.plan.makes_backups {
+        let has_none =
+            || manifests::orphans(world).is_empty() && snapshots::any_orphan(world).is_none();
+        world.until(STOPPED_COPY_KEPT, has_none).await;
+    }
     expect(world, "an orphan stays", || manifests::orphans(world).pop()).await;
     expect(world, "an orphan stays", || snapshots::any_orphan(world)).await;
     snapshots::audit_all(world);

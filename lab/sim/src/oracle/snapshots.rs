@@ -2,18 +2,20 @@
 //!
 //! An owner tells the rows that it has written before it asks for a snapshot. Whenever a manifest is written,
 //! each new snapshot must have just those, and every other must be as it was, unless its release was asked for.
+//! A named snapshot must have the rows of the commits up to its input position.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tidemark_client::{Answer, Query, Range, Store};
-use tidemark_protocol::{Offset, PartitionId, SnapshotId};
+use tidemark_protocol::{Offset, PartitionId, SnapshotId, wire};
 use tidemark_tree::{Error, Tree, View};
 
 use crate::constants::AUDIT_ONE_IN;
 use crate::oracle::State;
 use crate::oracle::manifests::{all_rows, inspect, partition_of};
-use crate::plan::JOB_WITHOUT_LOG;
+use crate::plan::JOB;
 use crate::world::World;
 
 /// What the oracle remembers of one partition's snapshots.
@@ -27,6 +29,8 @@ pub(crate) struct SnapshotFacts {
     gone: BTreeSet<SnapshotId>,
     /// Those whose release has been asked for.
     pub(crate) given_up: BTreeSet<SnapshotId>,
+    /// Those that had a lifetime when they were last seen.
+    expiring: BTreeSet<SnapshotId>,
     /// Those that somebody has asked to mark as complete.
     pub(crate) marked: BTreeSet<SnapshotId>,
     /// A drop has been asked for that keeps the snapshots, or one that does not.
@@ -43,6 +47,7 @@ pub(crate) struct Stored {
     pub(crate) id: SnapshotId,
     pub(crate) offset: Offset,
     pub(crate) is_complete: bool,
+    pub(crate) label: Option<Arc<wire::SnapshotLabel>>,
     files: Vec<String>,
 }
 
@@ -61,7 +66,7 @@ impl SnapshotFacts {
     }
 
     pub(crate) fn may_be_released(&self, id: SnapshotId) -> bool {
-        self.are_all_given_up || self.given_up.contains(&id)
+        self.are_all_given_up || self.given_up.contains(&id) || self.expiring.contains(&id)
     }
 
     fn live_files(&self) -> impl Iterator<Item = &String> {
@@ -84,7 +89,13 @@ pub(super) fn stored_in(tree: &Tree, view: &View) -> Vec<Stored> {
     let stored = |snapshot: &tidemark_tree::Snapshot| {
         let at_snapshot = tree.at_snapshot(view, snapshot.id).expect("the view has it");
         let (offset, files) = (snapshot.meta.offset, at_snapshot.files().map(Into::into).collect());
-        Stored { id: snapshot.id, offset, is_complete: snapshot.is_complete, files }
+        Stored {
+            id: snapshot.id,
+            offset,
+            is_complete: snapshot.is_complete,
+            label: snapshot.label.clone(),
+            files,
+        }
     };
     view.snapshots().iter().map(stored).collect()
 }
@@ -112,6 +123,7 @@ pub(crate) fn written(world: &World, path: &str) {
     };
     let is_excused = was_tampered_with(world, &partition);
     let mut facts = world.snapshots.of(&partition);
+    stored.iter().for_each(|snapshot| note_label(world, &mut facts, path, snapshot));
     if let Some((kind, id)) = first_wrong_change(&facts, &stored).filter(|_| !is_excused) {
         world.violate(kind, format!("{id} of {partition}"));
     }
@@ -137,6 +149,33 @@ pub(crate) fn written(world: &World, path: &str) {
     to_audit.into_iter().for_each(|id| audit(world, &partition, id));
 }
 
+/// The owner or the command draws the id of a named snapshot, so the oracle learns of it only here.
+fn note_label(world: &World, facts: &mut SnapshotFacts, path: &str, snapshot: &Stored) {
+    let Some((label, partition)) = snapshot.label.as_ref().zip(partition_of(world, path)) else {
+        return;
+    };
+    facts.marked.insert(snapshot.id);
+    match label.lifetime_ms {
+        0 => facts.expiring.remove(&snapshot.id),
+        _ => facts.expiring.insert(snapshot.id),
+    };
+    facts.expected.entry(snapshot.id).or_insert_with(|| {
+        let (log, store) = (world.log.task(partition.task), partition.store);
+        let state_at =
+            |offset| log.stores[store].history.state(offset, world.plan.stores[store].retention_ms);
+        let Some(cut) = label.cut.as_ref().filter(|cut| cut.obstacle.is_empty()) else {
+            return state_at(snapshot.offset);
+        };
+        let (mut state, commits) =
+            (state_at(Offset::ZERO), cut.position.map_or(0, |it| it as usize + 1));
+        log.commits[..commits]
+            .iter()
+            .flat_map(|commit| &commit[store])
+            .for_each(|it| state.apply(it));
+        state
+    });
+}
+
 fn first_wrong_change(facts: &SnapshotFacts, new: &[Stored]) -> Option<(&'static str, SnapshotId)> {
     let is_lost =
         |old: &&Stored| !new.iter().any(|it| it.id == old.id) && !facts.may_be_released(old.id);
@@ -147,12 +186,16 @@ fn first_wrong_change(facts: &SnapshotFacts, new: &[Stored]) -> Option<(&'static
                 if *new
                     != (Stored {
                         is_complete: old.is_complete || new.is_complete,
+                        label: if old.label.is_some() { new.label.clone() } else { None },
                         ..old.clone()
                     }) =>
             {
                 "snapshot changed"
             }
-            None if facts.gone.contains(&new.id) => "released snapshot is back",
+            // A late request may take one again that then expires.
+            None if facts.gone.contains(&new.id) && !facts.expiring.contains(&new.id) => {
+                "released snapshot is back"
+            }
             None if !facts.expected.contains_key(&new.id) => "snapshot taken unasked",
             _ => return None,
         };
@@ -226,8 +269,9 @@ fn is_live_without_log(world: &World, path: &str) -> Option<bool> {
     (!has_log(&partition)).then(|| world.snapshots.of(&partition).live_files().any(|it| it == path))
 }
 
+/// No clone is ever written, so those count as having none.
 pub(crate) fn has_log(partition: &PartitionId) -> bool {
-    partition.task.job.as_str() != JOB_WITHOUT_LOG
+    partition.task.job.as_str() == JOB
 }
 
 /// Compares every snapshot with what its owner had written.

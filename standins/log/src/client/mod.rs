@@ -11,7 +11,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use tidemark_client::{Changelog, Extent, LogError, Ownership};
-use tidemark_protocol::{Name, Offset, PartitionId, Segment, TARGET_MESSAGE_BYTES, TaskId};
+use tidemark_protocol::{Name, Offset, PartitionId, Segment, TARGET_MESSAGE_BYTES, TaskId, wire};
 
 use self::producer::LogProducer;
 use self::shards::Shards;
@@ -145,6 +145,13 @@ impl Changelog for LogClient {
             Reply::Extent(bounds) => Ok(bounds.into()),
             _ => Err(unexpected()),
         }
+    }
+
+    async fn input_position(&self, partition: &PartitionId) -> Result<Option<wire::Cut>, LogError> {
+        Ok(Some(wire::Cut {
+            position: self.position(&partition.task).await?,
+            ..Default::default()
+        }))
     }
 
     async fn read(

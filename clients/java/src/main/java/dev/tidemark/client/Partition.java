@@ -217,7 +217,17 @@ public final class Partition implements RowReader, AutoCloseable {
    */
   public CompletableFuture<Void> snapshot(long id) {
     commit();
-    return state.snapshot(id);
+    return state.snapshot(id, null);
+  }
+
+  /** The number of an operator's request for a snapshot, or 0. Answer each number once. */
+  public long wantedSnapshot() {
+    return state.wantedSnapshot();
+  }
+
+  /** Answers that request with all that is committed. Otherwise as {@link #snapshot(long)}. */
+  public CompletableFuture<Void> answerWithSnapshot(long id, Wire.Cut cut) {
+    return state.snapshot(id, cut);
   }
 
   private void checkHasNoLog() {
@@ -298,6 +308,10 @@ public final class Partition implements RowReader, AutoCloseable {
   /** As in its settings: unsigned, and 0 for none. */
   public long retentionMs() {
     return state.overlay.retentionMs;
+  }
+
+  public Wire.Partition id() {
+    return state.id;
   }
 
   public Client client() {

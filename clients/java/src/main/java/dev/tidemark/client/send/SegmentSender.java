@@ -249,6 +249,7 @@ public final class SegmentSender {
     if (last && segment.snapshot() != null) {
       append.setSnapshot(segment.snapshot().id());
       append.setPreviousSnapshot(segment.snapshot().previous());
+      Optional.ofNullable(segment.snapshot().cut()).ifPresent(append::setCut);
     }
     if (part.getIndex() > 0 || !last) {
       append.setPart(part.setLast(last));

@@ -7,6 +7,7 @@ import dev.tidemark.client.PartitionCounters;
 import dev.tidemark.client.Range;
 import dev.tidemark.client.Slice;
 import dev.tidemark.client.Wire;
+import dev.tidemark.client.Wire.Cut;
 import dev.tidemark.client.Wire.Description;
 import dev.tidemark.client.Wire.Progress;
 import dev.tidemark.client.cache.KnownRanges;
@@ -32,6 +33,7 @@ public final class PartitionState implements MemoryBudget.User {
   public final long epoch;
   public final long incarnation;
   public final Tail tail;
+  private volatile long wantedSnapshot;
   public final Overlay overlay;
   public final KnownRanges cache;
   public final KeyFilter keyFilter;
@@ -154,11 +156,16 @@ public final class PartitionState implements MemoryBudget.User {
   }
 
   /** Asks for a snapshot of all that is committed. The clock's thread completes the result. */
-  public synchronized CompletableFuture<Void> snapshot(long snapshot) {
+  public synchronized CompletableFuture<Void> snapshot(long snapshot, Cut cut) {
     check();
-    var durable = tail.takeSnapshot(snapshot).durable();
+    var durable = tail.takeSnapshot(snapshot, cut).durable();
     wakeSender.run();
     return durable;
+  }
+
+  /** As the primary has last said. */
+  public long wantedSnapshot() {
+    return wantedSnapshot;
   }
 
   /** Asks for a flush, and returns whether the tail was empty in time. */
@@ -192,6 +199,7 @@ public final class PartitionState implements MemoryBudget.User {
     synchronized (this) {
       check();
       left = tail.progress(progress);
+      wantedSnapshot = progress.getWantedSnapshot();
       if (!left.isEmpty()) {
         overlay.release(left.stream().map(Segment::rows).toList());
         left.forEach(segment -> account(segment, -1));

@@ -1,6 +1,7 @@
 package dev.tidemark.client.tail;
 
 import dev.tidemark.client.Failure;
+import dev.tidemark.client.Wire.Cut;
 import dev.tidemark.client.Wire.Progress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,9 +19,15 @@ public final class PendingSnapshots {
    *
    * @param isInSegment it goes with the segment that ends at its offset. Otherwise it follows that
    *     in an empty one.
+   * @param cut null unless it answers an operator's request
    */
   public record Snapshot(
-      long id, long previous, long offset, boolean isInSegment, CompletableFuture<Void> durable) {}
+      long id,
+      long previous,
+      long offset,
+      boolean isInSegment,
+      Cut cut,
+      CompletableFuture<Void> durable) {}
 
   /** Oldest first. */
   private final Deque<Snapshot> pending = new ArrayDeque<>();
@@ -41,14 +48,14 @@ public final class PendingSnapshots {
   }
 
   /** A segment that {@code wasSent} without it may still arrive, so it cannot go with that one. */
-  Snapshot add(long id, long offset, boolean wasSent) {
+  Snapshot add(long id, long offset, boolean wasSent, Cut cut) {
     if (id == 0 || id == lastDurable || contains(id)) {
       throw new Failure(Failure.Kind.INVALID, "a snapshot needs a new id, which is not 0");
     }
     var last = pending.peekLast();
     boolean isInSegment = !wasSent && (last == null || last.offset < offset);
     long previous = last == null ? lastDurable : last.id;
-    pending.add(new Snapshot(id, previous, offset, isInSegment, new CompletableFuture<>()));
+    pending.add(new Snapshot(id, previous, offset, isInSegment, cut, new CompletableFuture<>()));
     return pending.getLast();
   }
 

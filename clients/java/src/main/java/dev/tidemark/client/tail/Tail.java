@@ -7,6 +7,7 @@ import static dev.tidemark.client.tail.Constants.MIN_SLICE_BYTES;
 import dev.tidemark.client.Failure;
 import dev.tidemark.client.Failure.Kind;
 import dev.tidemark.client.RecordPacker;
+import dev.tidemark.client.Wire.Cut;
 import dev.tidemark.client.Wire.Progress;
 import dev.tidemark.client.Wire.Watch;
 import java.util.ArrayList;
@@ -116,8 +117,8 @@ public final class Tail {
   }
 
   /** Asks for a snapshot of all that is committed. */
-  public PendingSnapshots.Snapshot takeSnapshot(long id) {
-    return snapshots.add(id, committed, sent >= committed);
+  public PendingSnapshots.Snapshot takeSnapshot(long id, Cut cut) {
+    return snapshots.add(id, committed, sent >= committed, cut);
   }
 
   /** Asks for all that is committed to be made durable. */

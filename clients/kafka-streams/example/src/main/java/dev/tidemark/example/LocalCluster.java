@@ -206,8 +206,13 @@ final class LocalCluster implements AutoCloseable {
 
   /** Starts a {@code tidemark} command, such as {@code verify JOB}. */
   ChildProcess operate(String words) throws Exception {
+    return operateOnNodes(words + " --kafka " + kafka);
+  }
+
+  /** The same for a command that needs no broker. */
+  synchronized ChildProcess operateOnNodes(String words) throws Exception {
     String name = words.split(" ")[0] + "-" + children.size();
-    return tidemark(name, words + " --nodes " + nodeAddresses() + " --kafka " + kafka);
+    return tidemark(name, words + " --nodes " + nodeAddresses());
   }
 
   /** How far the job has committed each partition of its input. */

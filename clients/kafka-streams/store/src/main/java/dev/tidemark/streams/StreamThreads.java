@@ -3,6 +3,7 @@ package dev.tidemark.streams;
 import dev.tidemark.streams.changelog.Changelogs;
 import dev.tidemark.streams.commit.AtLeastOnce;
 import dev.tidemark.streams.commit.ExactlyOnce;
+import dev.tidemark.streams.commit.WantedSnapshots;
 import dev.tidemark.streams.prefetch.ThreadPrefetch;
 import dev.tidemark.streams.prefetch.WorkerPrefetch;
 import dev.tidemark.streams.thread.InputGate;
@@ -26,6 +27,7 @@ final class StreamThreads {
     var thread = new ThreadContext(worker);
     var writes = new WriteLimiter(thread);
     thread.listeners.addAll(List.of(new InputGate(thread), writes, new ThreadPrefetch(prefetch)));
+    thread.listeners.add(new WantedSnapshots(thread));
     // Last, since it may throw as a store closes, and the others must still hear of that.
     thread.listeners.add(
         worker.settings.transactional()

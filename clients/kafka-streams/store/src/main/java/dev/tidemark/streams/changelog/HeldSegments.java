@@ -27,6 +27,10 @@ final class HeldSegments {
     this.partition = partition;
   }
 
+  boolean isEmpty() {
+    return unverifiedGaps.isEmpty() && heldFrom == NO_LIMIT;
+  }
+
   void addGap(Gap gap) {
     unverifiedGaps.add(gap);
     limitSending();

@@ -177,6 +177,7 @@ public final class Replay {
         if (record.offset() < start || record.key() == null) {
           continue;
         }
+        checkNotCloneMark(record);
         if (zombies.needsSearch(record, this::hasRow)) {
           isWhole = false;
           break;
@@ -217,6 +218,17 @@ public final class Replay {
       return RecordPacker.fits(key) && partition.get(key) != null;
     } catch (Failure failure) {
       throw failure.kind() == Kind.RETRY ? new Failure(Kind.REOPEN, failure.getMessage()) : failure;
+    }
+  }
+
+  /** A clone's store begins after its changelog's mark, so only one that is empty reads that. */
+  private void checkNotCloneMark(ConsumerRecord<byte[], byte[]> record) {
+    if (record.offset() < Constants.CLONE_MARKS
+        && record.headers().lastHeader(Constants.CLONE_MARK_HEADER) != null) {
+      throw new Failure(
+          Kind.CORRUPT,
+          "it is empty, but its job is a clone, whose first rows are not in %s. Run its `tidemark clone` again, or `tidemark restore` it"
+              .formatted(owned.changelog));
     }
   }
 

@@ -28,6 +28,7 @@ public final class SegmentFeeder {
   public volatile Producer<byte[], byte[]> fenced;
 
   private final OwnedLog owned;
+  private final HeldSegments held;
   private final GapCheck gaps;
   private final DeleteRetention retention;
 
@@ -41,7 +42,7 @@ public final class SegmentFeeder {
     opened = owned.opened;
     var own = new WriterHeader(opened.id().hashCode(), opened.end(), partition.epoch(), 0);
     var zombies = new ZombieRecords(own, owned.committed());
-    var held = new HeldSegments(partition);
+    held = new HeldSegments(partition);
     var logEnd = new LogEnd();
     retention = new DeleteRetention(owned, logEnd, checkpoint, onLogCompaction);
     commits = new SegmentCommitter(owned, zombies, held, logEnd);
@@ -53,6 +54,13 @@ public final class SegmentFeeder {
   /** The offset at which a replay resumes. */
   public long next() {
     return owned.next();
+  }
+
+  /** Whether the partition's segments are known to have every record that was committed. */
+  public boolean hasAllCommits() {
+    synchronized (owned) {
+      return partition.failure() == null && replay.isComplete() && held.isEmpty();
+    }
   }
 
   /** The changelog's producer, on a thread that has {@code streams}. */

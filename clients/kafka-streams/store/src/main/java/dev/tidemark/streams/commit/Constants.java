@@ -1,5 +1,6 @@
 package dev.tidemark.streams.commit;
 
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
 /** This package's tunable choices. */
@@ -9,6 +10,9 @@ final class Constants {
 
   /** After a failed send, each commit raises the limit of {@link EarlyCommits} by 1/8. */
   static final int EARLY_COMMIT_GROWTH_DIVISOR = 8;
+
+  /** How long a thread waits for its committed offsets, when an operator wants a snapshot. */
+  static final Duration SNAPSHOT_OFFSETS_TIMEOUT = Duration.ofSeconds(2);
 
   private Constants() {}
 }

@@ -8,6 +8,7 @@ import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
@@ -54,7 +55,14 @@ public final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte
       case "committed" -> {
         return committed(method, args);
       }
-      case "commitSync" -> threadContext.emit(ThreadListener::beforeInputCommit);
+      case "commitSync" -> {
+        threadContext.emit(ThreadListener::beforeInputCommit);
+        forward(method, args);
+        if (args != null && args[0] instanceof Map<?, ?> offsets) {
+          threadContext.emit(listener -> listener.inputCommitted(offsets.keySet()));
+        }
+        return null;
+      }
       case "subscribe" -> {
         if (args.length > 1 && args[1] instanceof ConsumerRebalanceListener listener) {
           args[1] = RebalanceListenerWrapper.around(listener, ConsumerRebalanceListener.class);

@@ -34,6 +34,9 @@ public interface ThreadListener {
   /** Without transactions, Streams is about to commit the input's offsets. */
   default void beforeInputCommit() {}
 
+  /** Without transactions, Streams has committed the offsets of these inputs. */
+  default void inputCommitted(Set<?> inputs) {}
+
   /** Streams has suspended the tasks that the group has revoked, and the thread still owns them. */
   default void tasksRevoked() {}
 

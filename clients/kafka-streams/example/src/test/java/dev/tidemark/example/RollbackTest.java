@@ -1,0 +1,242 @@
+package dev.tidemark.example;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.tidemark.streams.Tidemark;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.Serdes;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.streams.KafkaStreams;
+import org.apache.kafka.streams.StreamsBuilder;
+import org.apache.kafka.streams.StreamsConfig;
+import org.apache.kafka.streams.errors.StreamsUncaughtExceptionHandler.StreamThreadExceptionResponse;
+import org.apache.kafka.streams.kstream.Materialized;
+import org.apache.kafka.streams.kstream.TimeWindows;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A bad deploy corrupts a job's counts, and a clone of an earlier snapshot runs the mended code.
+ */
+class RollbackTest {
+  private static final int TASKS = 3;
+  private static final int BATCH = 300;
+
+  /** The count of all time, and that of the window. */
+  private static final int OUTPUTS_PER_PAYMENT = 2;
+
+  private static final int SOUND = 1;
+  private static final int BROKEN = 100;
+
+  @Test
+  void aCloneOfTheSnapshotBeforeABadDeployGivesTheOutputOfAJobThatWasNeverBroken()
+      throws Exception {
+    var plan = LocalCluster.Plan.small(1, "group.initial.rebalance.delay.ms=0", "");
+    var threads = Executors.newCachedThreadPool();
+    try (var cluster = new LocalCluster(Path.of("target"), plan)) {
+      List<Callable<Void>> stories =
+          List.of(
+              new Story(cluster, "once", StreamsConfig.EXACTLY_ONCE_V2),
+              new Story(cluster, "least", StreamsConfig.AT_LEAST_ONCE));
+      for (var story : threads.invokeAll(stories)) {
+        story.get();
+      }
+    } finally {
+      threads.shutdownNow();
+    }
+  }
+
+  private static final class Story implements Callable<Void> {
+    private final LocalCluster cluster;
+    private final String job;
+    private final String guarantee;
+    private final String input;
+    private final String clone;
+    private final String neverBroken;
+    private final Random random = new Random();
+
+    /** What has ended each job's thread. */
+    private final Map<String, String> deaths = new ConcurrentHashMap<>();
+
+    private KafkaProducer<String, String> producer;
+    private long payments;
+
+    Story(LocalCluster cluster, String job, String guarantee) {
+      this.cluster = cluster;
+      this.job = job;
+      this.guarantee = guarantee;
+      input = "payments." + job;
+      // The clone's topics are thus named as if they were the job's.
+      clone = job + "-mended";
+      neverBroken = "sound." + job;
+    }
+
+    @Override
+    @SuppressWarnings("try")
+    public Void call() throws Exception {
+      cluster.create(input, TASKS, Map.of());
+      for (String each : List.of(job, clone, neverBroken)) {
+        cluster.create(output(each), TASKS, Map.of());
+      }
+      Map<String, Object> brokers = Map.of("bootstrap.servers", cluster.kafka);
+      try (var opened =
+              new KafkaProducer<>(brokers, new StringSerializer(), new StringSerializer());
+          var reference = start(neverBroken, SOUND)) {
+        producer = opened;
+        try (var good = start(job, SOUND)) {
+          payAndAwait(job);
+          whilePaying("snapshot create " + job + " before");
+          payAndAwait(job);
+        }
+        try (var bad = start(job, BROKEN)) {
+          payAndAwait(job);
+        }
+        String command = "clone %s before %s".formatted(job, clone);
+        cluster.operate(command).result();
+        var from = cluster.offsets(clone);
+        try (var mended = start(clone, SOUND)) {
+          payAndAwait(clone);
+        }
+        assertTrue(deaths.isEmpty(), deaths::toString);
+        loseAPartitionAndRebuildIt(command);
+        cluster.await(neverBroken, payments);
+        for (int task = 0; task < TASKS; task++) {
+          assertSameOutput(task, from.get(task));
+        }
+      }
+      return null;
+    }
+
+    /** It comes back from the snapshot and the changelog, and never from the changelog alone. */
+    @SuppressWarnings("try")
+    private void loseAPartitionAndRebuildIt(String cloneCommand) throws Exception {
+      cluster.operateOnNodes("drop " + clone + "/counts/1 --yes --snapshots delete").result();
+      try (var stopping = start(clone, SOUND)) {
+        Wait.until("the clone to stop", () -> deaths.containsKey(clone));
+      }
+      assertTrue(deaths.get(clone).contains("its job is a clone"), deaths::toString);
+      cluster.operate(cloneCommand).result();
+      try (var rebuilt = start(clone, SOUND)) {
+        payAndAwait(clone);
+      }
+    }
+
+    private void assertSameOutput(int task, long from) throws Exception {
+      long end = cluster.ends(input).get(task);
+      var expected = read(neverBroken, task, end);
+      assertTrue(from > 0 && from < end, "the snapshot is at " + from + " of " + end);
+      assertEquals(
+          expected.subList((int) from * OUTPUTS_PER_PAYMENT, expected.size()),
+          read(clone, task, end - from));
+      var corrupt = read(job, task, cluster.offsets(job).get(task));
+      assertTrue(!expected.containsAll(corrupt), "the bad deploy has done no harm");
+    }
+
+    private KafkaStreams start(String id, int step) {
+      var builder = new StreamsBuilder();
+      var byCard = builder.<String, String>stream(input).groupByKey();
+      byCard
+          .aggregate(() -> "0", (card, any, count) -> add(count, step), Materialized.as("counts"))
+          .toStream()
+          .to(output(id));
+      byCard
+          .windowedBy(TimeWindows.ofSizeWithNoGrace(Duration.ofHours(1)))
+          .aggregate(() -> "0", (card, any, count) -> add(count, step), Materialized.as("hours"))
+          .toStream((window, count) -> window.key())
+          .to(output(id));
+      var props = new Properties();
+      props.put(StreamsConfig.APPLICATION_ID_CONFIG, id);
+      props.put(StreamsConfig.BOOTSTRAP_SERVERS_CONFIG, cluster.kafka);
+      props.put(StreamsConfig.PROCESSING_GUARANTEE_CONFIG, guarantee);
+      props.put(StreamsConfig.DEFAULT_KEY_SERDE_CLASS_CONFIG, Serdes.StringSerde.class);
+      props.put(StreamsConfig.DEFAULT_VALUE_SERDE_CLASS_CONFIG, Serdes.StringSerde.class);
+      props.put(StreamsConfig.STATE_DIR_CONFIG, cluster.dir.resolve("state").toString());
+      props.put(StreamsConfig.STATESTORE_CACHE_MAX_BYTES_CONFIG, 0);
+      props.put(StreamsConfig.COMMIT_INTERVAL_MS_CONFIG, 500);
+      props.put("group.instance.id", "only");
+      Tidemark.configure(props, cluster.nodeAddresses());
+      var streams = new KafkaStreams(builder.build(), props);
+      streams.setUncaughtExceptionHandler(
+          error -> {
+            deaths.put(id, Utils.stackTrace(error));
+            return StreamThreadExceptionResponse.SHUTDOWN_CLIENT;
+          });
+      streams.start();
+      return streams;
+    }
+
+    private static String add(String count, int step) {
+      return Long.toString(Long.parseLong(count) + step);
+    }
+
+    private static String output(String id) {
+      return "counts." + id;
+    }
+
+    /** A few cards pay far more often than the rest. */
+    private void pay() {
+      producer.send(
+          new ProducerRecord<>(input, "card " + random.nextInt(1 + random.nextInt(60)), ""));
+      payments++;
+    }
+
+    private void payAndAwait(String id) throws Exception {
+      for (int i = 0; i < BATCH; i++) {
+        pay();
+      }
+      cluster.await(id, payments);
+    }
+
+    private void whilePaying(String command) throws Exception {
+      var result = new FutureTask<>(() -> cluster.operate(command).result());
+      new Thread(result).start();
+      while (!result.isDone()) {
+        pay();
+        Wait.pause(Duration.ofMillis(2));
+      }
+      result.get();
+    }
+
+    /** The output of one task, once it has that of so many payments. */
+    private List<String> read(String id, int task, long count) throws Exception {
+      Map<String, Object> config =
+          Map.of(
+              "bootstrap.servers",
+              cluster.kafka,
+              "isolation.level",
+              "read_committed",
+              "auto.offset.reset",
+              "earliest");
+      var lines = new ArrayList<String>();
+      try (var consumer =
+          new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
+        consumer.assign(List.of(new TopicPartition(output(id), task)));
+        Wait.until(
+            "the output of " + id,
+            () -> {
+              consumer
+                  .poll(Duration.ofMillis(100))
+                  .forEach(it -> lines.add(it.key() + ": " + it.value()));
+              return lines.size() >= count * OUTPUTS_PER_PAYMENT;
+            });
+      }
+      return lines;
+    }
+  }
+}

@@ -1,0 +1,164 @@
+//! Copies a snapshot into a cluster: for a restore into the same job, and for a clone into another.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use tidemark_client::{Client, Error, SnapshotUpdate};
+use tidemark_protocol::wire::add_snapshot::Step;
+use tidemark_protocol::{
+    ChangelogId, Name, Offset, PartitionId, SNAPSHOT_PIECE_BYTES, SnapshotId, TaskId, wire,
+};
+use tidemark_tree::ImageFile;
+
+use crate::constants::{MAX_COPY_ROUNDS, RESTORE_COPY_LIFETIME};
+use crate::copier::Copier;
+use crate::source::size_bytes;
+
+/// The name of the snapshot that a clone begins with.
+pub const CLONE_ORIGIN: &str = "origin";
+/// The name of a backup's copy, from when it is whole until the partition has been restored to it.
+const RESTORE_COPY: &str = "being-restored";
+
+/// The log of a clone's store, and the offset of its first own record. That is above 0, since a partition at
+/// offset 0 has no rows.
+pub type LogStart = (ChangelogId, Offset);
+
+/// One partition's copy.
+struct Transfer<'a> {
+    client: &'a Client,
+    from: &'a PartitionId,
+    to: &'a PartitionId,
+    id: SnapshotId,
+}
+
+impl Copier {
+    /// Takes each partition of the job back to the snapshot, as [`Client::restore`] does. A partition without a log
+    /// only gets the snapshot, which its owner can then open.
+    pub async fn restore(&self, client: &Client) -> Result<(), Error> {
+        self.for_each_partition(|partition| self.restore_partition(client, partition)).await
+    }
+
+    /// Makes the partitions of `job`, on the `logs` of its stores. It leaves alone those that an earlier call has made.
+    pub async fn clone_to(
+        &self,
+        client: &Client,
+        job: &Name,
+        logs: &BTreeMap<Name, LogStart>,
+    ) -> Result<(), Error> {
+        self.from.snapshot.check_cut()?;
+        self.for_each_partition(|from| self.clone_partition(client, job, &logs[&from.store], from))
+            .await
+    }
+
+    async fn restore_partition(
+        &self,
+        client: &Client,
+        partition: PartitionId,
+    ) -> Result<(), Error> {
+        let image = &self.from.images[&partition];
+        let transfer =
+            Transfer { client, from: &partition, to: &partition, id: image.snapshot().id };
+        if image.snapshot().meta.without_log {
+            return self.add(&transfer, wire::SnapshotOffer::default()).await;
+        }
+        // The partition may still have the snapshot itself, with a file that is lost.
+        let id =
+            SnapshotId::new(transfer.id.number().rotate_left(1)).expect("it has the same bits");
+        let is_done = client.refresh(&partition).await?.opened_at_snapshot == id.number()
+            && client.verify_on_nodes(&partition).await.is_ok();
+        if is_done {
+            self.progress.done_bytes.fetch_add(size_bytes(&image.files()), Relaxed);
+        } else {
+            let lifetime_ms = RESTORE_COPY_LIFETIME.as_millis() as u64;
+            let label = Some(wire::SnapshotLabel {
+                name: RESTORE_COPY.into(),
+                lifetime_ms,
+                ..Default::default()
+            });
+            self.add(
+                &Transfer { id, ..transfer },
+                wire::SnapshotOffer { label, ..Default::default() },
+            )
+            .await?;
+            client.restore(&partition, id).await?;
+        }
+        client
+            .update_snapshots(
+                &partition,
+                &SnapshotUpdate { release: vec![id], ..Default::default() },
+            )
+            .await
+    }
+
+    async fn clone_partition(
+        &self,
+        client: &Client,
+        job: &Name,
+        (changelog, offset): &LogStart,
+        from: PartitionId,
+    ) -> Result<(), Error> {
+        let to = TaskId { job: job.clone(), index: from.task.index }.partition(from.store.clone());
+        let (image, found) = (&self.from.images[&from], client.describe(&to).await?);
+        if found.exists && found.changelog_id != changelog.bytes() {
+            return Err(Error::Invalid(format!("{to} exists, and is not of this clone")));
+        }
+        // An owner that came too early has left it at offset 0.
+        if found.exists && found.applied > 0 {
+            self.progress.done_bytes.fetch_add(size_bytes(&image.files()), Relaxed);
+            return Ok(());
+        }
+        let label = self.from.snapshot.parts[&from].label.clone().unwrap_or_default();
+        let offer = wire::SnapshotOffer {
+            label: Some(wire::SnapshotLabel { name: CLONE_ORIGIN.into(), lifetime_ms: 0, ..label }),
+            changelog_id: changelog.bytes().clone(),
+            offset: offset.0,
+            ..Default::default()
+        };
+        let id = image.snapshot().id;
+        self.add(&Transfer { client, from: &from, to: &to, id }, offer).await?;
+        client.restore(&to, id).await
+    }
+
+    /// Offers the snapshot, and sends the files that the primary asks for, until it has added it.
+    async fn add(&self, transfer: &Transfer<'_>, offer: wire::SnapshotOffer) -> Result<(), Error> {
+        let Transfer { client, from, to, id } = *transfer;
+        let (image, done_bytes) = (&self.from.images[from], &self.progress.done_bytes);
+        let offer = wire::SnapshotOffer {
+            source: Some(from.to_wire()),
+            image: image.bytes().clone(),
+            ..offer
+        };
+        for round in 0..=MAX_COPY_ROUNDS {
+            let state = client.add_snapshot(to, id, Step::Offer(offer.clone())).await?;
+            let (missing, stored): (Vec<_>, _) = image
+                .files()
+                .into_iter()
+                .partition(|file| state.missing_files.binary_search(&file.index).is_ok());
+            match round {
+                0 => done_bytes.fetch_add(size_bytes(&stored), Relaxed),
+                _ => done_bytes.fetch_sub(size_bytes(&missing), Relaxed),
+            };
+            if state.snapshot.is_some() {
+                return Ok(());
+            }
+            self.for_each_file(missing, |file| self.send(transfer, file)).await?;
+        }
+        Err(Error::Retry(format!(
+            "{to} keeps changing its primary, or another command is copying into it"
+        )))
+    }
+
+    async fn send(&self, transfer: &Transfer<'_>, file: ImageFile) -> Result<(), Error> {
+        let bytes = self.read(transfer.from, &file).await?;
+        let send = |offset: usize, bytes| {
+            let piece = wire::FilePiece { file: file.index, offset: offset as u64, bytes };
+            transfer.client.add_snapshot(transfer.to, transfer.id, Step::Piece(piece))
+        };
+        send(0, Bytes::new()).await?;
+        for start in (0..bytes.len()).step_by(SNAPSHOT_PIECE_BYTES) {
+            send(start, bytes.slice(start..bytes.len().min(start + SNAPSHOT_PIECE_BYTES))).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,245 @@
+//! Takes a named snapshot, task by task.
+//!
+//! A task that writes hears of the request from its primary, and takes the snapshot at a commit. One that is idle
+//! or stopped calls no node. Its stores are at the log's end, so the log tells its input position.
+//!
+//! Until all tasks have theirs, the snapshots are incomplete and short-lived. So a command that fails leaves nothing.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use tidemark_client::{Changelog, Client, Error};
+use tidemark_env::Env;
+use tidemark_protocol::wire::take_snapshot::Step;
+use tidemark_protocol::{Name, Offset, PartitionId, wire};
+
+use crate::constants::{OWNER_ANSWERS_WITHIN_MS, OWNER_CALLS_WITHIN_MS, UNFINISHED_LIFETIME};
+use crate::job_snapshot::{JobSnapshot, for_all};
+
+type Parts = BTreeMap<PartitionId, wire::Snapshot>;
+
+/// Takes one named snapshot of a job.
+pub struct SnapshotTaker<'a> {
+    /// For time and for ids.
+    pub env: &'a Env,
+    /// With an admin's token.
+    pub client: &'a Client,
+    /// The job's.
+    pub log: &'a dyn Changelog,
+    /// No complete snapshot of the job may have it.
+    pub name: Name,
+    /// For how long a task is tried that neither answers nor is at rest.
+    pub timeout: Duration,
+    /// Takes the stores of such a task where they are, and does not fail. No clone can then be made.
+    pub allows_behind: bool,
+}
+
+impl SnapshotTaker<'_> {
+    /// The partitions that a snapshot of `job` must have.
+    pub async fn partitions(&self, job: &Name) -> Result<Vec<PartitionId>, Error> {
+        let check = async |partition| match self.client.describe(&partition).await? {
+            found if found.exists && found.settings.is_some_and(|it| it.without_log) => {
+                Err(Error::Invalid(format!(
+                    "{partition} has no log: its job takes its snapshots itself"
+                )))
+            }
+            found if !found.exists && found.has_predecessor => {
+                Err(Error::absent(&partition, &found))
+            }
+            found => Ok(found.exists.then_some(partition)),
+        };
+        let listed = self.client.partitions(job).await?;
+        Ok(for_all(listed.into_iter().map(check).collect()).await?.into_iter().flatten().collect())
+    }
+
+    /// Takes it in those `partitions`, and calls `on_task` after each task. The result counts only once it is
+    /// [complete](Self::complete).
+    pub async fn take(
+        &self,
+        partitions: &[PartitionId],
+        on_task: &(dyn Fn() + Sync),
+    ) -> Result<JobSnapshot, Error> {
+        let mut tasks = BTreeMap::<_, Vec<_>>::new();
+        partitions.iter().for_each(|it| tasks.entry(it.task.index).or_default().push(it.clone()));
+        let label = &wire::SnapshotLabel {
+            name: self.name.to_string(),
+            lifetime_ms: UNFINISHED_LIFETIME.as_millis() as u64,
+            partitions: partitions.len() as u32,
+            cut: None,
+        };
+        let take = async |stores| self.take_task(stores, label).await.inspect(|_| on_task());
+        let parts = for_all(tasks.into_values().map(take).collect()).await?;
+        JobSnapshot::of(parts.into_iter().flatten().collect())?
+            .ok_or_else(|| Error::Invalid("the job has no store".into()))
+    }
+
+    /// Marks it complete, with the cuts that it has now. It is released `lifetime` after it was taken.
+    pub async fn complete(
+        &self,
+        snapshot: &JobSnapshot,
+        lifetime: Option<Duration>,
+    ) -> Result<(), Error> {
+        let lifetime_ms = lifetime.map_or(0, |it| it.as_millis().clamp(1, u64::MAX.into()) as u64);
+        let complete = async |(partition, part): (PartitionId, wire::Snapshot)| {
+            let label = wire::SnapshotLabel { lifetime_ms, ..part.label.unwrap_or_default() };
+            self.client
+                .take_snapshot(&partition, part.id, label, Step::Complete(wire::Done {}))
+                .await
+        };
+        for_all(snapshot.parts.clone().into_iter().map(complete).collect()).await.map(drop)
+    }
+
+    /// The `stores` have one task number. In Kafka Streams they may yet have several owners, one for each subtopology.
+    async fn take_task(
+        &self,
+        mut stores: Vec<PartitionId>,
+        label: &wire::SnapshotLabel,
+    ) -> Result<Parts, Error> {
+        let (mut parts, deadline) = (Parts::new(), self.env.now() + self.timeout);
+        loop {
+            let answers = self.ask_owners(&stores, label).await?;
+            parts.extend(
+                answers
+                    .iter()
+                    .filter(|(_, it)| is_whole(it, &answers))
+                    .map(|(a, b)| (a.clone(), b.clone())),
+            );
+            stores.retain(|store| !parts.contains_key(store));
+            if stores.is_empty() {
+                return Ok(parts);
+            }
+            let is_late = self.env.now() >= deadline;
+            match self.take_at_rest(&stores, label, is_late && self.allows_behind).await {
+                Ok(rest) => return Ok(parts.into_iter().chain(rest).collect()),
+                Err(Error::Fenced(_)) if !is_late => {}
+                Err(Error::Fenced(why)) => {
+                    return Err(Error::Retry(format!(
+                        "no owner of {} has answered, and {why}. Start the job, or let it finish its \
+                         replay. For a snapshot that cannot be cloned, give --allow-behind",
+                        stores[0].task
+                    )));
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    async fn ask_owners(
+        &self,
+        stores: &[PartitionId],
+        label: &wire::SnapshotLabel,
+    ) -> Result<Parts, Error> {
+        let request = self.env.random() | 1;
+        let ask = async |store, wait_ms| {
+            self.client
+                .take_snapshot(store, request, label.clone(), Step::AskOwnerMs(wait_ms))
+                .await
+        };
+        let mut states =
+            try_join_all(stores.iter().map(|it| ask(it, OWNER_CALLS_WITHIN_MS))).await?;
+        // First for the stores that have told an owner, and then for the others of the same owners.
+        for is_first in [true, false] {
+            let cuts =
+                Vec::from_iter(states.iter().filter_map(|it| it.snapshot.as_ref()?.cut().cloned()));
+            let is_in_cut =
+                |store: &str| cuts.iter().any(|cut| cut.stores.iter().any(|it| it == store));
+            let wait = async |(index, state): (usize, wire::SnapshotState)| {
+                let store = &stores[index];
+                let is_due =
+                    if is_first { state.owner_was_told } else { is_in_cut(store.store.as_str()) };
+                if is_due && state.snapshot.is_none() {
+                    ask(store, OWNER_ANSWERS_WITHIN_MS).await
+                } else {
+                    Ok(state)
+                }
+            };
+            states = try_join_all(states.into_iter().enumerate().map(wait)).await?;
+        }
+        Ok(stores
+            .iter()
+            .zip(states)
+            .filter_map(|(store, it)| Some((store.clone(), it.snapshot?)))
+            .collect())
+    }
+
+    /// Fails as `Fenced` if the stores are behind the log or move, unless it `accepts_any` state.
+    async fn take_at_rest(
+        &self,
+        stores: &[PartitionId],
+        label: &wire::SnapshotLabel,
+        accepts_any: bool,
+    ) -> Result<Parts, Error> {
+        let found = try_join_all(stores.iter().map(|store| self.client.describe(store))).await?;
+        if let Some((store, found)) = stores.iter().zip(&found).find(|(_, found)| !found.exists) {
+            return Err(Error::absent(store, found));
+        }
+        let cut = match self.cut_at_rest(stores, &found).await {
+            Err(Error::Fenced(why)) if accepts_any => {
+                wire::Cut { obstacle: format!("when it was taken, {why}"), ..Default::default() }
+            }
+            cut => cut?,
+        };
+        let names = stores.iter().map(|it| it.store.to_string()).collect();
+        let label =
+            wire::SnapshotLabel { cut: Some(wire::Cut { stores: names, ..cut }), ..label.clone() };
+        let id = self.env.random() | 1;
+        let take = async |(store, found): (PartitionId, wire::Description)| {
+            let at = Step::At(wire::Accept { epoch: found.epoch, offset: found.applied });
+            let state = self.client.take_snapshot(&store, id, label.clone(), at).await?;
+            Ok::<_, Error>(state.snapshot.map(|snapshot| (store, snapshot)))
+        };
+        Ok(try_join_all(stores.iter().cloned().zip(found).map(take))
+            .await?
+            .into_iter()
+            .flatten()
+            .collect())
+    }
+
+    /// The log's input position goes with the stores as they were `found`, if they lack no record before and after
+    /// it is read.
+    async fn cut_at_rest(
+        &self,
+        stores: &[PartitionId],
+        found: &[wire::Description],
+    ) -> Result<wire::Cut, Error> {
+        let check_all = || {
+            try_join_all(stores.iter().zip(found).map(|(it, found)| self.check_at_end(it, found)))
+        };
+        check_all().await?;
+        let cut = self.log.input_position(&stores[0]).await?;
+        check_all().await?;
+        cut.ok_or_else(|| Error::Fenced("its log cannot tell its input position".into()))
+    }
+
+    async fn check_at_end(
+        &self,
+        store: &PartitionId,
+        found: &wire::Description,
+    ) -> Result<(), Error> {
+        let extent = self.log.extent(store).await?;
+        if found.changelog_id != extent.id.bytes() {
+            return Err(Error::Invalid(format!(
+                "{store} was built from another log than this one"
+            )));
+        }
+        let written = self.log.written_end(store).await?.unwrap_or(extent.end);
+        // Any other offset that has no record now may have had a delete.
+        let whole = Offset(found.applied + u64::from(found.expects_marker));
+        if (extent.end, written) != (whole, whole) {
+            let applied = found.applied;
+            return Err(Error::Fenced(format!(
+                "{store} is at offset {applied} of {written} in its log"
+            )));
+        }
+        Ok(())
+    }
+}
+
+/// Whether all the stores that took `snapshot` together have it among the `answers`.
+fn is_whole(snapshot: &wire::Snapshot, answers: &Parts) -> bool {
+    let has_it = |store: &String| {
+        answers.iter().any(|(at, it)| at.store.as_str() == store && it.id == snapshot.id)
+    };
+    snapshot.cut().is_some_and(|cut| cut.stores.iter().all(has_it))
+}

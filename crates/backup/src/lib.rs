@@ -1,0 +1,23 @@
+//! Named snapshots of whole jobs, and their backups, restores and clones.
+//!
+//! `create` takes a `job_snapshot`. A `copier` reads one from a `source`, and writes it to a backup's `bucket`
+//! (`copy_out`) or to a cluster's partitions (`copy_in`).
+//!
+//! A cluster's files are read and written only through its nodes. So tokens govern a copy, and each file is
+//! written by its partition's primary.
+
+mod bucket;
+mod constants;
+mod copier;
+mod copy_in;
+mod copy_out;
+mod create;
+mod job_snapshot;
+mod source;
+
+pub use crate::bucket::BackupBucket;
+pub use crate::copier::{Copier, CopyProgress};
+pub use crate::copy_in::{CLONE_ORIGIN, LogStart};
+pub use crate::create::SnapshotTaker;
+pub use crate::job_snapshot::JobSnapshot;
+pub use crate::source::OpenSnapshot;

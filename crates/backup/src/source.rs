@@ -1,0 +1,133 @@
+//! Reads a snapshot's images and files, from a cluster or from a backup.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use tidemark_client::{Client, Error};
+use tidemark_limits::ByteSemaphore;
+use tidemark_protocol::{Name, PartitionId, SNAPSHOT_PIECE_BYTES, SnapshotId};
+use tidemark_tree::{ImageFile, SnapshotImage};
+
+use crate::bucket::{BackupBucket, corrupt, file_path, image_path};
+use crate::constants::PIECES_IN_FLIGHT_BYTES;
+use crate::job_snapshot::{JobSnapshot, for_all};
+
+/// Where a snapshot is.
+pub(crate) enum Source {
+    /// With the bound on the pieces that are under way.
+    Cluster(Client, ByteSemaphore),
+    Backup(BackupBucket),
+}
+
+/// A job's snapshot with the lists of its files, ready to be copied.
+pub struct OpenSnapshot {
+    pub(crate) snapshot: JobSnapshot,
+    pub(crate) source: Source,
+    pub(crate) images: BTreeMap<PartitionId, SnapshotImage>,
+}
+
+impl OpenSnapshot {
+    /// It takes a token that may read the job.
+    pub async fn in_cluster(client: &Client, snapshot: JobSnapshot) -> Result<Self, Error> {
+        let read = async |partition: PartitionId| {
+            let bytes =
+                client.read_snapshot(&partition, snapshot.parts[&partition].id, None, 0).await?;
+            let image = SnapshotImage::parse(&partition, bytes);
+            Ok((
+                partition,
+                image.map_err(|it| Error::Corrupt(format!("a node has sent a bad image: {it}")))?,
+            ))
+        };
+        let images = for_all(snapshot.parts.keys().cloned().map(read).collect()).await?;
+        Ok(Self {
+            snapshot,
+            source: Source::Cluster(
+                client.clone(),
+                ByteSemaphore::new(PIECES_IN_FLIGHT_BYTES.0, PIECES_IN_FLIGHT_BYTES.1),
+            ),
+            images: images.into_iter().collect(),
+        })
+    }
+
+    /// `None` if the bucket has no finished backup of that name.
+    pub async fn in_backup(
+        bucket: &BackupBucket,
+        job: &Name,
+        name: &Name,
+    ) -> Result<Option<Self>, Error> {
+        let read = async |(partition, id): (PartitionId, SnapshotId)| {
+            let path = image_path(&partition, id);
+            let bytes = bucket.get(&path).await?.ok_or("it is missing");
+            let image = bytes.and_then(|bytes| SnapshotImage::parse(&partition, bytes));
+            Ok((partition, image.map_err(|problem| corrupt(&path, problem))?))
+        };
+        let catalog = bucket.catalog(job, name).await?.unwrap_or_default();
+        let images = BTreeMap::from_iter(for_all(catalog.into_iter().map(read).collect()).await?);
+        let parts =
+            images.iter().map(|(partition, it)| (partition.clone(), it.snapshot().to_wire()));
+        let snapshot = JobSnapshot::of(parts.collect())?;
+        Ok(snapshot.map(|snapshot| Self {
+            snapshot,
+            source: Source::Backup(bucket.clone()),
+            images,
+        }))
+    }
+
+    /// What it is.
+    pub fn snapshot(&self) -> &JobSnapshot {
+        &self.snapshot
+    }
+
+    /// Leaves out the partitions that are not `wanted`.
+    pub fn retain(&mut self, wanted: impl Fn(&PartitionId) -> bool) {
+        self.snapshot.parts.retain(|partition, _| wanted(partition));
+        self.images.retain(|partition, _| wanted(partition));
+    }
+
+    /// The size of all its files.
+    pub fn size_bytes(&self) -> u64 {
+        self.images.values().map(|image| size_bytes(&image.files())).sum()
+    }
+
+    /// Unchecked.
+    pub(crate) async fn read(
+        &self,
+        partition: &PartitionId,
+        file: &ImageFile,
+    ) -> Result<Bytes, Error> {
+        let (client, pieces) = match &self.source {
+            Source::Cluster(client, pieces) => (client, pieces),
+            Source::Backup(bucket) => return bucket.get_file(partition, file).await,
+        };
+        let id = self.snapshot.parts[partition].id;
+        let read = async |offset: u64| {
+            let _turn =
+                pieces.acquire((file.size_bytes() - offset).min(SNAPSHOT_PIECE_BYTES as u64)).await;
+            client.read_snapshot(partition, id, Some(file.index), offset).await
+        };
+        Ok(try_join_all((0..file.size_bytes()).step_by(SNAPSHOT_PIECE_BYTES).map(read))
+            .await?
+            .concat()
+            .into())
+    }
+
+    /// For a file that does not pass its check.
+    pub(crate) fn corrupt(
+        &self,
+        partition: &PartitionId,
+        file: &ImageFile,
+        problem: &str,
+    ) -> Error {
+        match self.source {
+            Source::Cluster(..) => {
+                Error::Corrupt(format!("object {} is corrupt: {problem}", file.path(partition)))
+            }
+            Source::Backup(_) => corrupt(&file_path(partition, file), problem),
+        }
+    }
+}
+
+pub(crate) fn size_bytes(files: &[ImageFile]) -> u64 {
+    files.iter().map(ImageFile::size_bytes).sum()
+}

@@ -1,0 +1,106 @@
+//! What `backup`, `restore` and `clone` share: finding the snapshot, and showing how far its copy is.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use anyhow::Result;
+use serde_json::{Value, json};
+use tidemark_backup::{BackupBucket, Copier, JobSnapshot, OpenSnapshot};
+use tidemark_client::{Client, Error};
+use tidemark_env::Env;
+use tidemark_protocol::Name;
+use tidemark_storage::{Cloud, Storage};
+
+use crate::console_io::{byte_progress, size, some};
+use crate::constants::COPY_PROGRESS_INTERVAL;
+use crate::exit_code::{Exit, log_work_error};
+
+pub fn open_bucket(url: &str) -> Result<BackupBucket> {
+    let env = Env::system();
+    let cloud = Cloud::open_within(url, env.clone(), u64::MAX)
+        .map_err(|it| Exit::Usage.because(it.to_string()))?;
+    Ok(BackupBucket::new(&Storage::new(env, Arc::new(cloud))))
+}
+
+pub async fn find(client: &Client, job: &Name, name: &Name) -> Result<JobSnapshot> {
+    let found = JobSnapshot::find(client, job, name).await.map_err(log_work_error)?;
+    found.ok_or_else(|| Exit::Absent.because(format!("{job} has no snapshot {name}")))
+}
+
+/// In the backup's bucket at `url`, or else in the cluster.
+pub async fn open(
+    client: &Client,
+    url: Option<&str>,
+    job: &Name,
+    name: &Name,
+) -> Result<OpenSnapshot> {
+    let Some(url) = url else {
+        return OpenSnapshot::in_cluster(client, find(client, job, name).await?)
+            .await
+            .map_err(log_work_error);
+    };
+    let bucket = open_bucket(url)?;
+    if let Some(found) =
+        OpenSnapshot::in_backup(&bucket, job, name).await.map_err(log_work_error)?
+    {
+        return Ok(found);
+    }
+    let others = match bucket.names(job).await?.join(", ") {
+        names if names.is_empty() => names,
+        names => format!(". It has {names}"),
+    };
+    Err(Exit::Absent.because(format!("the bucket has no finished backup {name} of {job}{others}")))
+}
+
+/// What a copy has done.
+pub struct Copied {
+    files: u64,
+    copied_bytes: u64,
+    size_bytes: u64,
+}
+
+/// Runs `work` with a progress bar.
+pub async fn copy(
+    from: OpenSnapshot,
+    work: impl AsyncFnOnce(&Copier) -> Result<(), Error>,
+) -> Result<Copied> {
+    let size_bytes = from.size_bytes();
+    let (bar, copier) = (byte_progress("copying", size_bytes), Copier::new(&Env::system(), from));
+    let show = async {
+        loop {
+            tokio::time::sleep(COPY_PROGRESS_INTERVAL).await;
+            bar.set_position(copier.progress.done_bytes.load(Relaxed));
+        }
+    };
+    let outcome = tokio::select! {
+        outcome = work(&copier) => outcome,
+        never = show => never,
+    };
+    outcome.map_err(|error| match error {
+        Error::Retry(_) => {
+            log_work_error(error).context("stopped; run the same command again to go on")
+        }
+        error => log_work_error(error),
+    })?;
+    let progress = &copier.progress;
+    Ok(Copied {
+        files: progress.copied_files.load(Relaxed),
+        copied_bytes: progress.copied_bytes.load(Relaxed),
+        size_bytes,
+    })
+}
+
+impl Copied {
+    pub fn facts(&self) -> Value {
+        json!({"copied_files": self.files, "copied_bytes": self.copied_bytes, "stored_bytes": self.size_bytes})
+    }
+
+    pub fn text(&self) -> String {
+        format!(
+            "copied {}, {} of its {}",
+            some(self.files, "file"),
+            size(self.copied_bytes),
+            size(self.size_bytes)
+        )
+    }
+}

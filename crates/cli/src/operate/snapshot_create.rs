@@ -1,0 +1,92 @@
+//! `tidemark snapshot create`.
+
+use std::collections::BTreeSet;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use serde_json::json;
+use tidemark_backup::{JobSnapshot, SnapshotTaker};
+use tidemark_client::{Error, PartitionId};
+use tidemark_env::Env;
+use tidemark_protocol::Name;
+
+use crate::connect::{Log, LogArgs, NodeArgs};
+use crate::console_io::{Output, progress, some};
+use crate::exit_code::{Exit, log_work_error};
+use crate::flag_values::parse_duration;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The job
+    job: Name,
+    /// The snapshot's name. It keeps rows that are deleted later, for as long as it exists
+    name: Name,
+    /// Delete it after this long [default: never]
+    #[arg(long, value_parser = parse_duration, value_name = "TIME")]
+    expire_after: Option<Duration>,
+    // Lets a scheduled backup go on while a task is down. Off since such a snapshot cannot be cloned. Nothing was
+    // measured. See journal/backups-and-clones.md.
+    /// If a task is down and its stores lack its last commits, take them as they are, after --timeout
+    #[arg(long)]
+    allow_behind: bool,
+    #[command(flatten)]
+    output: Output,
+    #[command(flatten)]
+    log: LogArgs,
+    #[command(flatten)]
+    nodes: NodeArgs,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let Args { job, name, expire_after, allow_behind, output, log, nodes } = args;
+    let (env, client, log) = (Env::system(), nodes.client()?, log.connect()?);
+    let taker = SnapshotTaker {
+        env: &env,
+        client: &client,
+        log: log.changelog(),
+        name: name.clone(),
+        timeout: nodes.config()?.timeout,
+        allows_behind: allow_behind,
+    };
+    let partitions = taker.partitions(&job).await.map_err(log_work_error)?;
+    if partitions.is_empty() {
+        return Err(Exit::Absent.because(format!("there is no {job}")));
+    }
+    let snapshot = take(&taker, &log, &partitions).await.map_err(log_work_error)?;
+    taker.complete(&snapshot, expire_after).await.map_err(|error| {
+        log_work_error(error)
+            .context(format!("it may be unfinished: run `tidemark snapshot delete {job} {name}`"))
+    })?;
+    let obstacle = snapshot.check_cut().err().map(|error| error.to_string());
+    let facts =
+        json!({"job": job, "snapshot": name, "partitions": partitions.len(), "obstacle": obstacle});
+    output.print(&facts, || {
+        let remark = obstacle.as_ref().map_or(String::new(), |why| format!("\n{why}"));
+        format!(
+            "took snapshot {name} of {job} in {}{remark}",
+            some(partitions.len() as u64, "partition")
+        )
+    })?;
+    Ok(ExitCode::SUCCESS)
+}
+
+async fn take(
+    taker: &SnapshotTaker<'_>,
+    log: &Log,
+    partitions: &[PartitionId],
+) -> Result<JobSnapshot, Error> {
+    let tasks = BTreeSet::from_iter(partitions.iter().map(|it| it.task.index));
+    let bar = progress("tasks", Some(tasks.len() as u64));
+    let on_task = || bar.inc(1);
+    match log {
+        #[cfg(feature = "kafka")]
+        Log::Kafka(log) => {
+            let before = log.job_inputs(&partitions[0]).await?;
+            let mut snapshot = taker.take(partitions, &on_task).await?;
+            log.complete_cuts(before, &mut snapshot.parts).await?;
+            Ok(snapshot)
+        }
+        #[cfg(feature = "lab")]
+        Log::StandIn(_) => taker.take(partitions, &on_task).await,
+    }
+}

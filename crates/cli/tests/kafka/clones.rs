@@ -1,0 +1,121 @@
+//! `tidemark clone`. `RollbackTest` does the same with a real Kafka Streams job.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rdkafka::admin::AdminOptions;
+use rdkafka::consumer::{BaseConsumer, CommitMode, Consumer};
+use rdkafka::{ClientConfig, TopicPartitionList};
+use tidemark_client::{Changelog, Error, PartitionId, Store, StoreSpec, Task, TaskId, Timestamp};
+use tokio::task::block_in_place;
+
+use crate::fixture::{TIMEOUT, World, eventually};
+
+const COMPACTED: [(&str, &str); 2] =
+    [("cleanup.policy", "compact"), ("delete.retention.ms", "7200000")];
+
+async fn open(world: &World, job: &str) -> Result<Task, Error> {
+    let specs =
+        [StoreSpec::new("cards"), StoreSpec::new("seen").retention(Duration::from_secs(60))];
+    world.client.open(TaskId::new(job, 0)?, Arc::new(world.log.clone()), &specs).await
+}
+
+async fn write(task: &mut Task, key: &str, position: u64) {
+    for store in [Store(0), Store(1)] {
+        task.put(store, key.as_bytes(), b"paid", Timestamp(position)).unwrap();
+    }
+    task.commit(position).await.unwrap();
+    task.flush().await.unwrap();
+}
+
+async fn assert_has(task: &mut Task, position: u64, keys: &str) {
+    assert_eq!(task.position(), Some(position));
+    for (store, key) in [Store(0), Store(1)]
+        .into_iter()
+        .flat_map(|it| ["good", "bad", "mended"].map(|key| (it, key)))
+    {
+        assert_eq!(
+            task.get(store, key.as_bytes()).await.unwrap().is_some(),
+            keys.contains(key),
+            "{key}"
+        );
+    }
+}
+
+pub async fn a_rust_job_goes_on_from_its_clones_rows_and_position(world: &World) {
+    for store in ["cards", "seen"] {
+        world.create(&format!("cloned-{store}-tidemark"), &COMPACTED).await;
+    }
+    let mut task = open(world, "cloned").await.unwrap();
+    write(&mut task, "good", 7).await;
+    world.succeed("snapshot create cloned before", "in 2 partitions").await;
+    write(&mut task, "bad", 8).await;
+    world.succeed("snapshot create cloned after", "took").await;
+    let url = world.cluster.storage_url();
+    world.succeed(&format!("backup cloned before --to {url}"), "backed up").await;
+    world.exit_with(1, "clone cloned before cloned", "exists").await;
+    world.succeed(&format!("clone cloned before copy --from {url}"), "copy is ready").await;
+    world.exit_with(1, "clone cloned after copy", "exists").await;
+
+    let (mut clone, cards) = (open(world, "copy").await.unwrap(), "copy/cards/0".parse().unwrap());
+    assert_eq!(world.log.delete_retention(&cards).await, Ok(Some(Duration::from_secs(7200))));
+    assert_has(&mut clone, 7, "good").await;
+    write(&mut clone, "mended", 9).await;
+    world.succeed("clone cloned before copy", "copied 0 files").await;
+    assert_has(&mut task, 8, "good bad").await;
+    drop(clone);
+
+    world.exit_with(1, "rebuild copy/cards/0", "no longer covers").await;
+    world.client.drop_store(&cards).await.unwrap();
+    assert!(matches!(open(world, "copy").await, Err(Error::Corrupt(_))));
+    world.succeed("restore copy/cards origin --yes", "restored 1 partition").await;
+    assert_has(&mut open(world, "copy").await.unwrap(), 9, "good mended").await;
+}
+
+fn commit(world: &World, group: &str, topic: &str, offset: i64) {
+    let mut config = ClientConfig::new();
+    config.set("bootstrap.servers", world.broker.address().to_string()).set("group.id", group);
+    let (consumer, offsets): (BaseConsumer, _) = (config.create().unwrap(), at(topic, offset));
+    block_in_place(|| consumer.commit(&offsets, CommitMode::Sync)).unwrap();
+}
+
+fn at(topic: &str, offset: i64) -> TopicPartitionList {
+    let mut list = TopicPartitionList::new();
+    list.add_partition_offset(topic, 0, rdkafka::Offset::Offset(offset)).unwrap();
+    list
+}
+
+pub async fn a_clone_is_refused_where_the_snapshot_is_no_cut_of_a_streams_job(world: &World) {
+    let (input, repartition) = ("input.of.uncut", "uncut-by-card-repartition");
+    world.create("uncut-counts-changelog", &COMPACTED).await;
+    for topic in [input, repartition] {
+        world.create(topic, &[]).await;
+        world.writer(topic).commit(&[("a", Some("1")), ("b", Some("2"))]);
+    }
+    let (mut writer, counts): (_, PartitionId) =
+        (world.writer("uncut-counts-changelog"), "uncut/counts/0".parse().unwrap());
+    writer.commit(&[("a", Some("1"))]);
+    world.end(&counts, &writer).await;
+    world.succeed("import uncut --store counts", "").await;
+    [input, repartition].into_iter().for_each(|topic| commit(world, "uncut", topic, 1));
+    world.succeed("snapshot create uncut busy", "cannot be cloned").await;
+    world
+        .exit_with(1, "clone uncut busy recut", &format!("on their way through {repartition}"))
+        .await;
+
+    commit(world, "uncut", repartition, 2);
+    world.succeed("snapshot create uncut drained", "took").await;
+    world.succeed("clone uncut drained recut", "recut is ready").await;
+    let cloned = "recut/counts/0".parse().unwrap();
+    assert_eq!(world.stored(&cloned).await, writer.rows);
+    world.exit_with(1, "rebuild recut/counts/0", "no longer covers").await;
+
+    world.create("uncut-rocks-changelog", &COMPACTED).await;
+    world.succeed("snapshot create uncut mixed", "took").await;
+    world.exit_with(1, "clone uncut mixed third", "the store rocks stays local").await;
+
+    let options = AdminOptions::new().request_timeout(Some(TIMEOUT));
+    eventually(|| async { world.admin.delete_records(&at(input, 2), &options).await.is_ok() })
+        .await;
+    world.exit_with(1, "clone uncut drained third", "which Kafka no longer has").await;
+}

@@ -1,0 +1,154 @@
+//! `tidemark snapshot create`, `backup` and `restore`.
+
+use tidemark_client::{Client, Error, PartitionId, Store, StoreSpec, TaskId, Timestamp};
+use tidemark_harness::BUCKET;
+use tidemark_log::LogClient;
+
+use crate::background_job::Load;
+use crate::{World, eventually};
+
+impl World {
+    async fn create(&self, args: &str) -> crate::Ran {
+        self.run(&format!("snapshot create {args} --logs {}", self.cluster.logs[0].address())).await
+    }
+
+    /// Backups have a folder of their own, so they can share the cluster's bucket.
+    fn backup_url(&self) -> String {
+        format!("http://{}/{BUCKET}", self.cluster.s3[0].address())
+    }
+
+    async fn backup_files(&self) -> Vec<String> {
+        let listed = self.cluster.storage().list("backups/pay/files").await.unwrap();
+        listed.into_iter().map(|it| it.path).collect()
+    }
+
+    /// Task 0 of the job `pay` sets a key in both its stores, and stops.
+    async fn pay(&self, position: u64, key: &str) {
+        let mut task = self.open(&Client::new(self.config()), "pay", 0, &["cards", "seen"]).await;
+        for store in [Store(0), Store(1)] {
+            task.put(store, key.as_bytes(), b"paid", Timestamp::ZERO).unwrap();
+        }
+        task.commit(position).await.unwrap();
+        task.flush().await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_running_job_takes_a_named_snapshot_at_a_commit_and_it_expires() {
+    let world = World::start(2, "").await;
+    let load = Load::start(&world, 4, world.config()).await;
+    load.progress().await;
+    world.create("fraud nightly").await.expect(0, "took snapshot nightly of fraud in 4 partitions");
+    world.create("fraud nightly").await.expect(1, "named nightly already");
+    world.create("nobody nightly").await.expect(3, "there is no nobody");
+    world.create("fraud brief --expire-after 1s").await.expect(0, "took snapshot brief");
+    load.stop().await;
+
+    let partition = PartitionId::new("fraud", "cards", 2).unwrap();
+    let snapshots = Client::new(world.config()).snapshots(&partition).await.unwrap();
+    let cut = snapshots.iter().find(|it| it.is_named("nightly")).unwrap().cut().unwrap();
+    let rows = world.run("scan fraud/cards/2 --snapshot nightly").await.out;
+    let counts = rows.lines().filter_map(|row| row.split("paid ").nth(1)?.split(' ').next());
+    assert_eq!(cut.position, Some(counts.map(|it| it.parse::<u64>().unwrap()).sum()));
+    eventually("the snapshot expires", async || {
+        let listed = world.run("snapshot list fraud").await;
+        listed.expect(0, "nightly");
+        if listed.out.contains("brief") { Err(listed) } else { Ok(()) }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_stopped_task_whose_stores_lack_its_last_commit_is_taken_only_if_that_is_allowed() {
+    let world = World::start(1, "").await;
+    world.pay(1, "first").await;
+    world.create("pay first").await.expect(0, "in 2 partitions");
+    world.pay(2, "second").await;
+    world.run("restore pay/seen first --yes").await.expect(0, "restored 1 partition");
+    world.create("pay second --timeout 3s").await.expect(4, "pay/seen/0 is at offset");
+    world
+        .run(&format!("backup pay second --to {}", world.backup_url()))
+        .await
+        .expect(3, "no snapshot");
+    world.create("pay second --timeout 3s --allow-behind").await.expect(0, "cannot be cloned");
+}
+
+#[tokio::test]
+async fn a_backup_copies_only_what_is_new_or_unsound() {
+    let world = World::start(1, "").await;
+    let back_up = async |name: &str| {
+        world.run(&format!("backup pay {name} --to {}", world.backup_url())).await
+    };
+    world.pay(1, "first").await;
+    world.create("pay first").await.expect(0, "took");
+    back_up("first").await.expect(0, "copied 2 files");
+    world.create("pay same").await.expect(0, "took");
+    back_up("same").await.expect(0, "copied 0 files");
+
+    // As if a backup had stopped before it checked its files, and one of them were damaged.
+    let (storage, file) = (world.cluster.storage(), &world.backup_files().await[0]);
+    let images = storage.list("backups/pay/images").await.unwrap();
+    storage.delete(&Vec::from_iter(images.into_iter().map(|it| it.path))).await.unwrap();
+    let noise = vec![7; storage.get(file).await.unwrap().bytes.len()];
+    storage.put(file, noise.clone().into()).await.unwrap();
+    back_up("first").await.expect(0, "copied 1 file,");
+
+    storage.put(file, noise.into()).await.unwrap();
+    world
+        .run(&format!("restore pay first --yes --from {}", world.backup_url()))
+        .await
+        .expect(5, file);
+    world.run("get pay/cards/0 first").await.expect(0, "paid");
+
+    world.run("snapshot delete pay first --yes").await.expect(0, "deleted");
+    world.create("pay first").await.expect(0, "took");
+    back_up("first").await.expect(1, "a backup of another snapshot first");
+}
+
+#[tokio::test]
+async fn an_empty_cluster_is_restored_from_a_backup_and_the_log() {
+    let (old, new) = tokio::join!(World::start(1, ""), World::start(2, ""));
+    old.pay(1, "first").await;
+    old.create("pay first").await.expect(0, "took");
+    old.run(&format!("backup pay first --to {}", old.backup_url())).await.expect(0, "backed up");
+    old.pay(2, "second").await;
+    let cards = PartitionId::new("pay", "cards", 0).unwrap();
+    let old_epoch = Client::new(old.config()).describe(&cards).await.unwrap().epoch;
+
+    let restore = |args: &str| format!("restore {args} --from {}", old.backup_url());
+    new.run(&restore("pay last --yes")).await.expect(3, "It has first");
+    new.run(&restore("pay first")).await.expect(1, "nothing was changed");
+    new.run(&restore("pay/cards first --yes")).await.expect(0, "copied 1 file,");
+    new.run(&restore("pay first --yes"))
+        .await
+        .expect(0, "2 partitions of pay to snapshot first: copied 1 file,");
+    new.run("get pay/seen/0 first").await.expect(0, "paid");
+    new.run("get pay/seen/0 second").await.expect(3, "no such key");
+    new.run("snapshot list").await.expect(0, "There is no snapshot.");
+
+    let (client, log) =
+        (Client::new(new.config()), LogClient::new([old.cluster.logs[0].address().to_string()]));
+    assert!(client.describe(&cards).await.unwrap().epoch > old_epoch);
+    let stores = ["cards", "seen"].map(StoreSpec::new);
+    let open =
+        || client.open(TaskId::new("pay", 0).unwrap(), std::sync::Arc::new(log.clone()), &stores);
+    let mut task = open().await.unwrap();
+    for key in [&b"first"[..], b"second"] {
+        assert_eq!(task.get(Store(1), key).await.unwrap().unwrap(), "paid");
+    }
+    task.flush().await.unwrap();
+
+    // Once the log has lost what followed the backup, an owner stops, unless its cluster has the later rows.
+    log.trim(&cards, task.offsets(Store(0)).committed).await.unwrap();
+    drop(task);
+    new.run("drop pay/cards --yes").await.expect(0, "dropped");
+    new.run(&restore("pay/cards first --yes")).await.expect(0, "copied 1 file,");
+    let stopped = open().await.err();
+    assert!(
+        matches!(&stopped, Some(Error::Corrupt(why)) if why.contains("whole only from")),
+        "{stopped:?}"
+    );
+    old.run(&restore("pay/cards first --yes")).await.expect(0, "copied 1 file,");
+    old.pay(3, "third").await;
+    old.run("get pay/cards/0 second").await.expect(0, "paid");
+}

@@ -1,0 +1,272 @@
+//! Makes the changelogs of a clone.
+//!
+//! A clone's first rows are in no changelog, so no store may be filled from that alone. Each partition therefore
+//! gets two *marks*, and is trimmed to the second. All that guards a store with a trimmed log then guards the clone.
+//! Kafka Streams would replay a trimmed log into an empty store all the same, and the second mark stops that.
+
+use std::collections::BTreeMap;
+
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use rdkafka::TopicPartitionList;
+use rdkafka::admin::{AlterConfig, ConfigSource, NewTopic, ResourceSpecifier, TopicReplication};
+use rdkafka::error::RDKafkaErrorCode;
+use rdkafka::message::{Header, OwnedHeaders};
+use rdkafka::producer::FutureRecord;
+use tidemark_client::LogError;
+use tidemark_protocol::{ChangelogId, Name, Offset, PartitionId, wire};
+
+use crate::blocking_calls::{coded_error, invalid, log_error, retry_async, within};
+use crate::changelog::{Shared, Topic};
+use crate::constants::MAX_CONCURRENT_POSITION_READS;
+use crate::positions::replicas;
+use crate::{KafkaLog, StoreFormat};
+
+/// A mark's key, and its header. That names the snapshot, and its place in the job that it is of.
+const MARK: &std::ffi::CStr = c"tidemark-clone-origin";
+/// Where a clone's changelog starts.
+const KEPT_MARK: Offset = Offset(1);
+/// Where the clone's own records start.
+const AFTER_MARKS: Offset = Offset(2);
+
+/// A changelog of the clone.
+struct ClonedLog {
+    /// The original job's.
+    model: Topic,
+    name: String,
+    mark: String,
+}
+
+/// A record that is written outside any transaction: its partition, key and value, and one header.
+pub(crate) type PlainRecord<'a> = (u32, &'a [u8], Vec<u8>, Header<'a, &'a [u8]>);
+
+impl KafkaLog {
+    /// Makes the changelogs of the new job `clone`, and gives it the input positions of a snapshot. Returns the id of
+    /// each store's changelog, and where its records will start. It finishes what an earlier call has begun.
+    pub async fn prepare_clone(
+        &self,
+        clone: &Name,
+        parts: &BTreeMap<PartitionId, wire::Snapshot>,
+    ) -> Result<BTreeMap<Name, (ChangelogId, Offset)>, LogError> {
+        let (mut logs, mut is_begun) = (BTreeMap::new(), false);
+        for (partition, part) in parts {
+            if !logs.contains_key(&partition.store) {
+                let (model, store) = (self.topic(partition).await?, &partition.store);
+                if parts.keys().filter(|it| it.store == *store).count() != model.partitions as usize
+                {
+                    return Err(invalid(format!(
+                        "the snapshot lacks some partitions of {}",
+                        model.name
+                    )));
+                }
+                let name = model
+                    .format
+                    .topic(clone, model.format.name_in_job(store.as_str()).unwrap_or_default());
+                let log = ClonedLog { model, name, mark: format!("{partition} {:016x}", part.id) };
+                is_begun |= self.check_unused(&log).await?;
+                logs.insert(store.clone(), log);
+            }
+        }
+        let is_of_rust = logs.values().any(|log| log.model.format == StoreFormat::Plain);
+        if !is_begun {
+            self.check_inputs(clone, is_of_rust, parts).await?;
+        }
+        let topics = try_join_all(logs.values().map(|log| self.make(log))).await?;
+        match is_of_rust {
+            true => self.set_positions(clone, &topics, parts).await?,
+            false => self.set_offsets(clone, &topics, parts).await?,
+        }
+        let start = |(store, topic): (Name, Topic)| {
+            Ok((store, (ChangelogId::new(&topic.id).map_err(invalid)?, AFTER_MARKS)))
+        };
+        logs.into_keys().zip(topics).map(start).collect()
+    }
+
+    /// Whether the clone has written to any of its changelogs.
+    pub(crate) async fn has_run(&self, topics: &[Topic]) -> Result<bool, LogError> {
+        let bounds = try_join_all(topics.iter().map(|topic| self.all_bounds(topic))).await?;
+        Ok(bounds.iter().flatten().any(|&(_, end)| end > AFTER_MARKS))
+    }
+
+    /// Fails if the topic is another job's, or another clone's. Says whether it has marks.
+    async fn check_unused(&self, log: &ClonedLog) -> Result<bool, LogError> {
+        let Some(topic) = self.find(&log.name).await? else { return Ok(false) };
+        let bounds = self.all_bounds(&topic).await?;
+        let written = (0..).zip(bounds).find(|(_, (_, end))| *end > Offset::ZERO);
+        let is_same_size = topic.partitions == log.model.partitions;
+        let mark = match written {
+            Some((index, (start, end))) => {
+                self.call(move |it| it.mark_at(&topic, index, start, end)).await?
+            }
+            None => Some(log.mark.clone().into()),
+        };
+        if !is_same_size || mark.as_deref() != Some(log.mark.as_bytes()) {
+            return Err(invalid(format!(
+                "{} exists, and is not of a clone of this snapshot",
+                log.name
+            )));
+        }
+        Ok(written.is_some())
+    }
+
+    async fn make(&self, log: &ClonedLog) -> Result<Topic, LogError> {
+        let Shared { admin, config, .. } = &*self.shared;
+        let topic = retry_async(config.timeout, || self.find_or_create(log)).await?;
+        let bounds = self.all_bounds(&topic).await?;
+        if bounds.iter().any(|&(_, end)| end > AFTER_MARKS) {
+            let is_whole = bounds.iter().all(|&(start, _)| start >= KEPT_MARK);
+            let early = || {
+                invalid(format!("{} was written before the clone was ready: delete it", log.name))
+            };
+            return is_whole.then_some(topic).ok_or_else(early);
+        }
+        let mark = |index| {
+            let header =
+                Header { key: MARK.to_str().unwrap_or_default(), value: Some(log.mark.as_bytes()) };
+            (index, MARK.to_bytes(), log.mark.clone().into_bytes(), header)
+        };
+        let lacking = (0..)
+            .zip(bounds)
+            .flat_map(|(index, (_, end))| (end.0..AFTER_MARKS.0).map(move |_| index));
+        self.write(&topic.name, lacking.map(mark).collect()).await?;
+        retry_async(config.timeout, || self.trim_first_mark(&topic)).await?;
+
+        let settings = self.own_settings(&log.model.name).await?;
+        let change = AlterConfig::new(ResourceSpecifier::Topic(&log.name));
+        let change = settings.iter().fold(change, |change, (name, value)| change.set(name, value));
+        let outcome =
+            within(config.timeout, admin.alter_configs([&change], &config.admin_options())).await?;
+        match outcome.map_err(log_error)?.pop() {
+            Some(Err((_, code))) => {
+                Err(coded_error(code, format!("cannot configure {}: {code}", log.name)))
+            }
+            _ => Ok(topic),
+        }
+    }
+
+    /// Kafka trims no topic that is only compacted, so it gets its real settings later.
+    async fn find_or_create(&self, log: &ClonedLog) -> Result<Topic, LogError> {
+        if let Some(topic) = self.find(&log.name).await? {
+            return Ok(topic);
+        }
+        let (Shared { admin, config, .. }, model) = (&*self.shared, log.model.name.clone());
+        let replicas =
+            TopicReplication::Fixed(self.call(move |shared| replicas(shared, &model)).await?);
+        let new = NewTopic::new(&log.name, log.model.partitions.cast_signed(), replicas);
+        let new = new
+            .set("cleanup.policy", "delete")
+            .set("retention.ms", "-1")
+            .set("retention.bytes", "-1");
+        let outcome =
+            within(config.timeout, admin.create_topics([&new], &config.admin_options())).await?;
+        Err(match outcome.map_err(log_error)?.pop() {
+            Some(Err((_, code))) if code != RDKafkaErrorCode::TopicAlreadyExists => {
+                coded_error(code, format!("cannot make {}: {code}", log.name))
+            }
+            _ => LogError::Unavailable(format!("Kafka has yet to show {}", log.name)),
+        })
+    }
+
+    async fn trim_first_mark(&self, topic: &Topic) -> Result<(), LogError> {
+        let (Shared { admin, config, .. }, mut list) = (&*self.shared, TopicPartitionList::new());
+        for (index, _) in
+            (0..).zip(self.all_bounds(topic).await?).filter(|(_, (start, _))| *start < KEPT_MARK)
+        {
+            let kept = rdkafka::Offset::Offset(KEPT_MARK.0.cast_signed());
+            list.add_partition_offset(&topic.name, index, kept).map_err(log_error)?;
+        }
+        if list.count() > 0 {
+            let trimmed =
+                within(config.timeout, admin.delete_records(&list, &config.admin_options()))
+                    .await?;
+            trimmed
+                .and_then(|list| list.elements().iter().try_for_each(|it| it.error()))
+                .map_err(log_error)?;
+        }
+        Ok(())
+    }
+
+    /// Those that the topic does not take from its brokers.
+    async fn own_settings(&self, topic: &str) -> Result<Vec<(String, String)>, LogError> {
+        let (Shared { admin, config, .. }, asked) =
+            (&*self.shared, ResourceSpecifier::Topic(topic));
+        let found =
+            within(config.timeout, admin.describe_configs([&asked], &config.admin_options()))
+                .await?;
+        let found = found
+            .map_err(log_error)?
+            .pop()
+            .and_then(Result::ok)
+            .filter(|it| !it.entries.is_empty());
+        let found = found.ok_or_else(|| {
+            LogError::Unavailable(format!("Kafka did not tell the settings of {topic}"))
+        })?;
+        let own = found.entries.into_iter().filter(|it| it.source == ConfigSource::DynamicTopic);
+        Ok(own.filter_map(|it| Some((it.name, it.value?))).collect())
+    }
+
+    pub(crate) async fn find(&self, topic: &str) -> Result<Option<Topic>, LogError> {
+        let topic = topic.to_owned();
+        self.call(|shared| shared.describe(topic, StoreFormat::Plain)).await
+    }
+
+    /// The start and the end of each partition, open transactions included.
+    pub(crate) async fn all_bounds(
+        &self,
+        topic: &Topic,
+    ) -> Result<Vec<(Offset, Offset)>, LogError> {
+        let bounds = |index| {
+            let topic = topic.clone();
+            self.call(move |shared| {
+                shared.bounds_for(shared.uncommitted_admin.inner(), &topic, index)
+            })
+        };
+        stream::iter(0..topic.partitions)
+            .map(bounds)
+            .buffered(MAX_CONCURRENT_POSITION_READS)
+            .try_collect()
+            .await
+    }
+
+    pub(crate) async fn write(
+        &self,
+        topic: &str,
+        records: Vec<PlainRecord<'_>>,
+    ) -> Result<(), LogError> {
+        let producer = self.shared.config.plain_producer()?;
+        let send = async |(index, key, value, header): PlainRecord<'_>| {
+            let record =
+                FutureRecord::to(topic).partition(index.cast_signed()).key(key).payload(&value);
+            let sent = producer.send_result(record.headers(OwnedHeaders::new().insert(header)));
+            let delivery = sent.map_err(|(error, _)| log_error(error))?.await.map_err(invalid)?;
+            delivery.map_err(|(error, _)| log_error(error))
+        };
+        try_join_all(records.into_iter().map(send)).await.map(drop)
+    }
+}
+
+impl Shared {
+    /// The mark that a clone's changelog starts with, given its first offset and its end.
+    pub(crate) fn clone_mark(
+        &self,
+        topic: &Topic,
+        index: u32,
+        (start, end): (Offset, Offset),
+    ) -> Result<Option<Vec<u8>>, LogError> {
+        if start == KEPT_MARK { self.mark_at(topic, index, start, end) } else { Ok(None) }
+    }
+
+    fn mark_at(
+        &self,
+        topic: &Topic,
+        index: u32,
+        at: Offset,
+        end: Offset,
+    ) -> Result<Option<Vec<u8>>, LogError> {
+        Ok(self
+            .first_record(topic, index, at..end.min(at.next()), |it| {
+                it.header(MARK).map(Vec::from)
+            })?
+            .flatten())
+    }
+}

@@ -1,0 +1,49 @@
+//! How a restore changes a partition's metadata. No I/O.
+
+use tidemark_protocol::{Epoch, Offset, Reason, Refusal};
+use tidemark_tree::{PartitionMeta, Replay, Snapshot};
+
+use super::open_rules::{has_no_log, next_incarnation};
+
+/// The metadata of a partition that goes back from `before` to `snapshot`.
+///
+/// The snapshot may be of a cluster that is lost, and that has issued further epochs. So the new epoch is at
+/// least `leap` above the snapshot's.
+pub(super) fn restored(
+    before: &PartitionMeta,
+    predecessor: Option<&PartitionMeta>,
+    snapshot: &Snapshot,
+    leap: u64,
+) -> Result<PartitionMeta, Refusal> {
+    let rows = &snapshot.meta;
+    if rows.without_log {
+        return Err(has_no_log());
+    }
+    let present = || predecessor.into_iter().chain([before]).filter(|it| it.exists());
+    if present().any(|it| (&it.changelog, it.settings) != (&rows.changelog, rows.settings)) {
+        let why = "the snapshot is of another changelog than the store, or has other settings; \
+                   to give the present rows up, drop the store first";
+        return Err(Refusal::new(Reason::Mismatch, why));
+    }
+    // The log may have lost the records between the two. So later rows stay until the replay has passed them.
+    // And unlike a new store, a snapshot without rows may not begin wherever the log starts.
+    let first_record = rows.log_start.max(Offset(1));
+    let end = present().map(|it| it.offset).fold(first_record, Offset::max);
+    let mut meta = PartitionMeta {
+        incarnation: before.incarnation,
+        epoch: before.epoch.next().max(Epoch(rows.epoch.0.saturating_add(leap))),
+        replay: (end > rows.offset).then_some(Replay { start: rows.log_start, end }),
+        is_put_back: false,
+        opened_at_snapshot: Some(snapshot.id),
+        last_snapshot: None,
+        ..rows.clone()
+    };
+    meta.incarnation = next_incarnation(&meta);
+    if before.changelog == rows.changelog {
+        meta.owned |= before.owned;
+        meta.log_epoch = meta.log_epoch.max(before.log_epoch);
+        meta.ceiling = before.ceiling.or(meta.ceiling);
+        meta.compacted_until = meta.compacted_until.max(before.compacted_until);
+    }
+    Ok(meta)
+}

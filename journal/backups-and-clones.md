@@ -1,0 +1,56 @@
+# How is a running job backed up, restored and cloned?
+
+**The problem.** Once a changelog is trimmed the bucket is the only copy, and a plain copy of it fails: under load a tenth of the listed files were gone within 15 s.
+[Snapshots](snapshots.md) keep files, but only an owner could take one, and nothing could leave the cluster.
+
+## Who finds the commit
+
+| option | against it |
+| --- | --- |
+| The command reads the input offsets and the changelogs' ends from Kafka | A transaction's markers reach each partition at another time. For a busy task no two such reads are known to go together. |
+| Each commit records its changelogs' ends, or each segment its siblings' offsets | Every commit pays for what happens once a day. |
+| The owner answers a request | An idle owner calls no node, and a stopped one cannot. |
+| **The owner answers, and Kafka is asked only for a task at rest** | Two paths. |
+
+At rest the first option is sound: if the stores are at their logs' ends before and after the offsets are read, no transaction lay between. "At the end" allows only a marker that the last
+segment announced, since any other empty offset may have been a delete.
+
+The first guess was that an owner must wait for its next commit. It need not: its tails and its position are those of its last commit at any time. Only `at_least_once` commits first.
+
+The owner draws the id, and the name ties the partitions together. With one id for the job, a second attempt after a failover would have met that id at another commit. An answer that is no longer wanted
+is taken and released in one manifest write, so that no operator's request can fail a job. All are incomplete, with a lifetime of an hour, until the last task has its own.
+
+## Who copies
+
+| option | against it |
+| --- | --- |
+| The command, from bucket to bucket | It needs the cluster's credentials, so no token governs it. Its uploads look like orphans, and need names of a generation that it does not own. |
+| The nodes, to a URL in the request | A token could point a node and its credentials at any address. |
+| **The command, through the primaries** | All bytes pass through one machine, and a clone's twice. |
+
+A file that comes in is an upload of the primary, under a new name with the same checksum seeds. So the rules for deletes needed no new case. The price is that a partition's copy starts over if its primary changes.
+
+## A restore is a rebuild that starts further on
+
+Going back to a snapshot that the log no longer reaches would lose the later rows. A check beforehand can race with a trim. So a restore keeps them as the predecessor, as a rebuild does, and a trim puts them back.
+
+An empty cluster does not know which epochs the lost one issued after the backup. So a restore leaps by 4 to 8 million, at random.
+
+**Nothing of the restore by hand was deleted.** 0.1.0 documents it, its users' only backups are copies of the bucket, and a cluster of format 1 has no snapshots. `Undo`, `SetAside` and `file_copies` guard
+against a late write landing on such a manifest. They can go once a claim that sees a restored manifest stops, and a command adopts it as a snapshot.
+
+## A clone's changelog
+
+| option | against it |
+| --- | --- |
+| Write all rows into it | 20 TB through Kafka. |
+| Leave it empty | All code takes offset 0 for a store without rows, and a log from 0 for one that covers its store. |
+| A flag in the manifest | It is lost with the bucket, which is when it matters. |
+| **Write two marks, and trim the first** | The topic must be made with `cleanup.policy=delete`, and altered afterwards. |
+
+A clone is then a store with a trimmed log, which every check already guards. Streams replays a trimmed log into an empty store, and the second mark stops that.
+
+## What the simulation found
+
+- An external reader was told that the store was dropped while a restore's manifest was on its way, in 10 of 58 seeds. It now waits.
+- A node whose clock was ahead asked the primary to release a snapshot every 10 s for ever, in 12 of 58. Now it asks once, and the primary keeps the time.
