@@ -112,6 +112,11 @@ fn the_promises_hold_while_other_jobs_come_and_go() {
     only("stores_come_and_go");
 }
 
+#[test]
+fn the_promises_hold_when_nodes_are_killed_in_a_snapshot_a_backup_a_clone_and_a_restore() {
+    only("node_kills_in_a_backup");
+}
+
 #[tokio::test]
 async fn the_load_and_the_checker_run_against_a_cluster_started_by_hand() {
     let dir = tempfile::tempdir().unwrap();

@@ -37,6 +37,18 @@ struct ClonedLog {
     mark: String,
 }
 
+/// What a topic has that is to be a changelog of the clone.
+enum Found {
+    Nothing,
+    OwnMarks,
+    /// Any marks have expired, so only another changelog can tell whose it is.
+    Trimmed,
+}
+
+fn not_of_this_clone(log: &ClonedLog) -> LogError {
+    invalid(format!("{} exists, and is not of a clone of this snapshot", log.name))
+}
+
 /// A record that is written outside any transaction: its partition, key and value, and one header.
 pub(crate) type PlainRecord<'a> = (u32, &'a [u8], Vec<u8>, Header<'a, &'a [u8]>);
 
@@ -48,7 +60,7 @@ impl KafkaLog {
         clone: &Name,
         parts: &BTreeMap<PartitionId, wire::Snapshot>,
     ) -> Result<BTreeMap<Name, (ChangelogId, Offset)>, LogError> {
-        let (mut logs, mut is_begun) = (BTreeMap::new(), false);
+        let (mut logs, mut is_begun, mut trimmed) = (BTreeMap::new(), false, None);
         for (partition, part) in parts {
             if !logs.contains_key(&partition.store) {
                 let (model, store) = (self.topic(partition).await?, &partition.store);
@@ -63,12 +75,17 @@ impl KafkaLog {
                     .format
                     .topic(clone, model.format.name_in_job(store.as_str()).unwrap_or_default());
                 let log = ClonedLog { model, name, mark: format!("{partition} {:016x}", part.id) };
-                is_begun |= self.check_unused(&log).await?;
+                match self.check_unused(&log).await? {
+                    Found::Nothing => {}
+                    Found::OwnMarks => is_begun = true,
+                    Found::Trimmed => trimmed = Some(not_of_this_clone(&log)),
+                }
                 logs.insert(store.clone(), log);
             }
         }
         let is_of_rust = logs.values().any(|log| log.model.format == StoreFormat::Plain);
         if !is_begun {
+            trimmed.map_or(Ok(()), Err)?;
             self.check_inputs(clone, is_of_rust, parts).await?;
         }
         let topics = try_join_all(logs.values().map(|log| self.make(log))).await?;
@@ -88,25 +105,24 @@ impl KafkaLog {
         Ok(bounds.iter().flatten().any(|&(_, end)| end > AFTER_MARKS))
     }
 
-    /// Fails if the topic is another job's, or another clone's. Says whether it has marks.
-    async fn check_unused(&self, log: &ClonedLog) -> Result<bool, LogError> {
-        let Some(topic) = self.find(&log.name).await? else { return Ok(false) };
-        let bounds = self.all_bounds(&topic).await?;
-        let written = (0..).zip(bounds).find(|(_, (_, end))| *end > Offset::ZERO);
-        let is_same_size = topic.partitions == log.model.partitions;
-        let mark = match written {
-            Some((index, (start, end))) => {
-                self.call(move |it| it.mark_at(&topic, index, start, end)).await?
-            }
-            None => Some(log.mark.clone().into()),
-        };
-        if !is_same_size || mark.as_deref() != Some(log.mark.as_bytes()) {
-            return Err(invalid(format!(
-                "{} exists, and is not of a clone of this snapshot",
-                log.name
-            )));
+    /// Fails if the topic is another job's, or another clone's.
+    async fn check_unused(&self, log: &ClonedLog) -> Result<Found, LogError> {
+        let Some(topic) = self.find(&log.name).await? else { return Ok(Found::Nothing) };
+        if topic.partitions != log.model.partitions {
+            return Err(not_of_this_clone(log));
         }
-        Ok(written.is_some())
+        let written =
+            (0..).zip(self.all_bounds(&topic).await?).filter(|(_, (_, end))| *end > Offset::ZERO);
+        match written.min_by_key(|(_, (start, _))| *start) {
+            None => Ok(Found::Nothing),
+            Some((_, (start, _))) if start > KEPT_MARK => Ok(Found::Trimmed),
+            Some((index, (start, end))) => {
+                let mark =
+                    self.call(move |shared| shared.mark_at(&topic, index, start, end)).await?;
+                let is_own = mark.as_deref() == Some(log.mark.as_bytes());
+                is_own.then_some(Found::OwnMarks).ok_or_else(|| not_of_this_clone(log))
+            }
+        }
     }
 
     async fn make(&self, log: &ClonedLog) -> Result<Topic, LogError> {

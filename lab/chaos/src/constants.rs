@@ -28,6 +28,8 @@ pub(crate) const FAULT_RETRY_FOR: Duration = Duration::from_secs(8);
 pub(crate) const FAULT_RETRY_AFTER: Duration = Duration::from_millis(500);
 /// How long a fault waits for something that another fault may be preventing.
 pub(crate) const FAULT_WAIT: Duration = Duration::from_secs(12);
+/// A node is killed this soon after a step of a backup has begun, so mostly before it has ended.
+pub(crate) const KILL_IN_A_STEP_WITHIN_MS: u64 = 200;
 /// For the tasks of a node that half works to move. One that is only slow keeps them for about 20 s.
 pub(crate) const HALF_WORKING_WAIT: Duration = Duration::from_secs(60);
 /// Long enough for a request that is on its way to arrive.

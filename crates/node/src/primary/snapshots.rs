@@ -157,6 +157,8 @@ impl NewSnapshot {
             return Err(Refusal::new(Reason::Fenced, why));
         }
         let (pending, view) = (&state.snapshots, primary.writer.view());
+        // A store that was restored empty waits for a first record, and lacks none meanwhile.
+        let is_replaying = meta.replay.is_some_and(|it| Offset::ZERO < end && end < it.end);
         let problem = if previous == Some(id)
             || pending.exists(view.as_ref(), id)
             || pending.is_releasing(id)
@@ -165,7 +167,7 @@ impl NewSnapshot {
         } else if self.cut.is_some() {
             // An operator's request must not fail a job. If there is no room for it, it is released at once.
             return Ok(());
-        } else if !meta.owned || end < meta.ready_at || meta.replay.is_some_and(|it| end < it.end) {
+        } else if !meta.owned || end < meta.ready_at || is_replaying {
             "it is still being filled, so it can have no snapshot yet".into()
         } else if pending.count(view.as_ref()) >= MAX_SNAPSHOTS {
             format!(

@@ -5,6 +5,7 @@ mod handovers;
 mod large_segments;
 mod late_uploads;
 mod missing_files;
+mod named_snapshots;
 mod shared_link;
 mod snapshots;
 mod stripes;

@@ -24,7 +24,7 @@ struct Owner<'a> {
 }
 
 impl Rig {
-    async fn with_slow_manifests() -> Self {
+    pub(super) async fn with_slow_manifests() -> Self {
         let env = Env::seeded(1);
         let bucket = Arc::new(SlowManifests(env.clone(), Cloud::in_memory(env.clone())));
         Self::start(env.clone(), Storage::new(env, bucket)).await
@@ -61,21 +61,21 @@ impl Rig {
         self.description(request::Body::Peek(peek)).await.unwrap().snapshots
     }
 
-    async fn stored_ids(&self) -> Vec<u64> {
+    pub(super) async fn stored_ids(&self) -> Vec<u64> {
         self.stored_snapshots().await.iter().map(|snapshot| snapshot.id).collect()
     }
 
     /// Its keys, joined. 0 names no snapshot.
-    async fn keys_at(&self, snapshot: u64) -> Result<String, Reason> {
+    pub(super) async fn keys_at(&self, snapshot: u64) -> Result<String, Reason> {
         let answer = self.read("", wire::StoreRead { snapshot, ..Default::default() }).await;
         answer.map(|answer| keys(&answer).concat()).map_err(|refusal| refusal.reason())
     }
 
-    async fn file_paths(&self) -> Vec<String> {
+    pub(super) async fn file_paths(&self) -> Vec<String> {
         self.storage.list("files").await.unwrap().into_iter().map(|file| file.path).collect()
     }
 
-    async fn sleep(&self, seconds: u64) {
+    pub(super) async fn sleep(&self, seconds: u64) {
         self.env.sleep(Duration::from_secs(seconds)).await;
     }
 }

@@ -1,6 +1,7 @@
 //! Every fault. Each undoes what it did before it returns, and returns an error unless it took
 //! effect: a partition that delayed no bytes, or a failpoint that never triggered, is not counted.
 
+mod backups;
 mod dependencies;
 mod forged_requests;
 mod half_working;
@@ -163,6 +164,7 @@ pub(crate) static FAULTS: &[Fault] = &[
         Box::pin(half_working::kill_while_listings_are_slow(s))
     }),
     if_named("workers_cannot_reach_a_node", |s| Box::pin(half_working::cut_off_workers(s))),
+    if_named("node_kills_in_a_backup", |s| Box::pin(backups::kill_in_each_step(s))),
     if_named("stores_come_and_go", |s| Box::pin(side_jobs::come_and_go(s))),
     if_named("ranges_pass_deleted_rows", |s| Box::pin(side_jobs::pass_deleted_rows(s))),
 ];

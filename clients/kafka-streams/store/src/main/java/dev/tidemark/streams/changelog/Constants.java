@@ -57,10 +57,5 @@ public final class Constants {
   /** And to this many of all its stores, far below Kafka's 4 KiB for an offset's metadata. */
   static final int KEPT_CHECKPOINTS = 24;
 
-  /** {@code tidemark clone} begins each changelog with this many records that have this header. */
-  static final int CLONE_MARKS = 2;
-
-  static final String CLONE_MARK_HEADER = "tidemark-clone-origin";
-
   private Constants() {}
 }

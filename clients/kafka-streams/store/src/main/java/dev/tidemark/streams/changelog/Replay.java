@@ -221,10 +221,8 @@ public final class Replay {
     }
   }
 
-  /** A clone's store begins after its changelog's mark, so only one that is empty reads that. */
   private void checkNotCloneMark(ConsumerRecord<byte[], byte[]> record) {
-    if (record.offset() < Constants.CLONE_MARKS
-        && record.headers().lastHeader(Constants.CLONE_MARK_HEADER) != null) {
+    if (CloneMark.is(record)) {
       throw new Failure(
           Kind.CORRUPT,
           "it is empty, but its job is a clone, whose first rows are not in %s. Run its `tidemark clone` again, or `tidemark restore` it"

@@ -408,7 +408,9 @@ public record StoreOpener(
   private boolean isCovered(long epoch) {
     var store = access.client.describe(id);
     boolean covered =
-        store.getEpoch() == epoch && new LogCoverage(access, spec, id, changelog).covers(store);
+        store.getEpoch() == epoch
+            && !CloneMark.begins(access.log, changelog)
+            && new LogCoverage(access, spec, id, changelog).covers(store);
     // A newer owner's checkpoint would explain it all.
     if (access.client.describe(id).getEpoch() != epoch || !isOwner.getAsBoolean()) {
       throw new Failure(Kind.FENCED, "another owner has taken it during this open");

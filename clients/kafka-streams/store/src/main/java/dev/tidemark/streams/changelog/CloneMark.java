@@ -1,0 +1,31 @@
+package dev.tidemark.streams.changelog;
+
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * The record with which {@code tidemark clone} begins a changelog. The clone's first rows are in no
+ * changelog, and its store begins after the mark. So only a store that lacks them replays the mark.
+ */
+final class CloneMark {
+  private static final long OFFSET = 1;
+  private static final String HEADER = "tidemark-clone-origin";
+
+  private CloneMark() {}
+
+  static boolean is(ConsumerRecord<byte[], byte[]> record) {
+    return record.offset() <= OFFSET && record.headers().lastHeader(HEADER) != null;
+  }
+
+  static boolean begins(Changelogs log, TopicPartition changelog) {
+    var extent = log.extent(changelog);
+    for (long from = extent.start(); from == OFFSET && from < extent.end(); ) {
+      var batch = log.read(changelog, from, from + 1);
+      if (batch.records().stream().anyMatch(CloneMark::is)) {
+        return true;
+      }
+      from = batch.end();
+    }
+    return false;
+  }
+}

@@ -1,0 +1,136 @@
+//! Named snapshots, their copies, and restores.
+
+use bytes::Bytes;
+use tidemark_protocol::wire::{self, add_snapshot, reply, request, take_snapshot};
+use tidemark_protocol::{Reason, Refusal};
+
+use crate::{Rig, partition, reason, segment};
+
+const ID: u64 = 7;
+const COPY: u64 = 8;
+
+impl Rig {
+    /// Gives the store the row `a`, and a named snapshot of that.
+    async fn with_named_snapshot(self, lifetime_ms: u64) -> Self {
+        self.open(1, 0).await;
+        self.append(segment(1, 0, 1, &["a"], 1)).await;
+        let label =
+            Some(wire::SnapshotLabel { name: "name".into(), lifetime_ms, ..Default::default() });
+        let at = take_snapshot::Step::At(wire::Accept { epoch: 1, offset: 1 });
+        for step in [at, take_snapshot::Step::Complete(wire::Done {})].map(Some) {
+            let take =
+                wire::TakeSnapshot { partition: partition(), id: ID, label: label.clone(), step };
+            self.call(request::Body::TakeSnapshot(take.into())).await.unwrap();
+        }
+        self
+    }
+
+    async fn read_snapshot(&self, file: Option<u32>) -> Bytes {
+        let read = wire::ReadSnapshot { partition: partition(), id: ID, file, offset: 0 };
+        match self.call(request::Body::ReadSnapshot(read)).await {
+            Ok(reply::Body::SnapshotBytes(bytes)) => bytes,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    async fn add(&self, step: add_snapshot::Step) -> Result<Vec<u32>, Refusal> {
+        let add = wire::AddSnapshot { partition: partition(), id: COPY, step: Some(step) };
+        match self.call(request::Body::AddSnapshot(add.into())).await? {
+            reply::Body::SnapshotState(state) => Ok(state.missing_files),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    /// Offers the snapshot to its own partition, and gives the files that are missing.
+    async fn offer(&self) -> Vec<u32> {
+        let image = self.read_snapshot(None).await;
+        let offer = wire::SnapshotOffer { source: partition(), image, ..Default::default() };
+        self.add(add_snapshot::Step::Offer(offer)).await.unwrap()
+    }
+
+    /// Sends the first piece twice.
+    async fn send_file(&self, file: Bytes) -> Option<Reason> {
+        let send = |offset, bytes| {
+            self.add(add_snapshot::Step::Piece(wire::FilePiece { file: 0, offset, bytes }))
+        };
+        for bytes in [Bytes::new(), file.slice(..9), file.slice(..9)] {
+            send(0, bytes).await.unwrap();
+        }
+        reason(send(9, file.slice(9..)).await)
+    }
+
+    async fn restore(&self, id: u64, after_epoch: u64) -> Option<Reason> {
+        reason(
+            self.call(request::Body::Restore(wire::Restore {
+                partition: partition(),
+                id,
+                after_epoch,
+            }))
+            .await,
+        )
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_of_a_dropped_store_expires_though_the_node_that_took_it_is_gone() {
+    let rig = Rig::new().await.with_named_snapshot(3_600_000).await;
+    rig.drop_store(1).await;
+    let rig = rig.crash().await;
+    rig.sleep(3500).await;
+    assert_eq!((rig.stored_ids().await, rig.file_paths().await.len()), (vec![ID], 1));
+    rig.sleep(300).await;
+    assert_eq!((rig.stored_ids().await, rig.file_paths().await.len()), (vec![], 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_answer_that_nobody_wants_leaves_no_snapshot_and_does_not_fail_its_owner() {
+    let rig = Rig::new().await;
+    rig.open(1, 0).await;
+    let cut = Some(wire::Cut { request: 5, ..Default::default() }.into());
+    assert_eq!(
+        rig.append(wire::Append { snapshot: ID, cut, ..segment(1, 0, 0, &[], 0) }).await,
+        None
+    );
+    assert_eq!((rig.describe().await.unwrap().last_snapshot, rig.stored_ids().await), (ID, vec![]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_takes_only_sound_files_and_one_that_stops_leaves_none() {
+    let rig = Rig::new().await.with_named_snapshot(0).await;
+    let (file, original) = (rig.read_snapshot(Some(0)).await, rig.file_paths().await);
+    assert_eq!(rig.offer().await, [0]);
+    assert_eq!(rig.send_file(vec![1; file.len()].into()).await, Some(Reason::Corrupt));
+    assert_eq!(rig.offer().await, [0]);
+    assert_eq!(rig.send_file(file.clone()).await, None);
+    assert_eq!(rig.file_paths().await.len(), 2);
+    rig.sleep(600).await;
+    assert_eq!(rig.file_paths().await, original);
+
+    assert_eq!(rig.offer().await, [0]);
+    assert_eq!(rig.send_file(file).await, None);
+    assert!(rig.offer().await.is_empty());
+    rig.storage.delete(&original).await.unwrap();
+    rig.sleep(600).await;
+    let rig = rig.crash().await;
+    assert_eq!(rig.restore(COPY, 1).await, None);
+    assert_eq!(rig.keys_at(0).await, Ok("a".into()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_waits_for_a_restore_and_neither_the_owner_nor_a_late_request_follows_it() {
+    let rig = Rig::with_slow_manifests().await.with_named_snapshot(0).await;
+    rig.append(segment(1, 1, 2, &["b"], 1)).await;
+    assert_eq!(tokio::join!(biased; rig.restore(ID, 1), rig.keys_at(0)), (None, Ok("a".into())));
+    assert_eq!(rig.append(segment(1, 1, 2, &["b"], 1)).await, Some(Reason::Fenced));
+    assert_eq!(rig.restore(ID, 1).await, Some(Reason::Fenced));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_is_restored_empty_can_have_a_snapshot_before_its_first_record() {
+    let rig = Rig::new().await;
+    let take =
+        |epoch, snapshot| rig.append(wire::Append { snapshot, ..segment(epoch, 0, 0, &[], 0) });
+    assert_eq!(take(rig.open(1, 0).await.epoch, ID).await, None);
+    assert_eq!(rig.restore(ID, 1).await, None);
+    assert_eq!(take(rig.open(2, 0).await.epoch, COPY).await, None);
+}
