@@ -187,3 +187,36 @@ impl Window {
 fn time_at(size_bytes: u64, bytes_per_s: u64) -> Duration {
     Duration::from_secs_f64(size_bytes as f64 / bytes_per_s.max(1) as f64)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_standby_gets_nothing_while_a_primary_has_downloads_waiting() {
+        let budget = FillBudget::new(Env::seeded(1));
+        budget.state.lock().is_wanted[Urgency::Reads as usize] = true;
+        assert_eq!(budget.try_start(Urgency::Spare, 1), Err(None));
+        budget.leave(Urgency::Reads);
+        assert_eq!(budget.try_start(Urgency::Spare, 1), Ok(()));
+    }
+
+    /// Each request waits for 0.1 s, and then carries at most 80 MB/s.
+    #[test]
+    fn the_window_fills_a_fast_link_and_queues_little_at_a_slow_one() {
+        const FILE_BYTES: u64 = 32 << 20;
+        for link_bytes_per_s in [20e6, 150e6, 630e6, 1250e6] {
+            let mut window = Window::new();
+            for finished in 0..200 {
+                while window.fits(FILE_BYTES) {
+                    window.add(FILE_BYTES);
+                }
+                let queued_s = window.used_bytes as f64 / link_bytes_per_s;
+                let alone_s = 0.1 + FILE_BYTES as f64 / 80e6;
+                assert!(finished < 50 || (alone_s..4.0).contains(&queued_s), "{queued_s} s");
+                window.note_time(FILE_BYTES, Duration::from_secs_f64(queued_s.max(alone_s)));
+                window.remove(FILE_BYTES);
+            }
+        }
+    }
+}
