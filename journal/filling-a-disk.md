@@ -56,6 +56,10 @@ the window fills a link, and no gain. **No part was measured by itself,** nor wa
 After the release, the target had 2 s for the last files. It is now asked again for as long as one comes every 10 s, while the old primary serves the reads.
 Segments wait meanwhile, which is why there is a limit at all.
 
+`rolling-restart --scale 0.05 --seconds 120 --link 75MB` ran twice, and no read waited for a GET in either. With the caches on tmpfs, the longest pause was 65 ms,
+and the worst 5 s had a p99 of 22 ms, where the target is 10. On a disk that other work shared, tasks fell up to 5.9 s behind, from 17 s after the last restart.
+Their reads waited for that disk. We did not find out who was using it.
+
 ## What grew too fast
 
 | what | now |
