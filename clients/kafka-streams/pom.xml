@@ -14,6 +14,7 @@
   <modules>
     <module>../parent</module>
     <module>../java</module>
+    <module>../harness</module>
     <module>store</module>
     <module>jar</module>
     <module>spring-example</module>

@@ -4,20 +4,13 @@ import static java.util.stream.Collectors.toMap;
 
 import java.io.IOException;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse.BodyHandlers;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -26,13 +19,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /** Brokers, Tidemark nodes and a job's instances, as processes on this machine. */
-final class LocalCluster implements AutoCloseable {
-  static final String LISTENING = "listening on ";
-  static final String CLASS_PATH = System.getProperty("java.class.path");
-
-  /** JVM options that start faster and use less memory, at the cost of peak speed. */
-  static final String SMALL_JVM = "-Xmx512m -XX:+UseSerialGC -XX:TieredStopAtLevel=1";
-
+final class LocalCluster extends ProcessGroup {
   /** For an instance in a benchmark. */
   static final String TIMED_JVM = "-Xmx2g";
 
@@ -61,19 +48,14 @@ final class LocalCluster implements AutoCloseable {
     }
   }
 
-  final Path dir;
   final String kafka;
   final Admin admin;
   final ChildProcess storage;
   final List<ChildProcess> brokers = new ArrayList<>();
   final List<ChildProcess> nodes = new ArrayList<>();
   private final List<String> nodeAddresses = new ArrayList<>();
-  private final List<ChildProcess> children = new CopyOnWriteArrayList<>();
   private final List<DelayProxy> proxies = new ArrayList<>();
   private final Plan plan;
-
-  /** Keeps the folder after closing, to debug a failed test. */
-  volatile boolean isKept;
 
   /** Of the instances that are started from now on. */
   String instanceClassPath = CLASS_PATH;
@@ -85,19 +67,11 @@ final class LocalCluster implements AutoCloseable {
 
   /** The same, with nodes that are a {@code roundTrip} away. */
   LocalCluster(Path parent, Plan plan, Duration roundTrip) throws Exception {
-    this.dir = Files.createTempDirectory(Files.createDirectories(parent), "tidemark-example");
+    super(parent);
     this.plan = plan;
-    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     kafka = startBrokers();
     storage = tidemark("s3", "s3 --dir {dir} --listen 127.0.0.1:0 " + plan.s3);
-    String s3 = storage.await(LISTENING);
-    URI bucket = URI.create("http://" + s3 + "/tidemark");
-    HttpRequest create =
-        HttpRequest.newBuilder(bucket).PUT(HttpRequest.BodyPublishers.noBody()).build();
-    HttpClient.newBuilder()
-        .version(HttpClient.Version.HTTP_1_1)
-        .build()
-        .send(create, BodyHandlers.discarding());
+    URI bucket = createBucket(storage, "tidemark");
     for (int i = 0; i < plan.nodeCount; i++) {
       nodeAddresses.add(PortReservations.reserve());
       // The default disk cache is outside the cluster's folder.
@@ -120,10 +94,9 @@ final class LocalCluster implements AutoCloseable {
 
   /** A broker and nodes that were started by hand. Only the instances are its own. */
   LocalCluster(Path parent, Plan plan, String kafka, String nodes) throws IOException {
-    this.dir = Files.createTempDirectory(Files.createDirectories(parent), "tidemark-example");
+    super(parent);
     this.plan = plan;
     this.kafka = kafka;
-    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     storage = null;
     nodeAddresses.addAll(List.of(nodes.split(",")));
     admin = Admin.create(Map.of("bootstrap.servers", kafka));
@@ -144,10 +117,6 @@ final class LocalCluster implements AutoCloseable {
       brokers.add(example("broker-" + id, plan.brokerJava, words));
     }
     return String.join(",", addresses);
-  }
-
-  static Path folder(Options options) {
-    return Path.of(options.find("dir").orElse(System.getProperty("java.io.tmpdir")));
   }
 
   String nodeAddresses() {
@@ -246,44 +215,8 @@ final class LocalCluster implements AutoCloseable {
         job + " to commit " + events + " events; see " + dir, () -> committed(job) >= events);
   }
 
-  private ChildProcess tidemark(String name, String words) throws Exception {
-    String binary = System.getProperty("tidemark.binary", System.getenv("TIDEMARK_BINARY"));
-    return start(name, List.of(binary), words);
-  }
-
   private ChildProcess example(String name, String java, String words) throws Exception {
     return java(name, java, CLASS_PATH, Main.class.getName(), words);
-  }
-
-  /** Starts any Java program. */
-  ChildProcess java(String name, String java, String classPath, String main, String words)
-      throws Exception {
-    List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(List.of(java.split(" ")));
-    // RocksDB unpacks its library there, and a process that is killed leaves it behind.
-    command.add("-Djava.io.tmpdir=" + Files.createDirectories(dir.resolve(name)));
-    command.addAll(List.of("-cp", classPath, main));
-    return start(name, command, words);
-  }
-
-  private ChildProcess start(String name, List<String> program, String words) throws Exception {
-    List<String> command = new ArrayList<>(program);
-    for (String word : words.trim().split(" +")) {
-      command.add(word.replace("{dir}", dir.resolve(name).toString()));
-    }
-    ChildProcess child = new ChildProcess(command, dir.resolve(name + ".log"));
-    children.add(child);
-    return child;
-  }
-
-  /** Deletes the folder of a process that has ended. */
-  void wipe(String name) {
-    try (Stream<Path> paths = Files.walk(dir.resolve(name))) {
-      paths.sorted(Comparator.reverseOrder()).forEach(path -> path.toFile().delete());
-    } catch (IOException gone) {
-      // It had none.
-    }
   }
 
   @Override
@@ -291,12 +224,7 @@ final class LocalCluster implements AutoCloseable {
     if (admin != null) {
       admin.close(Duration.ofSeconds(1));
     }
-    for (int last = children.size() - 1; last >= 0; last--) {
-      children.get(last).kill();
-    }
+    super.close();
     proxies.forEach(DelayProxy::close);
-    if (!isKept) {
-      wipe("");
-    }
   }
 }

@@ -1,7 +1,6 @@
 package dev.tidemark.example;
 
 import java.util.List;
-import java.util.Optional;
 
 /** What {@code scripts/kafka-example} runs. */
 public final class Main {
@@ -58,7 +57,7 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    dieWithParent();
+    ProcessGroup.dieWithParent();
     List<String> words = List.of(arguments.length == 0 ? new String[] {"demo"} : arguments);
     List<String> rest = words.subList(1, words.size());
     try {
@@ -80,13 +79,5 @@ public final class Main {
       System.exit(1);
     }
     System.exit(0);
-  }
-
-  /** No process outlives the harness that started it, if one did. */
-  private static void dieWithParent() {
-    Runnable die = () -> Runtime.getRuntime().halt(1);
-    Optional.ofNullable(System.getenv("TIDEMARK_PARENT"))
-        .map(pid -> ProcessHandle.of(Long.parseLong(pid)))
-        .ifPresent(parent -> parent.ifPresentOrElse(alive -> alive.onExit().thenRun(die), die));
   }
 }

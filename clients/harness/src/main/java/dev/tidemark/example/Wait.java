@@ -5,13 +5,13 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.TimeoutException;
 
 /** Waiting for other processes. */
-final class Wait {
+public final class Wait {
   /** Long enough for a busy machine. */
-  static final Duration TIMEOUT = Duration.ofMinutes(5);
+  public static final Duration TIMEOUT = Duration.ofMinutes(5);
 
   private Wait() {}
 
-  static void until(String what, Callable<Boolean> holds) throws Exception {
+  public static void until(String what, Callable<Boolean> holds) throws Exception {
     for (long start = System.nanoTime(); !holds.call(); pause(Duration.ofMillis(50))) {
       if (System.nanoTime() - start > TIMEOUT.toNanos()) {
         throw new TimeoutException("waited in vain for " + what);
@@ -19,7 +19,7 @@ final class Wait {
     }
   }
 
-  static void pause(Duration duration) {
+  public static void pause(Duration duration) {
     try {
       Thread.sleep(duration.toMillis());
     } catch (InterruptedException interrupted) {

@@ -7,11 +7,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /** A child process, across restarts. All its output goes to one file. */
-final class ChildProcess {
+public final class ChildProcess {
   /** Linux sends the parent-death signal when the thread that started the child ends. */
   private static final ExecutorService PARENT =
       Executors.newSingleThreadExecutor(
@@ -25,22 +26,24 @@ final class ChildProcess {
   private static final int KILLED = 128 + 9;
 
   /** Runs before each start that follows a kill. */
-  volatile Runnable afterKill = () -> {};
+  public volatile Runnable afterKill = () -> {};
 
   private final ProcessBuilder builder;
   private final Path log;
   private volatile Process process;
   private int starts;
 
-  ChildProcess(List<String> command, Path log) throws Exception {
+  public ChildProcess(List<String> command, Map<String, String> environment, Path log)
+      throws Exception {
     this.log = log;
     builder = new ProcessBuilder(command).redirectErrorStream(true);
     builder.redirectOutput(Redirect.appendTo(log.toFile()));
+    builder.environment().putAll(environment);
     builder.environment().put("TIDEMARK_PARENT", String.valueOf(ProcessHandle.current().pid()));
     start();
   }
 
-  void start() throws Exception {
+  public void start() throws Exception {
     if (process != null && !process.isAlive() && process.exitValue() == KILLED) {
       afterKill.run();
     }
@@ -48,12 +51,12 @@ final class ChildProcess {
     starts++;
   }
 
-  int starts() {
+  public int starts() {
     return starts;
   }
 
   /** The rest of each line that starts with {@code start}. */
-  List<String> said(String start) throws IOException {
+  public List<String> said(String start) throws IOException {
     return output()
         .lines()
         .filter(line -> line.startsWith(start))
@@ -62,12 +65,12 @@ final class ChildProcess {
   }
 
   /** Waits for a line that starts with {@code start}, and returns the rest of the first one. */
-  String await(String start) throws Exception {
+  public String await(String start) throws Exception {
     return await(start, 0);
   }
 
   /** The same, skipping the first {@code earlier} such lines. */
-  String await(String start, int earlier) throws Exception {
+  public String await(String start, int earlier) throws Exception {
     Wait.until(
         "\"" + start + "\" in " + log,
         () -> {
@@ -82,12 +85,12 @@ final class ChildProcess {
   }
 
   /** Waits until it ends, and gives its output if it has succeeded. */
-  String result() throws Exception {
+  public String result() throws Exception {
     return resultAllowing(0);
   }
 
   /** As {@link #result}, but this exit code is no failure either. */
-  String resultAllowing(int exitCode) throws Exception {
+  public String resultAllowing(int exitCode) throws Exception {
     Wait.until("the end of " + log, () -> !isAlive());
     if (process.exitValue() != 0 && process.exitValue() != exitCode) {
       throw new IOException("it has failed, and " + log + " says:\n" + output());
@@ -95,27 +98,27 @@ final class ChildProcess {
     return output();
   }
 
-  String output() throws IOException {
+  public String output() throws IOException {
     String text = new String(Files.readAllBytes(log), StandardCharsets.UTF_8);
     return text.substring(0, text.lastIndexOf('\n') + 1);
   }
 
   /** Prints its first warnings, which may explain a bad result. */
-  void showWarnings() throws IOException {
+  public void showWarnings() throws IOException {
     var warnings = output().lines().filter(line -> line.matches(".* (WARN|ERROR) .*"));
     warnings.limit(3).forEach(line -> System.out.println("  " + line));
   }
 
-  boolean isAlive() {
+  public boolean isAlive() {
     return process.isAlive();
   }
 
-  Duration cpu() {
+  public Duration cpu() {
     return process.info().totalCpuDuration().orElseThrow();
   }
 
   /** How much of that a JVM's garbage collector has taken, by Linux's count for each thread. */
-  Duration garbageCollectionCpu() throws IOException {
+  public Duration garbageCollectionCpu() throws IOException {
     long nanos = 0;
     try (var threads = Files.newDirectoryStream(Path.of("/proc/" + process.pid() + "/task"))) {
       for (Path thread : threads) {
@@ -131,7 +134,7 @@ final class ChildProcess {
     return Duration.ofNanos(nanos);
   }
 
-  void kill() {
+  public void kill() {
     process.destroyForcibly();
     while (isAlive()) {
       Wait.pause(Duration.ofMillis(5));
@@ -139,12 +142,12 @@ final class ChildProcess {
   }
 
   /** Sends SIGTERM, and waits until it has ended. */
-  void stop() throws Exception {
+  public void stop() throws Exception {
     process.destroy();
     Wait.until("the end of " + log, () -> !isAlive());
   }
 
-  void signal(String name) throws Exception {
+  public void signal(String name) throws Exception {
     new ProcessBuilder("sh", "-c", "kill -" + name + " " + process.pid()).start().waitFor();
   }
 }

@@ -8,11 +8,11 @@ import java.util.Optional;
 import java.util.Properties;
 
 /** A command's {@code --name value} pairs, and its {@code property=value} words. */
-final class Options {
+public final class Options {
   private final Map<String, String> values = new HashMap<>();
   private final Properties properties = new Properties();
 
-  Options(List<String> words, String... known) {
+  public Options(List<String> words, String... known) {
     for (Iterator<String> rest = words.iterator(); rest.hasNext(); ) {
       String word = rest.next();
       if (word.startsWith("--") && List.of(known).contains(word.substring(2)) && rest.hasNext()) {
@@ -26,24 +26,24 @@ final class Options {
     }
   }
 
-  Optional<String> find(String name) {
+  public Optional<String> find(String name) {
     return Optional.ofNullable(values.get(name));
   }
 
-  String text(String name) {
+  public String text(String name) {
     return find(name).orElseThrow(() -> new IllegalArgumentException("--" + name + " is needed"));
   }
 
-  int number(String name, int otherwise) {
+  public int number(String name, int otherwise) {
     return find(name).map(Integer::parseInt).orElse(otherwise);
   }
 
-  Properties properties() {
+  public Properties properties() {
     return properties;
   }
 
   /** The properties as they were given, to pass on. */
-  String propertyWords() {
+  public String propertyWords() {
     return String.join(" ", properties.entrySet().stream().map(Object::toString).toList());
   }
 }

@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Reserves loopback ports for servers that start later, or that restart. */
-final class PortReservations {
+public final class PortReservations {
   private static final String HOST = "127.0.0.1";
   private static final List<Socket> RESERVED = new ArrayList<>();
 
@@ -17,7 +17,7 @@ final class PortReservations {
    * Keeps the port bound until this process ends, so that no other process gets it. Linux still
    * lets the server listen there. On other systems the port is only checked to be free.
    */
-  static synchronized String reserve() throws IOException {
+  public static synchronized String reserve() throws IOException {
     Socket socket = new Socket();
     socket.setReuseAddress(true);
     socket.bind(new InetSocketAddress(HOST, 0));
