@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.RunnableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.flink.api.common.JobID;
 import org.apache.flink.core.execution.SavepointFormatType;
 import org.apache.flink.runtime.checkpoint.CheckpointType;
@@ -163,12 +164,34 @@ class CheckpointTest {
     var ofAnotherRun = snapshot(job.sync(restored), 2, CheckpointType.CHECKPOINT);
     job.id = own;
 
-    // This attempt dies before it hears that its checkpoint has completed.
-    var next = snapshot(job.sync(restored), 4, CheckpointType.CHECKPOINT);
-    var last = job.checkpoint(job.sync(next), 5);
-    var kept = snapshotsOf(restored, savepoint, ofAnotherRun, next, last);
+    var kept =
+        snapshotsOf(restored, savepoint, ofAnotherRun, job.checkpoint(job.sync(restored), 4));
     DevCluster.await("the sweep", () -> kept.containsAll(job.storedSnapshots()));
     assertEquals(kept, job.storedSnapshots());
+  }
+
+  @Test
+  void snapshotsThatADeadJobManagerForgotAreReleasedButNotThoseOfAnUnclaimedCheckpoint()
+      throws Exception {
+    sample.write(1);
+    var unclaimed = snapshot(subtask, 1, CheckpointType.CHECKPOINT);
+    var attempt = job.sync(unclaimed);
+    var forgotten = snapshot(attempt, 2, CheckpointType.FULL_CHECKPOINT);
+    var successor = job.sync(job.checkpoint(attempt, 3));
+    var number = new AtomicLong(3);
+    while (number.get() < 8) {
+      job.checkpoint(successor, number.incrementAndGet());
+    }
+    assertTrue(job.storedSnapshots().containsAll(snapshotsOf(forgotten)), "Flink may retain it");
+    DevCluster.await(
+        "the sweep",
+        () -> {
+          var last = job.checkpoint(successor, number.incrementAndGet());
+          job.sharedState.unregisterUnusedState(number.get());
+          var stored = job.storedSnapshots();
+          assertTrue(stored.containsAll(snapshotsOf(unclaimed, last)));
+          return stored.equals(snapshotsOf(unclaimed, last));
+        });
   }
 
   @Test

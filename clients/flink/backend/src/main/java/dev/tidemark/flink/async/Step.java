@@ -33,7 +33,7 @@ interface Step {
   /** {@code result} gets the row's value, or null. */
   static Step get(Partition partition, byte[] key, Function<byte[], Object> result) {
     return reads -> {
-      var known = partition.peek(key);
+      var known = partition.readKnown(key);
       if (known != null) {
         return new Done(result.apply(known.value));
       }
@@ -45,6 +45,10 @@ interface Step {
   static Step page(
       Partition partition, Range range, int limit, Function<ReadBatch.Page, Step> next) {
     return reads -> {
+      var known = partition.readKnown(range, limit);
+      if (known != null) {
+        return next.apply(known).run(reads);
+      }
       var page = reads.range(partition, range, false, limit);
       return later -> next.apply(page.get()).run(later);
     };

@@ -76,7 +76,7 @@ public final class CheckpointRestore<K> {
       if (isInPlace(source, stores)) {
         snapshots.putAll(source.snapshots);
       }
-      sweeper.inherit(source.checkpoint, source.metadata.abandoned());
+      sweeper.inherit(source.checkpoint, source.metadata.ownership());
     }
     stores.open(retentionsMs, snapshots);
     for (var source : sources) {

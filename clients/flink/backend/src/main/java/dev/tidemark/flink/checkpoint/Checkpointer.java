@@ -57,16 +57,18 @@ public final class Checkpointer<K> {
     if (catalog.names().isEmpty()) {
       return DoneFuture.of(SnapshotResult.empty());
     }
-    long id = type.isSavepoint() ? Snapshots.newId() : sweeper.beginCheckpoint(checkpoint);
-    var metadata = Metadata.of(stores, catalog, keys, sweeper.unswept());
     boolean mayReuse =
         type.getSharingFilesStrategy() == SnapshotType.SharingFilesStrategy.FORWARD_BACKWARD;
+    long id =
+        type.isSavepoint() ? Snapshots.newId() : sweeper.beginCheckpoint(checkpoint, !mayReuse);
+    var metadata =
+        Metadata.of(stores, catalog, keys, sweeper.ownership(checkpoint, type.isSavepoint()));
     var all = new LinkedHashMap<Shard, ShardSnapshot>();
     var changed = new ArrayList<Shard>();
     for (var shard : stores.shards()) {
       shard.check();
       var last = latest.get(shard);
-      if (mayReuse && last != null && last.standsFor(shard)) {
+      if (mayReuse && last != null && last.standsFor(shard) && !sweeper.isWitness(last.path)) {
         all.put(shard, last);
       } else if (!shard.isUntouched()) {
         all.put(shard, new ShardSnapshot(shard, id, last));
@@ -87,7 +89,7 @@ public final class Checkpointer<K> {
     if (snapshots != null) {
       unconfirmed.headMap(checkpoint, true).clear();
       snapshots.forEach(snapshot -> snapshot.confirm(stores.snapshots()));
-      sweeper.onCheckpointComplete();
+      sweeper.onCheckpointComplete(snapshots);
     }
   }
 

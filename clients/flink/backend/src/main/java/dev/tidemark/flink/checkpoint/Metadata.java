@@ -20,7 +20,7 @@ record Metadata<K>(
     StoreNames names,
     int groupsPerShard,
     Map<Integer, Long> retentionsMs,
-    List<AbandonedCheckpoints> abandoned,
+    SnapshotSweeper.Ownership ownership,
     List<Schema> schemas,
     KeyedBackendSerializationProxy<K> serializers) {
   /** "TDMK". */
@@ -31,10 +31,7 @@ record Metadata<K>(
 
   /** Call it on the task's thread. */
   static <K> Metadata<K> of(
-      Stores stores,
-      Catalog catalog,
-      TypeSerializer<K> keys,
-      List<AbandonedCheckpoints> abandoned) {
+      Stores stores, Catalog catalog, TypeSerializer<K> keys, SnapshotSweeper.Ownership ownership) {
     var schemas = catalog.schemas();
     var serializers =
         new KeyedBackendSerializationProxy<>(
@@ -43,7 +40,7 @@ record Metadata<K>(
         stores.names,
         stores.layout.groupsPerShard(),
         stores.retentionsMs(),
-        abandoned,
+        ownership,
         schemas,
         serializers);
   }
@@ -59,12 +56,8 @@ record Metadata<K>(
       out.writeInt(store.getKey());
       out.writeLong(store.getValue());
     }
-    out.writeInt(abandoned.size());
-    for (var checkpoints : abandoned) {
-      out.writeInt(checkpoints.jobTag());
-      out.writeLong(checkpoints.after());
-      out.writeLong(checkpoints.before());
-    }
+    out.writeInt(ownership.ids().jobTag());
+    out.writeLong(ownership.after());
     serializers.write(out);
     for (var schema : schemas) {
       out.writeInt(schema.keyGroups().getStartKeyGroup());
@@ -88,17 +81,14 @@ record Metadata<K>(
     for (int left = in.readInt(); left > 0; left--) {
       retentionsMs.put(in.readInt(), in.readLong());
     }
-    var abandoned = new ArrayList<AbandonedCheckpoints>();
-    for (int left = in.readInt(); left > 0; left--) {
-      abandoned.add(new AbandonedCheckpoints(in.readInt(), in.readLong(), in.readLong()));
-    }
+    var ownership = new SnapshotSweeper.Ownership(new SnapshotIds(in.readInt()), in.readLong());
     var serializers = new KeyedBackendSerializationProxy<K>(userCode);
     serializers.read(in);
     var schemas = new ArrayList<Schema>();
     for (var meta : serializers.getStateMetaInfoSnapshots()) {
       schemas.add(new Schema(KeyGroupRange.of(in.readInt(), in.readInt()), meta, in.readBoolean()));
     }
-    return new Metadata<>(names, groupsPerShard, retentionsMs, abandoned, schemas, serializers);
+    return new Metadata<>(names, groupsPerShard, retentionsMs, ownership, schemas, serializers);
   }
 
   static IOException foreign() {

@@ -1,96 +1,145 @@
 package dev.tidemark.flink.checkpoint;
 
 import dev.tidemark.client.Wire;
+import dev.tidemark.flink.cluster.SnapshotPath;
 import dev.tidemark.flink.store.Stores;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import org.apache.flink.api.common.JobID;
 import org.apache.flink.util.concurrent.FutureUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Releases the snapshots of {@link AbandonedCheckpoints}.
+ * Releases the snapshots that a failure has hidden from Flink. After a restore it sweeps twice:
  *
- * <p>It waits until a checkpoint of this subtask has completed. Before that the subtask may be a
- * zombie, and the checkpoints that it takes for abandoned may be its successor's.
+ * <ol>
+ *   <li>Once a checkpoint of this attempt has completed, which shows that it is no zombie. Those
+ *       between the restored checkpoint and its first can then never complete. A TaskManager may
+ *       have died after it took their snapshots.
+ *   <li>Once Flink has released a snapshot of that checkpoint. All of earlier attempts are then
+ *       subsumed, and none of their snapshots is shared with later ones. A JobManager may have died
+ *       before it released them.
+ * </ol>
  */
 public final class SnapshotSweeper {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotSweeper.class);
 
+  /**
+   * The job's checkpoints after this number are its own to discard. Earlier ones may be a user's.
+   */
+  record Ownership(SnapshotIds ids, long after) {}
+
   private final Stores stores;
-  private final int jobTag;
+  private final SnapshotIds ids;
+  private long restored;
+  private long ownedAfter = Long.MAX_VALUE;
 
-  /** Each checkpoint records them, so that a later attempt goes on where this one fails. */
-  private final Set<AbandonedCheckpoints> unswept = ConcurrentHashMap.newKeySet();
+  /** This attempt's first checkpoint. */
+  private long first = -1;
 
-  private long restoredCheckpoint;
-  private boolean hasCheckpointed;
-  private CompletableFuture<?> sweep = CompletableFuture.completedFuture(null);
+  /** A snapshot of its first completed one. */
+  private SnapshotPath witness;
 
-  /** {@code restoredCheckpoint} is 0 for none. */
-  public SnapshotSweeper(
-      Stores stores, JobID job, String checkpointDirectory, long restoredCheckpoint) {
+  /** The checkpoints between this and {@link #first} have been swept. */
+  private volatile long sweptAfter;
+
+  private CompletableFuture<?> running = FutureUtils.completedVoidFuture();
+
+  /** {@code restored} is the checkpoint's number, or 0 for none. */
+  public SnapshotSweeper(Stores stores, JobID job, String checkpointDirectory, long restored) {
     this.stores = stores;
-    this.restoredCheckpoint = restoredCheckpoint;
-    jobTag = AbandonedCheckpoints.jobTag(job, checkpointDirectory);
+    this.restored = restored;
+    ids = SnapshotIds.of(job, checkpointDirectory);
   }
 
-  void inherit(long checkpoint, List<AbandonedCheckpoints> abandoned) {
-    restoredCheckpoint = Math.max(restoredCheckpoint, checkpoint);
-    unswept.addAll(abandoned);
+  void inherit(long checkpoint, Ownership earlier) {
+    restored = Math.max(restored, checkpoint);
+    if (earlier.ids.equals(ids)) {
+      ownedAfter = earlier.after;
+    }
   }
 
   /** Returns the id for the checkpoint's snapshots. */
-  long beginCheckpoint(long checkpoint) {
-    var skipped = new AbandonedCheckpoints(jobTag, restoredCheckpoint, checkpoint);
-    if (!hasCheckpointed && !skipped.isEmpty()) {
-      unswept.add(skipped);
+  long beginCheckpoint(long checkpoint, boolean isForcedFull) {
+    if (first < 0) {
+      first = checkpoint;
+      sweptAfter = checkpoint - 1;
+      // Flink forces a full checkpoint if the job has not claimed the one that it restored.
+      ownedAfter = isForcedFull ? restored : Math.min(ownedAfter, restored);
     }
-    hasCheckpointed = true;
-    return AbandonedCheckpoints.newSnapshotId(jobTag, checkpoint);
+    return ids.next(checkpoint);
   }
 
-  List<AbandonedCheckpoints> unswept() {
-    return List.copyOf(unswept);
+  /** What a job owns that restores this checkpoint or savepoint. */
+  Ownership ownership(long checkpoint, boolean isSavepoint) {
+    return new Ownership(ids, isSavepoint ? checkpoint : ownedAfter);
+  }
+
+  /** Later checkpoints must not share it, or an idle job would never release it. */
+  boolean isWitness(SnapshotPath snapshot) {
+    return snapshot.equals(witness);
   }
 
   /** Starts a sweep if one is due. One that fails is repeated after the next checkpoint. */
-  void onCheckpointComplete() {
-    var abandoned = unswept();
-    if (abandoned.isEmpty() || !sweep.isDone()) {
+  void onCheckpointComplete(List<ShardSnapshot> taken) {
+    if (sweptAfter <= ownedAfter || !running.isDone()) {
       return;
     }
-    var shards = stores.shards().stream().map(shard -> sweep(shard.id, abandoned)).toList();
-    sweep =
-        FutureUtils.completeAll(shards)
-            .whenComplete(
-                (done, thrown) -> {
-                  if (thrown == null) {
-                    abandoned.forEach(unswept::remove);
-                  } else {
-                    LOG.warn(
-                        "Could not yet release the snapshots of failed checkpoints: {}",
-                        thrown.getMessage());
-                  }
+    if (witness == null && !taken.isEmpty()) {
+      witness = taken.get(0).path;
+    }
+    var isSubsumed =
+        witness == null ? CompletableFuture.completedFuture(false) : isReleased(witness);
+    running =
+        isSubsumed
+            .thenCompose(all -> sweepAfter(all ? ownedAfter : restored))
+            .exceptionally(
+                thrown -> {
+                  LOG.warn(
+                      "Could not yet look for the snapshots of lost checkpoints: {}",
+                      thrown.getMessage());
+                  return null;
                 });
   }
 
-  private CompletableFuture<Void> sweep(
-      Wire.Partition partition, List<AbandonedCheckpoints> abandoned) {
-    var snapshots = stores.snapshots();
-    return snapshots
-        .list(partition)
-        .thenCompose(
+  /** A later one must be there, or the manifest may be one that was put back from a backup. */
+  private CompletableFuture<Boolean> isReleased(SnapshotPath snapshot) {
+    return list(snapshot.partition())
+        .thenApply(
             all ->
-                FutureUtils.waitForAll(
-                    all.stream()
-                        .map(Wire.Snapshot::getId)
-                        .filter(
-                            id -> abandoned.stream().anyMatch(checkpoints -> checkpoints.took(id)))
-                        .map(id -> snapshots.release(partition, id, true))
-                        .toList()));
+                !all.contains(snapshot.id())
+                    && all.stream()
+                        .anyMatch(
+                            id ->
+                                ids.checkpoint(id)
+                                    > Math.max(first, ids.checkpoint(snapshot.id()))));
+  }
+
+  private CompletableFuture<Void> sweepAfter(long after) {
+    if (sweptAfter <= after) {
+      return FutureUtils.completedVoidFuture();
+    }
+    var shards = stores.shards().stream().map(shard -> sweep(shard.id, after)).toList();
+    return FutureUtils.completeAll(shards).thenRun(() -> sweptAfter = after);
+  }
+
+  private CompletableFuture<Void> sweep(Wire.Partition partition, long after) {
+    return list(partition)
+        .thenCompose(
+            all -> {
+              var lost =
+                  all.stream()
+                      .filter(id -> after < ids.checkpoint(id) && ids.checkpoint(id) < first);
+              return FutureUtils.waitForAll(
+                  lost.map(id -> stores.snapshots().release(partition, id, true)).toList());
+            });
+  }
+
+  private CompletableFuture<List<Long>> list(Wire.Partition partition) {
+    return stores
+        .snapshots()
+        .list(partition)
+        .thenApply(all -> all.stream().map(Wire.Snapshot::getId).toList());
   }
 }

@@ -19,16 +19,14 @@ import org.slf4j.LoggerFactory;
 /**
  * Releases snapshots in the background, for the whole process.
  *
- * <p>A release first goes with its partition's next flush, which costs no PUT. It is repeated after
- * a minute, and from then on until a node confirms that it is durable. A process that exits in good
- * order repeats the unconfirmed ones first.
+ * <p>A release is repeated until a node confirms that it is durable, and once more when the process
+ * exits. It costs a PUT. Letting it wait for the next flush would save that, but a crash within the
+ * minute could then lose it.
  */
 public final class Releases {
   private static final Logger LOG = LoggerFactory.getLogger(Releases.class);
 
-  /** A little more than a node lets a release wait for a flush. */
-  private static final Executor AFTER_NEXT_FLUSH =
-      CompletableFuture.delayedExecutor(65, TimeUnit.SECONDS);
+  private static final Executor LATER = CompletableFuture.delayedExecutor(1, TimeUnit.MINUTES);
 
   private static final Map<String, ClientConfig> CONFIGS_BY_JOB = new ConcurrentHashMap<>();
   private static final Set<Release> UNCONFIRMED = ConcurrentHashMap.newKeySet();
@@ -61,15 +59,24 @@ public final class Releases {
 
   /** Does not wait. */
   public static void release(SnapshotPath path) {
+    enqueue(path).repeat();
+  }
+
+  /** For a snapshot that may still be on its way to its node, which would pass over a release. */
+  public static void releaseNowAndLater(SnapshotPath path) {
+    release(path);
+    LATER.execute(enqueue(path)::repeat);
+  }
+
+  private static Release enqueue(SnapshotPath path) {
     var config = CONFIGS_BY_JOB.getOrDefault(path.partition().getJob(), defaultConfig);
     if (config == null) {
       throw new IllegalConfigurationException(
           "to release %s, set tidemark.nodes in this process's config.yaml", path);
     }
-    var release = new Release(path, new SharedClient(config));
+    var release = new Release(path, config);
     UNCONFIRMED.add(release);
-    release.send(false);
-    AFTER_NEXT_FLUSH.execute(release::repeat);
+    return release;
   }
 
   /** Tries once to make all releases so far durable, and waits for that. */
@@ -77,20 +84,31 @@ public final class Releases {
     UNCONFIRMED.stream().map(Release::confirm).toList().forEach(CompletableFuture::join);
   }
 
-  private record Release(SnapshotPath path, SharedClient shared) {
-    CompletableFuture<Void> send(boolean flush) {
-      return shared.client.snapshots().release(path.partition(), path.id(), flush);
+  private static final class Release {
+    private final SnapshotPath path;
+    private final ClientConfig config;
+
+    Release(SnapshotPath path, ClientConfig config) {
+      this.path = path;
+      this.config = config;
     }
 
     void repeat() {
       if (UNCONFIRMED.contains(this)) {
-        confirm().thenRunAsync(this::repeat, AFTER_NEXT_FLUSH);
+        confirm().thenRunAsync(this::repeat, LATER);
       }
     }
 
     CompletableFuture<Void> confirm() {
+      var shared = new SharedClient(config);
+      var sent = shared.client.snapshots().release(path.partition(), path.id(), true);
       // Not on the client's own thread, since it may close the client.
-      return send(true).handle((done, thrown) -> thrown).thenAcceptAsync(this::settle);
+      return sent.handle((done, thrown) -> thrown)
+          .thenAcceptAsync(
+              thrown -> {
+                shared.close();
+                settle(thrown);
+              });
     }
 
     private void settle(Throwable thrown) {
@@ -100,7 +118,6 @@ public final class Releases {
       }
       if (cause == null || (cause instanceof Failure failure && failure.isFatal())) {
         UNCONFIRMED.remove(this);
-        shared.close();
       }
     }
   }

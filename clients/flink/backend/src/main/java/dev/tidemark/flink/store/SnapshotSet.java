@@ -45,6 +45,14 @@ public final class SnapshotSet {
   /** Releases each once it is durable or has failed. A node would pass over an earlier release. */
   public void release() {
     durable.forEach(
-        (path, future) -> future.whenCompleteAsync((done, thrown) -> Releases.release(path)));
+        (path, future) ->
+            future.whenCompleteAsync(
+                (done, thrown) -> {
+                  if (thrown == null) {
+                    Releases.release(path);
+                  } else {
+                    Releases.releaseNowAndLater(path);
+                  }
+                }));
   }
 }
