@@ -14,15 +14,19 @@
   <modules>
     <module>../parent</module>
     <module>../java</module>
+    <module>../harness</module>
     <module>backend</module>
     <module>jar</module>
+    <module>example</module>
   </modules>
 
   <properties>
     <flink.version>2.3.0</flink.version>
-    <!-- The ones that Flink ships. -->
+    <!-- The one that Flink ships. -->
     <slf4j.version>1.7.36</slf4j.version>
     <!-- For the modules, which are one folder deeper. -->
     <tidemark.root>${project.basedir}/../../..</tidemark.root>
+    <!-- So that -Dtest can name a test of any one module. -->
+    <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
   </properties>
 </project>

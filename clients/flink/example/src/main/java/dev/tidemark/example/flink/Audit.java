@@ -1,0 +1,229 @@
+package dev.tidemark.example.flink;
+
+import dev.tidemark.example.ChildProcess;
+import dev.tidemark.example.Options;
+import dev.tidemark.example.ProcessGroup;
+import dev.tidemark.example.Wait;
+import dev.tidemark.example.flink.payments.PaymentSource;
+import dev.tidemark.example.flink.payments.PaymentsJob;
+import dev.tidemark.example.flink.payments.Workload;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.apache.flink.configuration.CheckpointingOptions;
+import org.apache.flink.configuration.Configuration;
+import org.apache.flink.configuration.PipelineOptions;
+import org.apache.flink.configuration.StateRecoveryOptions;
+import org.apache.flink.core.execution.RecoveryClaimMode;
+import org.apache.flink.core.execution.SavepointFormatType;
+import org.apache.flink.util.function.ThrowingRunnable;
+
+/**
+ * Runs the payments job under faults. Every read is checked as it happens, every card's count at
+ * the end, and then that the bucket has no snapshot left.
+ */
+final class Audit {
+  /** They come in turn, in a random order. */
+  enum Fault {
+    KILL_TASK_MANAGER,
+    /** Until the job has gone on without it, so that it wakes as a zombie. */
+    FREEZE_TASK_MANAGER,
+    KILL_JOB_MANAGER,
+    FREEZE_JOB_MANAGER,
+    /** It comes back with an empty disk. */
+    KILL_NODE,
+    /** Until another has taken its partitions. */
+    FREEZE_NODE,
+    /** A TaskManager dies while a checkpoint waits for frozen storage. */
+    KILL_IN_CHECKPOINT,
+    /** All nodes and TaskManagers, and the JobManager. */
+    KILL_ALL,
+    RESCALE,
+    /** Stops with a native savepoint, and goes on from it with the other state API. */
+    SAVEPOINT,
+    /** Moves to RocksDB by a canonical savepoint, and back. */
+    ROCKSDB
+  }
+
+  private static final int MAX_PAUSE_MS = 2000;
+
+  /** What a crash has left is released once the first checkpoint after it is subsumed. */
+  private static final int CHECKPOINTS_UNTIL_SWEPT = 5;
+
+  private final FlinkCluster cluster;
+  private final Options options;
+  private final Random random;
+  private final Workload workload;
+  private Backend backend = Backend.TIDEMARK;
+  private int parallelism = 4;
+  private FlinkJob job;
+
+  private Audit(FlinkCluster cluster, Options options) {
+    this.cluster = cluster;
+    this.options = options;
+    int seed = options.number("seed", 1);
+    random = new Random(seed);
+    workload = Workload.ofSize(seed, (long) options.number("state-mib", 100) << 20);
+  }
+
+  static void run(List<String> words) throws Exception {
+    var options = new Options(words, "seed", "rounds", "rate", "state-mib", "faults", "dir");
+    var faults =
+        new ArrayList<>(Names.list(options, "faults", Fault.class, List.of(Fault.values())));
+    try (var cluster = new FlinkCluster(ProcessGroup.folder(options), FlinkCluster.Plan.small())) {
+      cluster.isKept = true;
+      System.out.println("If this fails, the logs stay in " + cluster.dir);
+      new Audit(cluster, options).run(faults, options.number("rounds", 1));
+      cluster.isKept = false;
+    }
+  }
+
+  private void run(List<Fault> faults, int rounds) throws Exception {
+    submit(new Configuration(), false);
+    job.awaitLoaded();
+    job.awaitHealthy();
+    for (int round = 0; round < rounds; round++) {
+      Collections.shuffle(faults, random);
+      for (var fault : faults) {
+        Wait.pause(Duration.ofMillis(random.nextInt(MAX_PAUSE_MS)));
+        long start = System.nanoTime();
+        inflict(fault);
+        job.awaitHealthy();
+        System.out.printf(
+            "%-20s a checkpoint completed after %.1f s%n",
+            Names.of(fault), (System.nanoTime() - start) / 1e9);
+        long recoveredMs = System.currentTimeMillis();
+        job.await(
+            "more checkpoints",
+            () -> job.checkpointsMsSince(recoveredMs).size() >= CHECKPOINTS_UNTIL_SWEPT);
+      }
+    }
+    check(!cluster.snapshots().isEmpty(), "a running job has no snapshots");
+    submit(from(job.stop(SavepointFormatType.NATIVE)), true);
+    var result = job.result();
+    job.checkAnswers();
+    long cards = result.getAccumulatorResult(PaymentsJob.CLOSED_CARDS);
+    check(
+        cards == workload.cards(),
+        "it has checked " + cards + " of " + workload.cards() + " cards");
+    System.out.printf(
+        "All %,d cards have their exact counts, of %,d payments.%n",
+        cards, result.<Long>getAccumulatorResult(PaymentsJob.COUNTED_PAYMENTS));
+
+    // Their exit makes all releases durable, which would otherwise take a minute.
+    for (var taskManager : cluster.taskManagers) {
+      taskManager.stop();
+    }
+    cluster.jobManager.stop();
+    var left = cluster.snapshots();
+    check(left.isEmpty(), "snapshots are left:\n" + String.join("\n", left));
+    System.out.println("No snapshot is left in the bucket.");
+  }
+
+  private static void check(boolean holds, String otherwise) {
+    if (!holds) {
+      throw new AssertionError(otherwise);
+    }
+  }
+
+  /** The job claims the savepoint, so Flink discards it in time. */
+  private static Configuration from(String savepoint) {
+    return new Configuration()
+        .set(StateRecoveryOptions.SAVEPOINT_PATH, savepoint)
+        .set(StateRecoveryOptions.RESTORE_MODE, RecoveryClaimMode.CLAIM);
+  }
+
+  private void submit(Configuration config, boolean closes) throws Exception {
+    config.set(CheckpointingOptions.TOLERABLE_FAILURE_NUMBER, Integer.MAX_VALUE);
+    // Flink runs unaligned checkpoints only one at a time.
+    boolean isUnaligned = random.nextBoolean();
+    config
+        .set(CheckpointingOptions.ENABLE_UNALIGNED, isUnaligned)
+        .set(CheckpointingOptions.MAX_CONCURRENT_CHECKPOINTS, isUnaligned ? 1 : 3);
+    config.set(PipelineOptions.MAX_PARALLELISM, 2 * FlinkCluster.SLOTS);
+    var source = new PaymentSource(workload, options.number("rate", 10_000), closes);
+    job =
+        FlinkJob.submit(
+            cluster,
+            backend,
+            FlinkJob.settings(config, options, parallelism, Duration.ofSeconds(1)),
+            env -> PaymentsJob.define(env, source, backend.isAsync, true));
+  }
+
+  private ChildProcess any(List<ChildProcess> processes) {
+    return processes.get(random.nextInt(processes.size()));
+  }
+
+  private void inflict(Fault fault) throws Exception {
+    switch (fault) {
+      case KILL_TASK_MANAGER -> restart(List.of(any(cluster.taskManagers)));
+      case FREEZE_TASK_MANAGER -> freeze(any(cluster.taskManagers), job::awaitHealthy);
+      case KILL_JOB_MANAGER -> restart(List.of(cluster.jobManager));
+      case FREEZE_JOB_MANAGER ->
+          freeze(cluster.jobManager, () -> Wait.pause(Duration.ofSeconds(random.nextInt(2, 20))));
+      case KILL_NODE -> restart(List.of(any(cluster.nodes)));
+      case FREEZE_NODE -> freeze(any(cluster.nodes), job::awaitHealthy);
+      case KILL_IN_CHECKPOINT ->
+          freeze(
+              cluster.storage,
+              () -> {
+                Wait.pause(Duration.ofMillis(MAX_PAUSE_MS));
+                restart(List.of(any(cluster.taskManagers)));
+              });
+      case KILL_ALL ->
+          restart(
+              Stream.of(cluster.nodes, cluster.taskManagers, List.of(cluster.jobManager))
+                  .flatMap(List::stream)
+                  .toList());
+      case RESCALE -> {
+        parallelism =
+            (parallelism + random.nextInt(FlinkCluster.SLOTS - 1)) % FlinkCluster.SLOTS + 1;
+        job.rescale(parallelism);
+      }
+      case SAVEPOINT ->
+          move(
+              backend.isAsync ? Backend.TIDEMARK_SYNC : Backend.TIDEMARK,
+              from(job.stop(SavepointFormatType.NATIVE)));
+      case ROCKSDB -> visitRocksDb();
+    }
+  }
+
+  private void visitRocksDb() throws Exception {
+    var home = backend;
+    if (home.isAsync) {
+      var config = from(job.stop(SavepointFormatType.NATIVE));
+      config.setString("tidemark.native-savepoints", "canonical");
+      move(home, config);
+    }
+    move(
+        Backend.ROCKSDB,
+        from(job.stop(home.isAsync ? SavepointFormatType.NATIVE : SavepointFormatType.CANONICAL)));
+    move(home, from(job.stop(SavepointFormatType.CANONICAL)));
+  }
+
+  private void move(Backend next, Configuration config) throws Exception {
+    backend = next;
+    submit(config, false);
+    job.awaitHealthy();
+  }
+
+  private void restart(List<ChildProcess> processes) throws Exception {
+    processes.forEach(ChildProcess::kill);
+    for (var process : processes) {
+      if (cluster.nodes.contains(process)) {
+        cluster.wipe("node-" + cluster.nodes.indexOf(process));
+      }
+      process.start();
+    }
+  }
+
+  private static void freeze(ChildProcess process, ThrowingRunnable<Exception> meanwhile)
+      throws Exception {
+    process.signal("STOP");
+    meanwhile.run();
+    process.signal("CONT");
+  }
+}

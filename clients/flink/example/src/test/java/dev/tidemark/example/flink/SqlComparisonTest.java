@@ -1,0 +1,14 @@
+package dev.tidemark.example.flink;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** On real processes and the shaded jar. The comparison throws if any result differs. */
+class SqlComparisonTest {
+  @Test
+  void sqlGivesTheResultsThatItGivesOnRocksDb() throws Exception {
+    var words =
+        "--events 30000 --on rocksdb,tidemark,tidemark-sync --dir target/trials tidemark.shards=4";
+    SqlComparison.run(List.of(words.split(" ")), FlinkCluster.Plan.small());
+  }
+}
