@@ -111,19 +111,12 @@ final class WriteLog {
     slots.putInt(slot + KEY_BYTES, row.key.length);
     slots.putInt(slot + VALUE_BYTES, valueBytes);
     slots.putInt(slot + HASH, hash);
-    link(end++, row.key);
+    link(end++);
   }
 
-  /** {@code key} is that of {@code write}, or null if it is not at hand. */
-  private void link(long write, byte[] key) {
+  private void link(long write) {
     int hash = field(write, HASH);
     long previous = buckets.getLong(bucket(hash)) - 1;
-    // So that a key which is written all the time does not make a long chain.
-    if (previous >= first
-        && field(previous, HASH) == hash
-        && compare(previous, key == null ? key(write) : key) == 0) {
-      previous = before(previous);
-    }
     slots.putInt(write * SLOT_BYTES + LINK, previous < first ? 0 : (int) (write - previous));
     buckets.putLong(bucket(hash), write + 1);
   }
@@ -133,7 +126,7 @@ final class WriteLog {
     buckets = PagedBytes.zeros(pool, count * Long.BYTES);
     bucketCount = count;
     for (long write = first; write < end; write++) {
-      link(write, null);
+      link(write);
     }
   }
 
@@ -204,11 +197,12 @@ final class WriteLog {
       return;
     }
     slots.release(write * SLOT_BYTES);
-    first = write;
-    long count = first == end ? 0 : bucketCount;
+    // By how many writes it had, since as many are likely before the next flush.
+    long count = write == end ? 0 : bucketCount;
     while (count > MIN_BUCKETS && end - first < count / 8) {
       count /= 2;
     }
+first = write;
     if (count < bucketCount) {
       rehash(count);
     }
@@ -219,7 +213,7 @@ final class WriteLog {
     return first == end ? NONE : withHash(buckets.getLong(bucket(hash)) - 1, hash);
   }
 
-  /** The next older write with the same hash. Some that a newer one has replaced are left out. */
+  /** The next older write with the same hash. */
   long older(long write) {
     return withHash(before(write), field(write, HASH));
   }
