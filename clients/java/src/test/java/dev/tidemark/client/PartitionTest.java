@@ -67,6 +67,22 @@ class PartitionTest {
     }
   }
 
+  @Test
+  void scansThatTakeOneRowCopyFewAndALongOneStillGetsAll() {
+    try (var owner = new TestOwner(roomy, job)) {
+      IntStream.range(0, 500).forEach(at -> owner.put("k" + at, "v"));
+      int copiedRows = 0;
+      for (int scans = 0; scans < 100; scans++) {
+        try (var rows = owner.partition.range(Range.ALL, false)) {
+          copiedRows = rows.upcoming().size();
+          rows.next();
+        }
+      }
+      assertEquals(4, copiedRows);
+      assertEquals(500, owner.keys(Range.ALL).size());
+    }
+  }
+
   /** Enough rows for many pages, which overlap, empty, merge and are evicted. */
   @ParameterizedTest
   @ValueSource(ints = {1 << 16, 1 << 20, 1 << 26})

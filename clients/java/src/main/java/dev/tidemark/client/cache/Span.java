@@ -91,7 +91,8 @@ public final class Span {
     int size = draft.size() + moreBytes;
     int roomySize = size + slackBytes(size);
     long from = rows.address;
-    long to = size <= rows.size && roomySize > rows.size / 2 ? from : log.resize(from, roomySize);
+    long to =
+        size <= rows.size && roomySize > rows.size / 3 * 2 ? from : log.resize(from, roomySize);
     var before = range;
     long heapBefore = heapBytes();
     rows = draft.writeTo(log, to);

@@ -29,8 +29,7 @@ public final class SpanIndex {
 
   /** The span that has {@code key}, or null. */
   Span spanOf(byte[] key) {
-    var span = spans.floor(key);
-    return span != null && span.range.contains(key) ? span : null;
+    return spans.containing(key);
   }
 
   /** See {@link KnownRanges#read}. */

@@ -21,6 +21,9 @@ final class SpanMap {
   /** The span of a prefix that has one. */
   private Span only;
 
+  /** What {@link #containing} found last, since a write mostly follows a read. May be null. */
+  private Span recent;
+
   SpanMap(SpanDirectory directory, SpanIndex index) {
     this.directory = directory;
     this.index = index;
@@ -30,6 +33,15 @@ final class SpanMap {
   /** Takes the span that the directory lists for its prefix. */
   void load(Span span) {
     only = span;
+  }
+
+  /** The span that has {@code key}, or null. */
+  Span containing(byte[] key) {
+    if (recent == null || !recent.range.contains(key)) {
+      var span = floor(key);
+      recent = span != null && span.range.contains(key) ? span : null;
+    }
+    return recent;
   }
 
   /** The last span that starts at or below {@code key}, or null. */
@@ -84,6 +96,7 @@ final class SpanMap {
   }
 
   void remove(Span span) {
+    recent = null;
     if (tree == null) {
       directory.single.remove(span.rows.address);
       only = null;

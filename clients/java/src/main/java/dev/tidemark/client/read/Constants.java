@@ -49,6 +49,9 @@ public final class Constants {
    */
   static final int PAGE_BYTES_PER_ROW = 512;
 
+  /** From the cache it may be as small as this, if recent scans took no more. */
+  static final int MIN_CACHED_SCAN_ROWS = 4;
+
   /** Each further page of a scan is this many times as long. */
   static final int PAGE_GROWTH = 4;
 

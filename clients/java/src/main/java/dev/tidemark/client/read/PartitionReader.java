@@ -1,6 +1,7 @@
 package dev.tidemark.client.read;
 
 import static dev.tidemark.client.read.Constants.FIRST_PREFETCH_KEYS;
+import static dev.tidemark.client.read.Constants.FIRST_SCAN_ROWS;
 import static dev.tidemark.client.read.Constants.MAX_PREFETCH_BYTES;
 import static dev.tidemark.client.read.Constants.MAX_PREFETCH_KEYS;
 import static dev.tidemark.client.read.Constants.PAGE_BYTES_PER_ROW;
@@ -53,6 +54,11 @@ public final class PartitionReader {
   private final Map<Prefix, Prefetch> comingPrefixes = new HashMap<>();
 
   private final Set<Prefetch> underWay = ConcurrentHashMap.newKeySet();
+
+  /**
+   * How many rows a scan within no prefix first copies from the cache, by what recent ones took.
+   */
+  volatile int cachedScanRows = FIRST_SCAN_ROWS;
 
   /** A moving average of what a prefetched key or prefix adds to the cache. */
   private volatile double prefetchedBytes = 1;

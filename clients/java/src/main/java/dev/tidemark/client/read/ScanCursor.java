@@ -2,6 +2,7 @@ package dev.tidemark.client.read;
 
 import static dev.tidemark.client.Constants.MAX_PAGE_ROWS;
 import static dev.tidemark.client.read.Constants.FIRST_SCAN_ROWS;
+import static dev.tidemark.client.read.Constants.MIN_CACHED_SCAN_ROWS;
 import static dev.tidemark.client.read.Constants.PAGES_BEFORE_READ_AHEAD;
 import static dev.tidemark.client.read.Constants.PAGE_GROWTH;
 
@@ -42,7 +43,7 @@ final class ScanCursor implements RowIterator {
   /** Null at the end. */
   private volatile Range unread;
 
-  /** All of the range, until the scan has ended. Null if it is within no prefix. */
+  /** All of the range, until the scan has ended. */
   private Range unsampled;
 
   /** How many rows the pages before {@link #page} had. */
@@ -69,7 +70,7 @@ final class ScanCursor implements RowIterator {
     this.reverse = reverse;
     this.prefix = prefix;
     unread = range;
-    unsampled = prefix == null ? null : range;
+    unsampled = range;
     pageRows = prefix == null ? FIRST_SCAN_ROWS : reader.depth.plan().firstPageRows(reverse);
     synchronized (owner) {
       expired = owner.overlay.expired();
@@ -113,12 +114,23 @@ final class ScanCursor implements RowIterator {
     return page.hasNext();
   }
 
-  /** Tells how far the caller has come, for later prefetches. */
+  /** Tells how far the caller has come, for later prefetches and scans. */
   private void noteEnd() {
     if (unsampled == null) {
       return;
     }
     long wanted = passedRows + page.nextIndex() + (hasPeeked ? 1 : 0);
+    if (prefix == null) {
+      // It rises at once, and falls by a row with each scan that needs fewer.
+      long rows = Math.max(2 * wanted, reader.cachedScanRows - 1);
+      reader.cachedScanRows = (int) Math.max(MIN_CACHED_SCAN_ROWS, Math.min(rows, FIRST_SCAN_ROWS));
+    } else {
+      sampleDepth(wanted);
+    }
+    unsampled = null;
+  }
+
+  private void sampleDepth(long wanted) {
     long present = unread == null ? passedRows + rowsOfPage.size() : -1;
     synchronized (owner) {
       if (reader.depth.isSampleDue()) {
@@ -126,7 +138,6 @@ final class ScanCursor implements RowIterator {
             prefix, reader.prefetchEnd(prefix), unsampled, reverse, wanted, present);
       }
     }
-    unsampled = null;
   }
 
   @Override
@@ -158,7 +169,8 @@ final class ScanCursor implements RowIterator {
       owner.settle();
       return ahead.take(this::cache);
     }
-    var slice = reader.knownPage(unread, reverse, pageRows, prefix);
+    int cachedRows = prefix == null && page == null ? reader.cachedScanRows : pageRows;
+    var slice = reader.knownPage(unread, reverse, cachedRows, prefix);
     if (slice == null) {
       return reader.fetchPage(unread, reverse, pageRows, prefix, fetchedPages++ > 0);
     }

@@ -202,7 +202,7 @@ final class WriteLog {
     while (count > MIN_BUCKETS && end - first < count / 8) {
       count /= 2;
     }
-first = write;
+    first = write;
     if (count < bucketCount) {
       rehash(count);
     }
