@@ -15,7 +15,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rdkafka::ClientConfig;
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
 use tidemark_client::{
-    Client, Config, Offset, PartitionId, Range, Store, StoreSpec, Task, TaskId, Timestamp,
+    Changelog, Client, Config, Offset, PartitionId, Range, Store, StoreSpec, Task, TaskId,
+    Timestamp,
 };
 use tidemark_harness::{Cluster, ClusterSpec};
 use tidemark_kafka::{KafkaConfig, KafkaLog};
@@ -113,9 +114,13 @@ async fn fill(
         let new = NewTopic::new(&topic, tasks.cast_signed(), TopicReplication::Fixed(1));
         admin.create_topics([&new], &AdminOptions::new()).await?;
     }
-    tokio::time::sleep(Duration::from_secs(5)).await;
     let log =
         Arc::new(KafkaLog::new(KafkaConfig { timeout: TIMEOUT, ..KafkaConfig::new(broker) })?);
+    for store in STORES {
+        while log.extent(&PartitionId::new(job, store, tasks - 1)?).await.is_err() {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    }
     let fill = async |index| {
         let mut task =
             client.open(TaskId::new(job, index)?, log.clone(), &STORES.map(StoreSpec::new)).await?;

@@ -117,10 +117,12 @@ async fn a_copy_takes_only_sound_files_and_one_that_stops_leaves_none() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_reader_waits_for_a_restore_and_neither_the_owner_nor_a_late_request_follows_it() {
+async fn a_restore_looks_like_no_drop_and_neither_the_owner_nor_a_late_request_follows_it() {
     let rig = Rig::with_slow_manifests().await.with_named_snapshot(0).await;
     rig.append(segment(1, 1, 2, &["b"], 1)).await;
-    assert_eq!(tokio::join!(biased; rig.restore(ID, 1), rig.keys_at(0)), (None, Ok("a".into())));
+    let restore_and_read = tokio::join!(biased; rig.restore(ID, 1), rig.keys_at(0));
+    assert_eq!(restore_and_read, (None, Err(Reason::Unavailable)));
+    assert_eq!(rig.keys_at(0).await, Ok("a".into()));
     assert_eq!(rig.append(segment(1, 1, 2, &["b"], 1)).await, Some(Reason::Fenced));
     assert_eq!(rig.restore(ID, 1).await, Some(Reason::Fenced));
 }

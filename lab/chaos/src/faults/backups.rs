@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Injection;
 use crate::constants::{FAULT_WAIT, KILL_IN_A_STEP_WITHIN_MS, RESTORE_RETRY_AFTER};
-use crate::row_encoding::STORES;
+use crate::row_encoding::{STORES, task_id};
 use crate::run_context::RunContext;
 
 pub(super) async fn kill_in_each_step(mut injection: Injection<'_>) -> Result<()> {
@@ -61,7 +61,7 @@ async fn run(injection: &mut Injection<'_>, task: u32) -> Result<()> {
     let sent = context.clock.now();
     let restore = async || {
         let mut backup = open_backup().await?;
-        backup.retain(|partition| partition.task.index == task);
+        backup.retain(|partition| partition.task == task_id(&context.options.job, task));
         Copier::new(&env, backup).restore(client).await
     };
     injection.with_a_kill("restore", restore).await?;
