@@ -148,15 +148,26 @@ impl Folder {
         Ok(file)
     }
 
-    /// Nothing is synced: readers verify checksums.
+    /// Nothing is synced: readers verify checksums. The file stays open, so that its first read needs
+    /// no trip to the thread pool.
     pub fn write(&self, name: Name, bytes: &[u8]) -> io::Result<()> {
         let file = match *self.is_erased.lock() {
             true => return Err(io::Error::other("the node is stopping")),
-            false => self.open_with(name, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?,
+            false => {
+                self.open_with(name, OFlags::RDWR | NO_ACCESS_TIME | OFlags::CREATE | OFlags::EXCL)?
+            }
         };
         let written =
-            if self.in_memory { (&file).write_all(bytes) } else { write_aligned(file, bytes) };
-        written.inspect_err(|_| self.delete(name))
+            if self.in_memory { (&file).write_all(bytes) } else { write_aligned(&file, bytes) };
+        written.inspect_err(|_| self.delete(name))?;
+        self.open_files.insert(name, file.into());
+        Ok(())
+    }
+
+    /// As if descriptors had run short.
+    #[cfg(test)]
+    pub fn close_files(&self) {
+        self.open_files.clear();
     }
 
     pub fn delete(&self, name: Name) {
@@ -190,7 +201,7 @@ impl Folder {
 
 /// The allocator starts a large buffer on a page, and then only its last page has to be copied.
 /// That page stays whole: cutting it would read it into the page cache, and write it again.
-fn write_aligned(mut file: File, bytes: &[u8]) -> io::Result<()> {
+fn write_aligned(mut file: &File, bytes: &[u8]) -> io::Result<()> {
     let is_aligned = bytes.as_ptr().addr().is_multiple_of(PAGE_BYTES);
     let (direct, rest) =
         bytes.split_at(if is_aligned { bytes.len() / PAGE_BYTES * PAGE_BYTES } else { 0 });

@@ -26,11 +26,13 @@ fn files(folder: &TempDir) -> Vec<PathBuf> {
     fs::read_dir(folder).unwrap().map(|item| item.unwrap().path()).collect()
 }
 
-/// A busy machine may make a write overdue, but it still happens.
+/// A busy machine may make a write overdue, but it still happens. The file is left closed, so that
+/// a read finds whatever a test puts in its place.
 async fn insert(cache: &DiskCache, path: &str, size_bytes: u64) -> Bytes {
     let bytes = contents(size_bytes);
     cache.insert(path, bytes.clone()).await;
     until(async || cache.contains(path)).await;
+    cache.shared.folder.close_files();
     bytes
 }
 
@@ -124,6 +126,18 @@ async fn a_restart_keeps_whole_files_and_deletes_only_its_own() {
 
     let _smaller = DiskCache::open(folder.path(), PAGE).unwrap();
     assert!(files(&folder).len() == 2 && foreign.iter().all(|path| path.exists()));
+}
+
+#[tokio::test]
+async fn a_new_file_is_read_without_being_opened_again() {
+    for method in WAYS {
+        let (folder, bytes) = (tempdir().unwrap(), contents(9000));
+        let cache = open(&folder, 1 << 20, method);
+        cache.insert("file", bytes.clone()).await;
+        until(async || cache.contains("file")).await;
+        fs::remove_file(&files(&folder)[0]).unwrap();
+        assert_eq!(read(&cache, "file", 0..9000).await, Some(bytes));
+    }
 }
 
 #[test]
