@@ -15,7 +15,7 @@ use tidemark_protocol::{MAX_VALUE_BYTES, TARGET_MESSAGE_BYTES};
 /// to the working set: small flushes and their compactions take back much of what was saved.
 pub const UNFLUSHED_EIGHTHS: (u64, u64) = (1, 2);
 /// The same beside a disk cache, where the memory caches matter less.
-pub const UNFLUSHED_EIGHTHS_WITH_DISK: (u64, u64) = (2, 3);
+pub const UNFLUSHED_EIGHTHS_WITH_DISK: (u64, u64) = (2, 4);
 /// After a segment was refused, unflushed batches do not give way for this long, unless reads are short of GETs.
 pub const WRITERS_FIRST_FOR: Duration = Duration::from_secs(1);
 /// The caches leave this part of the budget free in the ledger, so that work can start at once
