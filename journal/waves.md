@@ -35,7 +35,8 @@ The widths differed a little between these rows and the code, which has one cons
 The rate is 2.25 times the node's flushes, where it was 3 and merging flushes came on top. Those may take three quarters of it. Beyond that a flush leaves its runs to a compaction.
 
 The gap between flushes is now a moving average. And a large compaction no longer has to end within three flushes: younger runs merge with each other while it lasts, so the tree
-does not reach its cap. It asks for 64 times its tree's rate of flushes at most. A tree at its cap, a full disk and ranges among dead rows hurry it as before.
+seldom reaches its cap. It asks for 64 times its tree's rate of flushes at most. A full disk, ranges among dead rows, and the cap on a node without a disk hurry it as before.
+At first the cap did so on any node, and one tree there still took the pace to 1,000 MB a second.
 
 `peak --scale 0.04 --cache-on-tmpfs`, both builds at once for 47 s, at a load average of 120. This is one pair, and has the stagger too.
 

@@ -493,8 +493,8 @@ pub const COMPACTION_SIZE_CLASS_RATIO: u64 = 8;
 /// Compactions may write this many times the node's recent flushes, whatever their backlog. Trees of
 /// a few dozen flushes need just under 2. For deeper ones the backlog raises the rate.
 pub const COMPACTED_PER_FLUSHED_BYTE: f64 = 2.25;
-/// While its tree has a free run slot, a compaction asks for at most this many times the tree's rate
-/// of flushes. Those merge with each other meanwhile, and at this ratio that costs little.
+/// Unless it is urgent, a compaction asks for at most this many times its tree's rate of flushes. Those
+/// merge with each other meanwhile, and at this ratio that costs little.
 pub const MAX_COMPACTION_SPEED: f64 = 64.0;
 /// The gap between a tree's flushes is a mean in which the latest has this weight.
 pub const FLUSH_GAP_WEIGHT: f64 = 0.25;

@@ -223,10 +223,10 @@ impl CompactionScheduler {
         for Compaction { inputs, is_urgent, demand, overdue, .. } in running {
             *overdue = is_overdue.then(|| io.resources.gets.overdue_compactions.add(1));
             let free_run_slots = if *is_urgent { 0 } else { MAX_RUNS - version.runs.len() };
-            let within = stats.time_to_compact(
-                input_bytes(inputs),
-                free_run_slots.min(MAX_RUNS - TARGET_RUNS - 1),
-            );
+            let mut within = stats.time_to_compact(free_run_slots.min(MAX_RUNS - TARGET_RUNS - 1));
+            if !*is_urgent && !is_overdue {
+                within = within.max(stats.least_time_to_compact(input_bytes(inputs)));
+            }
             *demand = Some(io.resources.pacer.demand(input_bytes(inputs), within));
         }
     }

@@ -78,18 +78,19 @@ impl CompactionStats {
             self.flush_gap.mul_f64(1.0 - weight) + (now - last).min(MAX_FLUSH_GAP).mul_f64(weight);
     }
 
-    /// How long a compaction of `input_bytes` may take, if its tree has `free_run_slots`.
-    pub fn time_to_compact(&self, input_bytes: u64, free_run_slots: usize) -> Duration {
-        // Not if ranges are waiting for it to drop dead rows.
-        let may_last = free_run_slots > 0 && self.skipped_rows == 0;
-        let flushes = self
-            .flush_bytes()
-            .filter(|_| may_last)
-            .map_or(0.0, |bytes| input_bytes as f64 / bytes.max(MIN_FLUSH_BYTES));
-        let gaps =
-            (free_run_slots as f64).max(URGENT_GAP_SHARE).max(flushes / MAX_COMPACTION_SPEED);
-        let time = self.flush_gap.mul_f64(gaps);
-        time.saturating_sub(COMPACTION_REQUESTS_TIME).max(MIN_COMPACTION_TIME)
+    /// How long a compaction may take, if its tree has `free_run_slots`.
+    pub fn time_to_compact(&self, free_run_slots: usize) -> Duration {
+        let gaps = (free_run_slots as f64).max(URGENT_GAP_SHARE);
+        let until_cap = self.flush_gap.mul_f64(gaps);
+        until_cap.saturating_sub(COMPACTION_REQUESTS_TIME).max(MIN_COMPACTION_TIME)
+    }
+
+    /// To compact `input_bytes` in less time would gain little, unless ranges wait for dead rows to go.
+    pub fn least_time_to_compact(&self, input_bytes: u64) -> Duration {
+        let flush_bytes = self.flush_bytes().filter(|_| self.skipped_rows == 0);
+        let flushes =
+            flush_bytes.map_or(0.0, |bytes| input_bytes as f64 / bytes.max(MIN_FLUSH_BYTES));
+        self.flush_gap.mul_f64(flushes / MAX_COMPACTION_SPEED)
     }
 
     /// Notes the end of a compaction that was chosen at `flushed_bytes`.
@@ -126,7 +127,7 @@ mod tests {
             for at_ms in [1000, 1000 + gap_ms] {
                 stats.note_flush_time(Instant::at(Duration::from_millis(at_ms)));
             }
-            stats.time_to_compact(1, free_run_slots).as_secs_f64()
+            stats.time_to_compact(free_run_slots).as_secs_f64()
         };
         let cases = [seconds(60_000, 3), seconds(5000, 3), seconds(5000, 0), seconds(300, 3)];
         assert_eq!(cases, [29.0, 14.0, 0.25, 0.025]);
@@ -139,8 +140,9 @@ mod tests {
             stats.note_flush(1 << 20);
             stats.note_flush_time(Instant::at(Duration::from_secs(at_s)));
         }
-        assert_eq!(stats.time_to_compact(10 << 20, 2), Duration::from_secs(7));
-        assert_eq!(stats.time_to_compact(640 << 20, 2), Duration::from_secs(39));
-        assert_eq!(stats.time_to_compact(640 << 20, 0), MIN_COMPACTION_TIME);
+        assert_eq!(stats.time_to_compact(2), Duration::from_secs(7));
+        assert_eq!(stats.least_time_to_compact(640 << 20), Duration::from_secs(40));
+        stats.skipped_rows = 1000;
+        assert_eq!(stats.least_time_to_compact(640 << 20), Duration::ZERO);
     }
 }
