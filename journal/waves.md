@@ -38,12 +38,21 @@ The gap between flushes is now a moving average. And a large compaction no longe
 seldom reaches its cap. It asks for 64 times its tree's rate of flushes at most. A full disk, ranges among dead rows, and the cap on a node without a disk hurry it as before.
 At first the cap did so on any node, and one tree there still took the pace to 1,000 MB a second.
 
-`peak --scale 0.04 --cache-on-tmpfs`, both builds at once for 47 s, at a load average of 120. This is one pair, and has the stagger too.
+`peak --scale 0.04 --cache-on-tmpfs`, both builds at once for 47 s, at a load average of 120. The stagger is in it too.
 
 | | compacted, MB a second: mean, worst 5 s | highest pace | most runs |
 | --- | --- | --- | --- |
 | before | 13.1, 33.1 | 5,416 | 12 |
 | after | 11.0, 17.9 | 46 | 10 |
+
+Three later pairs of 77 s did not repeat that. Their worst 5 s were 18.5, 20.5 and 22.4 before, and 26.7, 24.3 and 15.1 after. At that scale the least pace of 16 MiB a second is over six times
+the flushes, so the pacer hardly acts, and one busy task makes a burst by itself.
+
+The wave needs many trees. With `--scale 0.08 --tasks 96` the old build had it from second 20 to 25: 64 MB a second, against a mean of 20. The new one's worst 5 s had 31, against 18.
+Those are one run each, in turn and with different seeds. Their read p99 was 6.1 and 7.0 ms, at load averages of 49 and 104.
+
+In `compaction-debt --scale 0.035` for 120 s, both builds had their backlog gone in 10 s, and write amplification was 3.48 before and 3.40 after. Both missed the read target on that busy machine,
+with 185 and 134 ms. That ran before the bound applied at the cap, and with five eighths of the budget for unflushed segments.
 
 ## The core
 
@@ -62,5 +71,7 @@ A reader that sleeps for a millisecond and works for 0.4 shared one core with a 
 | **a time slice of 20 ms** | **108**, 3,192 | **0.30** |
 
 So a long slice spares most readers the wait, though not the last hundredth, and starves nobody. It needs Linux 6.12. It replaces the yields of flushes and of writes to tmpfs.
+
+Two pairs of `peak` ran on two cores each, at a raised priority on a machine with a load average of 200 to 300. Read p99 was 101 and 27 ms with long slices, and 150 and 31 without. The cores were not theirs alone, so that is weak evidence.
 
 **Wrong guess:** that a long slice [does nothing](node-cpu.md#the-third-pass). Beside a thread that never sleeps it does, since a reader preempts that anyway.

@@ -24,6 +24,7 @@ git -C ../tiering apply "$PWD/journal/alternatives/tiering.patch"
 | [no-blocks-beside-disk](no-blocks-beside-disk.patch) | `f7b13fb` | Caches no block that came from the disk cache. | [It gained about 1%](../read-engine.md#what-it-gained). |
 | [earned-hedges](earned-hedges.patch) | `eea3e77` | Has each GET pay for half a hedge, so that most GETs are not hedges. | [Reads that miss took up to twice as long](../cold-cache.md#fewer-hedges). With longer read-ahead the idea [later won](../node-ranges.md). |
 | [riding-segments](riding-segments.patch) | `b477773` | Sends small segments behind the next reads, in the same write. | [It saved half a percent](../frames.md#not-kept-segments-that-ride-behind-reads). |
+| [one-cache-file](one-cache-file.patch) | `4fff414a` | Three switches: the disk cache in one large file (`X_ONE`), huge pages for good (`X_NOPURGE`), and no block cache (`X_NOBLOCKS`). Only for measuring. | [One file saves 2 to 4 µs a payment, but is unfinished](../lookup-misses.md#not-kept). |
 | [reads-in-place](reads-in-place.patch) | `8b4f1ecc` | Has a serving thread wait up to 1 ms for a message's disk reads, with no task or timer for each. | [It saved under half a microsecond a payment](../reads-in-place.md#what-it-gained). |
 
 ## Programs
