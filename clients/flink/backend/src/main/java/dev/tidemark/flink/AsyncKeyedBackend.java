@@ -92,7 +92,7 @@ final class AsyncKeyedBackend<K> implements AsyncKeyedStateBackend<K> {
   public RunnableFuture<SnapshotResult<KeyedStateHandle>> snapshot(
       long checkpoint, long timestamp, CheckpointStreamFactory streams, CheckpointOptions options)
       throws Exception {
-    executor.check();
+    executor.checkDrained();
     return subtask.snapshot(checkpoint, timestamp, streams, options);
   }
 

@@ -1,6 +1,7 @@
 package dev.tidemark.flink;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
@@ -112,6 +113,7 @@ class AsyncModelTest {
         subtask.record(key, () -> process(key, own));
       }
       subtask.drain();
+      assertNull(subtask.reportedFailure);
       assertEquals(0, unanswered);
       restored = new KeyedStateHandle[] {job.checkpoint(subtask.backend, round)};
       subtask.backend.dispose();

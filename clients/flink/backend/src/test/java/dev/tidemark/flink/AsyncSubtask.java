@@ -20,6 +20,9 @@ final class AsyncSubtask {
   final AsyncKeyedStateBackend<Integer> backend;
   private final StateExecutionController<Integer> controller;
 
+  /** What a real task would be failed with. */
+  volatile Throwable reportedFailure;
+
   AsyncSubtask(AsyncKeyedStateBackend<Integer> backend) {
     this.backend = backend;
     var mailbox =
@@ -27,9 +30,7 @@ final class AsyncSubtask {
     controller =
         new StateExecutionController<>(
             mailbox,
-            (message, thrown) -> {
-              throw new AssertionError(message, thrown);
-            },
+            (message, thrown) -> reportedFailure = thrown,
             backend.createStateExecutor(),
             new DeclarationManager(),
             EpochManager.ParallelMode.SERIAL_BETWEEN_EPOCH,

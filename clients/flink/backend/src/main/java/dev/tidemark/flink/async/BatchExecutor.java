@@ -12,6 +12,7 @@ import org.apache.flink.runtime.asyncprocessing.AsyncRequestContainer;
 import org.apache.flink.runtime.asyncprocessing.StateExecutor;
 import org.apache.flink.runtime.asyncprocessing.StateRequest;
 import org.apache.flink.util.ExceptionUtils;
+import org.apache.flink.util.Preconditions;
 
 /**
  * Runs the operations of a subtask's async states, all on the task's thread.
@@ -52,8 +53,14 @@ public final class BatchExecutor implements StateExecutor {
   /** After a round has failed, some operations are half done. So no checkpoint may follow. */
   private RuntimeException failure;
 
-  /** Throws if a round has failed. */
-  public void check() {
+  /** Flink drains all records before a checkpoint, but stops short if it is interrupted. */
+  public void checkDrained() {
+    check();
+    Preconditions.checkState(
+        inFlight.isEmpty() && open.operations.isEmpty(), "reads of state are still under way");
+  }
+
+  private void check() {
     if (failure != null) {
       throw failure;
     }
@@ -169,6 +176,8 @@ public final class BatchExecutor implements StateExecutor {
       idle.completeExceptionally(e);
       any.completeExceptionally(
           "Tidemark could not read or write state", ExceptionUtils.stripCompletionException(e));
+      // Or a task that is already cancelled would go on waiting for its records.
+      throw e;
     }
   }
 
