@@ -32,6 +32,7 @@ either what was chosen or a target that was missed.
 | [own-engine](own-engine.md) | Why not SlateDB or RocksDB? | The failures at scale all lie inside the engine. |
 | [protocol](protocol.md) | What do drops, late requests and a second log do to the seven rules? | Five changes. The store issues every epoch, and counts how often a partition was made. |
 | [frames](frames.md) | Is gRPC worth its CPU between our own processes? | No: plain frames on the same port save 5 to 7%. gRPC stays for everyone else. |
+| [packed-reads](packed-reads.md) | What do a packed format, handles and one call for a tick save? | 1 to 4% in `peak` and 4 to 7% in `spread`. Most of the cost comes with each wake-up, and not with each request. |
 | [transport](transport.md) | What should a read cost on the wire? | One gRPC stream of batches takes a half to a fifth of the CPU of a call for each read. |
 | [access](access.md) | Who may come in, and how is a hostile caller kept from filling a node? | Random tokens, a file of their digests, and limits at which the greediest gives way. |
 
