@@ -24,7 +24,11 @@ impl Doorkeeper {
     /// Notes a key, and says whether it was remembered.
     pub(super) fn has_returned(&self, hash: u32) -> bool {
         let mark = (hash.wrapping_mul(0x9e37_79b9) >> 16) as u16 | 1;
-        self.marks[hash as usize & (self.marks.len() - 1)].swap(mark, Relaxed) == mark
+        let place = &self.marks[hash as usize & (self.marks.len() - 1)];
+        // A swap would wait for all earlier stores, and a mark that a race loses does no harm.
+        let before = place.load(Relaxed);
+        place.store(mark, Relaxed);
+        before == mark
     }
 }
 

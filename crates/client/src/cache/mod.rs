@@ -21,6 +21,7 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
+use tidemark_env::Prefetches;
 use tidemark_protocol::{
     Direction, KeyRangeRef, Prefix, RangeRef, Record, ResultRef, Settings, Timestamp,
 };
@@ -132,6 +133,10 @@ impl StoreCache {
     pub(crate) fn set_prefix(&mut self, prefix: Prefix) {
         self.prefix = prefix;
         self.index.lock().set_prefix(prefix);
+    }
+
+    pub(crate) fn prefetch_index(&self, hints: &mut Prefetches) {
+        hints.add(&*self.index);
     }
 
     /// For prefetching.

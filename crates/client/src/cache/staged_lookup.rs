@@ -41,6 +41,6 @@ pub(super) fn prefetch_bucket<'a, T>(
     // prefetched takes no branch.
     let home = table.get_bucket(hash as usize & (table.num_buckets() - 1));
     let home = home.map_or(std::ptr::from_ref(table).cast(), |it| std::ptr::from_ref(it).cast());
-    hints.add_bytes(home, 1);
+    hints.add_bytes(home, size_of::<T>());
     None
 }

@@ -4,9 +4,8 @@
 //! known ranges of the [`cache`](crate::cache). Once the log confirms it, the `tail` has the same bytes
 //! for the primary. When they are below the floor they leave both.
 //!
-//! A write that follows a read finds what it touches in the processor's cache, and is indexed at once.
-//! Any other would wait for memory, so it is put off until the next read, or until there are several.
-//! Then their cache misses overlap.
+//! A write is only appended at first. It reaches the index, the cache and the filter at the next read, or once
+//! there are several, so that their cache misses overlap.
 //!
 //! A read of known ranges needs nothing else. Any other lays the overlay over a node's answer, or over
 //! nothing if the `file_bounds` show that a node would have no rows. The `key_filter` shows that for most absent keys.
@@ -40,7 +39,7 @@ pub(crate) use self::tail::{Action, Outgoing};
 use crate::cache::{
     Budget, Cause, Expiry, InlineRange, Key, Learned, Miss, SequenceDetector, Step, StoreCache,
 };
-use crate::constants::{MAX_KEPT_BUFFER_BYTES, MAX_QUICK_ROWS, STAGED_KEYS};
+use crate::constants::{MAX_KEPT_BUFFER_BYTES, MAX_QUICK_ROWS, STAGED_KEYS, STAGED_STORES};
 use crate::rows::{RowCount, RowSink, USUAL_ROWS};
 use crate::{Error, Rows};
 
@@ -55,8 +54,6 @@ pub(crate) struct Partition {
     settings: Settings,
     /// The store has declared no prefix, and has yet to write enough for a guess.
     needs_prefix: bool,
-    /// How many more writes are likely to be of keys that were just read.
-    warm_writes: usize,
     /// For each indexed record of the open transaction, whether the cache knew its key to be absent.
     were_absent: Vec<bool>,
 }
@@ -79,7 +76,6 @@ impl Partition {
             file_bounds: None,
             settings,
             needs_prefix: settings.prefix == Prefix::NONE,
-            warm_writes: 0,
             were_absent: Vec::new(),
         }
     }
@@ -87,9 +83,7 @@ impl Partition {
     /// Adds a record to the open transaction, and gives the size of the batch that it joined.
     pub(crate) fn write(&mut self, record: Record<'_>) -> Result<usize, Invalid> {
         let batch_bytes = self.overlay.write(record)?;
-        self.filter.note_write(record);
-        if self.warm_writes > 0 || self.overlay.unindexed_len() == STAGED_KEYS {
-            self.warm_writes = self.warm_writes.saturating_sub(1);
+        if self.overlay.unindexed_len() == STAGED_KEYS {
             self.index_writes();
         }
         Ok(batch_bytes)
@@ -146,7 +140,10 @@ impl Partition {
 
     fn apply_writes(&mut self) {
         let expiry = self.expiry();
-        self.overlay.index_writes(|row| self.were_absent.push(self.cache.write(row, expiry)));
+        self.overlay.index_writes(|row| {
+            self.filter.note_write(row);
+            self.were_absent.push(self.cache.write(row, expiry));
+        });
     }
 
     /// Prefetches what the latest writes and `queries` will touch, in all `partitions` together.
@@ -154,19 +151,30 @@ impl Partition {
         partitions: &mut [Self],
         queries: impl Iterator<Item = QueryRef<'a>>,
     ) {
+        let hints = &mut Prefetches::default();
+        hints.add(&partitions[..partitions.len().min(STAGED_STORES)]);
+        hints.issue();
+        for partition in partitions.iter().take(STAGED_STORES) {
+            partition.cache.prefetch_index(hints);
+            partition.overlay.prefetch_unindexed(hints);
+        }
+        hints.issue();
         let caches: SmallVec<[_; 8]> = partitions.iter().map(|it| it.cache.index()).collect();
-        let (hints, mut probes) = (&mut Prefetches::default(), SmallVec::<[_; STAGED_KEYS]>::new());
-        let mut add = |store: usize, key: &[u8], is_row, is_read| {
+        let mut probes = SmallVec::<[_; 2 * STAGED_KEYS]>::new();
+        let mut add = |store: usize, key: &[u8], is_row, is_read, hints: &mut _| {
             partitions[store].overlay.prefetch(key, hints);
             probes.push((store, caches[store].hashes(key, is_row), is_read));
         };
         for (store, partition) in partitions.iter().enumerate() {
-            partition.overlay.unindexed().for_each(|row| add(store, row.key, true, false));
+            for row in partition.overlay.unindexed() {
+                add(store, row.key, true, false, hints);
+                partition.filter.prefetch_written(row.key, hints);
+            }
         }
         let mut gets = SmallVec::<[_; STAGED_KEYS]>::new();
         for query in queries {
             let is_get = matches!(query, QueryRef::Get(..));
-            add(query.store(), query.key(), is_get, true);
+            add(query.store(), query.key(), is_get, true, hints);
             gets.extend(is_get.then(|| (&partitions[query.store()], query.key())));
         }
         gets.retain(|(partition, _)| partition.filter.prefetch_files(hints));
@@ -185,7 +193,13 @@ impl Partition {
     /// Prefetches where the writes will go that are likely to follow a node's answers.
     pub(crate) fn prepare_for_writes(partitions: &[Self]) {
         let hints = &mut Prefetches::default();
-        partitions.iter().take(STAGED_KEYS).for_each(|it| it.overlay.prefetch_end(hints));
+        let partitions = &partitions[..partitions.len().min(STAGED_STORES)];
+        hints.add(partitions);
+        hints.issue();
+        for partition in partitions {
+            partition.cache.prefetch_index(hints);
+            partition.overlay.prefetch_end(hints);
+        }
         hints.issue();
     }
 
@@ -249,14 +263,9 @@ impl Partition {
         Expiry { settings: self.settings, now, settled }
     }
 
-    fn begin_read(&mut self) {
-        self.index_writes();
-        self.warm_writes = STAGED_KEYS.min(self.warm_writes + 1);
-    }
-
     /// Says whether the key's value or its absence is known, and adds the value to `rows`.
     pub(crate) fn get(&mut self, key: &[u8], rows: &mut impl RowSink) -> bool {
-        self.begin_read();
+        self.index_writes();
         let expiry = self.expiry();
         let mut found = |row: Record<'_>| expiry.add_if_live(Record { key: &[], ..row }, rows);
         self.cache.get(key, &mut found)
@@ -291,7 +300,7 @@ impl Partition {
     }
 
     fn read_known(&mut self, range: RangeRef<'_>, rows: &mut impl RowSink) -> Option<Miss> {
-        self.begin_read();
+        self.index_writes();
         if range.is_empty() { None } else { self.cache.read(range, self.expiry(), rows) }
     }
 

@@ -9,7 +9,7 @@ use tidemark_protocol::{
 };
 
 use super::index::Index;
-use crate::constants::{MAX_TRIM_STEPS, WARMED_BATCH_BYTES};
+use crate::constants::{MAX_TRIM_STEPS, WARMED_BATCH_BYTES, WARMED_RECORD_BYTES};
 
 /// Where a record lies, and when it was written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -182,6 +182,13 @@ impl Overlay {
     pub(crate) fn prefetch_end(&self, hints: &mut Prefetches) {
         let end = self.batches.growing.bytes().as_ptr_range().end;
         hints.add_bytes(end, WARMED_BATCH_BYTES);
+    }
+
+    /// Prefetches the latest writes, and where the index will link them.
+    pub(crate) fn prefetch_unindexed(&self, hints: &mut Prefetches) {
+        for &handle in &self.unindexed {
+            hints.add_bytes(self.batches.packed(handle).as_ptr(), WARMED_RECORD_BYTES);
+        }
         self.index.prefetch_end(hints);
     }
 

@@ -139,6 +139,11 @@ impl KeyFilter {
         }
     }
 
+    /// Prefetches for [`KeyFilter::note_write`].
+    pub(super) fn prefetch_written(&self, key: &[u8], hints: &mut Prefetches) {
+        self.table.as_ref().inspect(|table| table.written.prefetch(key_hash(key), hints));
+    }
+
     /// Whether `key` certainly has no live row.
     #[inline]
     pub(super) fn excludes(&mut self, key: &[u8], expiry: Expiry) -> bool {

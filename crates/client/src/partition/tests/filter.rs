@@ -143,6 +143,7 @@ proptest! {
                     has_begun = false;
                 }
             }
+            rig.partition.index_writes();
             let expiry = rig.partition.expiry();
             for key in rig.now.rows.keys().filter(|key| rig.now.lookup(settings, key).value.is_some()) {
                 prop_assert!(!rig.partition.filter.excludes(key, expiry), "it excludes {key:?}");
