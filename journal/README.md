@@ -123,7 +123,7 @@ either what was chosen or a target that was missed.
 | [runs-at-once](runs-at-once.md) | Should a short range read runs that it may not need? | Yes, while the disk has room: half the waves for an eighth more blocks. |
 | [reads-in-place](reads-in-place.md) | Should a serving thread wait briefly for the disk, and spare each read its task? | No. The tasks went, but the wake-ups and the CPU stayed. |
 | [worker-cpu](worker-cpu.md) | Where does a worker's time go? | Into transport, and probably waiting for memory. One change of many saved 9%. |
-| [deferred-indexing](deferred-indexing.md) | A write is indexed with the next read's prefetches, which saves about 0.7 µs a payment. |
+| [deferred-indexing](deferred-indexing.md) | When is a write indexed? | With the next read's prefetches, which saves about 0.7 µs a payment. |
 
 ## The cluster, and failures
 
