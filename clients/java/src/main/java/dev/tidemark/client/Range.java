@@ -1,6 +1,7 @@
 package dev.tidemark.client;
 
 import com.google.protobuf.UnsafeByteOperations;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 
@@ -42,6 +43,18 @@ public record Range(byte[] start, byte[] end) {
 
   public static int compare(byte[] left, byte[] right) {
     return Arrays.compareUnsigned(left, right);
+  }
+
+  /** The 8 bytes from {@code from} on as a big-endian number, with zeros from {@code end} on. */
+  public static long abbreviate(byte[] bytes, int from, int end) {
+    if (from + Long.BYTES <= end) {
+      return ByteBuffer.wrap(bytes).getLong(from);
+    }
+    long word = 0;
+    for (int at = from; at < from + Long.BYTES; at++) {
+      word = word << Byte.SIZE | (at < end ? bytes[at] & 0xff : 0);
+    }
+    return word;
   }
 
   public boolean isEmpty() {

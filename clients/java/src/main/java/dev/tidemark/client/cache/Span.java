@@ -23,7 +23,7 @@ public final class Span {
     this.index = index;
     this.log = log;
     rows = new SpanEntry(log, address);
-    range = rows.range();
+    range = rows.range;
   }
 
   /** In a new entry, which has {@code slackBytes} for later writes. */

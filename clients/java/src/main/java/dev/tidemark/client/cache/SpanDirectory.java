@@ -67,7 +67,7 @@ final class SpanDirectory {
   void moved(long from, long to) {
     last = null;
     if (!single.move(from, to)) {
-      var start = new SpanEntry(log, to).range().start();
+      var start = new SpanEntry(log, to).range.start();
       treeOf(to, start).startingAt(start).rows.address = to;
     }
   }
@@ -77,7 +77,7 @@ final class SpanDirectory {
     if (single.remove(entry)) {
       log.free(entry);
     } else {
-      var start = new SpanEntry(log, entry).range().start();
+      var start = new SpanEntry(log, entry).range.start();
       var index = treeOf(entry, start);
       index.remove(index.startingAt(start));
     }

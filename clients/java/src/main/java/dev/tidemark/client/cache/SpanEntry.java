@@ -8,14 +8,21 @@ import dev.tidemark.client.Row;
 import dev.tidemark.client.pages.PagedBytes;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /**
  * A span's bytes in the log, as a slotted page. The bounds come first, and then keys and values in
  * any order. From the entry's end backwards, each row has a slot, in key order.
  */
 final class SpanEntry {
-  /** When the row was written, and its {@link #place}. */
-  static final int SLOT_BYTES = 2 * Long.BYTES;
+  /** When the row was written, its {@link #place}, and its head. */
+  static final int SLOT_BYTES = 3 * Long.BYTES;
+
+  /**
+   * In a slot: the key's 8 bytes behind the stem. They settle most of a search's comparisons, each
+   * of which would otherwise miss the processor's cache once more.
+   */
+  private static final int HEAD = 2 * Long.BYTES;
 
   private static final int COUNT = EntryLog.HEADER_BYTES;
 
@@ -38,6 +45,11 @@ final class SpanEntry {
   private static final int VALUE_BITS = 24;
 
   private final PagedBytes bytes;
+  final Range range;
+
+  /** How many bytes the bounds share, and so all keys between them. */
+  private final int stemBytes;
+
   long address;
   int size;
   int count;
@@ -49,6 +61,12 @@ final class SpanEntry {
 
   /** Of the entry at {@code address}. */
   SpanEntry(EntryLog log, long address) {
+    this(log, address, readRange(log.bytes, address));
+  }
+
+  private SpanEntry(EntryLog log, long address, Range range) {
+    this.range = range;
+    stemBytes = stemBytes(range);
     bytes = log.bytes;
     this.address = address;
     size = log.size(address);
@@ -77,7 +95,11 @@ final class SpanEntry {
         && bytes.compareStart(address + START, prefix.key, 0, prefix.length) == 0;
   }
 
-  Range range() {
+  private static int stemBytes(Range range) {
+    return range.end() == null ? 0 : Arrays.mismatch(range.start(), range.end());
+  }
+
+  private static Range readRange(PagedBytes bytes, long address) {
     var start = bytes.read(address + START, bytes.getInt(address + START_BYTES));
     int endBytes = bytes.getInt(address + END_BYTES);
     return new Range(
@@ -144,14 +166,24 @@ final class SpanEntry {
     return at < 0 ? -at - 1 : at;
   }
 
-  /** As {@link java.util.Arrays#binarySearch}. */
+  /** As {@link Arrays#binarySearch}. */
   int search(byte[] key) {
+    int side =
+        Arrays.compareUnsigned(
+            key, 0, Math.min(key.length, stemBytes), range.start(), 0, stemBytes);
+    if (side != 0) {
+      return side < 0 ? -1 : -count - 1;
+    }
+    long head = Range.abbreviate(key, stemBytes, key.length);
     int low = 0;
     int high = count - 1;
     // Keys mostly arrive in order, and ranges mostly cover an end. So both ends are tried first.
     for (int middle = high; low <= high; middle = low == 0 ? 0 : (low + high) >>> 1) {
-      long place = placeAt(middle);
-      int order = bytes.compare(keyAddress(place), keyBytes(place), key);
+      int order = Long.compareUnsigned(bytes.getLong(slot(middle) + HEAD), head);
+      if (order == 0) {
+        long place = placeAt(middle);
+        order = bytes.compare(keyAddress(place), keyBytes(place), key);
+      }
       if (order == 0) {
         return middle;
       } else if (order < 0) {
@@ -188,6 +220,7 @@ final class SpanEntry {
     bytes.copy(slot(count - 1), slot(count), (count - at) * SLOT_BYTES);
     bytes.putLong(slot(at), row.written);
     bytes.putLong(slot(at) + Long.BYTES, place(dataEnd, row.key.length, row.value.length));
+    bytes.putLong(slot(at) + HEAD, Range.abbreviate(row.key, stemBytes, row.key.length));
     bytes.write(address + dataEnd, row.key);
     bytes.write(address + dataEnd + row.key.length, row.value);
     dataEnd += row.key.length + row.value.length;
@@ -202,8 +235,7 @@ final class SpanEntry {
       if (writtenAt(at) <= dead) {
         rowBytes -= sizeAt(at);
       } else {
-        bytes.putLong(slot(kept), writtenAt(at));
-        bytes.putLong(slot(kept++) + Long.BYTES, placeAt(at));
+        bytes.copy(slot(at), slot(kept++), SLOT_BYTES);
       }
     }
     count = kept;
@@ -221,12 +253,14 @@ final class SpanEntry {
     /** Laid out as an entry is. */
     private final ByteBuffer buffer;
 
+    private final int stemBytes;
     private int count;
     private int dataEnd;
 
     /** For rows of at most {@code rowBytes}, which must be added in key order. */
     Draft(Range range, int rowBytes) {
       this.range = range;
+      stemBytes = stemBytes(range);
       int size = sizeOf(range, rowBytes);
       var kept = BUFFER.get();
       buffer =
@@ -265,6 +299,8 @@ final class SpanEntry {
       buffer
           .putLong(slot, written)
           .putLong(slot + Long.BYTES, place(dataEnd, keyBytes, valueBytes));
+      buffer.putLong(
+          slot + HEAD, Range.abbreviate(buffer.array(), dataEnd + stemBytes, dataEnd + keyBytes));
       dataEnd += keyBytes + valueBytes;
     }
 
@@ -276,7 +312,7 @@ final class SpanEntry {
       int slotBytes = count * SLOT_BYTES;
       long slots = address + log.size(address) - slotBytes;
       log.bytes.write(slots, buffer.array(), buffer.capacity() - slotBytes, slotBytes);
-      return new SpanEntry(log, address);
+      return new SpanEntry(log, address, range);
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.client.tail;
 
+import dev.tidemark.client.Range;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 
@@ -69,13 +70,8 @@ final class WriteOrder {
     return low;
   }
 
-  /** The 8 bytes from {@code from} on, big-endian, padded with zeros. */
-  private static long word(byte[] bytes, int from) {
-    long word = 0;
-    for (int at = from; at < from + Long.BYTES; at++) {
-      word = word << Byte.SIZE | (at < bytes.length ? bytes[at] & 0xff : 0);
-    }
-    return word;
+  private static long word(byte[] key, int from) {
+    return Range.abbreviate(key, from, key.length);
   }
 
   /** Merges in writes that are newer than all that it has. Returns how many those were. */
