@@ -86,11 +86,8 @@ class FailoverTest {
             new DevCluster("--nodes=3", "--", "--threads=2", "--slots=1", "--flush-age=200ms");
         var idle = withStandby(dev, DevCluster.newJob());
         var busy = withStandby(dev, DevCluster.newJob())) {
-      DevCluster.flushAndEvict(idle.put("a", "1").commit().partition);
+      DevCluster.await("a placement that stays", () -> staysPlacedThroughABusySpell(idle, busy));
       var stale = idle.partition.router.route();
-      // A node finds a task dormant at the second of its sweeps, which are 3 s apart.
-      long until = System.nanoTime() + Duration.ofSeconds(10).toNanos();
-      DevCluster.await("a busy spell", () -> saves(busy) && System.nanoTime() - until > 0);
       dev.signalNode("KILL", stale.standby().address);
       DevCluster.await("a standby that lacks it", () -> saves(busy) && copiesLeftBehind(busy) > 0);
       dev.signalNode("KILL", stale.primary().address);
@@ -100,6 +97,20 @@ class FailoverTest {
       DevCluster.flushAndEvict(idle.put("b", "2").commit().partition);
       assertEquals(List.of("a", "b"), idle.keys(Range.ALL));
     }
+  }
+
+  /** A new cluster may still change its standby, when the last node joins. */
+  private static boolean staysPlacedThroughABusySpell(TestOwner idle, TestOwner busy) {
+    DevCluster.flushAndEvict(idle.put("a", "1").commit().partition);
+    // A node finds a task dormant at the second of its sweeps, which are 3 s apart.
+    long until = System.nanoTime() + Duration.ofSeconds(10).toNanos();
+    DevCluster.await("a busy spell", () -> saves(busy) && System.nanoTime() - until > 0);
+    var before = idle.partition.router.route();
+    var now = busy.partition.router.route();
+    return before.primary().address.equals(now.primary().address)
+        && before.standby() != null
+        && now.standby() != null
+        && before.standby().address.equals(now.standby().address);
   }
 
   private static boolean saves(TestOwner owner) {

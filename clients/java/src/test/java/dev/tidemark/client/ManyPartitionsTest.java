@@ -132,8 +132,9 @@ class ManyPartitionsTest {
     var owner = open(0);
     batch.get(owner.partition, bytes("k"));
     first.script = request -> new CompletableFuture<>();
-    batch.send().cancel(false);
+    var sent = batch.send();
     DevCluster.await("the request", () -> first.heard.size() == 1);
+    sent.cancel(false);
     first.script = ScriptedNode::serve;
     clock.advance(Duration.ofMinutes(1));
     owner.get("a later one");

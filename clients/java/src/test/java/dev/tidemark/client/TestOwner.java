@@ -24,10 +24,7 @@ public final class TestOwner implements AutoCloseable {
     this.client = client;
     try {
       var id = Wire.Partition.newBuilder().setJob(job).setStore("s").setTask(task).build();
-      var open = Wire.Open.newBuilder().setPartition(id).setSettings(settings);
-      partition =
-          client.open(
-              open.setAfterEpoch(client.describe(id).getEpoch()).build(), new PartitionCounters());
+      partition = open(Wire.Open.newBuilder().setPartition(id).setSettings(settings));
     } catch (Failure failure) {
       client.close();
       throw failure;
@@ -37,6 +34,20 @@ public final class TestOwner implements AutoCloseable {
 
   public TestOwner(ClientConfig config, String job) {
     this(config, job, Wire.Settings.getDefaultInstance());
+  }
+
+  /** An open that is repeated after a move or a lost reply is fenced by its own first copy. */
+  private Partition open(Wire.Open.Builder open) {
+    for (int triesLeft = 5; ; triesLeft--) {
+      open.setAfterEpoch(client.describe(open.getPartition()).getEpoch());
+      try {
+        return client.open(open.build(), new PartitionCounters());
+      } catch (Failure failure) {
+        if (failure.kind() != Failure.Kind.FENCED || triesLeft == 1) {
+          throw failure;
+        }
+      }
+    }
   }
 
   static byte[] bytes(String text) {
