@@ -98,6 +98,8 @@ either what was chosen or a target that was missed.
 | [kafka-prefetch](kafka-prefetch.md) | How does a store know what a polled record will read? | It searches for a rule that explains its misses. For the rest, a job can opt in to a rehearsal. |
 | [kafka-tail](kafka-tail.md) | What limits a Streams job whose state is far larger than its memory? | The tail, so it is kept once: the overlay is an index into its packed records. |
 | [kafka-speed](kafka-speed.md) | What is left between a Streams job and RocksDB's speed? | Waits: for pages, which are now read ahead; for the first rows of a poll; and for room in the tails. |
+| [java-off-heap](java-off-heap.md) | How does the Java client cache rows without costing the collector a third of the CPU? | In pages of direct memory, as a log that is also the CLOCK. |
+| [java-frames](java-frames.md) | What do frames, held commits and the filter give a Java job? | Frames save a tenth of its CPU. The filter saves waits. |
 | [kafka-payments](kafka-payments.md) | Why did the main job run at a third of RocksDB's rate on Kafka Streams? | Prefetch took 1,024 rows where the job reads 10. It now learns how deep reads go. |
 | [kafka-expiry](kafka-expiry.md) | How are rows found by their times, to emit windows or to expire keys? | By a bounded index that a scan refills, and by a sweep that deletes through the changelog. |
 | [kafka-versions](kafka-versions.md) | How does one jar hook into Kafka 3.9 to 4.4, both group protocols, Spring and the test driver? | It is compiled against the newest, and stands in for each hook that is missing. |
