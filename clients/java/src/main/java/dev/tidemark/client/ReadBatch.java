@@ -69,7 +69,7 @@ public final class ReadBatch {
     checkUnsent();
     isSent = true;
     // Eviction comes first, since the threads that take the answers must not be held up by it.
-    open.keySet().forEach(partition -> partition.state.report());
+    open.keySet().forEach(partition -> partition.state.reportBeforeEviction());
     open.keySet().stream().map(it -> it.state.memory).distinct().forEach(MemoryBudget::balance);
     var outbox = new Outbox();
     var parts = all.stream().map(queries -> queries.send(outbox)).toList();

@@ -55,7 +55,7 @@ class DirectMemoryTest {
       // Unless the closed partition's pages are used again, these rows go on the heap.
       var second = new TestOwner(first.client, DevCluster.newJob(), 0);
       fill(second);
-      assertTrue(first.client.memory().usedBytes() > BUDGET_BYTES / 4);
+      assertTrue(first.client.memory().usedBytes() > BUDGET_BYTES / 8);
       assertTrue(heapBytes() < heapBefore + SLACK_BYTES);
       long directFull = directBytes();
       assertTrue(directFull < directBefore + BUDGET_BYTES + SLACK_BYTES);

@@ -41,6 +41,14 @@ class OwnerFilterTest {
   private long time;
 
   private void open(Shape shape, long memoryBytes, long retentionMs) {
+    openEmpty(shape, memoryBytes, retentionMs);
+    for (int run = 0; run < 3; run++) {
+      write(2000);
+      DevCluster.flushAndEvict(owner.commit().partition);
+    }
+  }
+
+  private void openEmpty(Shape shape, long memoryBytes, long retentionMs) {
     this.shape = shape;
     this.retentionMs = retentionMs;
     var settings =
@@ -48,10 +56,7 @@ class OwnerFilterTest {
     owner =
         new TestOwner(
             DevCluster.shared().config(memoryBytes), DevCluster.newJob(), settings.build());
-    for (int run = 0; run < 3; run++) {
-      write(2000);
-      DevCluster.flushAndEvict(owner.commit().partition);
-    }
+    DevCluster.flushAndEvict(owner.partition);
   }
 
   @AfterEach
@@ -149,7 +154,8 @@ class OwnerFilterTest {
 
   @Test
   void prefixesThatAreOnlyLookedUpStayWithinTheBudget() {
-    open(Shape.PREFIX, 1 << 20, 0);
+    // With no rows, no read passes the filter, and so none comes to evict.
+    openEmpty(Shape.PREFIX, 1 << 20, 0);
     awaitFilter();
     checkNewIds(30_000);
     assertTrue(owner.partition.cacheBytes() < 5 << 18);

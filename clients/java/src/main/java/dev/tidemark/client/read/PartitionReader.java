@@ -154,7 +154,7 @@ public final class PartitionReader {
     boolean isAbsent = prefixFilter.excludes(declared, dead());
     // Once it is written it passes the filter. The overlay then knows a key, but not all of a
     // prefix.
-    if (isAbsent) {
+    if (isAbsent && owner.mayCacheMore()) {
       cache.learnEmpty(declared);
     }
     return isAbsent;

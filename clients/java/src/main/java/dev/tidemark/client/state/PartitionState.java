@@ -53,6 +53,9 @@ public final class PartitionState implements MemoryBudget.User {
 
   private long reportedCacheBytes;
 
+  /** The size of the cache when the budget could last evict. */
+  private long settledCacheBytes;
+
   public PartitionState(
       Wire.Partition id,
       Description opened,
@@ -228,8 +231,21 @@ public final class PartitionState implements MemoryBudget.User {
 
   /** Reports this partition's size to the memory budget, which may evict. Needs no lock. */
   public void settle() {
-    report();
+    reportBeforeEviction();
     memory.balance();
+  }
+
+  /** The first half of {@link #settle}. */
+  public synchronized void reportBeforeEviction() {
+    report();
+    settledCacheBytes = reportedCacheBytes;
+  }
+
+  /**
+   * Whether a read that needs no node, and so evicts nothing, may add to the cache. Needs the lock.
+   */
+  public boolean mayCacheMore() {
+    return cache.sizeBytes() - settledCacheBytes < memory.prefetchBytes();
   }
 
   public synchronized void report() {

@@ -8,8 +8,11 @@ final class Constants {
   /** Each connection buffers this much in either direction. */
   static final int SOCKET_BUFFER_BYTES = 32 << 10;
 
-  /** The kernel buffers at most this much. What it has can no longer be cancelled or overtaken. */
-  static final int SEND_BUFFER_BYTES = 1 << 20;
+  /**
+   * The kernel buffers at most twice this much. What it has can no longer be cancelled or
+   * overtaken.
+   */
+  static final int SEND_BUFFER_BYTES = 512 << 10;
 
   /** A connection has handles for this many partitions. They take memory in the node. */
   static final int MAX_HANDLES = 4096;
