@@ -53,6 +53,17 @@ its job writes between its reads, so it cannot take a tick's answers at once. Th
 
 So the format and the shorter path gave 0.9 to 1.4 µs in `peak` and 1.1 to 3.2 in `spread`. The shared tick gave -0.6 to 0.6, and 0.4 to 0.9.
 
+Single pairs differ by as much by chance, so the evidence is that all six rounds agree.
+
+Against `5876ec2e`, measured in the same way, with a profile-guided build of `0d54ab9b`. That also has [the first four changes](first-speed-levers.md), and a first change to the tree's lookups.
+
+| load average 150 to 180 | `5876ec2e` | `0d54ab9b` | gain |
+| --- | --- | --- | --- |
+| `peak` | 22.1 + 19.9, 23.3 + 22.2, 23.6 + 22.3 | 16.7 + 15.3, 17.5 + 16.5, 18.1 + 16.6 | 1.31, 1.34, 1.32 |
+| `spread` | 25.3 + 22.1, 25.9 + 22.4, 28.9 + 25.2 | 18.8 + 16.4, 20.5 + 18.0, 21.4 + 18.5 | 1.35, 1.25, 1.36 |
+
+The full `peak`, a real disk and RocksDB were not run.
+
 ## What is left, and the roofline
 
 A profile of the last build at scale 0.15, in µs a payment. The floor is that of a bare prototype with the same messages.
@@ -85,6 +96,11 @@ That is also the most that one `multi_read` for a whole message could save in `p
 
 A serving thread that had been awake in the same millisecond slept until the next, without watching its sockets ([patch](alternatives/README.md#patches)). At scale 0.08 it did 0.99 times
 the work for each core, in `peak` and in `spread`. Its timers cost what its messages saved. It would also delay every client that reads one key at a time.
+
+## Not kept: denser hot code
+
+The same profile-guided build was made again with LLVM's `-enable-split-machine-functions` and `-enable-ext-tsp-block-placement`, and the linker's `-z keep-text-section-prefix`.
+That put the hot code into 1.3 MB. In 14 pairs it did 0.92 to 1.09 times the work for each core, and 1.01 in the median. A quiet machine may show more.
 
 ## Wrong guess
 
