@@ -220,7 +220,8 @@ public final class Queries {
         finish(get, isBulk ? owner.overlay.layOver(stored) : fill.learn(stored));
       } else {
         var scan = scans.get(result.query() - gets.size());
-        var asked = new CacheFill.Scan(scan.unread, scan.reverse, scan.wantedRows(), null, false);
+        var prefix = owner.overlay.declaredPrefix(scan.unread);
+        var asked = new CacheFill.Scan(scan.unread, scan.reverse, scan.wantedRows(), prefix, false);
         scan.take(fill.learn(asked, result), expired);
       }
     }
