@@ -191,6 +191,7 @@ impl Client {
     /// Counters and gauges over all tasks, each name ending in its unit.
     pub fn metrics(&self) -> Vec<(&'static str, u64)> {
         let mut metrics = self.0.metrics.list();
+        metrics.extend(self.0.zone_traffic.iter().flat_map(|traffic| traffic.metrics()));
         metrics.push(("requests", self.0.nodes.requests.get()));
         metrics.push(("cache_bytes", self.0.cache.used_bytes() as u64));
         metrics.push(("filter_bytes", self.0.cache.reserved_bytes() as u64));

@@ -12,6 +12,9 @@ pub struct Config {
     pub seeds: Vec<String>,
     /// The token and the TLS settings for all nodes.
     pub credentials: Credentials,
+    /// The worker's availability zone, as the nodes' `--zone` names it. With one, the metrics `node_bytes` and
+    /// `cross_zone_bytes` show when to call [`assign_by_zone`](crate::assign_by_zone) again.
+    pub zone: String,
     /// The cache that all tasks of this client share. Up to half of it goes to the filters of stores whose gets
     /// mostly find nothing: see docs/internals/owner-filter.md.
     pub cache_bytes: u64,
@@ -55,6 +58,7 @@ impl Config {
         Self {
             seeds: seeds.filter(|seed| !seed.is_empty()).collect(),
             credentials: Credentials::default(),
+            zone: String::new(),
             cache_bytes: 64 << 20,
             tail_bytes: 128 << 20,
             max_transaction_bytes: 2 << 30,

@@ -39,6 +39,7 @@ mod route;
 mod rows;
 mod shared;
 mod task;
+mod zone_traffic;
 
 pub use tidemark_access::{ClientTls, Credentials, Identity, Token};
 pub use tidemark_protocol::{
@@ -47,7 +48,7 @@ pub use tidemark_protocol::{
 };
 
 pub use crate::admin::{SnapshotUpdate, Verified};
-pub use crate::assignor::{TaskLoad, assign_by_primary};
+pub use crate::assignor::{TaskLoad, Zones, assign_by_primary, assign_by_zone};
 pub use crate::changelog::{Changelog, Extent, KeyTime, LogError, Ownership, Producer};
 pub use crate::checkpoint::{Checkpoint, StoreIdentity};
 pub use crate::client::Client;

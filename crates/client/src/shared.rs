@@ -13,6 +13,7 @@ use crate::cache::Budget;
 use crate::constants::{MAX_ROUTES, UNLOADED_PAUSE};
 use crate::metrics::Metrics;
 use crate::route::{IfBusy, Nodes, Router, failure_detector_loop};
+use crate::zone_traffic::ZoneTraffic;
 use crate::{Config, Error};
 
 pub(crate) struct Shared {
@@ -20,6 +21,7 @@ pub(crate) struct Shared {
     pub(crate) config: Config,
     pub(crate) cache: Arc<Budget>,
     pub(crate) metrics: Metrics,
+    pub(crate) zone_traffic: Option<Arc<ZoneTraffic>>,
     pub(crate) nodes: Arc<Nodes>,
     routers: Mutex<BTreeMap<TaskId, Arc<Router>>>,
     _failure_detector: Spawned<()>,
@@ -27,11 +29,14 @@ pub(crate) struct Shared {
 
 impl Shared {
     pub(crate) fn new(env: Env, network: Arc<dyn Network>, config: Config) -> Self {
+        let zone_traffic = ZoneTraffic::new(&network, &config.zone);
+        let network = zone_traffic.clone().map_or(network, |counting| counting);
         let nodes = Arc::new(Nodes::new(env.clone(), network, config.seeds.clone()));
         Self {
             cache: Arc::new(Budget::new(config.cache_bytes)),
             metrics: Metrics::default(),
             _failure_detector: env.spawn(failure_detector_loop(nodes.clone(), config.hedge_after)),
+            zone_traffic,
             nodes,
             routers: Mutex::default(),
             env,

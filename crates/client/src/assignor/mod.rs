@@ -6,11 +6,13 @@
 
 #[cfg(test)]
 mod tests;
+mod zones;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::num::NonZero;
 
+pub use self::zones::Zones;
 use crate::constants::ASSIGNMENT_SLACK_PERCENT;
 
 /// What [`assign_by_primary`] needs to know of a task.
@@ -58,12 +60,32 @@ pub struct TaskLoad {
 /// }
 /// ```
 pub fn assign_by_primary(tasks: &[TaskLoad], workers: NonZero<usize>) -> Vec<usize> {
-    let workers = workers.get();
-    let heaviest_first = weigh(tasks, workers);
+    assign_by_zone(tasks, workers, &Zones::default())
+}
+
+/// As [`assign_by_primary`], but each task runs in its primary's zone, since traffic between zones is billed.
+///
+/// Balance comes first: a task runs elsewhere if that zone's workers are full, or if it has none.
+pub fn assign_by_zone(tasks: &[TaskLoad], workers: NonZero<usize>, zones: &Zones) -> Vec<usize> {
+    let heaviest_first = weigh(tasks, workers.get());
+    let with_slack = total_weight(&heaviest_first) * (100 + ASSIGNMENT_SLACK_PERCENT) / 100;
+    let limit = with_slack / workers.get() as u128;
+    let mut worker_of_task = vec![0; tasks.len()];
+    for mut zone in zones::share_out(&heaviest_first, workers.get(), zones, limit) {
+        zone.tasks.sort_by_key(|task| (Reverse(task.weight), task.index));
+        for (task, worker) in assign_in_zone(zone.tasks, zone.workers.len(), limit) {
+            worker_of_task[task] = zone.workers[worker];
+        }
+    }
+    worker_of_task
+}
+
+/// Each task's index, with its worker.
+fn assign_in_zone(heaviest_first: Vec<Task>, workers: usize, limit: u128) -> Vec<(usize, usize)> {
     let mut assignment = Assignment {
         workers: vec![Worker::default(); workers],
-        limit: load_limit(&heaviest_first, workers),
-        worker_of_task: vec![0; tasks.len()],
+        limit: limit.max(least_peak_load(&heaviest_first, workers)),
+        placed: Vec::new(),
     };
     let mut by_primary = BTreeMap::<_, Vec<_>>::new();
     heaviest_first
@@ -76,7 +98,7 @@ pub fn assign_by_primary(tasks: &[TaskLoad], workers: NonZero<usize>) -> Vec<usi
     }
     left_over.sort_by_cached_key(|group| Reverse(total_weight(group)));
     left_over.iter().for_each(|group| assignment.fill_any(group));
-    assignment.worker_of_task
+    assignment.placed
 }
 
 /// Weights are 128 bits wide, so that no sum or product of them overflows.
@@ -112,15 +134,13 @@ fn weigh(tasks: &[TaskLoad], workers: usize) -> Vec<Task<'_>> {
     tasks
 }
 
-/// The mean with its slack, or more if the longest-processing-time rule, which ignores primaries,
-/// needs more.
-fn load_limit(heaviest_first: &[Task], workers: usize) -> u128 {
+/// The highest load under the longest-processing-time rule, which ignores primaries.
+fn least_peak_load(heaviest_first: &[Task], workers: usize) -> u128 {
     let mut loads = BinaryHeap::from(vec![Reverse(0); workers]);
     for task in heaviest_first {
         loads.peek_mut().expect("there is a worker").0 += task.weight;
     }
-    let with_slack = total_weight(heaviest_first) * (100 + ASSIGNMENT_SLACK_PERCENT) / 100;
-    loads.iter().map(|load| load.0).fold(with_slack / workers as u128, u128::max)
+    loads.iter().map(|load| load.0).fold(0, u128::max)
 }
 
 /// For each primary's tasks, the workers that are dedicated to them. Their number follows the weight, by the
@@ -160,7 +180,7 @@ fn dedicate(groups: &[Vec<Task>], workers: usize) -> Vec<Vec<usize>> {
 struct Assignment<'a> {
     workers: Vec<Worker<'a>>,
     limit: u128,
-    worker_of_task: Vec<usize>,
+    placed: Vec<(usize, usize)>,
 }
 
 #[derive(Clone, Default)]
@@ -220,6 +240,6 @@ impl<'a> Assignment<'a> {
     fn place(&mut self, task: &Task<'a>, worker: usize) {
         self.workers[worker].load += task.weight;
         self.workers[worker].primaries.insert(task.primary);
-        self.worker_of_task[task.index] = worker;
+        self.placed.push((task.index, worker));
     }
 }

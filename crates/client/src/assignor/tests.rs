@@ -6,6 +6,7 @@ use super::*;
 struct Job {
     tasks: Vec<TaskLoad>,
     workers: usize,
+    zones: Zones,
 }
 
 impl Job {
@@ -16,7 +17,11 @@ impl Job {
             weight,
             worker: Some(index % workers),
         };
-        Self { tasks: weights.into_iter().enumerate().map(task).collect(), workers }
+        Self {
+            tasks: weights.into_iter().enumerate().map(task).collect(),
+            workers,
+            zones: Zones::default(),
+        }
     }
 
     /// 600 tasks on 150 workers, by a power law. The busiest has about 10 times the mean.
@@ -24,9 +29,30 @@ impl Job {
         Self::new((1..=600).map(|rank| (1e4 * f64::from(rank).powf(-0.45)) as u64), nodes, 150)
     }
 
+    fn in_three_zones(nodes: u64) -> Self {
+        let workers = (0..150).map(|worker| format!("Zone{}", worker / 50)).collect();
+        let of_nodes = (0..nodes).map(|node| (format!("node{node}"), format!("zone{}", node % 3)));
+        let mut job =
+            Self { zones: Zones { workers, nodes: of_nodes.collect() }, ..Self::skewed(nodes) };
+        // The planner keeps the nodes' loads about even.
+        (0..)
+            .zip(&mut job.tasks)
+            .for_each(|(at, task)| task.primary = format!("node{}", at % nodes));
+        job
+    }
+
+    fn cross_zone_share(&self) -> f64 {
+        let Zones { workers, nodes } = &self.zones;
+        let crosses =
+            |it: &&TaskLoad| !workers[it.worker.unwrap()].eq_ignore_ascii_case(&nodes[&it.primary]);
+        let weight = |task: &TaskLoad| task.weight as f64;
+        self.tasks.iter().filter(crosses).map(weight).sum::<f64>()
+            / self.tasks.iter().map(weight).sum::<f64>()
+    }
+
     /// Gives how many tasks moved.
     fn assign(&mut self) -> usize {
-        let workers = assign_by_primary(&self.tasks, NonZero::new(self.workers).unwrap());
+        let workers = assign_by_zone(&self.tasks, NonZero::new(self.workers).unwrap(), &self.zones);
         assert!(workers.len() == self.tasks.len() && workers.iter().all(|&it| it < self.workers));
         let moved =
             |(task, worker): (&mut TaskLoad, _)| task.worker.replace(worker) != Some(worker);
@@ -135,6 +161,32 @@ fn no_tasks_and_extreme_weights_are_no_error() {
     let mut job = Job::new([u64::MAX, u64::MAX, 0], 2, 5);
     job.assign();
     assert!(job.weights().iter().all(|weights| weights.len() <= 1));
+}
+
+#[test]
+fn tasks_run_in_their_primaries_zones_and_stay_there() {
+    for nodes in [3, 15] {
+        let mut job = Job::in_three_zones(nodes);
+        assert!(job.cross_zone_share() > 0.6);
+        job.assign();
+        assert!(job.cross_zone_share() < 0.02 && job.imbalance() <= 1.12, "{}", job.imbalance());
+        assert_eq!(job.assign(), 0);
+    }
+}
+
+#[test]
+fn a_zone_without_workers_or_with_few_sends_its_tasks_to_the_others_until_it_has_them_again() {
+    let mut job = Job::in_three_zones(15);
+    job.assign();
+    for (workers, share) in [(100, 0.3..0.37), (120, 0.12..0.2), (150, 0.0..0.02)] {
+        job.workers = workers;
+        let moved = job.assign();
+        assert!(share.contains(&job.cross_zone_share()), "{}", job.cross_zone_share());
+        assert!(job.imbalance() <= 1.2 && moved <= 2 * 200, "{}, {moved}", job.imbalance());
+        let crossing = job.cross_zone_share();
+        job.assign();
+        assert_eq!(job.cross_zone_share(), crossing);
+    }
 }
 
 proptest! {
