@@ -105,7 +105,8 @@ impl ClusterSpec {
     }
 
     fn server(&self, index: usize, command: [&str; 3], more: &[String]) -> ProcessSpec {
-        let args = command.into_iter().chain(more.iter().map(String::as_str));
+        let more = more.iter().map(|arg| arg.replace("{number}", &index.to_string()));
+        let args = command.map(String::from).into_iter().chain(more);
         ProcessSpec { server: true, ..self.process(&format!("{}-{index}", command[0]), args) }
     }
 }

@@ -38,7 +38,8 @@ pub struct Args {
     secure: bool,
     #[command(flatten)]
     output: Output,
-    /// More arguments for each node. In them, {dir} stands for a folder of the node's own. The nodes
+    /// More arguments for each node. In them, {dir} stands for a folder of the node's own, and
+    /// {number} for its number. The nodes
     /// have no disk cache unless these include `--cache-dir {dir}`
     #[arg(last = true)]
     node_args: Vec<String>,

@@ -178,6 +178,11 @@ public final class Client implements AutoCloseable {
     return addresses;
   }
 
+  /** The availability zone of the primary that was last found for the task, or the empty string. */
+  public String primaryZone(String job, int task) {
+    return router(job, task).primaryZone();
+  }
+
   /** As {@code job/store/number}. */
   public static String show(Wire.Partition id) {
     return PartitionState.show(id);

@@ -42,6 +42,7 @@ public final class Router {
   private final AdaptiveTimeout quickReads = new AdaptiveTimeout(READ_ATTEMPT_NANOS);
   private final AdaptiveTimeout bulkReads = new AdaptiveTimeout(READ_ATTEMPT_NANOS);
   private volatile Route route = new Route(null, null, 0, 0, Map.of());
+  private volatile String primaryZone = "";
   private CompletableFuture<?> locating = CompletableFuture.completedFuture(null);
   private long nextBackgroundRefresh;
 
@@ -55,6 +56,11 @@ public final class Router {
 
   public Route route() {
     return route;
+  }
+
+  /** Empty if it has none, or there is no route yet. */
+  public String primaryZone() {
+    return primaryZone;
   }
 
   /** For an attempt at a read. It outlasts an owner that a slow read has failed. */
@@ -80,6 +86,7 @@ public final class Router {
               ? route.readTimes
               : Map.of(Lane.QUICK, nodes.newReadTimes(), Lane.BULK, nodes.newReadTimes());
       route = new Route(primary, standby, cluster, told.getVersion(), readTimes);
+      primaryZone = told.getPrimaryZone();
     }
     return newer;
   }

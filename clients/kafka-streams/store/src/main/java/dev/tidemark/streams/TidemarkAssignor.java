@@ -2,6 +2,7 @@ package dev.tidemark.streams;
 
 import static dev.tidemark.streams.assignment.TaskPlacement.NONE;
 
+import dev.tidemark.streams.assignment.InstanceZone;
 import dev.tidemark.streams.assignment.StockAssignment;
 import dev.tidemark.streams.assignment.TaskPlacement;
 import dev.tidemark.streams.assignment.TaskPlacement.Instance;
@@ -9,7 +10,9 @@ import dev.tidemark.streams.assignment.TaskPlacement.Primary;
 import dev.tidemark.streams.assignment.TaskPlacement.Task;
 import dev.tidemark.streams.internals.StreamsVersion;
 import dev.tidemark.streams.thread.ThreadContext;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,11 +31,18 @@ import org.apache.kafka.streams.processor.assignment.TaskInfo;
 
 /**
  * The value of {@code task.assignor.class}. It keeps tasks with the same primary on the same
- * instances, and otherwise moves as few as it can. It warms none up, since any instance can take
- * any task at once. A job that has a store with logging off gets {@link StockAssignment} instead.
+ * instances, in that primary's zone, and otherwise moves as few as it can. It warms none up, since
+ * any instance can take any task at once. A job that has a store with logging off gets {@link
+ * StockAssignment} instead.
  */
 public final class TidemarkAssignor implements TaskAssignor {
   private static final Primary ANY = new Primary("", null);
+
+  /** With over this part of the tasks outside their primaries' zones, another rebalance follows. */
+  private static final int TOLERATED_STRAYS_PART = 20;
+
+  /** It follows this soon if tasks could not be regrouped, since some were on their way. */
+  private static final long REGROUP_DELAY_MS = 10_000;
 
   /**
    * Where this thread's last assignment put each task. Streams moves a task in two rebalances, each
@@ -60,14 +70,21 @@ public final class TidemarkAssignor implements TaskAssignor {
     }
     var stateful = tasks(application, true);
     var primaries = locate(stateful);
-    // Routes name no zones yet.
-    place(
-        stateful,
-        task -> new Primary(primaries.getOrDefault(task.partition(), ANY.address()), null),
-        application,
-        assignments);
+    int strays =
+        place(
+            stateful, it -> primaries.getOrDefault(it.partition(), ANY), application, assignments);
     place(tasks(application, false), task -> ANY, application, assignments);
     TaskAssignmentUtils.defaultStandbyTaskAssignment(application, assignments);
+    // Primaries move without a rebalance, as when a zone or a node has come back.
+    if (strays > stateful.size() / TOLERATED_STRAYS_PART) {
+      long waitMs =
+          areRunning(stateful, application)
+              ? application.assignmentConfigs().probingRebalanceIntervalMs()
+              : REGROUP_DELAY_MS;
+      assignments.compute(
+          Collections.min(assignments.keySet()),
+          (id, first) -> first.withFollowupRebalance(Instant.now().plusMillis(waitMs)));
+    }
     return new TaskAssignment(assignments.values());
   }
 
@@ -81,13 +98,22 @@ public final class TidemarkAssignor implements TaskAssignor {
   }
 
   /** Empty unless all are found: tasks then stay where they are. Streams calls this in a poll. */
-  private Map<Integer, String> locate(List<TaskId> tasks) {
+  private Map<Integer, Primary> locate(List<TaskId> tasks) {
     var threadContext = ThreadContext.current();
     var numbers = tasks.stream().map(TaskId::partition).distinct().toList();
-    return threadContext == null ? Map.of() : threadContext.worker.client.primaries(job, numbers);
+    var primaries = new HashMap<Integer, Primary>();
+    if (threadContext != null) {
+      var client = threadContext.worker.client;
+      for (var found : client.primaries(job, numbers).entrySet()) {
+        var zone = InstanceZone.normalize(client.primaryZone(job, found.getKey()));
+        primaries.put(found.getKey(), new Primary(found.getValue(), zone));
+      }
+    }
+    return primaries;
   }
 
-  private static void place(
+  /** Returns how many of the tasks are in another zone than their primary. */
+  private static int place(
       List<TaskId> ids,
       Function<TaskId, Primary> primary,
       ApplicationState application,
@@ -98,20 +124,32 @@ public final class TidemarkAssignor implements TaskAssignor {
     var instances = new ArrayList<Instance>();
     for (var state : states) {
       int otherTasks = assignments.get(state.processId()).tasks().size();
-      instances.add(
-          new Instance(state.numProcessingThreads(), otherTasks, state.rackId().orElse(null)));
+      var zone = InstanceZone.normalize(state.rackId().orElse(null));
+      instances.add(new Instance(state.numProcessingThreads(), otherTasks, zone));
     }
     var tasks =
         ids.stream().map(id -> new Task(primary.apply(id), previous.getOrDefault(id, NONE)));
     // If the second rebalance of a move regrouped other tasks, rebalances might never end.
-    var running = new HashSet<TaskId>();
-    states.forEach(state -> running.addAll(state.previousActiveTasks()));
-    int[] chosen = TaskPlacement.place(tasks.toList(), instances, running.containsAll(ids));
+    int[] chosen = TaskPlacement.place(tasks.toList(), instances, areRunning(ids, application));
+    int strays = 0;
     for (int at = 0; at < chosen.length; at++) {
       var task = new AssignedTask(ids.get(at), AssignedTask.Type.ACTIVE);
       assignments.get(states.get(chosen[at]).processId()).assignTask(task);
       PLANNED.get().put(task.id(), states.get(chosen[at]).processId());
+      var zone = instances.get(chosen[at]).zone();
+      var primaryZone = primary.apply(task.id()).zone();
+      strays += zone != null && primaryZone != null && !zone.equals(primaryZone) ? 1 : 0;
     }
+    return strays;
+  }
+
+  private static boolean areRunning(List<TaskId> ids, ApplicationState application) {
+    var running = new HashSet<TaskId>();
+    application
+        .kafkaStreamsStates(false)
+        .values()
+        .forEach(it -> running.addAll(it.previousActiveTasks()));
+    return running.containsAll(ids);
   }
 
   /** Where each task runs, or else was to go, or else has a standby with its local stores. */

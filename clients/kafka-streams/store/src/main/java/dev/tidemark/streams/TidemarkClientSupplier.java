@@ -1,6 +1,7 @@
 package dev.tidemark.streams;
 
 import dev.tidemark.streams.assignment.CaughtUpSubscription;
+import dev.tidemark.streams.assignment.InstanceZone;
 import dev.tidemark.streams.changelog.KafkaChangelogs;
 import dev.tidemark.streams.config.JobSettings;
 import dev.tidemark.streams.fencing.EpochGuard;
@@ -127,7 +128,7 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
   public Consumer<byte[], byte[]> getConsumer(Map<String, Object> props) {
     var changed =
         CaughtUpSubscription.configure(props, unloggedSubtopologies(props), TidemarkAssignor.class);
-    return wrapMainConsumer(clients.getConsumer(changed), props);
+    return wrapMainConsumer(clients.getConsumer(InstanceZone.configure(changed)), props);
   }
 
   private synchronized Set<Integer> unloggedSubtopologies(Map<String, Object> consumerConfig) {

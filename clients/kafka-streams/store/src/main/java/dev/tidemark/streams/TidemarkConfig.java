@@ -9,6 +9,7 @@ import dev.tidemark.client.Client;
 import dev.tidemark.client.ClientConfig;
 import dev.tidemark.client.Credentials;
 import dev.tidemark.client.Failure;
+import dev.tidemark.streams.assignment.InstanceZone;
 import dev.tidemark.streams.config.JobSettings;
 import dev.tidemark.streams.internals.StreamsVersion;
 import java.nio.file.InvalidPathException;
@@ -34,6 +35,7 @@ import org.apache.kafka.streams.processor.internals.DefaultKafkaClientSupplier;
 /** The properties that Tidemark reads, and its checks on those of Streams. */
 public final class TidemarkConfig extends AbstractConfig {
   public static final String NODES = ClientConfig.NODES;
+  public static final String ZONE = InstanceZone.SETTING;
   public static final String MEMORY_BYTES = JobSettings.MEMORY_BYTES;
   public static final String PREFETCH = JobSettings.PREFETCH;
 
@@ -91,6 +93,7 @@ public final class TidemarkConfig extends AbstractConfig {
   private static final ConfigDef DEFINITIONS =
       new ConfigDef()
           .define(NODES, Type.LIST, HIGH, "The addresses of any nodes.")
+          .define(ZONE, Type.STRING, null, LOW, "This instance's availability zone.")
           .define(
               MEMORY_BYTES,
               Type.LONG,

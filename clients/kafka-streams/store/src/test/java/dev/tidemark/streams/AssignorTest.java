@@ -1,13 +1,18 @@
 package dev.tidemark.streams;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.Client;
 import dev.tidemark.client.DevCluster;
+import dev.tidemark.streams.assignment.InstanceZone;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.streams.KafkaStreams.State;
 import org.apache.kafka.streams.StreamsBuilder;
 import org.junit.jupiter.api.Test;
@@ -19,9 +24,13 @@ class AssignorTest {
   private final String job = DevCluster.newJob();
 
   private Instance start(DevCluster dev) {
+    return start(dev, Map.of());
+  }
+
+  private Instance start(DevCluster dev, Map<String, Object> more) {
     var builder = new StreamsBuilder();
     builder.stream(job).groupByKey().count();
-    var props = Tidemark.configure(Instance.onRocksDb(job, Map.of()), dev.nodes().get(0));
+    var props = Tidemark.configure(Instance.onRocksDb(job, more), dev.nodes().get(0));
     return new Instance(builder.build(), props);
   }
 
@@ -30,6 +39,44 @@ class AssignorTest {
         .flatMap(thread -> thread.activeTasks().stream())
         .map(task -> task.taskId().partition())
         .toList();
+  }
+
+  @Test
+  void eachInstanceGetsTheTasksWhosePrimariesAreInItsZone() {
+    Broker.create(TASKS, job);
+    try (var dev = new DevCluster("--nodes=4", "--", "--threads=1", "--zone=z{number}");
+        var client = new Client(dev.config(1 << 20))) {
+      var numbers = IntStream.range(0, TASKS).boxed().toList();
+      for (var node : dev.nodes()) {
+        DevCluster.await(
+            "even shares",
+            () ->
+                Collections.frequency(client.primaries(job, numbers).values(), node) == TASKS / 4);
+      }
+      try (var first = start(dev, Map.of("tidemark.zone", " Z1"));
+          var second = start(dev, Map.of("tidemark.zone", "z2"));
+          var third = start(dev, Map.of("client.rack", "z3"))) {
+        Map.of("z1", first, "z2", second, "z3", third)
+            .forEach(
+                (zone, instance) -> {
+                  var own =
+                      numbers.stream()
+                          .filter(it -> client.primaryZone(job, it).equals(zone))
+                          .toList();
+                  assertFalse(own.isEmpty());
+                  instance.await("the tasks of " + zone, () -> tasks(instance).containsAll(own));
+                });
+      }
+    }
+  }
+
+  @Test
+  void aZoneThatIsMalformedOrDiffersFromTheRackIsRefused() {
+    for (var settings :
+        List.<Map<String, Object>>of(
+            Map.of("tidemark.zone", "${ZONE}"), Map.of("tidemark.zone", "a", "client.rack", "b"))) {
+      assertThrows(ConfigException.class, () -> InstanceZone.configure(settings));
+    }
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.tidemark.streams.assignment;
 
 import static java.util.Comparator.comparing;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -12,7 +13,8 @@ import java.util.stream.IntStream;
  *
  * <p>It is a transportation problem: a table of how many tasks of each primary each instance has. A
  * table without cycles has fewer pairs of an instance and a primary than there are instances and
- * primaries together. So tasks move only to even out the load, or to cancel a cycle.
+ * primaries together. So tasks move only to even out the load, to reach their primary's zone, or to
+ * cancel a cycle.
  */
 public final class TaskPlacement {
   public static final int NONE = -1;
@@ -65,6 +67,7 @@ public final class TaskPlacement {
     placement.keepPrevious();
     placement.fill();
     if (regroups) {
+      placement.bringIntoZones();
       placement.cancelCycles();
     }
     return placement.chooseTasks();
@@ -103,6 +106,33 @@ public final class TaskPlacement {
       var pair = pairs.stream().filter(it -> room(it) > 0).max(best).orElseThrow();
       add(pair, room(pair));
     }
+  }
+
+  /** Two instances exchange tasks from other zones, if that brings those of one into their own. */
+  private void bringIntoZones() {
+    var strays = new ArrayDeque<>(pairs.stream().filter(this::hasStrays).toList());
+    var all = new ArrayList<>(strays);
+    while (!strays.isEmpty()) {
+      var one = strays.poll();
+      for (int at = 0; at < all.size() && count(one) > 0; at++) {
+        var other = all.get(at);
+        var home = new Pair(other.instance, one.primary);
+        if (count(other) > 0 && isInZone(home)) {
+          var exchanged = new Pair(one.instance, other.primary);
+          int moved = Math.min(count(one), count(other));
+          List.of(one, other).forEach(pair -> add(pair, -moved));
+          List.of(home, exchanged).forEach(pair -> add(pair, moved));
+          if (hasStrays(exchanged)) {
+            strays.add(exchanged);
+            all.add(exchanged);
+          }
+        }
+      }
+    }
+  }
+
+  private boolean hasStrays(Pair pair) {
+    return count(pair) > 0 && !isInZone(pair);
   }
 
   /**

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -92,6 +93,24 @@ class TaskPlacementTest {
     IntStream.range(0, 6).forEach(at -> instances.add(new Instance(1, 0, "z" + at / 2)));
     rebalance();
     all().forEach(at -> assertEquals(primaries.get(at).zone(), instances.get(placed[at]).zone()));
+  }
+
+  @Test
+  void runningTasksReachTheirZonesAsFarAsThoseHaveRoomAndThenRest() {
+    for (int job = 0; job < 300; job++) {
+      int count = 1 + random.nextInt(12);
+      start(random.nextInt(90), 1 + random.nextInt(9), 0);
+      random.ints(count, 0, 3).forEach(zone -> instances.add(new Instance(1, 0, "z" + zone)));
+      all().forEach(at -> placed[at] = random.nextInt(count));
+      rebalance();
+      for (var zone : List.of("z0", "z1", "z2")) {
+        IntPredicate belongs = at -> primaries.get(at).zone().equals(zone);
+        IntPredicate runs = at -> instances.get(placed[at]).zone().equals(zone);
+        long most = Math.min(all().filter(belongs).count(), all().filter(runs).count());
+        assertEquals(most, all().filter(belongs.and(runs)).count(), "job " + job);
+      }
+      assertEquals(0, rebalance(), "job " + job);
+    }
   }
 
   @Test
