@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_client::{Client, Config, TaskId};
 use tidemark_log::LogClient;
 use tidemark_payments::Table;
+use tidemark_protocol::wire::Route;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -120,6 +122,7 @@ impl<'a> Run<'a> {
             load: scenario.load,
             workload: scenario.workload.clone(),
             workers: scenario.workers.clone(),
+            zones: scenario.zones,
             flush_age: scenario.nodes.flush_age,
             nodes: deployment.nodes.clone(),
             logs: deployment.logs.clone(),
@@ -198,16 +201,17 @@ impl<'a> Run<'a> {
         if !self.scenario.workers.by_primary || self.scenario.embedding.is_some() {
             return Ok(());
         }
-        let (began, mut primaries) = (Instant::now(), Vec::new());
-        for task in &self.tasks {
-            primaries.push(self.client.locate(task).await?.primary);
-        }
-        self.pool.assign_by_primary(primaries).await?;
+        let began = Instant::now();
+        self.pool.assign(&self.routes().await?).await?;
         while !self.pool.all_are_open() {
             self.handle_messages(Instant::now() + POLL).await?;
             ensure!(began.elapsed() < STUCK, "tasks cannot be opened on their new workers");
         }
         Ok(())
+    }
+
+    async fn routes(&self) -> Result<Vec<Route>> {
+        Ok(try_join_all(self.tasks.iter().map(|task| self.client.locate(task))).await?)
     }
 
     async fn load(&mut self) -> Result<()> {
@@ -216,7 +220,7 @@ impl<'a> Run<'a> {
         }
         let mut sample = self.sampler.read(self.deployment).await;
         let origin = Instant::now();
-        self.pool.tell_all(Command::Start).await?;
+        self.pool.tell_all(Command::Start(Duration::ZERO)).await?;
         let warm_up = Duration::from_secs(self.timeline.warm_up_s as u64);
         let mut idle_before = None;
         let counts_moves = self.scenario.targets.contains_key("needless_moves");
@@ -266,6 +270,20 @@ impl<'a> Run<'a> {
                 self.second_jobs.spawn(job.run(self.client.clone(), self.log.clone(), end));
                 Ok(())
             }
+            Action::AssignTasks => self.pool.assign(&self.routes().await?).await,
+            Action::KillZone => {
+                let routes = self.routes().await?;
+                self.pool.kill_last_zone().await?;
+                self.faults.begin(self.deployment, &self.timeline, origin).await?;
+                self.pool.assign_orphans(&routes).await
+            }
+            Action::RestartZone => {
+                self.faults.begin(self.deployment, &self.timeline, origin).await?;
+                let processes = self.deployment.local.as_mut().context("no zone was killed")?;
+                let count = processes.restart_workers().await?;
+                let workers = Connections::accept(self.deployment, count).await?.workers;
+                self.pool.add_workers(workers, Some(origin)).await
+            }
             _ => self.faults.begin(self.deployment, &self.timeline, origin).await,
         }
     }
@@ -294,7 +312,7 @@ impl<'a> Run<'a> {
         }
         let positions = loop {
             self.handle_messages(Instant::now() + POLL).await?;
-            let all = |last: &Second| last.workers == self.scenario.workers.count;
+            let all = |last: &Second| last.workers >= self.pool.worker_count();
             let heard = self.timeline.seconds.last().is_some_and(all) && !self.pool.any_paused();
             match self.pool.final_positions() {
                 Some(positions) if heard => break positions,

@@ -85,6 +85,8 @@ pub(crate) struct Processes {
     echo: Process,
     /// The nodes that an event has ended, or may be ending.
     pub down: Vec<SocketAddr>,
+    /// An event has killed some workers. The coordinator hears of any other that ends by its connection.
+    pub has_lost_workers: bool,
     // Last, so that nothing is still writing when they go.
     pub folders: Folders,
 }
@@ -131,6 +133,8 @@ impl Deployment {
                 let stops = |event: &Event| matches!(event.action, Action::StopStorage { .. });
                 let stops = scenario.events.iter().any(stops);
                 ensure!(!stops || !s3.is_empty(), "only the S3 stand-ins can be told to stop");
+                let loses_zone = scenario.events.iter().any(|it| it.action == Action::KillZone);
+                ensure!(!loses_zone, "only a run that starts its own processes can kill a zone");
                 let has_link = scenario.storage.link.is_some();
                 ensure!(!has_link || !s3.is_empty(), "only the S3 stand-ins can limit their link");
                 let listener = TcpListener::bind(listen).await;
@@ -172,10 +176,12 @@ impl Deployment {
 
     /// Fails if a process has ended that nobody killed.
     pub fn check_alive(&self) -> Result<()> {
-        let Some(Processes { cluster, workers, echo, down, .. }) = &self.local else {
+        let Some(Processes { cluster, workers, echo, down, has_lost_workers, .. }) = &self.local
+        else {
             return Ok(());
         };
         let spared = cluster.nodes.iter().filter(|node| !down.contains(&node.address()));
+        let workers = workers.iter().filter(|_| !has_lost_workers);
         for process in spared.chain(&cluster.logs).chain(&cluster.s3).chain(workers).chain([echo]) {
             if let Some(status) = process.exit_status() {
                 bail!("{} ended ({status}). Its log:\n{}", process.spec().name, process.log_end());
@@ -205,13 +211,21 @@ impl Processes {
         });
         let workers = try_join_all(workers).await?;
         let echo = control::start_echo(&cluster).await?;
-        Ok(Self { cluster, workers, echo, down: Vec::new(), folders })
+        Ok(Self { cluster, workers, echo, down: Vec::new(), has_lost_workers: false, folders })
     }
 
     /// The nodes that no event has ended.
     pub fn live_nodes(&self) -> Vec<Process> {
         let nodes = self.cluster.nodes.iter();
         nodes.filter(|node| !self.down.contains(&node.address())).cloned().collect()
+    }
+
+    /// Starts the workers again that an event has killed. Gives their number.
+    pub async fn restart_workers(&mut self) -> Result<u32> {
+        let dead = self.workers.iter().filter(|worker| worker.exit_status().is_some());
+        let started = try_join_all(dead.map(Process::restart)).await?;
+        self.has_lost_workers = false;
+        Ok(started.len() as u32)
     }
 
     pub async fn shut_down(&self) {
@@ -251,6 +265,8 @@ pub(crate) fn node_spec(
 ) -> ProcessSpec {
     let mut node = cluster.spec.node(index, &cluster.storage_url());
     node.args.extend(node_args(scenario, &folders.cache_of(&node)));
+    let zone = scenario.zones.of_node(index);
+    node.args.extend((!zone.is_empty()).then(|| format!("--zone={zone}")));
     node
 }
 

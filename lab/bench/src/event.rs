@@ -45,10 +45,16 @@ pub(crate) enum Action {
     DoubleNodes,
     /// Has the busiest task's primary hand over all its partitions, and exit.
     DrainNode,
-    /// Drains each node in turn and starts it again, with its disk.
+    /// Stops each node in turn with SIGTERM, and starts it again, with its disk.
     RestartNodes,
     /// Kills all nodes, deletes their disk caches, and starts them again.
     WipeNodes,
+    /// Kills the last zone's nodes and workers. The other workers take their tasks.
+    KillZone,
+    /// Starts those again, the nodes with their disks. The workers get no task yet.
+    RestartZone,
+    /// Moves the tasks to where the client's assignor puts them.
+    AssignTasks,
     /// Object storage serves no request.
     StopStorage {
         requests: Outage,
@@ -90,7 +96,11 @@ impl Action {
     pub fn ends_nodes(self) -> bool {
         matches!(
             self,
-            Self::KillNode | Self::StopNode { .. } | Self::DrainNode | Self::RestartNodes
+            Self::KillNode
+                | Self::StopNode { .. }
+                | Self::DrainNode
+                | Self::RestartNodes
+                | Self::KillZone
         )
     }
 

@@ -157,6 +157,14 @@ impl<'a> FaultInjector<'a> {
                 };
                 fault.boxed()
             }
+            Action::KillZone => {
+                let nodes = self.last_zones_nodes(processes);
+                processes.down.extend(nodes.iter().map(Process::address));
+                processes.has_lost_workers = true;
+                join_all(nodes.iter().map(Process::kill)).await;
+                return Ok(None);
+            }
+            Action::RestartZone => start_again(self.last_zones_nodes(processes)).boxed(),
             Action::RestartNodes => restart(take_down(processes)).boxed(),
             Action::WipeNodes => {
                 let nodes = take_down(processes);
@@ -228,6 +236,14 @@ impl<'a> FaultInjector<'a> {
         })
     }
 
+    fn last_zones_nodes(&self, processes: &Processes) -> Vec<Process> {
+        let (zones, nodes) = (self.scenario.zones, processes.cluster.nodes.iter().enumerate());
+        nodes
+            .filter(|(at, _)| zones.of_node(*at) == zones.last())
+            .map(|(_, it)| it.clone())
+            .collect()
+    }
+
     fn limit_compactions(
         &self,
         deployment: &Deployment,
@@ -284,6 +300,10 @@ async fn wipe(caches: Vec<PathBuf>, nodes: Vec<Process>) -> Result<FaultResult> 
     join_all(nodes.iter().map(Process::kill)).await;
     let existing = caches.into_iter().filter(|cache| cache.exists());
     try_join_all(existing.map(tokio::fs::remove_dir_all)).await?;
+    start_again(nodes).await
+}
+
+async fn start_again(nodes: Vec<Process>) -> Result<FaultResult> {
     try_join_all(nodes.iter().map(Process::restart)).await?;
     Ok(FaultResult { back: nodes.iter().map(Process::address).collect(), ..FaultResult::default() })
 }

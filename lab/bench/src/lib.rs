@@ -34,6 +34,7 @@ mod timeline;
 mod transport;
 mod worker;
 mod worker_pool;
+mod zones;
 
 pub use crate::control::echo;
 pub use crate::coordinator::run;

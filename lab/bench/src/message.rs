@@ -4,13 +4,15 @@ use std::num::NonZero;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_client::{TaskLoad, assign_by_primary};
+use tidemark_client::{TaskLoad, Zones, assign_by_zone};
 use tidemark_payments::{Findings, ReadDigest, Workload};
 use tidemark_peers::Setup;
+use tidemark_protocol::wire::Route;
 use tidemark_protocol::{Invalid, TaskId};
 
 use crate::scenario::Workers;
 use crate::timeline::Work;
+use crate::zones::ZoneCount;
 
 /// The first message on a connection to the coordinator.
 #[derive(Debug, Serialize, Deserialize)]
@@ -37,6 +39,7 @@ pub(crate) struct RunConfig {
     pub load: f64,
     pub workload: Workload,
     pub workers: Workers,
+    pub zones: ZoneCount,
     pub flush_age: Duration,
     pub nodes: Vec<String>,
     pub logs: Vec<String>,
@@ -56,20 +59,36 @@ impl RunConfig {
     pub fn first_workers(&self) -> Vec<usize> {
         let (tasks, workers) = (self.workload.tasks as usize, self.workers.count as usize);
         match self.peer.is_some() && self.workers.by_primary {
-            true => self.assign(vec![(String::new(), None); tasks]),
+            true => self.assign(&vec![Route::default(); tasks], |_| None, workers),
             false => (0..tasks).map(|task| task % workers).collect(),
         }
     }
 
-    /// Each task's worker by the client's assignor, given its primary and its present worker.
-    pub fn assign(&self, tasks: Vec<(String, Option<usize>)>) -> Vec<usize> {
+    /// Each task's worker among the first so many `workers`, by the client's assignor.
+    pub fn assign(
+        &self,
+        routes: &[Route],
+        present: impl Fn(usize) -> Option<usize>,
+        workers: usize,
+    ) -> Vec<usize> {
         let inputs = (0..).zip(self.workload.inputs(self.seed));
         let rates =
             inputs.map(|(task, it)| if self.is_idle(task) { 0 } else { it.payments_per_s() });
-        let load = |((primary, worker), weight)| TaskLoad { primary, weight, worker };
-        let loads: Vec<_> = tasks.into_iter().zip(rates).map(load).collect();
-        let workers = NonZero::new(self.workers.count as usize).expect("a scenario has workers");
-        assign_by_primary(&loads, workers)
+        let load = |(task, (route, weight)): (_, (&Route, _))| TaskLoad {
+            primary: route.primary.clone(),
+            weight,
+            worker: present(task),
+        };
+        let loads: Vec<_> = routes.iter().zip(rates).enumerate().map(load).collect();
+        let zones = Zones {
+            workers: (0..self.workers.count).map(|worker| self.zone_of(worker)).collect(),
+            nodes: routes.iter().map(|it| (it.primary.clone(), it.primary_zone.clone())).collect(),
+        };
+        assign_by_zone(&loads, NonZero::new(workers).expect("a scenario has workers"), &zones)
+    }
+
+    pub fn zone_of(&self, worker: u32) -> String {
+        self.zones.of_worker(worker, self.workers.count)
     }
 
     /// The idle tasks are a job of their own, so that the nodes count their requests apart.
@@ -89,13 +108,15 @@ pub(crate) enum Command {
     Take(u32),
     /// Drop the task at once.
     Release(u32),
-    /// The load starts as this arrives.
-    Start,
+    /// The load started this long before this arrives.
+    Start(Duration),
     /// Freeze for this long, with each task's last commit confirmed and its segments unsent.
     Pause(Duration),
     /// Take no more input, and commit.
     Finish,
     Exit,
+    /// End at once, as by SIGKILL.
+    Die,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

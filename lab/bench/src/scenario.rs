@@ -12,6 +12,7 @@ use tidemark_s3::Latency;
 
 use crate::constants::LEAST_NODE_MEMORY;
 use crate::event::{Action, Event};
+use crate::zones::ZoneCount;
 
 const BUILT_IN: &[(&str, &str)] = &[
     ("peak", include_str!("../scenarios/peak.toml")),
@@ -19,6 +20,7 @@ const BUILT_IN: &[(&str, &str)] = &[
     ("rebalance", include_str!("../scenarios/rebalance.toml")),
     ("failover", include_str!("../scenarios/failover.toml")),
     ("rolling-restart", include_str!("../scenarios/rolling-restart.toml")),
+    ("zone-loss", include_str!("../scenarios/zone-loss.toml")),
     ("outage", include_str!("../scenarios/outage.toml")),
     ("compaction-debt", include_str!("../scenarios/compaction-debt.toml")),
     ("deep", include_str!("../scenarios/deep.toml")),
@@ -46,6 +48,8 @@ pub struct Scenario {
     pub duration: Duration,
     /// Seconds of stream time that are offered in one second.
     pub(crate) load: f64,
+    #[serde(default)]
+    pub(crate) zones: ZoneCount,
     pub(crate) workload: Workload,
     pub(crate) workers: Workers,
     pub(crate) nodes: Nodes,
@@ -171,14 +175,14 @@ impl Scenario {
         // While one worker is frozen, tasks need two more to move between.
         let pauses = self.events.iter().any(|it| matches!(it.action, Action::PauseWorkers { .. }));
         let least_workers = if pauses { self.workers.count.min(3) } else { 1 };
-        let Self { workload, workers, nodes, targets, .. } = &mut self;
+        let Self { workload, workers, nodes, targets, zones, .. } = &mut self;
         workload.tasks = count(workload.tasks);
         let hot_cards = workload.working_set.map_or(0, |set| set.cards_per_task);
         workload.cards = times(workload.cards).max(hot_cards * u64::from(workload.tasks));
         workload.payments_per_s = times(workload.payments_per_s);
-        workers.count = count(workers.count).max(least_workers);
+        workers.count = zones.round_up(count(workers.count).max(least_workers));
         workers.cache.0 = times(workers.cache.0);
-        nodes.count = count(nodes.count).max(least_nodes);
+        nodes.count = zones.round_up(count(nodes.count).max(least_nodes));
         nodes.memory.0 = times(nodes.memory.0);
         nodes.disk_cache = nodes.disk_cache.map(|size| ByteSize(times(size.0)));
         nodes.gets_per_s = nodes.gets_per_s.map(times);
@@ -262,6 +266,10 @@ impl Scenario {
             (Duration::from_millis(1)..=workers.commit_every).contains(&workers.tick),
             "the tick must be from 1ms up to commit_every"
         );
+        ensure!(
+            self.zones.0 <= workers.count.min(nodes.count),
+            "each zone needs a worker and a node"
+        );
         ensure!((0.0..=1.0).contains(&workers.abort_share), "abort_share must be 0 to 1");
         ensure!(self.storage.link != Some(ByteSize(0)), "the link must be above 0");
         Ok(())
@@ -269,7 +277,14 @@ impl Scenario {
 
     fn check_events(&self) -> Result<()> {
         ensure!(self.events.is_sorted_by_key(|event| event.at), "events must be in order of time");
+        let mut is_zone_lost = false;
         for Event { at, action, .. } in &self.events {
+            if let Action::KillZone | Action::RestartZone = action {
+                ensure!(self.zones.0 >= 2, "the event at {at:?} needs two zones or more");
+                is_zone_lost = !is_zone_lost;
+                let is_in_turn = is_zone_lost == (*action == Action::KillZone);
+                ensure!(is_in_turn, "kill_zone and restart_zone must take turns, in that order");
+            }
             ensure!(*at < self.duration, "the event at {at:?} comes after the end");
             ensure!(action.lasts() < self.duration - *at, "the event at {at:?} outlasts the run");
             let share = action.share().unwrap_or(1.0);

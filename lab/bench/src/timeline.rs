@@ -45,6 +45,8 @@ pub(crate) struct Work {
     pub node_reads: Latencies,
     /// For each payment, from when its task issued its reads until they were answered.
     pub issued_reads: Latencies,
+    /// The longest of `reads`, among the tasks that have stayed on their first worker.
+    pub longest_unmoved_read: Duration,
     pub late_reads: LateReads,
     /// For each payment, from when it was due until its commit was confirmed.
     pub commits: Latencies,
@@ -68,6 +70,7 @@ impl Work {
         self.reads.add(&other.reads);
         self.node_reads.add(&other.node_reads);
         self.issued_reads.add(&other.issued_reads);
+        self.longest_unmoved_read = self.longest_unmoved_read.max(other.longest_unmoved_read);
         self.late_reads.add(&other.late_reads);
         self.commits.add(&other.commits);
         self.updates += other.updates;

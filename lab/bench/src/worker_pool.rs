@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use tidemark_protocol::wire::Route;
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -21,7 +22,9 @@ pub(crate) struct WorkerPool<'a> {
     handles: Vec<WorkerHandle>,
     tasks: Vec<Assignment>,
     message: mpsc::Receiver<Received>,
-    _listeners: JoinSet<()>,
+    sender: mpsc::Sender<Received>,
+    models: Arc<Models>,
+    listeners: JoinSet<()>,
     on_progress: ProgressSink<'a>,
 }
 
@@ -59,20 +62,44 @@ impl<'a> WorkerPool<'a> {
         on_progress: ProgressSink<'a>,
     ) -> Result<Self> {
         let (sender, message) = mpsc::channel(MESSAGE_QUEUE);
-        let (mut handles, mut listeners) = (Vec::new(), JoinSet::new());
-        for (worker, stream) in workers.into_iter().enumerate() {
-            let (mut commands, inbox) = transport::split(stream)?;
-            let run_config = RunConfig { worker: worker as u32, ..run_config.clone() };
+        let first_workers = run_config.first_workers();
+        let (handles, tasks, listeners) = Default::default();
+        let models = models.clone();
+        let mut pool =
+            Self { run_config, handles, tasks, sender, message, models, listeners, on_progress };
+        pool.add_workers(workers, None).await?;
+        for (task, worker) in (0..).zip(first_workers) {
+            pool.handles[worker].commands.send(&Command::Take(task)).await?;
+            pool.tasks.push(Assignment { worker, ..Assignment::default() });
+        }
+        Ok(pool)
+    }
+
+    /// Configures them as the next workers. `origin` is when the load started, if it has.
+    pub async fn add_workers(
+        &mut self,
+        workers: Vec<TcpStream>,
+        origin: Option<Instant>,
+    ) -> Result<()> {
+        for stream in workers {
+            let (worker, (mut commands, inbox)) = (self.handles.len(), transport::split(stream)?);
+            let run_config = RunConfig { worker: worker as u32, ..self.run_config.clone() };
             commands.send(&Command::Configure(run_config.into())).await?;
-            listeners.spawn(listen(worker, inbox, models.clone(), sender.clone()));
-            handles.push(WorkerHandle { commands, paused: false, frozen_until: Instant::now() });
+            if let Some(origin) = origin {
+                commands.send(&Command::Start(origin.elapsed())).await?;
+            }
+            self.listeners.spawn(listen(worker, inbox, self.models.clone(), self.sender.clone()));
+            self.handles.push(WorkerHandle {
+                commands,
+                paused: false,
+                frozen_until: Instant::now(),
+            });
         }
-        let mut tasks = Vec::new();
-        for (task, worker) in (0..).zip(run_config.first_workers()) {
-            handles[worker].commands.send(&Command::Take(task)).await?;
-            tasks.push(Assignment { worker, ..Assignment::default() });
-        }
-        Ok(Self { run_config, handles, tasks, message, _listeners: listeners, on_progress })
+        Ok(())
+    }
+
+    pub fn worker_count(&self) -> u32 {
+        self.handles.len() as u32
     }
 
     pub async fn tell_all(&mut self, order: Command) -> Result<()> {
@@ -82,16 +109,37 @@ impl<'a> WorkerPool<'a> {
         Ok(())
     }
 
-    /// Moves the tasks to where the client's assignor puts them, given each one's primary.
-    pub async fn assign_by_primary(&mut self, primaries: Vec<String>) -> Result<()> {
-        let present = self.tasks.iter().map(|task| Some(task.worker));
-        let workers = self.run_config.assign(primaries.into_iter().zip(present).collect());
-        for (task, new) in workers.into_iter().enumerate() {
+    /// Moves the tasks to where the client's assignor puts them, given each one's route.
+    pub async fn assign(&mut self, routes: &[Route]) -> Result<()> {
+        for (task, new) in self.assignment(routes).into_iter().enumerate() {
             let old = self.tasks[task].worker;
             if new != old {
                 (self.tasks[task].worker, self.tasks[task].opened_at) = (new, None);
                 self.handles[old].commands.send(&Command::Release(task as u32)).await?;
                 self.handles[new].commands.send(&Command::Take(task as u32)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    fn assignment(&self, routes: &[Route]) -> Vec<usize> {
+        self.run_config.assign(routes, |task| Some(self.tasks[task].worker), self.handles.len())
+    }
+
+    pub async fn kill_last_zone(&mut self) -> Result<()> {
+        while self.run_config.zone_of(self.worker_count() - 1) == self.run_config.zones.last()
+            && let Some(mut handle) = self.handles.pop()
+        {
+            handle.commands.send(&Command::Die).await?;
+        }
+        Ok(())
+    }
+
+    /// Gives the tasks of killed workers to the others, whose own tasks stay.
+    pub async fn assign_orphans(&mut self, routes: &[Route]) -> Result<()> {
+        for (task, worker) in self.assignment(routes).into_iter().enumerate() {
+            if self.tasks[task].worker >= self.handles.len() {
+                self.move_task(task, worker).await?;
             }
         }
         Ok(())
@@ -202,6 +250,8 @@ impl<'a> WorkerPool<'a> {
                     "worker {worker} woke and sent its stale segments: {refused} refused, {applied} applied"
                 ));
             }
+            // It was killed.
+            WorkerMessage::Failed(_) if worker >= self.handles.len() => {}
             WorkerMessage::Failed(reason) => bail!("worker {worker}: {reason}"),
             // From an owner that has been replaced.
             WorkerMessage::Opened(_)
@@ -220,8 +270,12 @@ impl<'a> WorkerPool<'a> {
         let old = self.tasks[task].worker;
         let others = (1..counts.len()).map(|step| (old + step) % counts.len());
         let new = others.filter(|&other| !self.handles[other].paused).min_by_key(|&w| counts[w]);
+        self.move_task(task, new.context("no other worker is awake to take a task")?).await
+    }
+
+    async fn move_task(&mut self, task: usize, worker: usize) -> Result<()> {
         let assignment = &mut self.tasks[task];
-        assignment.worker = new.context("no other worker is awake to take a task")?;
+        assignment.worker = worker;
         assignment.opened_at = None;
         assignment.moving_since.get_or_insert_with(Instant::now);
         self.handles[assignment.worker].commands.send(&Command::Take(task as u32)).await

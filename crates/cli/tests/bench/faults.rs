@@ -45,6 +45,21 @@ async fn in_a_rolling_restart_every_node_drains_and_no_task_is_opened_again() {
 }
 
 #[tokio::test]
+async fn a_lost_zones_tasks_move_and_lose_nothing_and_little_crosses_zones_before() {
+    let changes = [
+        ("tasks = 4", "tasks = 24"),
+        ("[workload]", "zones = 3\n[workload]"),
+        ("[workers]\ncount = 2", "[workers]\ncount = 3\nby_primary = true"),
+        ("[nodes]\ncount = 2", "[nodes]\ncount = 3"),
+    ];
+    let ended = run("zone-loss", 30, &changes).await;
+    let report: serde_json::Value = serde_json::from_str(&ended.file("report.json")).unwrap();
+    // Without regard to zones it is two thirds. On a busy machine some reads go to standbys.
+    assert!(report["cross_zone_share"].as_f64().unwrap() < 0.4, "{report}");
+    assert!(ended.counts(["moves"])[0] > 0);
+}
+
+#[tokio::test]
 async fn in_an_outage_full_tails_block_and_wiped_nodes_lose_nothing() {
     let ended = run("outage", 25, &[("tail = \"8MB\"", "tail = \"300kB\"")]).await;
     let report: serde_json::Value = serde_json::from_str(&ended.file("report.json")).unwrap();

@@ -11,6 +11,7 @@ use crate::constants::{DEBT_WINDOW_S, SETTLING_S, WORST_WINDOW_S};
 use crate::latencies::Latencies;
 use crate::slow_reads;
 use crate::timeline::{Sample, Second, Timeline, Work};
+use crate::zones::cross_zone_share;
 
 const GET_USD: f64 = 0.40 / 1e6;
 const PUT_USD: f64 = 5.0 / 1e6;
@@ -77,6 +78,7 @@ impl Fields {
         fields.set("stale_applied", timeline.stale.map(|(_, applied)| applied));
         fields.idleness(outcome, &span);
         fields.node_moves(timeline);
+        fields.zones(timeline);
         fields.set("reopens", timeline.reopens);
         fields
     }
@@ -185,6 +187,7 @@ impl Fields {
     /// Pauses, recovery times and peak memory around the events.
     fn strain(&mut self, Outcome { scenario, timeline, .. }: &Outcome<'_>, span: &Span<'_>) {
         self.set("longest_pause_s", span.work.reads.ms(1.0).map(|ms| ms / 1000.0));
+        self.set("unmoved_longest_pause_s", span.work.longest_unmoved_read.as_secs_f64());
         let offered = self.number("offered_payments_per_s").unwrap_or_default();
         let steady = recovery::times_s(timeline, |stretch| recovery::is_steady(stretch, offered));
         let quick = recovery::times_s(timeline, recovery::reads_are_quick);
@@ -284,6 +287,14 @@ impl Fields {
         for name in ["miss_gets", "hot_sets_saved", "hot_sets_loaded"] {
             self.set(name, span.rise(name) as u64);
         }
+    }
+
+    fn zones(&mut self, Timeline { seconds, warm_up_s, events, .. }: &Timeline) {
+        let first_event = events.first().map_or(seconds.len(), |it| it.began.as_secs() as usize);
+        let calm = &seconds[warm_up_s.saturating_sub(1)..first_event.min(seconds.len())];
+        self.set("cross_zone_share", cross_zone_share(calm));
+        let last = &seconds[seconds.len().saturating_sub(WORST_WINDOW_S + 1)..];
+        self.set("last_cross_zone_share", cross_zone_share(last));
     }
 
     /// These cover the warm-up too.

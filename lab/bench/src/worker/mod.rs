@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use rustix::process::{Signal, getpid, kill_process};
 use tidemark_client::{Changelog, Client, Config, Credentials, Error, Offset};
 use tidemark_harness::Usage;
 use tidemark_log::LogClient;
@@ -46,6 +47,7 @@ pub async fn work(address: &str) -> Result<()> {
     let config = Config {
         cache_bytes: run_config.workers.cache.0 / u64::from(run_config.workers.count),
         tail_bytes: run_config.workers.tail.0,
+        zone: run_config.zone_of(run_config.worker),
         credentials: Credentials::from_env()?,
         ..Config::new(&run_config.nodes)
     };
@@ -97,14 +99,16 @@ impl Worker {
             match commands.receive().await? {
                 Command::Configure(_) => bail!("a second configuration came"),
                 Command::Take(task) => {
+                    self.shared.note_arrival(task);
                     let old = tasks.insert(task, spawn_local(self.clone().own(task)));
                     old.inspect(JoinHandle::abort);
                 }
                 Command::Release(task) => drop(tasks.remove(&task).inspect(JoinHandle::abort)),
-                Command::Start => self.shared.start(),
+                Command::Start(ago) => self.shared.start(ago),
                 Command::Pause(duration) => self.pause(std::mem::take(&mut tasks), duration).await,
                 Command::Finish => self.shared.finishing.set(true),
                 Command::Exit => return Ok(()),
+                Command::Die => kill_process(getpid(), Signal::KILL)?,
             }
         }
     }
@@ -194,7 +198,7 @@ impl Worker {
         let pinger = echo.map(|echo| echo.start_pinging(self.shared.origin().into(), ticks));
         let pinger = pinger.unwrap_or_default();
         let mut cpu_before = sampler::process_cpu();
-        for index in 0.. {
+        for index in self.shared.now().as_secs() as usize.. {
             self.shared.sleep_until(Duration::from_secs(index as u64 + 1)).await;
             let mut work = Box::new(self.shared.work.take());
             work.control = pinger.take();

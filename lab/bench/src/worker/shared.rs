@@ -1,6 +1,7 @@
 //! What the tasks of one worker share.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -21,6 +22,7 @@ pub(super) struct Shared {
     pub work: RefCell<Work>,
     pub finishing: Cell<bool>,
     digests: RefCell<Vec<(u32, ReadDigest)>>,
+    moved: RefCell<BTreeSet<u32>>,
     origin: SetOnce<Instant>,
     outbox: Mutex<Outbox<WorkerMessage>>,
 }
@@ -32,13 +34,25 @@ impl Shared {
             work: RefCell::default(),
             finishing: Cell::new(false),
             digests: RefCell::default(),
+            moved: RefCell::default(),
             origin: SetOnce::new(),
             outbox: Mutex::new(outbox),
         }
     }
 
-    pub fn start(&self) {
-        self.origin.set(Instant::now()).expect("the load starts once");
+    pub fn note_arrival(&self, task: u32) {
+        if self.origin.initialized() {
+            self.moved.borrow_mut().insert(task);
+        }
+    }
+
+    /// Whether the task came here after the load had started.
+    pub fn has_moved(&self, task: u32) -> bool {
+        self.moved.borrow().contains(&task)
+    }
+
+    pub fn start(&self, ago: Duration) {
+        self.origin.set(Instant::now() - ago).expect("the load starts once");
     }
 
     pub async fn started(&self) {

@@ -223,6 +223,10 @@ impl<S: ReadAll> TaskLoop<S> {
         let issued = self.issued;
         self.last_read = now - issued;
         work.issued_reads.record_many(now - issued, end.saturating_sub(self.answered));
+        if self.answered < end && !self.shared.has_moved(self.task) {
+            let longest = now.saturating_sub(self.arrivals.due_at(self.answered));
+            work.longest_unmoved_read = work.longest_unmoved_read.max(longest);
+        }
         for position in self.answered..end {
             let latency = now.saturating_sub(self.arrivals.due_at(position));
             work.reads.record(latency);
