@@ -51,6 +51,7 @@ spec:
     matchLabels: { app.kubernetes.io/name: tidemark }
 ---
 # A StatefulSet only so that a restarted pod finds its disk cache again. No disk holds durable state.
+# A pod that stops is expected back: after you lower `replicas`, its tasks have no standby for up to 10 minutes.
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:

@@ -10,6 +10,8 @@ pub(crate) const NODES: usize = 3;
 pub(crate) const LEASE: Duration = Duration::from_secs(2);
 /// Worker processes.
 pub(crate) const WORKERS: usize = 4;
+/// Nodes and workers take the zones in turn, in a run that names the fault `zone_loss`.
+pub(crate) const ZONES: usize = 2;
 /// The most runs that a tree is promised to have.
 pub(crate) const MAX_RUNS: u32 = 12;
 /// A longer run with large state trims every task's log. One that is kept whole keeps all the log's

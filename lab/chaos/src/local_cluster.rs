@@ -10,7 +10,7 @@ use futures::future::try_join_all;
 use tidemark_harness::{BUCKET, ClusterSpec, Process, ProcessSpec, Secrets};
 use tidemark_s3::{Control, Faults, Latency};
 
-use crate::constants::{LEASE, NODES};
+use crate::constants::{LEASE, NODES, ZONES};
 use crate::link::Link;
 use crate::preload_shim::{Shim, ShimVariables};
 use crate::{Options, Workload};
@@ -130,6 +130,9 @@ impl LocalCluster {
                 from_peers.address
             );
             spec.node_args = args.split(' ').map(String::from).collect();
+            if options.faults.iter().any(|name| name == "zone_loss") {
+                spec.node_args.push(format!("--zone=zone-{}", index % ZONES));
+            }
             let node = spec.node(index, &format!("http://{}/{BUCKET}", to_storage.address));
             let cache_dir = spec.dir.join(&node.name);
             let server = Server::start(node, shim).await?;

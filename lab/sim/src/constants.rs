@@ -31,6 +31,8 @@ pub(crate) const NEW_IDS_AND_KEYS: [usize; 2] = [40, 8];
 pub const FIRST_HALF_WORKING_SEED: u64 = 9_000_000_000_000;
 /// The machines that nodes may run on.
 pub(crate) const MAX_NODES: usize = 4;
+/// Nodes and workers take the zones in turn, in a run that may lose one.
+pub(crate) const ZONES: usize = 3;
 /// Concurrent external readers.
 pub(crate) const READERS: usize = 2;
 /// How often a worker looks at its assignments.

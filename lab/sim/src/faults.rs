@@ -7,7 +7,7 @@ use std::time::Duration;
 use tidemark_protocol::Offset;
 
 use crate::actors::ensure_running;
-use crate::constants::{FAILPOINT_TIMEOUT, MAX_NODES};
+use crate::constants::{FAILPOINT_TIMEOUT, MAX_NODES, ZONES};
 use crate::failpoints::{Failpoint, Paused};
 use crate::machine::{Disk, Host, Outage, Process};
 use crate::manifest_restore::restore_manifest;
@@ -48,11 +48,13 @@ pub(crate) enum Fault {
     CopyBucket,
     RecreateCluster,
     RestoreManifest,
+    Restart,
+    LoseZone,
 }
 
 use Fault::*;
 
-const FAULTS: [(Fault, &str); 28] = [
+const FAULTS: [(Fault, &str); 30] = [
     (KillWorker, "fault: worker killed"),
     (KillNode, "fault: node killed"),
     (KillAllNodes, "fault: all nodes killed and wiped"),
@@ -81,6 +83,8 @@ const FAULTS: [(Fault, &str); 28] = [
     (CopyBucket, "fault: bucket copied"),
     (RecreateCluster, "fault: cluster recreated"),
     (RestoreManifest, "fault: manifest restored"),
+    (Restart, "fault: node restarted in place"),
+    (LoseZone, "fault: zone lost"),
 ];
 
 /// The situation under which each kind of fault is counted.
@@ -166,6 +170,14 @@ async fn inject(world: &Arc<World>, fault: Fault) -> Option<()> {
         }
         MoveTask => world.workers.move_task(partition.task, Host::Simulator),
         Drain => world.nodes.drain(rng.below(MAX_NODES)),
+        Restart => restart(world, rng.below(MAX_NODES)).await?,
+        LoseZone => {
+            let zone = rng.below(ZONES);
+            let is_there = |it: &Process| matches!(it.host, Host::Node(at) | Host::Worker(at) if at % ZONES == zone);
+            let lost =
+                world.nodes.alive().into_iter().chain(world.workers.alive()).filter(is_there);
+            futures::future::join_all(lost.map(|process| crash(world, process))).await;
+        }
         Join => ensure_running(world, Host::Node(rng.below(MAX_NODES))),
         Cut | Isolate | BadNetwork | BadBucket | BadLog => {
             suffer_outages(world, &outages(world, fault)?).await
@@ -225,6 +237,14 @@ async fn stutter(world: &World, process: Process, task: usize) {
         drop(paused);
         world.sleep(world.rng.up_to(world.plan.bucket_latency * 5)).await;
     }
+}
+
+async fn restart(world: &Arc<World>, node: usize) -> Option<()> {
+    let process = world.nodes.drain_to_restart(node)?;
+    world.until(Duration::from_secs(60), || !process.is_alive()).await.then_some(())?;
+    world.sleep(a_while(&world.rng)).await;
+    ensure_running(world, process.host);
+    Some(())
 }
 
 async fn crash(world: &Arc<World>, process: Process) {

@@ -1,11 +1,12 @@
 //! SIGTERM, readiness, and a rolling restart.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
 use tidemark_access::Credentials;
-use tidemark_client::{Client, Offset, PartitionId, Range, Store, Timestamp};
+use tidemark_client::{Client, Offset, PartitionId, Range, Store, TaskId, Timestamp};
 use tidemark_harness::Process;
 use tidemark_s3::Outage;
 
@@ -49,6 +50,76 @@ async fn a_rolling_restart_under_load_fails_no_request() {
     }
     load.stop().await;
     world.until_status("Nothing is wrong.").await;
+}
+
+#[tokio::test]
+async fn no_node_downloads_a_file_again_when_one_is_stopped_or_killed_and_restarts() {
+    const ROW_BYTES: usize = 900_000;
+    let args = "--flush-age 1s --cache-dir {dir} --cache-size 64MiB --slots 12 --zone z{number}";
+    let world = World::start(4, args).await;
+    let client = Client::new(world.config());
+    let routes = async || {
+        let mut routes = Vec::new();
+        for index in 0..12 {
+            let route = client.locate(&TaskId::new(JOB, index).unwrap()).await.unwrap();
+            routes.push((route.primary, route.standby));
+        }
+        routes
+    };
+    eventually("each pair of nodes shares a slot", async || {
+        let routes = BTreeSet::from_iter(routes().await);
+        if routes.len() == 12 { Ok(()) } else { Err(routes) }
+    })
+    .await;
+    let mut tasks = Vec::new();
+    for index in 0..12 {
+        let mut task = world.open(&client, JOB, index, &["cards"]).await;
+        let row = Vec::from_iter(std::iter::repeat_with(|| fastrand::u8(..)).take(ROW_BYTES));
+        task.put(Store(0), &key(0), &row, Timestamp::ZERO).unwrap();
+        task.commit(1).await.unwrap();
+        tasks.push(task);
+    }
+    let until_status_has = async |text: &str| {
+        eventually(text, async || {
+            let ran = world.run("status").await;
+            if ran.out.contains(text) { Ok(()) } else { Err(ran) }
+        })
+        .await
+    };
+    let until_all_replicas_are_loaded = async || {
+        eventually("24 replicas have their files", async || {
+            let mut bytes = 0;
+            for node in world.cluster.node_addresses() {
+                let status = client.status(&node.to_string()).await.map_err(|_| bytes)?;
+                bytes += status.metrics["disk_wanted_bytes"] as usize;
+            }
+            if bytes >= 24 * ROW_BYTES { Ok(()) } else { Err(bytes) }
+        })
+        .await;
+        until_status_has("12/12").await;
+    };
+    let downloaded = async || {
+        let counts = world.cluster.control().counts().await.unwrap();
+        (counts.get.bytes + counts.ranged_get.bytes) as usize
+    };
+    until_all_replicas_are_loaded().await;
+    until_status_has("(z3)").await;
+    let (before, downloaded_before) = (routes().await, downloaded().await);
+    for (node, is_killed) in world.cluster.nodes.iter().zip([false, true]) {
+        if !is_killed {
+            assert!(node.terminate(TIMEOUT).await.success(), "{}", node.log_end());
+            until_status_has("is away").await;
+        }
+        node.restart().await.unwrap();
+        until_all_replicas_are_loaded().await;
+        eventually("every role is as it was", async || {
+            let routes = routes().await;
+            if routes == before { Ok(()) } else { Err(routes) }
+        })
+        .await;
+    }
+    let bytes = downloaded().await - downloaded_before;
+    assert!(bytes < ROW_BYTES, "{bytes}");
 }
 
 #[tokio::test]

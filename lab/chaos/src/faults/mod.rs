@@ -14,6 +14,7 @@ mod owners;
 mod side_jobs;
 mod store_drops;
 mod tokens;
+mod zones;
 
 use std::fmt::Display;
 use std::time::Duration;
@@ -165,6 +166,8 @@ pub(crate) static FAULTS: &[Fault] = &[
     }),
     if_named("workers_cannot_reach_a_node", |s| Box::pin(half_working::cut_off_workers(s))),
     if_named("node_kills_in_a_backup", |s| Box::pin(backups::kill_in_each_step(s))),
+    if_named("node_restart", |s| Box::pin(nodes::restart(s))),
+    if_named("zone_loss", |s| Box::pin(zones::lose(s))),
     if_named("stores_come_and_go", |s| Box::pin(side_jobs::come_and_go(s))),
     if_named("ranges_pass_deleted_rows", |s| Box::pin(side_jobs::pass_deleted_rows(s))),
 ];

@@ -164,6 +164,20 @@ pub(super) async fn drain_and_join(mut injection: Injection<'_>) -> Result<()> {
     Ok(wiped?)
 }
 
+/// By SIGTERM, so a node with a disk only swaps roles with its standbys.
+pub(super) async fn restart(mut injection: Injection<'_>) -> Result<()> {
+    let (context, (node, _lock)) = (injection.context, injection.node()?);
+    let (process, name) = (&node.server.process, &node.server.process.spec().name);
+    injection.note(name).await;
+    let status = process.terminate(context.options.timeout).await;
+    if !status.success() {
+        context.broken(Promise::Recovers, format!("{name}'s drain ended with {status}")).await;
+    }
+    injection.wait_a_while(6).await;
+    context.restart(process).await;
+    Ok(())
+}
+
 /// Most drains are short, so most kills come early. One in three waits for 2 to 32 s.
 pub(super) async fn kill_in_drain(mut injection: Injection<'_>) -> Result<()> {
     let (node, _lock) = injection.node()?;

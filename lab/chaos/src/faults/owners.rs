@@ -94,7 +94,7 @@ impl Injection<'_> {
     }
 
     /// Moves a worker's tasks, except those that a fault has locked, as a rebalance would.
-    fn evacuate(&self, worker: usize) {
+    pub(super) fn evacuate(&self, worker: usize) {
         for task in self.context.pool.tasks_of(worker) {
             if self.context.locks.is_free(Target::Task(task))
                 && let Ok(to) = self.vacant_worker(task)

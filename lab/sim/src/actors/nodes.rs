@@ -11,6 +11,8 @@ use tidemark_storage::{ProbeError, Storage};
 use tidemark_tree::FileCache;
 
 use crate::constants::MAX_NODES;
+use crate::constants::ZONES;
+use crate::faults::Fault;
 use crate::machine::{BucketClient, Disk, DiskCache, Host, Process, Socket, serve};
 use crate::plan::address;
 use crate::world::World;
@@ -42,7 +44,7 @@ pub(crate) struct Nodes([Mutex<Machine>; MAX_NODES]);
 struct Machine {
     process: Option<Process>,
     /// Taken once the process has been asked to drain.
-    drain: Option<oneshot::Sender<()>>,
+    drain: Option<oneshot::Sender<fn(&Node)>>,
     disk: Disk,
     /// The operator has stopped all nodes, and nothing may start one.
     stopped: bool,
@@ -60,8 +62,15 @@ impl Nodes {
     /// Asks a node to hand everything over and exit.
     pub(crate) fn drain(&self, node: usize) {
         if let Some(drain) = self.0[node].lock().drain.take() {
-            let _ = drain.send(());
+            let _ = drain.send(Node::drain);
         }
+    }
+
+    /// The same, as SIGTERM does it.
+    pub(crate) fn drain_to_restart(&self, node: usize) -> Option<Process> {
+        let mut machine = self.0[node].lock();
+        machine.drain.take()?.send(Node::drain_to_restart).ok()?;
+        machine.alive()
     }
 
     /// Kills all nodes, and lets none start. `None` if that was done already.
@@ -105,7 +114,7 @@ async fn run(
     world: Arc<World>,
     process: Process,
     index: usize,
-    asked_to_drain: oneshot::Receiver<()>,
+    asked_to_drain: oneshot::Receiver<fn(&Node)>,
 ) {
     let memory_bytes = world.plan.node.tree.memory_bytes;
     let ledger = match world.plan.squeezes_memory {
@@ -124,8 +133,7 @@ async fn run(
     if world.plan.squeezes_memory {
         process.detach(squeeze(world.clone(), process.clone(), node.clone(), ledger));
     }
-    let _ = asked_to_drain.await;
-    node.drain();
+    asked_to_drain.await.unwrap_or(Node::drain)(&node);
     node.drained().await;
     world.trace.count("drain finished");
     world.note(format_args!("{process:?} has drained"));
@@ -180,5 +188,11 @@ async fn boot(
     let network = Arc::new(Socket { world: world.clone(), caller: process.clone() });
     let mut config = world.plan.node.clone();
     (config.cluster.address, config.tree.ledger) = (address(node), ledger.clone());
+    if world.plan.faults.contains(&Fault::LoseZone) {
+        config.cluster.zone = format!("zone-{}", node % ZONES);
+    }
+    if disk.is_some() {
+        config.cluster.restart_timeout = Duration::from_secs(20);
+    }
     Node::start(process.env(), storage, disk, network, config).await
 }
