@@ -149,11 +149,6 @@ pub(crate) const INTRODUCTION_SHARE: f64 = 0.5;
 
 // Restarts and lost zones.
 
-/// A node is waited for no longer than its replicas take at this rate, so that a second replica of little
-/// state is not missing for long. From 10 GB on, that is the whole default of 10 minutes.
-pub(crate) const AWAITED_BYTES_PER_S: u64 = 16 << 20;
-/// But one that has said that it restarts is waited for at least this long.
-pub(crate) const MIN_RESTART_WAIT: Duration = Duration::from_secs(60);
 /// How often the planner writes down how much longer a node is waited for.
 pub(crate) const ABSENCE_COUNTDOWN_STEP: Duration = Duration::from_secs(30);
 /// A lost zone's replicas are rebuilt only while that leaves the other members this full on average.

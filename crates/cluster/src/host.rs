@@ -81,9 +81,6 @@ pub trait Host: Send + Sync + 'static {
     /// for as long as that shrinks on its targets.
     fn pending_loads(&self) -> u64;
 
-    /// The size of all its replicas' files, as primary and as standby.
-    fn stored_bytes(&self) -> u64;
-
     /// Called a few times a second.
     fn uploads(&self) -> Uploads {
         Uploads::default()

@@ -10,9 +10,7 @@ use tidemark_protocol::wire::Trouble;
 use tidemark_storage::{Swap, Tag};
 
 use crate::cluster_state::{ClusterState, Shared};
-use crate::constants::{
-    AWAITED_BYTES_PER_S, LEASE_VALID_SHARE, MAX_PROBATION_DOUBLINGS, MIN_RESTART_WAIT,
-};
+use crate::constants::{LEASE_VALID_SHARE, MAX_PROBATION_DOUBLINGS};
 use crate::format::encode;
 use crate::lease::{Lease, MemberId, whole_ms};
 use crate::load::LoadTracker;
@@ -139,10 +137,8 @@ impl Renewer<'_> {
             review.is_throttled = throttled;
             (review.trouble().into(), review.reaches_a_peer(Limits::of(config.lease)))
         };
-        let worth_waiting = Duration::from_secs(self.host.stored_bytes() / AWAITED_BYTES_PER_S);
-        let least_wait = if is_restarting { MIN_RESTART_WAIT } else { Duration::ZERO };
         Lease {
-            restart_timeout_ms: whole_ms(worth_waiting.max(least_wait).min(config.restart_timeout)),
+            restart_timeout_ms: whole_ms(config.restart_timeout),
             is_restarting: draining && is_restarting,
             overdue: self.tracker.overdue(),
             trouble,

@@ -33,8 +33,8 @@ pub struct Config {
     /// How long a drain waits while other nodes make no progress with their warm-up. Then it hands the
     /// rest over cold.
     pub drain_timeout: Duration,
-    /// The longest that its slots are reserved for it after it has stopped or died, during which they have
-    /// no standby. Zero, the default, is for a node whose disk cache does not outlast it.
+    /// For how long its slots are reserved for it after it has stopped or died.
+    /// Zero, the default, is for a node whose disk cache does not outlast it.
     pub restart_timeout: Duration,
 }
 

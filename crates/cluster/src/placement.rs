@@ -55,12 +55,18 @@ pub(crate) struct Absence {
     pub address: String,
     #[prost(string, tag = "3")]
     pub zone: String,
-    /// For how much longer it is waited for.
+    /// For how much longer its slots are reserved.
     #[prost(uint64, tag = "4")]
     pub left_ms: u64,
     /// No other member of its zone was left.
     #[prost(bool, tag = "5")]
     pub lost_with_its_zone: bool,
+    /// It has said that it restarts.
+    #[prost(bool, tag = "6")]
+    pub is_planned: bool,
+    /// Its slots get other standbys meanwhile.
+    #[prost(bool, tag = "7")]
+    pub is_replaced: bool,
 }
 
 /// A slot's second replica is on the disk of an absent node.
@@ -72,6 +78,9 @@ pub(crate) struct Reservation {
     /// That node was the primary, and is to be again.
     #[prost(bool, tag = "2")]
     pub as_primary: bool,
+    /// The slot has another standby meanwhile.
+    #[prost(bool, tag = "3")]
+    pub is_replaced: bool,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -149,6 +158,20 @@ impl Slot {
     /// The primary, and the standby if there is one.
     pub fn replicas(&self) -> impl Iterator<Item = u32> + use<> {
         [self.primary].into_iter().chain(self.standby)
+    }
+
+    /// The reservation, if the slot makes do with one replica until that node is back.
+    pub fn awaited(&self) -> Option<Reservation> {
+        self.reserved.filter(|reservation| !reservation.is_replaced)
+    }
+
+    /// Who is the standby once `to` has become the primary. A node that returns displaces its replacement.
+    pub fn standby_after_move_to(&self, to: u32) -> Option<u32> {
+        if self.standby == Some(to) || self.reserved.is_some() {
+            Some(self.primary)
+        } else {
+            self.standby
+        }
     }
 
     pub fn target(&self) -> Option<u32> {
@@ -244,7 +267,7 @@ impl Placement {
         &self.members[member as usize].address
     }
 
-    /// The absences of the nodes that have left, and have not joined again.
+    /// The absences of the nodes that have left, and whose slots wait for them without a standby.
     pub fn absent_nodes(&self) -> Vec<wire::AbsentNode> {
         let is_away =
             |it: &&Absence| self.members.iter().all(|member| member.address != it.address);
@@ -253,7 +276,7 @@ impl Placement {
             zone: absence.zone.clone(),
             awaited_ms: absence.left_ms,
         };
-        self.absences.iter().filter(is_away).map(describe).collect()
+        self.absences.iter().filter(|it| !it.is_replaced).filter(is_away).map(describe).collect()
     }
 
     /// Whether `id` is not in the placement and can never be admitted.

@@ -15,7 +15,6 @@ async fn three_zones(seed: u64) -> World {
     world.start(6);
     world.run(5).await;
     world.open(24);
-    world.tasks.iter_mut().for_each(|task| task.stored_bytes = 30 << 30);
     world.run(20).await;
     world
 }
@@ -58,15 +57,14 @@ async fn a_rolling_restart_hands_every_task_over_warm_and_back_and_copies_nothin
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_dead_node_is_waited_for_only_if_it_has_much_to_copy() {
-    for (stored_bytes, is_awaited) in [(1 << 20, false), (30 << 30, true)] {
-        let mut world = three_zones(1).await;
-        world.tasks.iter_mut().for_each(|task| task.stored_bytes = stored_bytes);
-        world.run(2).await;
+async fn a_second_death_soon_after_the_first_finds_warm_standbys() {
+    let mut world = three_zones(1).await;
+    for _ in 0..2 {
         world.nodes.remove(3);
-        world.run(8).await;
-        assert_eq!(routes(&world).iter().any(|[_, standby]| standby.is_empty()), is_awaited);
+        world.run(12).await;
     }
+    assert_eq!(world.cold_starts(), 0);
+    world.assert_settled();
 }
 
 #[tokio::test(start_paused = true)]
@@ -75,9 +73,9 @@ async fn every_task_of_a_lost_zone_has_a_warm_standby_and_goes_back_when_the_zon
         let mut world = three_zones(seed).await;
         let before = routes(&world);
         let lost = [3, 0].map(|node| world.nodes.remove(node + seed as usize % 3).address);
-        run_without_copies(&mut world, 60, &before).await;
+        world.run(60).await;
         lost.into_iter().for_each(|address| world.start_at(address));
-        run_without_copies(&mut world, 15, &before).await;
+        world.run(20).await;
         assert_eq!((routes(&world), world.cold_starts()), (before, 0));
         assert!(world.longest_stall() < Duration::from_secs(7));
         world.assert_settled();

@@ -72,8 +72,8 @@ pub struct Args {
     /// How long a drain waits while other nodes get no warmer, before it hands the rest over cold
     #[arg(long, default_value = "45s", value_parser = parse_duration, value_name = "TIME")]
     drain_timeout: Duration,
-    /// The longest that the other nodes wait for this one to come back with its --cache-dir, before
-    /// they load its replicas themselves. With 0s, stopping it is a full drain
+    /// For how long its slots are kept for it to come back with its --cache-dir. After SIGTERM they
+    /// have no standby meanwhile. With 0s, stopping it is a full drain
     #[arg(long, default_value = "10m", value_parser = parse_duration, value_name = "TIME")]
     pub(super) restart_timeout: Duration,
     /// How many slots tasks are hashed into: 16 or more for each node that the cluster may ever

@@ -1,8 +1,8 @@
-//! Keeps a departed node's place in its slots for a while, so that nobody copies what is on its disk.
+//! Keeps a departed node's place in its slots for a while, so that the files on its disk stay of use.
 //!
-//! A node that stops to restart, or dies, leaves an [`Absence`]. Each of its slots then runs on its
-//! other replica alone, with a [`Reservation`]. When the node is back it takes the same roles again. If
-//! the absence ends first, the slots get new standbys.
+//! A node that stops to restart, or dies, leaves an [`Absence`], and a [`Reservation`] in each of its slots.
+//! When it is back it takes the same roles again. After a planned stop its slots wait without a standby, so
+//! nothing is copied. A dead node may never return, so its slots get other standbys meanwhile.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -60,7 +60,8 @@ pub(super) fn next_absences(
                 address: member.address.clone(),
                 zone: member.zone.clone(),
                 left_ms: if may_wait { lease.restart_timeout_ms } else { 0 },
-                lost_with_its_zone: false,
+                is_planned: lease.is_restarting,
+                ..Absence::default()
             });
         }
     }
@@ -72,15 +73,16 @@ pub(super) fn next_absences(
     }
     if !absences.is_empty() {
         let joining = members.iter().filter(|member| present.index_of(member.id).is_none());
-        joining.for_each(|member| replace(&mut absences, member, present, members));
+        joining.for_each(|member| inherit(&mut absences, member, present, members));
     }
-    end_overdue(&mut absences, present, round_robin, sizes);
+    replace_replicas(&mut absences, present, round_robin, sizes);
+    absences.retain(|absence| absence.left_ms > 0 || !absence.is_replaced);
     absences
 }
 
 /// A node with a new address takes the place of an absent one of its zone. It may be the same machine,
 /// and if not, it is the right one to load those slots.
-fn replace(absences: &mut [Absence], new: &MemberEntry, present: &Placement, all: &[MemberEntry]) {
+fn inherit(absences: &mut [Absence], new: &MemberEntry, present: &Placement, all: &[MemberEntry]) {
     let is_among = |all: &[MemberEntry], address: &str| all.iter().any(|it| it.address == address);
     let is_known = is_among(&present.members, &new.address)
         || absences.iter().any(|absence| absence.address == new.address);
@@ -90,15 +92,17 @@ fn replace(absences: &mut [Absence], new: &MemberEntry, present: &Placement, all
     }
 }
 
-/// Ends the absences whose time is up. Those of a lost zone last until the other members have room for
-/// their replicas.
-fn end_overdue(
-    absences: &mut Vec<Absence>,
+/// Decides whose replicas other members load: those of nodes that have died or are overdue. For a lost
+/// zone's they must have room.
+fn replace_replicas(
+    absences: &mut [Absence],
     present: &Placement,
     round_robin: &RoundRobin,
     sizes: &[u64],
 ) {
-    let away = absences.iter().filter(|it| round_robin.at_address(&it.address).is_none());
+    let away = absences
+        .iter()
+        .filter(|it| !it.is_replaced && round_robin.at_address(&it.address).is_none());
     let mut missing = BTreeMap::from_iter(away.map(|absence| (absence.id, 0)));
     for (slot, size) in present.slots.iter().zip(sizes) {
         let replicas = slot.replicas().map(|member| present.members[member as usize].id.random);
@@ -109,20 +113,23 @@ fn end_overdue(
     }
     let held = 2 * sizes.iter().sum::<u64>() - missing.values().sum::<u64>();
     let mut room = (REBUILD_LIMIT * round_robin.open.len() as u64).saturating_sub(held);
-    absences.retain(|absence| {
-        let Some(&size) = missing.get(&absence.id) else { return true };
-        let lasts = absence.left_ms > 0 || absence.lost_with_its_zone && size > room;
-        if !lasts {
-            room = room.saturating_sub(size);
+    for absence in absences.iter_mut().filter(|it| !it.is_planned || it.left_ms == 0) {
+        if let Some(&size) = missing.get(&absence.id)
+            && (size <= room || !absence.lost_with_its_zone)
+        {
+            (absence.is_replaced, room) = (true, room.saturating_sub(size));
         }
-        lasts
-    });
+    }
 }
 
 impl Step<'_> {
     /// A reservation for `member`, if it is absent or about to be.
     fn reservation(&self, member: &MemberEntry, as_primary: bool) -> Option<Reservation> {
-        Some(Reservation { absence: self.absence(member.id.random)?.id, as_primary })
+        Some(Reservation {
+            absence: self.absence(member.id.random)?.id,
+            as_primary,
+            is_replaced: false,
+        })
     }
 
     fn absence(&self, id: u64) -> Option<&Absence> {
@@ -141,38 +148,70 @@ impl Step<'_> {
             let as_primary = Side::Primary.member(slot) == Some(member);
             self.reservation(&self.present_members[member as usize], as_primary)
         });
-        slot.reserved.filter(|it| self.absence(it.absence).is_some()).into_iter().chain(new)
+        let all = slot.awaited().into_iter().chain(new).chain(slot.reserved);
+        all.filter_map(|it| {
+            Some(Reservation { is_replaced: self.absence(it.absence)?.is_replaced, ..it })
+        })
     }
 
     /// Makes, takes up or ends the reservation of a slot in use, which was `present` before this step.
     pub(super) fn update_reservation(&self, present: &Slot, slot: &mut Slot) {
-        let primary = &self.members[slot.primary as usize];
         let is_for_another = |it: &Reservation| self.returned(*it) != Some(slot.primary);
         let lost = self.reservations(present).find(is_for_another);
-        slot.reserved = match (slot.standby, lost) {
-            (None, Some(reservation)) => match self.returned(reservation) {
-                Some(member) => {
-                    slot.standby = Some(member);
-                    let back = Move::new(member, Phase::WarmingPrimary, self.version);
-                    slot.moving = slot.moving.or(reservation.as_primary.then_some(back));
-                    None
-                }
-                // A primary that is to give its tasks up needs a standby now.
-                None if self.is_giving_up(slot.primary) && !self.round_robin.open.is_empty() => {
-                    None
-                }
-                None => Some(reservation),
-            },
-            (None, None) => None,
-            (Some(standby), _) if self.round_robin.is_open(standby) => {
-                let goes_elsewhere = slot.release().is_some_and(|release| release.to != standby);
-                self.reservation(primary, true).filter(|_| !goes_elsewhere)
-            }
-            (Some(_), _) if self.is_giving_up(slot.primary) || slot.moving.is_some() => None,
-            (Some(standby), _) => {
-                let as_primary = present.reserved.is_some_and(|it| it.as_primary);
-                self.reservation(&self.members[standby as usize], as_primary)
-            }
+        slot.reserved = match slot.standby {
+            None => lost.and_then(|lost| self.await_node(lost, slot)),
+            Some(standby) => self
+                .reserve_for_restart(present, slot, standby)
+                .or_else(|| self.move_back(lost?, slot)),
         };
+    }
+
+    /// If one of the slot's two members is about to restart, and the other can do without it.
+    fn reserve_for_restart(
+        &self,
+        present: &Slot,
+        slot: &Slot,
+        standby: u32,
+    ) -> Option<Reservation> {
+        if self.round_robin.is_open(standby) {
+            let goes_elsewhere = slot.release().is_some_and(|release| release.to != standby);
+            return self
+                .reservation(&self.members[slot.primary as usize], true)
+                .filter(|_| !goes_elsewhere);
+        }
+        let as_primary = present.awaited().is_some_and(|it| it.as_primary);
+        let stays = !self.is_giving_up(slot.primary) && slot.moving.is_none();
+        self.reservation(&self.members[standby as usize], as_primary).filter(|_| stays)
+    }
+
+    /// For a slot without a standby. Gives what is left of the reservation.
+    fn await_node(&self, reservation: Reservation, slot: &mut Slot) -> Option<Reservation> {
+        let Some(member) = self.returned(reservation) else {
+            // A primary that is to give its tasks up needs a standby now.
+            let is_urgent = self.is_giving_up(slot.primary) && !self.round_robin.open.is_empty();
+            return Some(Reservation {
+                is_replaced: reservation.is_replaced || is_urgent,
+                ..reservation
+            });
+        };
+        slot.standby = Some(member);
+        let back = Move::new(member, Phase::WarmingPrimary, self.version);
+        slot.moving = slot.moving.or(reservation.as_primary.then_some(back));
+        None
+    }
+
+    /// The same for a slot with another standby, which it keeps until the node that is back is warm.
+    fn move_back(&self, reservation: Reservation, slot: &mut Slot) -> Option<Reservation> {
+        if let Some(member) = self.returned(reservation).filter(|_| slot.moving.is_none()) {
+            let fits =
+                self.round_robin.are_apart(slot.primary, member) && !self.full[member as usize];
+            if slot.standby == Some(member) || !fits {
+                return None;
+            }
+            let phase =
+                if reservation.as_primary { Phase::WarmingPrimary } else { Phase::WarmingStandby };
+            slot.moving = Some(Move::new(member, phase, self.version));
+        }
+        Some(Reservation { is_replaced: true, ..reservation })
     }
 }

@@ -43,7 +43,7 @@ impl History {
         // The number of slots can change with a reset.
         let is_reset = self.samples().any(|sample| sample.len() != usage.len());
         let serving = (0..).zip(*members).filter(|&(at, _)| step.is_staying(at));
-        let awaited = absences.iter().map(|absence| &absence.address);
+        let awaited = absences.iter().filter(|it| !it.is_replaced).map(|it| &it.address);
         let nodes = serving.map(|(_, it)| &it.address).chain(awaited.clone());
         let nodes: BTreeSet<_> = nodes.cloned().collect();
         // A node may come back at another address.

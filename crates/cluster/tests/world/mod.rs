@@ -59,9 +59,8 @@ impl Platform for Machine {
     }
 }
 
-/// A node's tasks, pending loads and stored bytes.
 #[derive(Default)]
-struct Reports(Mutex<Vec<TaskReport>>, Mutex<u64>, Mutex<u64>);
+struct Reports(Mutex<Vec<TaskReport>>, Mutex<u64>);
 
 struct TestHost {
     env: Env,
@@ -77,10 +76,6 @@ impl Host for TestHost {
 
     fn pending_loads(&self) -> u64 {
         *self.reports.1.lock()
-    }
-
-    fn stored_bytes(&self) -> u64 {
-        *self.reports.2.lock()
     }
 
     fn uploads(&self) -> Uploads {
@@ -256,10 +251,6 @@ impl World {
     pub async fn tick(&mut self) {
         self.env.sleep(TICK).await;
         self.nodes.iter().for_each(|node| node.reports.0.lock().clear());
-        let replicas_bytes = 2 * self.tasks.iter().map(|task| task.stored_bytes).sum::<u64>();
-        for node in &self.nodes {
-            *node.reports.2.lock() = replicas_bytes / self.nodes.len() as u64;
-        }
         for task in &mut self.tasks {
             task.tick(self.env.now(), &self.nodes);
         }

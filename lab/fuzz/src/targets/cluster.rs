@@ -39,10 +39,6 @@ impl Host for Busy {
         tasks().map(report).collect()
     }
 
-    fn stored_bytes(&self) -> u64 {
-        u64::MAX
-    }
-
     fn pending_loads(&self) -> u64 {
         0
     }

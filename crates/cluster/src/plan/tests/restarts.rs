@@ -19,12 +19,12 @@ impl Model {
 
 #[test]
 fn a_rolling_restart_copies_nothing_and_leaves_every_role_as_it_was() {
-    for (percent_full, is_killed) in [(30, true), (30, false), (72, true), (72, false)] {
+    for percent_full in [30, 72] {
         for zones in [&[""][..], &["a", "b", "c"]] {
             let mut model = Model::with_disks(14, zones, percent_full);
             let before = model.routes();
             for _ in 0..14 {
-                let stopped = model.stop(0, is_killed);
+                let stopped = model.stop(0, false);
                 model.pass_minutes(1);
                 model.start_like(&stopped);
                 model.settle();
@@ -33,6 +33,27 @@ fn a_rolling_restart_copies_nothing_and_leaves_every_role_as_it_was() {
             model.assert_even(125);
             assert_eq!(model.copies_since(&before), 0);
         }
+    }
+}
+
+#[test]
+fn a_dead_node_is_replaced_at_once_and_still_gets_back_the_slots_that_are_on_its_disk() {
+    for percent_full in [30, 72] {
+        let (mut model, mut kept, mut all) = (Model::with_disks(14, &[""], percent_full), 0, 0);
+        for _ in 0..14 {
+            let before = model.routes();
+            let killed = model.stop(0, true);
+            assert_eq!(model.without_standby(), 0);
+            model.start_like(&killed);
+            model.settle();
+            model.assert_even(125);
+            for (old, new) in before.iter().zip(model.routes()) {
+                all += usize::from(new.contains(&killed.address));
+                kept += usize::from(new.contains(&killed.address) && old.contains(&killed.address));
+            }
+        }
+        println!("{kept} of {all}");
+        assert!(kept * 100 >= all * 95);
     }
 }
 
@@ -62,7 +83,7 @@ fn the_slots_of_a_node_that_stays_away_get_new_standbys_although_planners_change
 fn a_node_with_a_new_address_takes_the_place_of_one_that_is_away() {
     let mut model = Model::with_disks(6, &[""], 50);
     let mut expected = model.routes();
-    let old = model.stop(2, true);
+    let old = model.stop(2, false);
     model.start_like(&MemberEntry { address: "new".into(), ..old.clone() });
     model.settle();
     expected

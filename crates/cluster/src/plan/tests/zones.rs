@@ -87,9 +87,8 @@ fn a_lost_zones_replicas_are_not_rebuilt_without_room_and_it_gets_its_roles_back
 fn a_lost_zones_replicas_are_rebuilt_as_far_as_there_is_room() {
     let mut model = Model::with_disks(15, ZONES, 64);
     model.lose("b");
-    let at_first = model.without_standby();
     model.pass_minutes(30);
-    assert!((1..at_first * 2 / 3).contains(&model.without_standby()));
+    assert!((1..400 * 2 / 3).contains(&model.without_standby()));
     assert!(model.fullest_percent() <= 90, "{}%", model.fullest_percent());
     for zone in ["a", "c", "a", "c"] {
         let address = format!("new-{}", model.leases.len());
