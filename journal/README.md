@@ -142,6 +142,7 @@ either what was chosen or a target that was missed.
 | [failover](failover.md) | What does it take for no task to notice a move or a death? | A standby, and eight fixes to the seconds that follow. |
 | [failure-detector](failure-detector.md) | When does a read go to the standby? | When one detector for each client finds the primary silent. No read has a timer of its own. |
 | [java-slow-nodes](java-slow-nodes.md) | What does a Streams task do about a slow or unreachable primary? | What a Rust task does: it reads from the standby, and relays its writes through that. |
+| [zones-and-restarts](zones-and-restarts.md) | Where do standbys and tasks go among zones, and what happens to the slots of a node that is away? | Standbys in another zone, tasks with their primaries, and slots reserved for the node. |
 | [half-working-nodes](half-working-nodes.md) | What takes the tasks from a node that is alive, but slow or out of reach? | Its neighbours probe it, and it judges itself by what they say. |
 | [takeover](takeover.md) | Why were reads slowest in the seconds when partitions were claimed? | Whole tails, downloads and purges all came at once. Each is now spread out, or off the threads that read. |
 | [warm-up](warm-up.md) | Who decides what a replica loads? | One pure function, and one executor with a lane for each urgency. |

@@ -70,6 +70,13 @@ Two older faults showed when the tests' random draws changed:
 - With 55% of heartbeats hanging, a death went unnoticed for over 30 s in 9 of 60 seeds. The test's four seeds were not among them. The planner no longer excuses a member that does not answer probes either.
 - After two nodes joined, noise of 10% in the slots' loads could forbid the last move, which then came three minutes later: in 1 of 60 seeds. The first moves after a change of members may now take 70% of the gap, and not 60%.
 
+## An excuse without an end
+
+A node was not held to be slow while slots moved to it or its GETs were queued. In `chaos --seed 7641 --rate 20000 --seconds 240 --faults node_is_starved,task_move` a starved node twice kept a task for over a minute.
+We suspected the moves alone, but in 268 of 403 excused verdicts its GETs were queued as well. Both now only double the 12 s, and that run has no violation. Its first six faults took 15 to 26 s.
+
+With a lease of 1 s, storage that took 0.5 s let no lease run, and was still far below the limit of 1.4 s. That limit now follows a short lease too.
+
 ## The client
 
 Each task has an average for its primary and for its standby. The one that was left fades, so it is tried again with a real read. That replaced the rules for stuck reads. Sending 1% of reads to the standby all the time

@@ -1,0 +1,63 @@
+# Zones, and restarts that copy nothing
+
+**The problem.** A primary and its standby could share a zone, and two thirds of a job's bytes crossed zones. Each restart had other nodes copy all of
+a node's replicas: up to 8 hours for a cluster of 20 TB, by arithmetic.
+
+**Decision.** A standby is outside its primary's zone, and tasks follow their primaries. A node that leaves with its disk keeps a *reservation* in each of its slots.
+After SIGTERM those wait without a standby. After a death they get other standbys at once, but if a whole zone is lost, only as far as there is room.
+
+## What a slot does while its node is away
+
+| option | result |
+| --- | --- |
+| Remember the former node, and prefer it when balancing | What there was. Others copy everything, and about 6% of the node's slots are new to it. |
+| Wait after a death too, for a minute for each GB and 10 minutes at most | Built, and wrong. In `failover --scale 0.04` the survivors had no standbys for 30 s, and were done only a second before the next node froze. At a larger scale they would not have begun. |
+| **Wait only after SIGTERM. After a death copy at once, and keep the reservation.** | In the planner's model of 14 nodes, a rolling restart copies nothing and restores every role. After kills, all 2,394 replicas that the returning nodes got had been theirs. |
+
+A node that is back before its old lease has run out is not replaced at all. The waiting design is the commit "Place standbys by zone, and restart nodes in place".
+
+Balancing had to be kept from undoing this:
+
+- A waiting slot counts as if its node were there, and so does the mean. With the mean taken over the survivors alone, roles still moved in the model.
+- Balancing waits while a node is a member twice. Before, its new member was the lightest, and could be given arbitrary slots.
+- A restart no longer empties the history of loads, so noise in one sample moves nothing. That is by reasoning.
+- A node that joins takes over an absence of its zone, since a pod comes back with its disk and a new IP.
+
+## A lost zone
+
+A fixed hour without rebuilding was the first idea. It leaves a half-empty cluster with one replica for no reason, and fills a full one an hour later.
+So room decides: absent nodes are replaced one at a time, while the others stay under 80% on average. A first version counted a returning node's room
+but not its replicas, and copied 341 when the zone came back.
+
+A zone counts as lost once none of its members is on time. Nodes that die several seconds before the last of their zone are replaced without that limit.
+
+## Tasks follow their primaries
+
+A task moves in a second, and a primary is 30 GB. The Rust assignor first gives each task a zone, and then works as before within each.
+What a zone with too few workers keeps matters. With 600 skewed tasks, the most loaded worker had:
+
+| a full zone keeps | times the mean |
+| --- | --- |
+| its heaviest tasks | 1.52 |
+| a random sample | 1.52 |
+| **its lightest tasks** | 1.15 |
+
+The Streams assignor counts tasks and knows no weights, so the two share no logic and no test vectors. It exchanges tasks between instances until no exchange brings one home.
+It does so only while all tasks run, so it asks for another rebalance while over 5% are out of their zones.
+
+## Measured
+
+Single runs on a machine with a load of 100 to 150, with disk caches on tmpfs. No answer was wrong.
+
+| run | result |
+| --- | --- |
+| `zone-loss --scale 0.04 --seconds 100`, debug build | 0.8% of the bytes crossed zones, before and afterwards. No read waited for a GET. Tasks that stayed paused for 31 ms at most, and those that moved for 4.9 s. |
+| `rolling-restart --scale 0.04 --link 60MB --seconds 130` | The four restarts took 21 s, and no read waited for a GET in them. The restarted nodes downloaded 228 MB, against 1,900 MB of replicas. **The full drain before them paused for 0.8 s**: its target missed 192 times as it claimed the busiest task. We did not find why. |
+
+On the machine's shared disk, `rolling-restart --scale 0.1` was seconds behind before its first event, so it says nothing.
+
+## Why `failover` pauses
+
+At scale 0.04 the kill cost no GET. The pause of 0.55 s came at the freeze, with 23 reads from storage. Two replicas want 1,800 to 2,000 MB there, and the three nodes that are left
+have 1,920 MB. So up to 31 standbys were without a place on a disk in the seconds before. The ratio is the same at any scale, which makes this the likely cause of the pauses at scale 0.75.
+That run had the waiting design, though, and we have not confirmed it at that scale.
