@@ -53,7 +53,7 @@ async fn a_rolling_restart_under_load_fails_no_request() {
 }
 
 #[tokio::test]
-async fn no_node_downloads_a_file_again_when_one_is_stopped_or_killed_and_restarts() {
+async fn a_restarted_node_downloads_no_file_again_and_after_sigterm_no_other_node_does() {
     const ROW_BYTES: usize = 900_000;
     let args = "--flush-age 1s --cache-dir {dir} --cache-size 64MiB --slots 12 --zone z{number}";
     let world = World::start(4, args).await;
@@ -117,9 +117,12 @@ async fn no_node_downloads_a_file_again_when_one_is_stopped_or_killed_and_restar
             if routes == before { Ok(()) } else { Err(routes) }
         })
         .await;
+        let metrics = client.status(&node.address().to_string()).await.unwrap().metrics;
+        assert_eq!(["filled_bytes", "background_gets", "miss_gets"].map(|it| metrics[it]), [0; 3]);
+        // Others replace a killed node if its lease runs out before it is back.
+        let bytes = downloaded().await - downloaded_before;
+        assert!(is_killed || bytes < ROW_BYTES, "{bytes}");
     }
-    let bytes = downloaded().await - downloaded_before;
-    assert!(bytes < ROW_BYTES, "{bytes}");
 }
 
 #[tokio::test]
