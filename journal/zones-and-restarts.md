@@ -61,3 +61,5 @@ On the machine's shared disk, `rolling-restart --scale 0.1` was seconds behind b
 At scale 0.04 the kill cost no GET. The pause of 0.55 s came at the freeze, with 23 reads from storage. Two replicas want 1,800 to 2,000 MB there, and the three nodes that are left
 have 1,920 MB. So up to 31 standbys were without a place on a disk in the seconds before. The ratio is the same at any scale, which makes this the likely cause of the pauses at scale 0.75.
 That run had the waiting design, though, and we have not confirmed it at that scale.
+
+With the present design, at scale 0.03, every standby fitted in time, and one read needed a GET. Reads took about 80 ms at the freeze, and 191 ms with no fault at all, at a load of 150.
