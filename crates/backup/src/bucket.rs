@@ -8,24 +8,37 @@
 //! | `snapshots/NAME` | the *catalog*: a heading, and a line `JOB/STORE/N ID` for each image. It is written last. |
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use tidemark_client::Error;
+use tidemark_env::Env;
 use tidemark_protocol::{Name, PartitionId, SnapshotId};
-use tidemark_storage::{Error as StorageError, Storage};
+use tidemark_storage::{Bucket, Error as StorageError, Storage};
 use tidemark_tree::ImageFile;
+
+use crate::link_window::LinkWindow;
 
 /// The id of each partition's snapshot.
 pub(crate) type Catalog = BTreeMap<PartitionId, SnapshotId>;
 
 /// A bucket that holds backups.
 #[derive(Clone)]
-pub struct BackupBucket(Storage);
+pub struct BackupBucket {
+    storage: Storage,
+    uploads: Arc<LinkWindow>,
+    downloads: Arc<LinkWindow>,
+}
 
 impl BackupBucket {
     /// Its transfers take turns on a slow link.
-    pub fn new(storage: &Storage) -> Self {
-        Self(storage.with_circuit_breaker())
+    pub fn new(env: &Env, bucket: Arc<dyn Bucket>) -> Self {
+        let [uploads, downloads] = [(); 2].map(|()| Arc::new(LinkWindow::new(env)));
+        Self {
+            storage: Storage::new(env.clone(), bucket).with_circuit_breaker(),
+            uploads,
+            downloads,
+        }
     }
 
     /// The names of the job's finished backups.
@@ -60,7 +73,7 @@ impl BackupBucket {
     }
 
     pub(crate) async fn get(&self, path: &str) -> Result<Option<Bytes>, Error> {
-        match self.0.get(path).await {
+        match self.storage.get(path).await {
             Err(StorageError::NotFound) => Ok(None),
             other => other.map(|object| Some(object.bytes)).map_err(|error| failure(path, error)),
         }
@@ -73,17 +86,19 @@ impl BackupBucket {
         file: &ImageFile,
     ) -> Result<Bytes, Error> {
         let path = file_path(partition, file);
+        let _transfer = self.downloads.start(file.size_bytes()).await;
         // One byte more shows an object that is too long.
-        let read = self.0.get_range(&path, 0..file.size_bytes() + 1, || async { true });
+        let read = self.storage.get_range(&path, 0..file.size_bytes() + 1, || async { true });
         read.await.map_err(|error| failure(&path, error))
     }
 
     pub(crate) async fn put(&self, path: &str, bytes: Bytes) -> Result<(), Error> {
-        self.0.put(path, bytes).await.map(drop).map_err(|error| failure(path, error))
+        let _transfer = self.uploads.start(bytes.len() as u64).await;
+        self.storage.put(path, bytes).await.map(drop).map_err(|error| failure(path, error))
     }
 
     async fn sizes(&self, folder: &str) -> Result<BTreeMap<String, u64>, Error> {
-        let listed = self.0.list(folder).await.map_err(|error| failure(folder, error))?;
+        let listed = self.storage.list(folder).await.map_err(|error| failure(folder, error))?;
         Ok(listed
             .iter()
             .filter_map(|it| Some((it.path.rsplit_once('/')?.1.into(), it.size_bytes)))

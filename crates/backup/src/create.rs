@@ -203,12 +203,12 @@ impl SnapshotTaker<'_> {
         stores: &[PartitionId],
         found: &[wire::Description],
     ) -> Result<wire::Cut, Error> {
-        let check_all = || {
-            try_join_all(stores.iter().zip(found).map(|(it, found)| self.check_at_end(it, found)))
-        };
-        check_all().await?;
+        let checks = stores.iter().zip(found).map(|(store, found)| self.check_at_end(store, found));
+        try_join_all(checks).await?;
         let cut = self.log.input_position(&stores[0]).await?;
-        check_all().await?;
+        let checks =
+            stores.iter().zip(found).map(|(store, found)| self.check_unwritten(store, found));
+        try_join_all(checks).await?;
         cut.ok_or_else(|| Error::Fenced("its log cannot tell its input position".into()))
     }
 
@@ -223,17 +223,31 @@ impl SnapshotTaker<'_> {
                 "{store} was built from another log than this one"
             )));
         }
-        let written = self.log.written_end(store).await?.unwrap_or(extent.end);
-        // Any other offset that has no record now may have had a delete.
-        let whole = Offset(found.applied + u64::from(found.expects_marker));
-        if (extent.end, written) != (whole, whole) {
-            let applied = found.applied;
-            return Err(Error::Fenced(format!(
-                "{store} is at offset {applied} of {written} in its log"
-            )));
-        }
-        Ok(())
+        check_reaches(store, found, extent.end)
     }
+
+    /// An open transaction counts too: its offsets may show before its marker does.
+    async fn check_unwritten(
+        &self,
+        store: &PartitionId,
+        found: &wire::Description,
+    ) -> Result<(), Error> {
+        match self.log.written_end(store).await? {
+            Some(end) => check_reaches(store, found, end),
+            None => self.check_at_end(store, found).await,
+        }
+    }
+}
+
+/// The store may lack only a marker that is due. Any other offset that has no record now may have had a delete.
+fn check_reaches(store: &PartitionId, found: &wire::Description, end: Offset) -> Result<(), Error> {
+    if Offset(found.applied + u64::from(found.expects_marker)) != end {
+        return Err(Error::Fenced(format!(
+            "{store} is at offset {} of {end} in its log",
+            found.applied
+        )));
+    }
+    Ok(())
 }
 
 /// Whether all the stores that took `snapshot` together have it among the `answers`.

@@ -1,7 +1,7 @@
 //! Named snapshots of whole jobs, and their backups, restores and clones.
 //!
 //! `create` takes a `job_snapshot`. A `copier` reads one from a `source`, and writes it to a backup's `bucket`
-//! (`copy_out`) or to a cluster's partitions (`copy_in`).
+//! (`copy_out`) or to a cluster's partitions (`copy_in`). A `link_window` paces the transfers to and from the bucket.
 //!
 //! A cluster's files are read and written only through its nodes. So tokens govern a copy, and each file is
 //! written by its partition's primary.
@@ -13,6 +13,7 @@ mod copy_in;
 mod copy_out;
 mod create;
 mod job_snapshot;
+mod link_window;
 mod source;
 
 pub use crate::bucket::BackupBucket;

@@ -97,4 +97,4 @@ pub(crate) const MAX_CONCURRENT_DROPS: usize = 32;
 /// How often the progress bar of a copy moves.
 pub(crate) const COPY_PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 /// Partitions in which `snapshot delete` releases at once. Each costs one manifest write.
-pub(crate) const MAX_CONCURRENT_RELEASES: usize = 256;
+pub(crate) const MAX_CONCURRENT_RELEASES: usize = 1024;

@@ -65,7 +65,7 @@ pub(crate) const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Added to a call that reads the bucket. It is longer than a node waits for object storage.
 pub(crate) const STORAGE_CALL_TIMEOUT: Duration = Duration::from_secs(65);
 /// Manifests that `stores` reads at once.
-pub(crate) const MAX_CONCURRENT_PEEKS: usize = 32;
+pub(crate) const MAX_CONCURRENT_PEEKS: usize = 256;
 
 /// How long a node has to read every lease and to write the placement, beyond the usual timeout.
 pub(crate) const RAISE_FORMAT_TIMEOUT: Duration = Duration::from_secs(30);

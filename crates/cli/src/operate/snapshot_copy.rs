@@ -9,7 +9,7 @@ use tidemark_backup::{BackupBucket, Copier, JobSnapshot, OpenSnapshot};
 use tidemark_client::{Client, Error};
 use tidemark_env::Env;
 use tidemark_protocol::Name;
-use tidemark_storage::{Cloud, Storage};
+use tidemark_storage::Cloud;
 
 use crate::console_io::{byte_progress, size, some};
 use crate::constants::COPY_PROGRESS_INTERVAL;
@@ -19,7 +19,7 @@ pub fn open_bucket(url: &str) -> Result<BackupBucket> {
     let env = Env::system();
     let cloud = Cloud::open_within(url, env.clone(), u64::MAX)
         .map_err(|it| Exit::Usage.because(it.to_string()))?;
-    Ok(BackupBucket::new(&Storage::new(env, Arc::new(cloud))))
+    Ok(BackupBucket::new(&env, Arc::new(cloud)))
 }
 
 pub async fn find(client: &Client, job: &Name, name: &Name) -> Result<JobSnapshot> {

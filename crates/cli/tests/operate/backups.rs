@@ -5,7 +5,7 @@ use tidemark_harness::BUCKET;
 use tidemark_log::LogClient;
 
 use crate::background_job::Load;
-use crate::{World, eventually};
+use crate::{World, eventually, root};
 
 impl World {
     async fn create(&self, args: &str) -> crate::Ran {
@@ -151,4 +151,16 @@ async fn an_empty_cluster_is_restored_from_a_backup_and_the_log() {
     old.run(&restore("pay/cards first --yes")).await.expect(0, "copied 1 file,");
     old.pay(3, "third").await;
     old.run("get pay/cards/0 second").await.expect(0, "paid");
+}
+
+/// The fixture is what `tidemark backup pay first` wrote after `pay(1, "first")`.
+#[tokio::test]
+async fn a_backup_of_the_first_format_is_restored_whole() {
+    let (world, folder) =
+        (World::start(1, "").await, root().join("crates/cli/tests/fixtures/backup-1"));
+    let url = format!("file://{}", folder.canonicalize().unwrap().display());
+    world.run(&format!("restore pay first --yes --from {url}")).await.expect(0, "copied 2 files");
+    for store in ["cards", "seen"] {
+        world.run(&format!("get pay/{store}/0 first")).await.expect(0, "paid");
+    }
 }

@@ -15,7 +15,7 @@ use tidemark_checker::{NodeCall, Promise};
 use tidemark_client::{Error, Offset, PartitionId, Range, Row, SnapshotId, SnapshotUpdate, TaskId};
 use tidemark_env::Env;
 use tidemark_protocol::{ChangelogId, Name};
-use tidemark_storage::{Cloud, Storage};
+use tidemark_storage::Cloud;
 use tokio::time::{Instant, sleep};
 
 use super::Injection;
@@ -35,8 +35,7 @@ pub(super) async fn kill_in_each_step(mut injection: Injection<'_>) -> Result<()
 async fn run(injection: &mut Injection<'_>, task: u32) -> Result<()> {
     let (context, env) = (injection.context, Env::system());
     let client = &context.client;
-    let bucket =
-        BackupBucket::new(&Storage::new(env.clone(), Arc::new(Cloud::in_memory(env.clone()))));
+    let bucket = BackupBucket::new(&env, Arc::new(Cloud::in_memory(env.clone())));
     let snapshot = injection.with_a_kill("snapshot", async || create(context, &env).await).await?;
     let back_up = async || {
         Copier::new(&env, OpenSnapshot::in_cluster(client, snapshot.clone()).await?)

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use tidemark_backup::{BackupBucket, Copier, JobSnapshot, OpenSnapshot, SnapshotTaker};
 use tidemark_client::{Client, Error, SnapshotUpdate};
 use tidemark_protocol::{ChangelogId, Name, Offset, PartitionId, SnapshotId, TaskId};
-use tidemark_storage::{Cloud, Storage};
+use tidemark_storage::Cloud;
 
 use crate::actors::operator::random_read;
 use crate::actors::snapshot_keeper::is_unknown_rightly;
@@ -26,8 +26,8 @@ struct BackupOperator {
 }
 
 pub(super) async fn run(world: Arc<World>, process: Process, client: Client) {
-    let storage = Storage::new(process.env(), Arc::new(Cloud::in_memory(process.env())));
-    let operator = BackupOperator { world, process, client, bucket: BackupBucket::new(&storage) };
+    let bucket = BackupBucket::new(&process.env(), Arc::new(Cloud::in_memory(process.env())));
+    let operator = BackupOperator { world, process, client, bucket };
     let world = &operator.world;
     for round in (0..).take_while(|_| world.executor.now() < world.plan.active) {
         world.sleep(world.rng.millis(0..4_000)).await;
