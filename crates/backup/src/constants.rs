@@ -6,6 +6,8 @@ use std::time::Duration;
 
 /// Tasks or partitions with a small request under way. Most of its time is spent waiting for object storage.
 pub(crate) const MAX_CONCURRENT_REQUESTS: usize = 2048;
+/// Kafka answers one connection's lookups in order, so with many more they would time out in its queue.
+pub(crate) const MAX_TASKS_ASKING_THE_LOG: usize = 32;
 /// An owner that has written lately calls its primary well within this time. Any other task is at rest.
 pub(crate) const OWNER_CALLS_WITHIN_MS: u32 = 600;
 /// How long an owner that was told has to take its snapshot, before it is asked anew.

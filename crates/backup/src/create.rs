@@ -13,8 +13,11 @@ use tidemark_client::{Changelog, Client, Error};
 use tidemark_env::Env;
 use tidemark_protocol::wire::take_snapshot::Step;
 use tidemark_protocol::{Name, Offset, PartitionId, wire};
+use tokio::sync::Semaphore;
 
-use crate::constants::{OWNER_ANSWERS_WITHIN_MS, OWNER_CALLS_WITHIN_MS, UNFINISHED_LIFETIME};
+use crate::constants::{
+    MAX_TASKS_ASKING_THE_LOG, OWNER_ANSWERS_WITHIN_MS, OWNER_CALLS_WITHIN_MS, UNFINISHED_LIFETIME,
+};
 use crate::job_snapshot::{JobSnapshot, for_all};
 
 type Parts = BTreeMap<PartitionId, wire::Snapshot>;
@@ -68,7 +71,9 @@ impl SnapshotTaker<'_> {
             partitions: partitions.len() as u32,
             cut: None,
         };
-        let take = async |stores| self.take_task(stores, label).await.inspect(|_| on_task());
+        let log_turns = &Semaphore::new(MAX_TASKS_ASKING_THE_LOG);
+        let take =
+            async |stores| self.take_task(stores, label, log_turns).await.inspect(|_| on_task());
         let parts = for_all(tasks.into_values().map(take).collect()).await?;
         JobSnapshot::of(parts.into_iter().flatten().collect())?
             .ok_or_else(|| Error::Invalid("the job has no store".into()))
@@ -95,6 +100,7 @@ impl SnapshotTaker<'_> {
         &self,
         mut stores: Vec<PartitionId>,
         label: &wire::SnapshotLabel,
+        log_turns: &Semaphore,
     ) -> Result<Parts, Error> {
         let (mut parts, deadline) = (Parts::new(), self.env.now() + self.timeout);
         loop {
@@ -110,9 +116,10 @@ impl SnapshotTaker<'_> {
                 return Ok(parts);
             }
             let is_late = self.env.now() >= deadline;
-            match self.take_at_rest(&stores, label, is_late && self.allows_behind).await {
+            match self.take_at_rest(&stores, label, log_turns, is_late && self.allows_behind).await
+            {
                 Ok(rest) => return Ok(parts.into_iter().chain(rest).collect()),
-                Err(Error::Fenced(_)) if !is_late => {}
+                Err(Error::Fenced(_) | Error::Reopen(_)) if !is_late => {}
                 Err(Error::Fenced(why)) => {
                     return Err(Error::Retry(format!(
                         "no owner of {} has answered, and {why}. Start the job, or let it finish its \
@@ -168,8 +175,10 @@ impl SnapshotTaker<'_> {
         &self,
         stores: &[PartitionId],
         label: &wire::SnapshotLabel,
+        log_turns: &Semaphore,
         accepts_any: bool,
     ) -> Result<Parts, Error> {
+        let turn = log_turns.acquire().await;
         let found = try_join_all(stores.iter().map(|store| self.client.describe(store))).await?;
         if let Some((store, found)) = stores.iter().zip(&found).find(|(_, found)| !found.exists) {
             return Err(Error::absent(store, found));
@@ -180,6 +189,7 @@ impl SnapshotTaker<'_> {
             }
             cut => cut?,
         };
+        drop(turn);
         let names = stores.iter().map(|it| it.store.to_string()).collect();
         let label =
             wire::SnapshotLabel { cut: Some(wire::Cut { stores: names, ..cut }), ..label.clone() };

@@ -153,12 +153,25 @@ async fn an_empty_cluster_is_restored_from_a_backup_and_the_log() {
     old.run("get pay/cards/0 second").await.expect(0, "paid");
 }
 
-/// The fixture is what `tidemark backup pay first` wrote after `pay(1, "first")`.
+/// The fixture is what `tidemark backup pay first` wrote after `pay(1, "first")`, with `+` for `/` in its paths.
 #[tokio::test]
 async fn a_backup_of_the_first_format_is_restored_whole() {
-    let (world, folder) =
-        (World::start(1, "").await, root().join("crates/cli/tests/fixtures/backup-1"));
-    let url = format!("file://{}", folder.canonicalize().unwrap().display());
+    let world = World::start(1, "").await;
+    for file in root()
+        .join("crates/cli/tests/operate/backup-format-1")
+        .read_dir()
+        .unwrap()
+        .map(Result::unwrap)
+    {
+        let path = file.file_name().to_str().unwrap().replace('+', "/");
+        world
+            .cluster
+            .storage()
+            .put(&path, std::fs::read(file.path()).unwrap().into())
+            .await
+            .unwrap();
+    }
+    let url = world.backup_url();
     world.run(&format!("restore pay first --yes --from {url}")).await.expect(0, "copied 2 files");
     for store in ["cards", "seen"] {
         world.run(&format!("get pay/{store}/0 first")).await.expect(0, "paid");
