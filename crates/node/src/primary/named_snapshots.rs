@@ -109,7 +109,7 @@ impl PrimaryPartition {
                 if state.offsets.applied().is_filling() {
                     let why =
                         format!("{} is still being filled, so it can have no snapshot", self.id);
-                    return Err(Invalid::new(why).into());
+                    return Err(Refusal::new(Reason::Behind, why));
                 }
                 self.check_room(&state)?;
                 state.wanted_snapshot.take_if(|wanted| wanted.label.name == label.name);

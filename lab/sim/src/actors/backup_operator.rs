@@ -111,6 +111,11 @@ impl BackupOperator {
         copy: Option<OpenSnapshot>,
     ) -> Result<(), Error> {
         let Self { world, client, .. } = self;
+        // It is a fault, as a drop is: an owner that never calls again does not learn of it.
+        if world.executor.now() >= world.plan.active {
+            return Ok(());
+        }
+        let _active = world.active.add_one();
         world.note(format_args!(
             "the operator restores {}; by a copy: {}",
             snapshot.name,
@@ -167,9 +172,7 @@ impl BackupOperator {
             world.plan.partitions().any(|partition| {
                 let stored =
                     Vec::from_iter(world.snapshots.of(&partition.id()).expected.keys().copied());
-                let is_gone =
-                    ["was dropped", "still being filled"].iter().any(|words| why.contains(words));
-                is_gone && world.facts.of(partition).was_replaced()
+                why.contains("was dropped") && world.facts.of(partition).was_replaced()
                     || stored
                         .into_iter()
                         .any(|id| is_unknown_rightly(world, &partition.id(), id, why))
