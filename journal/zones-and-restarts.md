@@ -42,6 +42,9 @@ What a zone with too few workers keeps matters. With 600 skewed tasks, the most 
 | a random sample | 1.52 |
 | **its lightest tasks** | 1.15 |
 
+But with two workers to a zone, that sent the busiest task away: 40% of the bytes of `zone-loss --scale 0.04` crossed zones, and 9% with that task placed first.
+So a zone that lacks at most two workers keeps its heaviest.
+
 The Streams assignor counts tasks and knows no weights, so the two share no logic and no test vectors. It exchanges tasks between instances until no exchange brings one home.
 It does so only while all tasks run, so it asks for another rebalance while over 5% are out of their zones.
 
@@ -54,7 +57,8 @@ Single runs on a machine with a load of 100 to 150, with disk caches on tmpfs. N
 | `zone-loss --scale 0.04 --seconds 100`, debug build | 0.8% of the bytes crossed zones, before and afterwards. No read waited for a GET. Tasks that stayed paused for 31 ms at most, and those that moved for 4.9 s. |
 | `rolling-restart --scale 0.04 --link 60MB --seconds 130` | The four restarts took 21 s, and no read waited for a GET in them. The restarted nodes downloaded 228 MB, against 1,900 MB of replicas. **The full drain before them paused for 0.8 s**: its target missed 192 times as it claimed the busiest task. We did not find why. |
 
-On the machine's shared disk, `rolling-restart --scale 0.1` was seconds behind before its first event, so it says nothing.
+On a quiet machine, `rolling-restart --scale 0.1 --link 150MB --seconds 150` met its targets in three runs, with pauses of 35, 36 and 27 ms.
+On the busy machine's shared disk, `rolling-restart --scale 0.1` was seconds behind before its first event, so it says nothing.
 
 ## Why `failover` pauses
 

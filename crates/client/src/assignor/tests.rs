@@ -189,6 +189,17 @@ fn a_zone_without_workers_or_with_few_sends_its_tasks_to_the_others_until_it_has
     }
 }
 
+#[test]
+fn a_full_zone_keeps_a_task_that_outweighs_the_mean() {
+    let mut job = Job::new([1000].into_iter().chain([10; 12]), 1, 4);
+    job.zones.workers = ["a", "b", "a", "b"].map(String::from).into();
+    job.zones.nodes.insert("node0".into(), "a".into());
+    job.tasks.iter_mut().for_each(|task| task.worker = Some(0));
+    job.tasks[0].worker = Some(1);
+    job.assign();
+    assert!(job.cross_zone_share() < 0.1, "{}", job.cross_zone_share());
+}
+
 proptest! {
     #[test]
     fn no_worker_is_over_the_mean_by_more_than_the_slack_or_one_task(

@@ -1,8 +1,10 @@
 //! Chooses each task's zone: its primary's, as far as that zone's workers can carry it.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use super::Task;
+use crate::constants::{ASSIGNMENT_SLACK_PERCENT, FEW_WORKERS_SHORT};
 
 /// The availability zones of a job's workers and of the nodes, for [`assign_by_zone`](super::assign_by_zone).
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -39,8 +41,18 @@ pub(super) fn share_out<'a>(
     }
     let home = |task: &Task| normalized(zones.nodes.get(task.primary));
     let present = |task: &Task| task.previous.map(|worker| of_workers[worker].clone());
-    // A full zone keeps its light tasks, without which it could not load its workers evenly.
-    let mut left = Vec::from_iter(heaviest_first.iter().rev().copied());
+    let mut demands = BTreeMap::<_, u128>::new();
+    heaviest_first.iter().for_each(|task| *demands.entry(home(task)).or_default() += task.weight);
+    // A zone that is a little short sends its lightest tasks away, and so as little as it can. One that is
+    // far short keeps them, since with heavy ones alone it could not load its workers evenly.
+    demands.retain(|zone, demand| {
+        let workers = shares.get(zone).map_or(0, |share| share.workers.len());
+        *demand <= limit * (workers as u128 + FEW_WORKERS_SHORT)
+    });
+    let nearly_fits = |task: &Task| demands.contains_key(&home(task));
+    let (mut left, far_short): (Vec<Task>, Vec<Task>) =
+        heaviest_first.iter().partition(|task| nearly_fits(task));
+    left.extend(far_short.into_iter().rev());
     let mut place_in = |zone_of: &dyn Fn(&Task) -> Option<String>| {
         left.retain(|task| {
             let share = zone_of(task).and_then(|zone| shares.get_mut(&zone));
@@ -48,11 +60,16 @@ pub(super) fn share_out<'a>(
             with_room.map(|share| share.add(task)).is_none()
         })
     };
-    // Those that are at home already come first, so that a full zone keeps sending the same tasks away.
+    // A task that needs a worker to itself has more traffic than its capped weight says.
+    let fills_a_worker =
+        |task: &Task| task.weight * (100 + ASSIGNMENT_SLACK_PERCENT) / 100 >= limit;
+    place_in(&|task| (fills_a_worker(task) && nearly_fits(task)).then(|| home(task)));
+    // Those that are at home already come next, so that a full zone keeps sending the same tasks away.
     place_in(&|task| present(task).filter(|zone| *zone == home(task)));
     place_in(&|task| Some(home(task)));
     place_in(&present);
-    for task in left.iter().rev() {
+    left.sort_by_key(|task| Reverse(task.weight));
+    for task in &left {
         let emptiest = shares.values_mut().min_by_key(|share| share.mean_with(task));
         emptiest.expect("there is a worker").add(task);
     }
