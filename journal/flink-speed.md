@@ -5,3 +5,35 @@ buffer, a hot key would get through one record for each round trip, however much
 
 So a call starts at once if its record holds the key, and returns a completed future if memory can answer it. Flink does not say publicly whether a record holds
 its key, so that takes one method handle. Only a miss goes through the buffer, which then decides when reads are sent.
+
+## What was measured
+
+By `scripts/flink-example run`, with two subtasks, 8 shards, storage at 20 to 200 ms and all files on tmpfs. The machine had 32 cores and a load of 130 to 250, so only
+runs that overlapped compare, and the state is only two or three times the memory.
+
+| change, each beside its baseline | payments for each core | checkpoint: median, slowest |
+| --- | --- | --- |
+| A batch's ranges were cached in the partition's one tree, which every get and put then searched: 22% of the samples. | 13,100 | 2.2 s, 2.3 s |
+| They are cached under their prefix. | 14,600 | 2.6 s, 3.3 s |
+| That, with 500 records in flight for Flink's 6,000, and batches of 200. A barrier waits for all of them. The rate fell by 14%. | 14,900 | 1.3 s, 1.3 s |
+
+Before those, 41% of the samples were the overlay's walk through all unflushed writes of a map, which the core now keeps sorted. At that time 8 shards did 9,100 for each core,
+and 128 did 7,400. With two stores and a checkpoint every 10 s, their requests came to $215 and $1,770 a month.
+
+| 256 MiB of memory | state | for each core | checkpoint: median, slowest | rescale from 2 to 4: first payment, 90% of the rate |
+| --- | --- | --- | --- | --- |
+| Tidemark, async | 768 MiB | 17,200; 10,000; 14,800 | 1.2 to 2.0 s, 1.5 to 2.8 s | 2.4 to 4.1 s, 4.6 to 14.9 s |
+| RocksDB, at the same time | 768 MiB | 8,500; 4,900; 6,900 | 2.0 to 3.9 s, 2.7 to 6.1 s | 3.6 to 6.8 s, 4.3 to 7.1 s |
+| Tidemark, async | 512 MiB | 17,100 | 1.3 s, 1.5 s | 2.3 s, 2.4 s |
+| Tidemark, sync | 512 MiB | 8,700 | 1.1 s, 1.2 s | 2.4 s, 25.5 s |
+| ForSt, during those two | 512 MiB | 6,000 | 8.7 s, 10.7 s | 33.7 s, 35.1 s |
+
+With 512 MiB of memory and 1 GiB of state, RocksDB did 10,300 and 10,400 for each core. With the node's cache on a busy disk and before the core had the owner's filter, the sync job did only 1,800.
+
+**Not measured:** a quiet machine, state of eight times the memory, 10 GB of it, and what answering at the call gains by itself.
+
+## What went wrong
+
+- **Some rescales took 33 s.** Flink ignores an interrupt while it waits for records in flight, and interrupts again after 30 s. A read that the cancel had failed was only reported to Flink, so the
+  task went on waiting. It is now thrown too, and ten rescales in a row reached their next checkpoint in 1.5 to 3.5 s. ForSt's 33.7 s may be the same wait, and not its restore.
+- **ForSt could not run the job at first.** It cannot read back what `asyncPutAll` has written. The job now puts each entry.

@@ -36,7 +36,8 @@ final class AsyncScorer extends KeyedProcessFunction<Long, Payment, Payment> {
       Collector<Payment> out) {
     if (payment.kind() == Payment.Kind.OPEN) {
       profile.asyncUpdate(CardState.profile(payment.card(), 0));
-      history.asyncPutAll(CardState.firstHistory(payment.card()));
+      // Not asyncPutAll, whose entries ForSt 2.3 cannot read back.
+      CardState.firstHistory(payment.card()).forEach(history::asyncPut);
       return;
     }
     var read = new CardState();
