@@ -36,4 +36,5 @@ With 512 MiB of memory and 1 GiB of state, RocksDB did 10,300 and 10,400 for eac
 
 - **Some rescales took 33 s.** Flink ignores an interrupt while it waits for records in flight, and interrupts again after 30 s. A read that the cancel had failed was only reported to Flink, so the
   task went on waiting. It is now thrown too, and ten rescales in a row reached their next checkpoint in 1.5 to 3.5 s. ForSt's 33.7 s may be the same wait, and not its restore.
+- **A task that was cancelled while it opened also took 30 s.** The cancel closed the client under its opens, which retried until their timeout. Opens now hold the client.
 - **ForSt could not run the job at first.** It cannot read back what `asyncPutAll` has written. The job now puts each entry.

@@ -46,6 +46,22 @@ public final class Stores implements Closeable {
    * <p>It waits even if it is interrupted, or a late open would fence the task's next attempt.
    */
   public void open(Map<Integer, Long> retentionsMs, Map<Wire.Partition, Long> snapshots) {
+    // A cancel must not close the client under the opens, or they would retry until their timeout.
+    try (var untilOpened = holdClient()) {
+      openAll(retentionsMs, snapshots);
+    }
+  }
+
+  private SharedClient holdClient() {
+    synchronized (opened) {
+      if (isClosed) {
+        throw new CancellationException("the task was cancelled");
+      }
+      return new SharedClient(shared.client.config());
+    }
+  }
+
+  private void openAll(Map<Integer, Long> retentionsMs, Map<Wire.Partition, Long> snapshots) {
     var opening = new HashMap<Integer, List<CompletableFuture<Shard>>>();
     retentionsMs.forEach(
         (storeId, retentionMs) -> {

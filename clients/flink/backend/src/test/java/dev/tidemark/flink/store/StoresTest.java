@@ -1,0 +1,34 @@
+package dev.tidemark.flink.store;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import dev.tidemark.client.DevCluster;
+import dev.tidemark.flink.config.Settings;
+import dev.tidemark.flink.config.Shards;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import org.apache.flink.runtime.state.KeyGroupRange;
+import org.junit.jupiter.api.Test;
+
+class StoresTest {
+  @Test
+  void aTaskThatIsCancelledWhileItOpensDoesNotWaitForTheTimeout() {
+    try (var cluster = new DevCluster("--nodes=1", "--", "--threads=2")) {
+      var config = cluster.config(Settings.MIN_MEMORY_BYTES);
+      var stores =
+          new Stores(config, new StoreNames("job", "store"), new Shards(KeyGroupRange.of(0, 0), 1));
+      var opening = new FutureTask<>(() -> stores.get(StoreNames.MAIN));
+      var task = new Thread(opening);
+      cluster.signalStorage("STOP");
+      task.start();
+      DevCluster.await("the open", () -> task.getState() == Thread.State.WAITING);
+
+      stores.close();
+      cluster.signalStorage("CONT");
+      var thrown = assertThrows(ExecutionException.class, opening::get);
+      assertEquals(CancellationException.class, thrown.getCause().getClass());
+    }
+  }
+}
