@@ -5,7 +5,7 @@ which keeps the fault test on three brokers, and two short audits on one.
 
 | cell | what it runs |
 | --- | --- |
-| `library` | the tests of the DSL, the assignor, prefetch, retention, local stores and refused settings, on one broker |
+| `library` | the tests of the DSL, the assignor, polling, prefetch, retention, local stores and refused settings, on one broker |
 | `migration` | from RocksDB to Tidemark and back, by rolling restarts |
 | `faults` | `FaultTest` on three brokers: one is killed, two are restarted, and one is frozen for 12 s |
 | `audit` | [the audit](audit.md) for 120 s on three brokers. One at a time is killed, frozen or restarted, beside the faults of instances and of the store |
@@ -57,6 +57,68 @@ with four frozen instances (seed 102).
    "Task was unexpectedly missing". Neither was seen on 4.3 or 4.4, and we did not find the cause. So that protocol stays refused before 4.3.
 
 The change to the audit in (3) was made after it had failed. It only adds lives to those that are checked.
+
+## Cells that did not catch up
+
+At `4fff414a`, under a load of 100 to 130, three cells of 4.3.2 waited 300 s in vain for the job to catch up, and 44 passed. Three had timed out before, and we had blamed
+the load without showing it. The load is only a part. The figures here come from the instances' logs, and from the brokers' `__consumer_offsets` and `__transaction_state`.
+
+### `faults` without transactions: tasks starved
+
+One send in 8,000 fails, and the thread then gives up all four tasks. The input is 300 events a second.
+
+| protocol | from a failure to the next record | from there to the next failure | events committed a second | the slowest task |
+| --- | --- | --- | --- | --- |
+| classic | 2.9 s | 2.7 s | 80 to 173 | stayed at offset 2,472 for 4 minutes, while another reached 23,140 |
+| streams | 3.1 s | 3.6 s | 61 to 205, until the last minute | stayed at 6,972 for 5 minutes, while another reached 30,641 |
+
+In the classic cell the job committed 41,000 events, and the wait needed about 10,000. **So it failed by starvation, and that was ours.** Kafka's consumer returns one
+partition's whole fetch before the next one's. On RocksDB only the failed task starts again, so the others come next. We give all tasks up, which discards every fetch, and
+the same partitions come first again. The guess that the first task to open takes all the time was wrong: the order of opens varied, and the tasks that ran did not.
+
+**`InputTurns` now lets the partitions take turns at being first.** In `PollingTest`, partition 0 came first in 12 of 12 starts without it. Its first version failed the
+streams protocol's cell in the same way, at a load of 150 to 270: that protocol's `unsubscribe` did not reach the thread's listeners.
+**A wrong guess** was that a round ended before any task had started again. A second version mended that and passed the test by chance, so the test now wants two turns for each task.
+
+**Under that load the job is also slower than its input,** and fair turns cannot change that. Jobs with these failures ran at once on one input:
+
+| events committed | `5876ec2e` | `da16c1ec` | with turns and early polls | RocksDB |
+| --- | --- | --- | --- | --- |
+| in 75 s with a backlog, at a load of 155 to 190 | 11,792 | 12,246 | 16,919 | not run |
+| of those, by the slowest task | 260 | 330 | 2,137 | |
+| in 180 s under `nice -n 10`, at a load of 155, of 57,427 sent | 6,756 | 1,605 | not run | 7,613 |
+| of those, by the slowest task | 0 | 0 | | 911 |
+
+So the release starves tasks too, and RocksDB falls behind too. Each is one run, with failures at random. Why `da16c1ec` was four times slower than the release under `nice` is not known.
+
+### `compare`: rebalances waited for a busy thread
+
+Only commits failed during the wait. The job committed 70,000 events in those 300 s, and its slowest task ended about 8,000 short.
+
+- **A transaction took 480 to 530 ms,** with a commit interval of 100 ms. On RocksDB, earlier in the same run, it took 300 to 430 ms. That is the load.
+- **Three of the four threads were idle for 94 to 151 s.** A failed commit starts a rebalance, which waits for every thread to poll. Streams polls only when its tasks have run out of
+  records. In four waits of 19 to 28 s, the fourth thread made 27 to 42 commits and the others at most 6. That rule is Kafka's, but we meet it more often, since more failures make us join again.
+- **The `OutOfOrderSequenceException`s are Kafka's own:** 206 in 81 s on RocksDB, and 323 in the 300 s on Tidemark.
+
+**`EarlyPolls` now makes a busy thread poll once a second.** That poll takes no input, or large records would pile up in front of a slow task. Holding the tasks was not enough:
+each commit releases them, and a commit follows each record that takes over 100 ms. So the thread's time of its last poll is set back too.
+
+More paused polls showed an older race in `BrokerFenceTest`. With the streams protocol, the consumer's own thread can take a partition away just before we resume it, and the
+stream thread died of "No current assignment for partition". The client now repeats the call. Whether that was also (5) was not tried.
+
+### The runs since
+
+| build | cell of 4.3.2 | load | result |
+| --- | --- | --- | --- |
+| `da16c1ec` | `faults`, `at_least_once`, classic | 65 to 155 | passed |
+| `da16c1ec` | `compare`, classic | 105 to 250 | did not catch up **while all instances ran on RocksDB**, at 280 to 300 of 600 events a second in the last two minutes |
+| the first version | `audit`, `exactly_once_v2`, classic | 150 to 250 | passed |
+| the first version | `faults`, `at_least_once`, streams | 150 to 270 | a task starved, as told above |
+| the second version | the same | 130 to 165 | stopped for the last fix, after six of its steps had caught up |
+| the last version | the same | 60 to 130 | passed |
+
+Those loads differ, so the runs alone do not show that the fixes suffice. In a `compare` with early polls, at a load of 130 to 150, transactions still took 470 to 520 ms.
+Its threads were idle for 3 to 14 s of about 250, through 6 aborts where the failed cell had 19. It caught up, though in nearly all of the time allowed.
 
 ## As a new user
 

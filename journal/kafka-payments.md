@@ -75,6 +75,21 @@ Each group of three ran at once on one disk, with 30 events a card and 1,300 MiB
 I guessed that prefetch had too little memory, and that was wrong. The thread waits because prefetch starts anew with each poll. Larger polls are not the default yet:
 they also change how much a thread buffers, rehearses and writes between two checks of the tails, and the fault tests have not run with them.
 
+## Polling ahead
+
+`EarlyPolls` holds a task halfway through its part of a poll. Streams then polls, and the next 1,000 records are prefetched while the task works on the other 500.
+All records stay in Streams' own buffers, so its offsets, seeks and revocations hold. [Holding a poll back](kafka-speed.md#the-first-records-of-a-poll) would have had to fake those.
+Each task holds only itself: if the first one held all, the others might never run.
+
+Both builds ran at once, with 30 events a card, for three turns. The machine was too busy for the rates to mean much.
+
+| state | load | waits for reads, µs a record: before, after | records a second for each thread, before | after |
+| --- | --- | --- | --- | --- |
+| 700 MiB | 150 to 270 | 37, 25 | 2,058, 2,761, 1,941 | 1,979, 2,995, 2,343 |
+| 1,024 MiB | 130 to 150 | 23, 13 | 8,250, 6,654, 9,048 | 8,969, 7,700, 10,239 |
+
+Over half of the waits are left. One likely cause: if a poll brings another task's records, Streams starts on those at once.
+
 ## Ten times as much
 
 With the first patch, on a machine with a load of over 100, so only CPU time and counts mean anything. The base had 1 GiB of state, and took 88 µs a record in the instance.

@@ -31,7 +31,7 @@ They wait for their prefetch, about 4 ms for each 1,000 records. That is more th
 | Up to 128 | 3.3 s, 3.5 s | Within the noise. |
 | `max.poll.records=10000`, and a longer window | 2.0 s | As a default it would make a slow job poll ten times less often, and so delay each rebalance. |
 | The same with 30,000, and fetches of 4 MB | 0.9 s | It shows what the next option would gain: about a tenth of the run. |
-| Hold one poll back, and prefetch for it meanwhile | not built | The consumer's position, lag, pauses, seeks and revocations must all be faked for the held records, on six versions and two protocols. A mistake loses input. It is the next step, with the fault matrix behind it. |
+| Hold one poll back, and prefetch for it meanwhile | not built | The consumer's position, lag, pauses, seeks and revocations must all be faked for the held records, on six versions and two protocols. A mistake loses input. [Polling ahead](kafka-payments.md#polling-ahead) was built in its place. |
 
 ## The tail
 

@@ -6,7 +6,9 @@ import dev.tidemark.streams.commit.ExactlyOnce;
 import dev.tidemark.streams.commit.WantedSnapshots;
 import dev.tidemark.streams.prefetch.ThreadPrefetch;
 import dev.tidemark.streams.prefetch.WorkerPrefetch;
+import dev.tidemark.streams.thread.EarlyPolls;
 import dev.tidemark.streams.thread.InputGate;
+import dev.tidemark.streams.thread.InputTurns;
 import dev.tidemark.streams.thread.ThreadContext;
 import dev.tidemark.streams.thread.WorkerContext;
 import dev.tidemark.streams.thread.WriteLimiter;
@@ -27,6 +29,7 @@ final class StreamThreads {
     var thread = new ThreadContext(worker);
     var writes = new WriteLimiter(thread);
     thread.listeners.addAll(List.of(new InputGate(thread), writes, new ThreadPrefetch(prefetch)));
+    thread.listeners.addAll(List.of(new EarlyPolls(writes), new InputTurns()));
     thread.listeners.add(new WantedSnapshots(thread));
     // Last, since it may throw as a store closes, and the others must still hear of that.
     thread.listeners.add(

@@ -51,7 +51,7 @@ public final class StreamsProtocolConsumer
    */
   @Override
   public void unsubscribe() {
-    super.unsubscribe();
+    wrapped.unsubscribe();
     super.unsubscribe();
   }
 

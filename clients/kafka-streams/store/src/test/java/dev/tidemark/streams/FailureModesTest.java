@@ -16,10 +16,12 @@ import dev.tidemark.streams.rows.StoreSpec;
 import dev.tidemark.streams.thread.ConsumerWrapper;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -149,6 +151,29 @@ class FailureModesTest {
     inner.setPollException(new UnknownMemberIdException("it is fenced"));
     var consumer = ConsumerWrapper.around(inner, thread.threadContext, () -> {});
     assertTrue(consumer.poll(Duration.ZERO).isEmpty());
+  }
+
+  @Test
+  void aPartitionThatIsTakenAwayJustAfterAPausedPollIsNotFatal() {
+    var input = new TopicPartition("in", 0);
+    var inner =
+        new MockConsumer<byte[], byte[]>("earliest") {
+          @Override
+          public void resume(Collection<TopicPartition> partitions) {
+            unsubscribe();
+            super.resume(partitions);
+          }
+        };
+    var consumer = ConsumerWrapper.around(inner, thread.threadContext, () -> {});
+    inner.updateBeginningOffsets(Map.of(input, 0L));
+    inner.assign(Set.of(input));
+    inner.addRecord(new ConsumerRecord<>("in", 0, 0, null, null));
+    consumer.poll(Duration.ZERO);
+    // The partition has had its turn, so the first poll after this pauses it.
+    consumer.unsubscribe();
+    inner.assign(Set.of(input));
+    assertTrue(consumer.poll(Duration.ZERO).isEmpty());
+    assertEquals(Set.of(), inner.assignment());
   }
 
   @Test

@@ -67,7 +67,7 @@ public final class AtLeastOnce implements ThreadListener {
   }
 
   @Override
-  public void processing() {
+  public void processing(StoreOwnership store) {
     earlyCommits.noteWork();
   }
 

@@ -56,6 +56,7 @@ public record TaskInternals(StreamTask task) {
       List.of(
           field(ProcessorNode.class, "processor"), field(ProcessorNode.class, "fixedKeyProcessor"));
   private static final Field MANAGER = field(StreamThread.class, "taskManager");
+  private static final Field LAST_POLL = field(StreamThread.class, "lastPollMs");
   private static final Field EXECUTOR = field(TaskManager.class, "taskExecutor");
 
   /** Empty for a standby, and for a test's context. */
@@ -71,6 +72,13 @@ public record TaskInternals(StreamTask task) {
             .filter(StreamTask.class::isInstance)
             .map(task -> new TaskInternals((StreamTask) task))
         : Stream.empty();
+  }
+
+  /** Makes the calling thread poll after its present batch, even if that ends in a commit. */
+  public static void markPollOverdue() {
+    if (Thread.currentThread() instanceof StreamThread thread) {
+      set(LAST_POLL, thread, 0L);
+    }
   }
 
   /** Commits the calling thread's transaction and running tasks, even during a rebalance. */

@@ -37,5 +37,16 @@ public final class Constants {
   /** Between two polls, a thread fills its indexes for this long, and one page more. */
   static final long INDEX_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** A thread whose tasks are busy still polls this often, so that a rebalance can go on. */
+  static final long POLL_EVERY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A poll with fewer records of a partition shows no backlog that another poll could take. */
+  static final int MIN_RECORDS_TO_POLL_AHEAD = 200;
+
+  /**
+   * After its tasks have started again, a thread waits this long for the input whose turn it is.
+   */
+  static final long TURN_WAIT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private Constants() {}
 }

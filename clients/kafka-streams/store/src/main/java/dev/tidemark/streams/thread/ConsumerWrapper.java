@@ -26,6 +26,8 @@ public final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte
   private final ThreadContext threadContext;
   private final InputGate gate;
   private final WriteLimiter writes;
+  private final EarlyPolls earlyPolls;
+  private final InputTurns turns;
   private Runnable onClose;
 
   /** Paused by this for the present poll, and not by Streams. */
@@ -38,6 +40,8 @@ public final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte
     this.onClose = onClose;
     gate = threadContext.listener(InputGate.class);
     writes = threadContext.listener(WriteLimiter.class);
+    earlyPolls = threadContext.listener(EarlyPolls.class);
+    turns = threadContext.listener(InputTurns.class);
     threadContext.consumer = inner;
   }
 
@@ -116,6 +120,39 @@ public final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte
     return records;
   }
 
+  /**
+   * Repeats {@code step} if it has named a partition that was taken away meanwhile. With
+   * group.protocol=streams, the consumer's own thread changes the assignment.
+   */
+  private void withAssignment(Runnable step) {
+    for (var assigned = inner.assignment(); ; assigned = inner.assignment()) {
+      try {
+        step.run();
+        return;
+      } catch (IllegalStateException e) {
+        if (assigned.equals(inner.assignment())) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private void resume() {
+    pausedByUs.retainAll(inner.assignment());
+    inner.resume(pausedByUs);
+    pausedByUs.clear();
+  }
+
+  /** For one poll. */
+  private void pause(Set<TopicPartition> partitions) {
+    if (!partitions.isEmpty()) {
+      pausedByUs.addAll(partitions);
+      pausedByUs.retainAll(inner.assignment());
+      pausedByUs.removeAll(inner.paused());
+      inner.pause(pausedByUs);
+    }
+  }
+
   private ConsumerRecords<byte[], byte[]> pollOnce(Duration timeout) {
     threadContext.makeCurrent();
     boolean admitsInput = gate.admitsInput();
@@ -126,13 +163,11 @@ public final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte
       timeout = Duration.ZERO;
       admitsInput = gate.admitsInput();
     }
-    if (!admitsInput) {
-      pausedByUs.addAll(inner.assignment());
-      pausedByUs.removeAll(inner.paused());
-      inner.pause(pausedByUs);
-    }
     try {
-      var records = inner.poll(gate.isFillingIndex() ? Duration.ZERO : timeout);
+      boolean takesInput = admitsInput && !earlyPolls.isOverdue();
+      withAssignment(() -> pause(takesInput ? turns.skipped(inner) : inner.assignment()));
+      boolean hasWork = gate.isFillingIndex() || earlyPolls.hasHeld();
+      var records = inner.poll(hasWork ? Duration.ZERO : timeout);
       threadContext.deadline.notePoll();
       threadContext.polled(records, inner.groupMetadata().memberId());
       return records;
@@ -142,9 +177,7 @@ public final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte
       return ConsumerRecords.empty();
     } finally {
       if (!pausedByUs.isEmpty()) {
-        pausedByUs.retainAll(inner.assignment());
-        inner.resume(pausedByUs);
-        pausedByUs.clear();
+        withAssignment(this::resume);
       }
     }
   }

@@ -79,14 +79,14 @@ final class ProcessorGuard<K, V, L, W>
   @Override
   public void process(Record<K, V> record) {
     checkStarted();
-    store.threadContext.emit(ThreadListener::processing);
+    store.threadContext.emit(listener -> listener.processing(store));
     plain().process(record);
   }
 
   @Override
   public void process(FixedKeyRecord<K, V> record) {
     checkStarted();
-    store.threadContext.emit(ThreadListener::processing);
+    store.threadContext.emit(listener -> listener.processing(store));
     fixedKey().process(record);
   }
 

@@ -87,8 +87,8 @@ public interface ThreadListener {
   /** A processor's {@code init} has ended. */
   default void processorStarted(InternalProcessorContext<?, ?> task) {}
 
-  /** A processor is about to get a record. */
-  default void processing() {}
+  /** A processor is about to get a record. The {@code store} is any of its task's. */
+  default void processing(StoreOwnership store) {}
 
   /** Returns what to run in place of the processor's {@code close}. */
   default Runnable closingProcessor(TaskInternals task, Object processor, Runnable close) {
