@@ -56,20 +56,28 @@ A clone is then a store with a trimmed log, which every check already guards. St
 - A node whose clock was ahead asked the primary to release a snapshot every 10 s for ever, in 12 of 58. Now it asks once, and the primary keeps the time.
 - A store that was restored empty refused its owner's snapshots until its first record, in 2 of 500.
 
+## What a check of the promises found
+
+- A request that was repeated just after its answer asked again, and the next owner left a second, incomplete snapshot of that name.
+- A restore that was killed left requests queued for memory. Each got a buffer that nobody filled, and held it for a minute, so every later copy timed out. Now none waits for more than a second, and the command asks again.
+
 ## Times
 
 By the example `backup_time`: a Rust job on Kafka, two stores a task, three nodes, and storage that takes 20 to 200 ms. Each is one run of a debug build, on a machine with two to six busy threads a core.
 Every row of the clone and of the restored job was right.
 
-| seconds | 600 tasks, 1,800 files, 185 MB | 12 tasks, 1.2 GB, a link of 50 MB/s |
-| --- | --- | --- |
-| `snapshot create`, running | 2.6 | 1.1 |
-| `snapshot create`, stopped | 11.3 | 3.0 |
-| `backup` | 6.3 | 30.6 |
-| the next `backup` | 4.6 | 1.9 |
-| `restore` in place | 3.1 | 1.2 |
-| `restore` into an empty cluster | 7.7 | 26.9 |
-| `clone` | 15.9 | 8.2 |
+| seconds | 600 tasks, 1,800 files, 185 MB | the same in 15,600 files | 12 tasks, 1.2 GB, a link of 50 MB/s |
+| --- | --- | --- | --- |
+| `snapshot create`, running | 2.6 | 2.7 | 1.1 |
+| `snapshot create`, stopped | 11.3 | 8.0 | 3.0 |
+| `snapshot list` | 7.3 | 2.8 | 0.4 |
+| `backup` | 6.3 | 13.1 | 30.6 |
+| the next `backup` | 4.6 | 4.0 | 1.9 |
+| `restore` in place | 3.1 | 2.7 | 1.2 |
+| `restore` into an empty cluster | 7.7 | 10.6 | 26.9 |
+| `clone` | 15.9 | 20.1 | 8.2 |
+
+The first column is from before `list` read 256 manifests at once in place of 32, and before a task at rest made fewer lookups in Kafka.
 
 **At first a backup used 52% of its link, and a restore 64%.** Only memory bounded the transfers, so some 130 ran at once. The guess was that they end together, so that none is read back while
 others are written. A window of what the link has moved in the last 1.5 s made that 79% and 90%, from the command's start to its end.

@@ -634,6 +634,8 @@ pub const HEAT_WINDOW: Duration = Duration::from_secs(60);
 pub const MAX_OPEN_SNAPSHOTS: usize = 4;
 /// For how long they do so after the last read. Those files count toward what the disk cache would hold.
 pub const SNAPSHOT_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long a step of a snapshot's copy waits for memory, before it is refused as busy.
+pub const COPY_BUFFER_WAIT: Duration = Duration::from_secs(1);
 /// Once a copy of a snapshot has made no request for this long, the pieces of its unfinished files leave memory.
 pub const INCOMING_FILE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Its finished files stay for this long, so that a command that is run again need not send them.

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tidemark_env::{Env, Pool, Spawned};
 use tidemark_protocol::{MAX_SNAPSHOTS, SNAPSHOT_PIECE_BYTES, SnapshotId, wire};
 
-use crate::constants::{INCOMING_FILE_TIMEOUT, INCOMING_SNAPSHOT_TIMEOUT};
+use crate::constants::{COPY_BUFFER_WAIT, INCOMING_FILE_TIMEOUT, INCOMING_SNAPSHOT_TIMEOUT};
 use crate::error::Error;
 use crate::format::{PartitionMeta, RunInfo, SnapshotChanges, SnapshotImage, SstMeta, verify_file};
 use crate::manifest::ManifestWriter;
@@ -71,7 +71,7 @@ impl SnapshotCopier {
         let meta = snapshots.get(id).and_then(|it| snapshots.ssts_of(it).nth(file as usize));
         let Some(meta) = meta.filter(|meta| offset < meta.size_bytes()) else { return Ok(None) };
         let size_bytes = (meta.size_bytes() - offset).min(SNAPSHOT_PIECE_BYTES as u64);
-        let _grant = io.resources.buffers.verifications.acquire(size_bytes).await;
+        let _grant = self.buffer(size_bytes).await?;
         io.get_permit(Priority::Background).await?;
         let path = io.paths.file(meta.id());
         let read =
@@ -116,10 +116,10 @@ impl SnapshotCopier {
     pub async fn write(&self, id: SnapshotId, piece: &wire::FilePiece) -> Result<(), Error> {
         let Some(incoming) = self.incoming(id) else { return Ok(()) };
         let Some(meta) = incoming.files.get(piece.file as usize) else { return Ok(()) };
-        let (resources, size_bytes) = (&self.manifest.io.resources, meta.size_bytes() as usize);
+        let size_bytes = meta.size_bytes() as usize;
         if piece.bytes.is_empty() {
             incoming.partial.lock().remove(&piece.file);
-            let grant = resources.buffers.verifications.acquire(size_bytes as u64).await;
+            let grant = self.buffer(size_bytes as u64).await?;
             incoming.partial.lock().insert(piece.file, (Vec::with_capacity(size_bytes), grant));
             return Ok(());
         }
@@ -146,6 +146,13 @@ impl SnapshotCopier {
 
     pub(crate) fn stop(&self) {
         *self.incoming.lock() = None;
+    }
+
+    /// It waits only briefly. The requests of a command that has died would each get a buffer that nobody fills.
+    async fn buffer(&self, size_bytes: u64) -> Result<Grant, Error> {
+        let resources = &self.manifest.io.resources;
+        let grant = resources.buffers.verifications.acquire(size_bytes);
+        resources.env.timeout(COPY_BUFFER_WAIT, grant).await.map_err(|_| Error::NoRoom)
     }
 
     async fn store(&self, meta: SstMeta, bytes: Bytes) -> Result<Arc<Sst>, Error> {

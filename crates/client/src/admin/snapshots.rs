@@ -148,6 +148,16 @@ impl Client {
     }
 
     async fn ask_primary(&self, task: &TaskId, body: request::Body) -> Result<reply::Body, Error> {
-        Ok(self.0.router(task).request(body, self.0.config.timeout, IfBusy::TimeOut).await?)
+        // A node moves only as many files at once as it has memory for, and the others wait their turn.
+        let if_busy = match &body {
+            request::Body::ReadSnapshot(read) if read.file.is_some() => IfBusy::Wait,
+            request::Body::AddSnapshot(add)
+                if matches!(add.step, Some(add_snapshot::Step::Piece(_))) =>
+            {
+                IfBusy::Wait
+            }
+            _ => IfBusy::TimeOut,
+        };
+        Ok(self.0.router(task).request(body, self.0.config.timeout, if_busy).await?)
     }
 }

@@ -14,12 +14,14 @@ use super::snapshots::not_durable;
 use super::{PrimaryPartition, State};
 use crate::constants::{MAX_LABEL_BYTES, OPEN_TIMEOUT, SNAPSHOT_REQUEST_TIMEOUT};
 
-/// An operator's request that the owner has yet to answer.
+/// An operator's request for a snapshot.
 pub(super) struct WantedSnapshot {
     request: u64,
     label: wire::SnapshotLabel,
     expires: Instant,
     is_told: bool,
+    /// It is kept all the same, so that a repeat of the request does not ask for a second snapshot.
+    is_answered: bool,
 }
 
 pub(crate) fn check_label(label: &wire::SnapshotLabel) -> Result<(), Invalid> {
@@ -39,7 +41,7 @@ impl PrimaryPartition {
     /// For a reply to the owner: the number of the request, or 0.
     pub(super) fn tell_request(&self, state: &mut State) -> u64 {
         state.wanted_snapshot.take_if(|wanted| wanted.expires <= self.env.now());
-        state.wanted_snapshot.as_mut().map_or(0, |wanted| {
+        state.wanted_snapshot.as_mut().filter(|wanted| !wanted.is_answered).map_or(0, |wanted| {
             wanted.is_told = true;
             wanted.request
         })
@@ -47,8 +49,14 @@ impl PrimaryPartition {
 
     /// The owner's snapshot `id` is about to be taken. The same flush labels it, or else releases it.
     pub(super) fn note_answer(&self, state: &mut State, id: SnapshotId, cut: &wire::Cut) {
-        let wanted = state.wanted_snapshot.take_if(|wanted| wanted.request == cut.request);
-        let label = wanted.map(|it| wire::SnapshotLabel { cut: Some(cut.clone()), ..it.label });
+        let wanted = state
+            .wanted_snapshot
+            .as_mut()
+            .filter(|it| it.request == cut.request && !it.is_answered);
+        let label = wanted.map(|wanted| {
+            (wanted.is_told, wanted.is_answered) = (true, true);
+            wire::SnapshotLabel { cut: Some(cut.clone()), ..wanted.label.clone() }
+        });
         match label.filter(|label| check_label(label).is_ok() && self.check_room(state).is_ok()) {
             Some(label) => state.snapshots.label(id, label),
             None => state.snapshots.release(id),
@@ -71,7 +79,8 @@ impl PrimaryPartition {
             self.check_name(&state, &label.name, None)?;
             if state.wanted_snapshot.as_ref().is_none_or(|wanted| wanted.request != request) {
                 let expires = self.env.now() + SNAPSHOT_REQUEST_TIMEOUT;
-                let wanted = WantedSnapshot { request, label, expires, is_told: false };
+                let wanted =
+                    WantedSnapshot { request, label, expires, is_told: false, is_answered: false };
                 state.wanted_snapshot = Some(wanted.into());
                 self.changed.notify_waiters();
             }

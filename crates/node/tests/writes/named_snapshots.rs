@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use tidemark_protocol::wire::{self, add_snapshot, reply, request, take_snapshot};
-use tidemark_protocol::{Reason, Refusal};
+use tidemark_protocol::{Reason, Record, RecordsBuilder, Refusal, Timestamp};
 
 use crate::{Rig, partition, reason, segment};
 
@@ -135,4 +135,45 @@ async fn a_store_that_is_restored_empty_can_have_a_snapshot_before_its_first_rec
     assert_eq!(take(rig.open(1, 0).await.epoch, ID).await, None);
     assert_eq!(rig.restore(ID, 1).await, None);
     assert_eq!(take(rig.open(2, 0).await.epoch, COPY).await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_that_is_repeated_after_its_answer_gets_no_second_snapshot() {
+    let rig = Rig::new().await;
+    for (log_epoch, snapshot, previous_snapshot) in [(1, ID, 0), (2, COPY, ID)] {
+        let epoch = rig.open(log_epoch, 0).await.epoch;
+        let label = Some(wire::SnapshotLabel { name: "name".into(), ..Default::default() });
+        let step = Some(take_snapshot::Step::AskOwnerMs(0));
+        let ask = wire::TakeSnapshot { partition: partition(), id: 5, label, step };
+        rig.call(request::Body::TakeSnapshot(ask.into())).await.unwrap();
+        let cut = Some(wire::Cut { request: 5, ..Default::default() }.into());
+        let answer =
+            wire::Append { snapshot, previous_snapshot, cut, ..segment(epoch, 0, 0, &[], 0) };
+        assert_eq!(rig.append(answer).await, None);
+    }
+    assert_eq!(rig.stored_ids().await, [ID]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_request_queues_for_long_behind_a_stopped_copy_and_the_next_offer_frees_its_memory() {
+    let (rig, mut records) = (Rig::new().await, RecordsBuilder::default());
+    let noise = Vec::from_iter((0..7 << 17).flat_map(|_| rig.env.random().to_le_bytes()));
+    records.push(Record { key: b"a", value: Some(&noise), timestamp: Timestamp(1) }).unwrap();
+    let (records, epoch) = (records.finish(), rig.open(1, 0).await.epoch);
+    let (checksum, records) = (records.checksum(), records.bytes().clone());
+    assert_eq!(
+        rig.append(wire::Append { records, checksum, ..segment(epoch, 0, 1, &[], 0) }).await,
+        None
+    );
+    assert_eq!(
+        rig.append(wire::Append { snapshot: ID, ..segment(epoch, 1, 1, &[], 0) }).await,
+        None
+    );
+
+    assert_eq!(rig.offer().await, [0]);
+    rig.add(add_snapshot::Step::Piece(wire::FilePiece::default())).await.unwrap();
+    let read = wire::ReadSnapshot { partition: partition(), id: ID, file: Some(0), offset: 0 };
+    assert_eq!(reason(rig.call(request::Body::ReadSnapshot(read)).await), Some(Reason::Busy));
+    assert_eq!(rig.offer().await, [0]);
+    assert!(!rig.read_snapshot(Some(0)).await.is_empty());
 }
