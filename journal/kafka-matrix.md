@@ -116,6 +116,8 @@ stream thread died of "No current assignment for partition". The client now repe
 | the first version | `faults`, `at_least_once`, streams | 150 to 270 | a task starved, as told above |
 | the second version | the same | 130 to 165 | stopped for the last fix, after six of its steps had caught up |
 | the last version | the same | 60 to 130 | passed |
+| with early polls | `compare`, classic | 40 to 250 | passed on three brokers; stopped for time during the part on one broker |
+| the last version | `audit`, `exactly_once_v2`, streams, on 4.4.0 | 40 to 70 | passed |
 
 Those loads differ, so the runs alone do not show that the fixes suffice. In a `compare` with early polls, at a load of 130 to 150, transactions still took 470 to 520 ms.
 Its threads were idle for 3 to 14 s of about 250, through 6 aborts where the failed cell had 19. It caught up, though in nearly all of the time allowed.
