@@ -185,6 +185,30 @@ fn a_filter_is_wanted_only_if_gets_mostly_find_nothing_and_answers_them_once_it_
 }
 
 #[test]
+fn a_filter_hides_no_write_before_it_is_indexed_or_after_it_is_flushed() {
+    for is_written_before_the_load in [false, true] {
+        for key in (100..120).map(scattered) {
+            let (mut rig, files, list) = flushed();
+            if is_written_before_the_load {
+                rig.write(&key, true, 0);
+            }
+            assert_eq!(rig.partition.begin_filter(&list), Ok(true));
+            files.load(&mut rig.partition.filter, usize::MAX);
+            if !is_written_before_the_load {
+                rig.write(&key, true, 0);
+            }
+            assert_eq!(rig.partition.overlay.unindexed_len(), 1);
+            rig.get(&key);
+            rig.commit();
+            rig.flush(0);
+            rig.partition.cache.forget(&mut [&key[..]]);
+            rig.get(&key);
+            assert_eq!(rig.node_reads, 1);
+        }
+    }
+}
+
+#[test]
 fn a_list_that_the_floor_has_passed_or_that_is_beyond_the_last_commit_is_not_used() {
     let (mut rig, _, list) = flushed();
     let ahead = wire::FilterList { offset: list.offset + 1, ..list.clone() };
