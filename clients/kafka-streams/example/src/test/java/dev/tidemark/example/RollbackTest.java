@@ -1,6 +1,7 @@
 package dev.tidemark.example;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.streams.Tidemark;
@@ -47,9 +48,8 @@ class RollbackTest {
   @Test
   void aCloneOfTheSnapshotBeforeABadDeployGivesTheOutputOfAJobThatWasNeverBroken()
       throws Exception {
-    var plan = LocalCluster.Plan.small(1, "group.initial.rebalance.delay.ms=0", "");
     var threads = Executors.newCachedThreadPool();
-    try (var cluster = new LocalCluster(Path.of("target"), plan)) {
+    try (var cluster = newCluster()) {
       List<Callable<Void>> stories =
           List.of(
               new Story(cluster, "once", StreamsConfig.EXACTLY_ONCE_V2),
@@ -60,6 +60,22 @@ class RollbackTest {
     } finally {
       threads.shutdownNow();
     }
+  }
+
+  /** Expected to fail: see docs/known-issues.md. Its changelogs lack the snapshot's rows. */
+  @Test
+  void aCloneThatGoesBackToRocksDbLacksItsFirstRows() throws Exception {
+    try (var cluster = newCluster()) {
+      var story = new Story(cluster, "back", StreamsConfig.EXACTLY_ONCE_V2);
+      var output = story.outputOfASecondPaymentToACloneOnRocksDb();
+      var failure = assertThrows(AssertionError.class, () -> assertEquals("card: 2", output));
+      assertEquals("expected: <card: 2> but was: <card: 1>", failure.getMessage());
+    }
+  }
+
+  private static LocalCluster newCluster() throws Exception {
+    var plan = LocalCluster.Plan.small(1, "group.initial.rebalance.delay.ms=0", "");
+    return new LocalCluster(Path.of("target"), plan);
   }
 
   private static final class Story implements Callable<Void> {
@@ -90,13 +106,7 @@ class RollbackTest {
     @Override
     @SuppressWarnings("try")
     public Void call() throws Exception {
-      cluster.create(input, TASKS, Map.of());
-      for (String each : List.of(job, clone, neverBroken)) {
-        cluster.create(output(each), TASKS, Map.of());
-      }
-      Map<String, Object> brokers = Map.of("bootstrap.servers", cluster.kafka);
-      try (var opened =
-              new KafkaProducer<>(brokers, new StringSerializer(), new StringSerializer());
+      try (var opened = createTopics();
           var reference = start(neverBroken, SOUND)) {
         producer = opened;
         try (var good = start(job, SOUND)) {
@@ -121,6 +131,33 @@ class RollbackTest {
         }
       }
       return null;
+    }
+
+    @SuppressWarnings("try")
+    String outputOfASecondPaymentToACloneOnRocksDb() throws Exception {
+      var payment = new ProducerRecord<>(input, 0, "card", "");
+      try (var opened = createTopics()) {
+        opened.send(payment).get();
+        try (var good = start(job, SOUND)) {
+          cluster.await(job, 1);
+          cluster.operate("snapshot create " + job + " before").result();
+        }
+        cluster.operate("clone %s before %s".formatted(job, clone)).result();
+        opened.send(payment).get();
+        try (var local = start(clone, SOUND, false)) {
+          return read(clone, 0, 1).get(0);
+        }
+      }
+    }
+
+    /** Returns a producer for the input. */
+    private KafkaProducer<String, String> createTopics() throws Exception {
+      cluster.create(input, TASKS, Map.of());
+      for (String each : List.of(job, clone, neverBroken)) {
+        cluster.create(output(each), TASKS, Map.of());
+      }
+      Map<String, Object> brokers = Map.of("bootstrap.servers", cluster.kafka);
+      return new KafkaProducer<>(brokers, new StringSerializer(), new StringSerializer());
     }
 
     /** It comes back from the snapshot and the changelog, and never from the changelog alone. */
@@ -149,6 +186,10 @@ class RollbackTest {
     }
 
     private KafkaStreams start(String id, int step) {
+      return start(id, step, true);
+    }
+
+    private KafkaStreams start(String id, int step, boolean isOnTidemark) {
       var builder = new StreamsBuilder();
       var byCard = builder.<String, String>stream(input).groupByKey();
       byCard
@@ -166,11 +207,14 @@ class RollbackTest {
       props.put(StreamsConfig.PROCESSING_GUARANTEE_CONFIG, guarantee);
       props.put(StreamsConfig.DEFAULT_KEY_SERDE_CLASS_CONFIG, Serdes.StringSerde.class);
       props.put(StreamsConfig.DEFAULT_VALUE_SERDE_CLASS_CONFIG, Serdes.StringSerde.class);
-      props.put(StreamsConfig.STATE_DIR_CONFIG, cluster.dir.resolve("state").toString());
+      // Streams fails if another job makes the same folder at the same moment.
+      props.put(StreamsConfig.STATE_DIR_CONFIG, cluster.dir.resolve("state-" + id).toString());
       props.put(StreamsConfig.STATESTORE_CACHE_MAX_BYTES_CONFIG, 0);
       props.put(StreamsConfig.COMMIT_INTERVAL_MS_CONFIG, 500);
       props.put("group.instance.id", "only");
-      Tidemark.configure(props, cluster.nodeAddresses());
+      if (isOnTidemark) {
+        Tidemark.configure(props, cluster.nodeAddresses());
+      }
       var streams = new KafkaStreams(builder.build(), props);
       streams.setUncaughtExceptionHandler(
           error -> {
