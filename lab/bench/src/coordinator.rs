@@ -349,13 +349,14 @@ impl<'a> Run<'a> {
     }
 }
 
-/// Waits until every node knows of all, so that tasks are spread from the start.
+/// Waits until every node knows of all and has its slots, so that tasks are spread from the start.
 async fn await_nodes(deployment: &Deployment, sampler: &Sampler) -> Result<()> {
     let began = Instant::now();
     loop {
         let statuses = sampler.statuses(deployment).await;
         let joined = statuses.iter().flatten().filter(|node| node.members.len() >= statuses.len());
-        if joined.count() == statuses.len() {
+        let placed = joined.filter(|node| node.metrics.get("awaiting_slots") != Some(&1));
+        if placed.count() == statuses.len() {
             return Ok(());
         }
         deployment.check_alive()?;

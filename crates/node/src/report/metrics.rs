@@ -36,6 +36,7 @@ impl Metrics {
         let primaries: Vec<_> = replicas.iter().filter_map(|replica| replica.primary()).collect();
         let cold = primaries.iter().filter(|primary| !primary.state().floor.standby_keeps_up());
         let own = [
+            ("awaiting_slots", u64::from(!self.member.has_its_share())),
             ("loaded_partitions", replicas.len() as u64),
             ("primary_partitions", primaries.len() as u64),
             ("cold_standby_partitions", cold.count() as u64),
