@@ -84,6 +84,7 @@ impl Client {
     pub async fn drop_store_and_snapshots(&self, partition: &PartitionId) -> Result<(), Error> {
         self.drop_store(partition).await?;
         let release_all = async {
+            let mut refused = None;
             // A drop names one incarnation, and does nothing to a later one.
             while let found = self.describe_for_drop(partition).await?
                 && found.snapshot_count > 0
@@ -95,10 +96,17 @@ impl Client {
                     releases_snapshots: true,
                     ..Default::default()
                 });
-                self.0
-                    .router(&partition.task)
-                    .request(drop, self.0.config.timeout, IfBusy::TimeOut)
-                    .await?;
+                let router = self.0.router(&partition.task);
+                match router.request(drop, self.0.config.timeout, IfBusy::TimeOut).await {
+                    // It has moved, so it must be named anew.
+                    Err(CallError::Refused(refusal))
+                        if refusal.reason() == Reason::Fenced
+                            && refused != Some(found.generation) =>
+                    {
+                        refused = Some(found.generation);
+                    }
+                    ended => _ = ended?,
+                }
             }
             Ok(())
         };
