@@ -186,4 +186,4 @@ either what was chosen or a target that was missed.
 | [build-time](build-time.md) | Why did the first build take over five minutes? | Fat LTO on one core. It is now the profile `optimized`. |
 | [profile-guided-build](profile-guided-build.md) | What does the compiler gain from real counts? | A tenth, on new workloads too. Each build trains on processes that exit cleanly. |
 | [first-speed-levers](first-speed-levers.md) | What did the profile, fewer segments, the filter and reading runs at once give together? | 1.23 times in `peak` and 1.12 in `spread`, where the target is 2. |
-| [second-speed-levers](second-speed-levers.md) | What did the next speed changes give together, on a quiet machine? | Kafka Streams runs at 3.3 to 5.1 times RocksDB, where the target is 4. |
+| [second-speed-levers](second-speed-levers.md) | What did the next speed changes give together, on a quiet machine? | 1.17 times 0.1.0 in Rust, and 3.3 to 5.1 times RocksDB on Kafka Streams. The full `peak` got far worse. |
