@@ -122,6 +122,9 @@ stream thread died of "No current assignment for partition". The client now repe
 Those loads differ, so the runs alone do not show that the fixes suffice. In a `compare` with early polls, at a load of 130 to 150, transactions still took 470 to 520 ms.
 Its threads were idle for 3 to 14 s of about 250, through 6 aborts where the failed cell had 19. It caught up, though in nearly all of the time allowed.
 
+On `a0262364`, 26 cells ran to their end at a load of 25 to 160, and all passed: all of 4.4.0 but its `compare` with the streams protocol, six of 3.9.2, three of 4.0.2, and the
+`library` cells of the other versions. Five more, among them 3.9.2's `compare` and its `faults` with `at_least_once`, were stopped unfinished to free the machine. The rest were not run.
+
 ## As a new user
 
 Two fresh projects followed the guide. One was a fat jar with protobuf 3.21, gRPC 1.53, a global table, a versioned store and `suppress()`: on 3.9.2 with
