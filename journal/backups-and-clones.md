@@ -50,6 +50,18 @@ against a late write landing on such a manifest. They can go once a claim that s
 
 A clone is then a store with a trimmed log, which every check already guards. Streams replays a trimmed log into an empty store, and the second mark stops that.
 
+**That gave a wrong answer.** Only our client knows the mark. A Streams clone that was switched to RocksDB restored from its changelog, and counted from 0 with no error.
+
+| option | against it |
+| --- | --- |
+| A record on which stock Streams fails | A key that is too short does that for a window store. We know of none for a key-value store. |
+| A command that logs the rows before a switch | Nothing stops a switch without it. |
+| **Write the rows after all, unless the operator says `--never-on-rocksdb`** | A rollback takes as long as Kafka needs for the state. But the job's own changelogs hold as much. |
+
+The rows go after the marks, and the second mark is trimmed once they are all there. So an owner that starts too early stops, and a finished clone is an ordinary job that `verify` and `rebuild` accept.
+A partition's offset must be known when its snapshot is added, and only nodes can read rows. So a clone from a backup copies its files twice: first as a temporary snapshot to read from.
+The other way was to add it at offset 2, and have the first open replay all the rows. librdkafka cannot write a record time of 0, so such a row is logged with 1 ms.
+
 ## What the simulation found
 
 - An external reader was told that the store was dropped while a restore's manifest was on its way, in 10 of 58 seeds. It now waits.

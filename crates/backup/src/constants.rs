@@ -36,3 +36,5 @@ pub(crate) const MIN_LINK_TRANSFERS: usize = 4;
 pub(crate) const MAX_COPY_ROUNDS: usize = 8;
 /// A restore that stops between its copy and its switch can be taken up for this long.
 pub(crate) const RESTORE_COPY_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+/// How long a read of a snapshot's rows may wait for a node that is taking the partition over.
+pub(crate) const ROWS_WAIT: Duration = Duration::from_secs(10);

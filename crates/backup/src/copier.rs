@@ -14,7 +14,7 @@ use crate::constants::{
     FILES_IN_FLIGHT_BYTES, MAX_FILES_PER_PARTITION, MAX_PARTITION_WEIGHT_BYTES,
     PARTITIONS_IN_FLIGHT_BYTES,
 };
-use crate::job_snapshot::for_all;
+use crate::job_snapshot::{JobSnapshot, for_all};
 use crate::source::{OpenSnapshot, size_bytes};
 
 /// Makes one copy of a snapshot. After an error, another takes up the work.
@@ -44,6 +44,16 @@ impl Copier {
         let [files, partitions] = [FILES_IN_FLIGHT_BYTES, PARTITIONS_IN_FLIGHT_BYTES]
             .map(|(capacity_bytes, unit_bytes)| ByteSemaphore::new(capacity_bytes, unit_bytes));
         Self { progress: CopyProgress::default(), from, env: env.clone(), files, partitions }
+    }
+
+    /// What it copies.
+    pub fn snapshot(&self) -> &JobSnapshot {
+        &self.from.snapshot
+    }
+
+    /// For another copy, which counts its progress anew.
+    pub fn into_source(self) -> OpenSnapshot {
+        self.from
     }
 
     pub(crate) async fn for_each_partition<F: Future<Output = Result<(), Error>>>(

@@ -4,16 +4,16 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use tidemark_client::{Client, Error, SnapshotUpdate};
+use tidemark_client::{Client, Error, Reader, SnapshotUpdate};
 use tidemark_protocol::wire::add_snapshot::Step;
 use tidemark_protocol::{
     ChangelogId, Name, Offset, PartitionId, SNAPSHOT_PIECE_BYTES, SnapshotId, TaskId, wire,
 };
 use tidemark_tree::ImageFile;
 
-use crate::constants::{MAX_COPY_ROUNDS, RESTORE_COPY_LIFETIME};
+use crate::constants::{MAX_COPY_ROUNDS, RESTORE_COPY_LIFETIME, ROWS_WAIT};
 use crate::copier::Copier;
-use crate::source::size_bytes;
+use crate::source::{Source, size_bytes};
 
 /// The name of the snapshot that a clone begins with.
 pub const CLONE_ORIGIN: &str = "origin";
@@ -32,6 +32,18 @@ struct Transfer<'a> {
     id: SnapshotId,
 }
 
+impl Transfer<'_> {
+    async fn release(&self) -> Result<(), Error> {
+        let update = SnapshotUpdate { release: vec![self.id], ..Default::default() };
+        self.client.update_snapshots(self.to, &update).await
+    }
+}
+
+/// The id of a snapshot's temporary copy.
+fn temporary(id: SnapshotId) -> SnapshotId {
+    SnapshotId::new(id.number().rotate_left(1)).expect("it has the same bits")
+}
+
 impl Copier {
     /// Takes each partition of the job back to the snapshot, as [`Client::restore`] does. A partition without a log
     /// only gets the snapshot, which its owner can then open.
@@ -39,16 +51,38 @@ impl Copier {
         self.for_each_partition(|partition| self.restore_partition(client, partition)).await
     }
 
-    /// Makes the partitions of `job`, on the `logs` of its stores. It leaves alone those that an earlier call has made.
+    /// Makes the partitions of `job`, on the `logs` for each of the snapshot's. It leaves alone those that an earlier call has made.
     pub async fn clone_to(
         &self,
         client: &Client,
         job: &Name,
-        logs: &BTreeMap<Name, LogStart>,
+        logs: &BTreeMap<PartitionId, LogStart>,
     ) -> Result<(), Error> {
         self.from.snapshot.check_cut()?;
-        self.for_each_partition(|from| self.clone_partition(client, job, &logs[&from.store], from))
-            .await
+        self.for_each_partition(|from| self.clone_partition(client, job, &logs[&from], from)).await
+    }
+
+    /// Gives `read` the snapshot's rows in the partition `from`. Only nodes can read rows, so a backup's
+    /// files are copied into the `clone` for as long as that takes.
+    pub async fn with_rows<T>(
+        &self,
+        (client, clone): (&Client, &Name),
+        from: &PartitionId,
+        read: impl AsyncFnOnce(Reader) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let reader = |partition: &PartitionId, id| {
+            client.reader(partition.clone(), Offset::ZERO, ROWS_WAIT).at_snapshot(id)
+        };
+        let id = self.from.images[from].snapshot().id;
+        if matches!(self.from.source, Source::Cluster(..)) {
+            return read(reader(from, id)).await;
+        }
+        let to =
+            TaskId { job: clone.clone(), index: from.task.index }.partition(from.store.clone());
+        let transfer = Transfer { client, from, to: &to, id: temporary(id) };
+        self.add_temporary(&transfer).await?;
+        let outcome = read(reader(&to, transfer.id)).await?;
+        transfer.release().await.map(|()| outcome)
     }
 
     async fn restore_partition(
@@ -63,32 +97,23 @@ impl Copier {
             return self.add(&transfer, wire::SnapshotOffer::default()).await;
         }
         // The partition may still have the snapshot itself, with a file that is lost.
-        let id =
-            SnapshotId::new(transfer.id.number().rotate_left(1)).expect("it has the same bits");
-        let is_done = client.refresh(&partition).await?.opened_at_snapshot == id.number()
+        let transfer = Transfer { id: temporary(transfer.id), ..transfer };
+        let is_done = client.refresh(&partition).await?.opened_at_snapshot == transfer.id.number()
             && client.verify_on_nodes(&partition).await.is_ok();
         if is_done {
             self.progress.done_bytes.fetch_add(size_bytes(&image.files()), Relaxed);
         } else {
-            let lifetime_ms = RESTORE_COPY_LIFETIME.as_millis() as u64;
-            let label = Some(wire::SnapshotLabel {
-                name: RESTORE_COPY.into(),
-                lifetime_ms,
-                ..Default::default()
-            });
-            self.add(
-                &Transfer { id, ..transfer },
-                wire::SnapshotOffer { label, ..Default::default() },
-            )
-            .await?;
-            client.restore(&partition, id).await?;
+            self.add_temporary(&transfer).await?;
+            client.restore(&partition, transfer.id).await?;
         }
-        client
-            .update_snapshots(
-                &partition,
-                &SnapshotUpdate { release: vec![id], ..Default::default() },
-            )
-            .await
+        transfer.release().await
+    }
+
+    async fn add_temporary(&self, transfer: &Transfer<'_>) -> Result<(), Error> {
+        let lifetime_ms = RESTORE_COPY_LIFETIME.as_millis() as u64;
+        let label =
+            wire::SnapshotLabel { name: RESTORE_COPY.into(), lifetime_ms, ..Default::default() };
+        self.add(transfer, wire::SnapshotOffer { label: Some(label), ..Default::default() }).await
     }
 
     async fn clone_partition(

@@ -98,3 +98,5 @@ pub(crate) const MAX_CONCURRENT_DROPS: usize = 32;
 pub(crate) const COPY_PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 /// Partitions in which `snapshot delete` releases at once. Each costs one manifest write.
 pub(crate) const MAX_CONCURRENT_RELEASES: usize = 1024;
+/// The partitions whose rows `clone` writes to Kafka at once. All their batches must fit in one producer's queue.
+pub const CLONED_LOGS_AT_ONCE: usize = 16;

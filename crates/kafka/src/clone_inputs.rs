@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rdkafka::TopicPartitionList;
 use rdkafka::consumer::{CommitMode, Consumer};
-use rdkafka::message::Header;
+use rdkafka::message::{Header, OwnedHeaders};
 use tidemark_client::LogError;
 use tidemark_protocol::wire::{self, InputOffset};
 use tidemark_protocol::{Name, Offset, PartitionId};
@@ -12,6 +12,7 @@ use tidemark_protocol::{Name, Offset, PartitionId};
 use crate::KafkaLog;
 use crate::blocking_calls::{invalid, log_error, retry_for};
 use crate::changelog::Topic;
+use crate::clone_topics::PlainRecord;
 use crate::group_offsets::add_offset;
 use crate::job_inputs::is_internal;
 use crate::last_deletes::LAST_DELETES_HEADER;
@@ -99,23 +100,23 @@ impl KafkaLog {
         };
         let topic = self.positions_topic(clone, largest.partitions - 1, largest).await?;
         let bounds = self.all_bounds(&topic).await?;
-        let record = |(index, position): (u32, _)| {
+        let encode = |(index, position): (u32, _)| {
             let own =
                 Vec::from_iter(changelogs.iter().filter(|topic| index < topic.partitions).cloned());
             let saved = SavedPosition { position, ..SavedPosition::default() }.tied_to(&own);
-            let no_deletes = Header {
-                key: LAST_DELETES_HEADER.to_str().unwrap_or_default(),
-                value: Some(&[][..]),
-            };
-            (index, POSITION_KEY, saved.encode().into_bytes(), no_deletes)
+            (index.cast_signed(), saved.encode().into_bytes())
         };
         let lacking =
             positions.into_iter().filter(|(index, _)| bounds[*index as usize].1 == Offset::ZERO);
-        if self.has_run(changelogs).await? {
-            Ok(())
-        } else {
-            self.write(&topic.name, lacking.map(record).collect()).await
-        }
+        let values = Vec::from_iter(lacking.map(encode));
+        let key = LAST_DELETES_HEADER.to_str().unwrap_or_default();
+        let records = values.iter().map(|(index, value)| {
+            let no_deletes = OwnedHeaders::new().insert(Header { key, value: Some("") });
+            let record = PlainRecord::to(&topic.name).partition(*index).headers(no_deletes);
+            record.key(POSITION_KEY).payload(value)
+        });
+        let records = records.collect();
+        if self.has_run(changelogs).await? { Ok(()) } else { self.write(records).await }
     }
 }
 

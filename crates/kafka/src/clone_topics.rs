@@ -1,8 +1,9 @@
 //! Makes the changelogs of a clone.
 //!
-//! A clone's first rows are in no changelog, so no store may be filled from that alone. Each partition therefore
+//! A new changelog lacks the clone's first rows, so no store may be filled from it alone. Each partition therefore
 //! gets two *marks*, and is trimmed to the second. All that guards a store with a trimmed log then guards the clone.
-//! Kafka Streams would replay a trimmed log into an empty store all the same, and the second mark stops that.
+//! Kafka Streams would replay a trimmed log into an empty store all the same, and the second mark stops that
+//! until `clone_rows` has written the rows.
 
 use std::collections::BTreeMap;
 
@@ -12,11 +13,11 @@ use rdkafka::TopicPartitionList;
 use rdkafka::admin::{AlterConfig, ConfigSource, NewTopic, ResourceSpecifier, TopicReplication};
 use rdkafka::error::RDKafkaErrorCode;
 use rdkafka::message::{Header, OwnedHeaders};
-use rdkafka::producer::FutureRecord;
+use rdkafka::producer::{FutureProducer, FutureRecord};
 use tidemark_client::LogError;
-use tidemark_protocol::{ChangelogId, Name, Offset, PartitionId, wire};
+use tidemark_protocol::{Name, Offset, PartitionId, wire};
 
-use crate::blocking_calls::{coded_error, invalid, log_error, retry_async, within};
+use crate::blocking_calls::{Disposable, coded_error, invalid, log_error, retry_async, within};
 use crate::changelog::{Shared, Topic};
 use crate::constants::MAX_CONCURRENT_POSITION_READS;
 use crate::positions::replicas;
@@ -27,14 +28,23 @@ const MARK: &std::ffi::CStr = c"tidemark-clone-origin";
 /// Where a clone's changelog starts.
 const KEPT_MARK: Offset = Offset(1);
 /// Where the clone's own records start.
-const AFTER_MARKS: Offset = Offset(2);
+pub(crate) const AFTER_MARKS: Offset = Offset(2);
 
 /// A changelog of the clone.
-struct ClonedLog {
+pub(crate) struct ClonedLog {
     /// The original job's.
-    model: Topic,
+    pub(crate) model: Topic,
     name: String,
-    mark: String,
+    pub(crate) mark: String,
+}
+
+/// The changelogs of a clone that is being made.
+pub struct CloneLogs {
+    pub(crate) log: KafkaLog,
+    pub(crate) producer: Disposable<FutureProducer>,
+    pub(crate) clone: Name,
+    pub(crate) stores: BTreeMap<Name, (ClonedLog, Topic)>,
+    pub(crate) take_rows: bool,
 }
 
 /// What a topic has that is to be a changelog of the clone.
@@ -46,20 +56,41 @@ enum Found {
 }
 
 fn not_of_this_clone(log: &ClonedLog) -> LogError {
-    invalid(format!("{} exists, and is not of a clone of this snapshot", log.name))
+    invalid(format!("{} exists, and is not of a clone of this snapshot with these flags", log.name))
 }
 
-/// A record that is written outside any transaction: its partition, key and value, and one header.
-pub(crate) type PlainRecord<'a> = (u32, &'a [u8], Vec<u8>, Header<'a, &'a [u8]>);
+/// A record that is written outside any transaction.
+pub(crate) type PlainRecord<'a> = FutureRecord<'a, [u8], [u8]>;
+
+/// One that tells whose clone it is. It still needs a key and a value.
+pub(crate) fn marked_record(log: &ClonedLog, index: u32) -> PlainRecord<'_> {
+    let header = Header { key: MARK.to_str().unwrap_or_default(), value: Some(&log.mark) };
+    let headers = OwnedHeaders::new().insert(header);
+    FutureRecord::to(&log.name).partition(index.cast_signed()).headers(headers)
+}
+
+/// Queues a record. The future gives the offset after it.
+pub(crate) fn send(
+    producer: &FutureProducer,
+    record: PlainRecord<'_>,
+) -> Result<impl Future<Output = Result<Offset, LogError>> + use<>, LogError> {
+    let delivery = producer.send_result(record).map_err(|(error, _)| log_error(error))?;
+    Ok(async {
+        let delivered = delivery.await.map_err(invalid)?.map_err(|(error, _)| log_error(error))?;
+        Ok(Offset(delivered.offset.try_into().unwrap_or(0)).next())
+    })
+}
 
 impl KafkaLog {
-    /// Makes the changelogs of the new job `clone`, and gives it the input positions of a snapshot. Returns the id of
-    /// each store's changelog, and where its records will start. It finishes what an earlier call has begun.
+    /// Makes the changelogs of the new job `clone`, and gives it the input positions of a snapshot. It finishes
+    /// what an earlier call has begun. Those of Kafka Streams are to get the snapshot's rows, unless it `skips_rows`.
     pub async fn prepare_clone(
         &self,
         clone: &Name,
         parts: &BTreeMap<PartitionId, wire::Snapshot>,
-    ) -> Result<BTreeMap<Name, (ChangelogId, Offset)>, LogError> {
+        skips_rows: bool,
+    ) -> Result<CloneLogs, LogError> {
+        let takes_rows = |model: &Topic| !skips_rows && model.format != StoreFormat::Plain;
         let (mut logs, mut is_begun, mut trimmed) = (BTreeMap::new(), false, None);
         for (partition, part) in parts {
             if !logs.contains_key(&partition.store) {
@@ -74,7 +105,9 @@ impl KafkaLog {
                 let name = model
                     .format
                     .topic(clone, model.format.name_in_job(store.as_str()).unwrap_or_default());
-                let log = ClonedLog { model, name, mark: format!("{partition} {:016x}", part.id) };
+                let rows = if takes_rows(&model) { " rows" } else { "" };
+                let mark = format!("{partition} {:016x}{rows}", part.id);
+                let log = ClonedLog { model, name, mark };
                 match self.check_unused(&log).await? {
                     Found::Nothing => {}
                     Found::OwnMarks => is_begun = true,
@@ -88,15 +121,16 @@ impl KafkaLog {
             trimmed.map_or(Ok(()), Err)?;
             self.check_inputs(clone, is_of_rust, parts).await?;
         }
-        let topics = try_join_all(logs.values().map(|log| self.make(log))).await?;
+        let take_rows = logs.values().all(|log| takes_rows(&log.model));
+        let topics = try_join_all(logs.values().map(|log| self.make(log, take_rows))).await?;
         match is_of_rust {
             true => self.set_positions(clone, &topics, parts).await?,
             false => self.set_offsets(clone, &topics, parts).await?,
         }
-        let start = |(store, topic): (Name, Topic)| {
-            Ok((store, (ChangelogId::new(&topic.id).map_err(invalid)?, AFTER_MARKS)))
-        };
-        logs.into_keys().zip(topics).map(start).collect()
+        let stores =
+            logs.into_iter().zip(topics).map(|((store, log), topic)| (store, (log, topic)));
+        let (log, producer) = (self.clone(), self.shared.config.plain_producer()?);
+        Ok(CloneLogs { log, producer, clone: clone.clone(), stores: stores.collect(), take_rows })
     }
 
     /// Whether the clone has written to any of its changelogs.
@@ -115,18 +149,20 @@ impl KafkaLog {
             (0..).zip(self.all_bounds(&topic).await?).filter(|(_, (_, end))| *end > Offset::ZERO);
         match written.min_by_key(|(_, (start, _))| *start) {
             None => Ok(Found::Nothing),
-            Some((_, (start, _))) if start > KEPT_MARK => Ok(Found::Trimmed),
             Some((index, (start, end))) => {
                 let mark =
                     self.call(move |shared| shared.mark_at(&topic, index, start, end)).await?;
-                let is_own = mark.as_deref() == Some(log.mark.as_bytes());
-                is_own.then_some(Found::OwnMarks).ok_or_else(|| not_of_this_clone(log))
+                match mark.as_deref() == Some(log.mark.as_bytes()) {
+                    true => Ok(Found::OwnMarks),
+                    false if start > KEPT_MARK => Ok(Found::Trimmed),
+                    false => Err(not_of_this_clone(log)),
+                }
             }
         }
     }
 
-    async fn make(&self, log: &ClonedLog) -> Result<Topic, LogError> {
-        let Shared { admin, config, .. } = &*self.shared;
+    async fn make(&self, log: &ClonedLog, takes_rows: bool) -> Result<Topic, LogError> {
+        let config = &self.shared.config;
         let topic = retry_async(config.timeout, || self.find_or_create(log)).await?;
         let bounds = self.all_bounds(&topic).await?;
         if bounds.iter().any(|&(_, end)| end > AFTER_MARKS) {
@@ -136,17 +172,24 @@ impl KafkaLog {
             };
             return is_whole.then_some(topic).ok_or_else(early);
         }
-        let mark = |index| {
-            let header =
-                Header { key: MARK.to_str().unwrap_or_default(), value: Some(log.mark.as_bytes()) };
-            (index, MARK.to_bytes(), log.mark.clone().into_bytes(), header)
-        };
+        let mark =
+            |index| marked_record(log, index).key(MARK.to_bytes()).payload(log.mark.as_bytes());
+        let untrimmed = (0..).zip(&bounds).filter(|(_, (start, _))| *start < KEPT_MARK);
+        let untrimmed = Vec::from_iter(untrimmed.map(|(index, _)| index));
         let lacking = (0..)
             .zip(bounds)
             .flat_map(|(index, (_, end))| (end.0..AFTER_MARKS.0).map(move |_| index));
-        self.write(&topic.name, lacking.map(mark).collect()).await?;
-        retry_async(config.timeout, || self.trim_first_mark(&topic)).await?;
+        self.write(lacking.map(mark).collect()).await?;
+        retry_async(config.timeout, || self.trim_marks(&topic, untrimmed.clone(), KEPT_MARK))
+            .await?;
+        if !takes_rows {
+            self.configure_as_model(log).await?;
+        }
+        Ok(topic)
+    }
 
+    pub(crate) async fn configure_as_model(&self, log: &ClonedLog) -> Result<(), LogError> {
+        let Shared { admin, config, .. } = &*self.shared;
         let settings = self.own_settings(&log.model.name).await?;
         let change = AlterConfig::new(ResourceSpecifier::Topic(&log.name));
         let change = settings.iter().fold(change, |change, (name, value)| change.set(name, value));
@@ -156,7 +199,7 @@ impl KafkaLog {
             Some(Err((_, code))) => {
                 Err(coded_error(code, format!("cannot configure {}: {code}", log.name)))
             }
-            _ => Ok(topic),
+            _ => Ok(()),
         }
     }
 
@@ -169,10 +212,12 @@ impl KafkaLog {
         let replicas =
             TopicReplication::Fixed(self.call(move |shared| replicas(shared, &model)).await?);
         let new = NewTopic::new(&log.name, log.model.partitions.cast_signed(), replicas);
-        let new = new
-            .set("cleanup.policy", "delete")
-            .set("retention.ms", "-1")
-            .set("retention.bytes", "-1");
+        let own = self.own_settings(&log.model.name).await?;
+        let own = own.iter().map(|(name, value)| (name.as_str(), value.as_str()));
+        let kept =
+            [("cleanup.policy", "delete"), ("retention.ms", "-1"), ("retention.bytes", "-1")];
+        let settings = BTreeMap::from_iter(own.chain(kept));
+        let new = settings.into_iter().fold(new, |new, (name, value)| new.set(name, value));
         let outcome =
             within(config.timeout, admin.create_topics([&new], &config.admin_options())).await?;
         Err(match outcome.map_err(log_error)?.pop() {
@@ -183,13 +228,16 @@ impl KafkaLog {
         })
     }
 
-    async fn trim_first_mark(&self, topic: &Topic) -> Result<(), LogError> {
+    pub(crate) async fn trim_marks(
+        &self,
+        topic: &Topic,
+        partitions: Vec<u32>,
+        kept: Offset,
+    ) -> Result<(), LogError> {
         let (Shared { admin, config, .. }, mut list) = (&*self.shared, TopicPartitionList::new());
-        for (index, _) in
-            (0..).zip(self.all_bounds(topic).await?).filter(|(_, (start, _))| *start < KEPT_MARK)
-        {
-            let kept = rdkafka::Offset::Offset(KEPT_MARK.0.cast_signed());
-            list.add_partition_offset(&topic.name, index, kept).map_err(log_error)?;
+        for index in partitions {
+            let kept = rdkafka::Offset::Offset(kept.0.cast_signed());
+            list.add_partition_offset(&topic.name, index.cast_signed(), kept).map_err(log_error)?;
         }
         if list.count() > 0 {
             let trimmed =
@@ -244,20 +292,10 @@ impl KafkaLog {
             .await
     }
 
-    pub(crate) async fn write(
-        &self,
-        topic: &str,
-        records: Vec<PlainRecord<'_>>,
-    ) -> Result<(), LogError> {
+    pub(crate) async fn write(&self, records: Vec<PlainRecord<'_>>) -> Result<(), LogError> {
         let producer = self.shared.config.plain_producer()?;
-        let send = async |(index, key, value, header): PlainRecord<'_>| {
-            let record =
-                FutureRecord::to(topic).partition(index.cast_signed()).key(key).payload(&value);
-            let sent = producer.send_result(record.headers(OwnedHeaders::new().insert(header)));
-            let delivery = sent.map_err(|(error, _)| log_error(error))?.await.map_err(invalid)?;
-            delivery.map_err(|(error, _)| log_error(error))
-        };
-        try_join_all(records.into_iter().map(send)).await.map(drop)
+        let sent = records.into_iter().map(|record| send(&producer, record));
+        try_join_all(sent.collect::<Result<Vec<_>, _>>()?).await.map(drop)
     }
 }
 
@@ -272,7 +310,7 @@ impl Shared {
         if start == KEPT_MARK { self.mark_at(topic, index, start, end) } else { Ok(None) }
     }
 
-    fn mark_at(
+    pub(crate) fn mark_at(
         &self,
         topic: &Topic,
         index: u32,

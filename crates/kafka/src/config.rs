@@ -24,7 +24,8 @@ const CONSUMER_DEFAULTS: [(&str, &str); 2] =
 /// The largest row fits, if the topic's `max.message.bytes` lets it. The queue is short, so that a
 /// commit need not wait for all of a large transaction within one timeout.
 const PRODUCER_DEFAULTS: [(&str, &str); 3] =
-    [("linger.ms", "1"), ("message.max.bytes", "9000000"), ("queue.buffering.max.kbytes", "10240")];
+    [("linger.ms", "1"), LARGEST_RECORD, ("queue.buffering.max.kbytes", "10240")];
+const LARGEST_RECORD: (&str, &str) = ("message.max.bytes", "9000000");
 
 const READ_COMMITTED: (&str, &str) = ("isolation.level", "read_committed");
 /// For those that are asked where a partition ends, open transactions included.
@@ -144,7 +145,8 @@ impl KafkaConfig {
     pub(crate) fn plain_producer(&self) -> Result<Disposable<FutureProducer>, LogError> {
         let timeout_ms = self.timeout.as_millis().to_string();
         let fixed = [("enable.idempotence", "true"), ("message.timeout.ms", &timeout_ms)];
-        self.layered(&[], &fixed).create().map(Disposable::new).map_err(refusal)
+        let defaults = [LARGEST_RECORD, ("compression.type", "lz4")];
+        self.layered(&defaults, &fixed).create().map(Disposable::new).map_err(refusal)
     }
 
     pub(crate) fn producer<C: ProducerContext>(

@@ -5,12 +5,13 @@
 //! `positions`. An [`Importer`] fills the store from them. `checkpoints` records when a store
 //! last caught up, since log compaction removes old tombstones, and `last_deletes` keeps their stream time.
 //! `topic_settings` reads what brokers say of a topic, and `connection_failures` names a refused login.
-//! `job_inputs` reads the input offsets for a named snapshot. A clone gets `clone_topics` and `clone_inputs`.
+//! `job_inputs` reads the input offsets for a named snapshot. A clone gets `clone_topics`, `clone_inputs` and `clone_rows`.
 
 mod blocking_calls;
 mod changelog;
 mod checkpoints;
 mod clone_inputs;
+mod clone_rows;
 mod clone_topics;
 mod config;
 mod connection_failures;
@@ -35,6 +36,7 @@ mod upgrade;
 mod zombie_records;
 
 pub use crate::changelog::KafkaLog;
+pub use crate::clone_topics::CloneLogs;
 pub use crate::config::KafkaConfig;
 pub use crate::import::{Importer, Outcome, Progress};
 pub use crate::position_admin::{ChangelogState, JobPositions, PositionAnswer, TaskPosition};

@@ -155,6 +155,26 @@ impl StoreFormat {
         scratch.key.extend(suffix);
         Ok(Record { key: &scratch.key, value, timestamp: timestamp(time) })
     }
+
+    /// The inverse of [`Self::row`]: the record's key, value and time.
+    pub(crate) fn record<'a>(
+        self,
+        key: &[u8],
+        value: &'a [u8],
+    ) -> Result<(Vec<u8>, &'a [u8], i64), Invalid> {
+        let foreign = || Invalid::new("a row is not one of Kafka Streams");
+        let (time, value) = value.split_first_chunk().ok_or_else(foreign)?;
+        let time = i64::from_be_bytes(*time);
+        if self.key_suffix_bytes() == 0 {
+            return Ok((key.to_vec(), value, time));
+        }
+        let own_bytes = key.len().checked_sub(self.key_suffix_bytes()).ok_or_else(foreign)?;
+        let (escaped, suffix) = key.split_at(own_bytes);
+        let escaped = escaped.strip_suffix(&[0x00, 0x01]).ok_or_else(foreign)?;
+        let with_previous = escaped.iter().zip([&1].into_iter().chain(escaped));
+        let own = with_previous.filter(|(_, previous)| **previous != 0).map(|(byte, _)| byte);
+        Ok((own.chain(suffix).copied().collect(), value, time))
+    }
 }
 
 impl fmt::Display for StoreFormat {
@@ -210,7 +230,12 @@ mod tests {
                 _ => StoreFormat::Session,
             };
             let (key, value, mut scratch) = (bytes(key).unwrap(), bytes(value), Scratch::default());
-            let row = format.row((&key, value.as_deref(), time.parse().unwrap()), &mut scratch);
+            let time = time.parse().unwrap();
+            let row = format.row((&key, value.as_deref(), time), &mut scratch);
+            if let (Ok(row), Some(value)) = (&row, &value) {
+                let record = format.record(row.key, row.value.unwrap()).unwrap();
+                assert_eq!(record, (key.clone(), &value[..], time), "{line}");
+            }
             let [key, value, time] = expected else {
                 assert!(row.is_err(), "{line}");
                 continue;

@@ -52,6 +52,16 @@ pub async fn open(
     Err(Exit::Absent.because(format!("the bucket has no finished backup {name} of {job}{others}")))
 }
 
+/// Says so if the copy can be taken up.
+pub fn copy_error(error: Error) -> anyhow::Error {
+    match error {
+        Error::Retry(_) => {
+            log_work_error(error).context("stopped; run the same command again to go on")
+        }
+        error => log_work_error(error),
+    }
+}
+
 /// What a copy has done.
 pub struct Copied {
     files: u64,
@@ -76,12 +86,7 @@ pub async fn copy(
         outcome = work(&copier) => outcome,
         never = show => never,
     };
-    outcome.map_err(|error| match error {
-        Error::Retry(_) => {
-            log_work_error(error).context("stopped; run the same command again to go on")
-        }
-        error => log_work_error(error),
-    })?;
+    outcome.map_err(copy_error)?;
     let progress = &copier.progress;
     Ok(Copied {
         files: progress.copied_files.load(Relaxed),

@@ -105,10 +105,11 @@ pub async fn a_clone_is_refused_where_the_snapshot_is_no_cut_of_a_streams_job(wo
 
     commit(world, "uncut", repartition, 2);
     world.succeed("snapshot create uncut drained", "took").await;
-    world.succeed("clone uncut drained recut", "recut is ready").await;
+    world.succeed("clone uncut drained recut --never-on-rocksdb", "recut is ready").await;
     let cloned = "recut/counts/0".parse().unwrap();
     assert_eq!(world.stored(&cloned).await, writer.rows);
     world.exit_with(1, "rebuild recut/counts/0", "no longer covers").await;
+    world.exit_with(1, "clone uncut drained recut", "with these flags").await;
 
     world.create("uncut-rocks-changelog", &COMPACTED).await;
     world.succeed("snapshot create uncut mixed", "took").await;
@@ -118,4 +119,34 @@ pub async fn a_clone_is_refused_where_the_snapshot_is_no_cut_of_a_streams_job(wo
     eventually(|| async { world.admin.delete_records(&at(input, 2), &options).await.is_ok() })
         .await;
     world.exit_with(1, "clone uncut drained third", "which Kafka no longer has").await;
+}
+
+pub async fn a_streams_clones_changelog_has_all_its_rows(world: &World) {
+    let (input, changelog) = ("input.of.logged", "logged-counts-changelog");
+    world.create(changelog, &COMPACTED).await;
+    world.create(input, &[]).await;
+    world.writer(input).commit(&[("a", Some("1"))]);
+    let (mut writer, counts) = (world.writer(changelog), "logged/counts/0".parse().unwrap());
+    writer.commit(&[("a", Some("1")), ("b", Some("2")), ("c", Some("")), ("b", None)]);
+    world.end(&counts, &writer).await;
+    world.succeed("import logged --store counts", "").await;
+    commit(world, "logged", input, 1);
+    world.succeed("snapshot create logged first", "took").await;
+    let url = world.cluster.storage_url();
+    world.succeed(&format!("backup logged first --to {url}"), "backed up").await;
+
+    for (job, from) in [("near", String::new()), ("far", format!(" --from {url}"))] {
+        let command = format!("clone logged first {job}{from}");
+        let cloned: PartitionId = format!("{job}/counts/0").parse().unwrap();
+        world.succeed(&command, "is ready").await;
+        world.succeed(&command, "copied 0 files").await;
+        let extent = world.log.extent(&cloned).await.unwrap();
+        assert_eq!(extent.end.0 - extent.intact_from.0, writer.rows.len() as u64);
+        assert_eq!(world.client.describe(&cloned).await.unwrap().applied, extent.end.0);
+        assert_eq!(world.log.delete_retention(&cloned).await, Ok(Some(Duration::from_secs(7200))));
+        assert_eq!(world.client.snapshots(&cloned).await.unwrap().len(), 1);
+        world.succeed(&format!("verify {job}"), "").await;
+        world.succeed(&format!("rebuild {cloned}"), "").await;
+        assert_eq!(world.stored(&cloned).await, writer.rows);
+    }
 }

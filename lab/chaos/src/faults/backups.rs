@@ -50,9 +50,8 @@ async fn run(injection: &mut Injection<'_>, task: u32) -> Result<()> {
 
     let (clone, log) =
         (Name::new(&format!("clone-{}", snapshot.name))?, ChangelogId::new(b"clone")?);
-    let logs = BTreeMap::from_iter(
-        snapshot.parts.keys().map(|it| (it.store.clone(), (log.clone(), Offset(1)))),
-    );
+    let logs =
+        BTreeMap::from_iter(snapshot.parts.keys().map(|it| (it.clone(), (log.clone(), Offset(1)))));
     let make_clone =
         async || Copier::new(&env, open_backup().await?).clone_to(client, &clone, &logs).await;
     injection.with_a_kill("clone", make_clone).await?;

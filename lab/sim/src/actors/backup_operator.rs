@@ -145,7 +145,7 @@ impl BackupOperator {
             facts.expected.insert(id, rows);
             facts.marked.insert(id);
             logs.insert(
-                partition.store,
+                partition,
                 (ChangelogId::new(b"of the clone").expect("it is short"), Offset(2)),
             );
             clones.push((clone, id));

@@ -1,7 +1,6 @@
 package dev.tidemark.example;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.streams.Tidemark;
@@ -42,6 +41,7 @@ class RollbackTest {
   /** The count of all time, and that of the window. */
   private static final int OUTPUTS_PER_PAYMENT = 2;
 
+  private static final String NO_ROWS = " --never-on-rocksdb";
   private static final int SOUND = 1;
   private static final int BROKEN = 100;
 
@@ -52,8 +52,10 @@ class RollbackTest {
     try (var cluster = newCluster()) {
       List<Callable<Void>> stories =
           List.of(
-              new Story(cluster, "once", StreamsConfig.EXACTLY_ONCE_V2),
-              new Story(cluster, "least", StreamsConfig.AT_LEAST_ONCE));
+              new Story(cluster, "once", StreamsConfig.EXACTLY_ONCE_V2, ""),
+              new Story(cluster, "fast.once", StreamsConfig.EXACTLY_ONCE_V2, NO_ROWS),
+              new Story(cluster, "least", StreamsConfig.AT_LEAST_ONCE, ""),
+              new Story(cluster, "fast.least", StreamsConfig.AT_LEAST_ONCE, NO_ROWS));
       for (var story : threads.invokeAll(stories)) {
         story.get();
       }
@@ -62,14 +64,12 @@ class RollbackTest {
     }
   }
 
-  /** Expected to fail: see docs/known-issues.md. Its changelogs lack the snapshot's rows. */
   @Test
-  void aCloneThatGoesBackToRocksDbLacksItsFirstRows() throws Exception {
+  void aCloneThatGoesBackToRocksDbHasItsFirstRows() throws Exception {
     try (var cluster = newCluster()) {
-      var story = new Story(cluster, "back", StreamsConfig.EXACTLY_ONCE_V2);
+      var story = new Story(cluster, "back", StreamsConfig.EXACTLY_ONCE_V2, "");
       var output = story.outputOfASecondPaymentToACloneOnRocksDb();
-      var failure = assertThrows(AssertionError.class, () -> assertEquals("card: 2", output));
-      assertEquals("expected: <card: 2> but was: <card: 1>", failure.getMessage());
+      assertEquals(List.of("card: 2", "card: 2"), output);
     }
   }
 
@@ -82,6 +82,7 @@ class RollbackTest {
     private final LocalCluster cluster;
     private final String job;
     private final String guarantee;
+    private final String cloneFlags;
     private final String input;
     private final String clone;
     private final String neverBroken;
@@ -93,7 +94,8 @@ class RollbackTest {
     private KafkaProducer<String, String> producer;
     private long payments;
 
-    Story(LocalCluster cluster, String job, String guarantee) {
+    Story(LocalCluster cluster, String job, String guarantee, String cloneFlags) {
+      this.cloneFlags = cloneFlags;
       this.cluster = cluster;
       this.job = job;
       this.guarantee = guarantee;
@@ -117,7 +119,7 @@ class RollbackTest {
         try (var bad = start(job, BROKEN)) {
           payAndAwait(job);
         }
-        String command = "clone %s before %s".formatted(job, clone);
+        String command = "clone %s before %s".formatted(job, clone) + cloneFlags;
         cluster.operate(command).result();
         var from = cluster.offsets(clone);
         try (var mended = start(clone, SOUND)) {
@@ -134,8 +136,8 @@ class RollbackTest {
     }
 
     @SuppressWarnings("try")
-    String outputOfASecondPaymentToACloneOnRocksDb() throws Exception {
-      var payment = new ProducerRecord<>(input, 0, "card", "");
+    List<String> outputOfASecondPaymentToACloneOnRocksDb() throws Exception {
+      var payment = new ProducerRecord<>(input, 0, System.currentTimeMillis(), "card", "");
       try (var opened = createTopics()) {
         opened.send(payment).get();
         try (var good = start(job, SOUND)) {
@@ -145,7 +147,7 @@ class RollbackTest {
         cluster.operate("clone %s before %s".formatted(job, clone)).result();
         opened.send(payment).get();
         try (var local = start(clone, SOUND, false)) {
-          return read(clone, 0, 1).get(0);
+          return read(clone, 0, 1);
         }
       }
     }
@@ -160,15 +162,17 @@ class RollbackTest {
       return new KafkaProducer<>(brokers, new StringSerializer(), new StringSerializer());
     }
 
-    /** It comes back from the snapshot and the changelog, and never from the changelog alone. */
+    /** It never comes back from a changelog alone that lacks the snapshot's rows. */
     @SuppressWarnings("try")
     private void loseAPartitionAndRebuildIt(String cloneCommand) throws Exception {
       cluster.operateOnNodes("drop " + clone + "/counts/1 --yes --snapshots delete").result();
-      try (var stopping = start(clone, SOUND)) {
-        Wait.until("the clone to stop", () -> deaths.containsKey(clone));
+      if (cloneCommand.endsWith(NO_ROWS)) {
+        try (var stopping = start(clone, SOUND)) {
+          Wait.until("the clone to stop", () -> deaths.containsKey(clone));
+        }
+        assertTrue(deaths.get(clone).contains("its job is a clone"), deaths::toString);
+        cluster.operate(cloneCommand).result();
       }
-      assertTrue(deaths.get(clone).contains("its job is a clone"), deaths::toString);
-      cluster.operate(cloneCommand).result();
       try (var rebuilt = start(clone, SOUND)) {
         payAndAwait(clone);
       }
