@@ -1,10 +1,20 @@
-# UNTESTED: these pass the schemas of Kubernetes 1.32, and have never been applied to a cluster.
-# docs/operations.md says what to change, and how to make the two secrets.
+# Made from the chart by scripts/kubernetes-manifest. Replace each change-me, and see docs/installing.md.
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: tidemark
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: { app.kubernetes.io/name: tidemark }
+---
+# Give it the bucket, in your provider's way.
 apiVersion: v1
 kind: ServiceAccount
 metadata:
-  # Give it the bucket, in your provider's way.
   name: tidemark
+  annotations: {}
 ---
 apiVersion: v1
 kind: ConfigMap
@@ -12,20 +22,18 @@ metadata:
   name: tidemark
 data:
   node.toml: |
-    storage = "s3://CHANGE-ME/tidemark"
-    listen = "0.0.0.0:7400"
-    memory = "14GiB"
-    # The volume is the cache's alone, so it may be filled. Without a volume, say cache_dir = "none".
     cache_dir = "/cache/files"
-    cache_size = "450GiB"
-    log_format = "json"
+    cache_size = "460800MiB"
     keyring = "/etc/tidemark/tokens/keyring.toml"
-    token_file = "/etc/tidemark/tokens/node.token"
+    listen = "0.0.0.0:7400"
+    log_format = "json"
+    memory = "14894MiB"
+    storage = "s3://change-me/tidemark"
     tls_ca = "/etc/tidemark/tls/ca.crt"
     tls_cert = "/etc/tidemark/tls/tls.crt"
     tls_key = "/etc/tidemark/tls/tls.key"
-    # Nodes are called by their pods' addresses, and all show one certificate for this name.
     tls_server_name = "tidemark"
+    token_file = "/etc/tidemark/tokens/node.token"
 ---
 # Clients name tidemark:7400, and go on from there to the pods themselves.
 apiVersion: v1
@@ -41,15 +49,6 @@ spec:
     - { name: grpc, port: 7400 }
     - { name: https, port: 7480 }
 ---
-apiVersion: policy/v1
-kind: PodDisruptionBudget
-metadata:
-  name: tidemark
-spec:
-  maxUnavailable: 1
-  selector:
-    matchLabels: { app.kubernetes.io/name: tidemark }
----
 # A StatefulSet only so that a restarted pod finds its disk cache again. No disk holds durable state.
 # A pod that stops is expected back: after you lower `replicas`, its tasks have no standby for up to 10 minutes.
 apiVersion: apps/v1
@@ -58,15 +57,21 @@ metadata:
   name: tidemark
 spec:
   serviceName: tidemark
-  replicas: 4
+  replicas: 6
   podManagementPolicy: Parallel
   selector:
     matchLabels: { app.kubernetes.io/name: tidemark }
   template:
     metadata:
       labels: { app.kubernetes.io/name: tidemark }
+      annotations:
+        # A changed setting restarts the nodes, one at a time.
+        checksum/config: "b246a5a48dd8723de299cadfdc30cbd822077a11c1190e6d44ad920db85d32b2"
     spec:
       serviceAccountName: tidemark
+      imagePullSecrets: []
+      nodeSelector: {}
+      tolerations: []
       # Otherwise the service would set variables that start with TIDEMARK_.
       enableServiceLinks: false
       # A drain waits for as long as the others make progress, so allow the time that they need to download
@@ -84,19 +89,32 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: { app.kubernetes.io/name: tidemark }
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          minDomains: 3
+          whenUnsatisfiable: DoNotSchedule
+          labelSelector:
+            matchLabels: { app.kubernetes.io/name: tidemark }
       containers:
         - name: node
           image: tidemark:0.1.0
-          args: [node, --config, /etc/tidemark/config/node.toml]
+          args:
+            - node
+            - --config=/etc/tidemark/config/node.toml
+            # Kubernetes 1.35 copies the machine's label to the pod. Without it, the node stops.
+            - --zone=$(ZONE)
           env:
             - name: POD_IP
               valueFrom:
                 fieldRef: { fieldPath: status.podIP }
             - name: TIDEMARK_ADVERTISE
               value: $(POD_IP):7400
-            # The bucket's region. For other storage and for credentials, see docs/storage.md.
-            - name: AWS_REGION
-              value: us-east-1
+            - name: ZONE
+              valueFrom:
+                fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" }
+            - { name: AWS_REGION, value: "us-east-1" }
+          envFrom: []
           ports:
             - { name: grpc, containerPort: 7400 }
             - { name: https, containerPort: 7480 }
@@ -130,7 +148,7 @@ spec:
     - metadata:
         name: cache
       spec:
-        # Name a storage class of local NVMe disks here.
+        storageClassName: change-me
         accessModes: [ReadWriteOnce]
         resources:
           requests: { storage: 500Gi }

@@ -84,7 +84,15 @@ fn the_manual_names_no_commit_and_needs_no_journal() {
 
 #[test]
 fn every_link_outside_the_journal_leads_to_a_file_and_a_heading() {
-    let others = ["ARCHITECTURE.md", "CHANGELOG.md", "crates", "lab", "standins"];
+    let others = [
+        "ARCHITECTURE.md",
+        "CHANGELOG.md",
+        "CONTRIBUTING.md",
+        "SECURITY.md",
+        "crates",
+        "lab",
+        "standins",
+    ];
     let mut broken = Vec::new();
     for page in manual().into_iter().chain(files(&others, &["md"])) {
         for link in links(&page) {

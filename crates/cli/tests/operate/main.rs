@@ -5,6 +5,7 @@ mod backups;
 mod browser;
 mod commands;
 mod copied_bucket;
+mod dashboard;
 mod deletion;
 mod http_client;
 mod metrics;
