@@ -1,6 +1,6 @@
 # Packed reads, and one call for a worker's tick
 
-**The decision.** Owners' reads travel in [packed frames](../docs/internals/frames.md), with handles in place of names. `read_all` sends a tick's reads in one
+**The decision.** Owners' reads travel in [packed frames](../crates/protocol/frames.md), with handles in place of names. `read_all` sends a tick's reads in one
 message to each node. **Together they save 1 to 4% of the CPU in `peak` and 4 to 7% in `spread`.** We had expected over 10%, and the target is half.
 
 ## The problem

@@ -16,7 +16,7 @@ pub struct Config {
     /// `cross_zone_bytes` show when to call [`assign_by_zone`](crate::assign_by_zone) again.
     pub zone: String,
     /// The cache that all tasks of this client share. Up to half of it goes to the filters of stores whose gets
-    /// mostly find nothing: see docs/internals/owner-filter.md.
+    /// mostly find nothing: see crates/protocol/owner-filter.md.
     pub cache_bytes: u64,
     /// A task blocks while its tails hold this much.
     pub tail_bytes: u64,

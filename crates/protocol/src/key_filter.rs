@@ -1,5 +1,5 @@
 //! The hash and the layout of a file's filter, which nodes build and owners may load. They are binary fuse
-//! filters (Graf and Lemire, 2022). docs/internals/owner-filter.md specifies them.
+//! filters (Graf and Lemire, 2022). crates/protocol/owner-filter.md specifies them.
 
 /// How much of a key is kept as a file's bound.
 pub const CLIPPED_KEY_BYTES: usize = 64;

@@ -1,6 +1,6 @@
 //! The payload of a packed frame: a client's entries, or a node's answers. Both are read in place.
 //!
-//! `docs/internals/frames.md` gives the layout. The queries and results inside are those of `packed_read`.
+//! `crates/protocol/frames.md` gives the layout. The queries and results inside are those of `packed_read`.
 
 use bytes::{Buf, BufMut};
 

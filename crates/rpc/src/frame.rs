@@ -1,4 +1,4 @@
-//! Length-prefixed frames, and their decoder. `docs/internals/frames.md` describes the format.
+//! Length-prefixed frames, and their decoder. `crates/protocol/frames.md` describes the format.
 
 use std::io;
 use std::pin::pin;

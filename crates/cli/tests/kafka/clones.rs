@@ -135,7 +135,8 @@ pub async fn a_streams_clones_changelog_has_all_its_rows(world: &World) {
     let url = world.cluster.storage_url();
     world.succeed(&format!("backup logged first --to {url}"), "backed up").await;
 
-    for (job, from) in [("near", String::new()), ("far", format!(" --from {url}"))] {
+    for (job, from) in [("relogged", String::new()), ("relogged.backup", format!(" --from {url}"))]
+    {
         let command = format!("clone logged first {job}{from}");
         let cloned: PartitionId = format!("{job}/counts/0").parse().unwrap();
         world.succeed(&command, "is ready").await;

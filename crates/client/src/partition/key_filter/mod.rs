@@ -6,7 +6,7 @@
 //! and deletes need no care: they only leave keys that pass.
 //!
 //! Once the written keys are too many, or the files have expired, the files are listed again.
-//! See docs/internals/owner-filter.md, and journal/owner-filter.md.
+//! See crates/protocol/owner-filter.md, and journal/owner-filter.md.
 
 mod file_filters;
 mod written_keys;

@@ -13,7 +13,7 @@ import java.net.ProtocolException;
 import java.net.Socket;
 
 /**
- * The frames of docs/internals/frames.md on a blocking socket. One thread reads, and one writes.
+ * The frames of crates/protocol/frames.md on a blocking socket. One thread reads, and one writes.
  */
 public final class FrameSocket {
   public static final byte[] PREFACE = "tidemark/1\r\n".getBytes(US_ASCII);
