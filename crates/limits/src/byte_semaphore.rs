@@ -15,16 +15,7 @@ pub struct ByteSemaphore {
 /// Bytes that go back to their [`ByteSemaphore`] when this is dropped.
 #[must_use]
 pub struct BytePermit {
-    units: OwnedSemaphorePermit,
-    unit_bytes: u64,
-}
-
-impl BytePermit {
-    /// Gives back what it has beyond `bytes`.
-    pub fn shrink_to(&mut self, bytes: u64) {
-        let kept = bytes.div_ceil(self.unit_bytes) as usize;
-        drop(self.units.split(self.units.num_permits().saturating_sub(kept)));
-    }
+    _units: OwnedSemaphorePermit,
 }
 
 impl ByteSemaphore {
@@ -48,16 +39,13 @@ impl ByteSemaphore {
     /// Waits until `bytes` are free, and all earlier requests have been granted or dropped.
     pub async fn acquire(&self, bytes: u64) -> BytePermit {
         let units = self.units.clone().acquire_many_owned(self.units_for(bytes)).await;
-        BytePermit {
-            units: units.expect("the semaphore is never closed"),
-            unit_bytes: self.unit_bytes,
-        }
+        BytePermit { _units: units.expect("the semaphore is never closed") }
     }
 
     /// `None` if [`ByteSemaphore::acquire`] would wait.
     pub fn try_acquire(&self, bytes: u64) -> Option<BytePermit> {
         let units = self.units.clone().try_acquire_many_owned(self.units_for(bytes)).ok()?;
-        Some(BytePermit { units, unit_bytes: self.unit_bytes })
+        Some(BytePermit { _units: units })
     }
 
     fn units_for(&self, bytes: u64) -> u32 {

@@ -6,7 +6,7 @@
 //! | the memory of the process | [`MemoryLedger`] |
 //! | the memory of work in progress | [`ByteSemaphore`] |
 //! | one user's part of a pool | [`FairShare`] |
-//! | one user's part of a queue | [`FairQueue`] |
+//! | one user's part of a queue, a thread or a disk | [`FairQueue`] |
 //! | duplicate requests | [`SingleFlight`] |
 
 mod byte_semaphore;

@@ -2,7 +2,7 @@
 
 import { showMap } from "./map.js";
 import { showPlots } from "./plots.js";
-import { age, bytes, count, dollars, element, pageLink, share, some, whole } from "./text.js";
+import { age, bytes, count, dollars, element, millis, pageLink, share, some, whole } from "./text.js";
 
 const EVERY_MS = 1000;
 const REQUEST_TIMEOUT_MS = 6000;
@@ -16,6 +16,9 @@ const COLUMNS = [
   ["Lag", "Offsets that are committed and not applied", (job) => whole(job.lag), (job) => job.write_stall_ms > 0 && "critical"],
   ["Runs", "Of the deepest tree", (job) => whole(job.max_runs)],
   ["Reads/s", "Keys and ranges that reach a node", (job) => count(job.reads_per_s)],
+  ["Bytes read/s", "The size of their results", (job) => bytes(job.read_bytes_per_s)],
+  ["p99", "A read request's time inside its node", (job) => millis(job.read_p99_ms), (job) => job.read_p99_ms > 10 && "warning"],
+  ["Cores", "CPU for its connections, flushes and compactions", (job) => job.cores.toFixed(2)],
   ["Updates/s", "Records applied", (job) => count(job.updates_per_s)],
   ["Memory", "The share of reads served from memory", (job) => share(job.memory_hit_rate)],
   ["Disk", "The share served from the disk cache", (job) => share(job.disk_hit_rate)],
@@ -45,7 +48,7 @@ function showFindings(shown) {
 }
 
 function showJobs({ jobs }) {
-  const weight = (job) => [job.write_stall_ms + job.blocked_ms, job.reads_per_s + job.updates_per_s];
+  const weight = (job) => [job.write_stall_ms + job.blocked_ms, job.cores];
   const heaviest = jobs.toSorted((a, b) => weight(b)[0] - weight(a)[0] || weight(b)[1] - weight(a)[1]);
   const shown = new Set(heaviest.slice(0, JOBS_SHOWN));
   const row = (job) =>

@@ -1,5 +1,6 @@
 //! The policy constants of this crate: tunable choices, with their units and reasons.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use tidemark_access::ConnectionLimits;
@@ -29,6 +30,12 @@ pub(crate) const NAMED_STORE_SHARE: f64 = 0.25;
 pub(crate) const MIN_FAILURES: u64 = 5;
 /// The miss rate of fewer misses than this is noise.
 pub(crate) const MIN_MISSES: u64 = 100;
+/// With more than this fraction of slow reads, a job's p99 misses its target.
+pub(crate) const SLOW_READ_SHARE: f64 = 0.01;
+/// Fewer slow reads than this are noise, such as the first of a task.
+pub(crate) const MIN_SLOW_READS: u64 = 10;
+/// A job is named as a likely cause of slow reads if it takes this many cores of a node, and more than all others.
+pub(crate) const NOISY_CORES: f64 = 0.5;
 /// Stream time is reported if it is this far ahead of the clock: the clients' default limit.
 pub(crate) const AHEAD_MS: u64 = 3_600_000;
 /// Only this many are shown, the worst first.
@@ -57,6 +64,8 @@ pub(crate) const MAX_CACHED_STATUSES: usize = 16;
 pub(crate) const MAX_PARTITIONS_ON_PAGE: usize = 2048;
 /// Limits cardinality: only this many jobs get their own series on a node.
 pub(crate) const MAX_LABELLED_JOBS: usize = 50;
+/// For the same reason a job's histogram has only these of the node's buckets: 0.5 to 131 ms.
+pub(crate) const JOB_BUCKETS: Range<usize> = 5..14;
 
 // Commands
 

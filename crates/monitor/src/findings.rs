@@ -12,7 +12,7 @@ use crate::constants::{
     MIN_FAILURES, MIN_MISSES, MISS_SHARE, NAMED_STORE_SHARE, SLOW_FLUSH_MS, STALL_MS,
 };
 use crate::humanize::{Names, percent, time};
-use crate::{NodeState, fills, troubles, zones};
+use crate::{NodeState, fills, slow_reads, troubles, zones};
 
 /// How much a finding matters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -335,6 +335,8 @@ impl<'a> List<'a> {
             let stores = missing_stores(job, parts).map(|it| format!(", above all on {it}"));
             let cause = format!("wait for object storage{}", stores.unwrap_or_default());
             warn(format!("reads of job {job} are slow: {share} of them {cause}"));
+        } else if let Some(text) = slow_reads::sentence(job, parts) {
+            warn(text);
         }
     }
 }

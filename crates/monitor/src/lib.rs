@@ -20,6 +20,7 @@ mod node_state;
 mod overview;
 mod raise_format;
 mod rates;
+mod slow_reads;
 mod troubles;
 mod zones;
 

@@ -50,8 +50,11 @@ pub(crate) const JOB_GAUGES: [JobValue<Health, f64>; 11] = [
 ];
 
 #[rustfmt::skip]
-pub(crate) const JOB_COUNTERS: [JobValue<Activity, u64>; 7] = [
+pub(crate) const JOB_COUNTERS: [JobValue<Activity, u64>; 10] = [
     ("job_reads", "Keys and ranges read.", |it| it.reads),
+    ("job_read_bytes", "The size of the reads' results.", |it| it.read_bytes),
+    ("job_slow_reads", "Read requests that took over 10 ms in the node.", |it| it.slow_reads),
+    ("job_cpu_us", "CPU time for the job's connections, flushes and compactions.", |it| it.cpu_us),
     ("job_records", "Records applied.", |it| it.records),
     ("job_memory_hits", "Rows and blocks that reads found in memory.", |it| it.memory_hits),
     ("job_disk_hits", "Reads of the disk cache.", |it| it.disk_hits),
@@ -101,6 +104,7 @@ const COUNTERS: &[(&str, &str)] = &[
     ("spilled_bytes", "Bytes written to the disk cache because memory had no room for unflushed segments."),
     ("overlapped_flushes", "Pipelined flushes, which began before the last had ended, as in a replay."),
     ("prefills", "Times that a row cache was filled from whole files, since reads kept missing it."),
+    ("read_bytes", "The size of the reads' results."),
     ("reads", "Keys and ranges read."),
     ("reads_behind", "Owners' reads that waited for a manifest, since this replica was behind."),
     ("disk_pressure_compactions", "Compactions that were started early, since the disk cache is nearly full."),

@@ -13,6 +13,10 @@ const MONTH_S: f64 = 30.0 * 24.0 * 3600.0;
 pub struct Rates {
     /// Keys and ranges that nodes were asked for. A task's own cache answers many more.
     pub reads_per_s: f64,
+    /// The size of their results.
+    pub read_bytes_per_s: f64,
+    /// CPU time in each second, for jobs' connections, flushes and compactions.
+    pub cores: f64,
     /// Records applied.
     pub updates_per_s: f64,
     /// GETs to object storage.
@@ -58,6 +62,8 @@ impl Rates {
     fn count(&mut self, activity: &Activity, span_s: u64) {
         let rate = |count: u64| count as f64 / span_s.max(1) as f64;
         self.reads_per_s += rate(activity.reads);
+        self.read_bytes_per_s += rate(activity.read_bytes);
+        self.cores += rate(activity.cpu_us) / 1e6;
         self.updates_per_s += rate(activity.records);
         self.gets_per_s += rate(activity.gets);
         self.puts_per_s += rate(activity.puts);

@@ -17,11 +17,6 @@ impl Counter {
     pub fn get(&self) -> u64 {
         self.0.load(Relaxed)
     }
-
-    /// Returns the count, and resets it.
-    pub fn take(&self) -> u64 {
-        self.0.swap(0, Relaxed)
-    }
 }
 
 #[derive(Default)]

@@ -4,14 +4,15 @@ use std::sync::{Arc, Weak};
 
 use futures::future::{BoxFuture, ready};
 use futures::{FutureExt, TryFutureExt};
+use parking_lot::Mutex;
 use tidemark_cluster::ClusterId;
-use tidemark_env::{Env, Pool, Spawned};
-use tidemark_protocol::wire::{self, reply, request};
+use tidemark_env::{CpuAccount, Env, Instant, Pool, Spawned};
+use tidemark_protocol::wire::{self, Activity, reply, request};
 use tidemark_protocol::{Format, Reason, Refusal, TaskId};
 use tidemark_rpc::{PendingAnswer, TaskRead};
 use tidemark_tree::Forest;
 
-use crate::constants::{PROBE_READ_TIMEOUT, RAISE_FORMAT_TIMEOUT, READ_TIMING_INTERVAL};
+use crate::constants::{PROBE_READ_TIMEOUT, RAISE_FORMAT_TIMEOUT};
 use crate::counters::Counter;
 use crate::lifecycle_phase::{Lifecycle, Phase};
 use crate::membership::Membership;
@@ -54,12 +55,15 @@ pub(crate) struct Session {
     cluster: ClusterId,
     views: Arc<StreamViews>,
     reads: Counter,
+    /// When the requests that start now had arrived, if the transport tells.
+    arrival: Mutex<Option<Instant>>,
 }
 
 impl Session {
     pub fn new(handlers: &Arc<Handlers>) -> Self {
-        let (cluster, (views, reads)) = (handlers.member.cluster().clone(), Default::default());
-        Self { handlers: Arc::downgrade(handlers), cluster, views, reads }
+        let (cluster, (views, reads, arrival)) =
+            (handlers.member.cluster().clone(), Default::default());
+        Self { handlers: Arc::downgrade(handlers), cluster, views, reads, arrival }
     }
 
     async fn read_wire(
@@ -72,16 +76,20 @@ impl Session {
         found.into_wire(&read, &self.views, &node.reader.view_quota)
     }
 
-    /// Samples reads for the latency histogram. One that may wait for an offset would distort it.
+    /// Times reads from their arrival. One that may wait for an offset would distort the figures.
     async fn find(
         &self,
         node: &Handlers,
         read: &ReadRequest<'_>,
         found: &mut Found,
     ) -> Result<(), Refusal> {
+        let arrival = self.arrival.lock().unwrap_or_else(|| node.env.now());
         let outcome = node.reader.read(&self.views, read, found).await;
-        if self.reads.add(1).is_multiple_of(READ_TIMING_INTERVAL) && !read.may_wait_for_offset() {
-            node.history.note_read(found.took);
+        found.count_bytes();
+        let is_sample = self.reads.add(1).is_multiple_of(Activity::READS_PER_TIMED);
+        let took = node.env.now() - arrival;
+        if (is_sample || took > Activity::SLOW_READ) && !read.may_wait_for_offset() {
+            node.history.read_times.note(read.job, took, is_sample);
         }
         outcome
     }
@@ -110,6 +118,14 @@ impl tidemark_rpc::Session for Session {
                 Err(Refusal::new(Reason::WrongCluster, message))
             }
         }
+    }
+
+    fn account(&self, job: &str) -> Option<CpuAccount> {
+        self.handlers.upgrade()?.forest.cpu_account(job)
+    }
+
+    fn note_arrival(&self, at: Instant) {
+        *self.arrival.lock() = Some(at);
     }
 
     fn read(self: Arc<Self>, read: TaskRead, answer: &mut PendingAnswer) {

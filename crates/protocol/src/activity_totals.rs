@@ -11,6 +11,10 @@ const FIRST_BOUND_US: u64 = 16;
 impl Activity {
     /// How many buckets `timed_reads` has. The last has no bound.
     pub const BUCKETS: usize = 21;
+    /// `timed_reads` has one in this many of a stream's reads.
+    pub const READS_PER_TIMED: u64 = 16;
+    /// A read that takes longer counts in `slow_reads`.
+    pub const SLOW_READ: Duration = Duration::from_millis(10);
 
     /// The longest that a read in this bucket took.
     pub fn bound(bucket: usize) -> Duration {
@@ -37,6 +41,9 @@ impl AddAssign<&Self> for Activity {
             (&mut self.puts, &other.puts),
             (&mut self.failures, &other.failures),
             (&mut self.timed_us, &other.timed_us),
+            (&mut self.slow_reads, &other.slow_reads),
+            (&mut self.read_bytes, &other.read_bytes),
+            (&mut self.cpu_us, &other.cpu_us),
         ];
         for (sum, count) in
             counts.into_iter().chain(self.timed_reads.iter_mut().zip(&other.timed_reads))

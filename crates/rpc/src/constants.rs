@@ -42,6 +42,8 @@ pub(crate) const NODE_SILENT_INTERVALS: u32 = 30;
 pub(crate) const MAX_HELLO_BYTES: usize = 1024;
 /// One read takes up to this much: a tick's reads or their replies, or a commit's segments.
 pub(crate) const READ_BUFFER_BYTES: usize = 64 << 10;
+/// After reading this much at once, which is one record of TLS, a node asks the kernel how much more waits.
+pub(crate) const LONG_READ_BYTES: u64 = 16 << 10;
 /// A larger frame is charged between its header and its payload. A smaller one only if it has to wait.
 pub(crate) const LARGE_FRAME_BYTES: usize = 256 << 10;
 /// The write buffer shrinks to this after a larger message, and goes back to its thread.
@@ -121,6 +123,12 @@ pub(crate) const BACKSTOP_GROWTH_BYTES: u64 = 1 << 20;
 pub(crate) const BACKSTOP_URGENT_PART: u64 = 8;
 /// How often the backstop looks by itself, and a connection that it has stopped asks again.
 pub(crate) const BACKSTOP_POLL_INTERVAL: Duration = Duration::from_millis(25);
+
+// Sharing a thread among jobs: see journal/noisy-job.md
+
+/// A connection runs for about this long before others may. A read that needs the disk twice waits for
+/// about five turns. Each costs a look at the sockets, of a few microseconds.
+pub(crate) const TURN: Duration = Duration::from_micros(500);
 
 // Assigning connections to threads: see journal/serving-threads.md
 

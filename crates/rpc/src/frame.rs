@@ -129,6 +129,11 @@ impl FrameReader {
         self.arrived_bytes
     }
 
+    /// How much of that is in no frame yet.
+    pub(crate) fn undecoded_bytes(&self) -> usize {
+        self.buffer.len() - self.decoded_bytes
+    }
+
     /// The memory of the frame that has partly arrived.
     pub fn partial_bytes(&self) -> usize {
         self.partial.as_ref().map_or(0, |partial| partial.len)

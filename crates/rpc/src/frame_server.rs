@@ -14,7 +14,6 @@ use tidemark_protocol::wire::Requests;
 use tokio::io::AsyncReadExt;
 use tonic::Status;
 
-use crate::Service;
 use crate::constants::{
     IDLE_CONNECTION_BYTES, NODE_SILENT_INTERVALS, SMALL_MESSAGE_BYTES, STALLED_TLS_BYTES,
 };
@@ -22,6 +21,7 @@ use crate::frame::{FrameError, FrameKind, PREFACE};
 use crate::frame_socket::FrameSocket;
 use crate::principal::{Admission, PrincipalStream, no_memory, revoked};
 use crate::server_stream::Exchange;
+use crate::{Service, Session};
 
 /// The first byte of the preface has been read. The connection limiter bounds the wait for the rest,
 /// and for the token.
@@ -45,11 +45,12 @@ pub(crate) async fn serve(
         Err(why) => return close(socket, &why).await,
     };
     socket.send(FrameKind::Hello, &[]);
+    let session = service.session();
     let mut stream = OpenStream {
-        exchange: Exchange::new(caller.env.clone(), service.session(), Some(caller.clone())),
+        exchange: Exchange::new(caller.env.clone(), session.clone(), Some(caller.clone())),
         revoked: caller.env.spawn(caller.login.clone().revoked()),
         buffer: caller.connection.buffer(0),
-        inbound: Inbound { socket, caller, failure: None },
+        inbound: Inbound { socket, caller, session, failure: None },
     };
     let why = poll_fn(|cx| stream.poll(cx)).await?;
     let OpenStream { inbound, exchange, buffer: _buffer, .. } = stream;
@@ -133,6 +134,7 @@ impl OpenStream {
 struct Inbound {
     socket: FrameSocket,
     caller: Arc<PrincipalStream>,
+    session: Arc<dyn Session>,
     /// Why the requests have ended: a malformed frame, or a broken connection.
     failure: Option<Result<Status, FrameError>>,
 }
@@ -140,7 +142,11 @@ struct Inbound {
 impl Inbound {
     fn poll_requests(&mut self, cx: &mut Context<'_>) -> Poll<Option<Requests>> {
         let invalid = |why: &dyn ToString| Ok(Status::invalid_argument(why.to_string()));
-        self.failure = Some(match ready!(self.socket.poll_frame(cx)) {
+        let frame = ready!(self.socket.poll_frame(cx));
+        if self.socket.begins_backlog() {
+            self.session.note_arrival(self.caller.ready_at());
+        }
+        self.failure = Some(match frame {
             Ok((FrameKind::Message, payload)) => {
                 self.caller.message_bytes.store(payload.len() as u64, Relaxed);
                 match self.caller.unpack(payload) {

@@ -14,7 +14,9 @@ use tidemark_env::Env;
 use tidemark_protocol::MAX_MESSAGE_BYTES;
 use tokio::io::AsyncWrite;
 
-use crate::constants::{HEARTBEAT_INTERVAL, KEPT_WRITE_BUFFER_BYTES, MAX_HELLO_BYTES};
+use crate::constants::{
+    HEARTBEAT_INTERVAL, KEPT_WRITE_BUFFER_BYTES, LONG_READ_BYTES, MAX_HELLO_BYTES,
+};
 use crate::frame::{FrameError, FrameKind, FrameReader, HEADER_BYTES};
 
 thread_local! {
@@ -39,6 +41,8 @@ pub(crate) struct FrameSocket {
     was_drained: bool,
     /// What the kernel held at the end of the last interval, if it was not drained.
     unread_bytes: u64,
+    /// How much had reached the kernel when a backlog last began.
+    backlog_end: u64,
 }
 
 impl FrameSocket {
@@ -55,6 +59,7 @@ impl FrameSocket {
             silent_intervals: 0,
             was_drained: false,
             unread_bytes: 0,
+            backlog_end: 0,
         }
     }
 
@@ -142,11 +147,27 @@ impl FrameSocket {
             if self.reader.arrived_bytes() != before {
                 self.note_life();
             }
-            self.was_drained |= frame.is_pending();
+            if frame.is_pending() {
+                self.was_drained = true;
+                // The kernel counts the headers of TLS too.
+                self.backlog_end = self.backlog_end.min(self.reader.arrived_bytes());
+            }
             if !matches!(frame, Poll::Ready(Ok((FrameKind::Heartbeat, _)))) {
                 return frame;
             }
         }
+    }
+
+    /// Whether the last frame was not yet there when this last said so. Otherwise it has waited since then.
+    /// The kernel is asked only after a long read, so a caller that is served promptly costs no system call.
+    pub fn begins_backlog(&mut self) -> bool {
+        let (arrived, buffered) = (self.reader.arrived_bytes(), self.reader.undecoded_bytes());
+        let begins = arrived - buffered as u64 > self.backlog_end;
+        if begins {
+            let is_long = arrived - self.backlog_end >= LONG_READ_BYTES;
+            self.backlog_end = arrived + if is_long { self.socket.unread_bytes() } else { 0 };
+        }
+        begins
     }
 
     /// The other side has shown that it is alive.

@@ -21,6 +21,7 @@ use crate::grpc_services::routes;
 use crate::principal::{Admission, Refusals};
 use crate::quota::Pool;
 use crate::serving_threads::Threads;
+use crate::turns::Seat;
 use crate::{Service, frame_server, grpc_server};
 
 /// A node's limits, over all its callers.
@@ -87,14 +88,18 @@ impl Server {
         let _reviewing = env.spawn(self.backstop.clone().review_loop());
         let on_accept = move |socket, connection: ConnectionHandle| {
             let (server, services) = (self.clone(), (service.clone(), routes.clone()));
-            let serve = |env| async move {
-                let served =
-                    Self { env, ..server }.serve_connection(services, socket, connection.clone());
+            let serve = |env, seat| async move {
+                let served = Self { env, ..server }.serve_connection(
+                    services,
+                    socket,
+                    connection.clone(),
+                    seat,
+                );
                 connection.until_closed(served).await;
             };
             match &self.threads {
-                Some(threads) => threads.run(serve),
-                None => self.env.spawn(serve(self.env.clone())),
+                Some(threads) => threads.run(|env, seat| serve(env, Some(seat))),
+                None => self.env.spawn(serve(self.env.clone(), None)),
             }
         };
         limiter.run(env, listener, on_accept).await
@@ -118,11 +123,12 @@ impl Server {
         (service, routes): (Arc<dyn Service>, Routes),
         mut socket: Socket,
         connection: ConnectionHandle,
+        seat: Option<Arc<Seat>>,
     ) {
         let Ok(first) = socket.read_u8().await else { return };
         let Self { env, limiter, waiting, backstop, refusals, .. } = self;
         let socket = backstop.guard(socket, connection.clone());
-        let admission = Admission { env, connection, waiting, backstop, refusals };
+        let admission = Admission { env, seat, connection, waiting, backstop, refusals };
         let failure = if first == PREFACE[0] {
             frame_server::serve(admission, service, socket).await.err().map(|it| it.to_string())
         } else {

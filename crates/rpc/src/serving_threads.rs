@@ -1,7 +1,7 @@
 //! The threads that serve connections.
 //!
 //! All that a connection starts, from its streams to the disk reads of its requests, runs on one
-//! thread, so that no other has to wake. It moves as a whole when [`rebalance`] says so.
+//! thread, so that no other has to wake. It moves as a whole when [`rebalance`] says so, and runs when it has its turn.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -10,7 +10,7 @@ use std::pin::Pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -19,17 +19,19 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tidemark_env::{Env, Instant, Platform, Pool, Spawned};
-use tokio::runtime::{Builder, Handle};
+use tidemark_limits::FairQueue;
+use tokio::runtime::Builder;
 
 use crate::constants::{FALLING_WEIGHT, REBALANCE_INTERVAL, RISING_WEIGHT};
 use crate::thread_assignment::{Assignment, rebalance};
+use crate::turns::{NextTurn, Seat, ServingThread, note_idle};
 
 type Job = BoxFuture<'static, ()>;
 
 /// Dropping it ends the threads, and all that runs on them.
 pub(crate) struct Threads {
     env: Env,
-    runtimes: Arc<[Handle]>,
+    runtimes: Arc<[Arc<ServingThread>]>,
     registry: Arc<Registry>,
     _rebalancer: Spawned<()>,
     _alive: Vec<oneshot::Sender<()>>,
@@ -53,19 +55,27 @@ struct Group {
 /// Runs a group until its last task ends, or it moves on.
 struct GroupRunner {
     group: Arc<Group>,
-    runtimes: Arc<[Handle]>,
+    runtimes: Arc<[Arc<ServingThread>]>,
     thread: usize,
     /// `None` once they have moved.
-    jobs: Option<(mpsc::UnboundedReceiver<Job>, FuturesUnordered<Job>)>,
+    jobs: Option<(mpsc::UnboundedReceiver<Job>, FuturesUnordered<Preemptible>)>,
+    seat: Arc<Seat>,
+    next_turn: NextTurn,
 }
+
+/// One of a group's tasks. If it uses up the group's turn, it completes with what is left of it, so that
+/// no other task is polled.
+struct Preemptible(Arc<Group>, Option<Job>);
 
 impl Threads {
     pub(crate) fn start(env: &Env, count: NonZeroUsize) -> io::Result<Self> {
         let (mut runtimes, mut alive) = (Vec::new(), Vec::new());
         for _ in 0..count.get() {
-            let runtime = Builder::new_current_thread().enable_all().build()?;
+            let runtime =
+                Builder::new_current_thread().enable_all().on_thread_park(note_idle).build()?;
             let (sender, dropped) = oneshot::channel();
-            runtimes.push(runtime.handle().clone());
+            let queue = FairQueue::default();
+            runtimes.push(Arc::new(ServingThread { runtime: runtime.handle().clone(), queue }));
             alive.push(sender);
             std::thread::Builder::new()
                 .name("serve".into())
@@ -87,9 +97,9 @@ impl Threads {
         self.registry.threads_in_use.load(Relaxed)
     }
 
-    /// Runs the future that `make` gives, together with all tasks that it spawns through its
+    /// Runs the future that `make` gives, together with all tasks that it spawns through its first
     /// argument. Dropping the result ends that future alone.
-    pub(crate) fn run<F>(&self, make: impl FnOnce(Env) -> F) -> Spawned<()>
+    pub(crate) fn run<F>(&self, make: impl FnOnce(Env, Arc<Seat>) -> F) -> Spawned<()>
     where
         F: Future<Output = ()> + Send + 'static,
     {
@@ -98,9 +108,11 @@ impl Threads {
         let group = Arc::new(Group { env: self.env.clone(), new_jobs, thread, busy_ns });
         self.registry.new_groups.lock().push(Arc::downgrade(&group));
         let env = Env::new(group.clone());
-        let first = env.spawn(make(env.clone()));
+        let (seat, next_turn) = (Arc::new(Seat::new(self.env.clone())), NextTurn::default());
+        let first = env.spawn(make(env.clone(), seat.clone()));
         let (runtimes, jobs) = (self.runtimes.clone(), Some((inbox, FuturesUnordered::new())));
-        self.runtimes[0].spawn(GroupRunner { group, runtimes, thread: 0, jobs });
+        let runner = GroupRunner { group, runtimes, thread: 0, jobs, seat, next_turn };
+        self.runtimes[0].runtime.spawn(runner);
         first
     }
 }
@@ -134,34 +146,55 @@ impl Future for GroupRunner {
     type Output = ();
 
     fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<()> {
-        let Self { group, runtimes, thread, jobs } = &mut *self;
+        let Self { group, runtimes, thread, jobs, seat, next_turn } = &mut *self;
         let wanted = group.thread.load(Relaxed);
         if wanted != *thread {
-            let (group, jobs) = (group.clone(), jobs.take());
-            runtimes[wanted].spawn(Self {
-                group,
+            runtimes[wanted].runtime.spawn(Self {
+                group: group.clone(),
                 runtimes: runtimes.clone(),
                 thread: wanted,
-                jobs,
+                jobs: jobs.take(),
+                seat: seat.clone(),
+                next_turn: NextTurn::default(),
             });
             return Poll::Ready(());
         }
-        let (began, (inbox, running)) = (group.env.now(), jobs.as_mut().expect("it has not moved"));
-        let outcome = loop {
+        let (inbox, running) = jobs.as_mut().expect("it has not moved");
+        let run = |cx: &mut Context<'_>| loop {
             let polled = running.poll_next_unpin(cx);
             let len_before = running.len();
             while let Poll::Ready(Some(job)) = inbox.poll_next_unpin(cx) {
-                running.push(job);
+                running.push(Preemptible(group.clone(), Some(job)));
             }
             match polled {
+                Poll::Ready(Some(Some(rest))) => running.push(rest),
                 _ if running.len() > len_before => {}
-                Poll::Ready(Some(())) => {}
+                Poll::Ready(Some(None)) => {}
                 Poll::Ready(None) => break Poll::Ready(()),
                 Poll::Pending => break Poll::Pending,
             }
+            if group.env.turn_is_over() {
+                cx.waker().wake_by_ref();
+                break Poll::Pending;
+            }
         };
-        group.busy_ns.fetch_add((group.env.now() - began).as_nanos() as u64, Relaxed);
+        let (outcome, took) = ready!(next_turn.poll_run(cx, (&runtimes[*thread], seat), run));
+        group.busy_ns.fetch_add(took.as_nanos() as u64, Relaxed);
         outcome
+    }
+}
+
+impl Future for Preemptible {
+    type Output = Option<Self>;
+
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Self>> {
+        let Self(group, job) = &mut *self;
+        match job.as_mut().expect("it has not completed").as_mut().poll(cx) {
+            Poll::Pending if group.env.turn_is_over() => {
+                Poll::Ready(Some(Self(group.clone(), job.take())))
+            }
+            polled => polled.map(|()| None),
+        }
     }
 }
 
@@ -219,7 +252,7 @@ mod tests {
             let far =
                 Authenticator::default().accept(listener.accept().await.unwrap().0).await.unwrap();
             let (tell, seen) = mpsc::unbounded();
-            connections.push((near, seen, threads.run(|_| echo(far, tell))));
+            connections.push((near, seen, threads.run(|_, _| echo(far, tell))));
         }
         for round in 0..10_000_u32 {
             let mut thread_ids = Vec::new();

@@ -181,7 +181,7 @@ async fn write(
         let flush = flush(manifest.clone(), absorbed.clone(), batches.to_vec(), rules);
         let is_small = size_bytes(batches) + input_bytes(&absorbed) <= MAX_INLINE_FLUSH_BYTES;
         let pool = if is_small { Pool::Storage } else { Pool::Flush };
-        let run = manifest.io.resources.env.spawn_on(pool, flush).await?;
+        let run = manifest.io.spawn_on(pool, flush).await?;
         Ok((absorbed, run))
     };
     if !starts_empty {
@@ -366,8 +366,7 @@ async fn write_run(
     }
     let write = |keys| {
         let (manifest, batches, rules) = (manifest.clone(), batches.clone(), rules.clone());
-        let env = manifest.io.resources.env.clone();
-        env.spawn_on(Pool::Flush, async move {
+        manifest.io.clone().spawn_on(Pool::Flush, async move {
             write_part(&manifest, Vec::new(), &batches, keys, parts, &rules, cause).await
         })
     };

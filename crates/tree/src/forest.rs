@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tidemark_env::{Env, Pool};
+use tidemark_env::{CpuAccount, Env, Pool};
 use tidemark_protocol::{Name, PartitionId};
 use tidemark_storage::Storage;
 
@@ -129,6 +129,11 @@ impl Forest {
     /// For the lookups of one request.
     pub fn read_memory(&self) -> ReadMemory<'_> {
         ReadMemory::new(&self.resources.reads)
+    }
+
+    /// Where the CPU time of `job` is counted, if it has had a tree here.
+    pub fn cpu_account(&self, job: &str) -> Option<CpuAccount> {
+        self.resources.counters.cpu_account(job)
     }
 
     /// Whether it has a disk cache.

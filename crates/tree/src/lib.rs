@@ -52,7 +52,7 @@ pub use crate::manifest::ManifestUpdate;
 pub use crate::read::{
     DeadRows, LookupBlocks, ReadLimits, ReadOutput, SoundFiles, View, multi_read,
 };
-pub use crate::resources::{FileCache, FileHint, FileRead, Hits, ReadMemory};
+pub use crate::resources::{FileCache, FileHint, FileRead, JobTotals, ReadMemory};
 pub use crate::snapshot_copy::{SnapshotCopier, SnapshotOffer};
 pub use crate::tree::Tree;
 pub use crate::version::{FrozenList, SharedList, UnflushedBatch};

@@ -85,7 +85,7 @@ impl Writer {
     /// whatever reads them may then fail with [`Error::SpillLost`].
     pub fn spill(&self, batches: Vec<UnflushedBatch>) -> Spawned<Result<UnflushedBatch, Error>> {
         let spill = flush::spill(self.manifest.clone(), batches);
-        self.manifest.io.resources.env.spawn_on(Pool::Flush, spill)
+        self.manifest.io.spawn_on(Pool::Flush, spill)
     }
 
     /// Whether a [`Writer::spill`] of `size_bytes` would go to the disk cache, and so be quick.
@@ -101,8 +101,6 @@ impl Writer {
     ) -> Spawned<Result<UnflushedBatch, Error>> {
         self.manifest
             .io
-            .resources
-            .env
             .spawn_on(Pool::Flush, flush::write_pipelined(self.manifest.clone(), batches))
     }
 

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use tidemark_monitor::{
-    Detail, Figures, JobSummary, NodeState, NodeSummary, Overview, PartitionSummary,
+    Detail, Figures, JobSummary, NodeState, NodeSummary, Overview, PartitionSummary, Rates,
 };
 use tidemark_protocol::Name;
 
@@ -46,7 +46,7 @@ fn text(overview: &Overview) -> String {
     parts.push(match (&overview.jobs[..], job) {
         ([], None) => "No partition is loaded.".into(),
         ([], Some(job)) => format!("No partition of job {job} is loaded."),
-        (all, _) => jobs(all),
+        (all, _) => [loads(all), jobs(all)].join("\n\n"),
     });
     let mut lines = vec![format!(
         "{} of {}. Requests to object storage cost {} a month.",
@@ -86,7 +86,7 @@ fn nodes(nodes: &[NodeSummary]) -> String {
             health.partitions.to_string(),
             format!("{:.0}", rates.reads_per_s),
             format!("{:.0}", rates.updates_per_s),
-            or_dash(rates.read_p99_ms.map(|ms| format!("{ms:.2} ms"))),
+            p99(rates),
         ];
         if node.state == NodeState::Silent {
             row[2..].fill(or_dash(None));
@@ -94,6 +94,21 @@ fn nodes(nodes: &[NodeSummary]) -> String {
         row
     };
     table(heads, 3, nodes.iter().map(row))
+}
+
+/// What each job takes of the nodes.
+fn loads(jobs: &[JobSummary]) -> String {
+    let row = |JobSummary { job, figures: Figures { rates, .. } }: &JobSummary| {
+        [
+            job.clone(),
+            format!("{:.2}", rates.cores),
+            size(rates.read_bytes_per_s as u64),
+            format!("{:.0}", rates.reads_per_s),
+            format!("{:.0}", rates.updates_per_s),
+            p99(rates),
+        ]
+    };
+    table(["job", "cores", "bytes read/s", "reads/s", "updates/s", "p99"], 1, jobs.iter().map(row))
 }
 
 fn jobs(jobs: &[JobSummary]) -> String {
@@ -156,6 +171,10 @@ fn word(variant: impl std::fmt::Debug) -> String {
 
 fn or_dash(text: Option<String>) -> String {
     text.unwrap_or_else(|| "-".into())
+}
+
+fn p99(rates: &Rates) -> String {
+    or_dash(rates.read_p99_ms.map(|ms| format!("{ms:.2} ms")))
 }
 
 fn dollars(figures: &Figures) -> String {

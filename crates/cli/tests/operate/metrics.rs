@@ -112,7 +112,7 @@ async fn the_series_stop_growing_with_jobs_and_never_grow_with_stores() {
     .await;
     open(51..200, &["a", "b", "c", "d"]).await;
     let after = world.metrics("tidemark_job_partitions{stream_job=\"(others)\"} 597.0").await;
-    assert!(count(&after) == before && before < 1200, "{before} series, and then {after}");
+    assert!(count(&after) == before && before < 2000, "{before} series, and then {after}");
 }
 
 #[tokio::test]

@@ -31,6 +31,10 @@ async fn a_sound_cluster_shows_each_jobs_offsets_hits_standbys_and_cost() {
             && job["memory_hit_rate"].as_f64() > Some(0.0)
             && (job["warm_standbys"] == 1 && idle["warm_standbys"] == 2)
             && (job["max_runs"].as_u64() > Some(0) && idle["reads_per_s"] == 0.0)
+            && ["cores", "read_bytes_per_s", "read_p99_ms"]
+                .iter()
+                .all(|it| job[it].as_f64() > Some(0.0))
+            && (idle["read_bytes_per_s"] == 0.0 && idle["read_p99_ms"].is_null())
             && (0.0 < usd(job) && usd(job) + usd(idle) < usd(&status["total"]));
         if is_in { Ok(()) } else { Err(status) }
     })

@@ -21,6 +21,13 @@ pub(crate) struct Found {
 }
 
 impl Found {
+    /// Adds the size of the results to their job's metrics.
+    pub fn count_bytes(&self) {
+        if let Some(source) = self.sources.first() {
+            source.view.count_read_bytes(self.output.len_bytes());
+        }
+    }
+
     /// The answer to the packed read of this `id`.
     pub fn take_packed(&mut self, id: u64) -> PackedAnswers {
         let stores = self.sources.iter().map(|it| ReadAt { offset: it.offset, epoch: it.epoch });

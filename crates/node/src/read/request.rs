@@ -17,7 +17,7 @@ pub(super) type PerStore<T> = SmallVec<[T; 4]>;
 
 /// A checked read of one task. The schema's `Read` says what the fields mean.
 pub(crate) struct ReadRequest<'a> {
-    pub(super) job: &'a str,
+    pub job: &'a str,
     pub(super) task: u32,
     pub(super) stores: PerStore<StoreRequest<'a>>,
     pub(super) queries: Cow<'a, [u8]>,

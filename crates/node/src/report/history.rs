@@ -9,18 +9,17 @@ use tidemark_env::{Env, Instant};
 use tidemark_protocol::Name;
 use tidemark_protocol::wire::Activity;
 use tidemark_storage::{MeteredBucket, Requests};
-use tidemark_tree::Hits;
+use tidemark_tree::JobTotals;
 
+use super::read_times::ReadTimes;
 use super::store_misses::{MissesByStore, StoreMisses};
 use crate::constants::HISTORY_S;
-use crate::counters::Counter;
 use crate::membership::Membership;
 use crate::registry::Registry;
 
 pub(crate) struct History {
     began: Instant,
-    timed_reads: [Counter; Activity::BUCKETS],
-    timed_us: Counter,
+    pub read_times: ReadTimes,
     past: Mutex<Past>,
 }
 
@@ -39,18 +38,13 @@ pub(crate) struct Series {
     /// Oldest first. A second in which nothing happened has none, so an idle job costs little.
     samples: VecDeque<(u64, Activity)>,
     max_runs: u32,
-    hits: Hits,
+    /// As of the last sample.
+    sampled: JobTotals,
 }
 
 impl History {
     pub fn new(env: &Env) -> Self {
-        let (timed_reads, timed_us, past) = Default::default();
-        Self { began: env.now(), timed_reads, timed_us, past }
-    }
-
-    pub fn note_read(&self, time: Duration) {
-        self.timed_reads[Activity::bucket(time)].add(1);
-        self.timed_us.add(time.as_micros() as usize);
+        Self { began: env.now(), read_times: ReadTimes::default(), past: Mutex::default() }
     }
 
     pub fn past(&self) -> MutexGuard<'_, Past> {
@@ -107,7 +101,7 @@ impl Sampler {
     }
 
     fn sample(&self, second: u64) {
-        let mut jobs = BTreeMap::<Name, (Activity, Hits)>::new();
+        let mut jobs = BTreeMap::<Name, (Activity, JobTotals)>::new();
         let mut store_misses = MissesByStore::new();
         for replica in self.registry.all() {
             // A request can name any job, so only those with a manifest get a history.
@@ -116,7 +110,7 @@ impl Sampler {
             }
             let job = jobs.entry(replica.id.task.job.clone());
             let (activity, _) =
-                job.or_insert_with(|| (Activity::default(), replica.tree.job_hits()));
+                job.or_insert_with(|| (Activity::default(), replica.tree.job_totals()));
             let (reads, records) = replica.health.take_work(&replica.work);
             let health = replica.report(&self.env, &self.member).and_then(|report| report.health);
             let max_runs = health.map_or(0, |health| health.max_runs);
@@ -127,22 +121,24 @@ impl Sampler {
             }
         }
         let mut requests = self.meter.take_requests();
-        let (history, mut past) = (&self.history, self.history.past());
+        let (mut read_times, mut past) = (self.history.read_times.take(), self.history.past());
         past.jobs.retain(|job, _| jobs.contains_key(job));
         let mut all = Activity::default();
-        for (job, (mut activity, hits)) in jobs {
+        for (job, (mut activity, totals)) in jobs {
+            activity += &read_times.remove(&job).unwrap_or_default();
             activity += &storage_activity(requests.remove(job.as_str()).unwrap_or_default());
             let series = past.jobs.entry(job).or_default();
-            let before = std::mem::replace(&mut series.hits, hits);
-            activity.memory_hits = hits.memory.saturating_sub(before.memory);
-            activity.disk_hits = hits.disk.saturating_sub(before.disk);
-            activity.misses = hits.misses.saturating_sub(before.misses);
+            let before = std::mem::replace(&mut series.sampled, totals);
+            activity.memory_hits = totals.memory.saturating_sub(before.memory);
+            activity.disk_hits = totals.disk.saturating_sub(before.disk);
+            activity.misses = totals.misses.saturating_sub(before.misses);
+            activity.read_bytes = totals.read_bytes.saturating_sub(before.read_bytes);
+            activity.cpu_us = totals.cpu_us.saturating_sub(before.cpu_us);
             all += &activity;
             series.push(second, activity);
         }
         requests.into_values().for_each(|requests| all += &storage_activity(requests));
-        all.timed_reads = history.timed_reads.iter().map(Counter::take).collect();
-        all.timed_us = history.timed_us.take();
+        read_times.values().for_each(|times| all += times);
         past.node.push(second, all);
         past.store_misses.push(second, store_misses);
         past.second = second;

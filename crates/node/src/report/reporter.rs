@@ -130,10 +130,6 @@ impl Reporter {
         report.usage = series.map(usage);
         if let Some(series) = series.filter(|_| request.history) {
             report.history = series.seconds(past.second);
-            // Reads are timed for the node as a whole.
-            for (second, whole) in report.history.iter_mut().zip(past.node.seconds(past.second)) {
-                second.timed_reads = whole.timed_reads;
-            }
         }
     }
 }

@@ -204,7 +204,7 @@ impl CompactionScheduler {
             let number = state.started;
             let _upcoming = self.manifest.updates.start_compaction(number);
             let _task =
-                env.spawn_on(Pool::Compaction, self.clone().run(number, inputs.clone(), rules));
+                io.spawn_on(Pool::Compaction, self.clone().run(number, inputs.clone(), rules));
             let _debt = io.resources.compactions.debt_bytes.add(input_bytes(&inputs));
             state.running.push(Compaction {
                 number,

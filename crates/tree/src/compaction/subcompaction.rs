@@ -44,8 +44,8 @@ pub async fn compact_in_parts(
     let mut first_grant = Some(grant);
     let start = |keys| {
         let (manifest, runs, rules) = (manifest.clone(), runs.clone(), rules.clone());
-        let (env, grant) = (manifest.io.resources.env.clone(), first_grant.take());
-        env.spawn_on(if is_compaction { Pool::Compaction } else { Pool::Flush }, async move {
+        let (io, grant) = (manifest.io.clone(), first_grant.take());
+        io.spawn_on(if is_compaction { Pool::Compaction } else { Pool::Flush }, async move {
             let (resources, job) = (&manifest.io.resources, &manifest.io.paths.partition.task.job);
             let buffer_bytes = compaction_buffer_bytes(resources, &runs, 0);
             let grant = match grant {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use tidemark_env::yield_now;
+use tidemark_env::{Env, yield_now};
 use tidemark_protocol::{QueryRef, RangeRef, Record, ResultRef};
 
 use super::buffer::Buffer;
@@ -159,11 +159,8 @@ pub async fn multi_read<'a>(
     engine.cut_cold = limits.cut_cold && disk.is_none();
     engine.dead_rows = limits.dead_rows;
     let mut loader = Loader::new(disk, limits.memory, limits.skip_cold);
-    let mut queries = queries.map(|query| at_most(query, limits.page_rows));
     let earlier_bytes = output.len_bytes();
-    while engine.admit(&mut queries, output) {
-        engine.run(output);
-    }
+    admit_all(&mut engine, queries, (env, &limits), output).await;
     let mut first_wait = None;
     loop {
         engine.is_slow = first_wait.is_some_and(|since| env.now() - since >= SLOW_PAGE);
@@ -180,7 +177,7 @@ pub async fn multi_read<'a>(
             let blocks = [engine.most_blocks() + results, engine.closed_blocks()];
             limits.memory.note_wait(blocks, loader.waits_for_storage())
         };
-        if engine.has_ready() {
+        if engine.has_ready() || !loader.is_idle() && env.turn_is_over() {
             note_wait(&engine, &loader, output);
             yield_now().await;
         } else if loader.is_idle() && output.len_bytes() > 0 {
@@ -216,6 +213,24 @@ pub async fn multi_read<'a>(
             Some((since, true)) => output.storage_wait += env.now() - since,
             Some((since, false)) => output.disk_wait += env.now() - since,
             None => {}
+        }
+    }
+}
+
+/// Runs each query as far as it gets without a load.
+async fn admit_all<'a, 'q: 'a>(
+    engine: &mut Engine<'a>,
+    queries: impl Iterator<Item = QueryRef<'q>>,
+    (env, limits): (&Env, &ReadLimits<'_>),
+    output: &mut ReadOutput,
+) {
+    let mut queries = queries.map(|query| -> QueryRef<'a> { at_most(query, limits.page_rows) });
+    while engine.admit(&mut queries, output) {
+        engine.run(output);
+        if env.turn_is_over() {
+            // The lookups that are yet to come may need all that their caller has set aside.
+            limits.memory.note_wait([u32::MAX as usize, 0], false);
+            yield_now().await;
         }
     }
 }

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use parking_lot::Mutex;
+use tidemark_env::CpuAccount;
 use tidemark_protocol::Name;
 
 const STRIPES: usize = 32;
@@ -34,10 +35,12 @@ pub enum Counter {
     HotSetsLoaded,
     Prefills,
     FilledBytes,
+    /// The results of reads.
+    ReadBytes,
 }
 
 /// In the order of [`Counter`].
-const NAMES: [&str; 20] = [
+const NAMES: [&str; 21] = [
     "flushed_bytes",
     "compacted_bytes",
     "spilled_bytes",
@@ -58,6 +61,7 @@ const NAMES: [&str; 20] = [
     "hot_sets_loaded",
     "prefills",
     "filled_bytes",
+    "read_bytes",
 ];
 
 thread_local! {
@@ -67,9 +71,9 @@ thread_local! {
     };
 }
 
-/// Striped by thread, so that a count's cache line stays with one core.
+/// Striped by thread, so that a count's cache line stays with one core. With the CPU time of their job.
 #[derive(Default)]
-pub struct Counters([Stripe; STRIPES]);
+pub struct Counters([Stripe; STRIPES], CpuAccount);
 
 #[derive(Default)]
 #[repr(align(128))]
@@ -84,11 +88,17 @@ impl Counters {
         self.sum(counter as usize)
     }
 
-    pub fn hits(&self) -> Hits {
-        Hits {
+    pub fn cpu(&self) -> &CpuAccount {
+        &self.1
+    }
+
+    pub fn job_totals(&self) -> JobTotals {
+        JobTotals {
             memory: self.total(Counter::RowHits) + self.total(Counter::CacheHits),
             disk: self.total(Counter::DiskHits),
             misses: self.total(Counter::MissGets),
+            read_bytes: self.total(Counter::ReadBytes),
+            cpu_us: self.cpu().total().as_micros() as u64,
         }
     }
 
@@ -97,15 +107,19 @@ impl Counters {
     }
 }
 
-/// Where the rows and blocks that reads needed were found.
+/// What a job has used of a node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Hits {
-    /// In the row cache or the block cache.
+pub struct JobTotals {
+    /// Rows and blocks that reads found in the row cache or the block cache.
     pub memory: u64,
     /// In the disk cache.
     pub disk: u64,
     /// In object storage.
     pub misses: u64,
+    /// The size of its reads' results.
+    pub read_bytes: u64,
+    /// CPU time for its connections, flushes and compactions.
+    pub cpu_us: u64,
 }
 
 /// The counters of each job that has a tree here, and what those of all others came to.
@@ -116,13 +130,19 @@ impl JobCounters {
     pub fn of(&self, job: &Name) -> Arc<Counters> {
         let (jobs, departed) = &mut *self.0.lock();
         if !jobs.contains_key(job) {
-            for (_, counters) in jobs.extract_if(.., |_, it| Arc::strong_count(it) == 1) {
+            let is_unused =
+                |it: &Arc<Counters>| Arc::strong_count(it) == 1 && !it.cpu().is_shared();
+            for (_, counters) in jobs.extract_if(.., |_, it| is_unused(it)) {
                 for (counter, sum) in departed.0[0].0.iter().enumerate() {
                     sum.fetch_add(counters.sum(counter), Relaxed);
                 }
             }
         }
         jobs.entry(job.clone()).or_default().clone()
+    }
+
+    pub fn cpu_account(&self, job: &str) -> Option<CpuAccount> {
+        Some(self.0.lock().0.get(job)?.cpu().clone())
     }
 
     /// Over all jobs.

@@ -51,7 +51,7 @@ use self::hedge_policy::HedgePolicy;
 pub(crate) use self::manifest_limiter::ManifestGets;
 use self::manifest_limiter::ManifestLimiter;
 pub(crate) use self::memory_budget::{Charge, Class, Filled, Grant, MemoryBudget, Purpose};
-pub use self::metrics::Hits;
+pub use self::metrics::JobTotals;
 pub(crate) use self::metrics::{Counter, GaugeGuard};
 use self::metrics::{Gauge, JobCounters};
 pub(crate) use self::partition_stats::{FillGuard, PartitionStats, WarmUp};

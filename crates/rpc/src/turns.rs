@@ -1,0 +1,231 @@
+//! Shares one serving thread among jobs: see `journal/noisy-job.md`.
+//!
+//! A connection runs for a [`TURN`] at a time, and counts for the job of its last read or segment. Once the
+//! thread has been busy for that long it looks at its sockets and its disk reads, and then the job that has had least goes
+//! next. A connection that waits is not read from, so a flood piles up in its caller.
+
+use std::cell::Cell;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use tidemark_env::{AccountId, CpuAccount, Env, Instant, run_turn, yield_now};
+use tidemark_limits::{FairQueue, Front};
+use tokio::runtime::Handle;
+
+use crate::Session;
+use crate::constants::TURN;
+
+thread_local! {
+    /// For how long connections have run since the thread last looked at its sockets.
+    static BUSY: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+/// For a serving thread to call before it sleeps.
+pub(crate) fn note_idle() {
+    BUSY.take();
+}
+
+pub(crate) struct ServingThread {
+    pub runtime: Handle,
+    /// Jobs are charged in microseconds.
+    pub queue: FairQueue<AccountId>,
+}
+
+/// What a connection's streams and its thread tell each other.
+pub(crate) struct Seat {
+    env: Env,
+    state: Mutex<SeatState>,
+}
+
+#[derive(Default)]
+struct SeatState {
+    /// Empty if there is no account.
+    job: String,
+    account: Option<CpuAccount>,
+    ready_at: Option<Instant>,
+}
+
+/// A connection's place in its thread's queue, and since when it has waited.
+#[derive(Default)]
+pub(crate) struct NextTurn(Option<(BoxFuture<'static, Front>, Instant)>);
+
+impl Seat {
+    pub fn new(env: Env) -> Self {
+        Self { env, state: Mutex::default() }
+    }
+
+    /// The connection now works for `job`. All those whose jobs have no account share one place.
+    pub fn serve(&self, job: &str, session: &dyn Session) {
+        let mut state = self.state.lock();
+        if state.job != job {
+            state.account = session.account(job);
+            state.job = state.account.as_ref().map(|_| job.into()).unwrap_or_default();
+            self.env.work_for(state.account.as_ref());
+        }
+    }
+
+    /// When the connection began to wait for its present turn.
+    pub fn ready_at(&self) -> Option<Instant> {
+        self.state.lock().ready_at
+    }
+
+    fn account_id(&self) -> AccountId {
+        AccountId::of(self.state.lock().account.as_ref())
+    }
+
+    fn begin_turn(&self, ready_at: Instant) {
+        let mut state = self.state.lock();
+        state.ready_at = Some(ready_at);
+        self.env.work_for(state.account.as_ref());
+    }
+}
+
+impl NextTurn {
+    /// Runs `work` once the connection's turn has come, and says for how long it ran. Call it on `thread`.
+    pub fn poll_run<T>(
+        &mut self,
+        cx: &mut Context<'_>,
+        (thread, seat): (&Arc<ServingThread>, &Seat),
+        work: impl FnOnce(&mut Context<'_>) -> T,
+    ) -> Poll<(T, Duration)> {
+        let began = seat.env.now();
+        let front = match self.0.is_none().then(|| thread.queue.try_enter(1)).flatten() {
+            Some(front) => front,
+            None => {
+                let (entered, _) = self.0.get_or_insert_with(|| {
+                    let (thread, job) = (thread.clone(), seat.account_id());
+                    (async move { thread.queue.enter(&job).await }.boxed(), began)
+                });
+                ready!(entered.poll_unpin(cx))
+            }
+        };
+        let waited_since = self.0.take().map(|(_, since)| since);
+        seat.begin_turn(waited_since.unwrap_or(began));
+        let outcome = run_turn(began + TURN, || work(cx));
+        let took = seat.env.now() - began;
+        let busy = BUSY.get() + took;
+        BUSY.set(if busy < TURN { busy } else { Duration::ZERO });
+        if waited_since.is_some() || busy >= TURN {
+            thread.queue.charge(&seat.account_id(), took.as_micros() as u64);
+            // Not at once, so that a connection with more to do is in the queue again by then.
+            thread.runtime.spawn(async move {
+                match busy < TURN {
+                    true => yield_now().await,
+                    // Tokio's yield ends only after the runtime has polled for I/O.
+                    false => tokio::task::yield_now().await,
+                }
+                drop(front);
+            });
+        }
+        Poll::Ready((outcome, took))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::{StreamExt, future, stream};
+    use tidemark_env::{Platform, Pool};
+    use tidemark_protocol::Refusal;
+    use tidemark_protocol::wire::{self, Request, Requests, reply, request};
+
+    use super::*;
+    use crate::exchange;
+    use crate::serving_threads::Threads;
+
+    const STEP: Duration = Duration::from_micros(100);
+    const STEPS_PER_CONNECTION: u32 = 2000;
+
+    /// A service, and a clock that only its work moves. A read takes as many steps as its task's number.
+    struct Steps {
+        env: Env,
+        /// The job of each step so far.
+        done: Mutex<String>,
+        accounts: [CpuAccount; 2],
+    }
+
+    impl Platform for Steps {
+        fn now(&self) -> Instant {
+            Instant::at(STEP * self.done.lock().len() as u32)
+        }
+
+        fn wall_clock_ms(&self) -> u64 {
+            0
+        }
+
+        fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+            self.env.sleep(duration)
+        }
+
+        fn spawn(&self, _: Pool, task: BoxFuture<'static, ()>) {
+            self.env.detach(task);
+        }
+
+        fn random(&self) -> u64 {
+            0
+        }
+    }
+
+    impl Session for Steps {
+        fn account(&self, job: &str) -> Option<CpuAccount> {
+            Some(self.accounts[usize::from(job == "q")].clone())
+        }
+
+        fn answer(
+            self: Arc<Self>,
+            request: request::Body,
+        ) -> BoxFuture<'static, Result<reply::Body, Refusal>> {
+            let request::Body::Read(read) = request else { unreachable!("only reads are sent") };
+            Box::pin(async move {
+                for _ in 0..read.task {
+                    self.done.lock().push_str(&read.job);
+                    if read.task > 1 {
+                        yield_now().await;
+                    }
+                }
+                Ok(reply::Body::Done(wire::Done {}))
+            })
+        }
+    }
+
+    /// Job `n` floods a thread, on which job `q` has one connection with short reads. Gives the steps from
+    /// the first of `q` until one of the jobs is done.
+    async fn steps_of_both(connections: usize, steps_per_read: u32) -> String {
+        let (done, accounts) = Default::default();
+        let steps = Arc::new(Steps { env: Env::system(), done, accounts });
+        let threads = Threads::start(&Env::new(steps.clone()), 1.try_into().unwrap()).unwrap();
+        let all_here = Arc::new(tokio::sync::Barrier::new(connections + 1));
+        let connect = |(job, task): (&'static str, u32)| {
+            let read =
+                request::Body::Read(wire::Read { job: job.into(), task, ..Default::default() });
+            let request = Request { body: Some(read), ..Default::default() };
+            let requests = vec![request; (STEPS_PER_CONNECTION / task) as usize];
+            let messages = stream::iter([Requests { requests, ..Default::default() }]).boxed();
+            let (steps, all_here) = (steps.clone(), all_here.clone());
+            threads.run(|env, seat| async move {
+                seat.serve(job, &*steps);
+                all_here.wait().await;
+                exchange(env, steps, messages).count().await;
+            })
+        };
+        let jobs = std::iter::repeat_n(("n", steps_per_read), connections).chain([("q", 1)]);
+        future::join_all(jobs.map(connect)).await;
+        let done = steps.done.lock();
+        let end = done.rfind('q').min(done.rfind('n')).unwrap();
+        done.get(done.find('q').unwrap()..end).unwrap_or_default().into()
+    }
+
+    #[tokio::test]
+    async fn a_job_gets_half_a_thread_in_short_turns_however_another_floods_it() {
+        for flood in [(1, 1), (20, 1), (1, 50), (20, 50)] {
+            let steps = steps_of_both(flood.0, flood.1).await;
+            let share = steps.matches('q').count() as f64 / steps.len() as f64;
+            let longest_wait = STEP * steps.split('q').map(str::len).max().unwrap() as u32;
+            assert!((0.45..0.55).contains(&share), "{share} beside {flood:?}");
+            assert!(longest_wait <= 2 * TURN, "{longest_wait:?} beside {flood:?}");
+        }
+    }
+}
