@@ -62,6 +62,18 @@ The rows go after the marks, and the second mark is trimmed once they are all th
 A partition's offset must be known when its snapshot is added, and only nodes can read rows. So a clone from a backup copies its files twice: first as a temporary snapshot to read from.
 The other way was to add it at offset 2, and have the first open replay all the rows. librdkafka cannot write a record time of 0, so such a row is logged with 1 ms.
 
+A real job with a key-value, a window and a session store in six tasks, on a busy machine, with one broker and a debug build. `verify` agreed with both changelogs.
+
+| rows | files | `clone`, s | with `--never-on-rocksdb` |
+| --- | --- | --- | --- |
+| 180,000 | 28 MiB | 2.4 | 1.8 |
+| 1.8 million | 284 MiB | 8.8 | 2.0 |
+
+That is 270,000 rows or 44 MB a second, on one core of the command. So a terabyte would take six hours, and large jobs need the flag or a parallel command.
+
+**The snapshot before it took 9 s,** since the job had just stopped. Its last calls were still open, so the nodes took it to be told, and the command waited 8 s for an answer.
+Now it asks the log after 2.5 s whether the task is at rest.
+
 ## What the simulation found
 
 - An external reader was told that the store was dropped while a restore's manifest was on its way, in 10 of 58 seeds. It now waits.

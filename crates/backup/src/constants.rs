@@ -12,6 +12,8 @@ pub(crate) const MAX_TASKS_ASKING_THE_LOG: usize = 32;
 pub(crate) const OWNER_CALLS_WITHIN_MS: u32 = 600;
 /// How long an owner that was told has to take its snapshot, before it is asked anew.
 pub(crate) const OWNER_ANSWERS_WITHIN_MS: u32 = 8_000;
+/// After this long it is worth asking the log whether the task is at rest. An answer takes a flush.
+pub(crate) const OWNER_USUALLY_ANSWERS_WITHIN: Duration = Duration::from_millis(2500);
 /// What a failed command has taken is released after this long.
 pub(crate) const UNFINISHED_LIFETIME: Duration = Duration::from_secs(3600);
 

@@ -16,7 +16,8 @@ use tidemark_protocol::{Name, Offset, PartitionId, wire};
 use tokio::sync::Semaphore;
 
 use crate::constants::{
-    MAX_TASKS_ASKING_THE_LOG, OWNER_ANSWERS_WITHIN_MS, OWNER_CALLS_WITHIN_MS, UNFINISHED_LIFETIME,
+    MAX_TASKS_ASKING_THE_LOG, OWNER_ANSWERS_WITHIN_MS, OWNER_CALLS_WITHIN_MS,
+    OWNER_USUALLY_ANSWERS_WITHIN, UNFINISHED_LIFETIME,
 };
 use crate::job_snapshot::{JobSnapshot, for_all};
 
@@ -104,7 +105,11 @@ impl SnapshotTaker<'_> {
     ) -> Result<Parts, Error> {
         let (mut parts, deadline) = (Parts::new(), self.env.now() + self.timeout);
         loop {
-            let answers = self.ask_owners(&stores, label).await?;
+            let answers = tokio::select! {
+                biased;
+                answers = self.ask_owners(&stores, label) => answers?,
+                () = self.if_silent_at_rest(&stores, log_turns) => Parts::new(),
+            };
             parts.extend(
                 answers
                     .iter()
@@ -168,6 +173,21 @@ impl SnapshotTaker<'_> {
             .zip(states)
             .filter_map(|(store, it)| Some((store.clone(), it.snapshot?)))
             .collect())
+    }
+
+    /// An owner that has just stopped may seem to have been told, since its last call is still open. This ends
+    /// after a while if the snapshot needs no owner, and otherwise never.
+    async fn if_silent_at_rest(&self, stores: &[PartitionId], log_turns: &Semaphore) {
+        self.env.sleep(OWNER_USUALLY_ANSWERS_WITHIN).await;
+        let turn = log_turns.acquire().await;
+        let check = async {
+            let found = try_join_all(stores.iter().map(|it| self.client.describe(it))).await?;
+            self.cut_at_rest(stores, &found).await
+        };
+        if check.await.is_err() {
+            drop(turn);
+            std::future::pending().await
+        }
     }
 
     /// Fails as `Fenced` if the stores are behind the log or move, unless it `accepts_any` state.
