@@ -1,6 +1,8 @@
 //! Verifies, rebuilds and replays that race with an owner, with trimming and with log compaction.
 //! None may report corruption, or leave the store behind its log.
 
+#[path = "repair_races/dropped_snapshots.rs"]
+mod dropped_snapshots;
 #[path = "repair_races/empty_backups.rs"]
 mod empty_backups;
 #[expect(dead_code, reason = "these tests bring a log of their own")]
