@@ -8,7 +8,7 @@ use tidemark_protocol::{
     Timestamp, wire,
 };
 
-use crate::Checkpoint;
+use crate::{Checkpoint, Range};
 
 /// A transactional log with Kafka's meaning. It is the store's write-ahead log.
 #[async_trait]
@@ -53,6 +53,12 @@ pub trait Changelog: Send + Sync + 'static {
     /// there whose own timestamps have not expired.
     async fn key_time(&self, _partition: &PartitionId) -> Result<Option<KeyTime>, LogError> {
         Ok(None)
+    }
+
+    /// The keys that the log's records can have. An owner may keep rows of its own outside them, which
+    /// it can do without, so those are not compared with the log.
+    async fn logged_keys(&self, _partition: &PartitionId) -> Result<Range, LogError> {
+        Ok(Range::all())
     }
 
     /// Whether stream time decides which rows a partition shows. If not, any timestamp will do.

@@ -15,7 +15,7 @@ use crate::constants::{LOG_END_CHECKS, MAX_SUSPECT_KEYS};
 use crate::log_checks::KeyShare;
 use crate::log_reader::read_log;
 use crate::shared::Shared;
-use crate::{Changelog, Error, Range, Reader};
+use crate::{Changelog, Error, Reader};
 
 pub(super) struct KeyComparison<'a> {
     pub(super) client: &'a Shared,
@@ -76,7 +76,7 @@ impl KeyComparison<'_> {
         // Loaded first, since the owner may save one that is above the scan's offset.
         let checkpoint = log.checkpoint(partition).await?;
         let reader = Reader::new(client, partition.clone(), self.from, client.config.timeout);
-        let mut scan = reader.patient().scan(Range::all()).await?;
+        let mut scan = reader.patient().scan(log.logged_keys(partition).await?).await?;
         let scope = Scope::of_scan(client, log, partition, description).await?;
         share.keys.clear();
         while let Some(row) = scan.value.try_next().await? {

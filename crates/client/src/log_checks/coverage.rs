@@ -13,7 +13,7 @@ use super::key_share::KeyShare;
 use crate::constants::COVERAGE_BYTES;
 use crate::log_reader::read_log;
 use crate::shared::Shared;
-use crate::{Changelog, Error, Extent, Range, Reader};
+use crate::{Changelog, Error, Extent, Reader};
 
 /// A trimmed log does not cover a store that is too corrupt to be read.
 pub(crate) async fn is_covered(
@@ -40,7 +40,7 @@ pub(crate) async fn is_covered(
     let mut next = Some(KeyShare::first(COVERAGE_BYTES));
     while let Some(mut unlogged) = next {
         let scan = async {
-            let mut rows = reader.scan(Range::all()).await?.value;
+            let mut rows = reader.scan(log.logged_keys(partition).await?).await?.value;
             while let Some(row) = rows.try_next().await? {
                 unlogged.insert(xxh3_128(&row.key), key_time.map(|time| time(&row.key)));
             }

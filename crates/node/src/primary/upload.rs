@@ -20,6 +20,9 @@ use crate::refusals::refusal;
 /// The 64-bit prime of FNV.
 const DIGEST_FACTOR: u64 = 0x100_0000_01b3;
 
+/// The log's record, its entry in the owner's index, and the row that says what that index covers.
+const RECORDS_PER_OFFSET: u64 = 3;
+
 pub(super) struct Upload {
     /// The id of the owner's latest attempt.
     id: u64,
@@ -155,8 +158,8 @@ pub(super) fn add_part(
     }
     (upload.held, upload.spills_unasked) = (upload.sent, false);
     upload.record_count += records.len() as u64;
-    if upload.record_count > append.end.0 - append.start.0 {
-        return Err(Invalid::new("the segment holds more records than offsets").into());
+    if upload.record_count.div_ceil(RECORDS_PER_OFFSET) > append.end.0 - append.start.0 {
+        return Err(Invalid::new("the segment holds too many records for its offsets").into());
     }
     upload.in_memory.extend(primary.writer.batches(records, upload.stream_time));
     upload.stream_time = upload.stream_time.max(records.latest());

@@ -147,12 +147,11 @@ public final class Client implements AutoCloseable {
   }
 
   /** Whether {@code test} holds for the key of every durable row. It needs no open. */
-  public boolean allKeysMatch(Wire.Partition id, Description store, Predicate<byte[]> test) {
+  public boolean allKeysMatch(
+      Wire.Partition id, Description store, Range range, Predicate<byte[]> test) {
     var durable = Wire.StoreRead.newBuilder().setAtLeast(store.getDurable());
     durable.setIncarnation(store.getIncarnation());
-    return !StoredRows.scan(this, id, durable, Range.ALL)
-        .filter(row -> !test.test(row.key))
-        .hasNext();
+    return !StoredRows.scan(this, id, durable, range).filter(row -> !test.test(row.key)).hasNext();
   }
 
   public Snapshots snapshots() {

@@ -66,7 +66,10 @@ class DeadRowsTest {
       var id = owner.partition.state.id;
       var keys = new ArrayList<String>();
       owner.client.allKeysMatch(
-          id, owner.client.describe(id), key -> key[0] == 'k' && keys.add(new String(key)));
+          id,
+          owner.client.describe(id),
+          Range.ALL,
+          key -> key[0] == 'k' && keys.add(new String(key)));
       assertEquals(LIVE.stream().map(DeadRowsTest::key).toList(), keys);
     }
   }

@@ -26,8 +26,9 @@ public final class Main {
           times the client's --megabytes or more, and compares their output. --stores prints
           how much each store waited. With --equal-megabytes, both have that much memory in all
           and read a disk directly, and the state is 8 times that. The nodes need 342 or more.
-      move [--runs 3] [--megabytes 5000] [--by stop|kill]
-          Times a large task's move to a new instance, on Tidemark and on RocksDB.
+      move [--runs 3] [--megabytes 5000] [--by stop|kill] [--job NAME]
+          Times a large task's move to a new instance, on Tidemark and on RocksDB. With
+          --job it stops and moves that job of `operators`, on Tidemark alone.
           All three take [--dir DIR] [--only rocksdb|tidemark] [--java 'FLAGS'] [--node 'FLAGS'],
           and [PROPERTY=VALUE...] for Streams.
       audit [--seed 1] [--seconds 300] [--rate 2000] [--tasks 4] [--value-bytes 150]

@@ -1,5 +1,6 @@
 package dev.tidemark.example;
 
+import dev.tidemark.example.operators.Job;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +37,12 @@ final class MoveBenchmark {
   }
 
   static void run(List<String> words) throws Exception {
-    var options = new Options(words, "dir", "runs", "megabytes", "by", "only", "java", "node");
+    var options =
+        new Options(words, "dir", "job", "runs", "megabytes", "by", "only", "java", "node");
+    if (options.find("job").isPresent()) {
+      OperatorMoveBenchmark.run(Job.named(options.text("job")), options);
+      return;
+    }
     int cards = (int) (options.number("megabytes", 5000) * 1_000_000L / ROW_BYTES);
     try (var cluster =
         new LocalCluster(LocalCluster.folder(options), LocalCluster.Plan.timed(options, ""))) {

@@ -70,14 +70,14 @@ public final class TidemarkStores {
   public static WindowBytesStoreSupplier persistentWindowStore(
       String name, Duration retention, Duration windowSize, boolean retainDuplicates) {
     var stock = Stores.persistentWindowStore(name, retention, windowSize, retainDuplicates);
-    return windows(stock, false, false);
+    return new WindowSupplier(windowSpec(stock, false), stock);
   }
 
   public static WindowBytesStoreSupplier persistentTimestampedWindowStore(
       String name, Duration retention, Duration windowSize, boolean retainDuplicates) {
     var stock =
         Stores.persistentTimestampedWindowStore(name, retention, windowSize, retainDuplicates);
-    return windows(stock, true, false);
+    return new WindowSupplier(windowSpec(stock, true), stock);
   }
 
   public static SessionBytesStoreSupplier persistentSessionStore(String name, Duration retention) {
@@ -86,8 +86,12 @@ public final class TidemarkStores {
 
   public static WindowBytesStoreSupplier windows(
       WindowBytesStoreSupplier stock, boolean timestamped, boolean emitsFinal) {
-    var spec = spec(stock.name(), RowLayout.WINDOW, timestamped, stock.retentionPeriod());
-    return new WindowSupplier(spec.withEmitsFinal(emitsFinal), stock);
+    var spec = windowSpec(stock, timestamped).withEmitsFinal(emitsFinal).withIsOfDsl(true);
+    return new WindowSupplier(spec, stock);
+  }
+
+  private static StoreSpec windowSpec(WindowBytesStoreSupplier stock, boolean timestamped) {
+    return spec(stock.name(), RowLayout.WINDOW, timestamped, stock.retentionPeriod());
   }
 
   static SessionBytesStoreSupplier sessions(SessionBytesStoreSupplier stock) {

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.DevCluster;
+import dev.tidemark.client.RecordPacker;
 import dev.tidemark.streams.prefetch.ThreadPrefetch;
 import dev.tidemark.streams.thread.InputGate;
 import dev.tidemark.streams.thread.ThreadContext;
@@ -50,8 +51,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * The scan that finds the windows which close next is made between polls. Within a transaction, a
- * large store's would time out and start over for ever. These count the requests, not their time.
+ * A task that emits on close reads little of its store after a move. If the store has no index by
+ * time, it is scanned between polls: within a transaction, a large store's scan would time out and
+ * start over for ever. These count the requests, not their time.
  */
 class EmissionAfterMoveTest {
   /** A scan needs about one request for each five of them. */
@@ -73,6 +75,11 @@ class EmissionAfterMoveTest {
   private boolean closesByHeartbeat;
   private String closingValue = "v";
   private long requestsBefore;
+
+  /** The move includes a rebuild, which leaves the store without its index. */
+  private boolean isRebuilt = true;
+
+  private long requestsSinceMove;
 
   /** Passes records on. If it is told to, it makes the record "closer" itself, in a punctuator. */
   private final class Heartbeat extends ContextualFixedKeyProcessor<String, String, String> {
@@ -110,11 +117,11 @@ class EmissionAfterMoveTest {
           case "sessions" ->
               keys.windowedBy(SessionWindows.ofInactivityGapAndGrace(ofMinutes(1), ofHours(1)))
                   .emitStrategy(onClose)
-                  .reduce((old, value) -> value);
+                  .reduce((old, value) -> value, Materialized.as("s"));
           case "sliding" ->
               keys.windowedBy(SlidingWindows.ofTimeDifferenceAndGrace(ofMinutes(1), ofHours(1)))
                   .emitStrategy(onClose)
-                  .reduce((old, value) -> value);
+                  .reduce((old, value) -> value, Materialized.as("s"));
           case "named" ->
               minutes.emitStrategy(onClose).reduce((old, value) -> value, Materialized.as(named));
           default ->
@@ -167,6 +174,12 @@ class EmissionAfterMoveTest {
     try (var instance = start(kind)) {
       instance.await("the input", () -> Broker.committed(job + "-seen").size() == sent);
     }
+    if (isRebuilt) {
+      Commands.run(
+          "rebuild " + job + "/s." + (kind.equals("sessions") ? "session" : "window") + "/0",
+          0,
+          "is rebuilt");
+    }
     isHeartbeatDue.set(closesByHeartbeat);
     if (!closesByHeartbeat) {
       send(CLOSING_TIME, "closer", "v");
@@ -174,9 +187,25 @@ class EmissionAfterMoveTest {
     try (var instance = start(kind)) {
       moved.complete(instance);
       instance.await("the emission", () -> Broker.committed(job + "-seen").size() > sent);
+      requestsSinceMove = instance.total("cache-miss-total");
     }
     assertEquals(
         closing, Broker.committed(job + "-out").stream().map(ConsumerRecord::key).toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sessions", "tumbling", "sliding"})
+  void aStoreWithAnIndexIsNotScannedAtAllAndAgreesWithItsChangelog(String kind) {
+    isRebuilt = false;
+    moveAndEmit(kind, List.of("first"));
+    assertTrue(requestsSinceMove < FEW_REQUESTS, "it made " + requestsSinceMove + " requests");
+    Commands.run("verify " + job, 0, "1 agree with the log");
+  }
+
+  @Test
+  void withAnIndexTheSecondAttemptLooksNoRowUpEither() {
+    isRebuilt = false;
+    theSecondAttemptAtLargeRowsLooksNoneUp("sessions");
   }
 
   @ParameterizedTest
@@ -295,7 +324,7 @@ class EmissionAfterMoveTest {
   }
 
   @Test
-  void anIndexThatRunsOutIsFilledAgainInStepsWhileTheInputWaits() {
+  void keysThatRunOutAreScannedForAgainInStepsWhileTheInputWaits() {
     var stock = new RocksDbTimeOrderedSessionBytesStoreSupplier("s", HOUR_MS, true);
     var builder =
         Stores.sessionStoreBuilder(
@@ -303,7 +332,10 @@ class EmissionAfterMoveTest {
     Map<String, Object> settings = Map.of(TidemarkConfig.MEMORY_BYTES, 1 << 20);
     try (var thread = new FakeStreamThread(job, new MemoryChangelog(), settings)) {
       var store = thread.start(builder.build());
-      // Their keys would fill the index four times.
+      var tooLongForTheIndex = "k".repeat(RecordPacker.MAX_KEY_BYTES - 20);
+      store.put(new Windowed<>(tooLongForTheIndex, new SessionWindow(0, 0)), "v");
+      store.remove(new Windowed<>(tooLongForTheIndex, new SessionWindow(0, 0)));
+      // Their keys would fill the scan's memory four times.
       int seconds = 1000;
       for (long time = 0; time < 1000L * seconds; time += 1000) {
         var key = time + "k".repeat(1000);

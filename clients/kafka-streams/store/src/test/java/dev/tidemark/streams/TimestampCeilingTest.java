@@ -1,12 +1,11 @@
 package dev.tidemark.streams;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static dev.tidemark.streams.Commands.run;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.DevCluster;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -61,14 +60,6 @@ class TimestampCeilingTest {
     Broker.PRODUCER.send(new ProducerRecord<>(in, key, "" + start));
     instance.await("an answer", () -> Broker.committed(out).size() > before);
     return Broker.committed(out).get(before).value();
-  }
-
-  private void run(String command, int code, String saying) throws Exception {
-    var args = new ArrayList<>(List.of((DevCluster.binary() + " " + command).split(" ")));
-    args.addAll(List.of("--nodes", DevCluster.shared().nodes().get(0), "--kafka", Broker.ADDRESS));
-    var process = new ProcessBuilder(args).redirectErrorStream(true).start();
-    var said = new String(process.getInputStream().readAllBytes(), UTF_8);
-    assertTrue(process.waitFor() == code && said.contains(saying), said);
   }
 
   @Test

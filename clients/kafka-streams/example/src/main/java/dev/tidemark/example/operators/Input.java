@@ -46,13 +46,18 @@ public record Input(int cards, long seed) {
 
   /** Fills the job's topics. */
   public void send(String kafka, Job job) throws IOException {
+    send(kafka, job, 0, events());
+  }
+
+  /** Sends only the events of these numbers. */
+  public void send(String kafka, Job job, int from, int until) throws IOException {
     Map<String, Object> settings =
         Map.of("bootstrap.servers", kafka, "batch.size", 256 << 10, "linger.ms", 20);
     try (var producer =
         new KafkaProducer<>(settings, new StringSerializer(), new ByteArraySerializer())) {
       for (int side = 0; side < job.topics().size(); side++) {
-        var random = new SplittableRandom(seed + side);
-        for (int id = 0; id < events(); id++) {
+        var random = new SplittableRandom(seed + side + from);
+        for (int id = from; id < until; id++) {
           long card = id < cards ? (id + side * (cards / 3L)) * SHUFFLE % cards : draw(random);
           // Two topics never have the same time, so the order between them is fixed.
           long time = (START_MS + ROUND_MS * id / cards - random.nextInt(DISORDER_MS)) / 2 * 2;

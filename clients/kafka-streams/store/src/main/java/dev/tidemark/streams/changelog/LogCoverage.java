@@ -55,7 +55,10 @@ public record LogCoverage(
       var share = logged;
       long streamTime = readKeys(store, access.log.extent(changelog), share);
       if (!access.client.allKeysMatch(
-          id, store, key -> !share.lacks(key) || hasExpired(key, streamTime, emitsFrom))) {
+          id,
+          store,
+          spec.layout().loggedKeys(),
+          key -> !share.lacks(key) || hasExpired(key, streamTime, emitsFrom))) {
         return false;
       }
       logged = share.next();
@@ -119,7 +122,10 @@ public record LogCoverage(
     return takenIsPut.isEmpty()
         || (!takenIsPut.containsValue(true)
             && access.client.allKeysMatch(
-                id, store, key -> !takenIsPut.containsKey(Bytes.wrap(key))));
+                id,
+                store,
+                spec.layout().loggedKeys(),
+                key -> !takenIsPut.containsKey(Bytes.wrap(key))));
   }
 
   private void forEachRecord(long from, long until, Consumer<ConsumerRecord<byte[], byte[]>> each) {

@@ -29,6 +29,7 @@ public final class Replay {
   private final HeldSegments held;
   private final DeleteRetention retention;
   private final LogEnd logEnd;
+  private final TimeIndex index;
 
   /** The log has been read up to here, and has no committed record that the partition lacks. */
   private volatile long readUntil;
@@ -44,7 +45,8 @@ public final class Replay {
       ZombieRepair repair,
       HeldSegments held,
       DeleteRetention retention,
-      LogEnd logEnd) {
+      LogEnd logEnd,
+      TimeIndex index) {
     this.owned = owned;
     partition = owned.partition;
     this.zombies = zombies;
@@ -52,6 +54,7 @@ public final class Replay {
     this.held = held;
     this.retention = retention;
     this.logEnd = logEnd;
+    this.index = index;
   }
 
   /** Until the open has ended, no verifier releases held segments, and no key is logged again. */
@@ -195,12 +198,14 @@ public final class Replay {
           checkSize(record.offset(), key, value);
           partition.put(key, value, timestamp);
           records.add(key, value, timestamp);
+          index.add(records, key, value != null, timestamp);
           partition.counters().replayedRecords.increment();
         }
         end = record.offset() + 1;
       }
       if (end > start) {
         retention.checkPace(start);
+        index.seal(records, end);
         partition.commit(end, false, records);
         repair.releaseIfRelogged();
         logEnd.noteActive();

@@ -33,6 +33,7 @@ public final class SegmentCommitter {
   private final ZombieRecords zombies;
   private final HeldSegments held;
   private final LogEnd logEnd;
+  private final TimeIndex index;
   private final RecordPacker sent = new RecordPacker();
 
   private final AckedOffsets ackedOffsets = new AckedOffsets();
@@ -51,12 +52,14 @@ public final class SegmentCommitter {
   /** Where the open transaction's segment starts. */
   private long sendsFrom;
 
-  SegmentCommitter(OwnedLog owned, ZombieRecords zombies, HeldSegments held, LogEnd logEnd) {
+  SegmentCommitter(
+      OwnedLog owned, ZombieRecords zombies, HeldSegments held, LogEnd logEnd, TimeIndex index) {
     this.owned = owned;
     partition = owned.partition;
     this.zombies = zombies;
     this.held = held;
     this.logEnd = logEnd;
+    this.index = index;
   }
 
   public void put(byte[] key, byte[] value, long timestamp) {
@@ -109,6 +112,7 @@ public final class SegmentCommitter {
     written = true;
     var value = RowLayout.stamp(record.timestamp(), record.value());
     sent.add(key, value, timestamp);
+    index.add(sent, key, value != null, timestamp);
     unsent -= digest(key, value);
     int send = sends++;
     return (metadata, error) -> {
@@ -206,6 +210,7 @@ public final class SegmentCommitter {
           known = run.until();
           logEnd.markerDue = false;
         }
+        index.seal(sent, known + (owned.transactional ? 1 : 0));
         partition.commit(known, owned.transactional, sent);
       } catch (Failure failure) {
         partition.fail(failure);

@@ -5,13 +5,15 @@ import dev.tidemark.streams.changelog.Changelogs.Extent;
 import dev.tidemark.streams.fencing.ProducerIdentity;
 import dev.tidemark.streams.fencing.WriterHeader;
 import dev.tidemark.streams.fencing.ZombieRecords;
+import dev.tidemark.streams.rows.StoreSpec;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.TopicPartition;
 
 /**
  * Turns one changelog partition's committed records into an owned partition's segments, for one
- * open. It has four parts: the owner's {@link #commits}, the {@link #replay} of earlier records,
- * the {@link GapCheck} for other writers' records, and the {@link #repair} after a zombie.
+ * open. It has five parts: the owner's {@link #commits}, the {@link #replay} of earlier records,
+ * the {@link GapCheck} for other writers' records, the {@link #repair} after a zombie, and the
+ * {@link #index} by time.
  */
 public final class SegmentFeeder {
   public final Partition partition;
@@ -20,6 +22,7 @@ public final class SegmentFeeder {
   public final SegmentCommitter commits;
   public final Replay replay;
   public final ZombieRepair repair;
+  public final TimeIndex index;
 
   /** Null with transactions, and if the brokers are too old for it. The open sets it. */
   public volatile ProducerIdentity identity;
@@ -35,7 +38,8 @@ public final class SegmentFeeder {
   /**
    * @param onLogCompaction tells the store that log compaction was turned on after its open
    */
-  SegmentFeeder(OwnedLog owned, RetentionCheckpoint checkpoint, Runnable onLogCompaction) {
+  SegmentFeeder(
+      OwnedLog owned, StoreSpec spec, RetentionCheckpoint checkpoint, Runnable onLogCompaction) {
     this.owned = owned;
     partition = owned.partition;
     changelog = owned.changelog;
@@ -45,9 +49,10 @@ public final class SegmentFeeder {
     held = new HeldSegments(partition);
     var logEnd = new LogEnd();
     retention = new DeleteRetention(owned, logEnd, checkpoint, onLogCompaction);
-    commits = new SegmentCommitter(owned, zombies, held, logEnd);
+    index = new TimeIndex(owned, spec);
+    commits = new SegmentCommitter(owned, zombies, held, logEnd, index);
     repair = new ZombieRepair(owned, zombies, held, commits);
-    replay = new Replay(owned, zombies, repair, held, retention, logEnd);
+    replay = new Replay(owned, zombies, repair, held, retention, logEnd, index);
     gaps = new GapCheck(owned, zombies, held, logEnd, commits, repair, replay, retention);
   }
 

@@ -341,7 +341,8 @@ public record StoreOpener(
             partition,
             extent);
     var feeder =
-        new SegmentFeeder(owned, checkpoint, () -> noteLogCompaction(partition.epoch(), extent));
+        new SegmentFeeder(
+            owned, spec, checkpoint, () -> noteLogCompaction(partition.epoch(), extent));
     feeder.replay.deadline = access.openDeadline.get();
     return feeder;
   }

@@ -1,6 +1,7 @@
 package dev.tidemark.streams.rows;
 
 import dev.tidemark.client.Failure;
+import dev.tidemark.client.Range;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -35,6 +36,11 @@ public enum RowLayout {
   public String storeName(String name) {
     boolean looksTimed = this == KEY_VALUE && name.matches(".*\\.(window|session)(\\.kv)*");
     return name + (looksTimed ? ".kv" : ending);
+  }
+
+  /** The keys of the rows that a changelog's records stand for. {@link IndexRows} lie below. */
+  public Range loggedKeys() {
+    return this == KEY_VALUE ? Range.ALL : new Range(new byte[] {0, 1}, null);
   }
 
   /** The row's key for the key of a changelog's record. */

@@ -9,7 +9,7 @@ import dev.tidemark.client.Wire.Settings;
  * @param retentionMs Kafka's, for windows and sessions. A key-value store's is {@code RowExpiry}'s,
  *     or 0
  * @param emitsFinal whether the DSL has said that it emits the windows or sessions as they close
- * @param isOfDsl for sessions, whether the DSL has asked for it, and so would have said that
+ * @param isOfDsl whether the DSL has asked for it, and so would have said that
  */
 public record StoreSpec(
     String name,
@@ -30,6 +30,11 @@ public record StoreSpec(
 
   public StoreSpec withIsOfDsl(boolean isOfDsl) {
     return new StoreSpec(name, layout, timestamped, retentionMs, emitsFinal, isOfDsl);
+  }
+
+  /** Whether it may emit on close: with a supplier of the job's own, only an emission tells. */
+  public boolean mayEmitFinal() {
+    return emitsFinal || (layout != RowLayout.KEY_VALUE && !isOfDsl);
   }
 
   /** For a store that does not exist yet. It keeps expired rows for as long as RocksDB may. */

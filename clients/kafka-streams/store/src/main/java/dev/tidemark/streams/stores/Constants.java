@@ -15,20 +15,23 @@ final class Constants {
   /** A scan keeps about this much of its rows to put them in order, and as much of one key's. */
   static final long REORDERED_BYTES = 1 << 20;
 
-  /** The indexes by time share 1/4 of the worker's memory. */
+  /** All {@link TimeScan}s share 1/4 of the worker's memory. */
   static final int INDEX_MEMORY_SHARE = 4;
 
-  /** An index is filled again once 1/4 of its keys is left. */
+  /** One is filled again once 1/4 of its keys is left. */
   static final int INDEX_REFILL_SHARE = 4;
 
-  /** Between two polls, an index reads at most this many pages. */
+  /** Between two polls, it reads at most this many pages. */
   static final int PAGES_PER_INDEX_STEP = 16;
 
-  /** An index has this many buckets for a store's retention. */
+  /** It has this many buckets for a store's retention. */
   static final int TIME_BUCKETS = 1024;
 
-  /** The rows of an index's keys are read this many at a time, or a whole bucket. */
+  /** Rows that close are looked up this many at a time, or a whole bucket. */
   static final int KEYS_PER_LOOKUP = 8192;
+
+  /** Between two polls, only this many. */
+  static final int KEYS_PER_STEP = 256;
 
   /** The read buffer of each sorted run of {@link DueRows}. They share its memory. */
   static final int MIN_RUN_BUFFER_BYTES = 256;

@@ -113,7 +113,7 @@ public abstract class RemoteStore implements StateStore {
   }
 
   /** Frees what {@link #prepare} has made. */
-  void dropIndex() {}
+  void dropPrepared() {}
 
   @Override
   public final String name() {
@@ -153,7 +153,7 @@ public abstract class RemoteStore implements StateStore {
     var closing = ownership;
     ownership = null;
     open = false;
-    dropIndex();
+    dropPrepared();
     if (closing != null && lookahead == null) {
       CheckpointFiles.noteClose(context, spec);
       closing.close();

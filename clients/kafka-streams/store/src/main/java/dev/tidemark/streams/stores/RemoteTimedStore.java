@@ -11,9 +11,7 @@ import dev.tidemark.streams.rows.RowLayout;
 import dev.tidemark.streams.rows.StoreSpec;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.metrics.Sensor;
 import org.apache.kafka.common.utils.Bytes;
 import org.apache.kafka.streams.processor.StateStore;
@@ -23,9 +21,6 @@ import org.apache.kafka.streams.processor.internals.metrics.TaskMetrics;
 
 /** What window and session stores have in common: rows by key and then time, which expire. */
 abstract class RemoteTimedStore extends RemoteStore {
-  /** In {@link #emittedUntil}: the next attempt does without a disk. */
-  private static final long FILE_FAILED = -1;
-
   private final DslCalls dslCalls = new DslCalls();
   private Sensor dropped;
 
@@ -33,7 +28,7 @@ abstract class RemoteTimedStore extends RemoteStore {
   private long observed = -1;
 
   /** Null until the task reads rows by their times. */
-  private TimeIndex index;
+  private RowsByTime byTime;
 
   /** Null until the task reads or writes a late row. */
   private LateRows lateRows;
@@ -173,8 +168,8 @@ abstract class RemoteTimedStore extends RemoteStore {
 
   private void noteWrite(byte[] rowKey, byte[] value) {
     try {
-      if (index != null) {
-        index.add(rowKey, stamped(value));
+      if (byTime != null) {
+        byTime.noteWrite(rowKey, stamped(value));
       }
     } catch (Failure failure) {
       throw ownership().readFailed(failure);
@@ -211,7 +206,9 @@ abstract class RemoteTimedStore extends RemoteStore {
     checkKept(start, to);
     var range =
         new Range(
-            keyFrom == null ? new byte[0] : RowLayout.bound(keyFrom.get(), start),
+            keyFrom == null
+                ? spec.layout().loggedKeys().start()
+                : RowLayout.bound(keyFrom.get(), start),
             keyTo == null ? null : RowLayout.bound(keyTo.get(), to + 1));
     return RowIterator.lazy(() -> withoutDropped(scan(range, start, to, reverse), start));
   }
@@ -239,64 +236,39 @@ abstract class RemoteTimedStore extends RemoteStore {
   /** For the task: all rows of these times, in the order of {@link RowLayout#timeOrder}. */
   final RowIterator rowsByTime(long from, long to) {
     checkKept(from, to);
-    return read(
-        rows -> {
-          if (index == null || index.partition != feeder().partition || !index.canRead(from)) {
-            replaceIndex(from);
-          }
-          if (isOperator() && to >= 0) {
-            emittedUntil().merge(ownership().changelog, to, Math::max);
-          }
-          return withoutDropped(index.rows(from, to), from);
-        });
+    return read(rows -> withoutDropped(byTime(from).rows(from, to, isOperator()), from));
   }
 
-  private Map<TopicPartition, Long> emittedUntil() {
-    return ownership().threadContext.worker.emittedUntil;
-  }
-
-  /** An emission beyond {@code from} has not committed, so the new index keeps its rows. */
-  private void replaceIndex(long from) {
-    dropIndex();
-    var changelog = ownership().changelog;
-    var until = emittedUntil().get(changelog);
-    boolean hasFileFailed = until != null && until == FILE_FAILED;
-    index =
-        new TimeIndex(
-            feeder().partition,
-            spec,
-            ownership().threadContext.worker,
-            from,
-            until == null ? -1 : until,
-            hasFileFailed ? null : context.stateDir().toPath(),
-            () -> emittedUntil().put(changelog, FILE_FAILED));
+  /** For this open of the store, whose first read by time is to start at {@code from}. */
+  private RowsByTime byTime(long from) {
+    if (byTime == null || byTime.feeder != feeder()) {
+      dropPrepared();
+      var worker = ownership().threadContext.worker;
+      byTime = new RowsByTime(feeder(), spec, worker, context.stateDir().toPath(), from);
+    }
+    return byTime;
   }
 
   @Override
   final boolean prepare(long deadline) {
-    if (index != null && index.partition.failure() != null) {
-      dropIndex();
+    if (byTime != null && byTime.feeder.partition.failure() != null) {
+      dropPrepared();
     }
-    // Until the task runs it may replay, which the index would not see.
+    // Until the task runs it may replay, which a scan would not see.
     if (!ownership().needsIndex() || ownership().openFeeder() == null || !isRunning()) {
       return true;
     }
-    return read(
-        rows -> {
-          if (index == null || index.partition != feeder().partition) {
-            // The DSL commits this with its input.
-            var closed = context.processorMetadataForKey(name());
-            replaceIndex(closed == null ? 0 : Math.max(0, closed - closesAfterMs()));
-          }
-          return index.prepare(deadline);
-        });
+    // The DSL commits this with its input.
+    var closed = byTime == null ? context.processorMetadataForKey(name()) : null;
+    long from = closed == null ? 0 : Math.max(0, closed - closesAfterMs());
+    return read(rows -> byTime(from).prepare(deadline));
   }
 
   @Override
-  final void dropIndex() {
-    if (index != null) {
-      index.retire();
-      index = null;
+  final void dropPrepared() {
+    if (byTime != null) {
+      byTime.close();
+      byTime = null;
     }
   }
 

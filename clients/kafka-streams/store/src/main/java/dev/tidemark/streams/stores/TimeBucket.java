@@ -8,7 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * The keys of a short span of time in a {@link TimeIndex}. Each is packed as its length, the user's
+ * The keys of a short span of time in a {@link TimeScan}. Each is packed as its length, the user's
  * key, and its two numbers as differences: the more fit, the fewer scans are needed.
  */
 final class TimeBucket {

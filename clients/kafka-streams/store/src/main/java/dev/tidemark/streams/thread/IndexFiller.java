@@ -8,7 +8,7 @@ import java.util.List;
 import org.apache.kafka.streams.processor.internals.InternalProcessorContext;
 
 /**
- * Fills one stream thread's {@code TimeIndex}es, a step at each poll. Meanwhile nothing may emit,
+ * Fills one stream thread's {@code TimeScan}s, a step at each poll. Meanwhile nothing may emit,
  * since that would finish the scan within a transaction. So the thread takes no input, and the
  * punctuators of those tasks wait.
  */

@@ -39,7 +39,7 @@ public final class WorkerContext implements AutoCloseable {
   /** Those of {@code UnloggedStores}, if Streams would erase them. */
   public volatile Set<Integer> unloggedSubtopologies = Set.of();
 
-  /** The partitions that have a {@code TimeIndex}, which share its memory. */
+  /** The partitions that have a {@code TimeScan}, which share its memory. */
   public final Set<Partition> indexed = ConcurrentHashMap.newKeySet();
 
   /**

@@ -7,9 +7,7 @@ import static dev.tidemark.streams.stores.Constants.PAGES_PER_INDEX_STEP;
 import static dev.tidemark.streams.stores.Constants.TIME_BUCKETS;
 
 import dev.tidemark.client.Failure;
-import dev.tidemark.client.PageCursor;
 import dev.tidemark.client.Partition;
-import dev.tidemark.client.Range;
 import dev.tidemark.client.Row;
 import dev.tidemark.client.RowIterator;
 import dev.tidemark.streams.rows.RowLayout;
@@ -23,8 +21,9 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /**
- * The keys of the windows or sessions that close next, by their times. Rows are stored by key, so
- * without it the whole store would be scanned each time that some are emitted.
+ * The keys of the windows or sessions that close next, by their times, in memory. It is for rows
+ * that the store's index by time lacks: without it, the whole store would be scanned each time that
+ * some of those are emitted.
  *
  * <p>One scan fills it, and writes keep it complete. When it is full it drops the keys of its
  * latest times, which another scan brings back when their turn comes. Deletes are not noted: each
@@ -35,8 +34,24 @@ import java.util.function.Supplier;
  * transaction, and so may its lookups. The next attempt finds its {@link DueRows}. Those also take
  * the place of a first bucket whose keys alone do not fit.
  */
-final class TimeIndex {
-  final Partition partition;
+final class TimeScan {
+  /** It is for the rows up to {@code until}, and keeps those up to {@code dueUntil} whole. */
+  record Times(long from, long dueUntil, long until) {}
+
+  /** Where many whole rows are kept, or null to do without, and whom to tell if that fails. */
+  record Disk(Path folder, Runnable onFailure) {}
+
+  /** Has all rows of its times, and may have others. */
+  interface Source {
+    /** Gives null at the end. Each page has the rows as they are when it is read. */
+    Supplier<RowIterator> pages();
+  }
+
+  /** The latest time that it is for. */
+  final long until;
+
+  private final Partition partition;
+  private final Source source;
   private final RowLayout layout;
   private final long bucketMs;
   private final WorkerContext worker;
@@ -51,7 +66,7 @@ final class TimeIndex {
 
   private int openIterators;
 
-  /** Its store has another index, or none. */
+  /** Its store has another, or none. */
   private boolean isRetired;
 
   /** A scan is under way for the keys of the first bucket. */
@@ -61,7 +76,7 @@ final class TimeIndex {
   private boolean spillsFirst;
 
   /** Null unless a scan is under way. */
-  private PageCursor scan;
+  private Supplier<RowIterator> scan;
 
   /** The most that {@link #bytesAhead} has been since the last scan. */
   private long peakBytes;
@@ -75,24 +90,24 @@ final class TimeIndex {
   /** Is told that the file of {@link #dueRows} has failed. */
   private final Runnable onFileFailure;
 
-  /** Rows up to {@code dueUntil} are kept whole, in {@code folder} if they are many. */
-  TimeIndex(
+  TimeScan(
       Partition partition,
       StoreSpec spec,
       WorkerContext worker,
-      long from,
-      long dueUntil,
-      Path folder,
-      Runnable onFileFailure) {
-    this.onFileFailure = onFileFailure;
+      Times times,
+      Source source,
+      Disk disk) {
     this.partition = partition;
     this.worker = worker;
-    this.from = from;
-    this.folder = folder;
+    this.source = source;
+    from = times.from;
+    until = times.until;
+    folder = disk.folder;
+    onFileFailure = disk.onFailure;
     layout = spec.layout();
     bucketMs = Math.max(1, spec.retentionMs() / TIME_BUCKETS);
-    if (dueUntil > from) {
-      keepRows(dueUntil);
+    if (times.dueUntil > from) {
+      keepRows(times.dueUntil);
     }
     worker.indexed.removeIf(other -> other.failure() != null);
     worker.indexed.add(partition);
@@ -120,7 +135,7 @@ final class TimeIndex {
         throw fileFailed(e);
       }
       report();
-    } else if (time >= from && stamped != null) {
+    } else if (time >= from && time <= until && stamped != null) {
       var bucket = buckets.computeIfAbsent(time / bucketMs, none -> new TimeBucket(layout, time));
       sizeBytes -= bucket.sizeBytes();
       bucket.add(key);
@@ -169,7 +184,9 @@ final class TimeIndex {
 
   private void report() {
     reportedBytes = sizeBytes;
-    partition.setIndexBytes(sizeBytes + (dueRows == null ? 0 : dueRows.sizeBytes()));
+    if (!isRetired) {
+      partition.setIndexBytes(sizeBytes + (dueRows == null ? 0 : dueRows.sizeBytes()));
+    }
   }
 
   /**
@@ -207,13 +224,13 @@ final class TimeIndex {
     buckets.clear();
     sizeBytes = 0;
     report();
-    scan = partition.pages(Range.ALL);
+    scan = source.pages();
   }
 
   private void scanPage() {
-    var page = scan.next();
+    var page = scan.get();
     if (page != null) {
-      page.forEach(row -> add(row.key, row.value));
+      page.forEachRemaining(row -> add(row.key, row.value));
       return;
     }
     var first = due(Long.MAX_VALUE);
@@ -294,6 +311,8 @@ final class TimeIndex {
   /** Frees the file, if there is one, as soon as no iterator needs it. */
   void retire() {
     isRetired = true;
+    worker.indexed.remove(partition);
+    partition.setIndexBytes(0);
     if (openIterators == 0) {
       dropDueRows();
     }
@@ -350,10 +369,10 @@ final class TimeIndex {
   }
 
   private Supplier<RowIterator> pagesOf(long time) {
-    var pages = partition.pages(Range.ALL);
+    var pages = source.pages();
     return () -> {
-      var page = pages.next();
-      return page == null ? null : RowIterator.of(page).filter(row -> layout.time(row.key) == time);
+      var page = pages.get();
+      return page == null ? null : page.filter(row -> layout.time(row.key) == time);
     };
   }
 }

@@ -31,17 +31,17 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Rows that are read by their times agree with a map, however few keys the index has room for. */
-class TimeIndexTest {
+/** Rows that are read by their times agree with a map, however little memory there is. */
+class RowsByTimeTest {
   private static final Duration RETENTION = Duration.ofSeconds(200);
   private static final int WRITES = 20_000;
 
   /** How far behind the newest row those are that get emitted. */
   private static final long LAG_MS = 8000;
 
-  private record Key(long time, long start, String name) {}
+  record Key(long time, long start, String name) {}
 
-  private interface Store {
+  interface Store {
     void put(Key key, String value);
 
     KeyValueIterator<Windowed<String>, String> between(long from, long to);
@@ -84,35 +84,47 @@ class TimeIndexTest {
     var supplier = TidemarkStores.windows(stock, false, true);
     var builder = Stores.windowStoreBuilder(supplier, Serdes.String(), Serdes.String());
     var windows = thread.start((isCached ? builder.withCachingEnabled() : builder).build());
-    return new Store() {
-      @Override
-      public void put(Key key, String value) {
-        windows.put(key.name, value, key.time);
-      }
+    return prepared(
+        thread,
+        new Store() {
+          @Override
+          public void put(Key key, String value) {
+            windows.put(key.name, value, key.time);
+          }
 
-      @Override
-      public KeyValueIterator<Windowed<String>, String> between(long from, long to) {
-        return windows.fetchAll(from, to);
-      }
-    };
+          @Override
+          public KeyValueIterator<Windowed<String>, String> between(long from, long to) {
+            return windows.fetchAll(from, to);
+          }
+        });
   }
 
-  private static Store sessions(FakeStreamThread thread) {
+  private Store sessions(FakeStreamThread thread) {
     var supplier = TidemarkStores.persistentSessionStore("s", RETENTION);
     var sessions =
         thread.start(
             Stores.sessionStoreBuilder(supplier, Serdes.String(), Serdes.String()).build());
-    return new Store() {
-      @Override
-      public void put(Key key, String value) {
-        sessions.put(new Windowed<>(key.name, new SessionWindow(key.start, key.time)), value);
-      }
+    return prepared(
+        thread,
+        new Store() {
+          @Override
+          public void put(Key key, String value) {
+            sessions.put(new Windowed<>(key.name, new SessionWindow(key.start, key.time)), value);
+          }
 
-      @Override
-      public KeyValueIterator<Windowed<String>, String> between(long from, long to) {
-        return sessions.findSessions(from, to);
-      }
-    };
+          @Override
+          public KeyValueIterator<Windowed<String>, String> between(long from, long to) {
+            return sessions.findSessions(from, to);
+          }
+        });
+  }
+
+  /**
+   * Starts the index, which a supplier of the job's own would do only at its first read by time.
+   */
+  Store prepared(FakeStreamThread thread, Store store) {
+    thread.ownership().openFeeder().index.start();
+    return store;
   }
 
   @ParameterizedTest

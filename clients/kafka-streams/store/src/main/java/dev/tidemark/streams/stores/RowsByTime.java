@@ -1,0 +1,143 @@
+package dev.tidemark.streams.stores;
+
+import static dev.tidemark.streams.stores.Constants.KEYS_PER_LOOKUP;
+import static dev.tidemark.streams.stores.Constants.KEYS_PER_STEP;
+
+import dev.tidemark.client.Partition;
+import dev.tidemark.client.RowIterator;
+import dev.tidemark.streams.changelog.SegmentFeeder;
+import dev.tidemark.streams.changelog.TimeIndex;
+import dev.tidemark.streams.rows.IndexRows;
+import dev.tidemark.streams.rows.StoreSpec;
+import dev.tidemark.streams.thread.WorkerContext;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Reads windows or sessions in the order in which they close, for one open of their store. Only the
+ * stream thread uses it.
+ *
+ * <p>It reads their keys from the {@link TimeIndex}, and looks them up. A {@link TimeScan} serves
+ * the earliest times in two cases: they are from before the index began, or their emission has
+ * failed to commit on this instance.
+ */
+final class RowsByTime {
+  /** In {@link WorkerContext#emittedUntil}: the next attempt does without a disk. */
+  private static final long FILE_FAILED = -1;
+
+  final SegmentFeeder feeder;
+  private final Partition partition;
+  private final StoreSpec spec;
+  private final WorkerContext worker;
+  private final Path folder;
+
+  /** How far an emission had asked before this open, or -1 once a read has started there. */
+  private long attemptedUntil;
+
+  /** Null unless it is needed. */
+  private TimeScan scan;
+
+  /** The first read is expected to start at {@code from}. */
+  RowsByTime(SegmentFeeder feeder, StoreSpec spec, WorkerContext worker, Path folder, long from) {
+    this.feeder = feeder;
+    this.spec = spec;
+    this.worker = worker;
+    this.folder = folder;
+    partition = feeder.partition;
+    attemptedUntil = worker.emittedUntil.getOrDefault(feeder.changelog, -1L);
+    feeder.index.start();
+    plan(from);
+  }
+
+  /** Makes sure that {@link #scan} has what the index cannot give a read from this time on. */
+  private void plan(long from) {
+    attemptedUntil = attemptedUntil > from ? attemptedUntil : -1;
+    long indexedFrom = feeder.index.completeFrom();
+    long until = Math.max(indexedFrom - 1, attemptedUntil);
+    if (scan != null && (from > scan.until || until > scan.until || !scan.canRead(from))) {
+      close();
+    }
+    if (scan == null && from <= until) {
+      boolean hasFileFailed = worker.emittedUntil.getOrDefault(feeder.changelog, 0L) == FILE_FAILED;
+      var disk =
+          new TimeScan.Disk(
+              hasFileFailed ? null : folder,
+              () -> worker.emittedUntil.put(feeder.changelog, FILE_FAILED));
+      TimeScan.Source source =
+          from < indexedFrom ? this::allPages : () -> indexed(from, until, KEYS_PER_STEP);
+      var times = new TimeScan.Times(from, attemptedUntil, until);
+      scan = new TimeScan(partition, spec, worker, times, source, disk);
+    }
+  }
+
+  /** The rows of these times, inclusive. */
+  RowIterator rows(long from, long to, boolean isEmission) {
+    plan(from);
+    if (isEmission && to >= 0) {
+      worker.emittedUntil.merge(feeder.changelog, to, Math::max);
+    }
+    if (scan == null) {
+      return RowIterator.concat(indexed(from, to, KEYS_PER_LOOKUP));
+    }
+    var scanned = scan.rows(from, Math.min(to, scan.until));
+    if (to <= scan.until) {
+      return scanned;
+    }
+    var rest = RowIterator.concat(indexed(scan.until + 1, to, KEYS_PER_LOOKUP));
+    return RowIterator.concat(new ArrayDeque<>(List.of(scanned, rest))::poll)
+        .onClose(scanned::close);
+  }
+
+  /** The rows that the index has for these times, in parts of up to {@code keysPerPart}. */
+  private Supplier<RowIterator> indexed(long from, long to, int keysPerPart) {
+    if (to < from) {
+      return () -> null;
+    }
+    var pages = partition.pages(IndexRows.between(from, to));
+    var keys = new ArrayList<byte[]>();
+    return () -> {
+      if (keys.isEmpty()) {
+        var page = pages.next();
+        if (page == null) {
+          return null;
+        }
+        page.forEach(entry -> keys.add(IndexRows.rowKey(spec.layout(), entry.key)));
+      }
+      var next = keys.subList(0, Math.min(keys.size(), keysPerPart));
+      var rows = partition.getAll(List.copyOf(next));
+      next.clear();
+      return rows;
+    };
+  }
+
+  private Supplier<RowIterator> allPages() {
+    var pages = partition.pages(spec.layout().loggedKeys());
+    return () -> {
+      var page = pages.next();
+      return page == null ? null : RowIterator.of(page);
+    };
+  }
+
+  /** Notes a write. No value makes it a delete. */
+  void noteWrite(byte[] key, byte[] stamped) {
+    if (scan != null) {
+      scan.add(key, stamped);
+    }
+  }
+
+  /** See {@link TimeScan#prepare}. */
+  boolean prepare(long deadline) {
+    return scan == null || scan.prepare(deadline);
+  }
+
+  /** Frees its memory and its file. */
+  void close() {
+    if (scan != null) {
+      scan.retire();
+      scan = null;
+    }
+  }
+}

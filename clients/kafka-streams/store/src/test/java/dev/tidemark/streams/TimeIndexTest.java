@@ -1,0 +1,155 @@
+package dev.tidemark.streams;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import dev.tidemark.client.DevCluster;
+import dev.tidemark.client.Range;
+import dev.tidemark.streams.rows.RowLayout;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.apache.kafka.common.serialization.Serdes;
+import org.apache.kafka.streams.state.Stores;
+import org.apache.kafka.streams.state.WindowBytesStoreSupplier;
+import org.apache.kafka.streams.state.WindowStore;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each owner trusts the index by time as far as the owners before it have kept it. */
+class TimeIndexTest {
+  private static final Duration HOUR = Duration.ofHours(1);
+  private static final WindowBytesStoreSupplier STOCK =
+      Stores.persistentWindowStore("s", HOUR, HOUR, false);
+  private static final WindowBytesStoreSupplier ON_CLOSE =
+      TidemarkStores.windows(STOCK, false, true);
+  private static final WindowBytesStoreSupplier NAMED =
+      TidemarkStores.persistentWindowStore("s", HOUR, HOUR, false);
+
+  /** Like an earlier version, it writes no entries and leaves those that are there. */
+  private static final WindowBytesStoreSupplier ON_UPDATE =
+      TidemarkStores.windows(STOCK, false, false);
+
+  private final String job = DevCluster.newJob();
+  private final TreeSet<Long> written = new TreeSet<>();
+  private MemoryChangelog log = new MemoryChangelog();
+  private WindowStore<String, String> store;
+
+  private void own(WindowBytesStoreSupplier supplier, Consumer<FakeStreamThread> work) {
+    try (var thread = new FakeStreamThread(job, log, Map.of())) {
+      store =
+          thread.start(
+              Stores.windowStoreBuilder(supplier, Serdes.String(), Serdes.String()).build());
+      work.accept(thread);
+    }
+  }
+
+  /** Later windows get lower keys. */
+  private void write(FakeStreamThread thread, long... times) {
+    for (long time : times) {
+      store.put("k" + (999 - time), "v", time);
+      written.add(time);
+    }
+    if (log.transactional) {
+      thread.commit();
+    } else {
+      thread.producer.flush();
+    }
+  }
+
+  private void writeAndFlush(WindowBytesStoreSupplier supplier, long... times) {
+    own(
+        supplier,
+        thread -> {
+          write(thread, times);
+          DevCluster.flushAndEvict(thread.partition());
+        });
+  }
+
+  private void assertNextOwnerHasAllWindows(long indexedFrom) {
+    own(
+        ON_CLOSE,
+        thread -> {
+          var times = new ArrayList<Long>();
+          try (var windows = store.fetchAll(0, 999)) {
+            windows.forEachRemaining(window -> times.add(window.key.window().start()));
+          }
+          assertEquals(List.copyOf(written), times);
+          assertEquals(indexedFrom, thread.ownership().openFeeder().index.completeFrom());
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theIndexStartsAgainAfterAnOwnerThatHasNotKeptIt(boolean transactional) {
+    log = new MemoryChangelog(transactional);
+    writeAndFlush(ON_CLOSE, 10, 30);
+    assertNextOwnerHasAllWindows(0);
+    writeAndFlush(ON_UPDATE, 20);
+    assertNextOwnerHasAllWindows(31);
+    writeAndFlush(ON_CLOSE, 25, 31, 40);
+    assertNextOwnerHasAllWindows(31);
+  }
+
+  @Test
+  void replayedRecordsGetEntries() {
+    writeAndFlush(ON_CLOSE, 10, 30);
+    own(
+        ON_UPDATE,
+        thread -> {
+          thread.partition().limitSending(0);
+          write(thread, 20, 40);
+        });
+    assertNextOwnerHasAllWindows(0);
+  }
+
+  @Test
+  void abortedRecordsLeaveTheIndexWhole() {
+    writeAndFlush(ON_CLOSE, 10, 30);
+    own(
+        ON_CLOSE,
+        thread -> {
+          store.put("aborted", "v", 20);
+          thread.producer.abortTransaction();
+        });
+    own(
+        ON_CLOSE,
+        thread -> {
+          var partition = thread.ownership().feeder().partition;
+          partition.flush(DevCluster.LIMIT);
+          DevCluster.await(
+              "three records and two markers", () -> partition.offsets().durable() == 5);
+        });
+    assertNextOwnerHasAllWindows(0);
+  }
+
+  @Test
+  void aSupplierOfTheJobsOwnKeepsAnIndexThatItFinds() {
+    writeAndFlush(ON_CLOSE, 10, 30);
+    writeAndFlush(NAMED, 20);
+    assertNextOwnerHasAllWindows(0);
+  }
+
+  @Test
+  void otherStoresHaveOnlyTheirWindows() {
+    writeAndFlush(ON_UPDATE, 10);
+    writeAndFlush(NAMED, 20);
+    own(NAMED, thread -> assertEquals(List.of(20L, 10L), timesOfAllRows(thread)));
+  }
+
+  /** An earlier version scans all rows, and takes those whose times it has asked for. */
+  @Test
+  void theIndexHasNoTimeThatAReadCouldAskFor() {
+    writeAndFlush(ON_CLOSE, 10);
+    own(ON_CLOSE, thread -> assertEquals(List.of(-1L, -1L, 10L), timesOfAllRows(thread)));
+  }
+
+  private static List<Long> timesOfAllRows(FakeStreamThread thread) {
+    try (var rows = thread.partition().range(Range.ALL, false)) {
+      return rows.toList().stream().map(row -> RowLayout.WINDOW.time(row.key)).toList();
+    }
+  }
+}
