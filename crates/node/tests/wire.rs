@@ -241,6 +241,7 @@ async fn bad_segments_are_refused_and_change_nothing() {
         (wire::Append { start: 3, ..good.clone() }, Reason::WrongOffset),
         (wire::Append { end: 1, ..good.clone() }, Reason::Invalid),
         (wire::Append { end: 2, ..good.clone() }, Reason::Invalid),
+        (segment(epoch, 2, 3, &["w", "x", "y", "z"], 1), Reason::Invalid),
         (wire::Append { checksum: 0, ..good.clone() }, Reason::Invalid),
         (wire::Append { records: Bytes::from_static(&[9]), ..good.clone() }, Reason::Invalid),
         (wire::Append { partition: None, ..good.clone() }, Reason::Invalid),

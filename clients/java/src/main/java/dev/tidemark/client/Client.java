@@ -154,6 +154,21 @@ public final class Client implements AutoCloseable {
     return !StoredRows.scan(this, id, durable, range).filter(row -> !test.test(row.key)).hasNext();
   }
 
+  /** Its reads wait until the primary has applied the log up to the offset {@code atLeast}. */
+  public ExternalReader reader(Wire.Partition id, long atLeast) {
+    return new ExternalReader(this, id, atLeast);
+  }
+
+  /** What has been sent to nodes, and received from them. */
+  public long nodeBytes() {
+    return nodes.bytes(zone -> true);
+  }
+
+  /** The part of that with nodes of another zone than {@code own}, which may be null for none. */
+  public long crossZoneBytes(String own) {
+    return own == null ? 0 : nodes.bytes(zone -> !zone.isEmpty() && !zone.equals(own));
+  }
+
   public Snapshots snapshots() {
     return new Snapshots(this);
   }

@@ -3,6 +3,7 @@ package dev.tidemark.client;
 import dev.tidemark.client.Wire.Reply;
 import dev.tidemark.client.Wire.Request;
 import dev.tidemark.client.Wire.StoreRead;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Scans what a primary has stored of a partition, without opening it. It asks one page ahead. */
@@ -30,10 +31,30 @@ final class StoredRows {
   }
 
   private CompletableFuture<Reply> ask() {
-    var read = Wire.Read.newBuilder().setJob(id.getJob()).setTask(id.getTask());
-    read.addStores(source.toBuilder().addRanges(unread.toWire(false, 0)));
-    read.setPacked(true).setMaxDeadRows(client.maxDeadRows);
-    return client.send(id, Request.newBuilder().setRead(read));
+    var store = source.toBuilder().addRanges(unread.toWire(false, 0)).build();
+    return client.send(id, Request.newBuilder().setRead(read(client, id, store)));
+  }
+
+  static Wire.Read.Builder read(Client client, Wire.Partition id, StoreRead store) {
+    var read = Wire.Read.newBuilder().setJob(id.getJob()).setTask(id.getTask()).addStores(store);
+    return read.setPacked(true).setMaxDeadRows(client.maxDeadRows);
+  }
+
+  static Wire.Answer onlyAnswer(Reply reply) {
+    return only(reply.getAnswers().getStoresList());
+  }
+
+  static Slice onlyPage(Wire.Answer answer, Range range, boolean reverse) {
+    var page = only(answer.getPagesList());
+    return range.slice(
+        RecordPacker.unpack(page.getPacked().newCodedInput()), page.getMore(), reverse);
+  }
+
+  private static <T> T only(List<T> parts) {
+    if (parts.size() != 1) {
+      throw Failure.malformed("it does not answer what was asked");
+    }
+    return parts.get(0);
   }
 
   private RowIterator nextPage() {
@@ -41,19 +62,12 @@ final class StoredRows {
       return null;
     }
     var sent = asked == null || asked.isCompletedExceptionally() ? ask() : asked;
-    var answers = client.router(id).await(sent, client.retries, this::ask).getAnswers();
-    if (answers.getStoresCount() != 1 || answers.getStores(0).getPagesCount() != 1) {
-      throw Failure.malformed("it does not answer what was asked");
-    }
-    var answer = answers.getStores(0);
+    var answer = onlyAnswer(client.router(id).await(sent, client.retries, this::ask));
     if (answer.getSnapshot() != source.getSnapshot()) {
       throw new Failure(
           Failure.Kind.INVALID, "its node knows no snapshots: upgrade the nodes first");
     }
-    var packed = answer.getPages(0);
-    var page =
-        unread.slice(
-            RecordPacker.unpack(packed.getPacked().newCodedInput()), packed.getMore(), false);
+    var page = onlyPage(answer, unread, false);
     unread = unread.rest(page.range(), false);
     asked = unread == null ? null : ask();
     return RowIterator.of(page.rows());

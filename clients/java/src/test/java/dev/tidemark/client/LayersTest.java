@@ -32,6 +32,7 @@ class LayersTest {
             Lookahead.class,
             PageCursor.class,
             Snapshots.class,
+            ExternalReader.class,
             StoredRows.class,
             OpenWithoutLog.class);
     var layers = layeredArchitecture().consideringOnlyDependenciesInLayers();

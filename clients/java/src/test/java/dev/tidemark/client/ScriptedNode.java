@@ -110,7 +110,7 @@ public final class ScriptedNode implements AutoCloseable {
   private Void listen(Socket socket) throws Exception {
     try (socket) {
       socket.getInputStream().readNBytes(FrameSocket.PREFACE.length);
-      var frames = new FrameSocket(socket);
+      var frames = new FrameSocket(socket, bytes -> {});
       frames.read();
       send(frames, Kind.HELLO, new byte[0]);
       threads.submit(() -> sendHeartbeats(frames));

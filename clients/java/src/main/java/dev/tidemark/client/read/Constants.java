@@ -53,7 +53,7 @@ public final class Constants {
   static final int MIN_CACHED_SCAN_ROWS = 4;
 
   /** Each further page of a scan is this many times as long. */
-  static final int PAGE_GROWTH = 4;
+  public static final int PAGE_GROWTH = 4;
 
   /** A scan that has needed a node for this many pages in a row asks for each next one ahead. */
   static final int PAGES_BEFORE_READ_AHEAD = 3;

@@ -26,6 +26,8 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -53,6 +55,11 @@ public final class NodeDirectory {
   private final CredentialsLoader credentials;
   private final Map<String, Node> byAddress = new ConcurrentHashMap<>();
 
+  /** By address. */
+  private final Map<String, String> zones = new ConcurrentHashMap<>();
+
+  private final Map<String, LongAdder> bytesByZone = new ConcurrentHashMap<>();
+
   /** 0 until the first route has come. */
   private final AtomicLong cluster = new AtomicLong();
 
@@ -76,7 +83,26 @@ public final class NodeDirectory {
 
   Node node(String address) {
     return byAddress.computeIfAbsent(
-        address, key -> new Node(key, credentials, cluster::get, clock));
+        address,
+        key -> new Node(key, credentials, cluster::get, clock, bytes -> count(key, bytes)));
+  }
+
+  private void count(String address, int bytes) {
+    bytesByZone
+        .computeIfAbsent(zones.getOrDefault(address, ""), none -> new LongAdder())
+        .add(bytes);
+  }
+
+  /** A route has named the node's zone. */
+  Node node(String address, String zone) {
+    zones.put(address, zone);
+    return node(address);
+  }
+
+  /** What has gone to and from the nodes of some zones. A zone that is not known is empty. */
+  public long bytes(Predicate<String> ofZone) {
+    var counts = bytesByZone.entrySet().stream().filter(it -> ofZone.test(it.getKey()));
+    return counts.mapToLong(it -> it.getValue().sum()).sum();
   }
 
   /** Of two nodes that have had no reads yet. */

@@ -79,8 +79,8 @@ public final class Router {
     }
     boolean newer = route.cluster != cluster || told.getVersion() > route.version;
     if (newer || (told.getVersion() == route.version && route.primary == null)) {
-      var primary = node(told.getPrimary());
-      var standby = node(told.getStandby());
+      var primary = node(told.getPrimary(), told.getPrimaryZone());
+      var standby = node(told.getStandby(), told.getStandbyZone());
       var readTimes =
           primary == route.primary && standby == route.standby
               ? route.readTimes
@@ -91,8 +91,8 @@ public final class Router {
     return newer;
   }
 
-  private Node node(String address) {
-    return address.isEmpty() ? null : nodes.node(address);
+  private Node node(String address, String zone) {
+    return address.isEmpty() ? null : nodes.node(address, zone);
   }
 
   public synchronized CompletableFuture<?> refresh() {
@@ -161,10 +161,16 @@ public final class Router {
 
   /** The same, for a request that the primary may keep for {@code dueNanos}. */
   public CompletableFuture<Reply> call(Request.Builder request, long limitNanos, long dueNanos) {
+    return call(Lane.BULK, request, limitNanos, dueNanos);
+  }
+
+  /** The same on either connection. */
+  public CompletableFuture<Reply> call(
+      Lane lane, Request.Builder request, long limitNanos, long dueNanos) {
     var result = new CompletableFuture<Reply>();
     var known = route.primary;
     if (known != null) {
-      send(known, request, limitNanos, dueNanos, result);
+      send(known, lane, request, limitNanos, dueNanos, result);
       return result;
     }
     // A copy, since other callers share the search.
@@ -173,7 +179,8 @@ public final class Router {
         (none, thrown) -> {
           var primary = route.primary;
           if (primary != null) {
-            Futures.failOnThrow(result, () -> send(primary, request, limitNanos, dueNanos, result));
+            Futures.failOnThrow(
+                result, () -> send(primary, lane, request, limitNanos, dueNanos, result));
           } else if (thrown != null) {
             result.completeExceptionally(CallError.of(thrown));
           } else {
@@ -186,6 +193,7 @@ public final class Router {
 
   private void send(
       Node primary,
+      Lane lane,
       Request.Builder request,
       long limitNanos,
       long dueNanos,
@@ -194,7 +202,7 @@ public final class Router {
       return;
     }
     var relay = relayTo(primary);
-    var reply = Relays.call(primary, relay, Lane.BULK, request, limitNanos);
+    var reply = Relays.call(primary, relay, lane, request, limitNanos);
     Futures.cancelWith(result, reply);
     cancelOnReroute(result, primary, relay, dueNanos + REFRESH_EVERY_NANOS);
     reply.whenComplete(

@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntConsumer;
 
 /**
  * One connection to a node. A broken one is replaced, not reconnected.
@@ -35,6 +36,7 @@ import java.util.concurrent.atomic.AtomicReference;
 public final class Connection {
   private final String address;
   private final Resolver resolver;
+  private final IntConsumer traffic;
   private final CredentialsLoader loader;
   private final CredentialsLoader.Contents credentials;
   private final Map<Long, Call> waiting = new ConcurrentHashMap<>();
@@ -53,6 +55,12 @@ public final class Connection {
   }
 
   Connection(String address, CredentialsLoader loader, Resolver.Lookup lookup) throws IOException {
+    this(address, loader, lookup, bytes -> {});
+  }
+
+  Connection(String address, CredentialsLoader loader, Resolver.Lookup lookup, IntConsumer traffic)
+      throws IOException {
+    this.traffic = traffic;
     this.address = address;
     this.loader = loader;
     credentials = loader.load();
@@ -114,7 +122,7 @@ public final class Connection {
 
   private void connectAndRead() throws IOException {
     connect();
-    var frames = new FrameSocket(credentials.secure(socket, resolver.address()));
+    var frames = new FrameSocket(credentials.secure(socket, resolver.address()), traffic);
     frames.greet(credentials.hello());
     var first = readUnlessClosed(frames);
     if (first.kind() != Kind.HELLO) {

@@ -11,6 +11,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.net.Socket;
+import java.util.function.IntConsumer;
 
 /**
  * The frames of crates/protocol/frames.md on a blocking socket. One thread reads, and one writes.
@@ -51,8 +52,11 @@ public final class FrameSocket {
 
   private final DataInputStream input;
   private final DataOutputStream output;
+  private final IntConsumer traffic;
 
-  public FrameSocket(Socket socket) throws IOException {
+  /** {@code traffic} is told the size of each payload, in either direction. */
+  public FrameSocket(Socket socket, IntConsumer traffic) throws IOException {
+    this.traffic = traffic;
     input =
         new DataInputStream(new BufferedInputStream(socket.getInputStream(), SOCKET_BUFFER_BYTES));
     output =
@@ -71,6 +75,7 @@ public final class FrameSocket {
     }
     var payload = new byte[length];
     input.readFully(payload);
+    traffic.accept(length);
     return new Frame(KINDS[kind], payload);
   }
 
@@ -95,6 +100,7 @@ public final class FrameSocket {
   private void writeHeader(Kind kind, int length) throws IOException {
     output.writeByte(kind.ordinal());
     output.writeInt(length);
+    traffic.accept(length);
   }
 
   public void flush() throws IOException {

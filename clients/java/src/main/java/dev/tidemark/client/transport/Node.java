@@ -4,12 +4,14 @@ import dev.tidemark.client.Clock;
 import dev.tidemark.client.Wire.Reply;
 import dev.tidemark.client.Wire.Request;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +40,7 @@ public final class Node {
 
   private final CredentialsLoader credentials;
   private final Clock clock;
+  private final IntConsumer traffic;
   private final LongSupplier cluster;
   private final Map<Lane, Connection> connections = new EnumMap<>(Lane.class);
   private volatile boolean closed;
@@ -45,7 +48,14 @@ public final class Node {
   /** The log has said why it cannot be reached, and it has not answered since. */
   private final AtomicBoolean hasWarned = new AtomicBoolean();
 
-  public Node(String address, CredentialsLoader credentials, LongSupplier cluster, Clock clock) {
+  /** {@code traffic} is told the size of each frame, in either direction. */
+  public Node(
+      String address,
+      CredentialsLoader credentials,
+      LongSupplier cluster,
+      Clock clock,
+      IntConsumer traffic) {
+    this.traffic = traffic;
     this.clock = clock;
     liveness = new Liveness(clock);
     this.address = address;
@@ -105,7 +115,7 @@ public final class Node {
     }
     var connection = connections.get(lane);
     if (connection == null || !connection.isOpen()) {
-      connection = new Connection(address, credentials);
+      connection = new Connection(address, credentials, InetAddress::getAllByName, traffic);
       connections.put(lane, connection);
     }
     return connection;

@@ -31,6 +31,8 @@ public final class Main {
           --job it stops and moves that job of `operators`, on Tidemark alone.
           All three take [--dir DIR] [--only rocksdb|tidemark] [--java 'FLAGS'] [--node 'FLAGS'],
           and [PROPERTY=VALUE...] for Streams.
+      reader [--megabytes 1000] [--seconds 5] [--dir DIR] [--node 'FLAGS']
+          Times a TidemarkReader, with nodes that are 1 ms away.
       audit [--seed 1] [--seconds 300] [--rate 2000] [--tasks 4] [--value-bytes 150]
             [--instances 3] [--faults KIND,...] [--fail-one-commit-in 150] [--node 'FLAGS']
             [--delay-one-commit-in 0] [--import-seconds 0] [--brokers 1] [--dir DIR]
@@ -68,6 +70,7 @@ public final class Main {
         case "payments" -> PaymentsBenchmark.run(rest);
         case "operators" -> OperatorBenchmark.run(rest);
         case "move" -> MoveBenchmark.run(rest);
+        case "reader" -> ReaderBenchmark.run(rest);
         case "audit" -> FaultAudit.run(rest);
         case "compare" -> OutputAudit.run(rest);
         case "instance" -> JobInstance.run(rest);

@@ -17,7 +17,7 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
  * have the same changelog, and input keeps coming.
  */
 final class MoveBenchmark {
-  private static final String JOB = "fraud";
+  static final String JOB = "fraud";
 
   /** With a card's name, a row has 200 bytes. They do not compress. */
   private static final int VALUE_BYTES = 184;
@@ -43,11 +43,11 @@ final class MoveBenchmark {
       OperatorMoveBenchmark.run(Job.named(options.text("job")), options);
       return;
     }
-    int cards = (int) (options.number("megabytes", 5000) * 1_000_000L / ROW_BYTES);
+    int cards = cardsFor(options.number("megabytes", 5000));
     try (var cluster =
         new LocalCluster(LocalCluster.folder(options), LocalCluster.Plan.timed(options, ""))) {
       var bench = new MoveBenchmark(cluster, options);
-      bench.fill(cards);
+      fill(cluster, cards);
       var seconds =
           Map.of(
               StoreEngine.ROCKSDB,
@@ -80,8 +80,12 @@ final class MoveBenchmark {
     }
   }
 
+  static int cardsFor(int megabytes) {
+    return (int) (megabytes * 1_000_000L / ROW_BYTES);
+  }
+
   /** Writes the changelog that a job would have left, with nothing for log compaction to remove. */
-  private void fill(int cards) throws Exception {
+  static void fill(LocalCluster cluster, int cards) throws Exception {
     String changelog = JOB + "-" + FraudTopology.CARDS + "-changelog";
     cluster.create(changelog, 1, Map.of("cleanup.policy", "compact"));
     cluster.create(JobInstance.INPUT, 1, Map.of());

@@ -225,6 +225,10 @@ public final class TidemarkConfig extends AbstractConfig {
     var job = job(originals());
     return new JobSettings(
         job,
+        InstanceZone.normalize(
+            getString(ZONE) != null
+                ? getString(ZONE)
+                : consumer(ConsumerConfig.CLIENT_RACK_CONFIG)),
         client,
         isTransactional(),
         maxPollInterval(),
@@ -255,12 +259,16 @@ public final class TidemarkConfig extends AbstractConfig {
 
   private Duration maxPollInterval() {
     var name = ConsumerConfig.MAX_POLL_INTERVAL_MS_CONFIG;
+    return Duration.ofMillis((Integer) ConfigDef.parseType(name, consumer(name), Type.INT));
+  }
+
+  /** A setting of the main consumer. */
+  private String consumer(String name) {
     var usual = ConsumerConfig.configDef().defaultValues().get(name).toString();
     var values =
         Stream.of(StreamsConfig.MAIN_CONSUMER_PREFIX, StreamsConfig.CONSUMER_PREFIX, "")
             .map(prefix -> streams(prefix + name));
-    var value = values.filter(Objects::nonNull).findFirst().orElse(usual);
-    return Duration.ofMillis((Integer) ConfigDef.parseType(name, value, Type.INT));
+    return values.filter(Objects::nonNull).findFirst().orElse(usual);
   }
 
   private Duration maxStall() {

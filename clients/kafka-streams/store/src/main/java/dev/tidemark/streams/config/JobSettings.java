@@ -9,6 +9,7 @@ import org.apache.kafka.streams.Topology;
 /**
  * What {@code TidemarkConfig} has read from a job's properties, for the packages below it.
  *
+ * @param zone the instance's, as nodes spell it, or null
  * @param transactional exactly-once. Otherwise a record is committed once Kafka has acknowledged it
  * @param maxPollInterval that of a stream thread's consumer
  * @param maxStall how long a stream thread can stand still, and keep its tasks and its transaction
@@ -20,6 +21,7 @@ import org.apache.kafka.streams.Topology;
  */
 public record JobSettings(
     String job,
+    String zone,
     ClientConfig client,
     boolean transactional,
     Duration maxPollInterval,

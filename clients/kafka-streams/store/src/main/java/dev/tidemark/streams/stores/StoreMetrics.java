@@ -43,6 +43,12 @@ public record StoreMetrics(
         "worker-memory-bytes",
         "All stores' memory",
         threadContext.worker.client.memory()::usedBytes);
+    var worker = threadContext.worker;
+    gauges.add("node-bytes-total", "All stores' traffic with nodes", worker.client::nodeBytes);
+    gauges.add(
+        "cross-zone-bytes-total",
+        "That with nodes of other zones",
+        () -> worker.client.crossZoneBytes(worker.settings.zone()));
     gauges.addOwned("cache-bytes", "Rows in memory", Partition::cacheBytes);
     gauges.addOwned("tail-bytes", "Memory that waits for a flush", Partition::tailBytes);
     gauges.addOwned("committed-offset", "In the changelog", owned -> owned.offsets().committed());
