@@ -6,7 +6,7 @@
 use futures::future::try_join_all;
 use futures::{Stream, TryStreamExt};
 use tidemark_client::{Changelog, Error, LogError, Row};
-use tidemark_protocol::{ChangelogId, Offset, PartitionId, TaskId};
+use tidemark_protocol::{ChangelogId, KeyRange, Offset, PartitionId, TaskId};
 
 use crate::blocking_calls::{invalid, retry_async};
 use crate::clone_topics::{AFTER_MARKS, CloneLogs, marked_record, send};
@@ -42,6 +42,11 @@ impl CloneLogs {
                 Ok(Some((id, if ends_with_rows { end } else { AFTER_MARKS })))
             })
             .await
+    }
+
+    /// The keys of the rows that go to the changelog of `partition`.
+    pub fn logged_keys(&self, partition: &PartitionId) -> KeyRange {
+        self.stores[&partition.store].0.model.format.logged_keys()
     }
 
     /// Logs all `rows` that the snapshot has of `partition`. After a failure it writes them all again.

@@ -117,6 +117,12 @@ impl StoreFormat {
         }
     }
 
+    /// The keys of the rows that records stand for. The Java client's index by time lies below the escaped ones.
+    pub(crate) fn logged_keys(self) -> tidemark_protocol::KeyRange {
+        let start: &[u8] = if self.key_suffix_bytes() == 0 { &[] } else { &[0x00, 0x01] };
+        tidemark_protocol::KeyRange { start: start.into(), end: None }
+    }
+
     /// The formats, of window and session, under which all of `keys` hold plausible timestamps.
     pub(crate) fn candidates_for(keys: &[Vec<u8>]) -> Vec<Self> {
         let is_date = |time: Option<i64>| time.is_some_and(|ms| (0..MAX_LIKELY_TIME).contains(&ms));

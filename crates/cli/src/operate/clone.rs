@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_backup::{CLONE_ORIGIN, Copier, LogStart};
-use tidemark_client::{Client, Error, KeyRange};
+use tidemark_client::{Client, Error};
 use tidemark_env::Env;
 use tidemark_kafka::CloneLogs;
 use tidemark_protocol::{Name, PartitionId};
@@ -81,7 +81,7 @@ async fn log_rows(
     let bar = progress("rows in the changelogs", None);
     let log_partition = async |partition: &PartitionId| {
         let write = copier.with_rows(clone, partition, async |reader| {
-            let rows = reader.scan(KeyRange::prefix(b"").into()).await?.value;
+            let rows = reader.scan(logs.logged_keys(partition).into()).await?.value;
             logs.write_rows(partition, rows.inspect_ok(|_| bar.inc(1))).await
         });
         let start = match logs.start(partition).await? {
