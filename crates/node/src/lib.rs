@@ -15,6 +15,7 @@ mod constants;
 mod corruption_log;
 mod counters;
 mod expiry_times;
+mod job_locks;
 mod lifecycle_phase;
 mod membership;
 mod node;

@@ -14,6 +14,7 @@ use tidemark_tree::Forest;
 
 use crate::constants::{PROBE_READ_TIMEOUT, RAISE_FORMAT_TIMEOUT};
 use crate::counters::Counter;
+use crate::job_locks::JobLocks;
 use crate::lifecycle_phase::{Lifecycle, Phase};
 use crate::membership::Membership;
 use crate::orphan_scan::OrphanScanner;
@@ -40,6 +41,7 @@ pub(crate) struct Handlers {
     pub reader: Reader,
     pub filters: FilterReader,
     pub owner: OwnerRequests,
+    pub job_locks: JobLocks,
     pub snapshots: SnapshotRequests,
     pub verifier: Verifier,
     pub orphans: OrphanScanner,
@@ -157,6 +159,7 @@ impl tidemark_rpc::Session for Session {
             Request::Open(it) => {
                 reply(Reply::Description, async move { node.owner.open(it).await })
             }
+            Request::LockJob(it) => reply(Reply::JobLock, ready(lock_job(&node, it))),
             Request::Describe(it) => {
                 reply(Reply::Description, async move { node.owner.describe(it).await })
             }
@@ -208,6 +211,10 @@ impl tidemark_rpc::Session for Session {
             }
         }
     }
+}
+
+fn lock_job(node: &Handlers, request: wire::LockJob) -> Result<wire::JobLock, Refusal> {
+    node.job_locks.answer(node.env.now(), request)
 }
 
 fn answer_about_snapshot(node: Arc<Handlers>, request: request::Body) -> PendingReply {

@@ -51,7 +51,7 @@ pub(crate) fn size_in_memory(reply: &Reply) -> u64 {
         Some(SnapshotState(it)) => {
             size_of_val(&**it) + list(&it.missing_files, 0) + it.snapshot.as_ref().map_or(0, cut)
         }
-        Some(SnapshotBytes(_)) => 0,
+        Some(SnapshotBytes(_) | JobLock(_)) => 0,
         Some(Progress(_) | Verified(_) | Done(_) | Followed(_) | Readers(_) | FilterPage(_))
         | None => 0,
     };
