@@ -3,7 +3,9 @@ package dev.tidemark.flink;
 import dev.tidemark.client.Failure;
 import dev.tidemark.flink.checkpoint.CheckpointRestore;
 import dev.tidemark.flink.checkpoint.Checkpointer;
+import dev.tidemark.flink.checkpoint.SnapshotIds;
 import dev.tidemark.flink.checkpoint.SnapshotSweeper;
+import dev.tidemark.flink.cluster.NameLock;
 import dev.tidemark.flink.config.Settings;
 import dev.tidemark.flink.config.Shards;
 import dev.tidemark.flink.config.TidemarkOptions;
@@ -14,9 +16,11 @@ import dev.tidemark.flink.store.Stores;
 import dev.tidemark.flink.table.Catalog;
 import dev.tidemark.flink.timers.TimerQueues;
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.RunnableFuture;
 import java.util.concurrent.TimeUnit;
+import org.apache.flink.api.common.JobID;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.configuration.IllegalConfigurationException;
 import org.apache.flink.configuration.TaskManagerOptions;
@@ -52,7 +56,7 @@ final class SubtaskState<K> {
   final KeyGroupRange keyGroups;
 
   /** Closing it cancels running checkpoints, and ends the ownership of all partitions. */
-  final CloseableRegistry resources = new CloseableRegistry();
+  final CloseableRegistry resources;
 
   private final Stores stores;
   private final int maxParallelism;
@@ -61,12 +65,11 @@ final class SubtaskState<K> {
 
   /** Opens the subtask's partitions, with the state that Flink's handles name. */
   static <K> SubtaskState<K> open(
-      Settings settings,
-      String checkpointDirectory,
-      StateBackend.KeyedStateBackendParameters<K> parameters)
+      Settings settings, StateBackend.KeyedStateBackendParameters<K> parameters)
       throws IOException {
-    Stores stores = null;
-    try {
+    var resources = new CloseableRegistry();
+    try (var untilRestored =
+        parameters.getCancelStreamRegistry().registerCloseableTemporarily(resources)) {
       var names =
           StoreNames.of(settings.get(TidemarkOptions.JOB), parameters.getOperatorIdentifier());
       var layout =
@@ -74,14 +77,12 @@ final class SubtaskState<K> {
               settings.get(TidemarkOptions.SHARDS),
               parameters.getNumberOfKeyGroups(),
               parameters.getKeyGroupRange());
-      stores =
-          new Stores(settings.client(memoryBytes(settings, parameters.getEnv())), names, layout);
-      try (var untilRestored =
-          parameters.getCancelStreamRegistry().registerCloseableTemporarily(stores)) {
-        return new SubtaskState<>(settings, checkpointDirectory, parameters, stores);
-      }
+      var config = settings.client(memoryBytes(settings, parameters.getEnv()));
+      var stores = new Stores(config, names, layout);
+      resources.registerCloseable(stores);
+      return new SubtaskState<>(settings, parameters, stores, resources);
     } catch (IOException | StateMigrationException | RuntimeException e) {
-      IOUtils.closeQuietly(stores);
+      IOUtils.closeQuietly(resources);
       // No restart mends a setting, a token or a snapshot that is gone.
       boolean isFinal =
           e instanceof IllegalConfigurationException
@@ -108,13 +109,13 @@ final class SubtaskState<K> {
 
   private SubtaskState(
       Settings settings,
-      String checkpointDirectory,
       StateBackend.KeyedStateBackendParameters<K> parameters,
-      Stores stores)
+      Stores stores,
+      CloseableRegistry resources)
       throws IOException, StateMigrationException {
     var environment = parameters.getEnv();
     this.stores = stores;
-    resources.registerCloseable(stores);
+    this.resources = resources;
     keyGroups = parameters.getKeyGroupRange();
     maxParallelism = parameters.getNumberOfKeyGroups();
     compression = AbstractStateBackend.getCompressionDecorator(environment.getExecutionConfig());
@@ -124,22 +125,38 @@ final class SubtaskState<K> {
     catalog = new Catalog(stores, parameters.getTtlTimeProvider());
 
     long restoredCheckpoint = environment.getTaskStateManager().getRestoreCheckpointId().orElse(0L);
-    var sweeper =
-        new SnapshotSweeper(
-            stores, parameters.getJobID(), checkpointDirectory, Math.max(0, restoredCheckpoint));
+    var ids = SnapshotIds.of(parameters.getJobID(), settings.checkpointDirectory);
+    var sweeper = new SnapshotSweeper(stores, ids, Math.max(0, restoredCheckpoint));
     var handles = parameters.getStateHandles().stream().filter(Objects::nonNull).toList();
     var userCode = environment.getUserCodeClassLoader().asClassLoader();
-    if (handles.stream().anyMatch(SavepointKeyedStateHandle.class::isInstance)) {
-      keys =
-          new CanonicalRestore<>(catalog, parameters.getKeySerializer(), maxParallelism)
-              .restore(handles, keyGroups, userCode);
-    } else {
-      keys =
-          new CheckpointRestore<K>(handles, userCode)
-              .restore(parameters.getKeySerializer(), stores, catalog, sweeper);
-    }
+    boolean isCanonical = handles.stream().anyMatch(SavepointKeyedStateHandle.class::isInstance);
+    var checkpoint = new CheckpointRestore<K>(isCanonical ? List.of() : handles, userCode);
+    // Flink may discard what a job owns if it fails for good, so such a job keeps trying.
+    lockName(parameters.getJobID(), ids, settings.claimsSavepoint || checkpoint.wasTakenBy(ids));
+    keys =
+        isCanonical
+            ? new CanonicalRestore<>(catalog, parameters.getKeySerializer(), maxParallelism)
+                .restore(handles, keyGroups, userCode)
+            : checkpoint.restore(parameters.getKeySerializer(), stores, catalog, sweeper);
     checkpointer = new Checkpointer<>(stores, catalog, keys, sweeper, resources);
     addMetrics(parameters.getMetricGroup().addGroup(TidemarkStateBackend.NAME));
+  }
+
+  private void lockName(JobID job, SnapshotIds ids, boolean ownsState) throws IOException {
+    // Jobs of two Flink clusters may have one id, but then not one folder for their checkpoints.
+    var holder = "the Flink job %s (tag %05x)".formatted(job, ids.jobTag());
+    var lock = new NameLock(stores.config(), stores.names.job(), holder);
+    try {
+      lock.acquire();
+    } catch (NameLock.InUseException e) {
+      if (ownsState) {
+        throw e;
+      }
+      throw new IllegalConfigurationException(e.getMessage(), e);
+    }
+    if (keyGroups.contains(0)) {
+      resources.registerCloseable(lock.keep());
+    }
   }
 
   private void addMetrics(MetricGroup group) {

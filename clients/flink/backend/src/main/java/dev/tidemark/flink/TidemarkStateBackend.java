@@ -4,7 +4,6 @@ import dev.tidemark.flink.cluster.Releases;
 import dev.tidemark.flink.config.Settings;
 import dev.tidemark.flink.config.TidemarkOptions;
 import java.io.IOException;
-import org.apache.flink.configuration.CheckpointingOptions;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.configuration.IllegalConfigurationException;
 import org.apache.flink.configuration.ReadableConfig;
@@ -27,7 +26,6 @@ public final class TidemarkStateBackend extends AbstractStateBackend {
   static final String NAME = "tidemark";
 
   private final Settings settings;
-  private final String checkpointDirectory;
 
   /** For operators of the synchronous API, unless they use Tidemark too. Then it is null. */
   private final StateBackend rocksDb;
@@ -45,7 +43,7 @@ public final class TidemarkStateBackend extends AbstractStateBackend {
       throw new IllegalConfigurationException(
           "the tidemark-flink jar must be in Flink's lib/ and not in the job's jar, or no snapshot would ever be released");
     }
-    checkpointDirectory = config.get(CheckpointingOptions.CHECKPOINTS_DIRECTORY);
+
     latencyTrackingConfigBuilder = latencyTrackingConfigBuilder.configure(config);
     sizeTrackingConfigBuilder = sizeTrackingConfigBuilder.configure(config);
     boolean usesRocksDb = settings.get(TidemarkOptions.SYNC) == TidemarkOptions.SyncState.ROCKSDB;
@@ -74,15 +72,14 @@ public final class TidemarkStateBackend extends AbstractStateBackend {
     var latencies = latencyTrackingConfigBuilder.setMetricGroup(metrics).build();
     var sizes = sizeTrackingConfigBuilder.setMetricGroup(metrics).build();
     return new SyncKeyedBackend<>(
-        SubtaskState.open(settings, checkpointDirectory, parameters), parameters, latencies, sizes);
+        SubtaskState.open(settings, parameters), parameters, latencies, sizes);
   }
 
   @Override
   public <K> AsyncKeyedStateBackend<K> createAsyncKeyedStateBackend(
       StateBackend.KeyedStateBackendParameters<K> parameters) throws IOException {
     return new AsyncKeyedBackend<>(
-        SubtaskState.open(settings, checkpointDirectory, parameters),
-        parameters.getEnv().getExecutionConfig());
+        SubtaskState.open(settings, parameters), parameters.getEnv().getExecutionConfig());
   }
 
   @Override

@@ -160,9 +160,9 @@ class CheckpointTest {
     var savepoint = snapshot(subtask, 3, NATIVE);
 
     var own = job.id;
-    job.id = new JobID();
+    job.replaceWith(new JobID());
     var ofAnotherRun = snapshot(job.sync(restored), 2, CheckpointType.CHECKPOINT);
-    job.id = own;
+    job.replaceWith(own);
 
     var kept =
         snapshotsOf(restored, savepoint, ofAnotherRun, job.checkpoint(job.sync(restored), 4));

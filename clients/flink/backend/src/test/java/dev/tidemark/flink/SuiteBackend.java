@@ -3,6 +3,7 @@ package dev.tidemark.flink;
 import dev.tidemark.client.DevCluster;
 import dev.tidemark.flink.config.TidemarkOptions;
 import java.io.IOException;
+import org.apache.flink.api.common.JobID;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.configuration.MemorySize;
 import org.apache.flink.configuration.ReadableConfig;
@@ -28,6 +29,9 @@ public final class SuiteBackend extends AbstractStateBackend implements Configur
 
   private final TidemarkStateBackend backend;
 
+  /** The suites draw a new one for each subtask. */
+  private final JobID job = new JobID();
+
   public SuiteBackend() {
     this(new Configuration());
   }
@@ -52,11 +56,11 @@ public final class SuiteBackend extends AbstractStateBackend implements Configur
     return new SuiteBackend(config);
   }
 
-  private static <K> StateBackend.KeyedStateBackendParameters<K> named(
+  private <K> StateBackend.KeyedStateBackendParameters<K> named(
       StateBackend.KeyedStateBackendParameters<K> given) {
     return new KeyedStateBackendParametersImpl<>(
         given.getEnv(),
-        given.getJobID(),
+        job,
         SUBTASK,
         given.getKeySerializer(),
         given.getNumberOfKeyGroups(),

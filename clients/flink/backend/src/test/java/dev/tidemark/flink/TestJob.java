@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.Client;
-import dev.tidemark.client.DevCluster;
 import dev.tidemark.flink.cluster.Releases;
 import dev.tidemark.flink.cluster.SnapshotPath;
 import dev.tidemark.flink.config.Settings;
@@ -113,6 +112,20 @@ public final class TestJob implements AutoCloseable {
         disposedAtEnd(backend().createAsyncKeyedStateBackend(parameters(0, 1, handles))));
   }
 
+  /** Ends all subtasks so far. Later ones are of the Flink job {@code next}, which it returns. */
+  JobID replaceWith(JobID next) throws Exception {
+    disposeAll();
+    id = next;
+    return next;
+  }
+
+  private void disposeAll() throws Exception {
+    for (var backend : backends) {
+      backend.dispose();
+    }
+    backends.clear();
+  }
+
   private <T extends Disposable> T disposedAtEnd(T backend) {
     backends.add(backend);
     return backend;
@@ -175,7 +188,7 @@ public final class TestJob implements AutoCloseable {
             RowKeys.stateId("expiring list"),
             RowKeys.stateId("expiring map"));
     var paths = new HashSet<String>();
-    try (var client = new Client(DevCluster.shared().config(Settings.MIN_MEMORY_BYTES))) {
+    try (var client = new Client(new Settings(config).client(Settings.MIN_MEMORY_BYTES))) {
       for (int shard = 0; shard < KEY_GROUPS; shard++) {
         for (int store : stores) {
           var partition = names.partition(store, shard);
@@ -199,9 +212,7 @@ public final class TestJob implements AutoCloseable {
 
   @Override
   public void close() throws Exception {
-    for (var backend : backends) {
-      backend.dispose();
-    }
+    disposeAll();
     environment.close();
     FlushesReleases.flushReleases();
   }

@@ -52,6 +52,15 @@ public final class CheckpointRestore<K> {
     }
   }
 
+  /** Whether it is a checkpoint of the job with these ids, and not a savepoint. */
+  public boolean wasTakenBy(SnapshotIds ids) {
+    return sources.stream()
+        .anyMatch(
+            it ->
+                it.metadata.ownership().ids().equals(ids)
+                    && it.metadata.ownership().after() < it.checkpoint);
+  }
+
   /**
    * Opens the stores at their snapshots. Rows are copied only if the job's name, the operator's id
    * or the number of shards has changed. Returns the serializer of keys to go on with.

@@ -10,14 +10,14 @@ import org.apache.flink.api.common.JobID;
  * the checkpoint's number in the next 26, so that a snapshot which Flink has lost can be
  * recognized. The rest is random, since numbers repeat after a restore by hand.
  */
-record SnapshotIds(int jobTag) {
+public record SnapshotIds(int jobTag) {
   private static final int TAG_BITS = 20;
   private static final int NUMBER_BITS = 26;
   private static final int RANDOM_BITS = Long.SIZE - TAG_BITS - NUMBER_BITS;
   private static final long MAX_NUMBER = (1L << NUMBER_BITS) - 1;
 
   /** Two checkpoints with the same tag and number would also have the same folder. */
-  static SnapshotIds of(JobID job, String checkpointDirectory) {
+  public static SnapshotIds of(JobID job, String checkpointDirectory) {
     var folder = (checkpointDirectory + "/" + job).getBytes(StandardCharsets.UTF_8);
     long hash = UUID.nameUUIDFromBytes(folder).getMostSignificantBits();
     return new SnapshotIds((int) (hash >>> (Long.SIZE - TAG_BITS)));

@@ -5,7 +5,6 @@ import dev.tidemark.flink.cluster.SnapshotPath;
 import dev.tidemark.flink.store.Stores;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.apache.flink.api.common.JobID;
 import org.apache.flink.util.concurrent.FutureUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,10 +46,10 @@ public final class SnapshotSweeper {
   private CompletableFuture<?> running = FutureUtils.completedVoidFuture();
 
   /** {@code restored} is the checkpoint's number, or 0 for none. */
-  public SnapshotSweeper(Stores stores, JobID job, String checkpointDirectory, long restored) {
+  public SnapshotSweeper(Stores stores, SnapshotIds ids, long restored) {
     this.stores = stores;
     this.restored = restored;
-    ids = SnapshotIds.of(job, checkpointDirectory);
+    this.ids = ids;
   }
 
   void inherit(long checkpoint, Ownership earlier) {

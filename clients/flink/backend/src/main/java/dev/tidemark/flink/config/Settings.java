@@ -8,11 +8,14 @@ import java.io.Serializable;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.flink.configuration.CheckpointingOptions;
 import org.apache.flink.configuration.ConfigOption;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.configuration.IllegalConfigurationException;
 import org.apache.flink.configuration.MemorySize;
 import org.apache.flink.configuration.ReadableConfig;
+import org.apache.flink.configuration.StateRecoveryOptions;
+import org.apache.flink.core.execution.RecoveryClaimMode;
 
 /** The {@link TidemarkOptions} of a job or a process. */
 public final class Settings implements Serializable {
@@ -23,7 +26,17 @@ public final class Settings implements Serializable {
 
   private final Configuration values = new Configuration();
 
+  /** Flink's folder for checkpoints, or null. */
+  public final String checkpointDirectory;
+
+  /** Whether the job was started from a savepoint that Flink is to discard. */
+  public final boolean claimsSavepoint;
+
   public Settings(ReadableConfig config) {
+    checkpointDirectory = config.get(CheckpointingOptions.CHECKPOINTS_DIRECTORY);
+    claimsSavepoint =
+        config.get(StateRecoveryOptions.SAVEPOINT_PATH) != null
+            && config.get(StateRecoveryOptions.RESTORE_MODE) == RecoveryClaimMode.CLAIM;
     config
         .toMap()
         .forEach(

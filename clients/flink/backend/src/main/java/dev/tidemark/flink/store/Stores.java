@@ -35,6 +35,10 @@ public final class Stores implements Closeable {
     shared = new SharedClient(config);
   }
 
+  public ClientConfig config() {
+    return shared.client.config();
+  }
+
   public Snapshots snapshots() {
     return shared.client.snapshots();
   }
@@ -57,7 +61,7 @@ public final class Stores implements Closeable {
       if (isClosed) {
         throw new CancellationException("the task was cancelled");
       }
-      return new SharedClient(shared.client.config());
+      return new SharedClient(config());
     }
   }
 
