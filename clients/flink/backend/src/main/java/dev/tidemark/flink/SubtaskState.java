@@ -197,6 +197,7 @@ final class SubtaskState<K> {
   }
 
   CanonicalSavepoint<K> canonicalSavepoint() {
-    return new CanonicalSavepoint<>(stores, catalog, keys, maxParallelism, compression);
+    return new CanonicalSavepoint<>(
+        stores, catalog, keys, maxParallelism, compression, checkpointer.beginCanonicalSavepoint());
   }
 }

@@ -11,6 +11,7 @@ import dev.tidemark.client.DevCluster;
 import dev.tidemark.client.Failure;
 import dev.tidemark.flink.config.TidemarkOptions;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.RunnableFuture;
@@ -192,6 +193,31 @@ class CheckpointTest {
           assertTrue(stored.containsAll(snapshotsOf(unclaimed, last)));
           return stored.equals(snapshotsOf(unclaimed, last));
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aJobThatStopsRightAfterItsRecoveryFirstReleasesWhatWasLost(boolean isCanonical)
+      throws Exception {
+    sample.write(1);
+    job.checkpoint(subtask, 1);
+    sample.write(2);
+    var restored = job.checkpoint(subtask, 2);
+    sample.write(3);
+    subtask.savepoint();
+    snapshot(subtask, 4, CheckpointType.CHECKPOINT);
+
+    var successor = job.sync(restored);
+    var kept =
+        new HashSet<>(snapshotsOf(restored, snapshot(successor, 5, CheckpointType.CHECKPOINT)));
+    if (isCanonical) {
+      TestJob.canonicalSavepoint(successor);
+    } else {
+      kept.addAll(snapshotsOf(snapshot(successor, 6, NATIVE)));
+    }
+    successor.notifyCheckpointComplete(6);
+    DevCluster.await("the releases", () -> kept.containsAll(job.storedSnapshots()));
+    assertEquals(kept, job.storedSnapshots());
   }
 
   @Test

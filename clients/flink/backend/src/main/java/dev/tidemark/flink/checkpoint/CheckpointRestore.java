@@ -85,7 +85,7 @@ public final class CheckpointRestore<K> {
       if (isInPlace(source, stores)) {
         snapshots.putAll(source.snapshots);
       }
-      sweeper.inherit(source.checkpoint, source.metadata.ownership());
+      sweeper.inherit(source.checkpoint, source.metadata.ownership(), source.snapshots.values());
     }
     stores.open(retentionsMs, snapshots);
     for (var source : sources) {

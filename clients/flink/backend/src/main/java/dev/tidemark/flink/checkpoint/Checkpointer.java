@@ -38,6 +38,11 @@ public final class Checkpointer<K> {
   /** The new snapshots of each checkpoint whose outcome is unknown. */
   private final NavigableMap<Long, List<ShardSnapshot>> unconfirmed = new TreeMap<>();
 
+  /** The number of the last checkpoint that it has begun or restored. Savepoints do not count. */
+  private long lastCheckpoint;
+
+  private boolean hasBegunSavepoint;
+
   public Checkpointer(
       Stores stores,
       Catalog catalog,
@@ -49,11 +54,22 @@ public final class Checkpointer<K> {
     this.keys = keys;
     this.sweeper = sweeper;
     this.onClose = onClose;
+    lastCheckpoint = sweeper.restored();
+  }
+
+  /**
+   * Returns the id for its snapshots. If a crash leaves them behind, the next attempt sweeps them.
+   */
+  public long beginCanonicalSavepoint() {
+    hasBegunSavepoint = true;
+    return sweeper.ids.next(lastCheckpoint + 1);
   }
 
   /** Only starts the snapshots. The result waits until they are durable. */
   public RunnableFuture<SnapshotResult<KeyedStateHandle>> snapshot(
       long checkpoint, SnapshotType type, CheckpointStreamFactory streams) throws IOException {
+    hasBegunSavepoint |= type.isSavepoint();
+    lastCheckpoint = type.isSavepoint() ? lastCheckpoint : checkpoint;
     if (catalog.names().isEmpty()) {
       return DoneFuture.of(SnapshotResult.empty());
     }
@@ -90,6 +106,9 @@ public final class Checkpointer<K> {
       unconfirmed.headMap(checkpoint, true).clear();
       snapshots.forEach(snapshot -> snapshot.confirm(stores.snapshots()));
       sweeper.onCheckpointComplete(snapshots);
+    } else if (hasBegunSavepoint && checkpoint > lastCheckpoint) {
+      // Flink reports a savepoint's completion only if the job stops with it.
+      sweeper.onStop(checkpoint);
     }
   }
 

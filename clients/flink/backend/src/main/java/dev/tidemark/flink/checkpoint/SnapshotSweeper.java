@@ -3,8 +3,12 @@ package dev.tidemark.flink.checkpoint;
 import dev.tidemark.client.Wire;
 import dev.tidemark.flink.cluster.SnapshotPath;
 import dev.tidemark.flink.store.Stores;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.apache.flink.util.concurrent.FutureUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +24,9 @@ import org.slf4j.LoggerFactory;
  *       subsumed, and none of their snapshots is shared with later ones. A JobManager may have died
  *       before it released them.
  * </ol>
+ *
+ * <p>A job that stops with a savepoint before then sweeps at once, and ends only when that is done.
+ * Its successor has another id, and would not know which snapshots are lost.
  */
 public final class SnapshotSweeper {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotSweeper.class);
@@ -30,7 +37,8 @@ public final class SnapshotSweeper {
   record Ownership(SnapshotIds ids, long after) {}
 
   private final Stores stores;
-  private final SnapshotIds ids;
+  final SnapshotIds ids;
+  private final Set<Long> restoredIds = new HashSet<>();
   private long restored;
   private long ownedAfter = Long.MAX_VALUE;
 
@@ -52,7 +60,12 @@ public final class SnapshotSweeper {
     this.ids = ids;
   }
 
-  void inherit(long checkpoint, Ownership earlier) {
+  long restored() {
+    return restored;
+  }
+
+  void inherit(long checkpoint, Ownership earlier, Collection<Long> snapshots) {
+    restoredIds.addAll(snapshots);
     restored = Math.max(restored, checkpoint);
     if (earlier.ids.equals(ids)) {
       ownedAfter = earlier.after;
@@ -93,13 +106,7 @@ public final class SnapshotSweeper {
     running =
         isSubsumed
             .thenCompose(all -> sweepAfter(all ? ownedAfter : restored))
-            .exceptionally(
-                thrown -> {
-                  LOG.warn(
-                      "Could not yet look for the snapshots of lost checkpoints: {}",
-                      thrown.getMessage());
-                  return null;
-                });
+            .exceptionally(SnapshotSweeper::warn);
   }
 
   /** A later one must be there, or the manifest may be one that was put back from a backup. */
@@ -119,17 +126,43 @@ public final class SnapshotSweeper {
     if (sweptAfter <= after) {
       return FutureUtils.completedVoidFuture();
     }
-    var shards = stores.shards().stream().map(shard -> sweep(shard.id, after)).toList();
-    return FutureUtils.completeAll(shards).thenRun(() -> sweptAfter = after);
+    return sweep(id -> isBetween(id, after, first)).thenRun(() -> sweptAfter = after);
   }
 
-  private CompletableFuture<Void> sweep(Wire.Partition partition, long after) {
+  /**
+   * Flink is about to discard all checkpoints of the job. The restored one is left to it, since the
+   * job goes back to that if its JobManager dies now.
+   */
+  void onStop(long savepoint) {
+    // Only a checkpoint shows whether the job has claimed the one that it restored.
+    long after = first < 0 ? restored : ownedAfter;
+    long before = first < 0 ? savepoint : first;
+    if (after < (first < 0 ? savepoint - 1 : sweptAfter)) {
+      sweep(id -> isBetween(id, after, before) && !restoredIds.contains(id))
+          .exceptionally(SnapshotSweeper::warn)
+          .join();
+    }
+  }
+
+  private static Void warn(Throwable thrown) {
+    LOG.warn("Could not release the snapshots of lost checkpoints: {}", thrown.getMessage());
+    return null;
+  }
+
+  private boolean isBetween(long id, long after, long before) {
+    return after < ids.checkpoint(id) && ids.checkpoint(id) < before;
+  }
+
+  private CompletableFuture<Void> sweep(Predicate<Long> isLost) {
+    return FutureUtils.completeAll(
+        stores.shards().stream().map(shard -> sweep(shard.id, isLost)).toList());
+  }
+
+  private CompletableFuture<Void> sweep(Wire.Partition partition, Predicate<Long> isLost) {
     return list(partition)
         .thenCompose(
             all -> {
-              var lost =
-                  all.stream()
-                      .filter(id -> after < ids.checkpoint(id) && ids.checkpoint(id) < first);
+              var lost = all.stream().filter(isLost);
               return FutureUtils.waitForAll(
                   lost.map(id -> stores.snapshots().release(partition, id, true)).toList());
             });

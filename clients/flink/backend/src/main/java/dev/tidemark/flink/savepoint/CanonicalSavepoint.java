@@ -33,7 +33,8 @@ public final class CanonicalSavepoint<K> implements FullSnapshotResources<K> {
       Catalog catalog,
       TypeSerializer<K> keys,
       int maxParallelism,
-      StreamCompressionDecorator compression) {
+      StreamCompressionDecorator compression,
+      long snapshotId) {
     this.stores = stores;
     this.keys = keys.duplicate();
     this.compression = compression;
@@ -50,7 +51,7 @@ public final class CanonicalSavepoint<K> implements FullSnapshotResources<K> {
       metas.add(schemas.get(0).meta());
       tables.add(catalog.table(schemas.get(0)));
     }
-    snapshots = new SnapshotSet(stores.shards(), Snapshots.newId());
+    snapshots = new SnapshotSet(stores.shards(), snapshotId);
   }
 
   @Override

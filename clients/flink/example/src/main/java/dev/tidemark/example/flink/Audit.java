@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.flink.configuration.CheckpointingOptions;
 import org.apache.flink.configuration.Configuration;
@@ -19,6 +20,8 @@ import org.apache.flink.configuration.PipelineOptions;
 import org.apache.flink.configuration.StateRecoveryOptions;
 import org.apache.flink.core.execution.RecoveryClaimMode;
 import org.apache.flink.core.execution.SavepointFormatType;
+import org.apache.flink.runtime.execution.ExecutionState;
+import org.apache.flink.util.SerializedThrowable;
 import org.apache.flink.util.function.ThrowingRunnable;
 
 /**
@@ -26,7 +29,7 @@ import org.apache.flink.util.function.ThrowingRunnable;
  * the end, and then that the bucket has no snapshot left.
  */
 final class Audit {
-  /** They come in turn, in a random order. */
+  /** In each round they come alone, in a random order, and then each with a kill right after it. */
   enum Fault {
     KILL_TASK_MANAGER,
     /** Until the job has gone on without it, so that it wakes as a zombie. */
@@ -39,6 +42,12 @@ final class Audit {
     FREEZE_NODE,
     /** A TaskManager dies while a checkpoint waits for frozen storage. */
     KILL_IN_CHECKPOINT,
+    /** The TaskManagers die, and then any process while the restore opens the partitions. */
+    KILL_IN_RESTORE,
+    /**
+     * Another job starts with the same {@code tidemark.job}. It must fail, and this one must not.
+     */
+    SECOND_JOB,
     /** All nodes and TaskManagers, and the JobManager. */
     KILL_ALL,
     RESCALE,
@@ -50,8 +59,11 @@ final class Audit {
 
   private static final int MAX_PAUSE_MS = 2000;
 
-  /** What a crash has left is released once the first checkpoint after it is subsumed. */
-  private static final int CHECKPOINTS_UNTIL_SWEPT = 5;
+  private static final List<Fault> KILLS =
+      List.of(Fault.KILL_TASK_MANAGER, Fault.KILL_JOB_MANAGER, Fault.KILL_NODE);
+
+  /** About as long as the opens of a restore take. */
+  private static final int MAX_OPEN_MS = 50;
 
   private final FlinkCluster cluster;
   private final Options options;
@@ -70,35 +82,30 @@ final class Audit {
   }
 
   static void run(List<String> words) throws Exception {
-    var options = new Options(words, "seed", "rounds", "rate", "state-mib", "faults", "dir");
+    var options =
+        new Options(words, "seed", "rounds", "rate", "state-mib", "faults", "back-to-back", "dir");
     var faults =
         new ArrayList<>(Names.list(options, "faults", Fault.class, List.of(Fault.values())));
+    var backToBack = Names.list(options, "back-to-back", Fault.class, List.copyOf(faults));
     try (var cluster = new FlinkCluster(ProcessGroup.folder(options), FlinkCluster.Plan.small())) {
       cluster.isKept = true;
       System.out.println("If this fails, the logs stay in " + cluster.dir);
-      new Audit(cluster, options).run(faults, options.number("rounds", 1));
+      new Audit(cluster, options).run(faults, backToBack, options.number("rounds", 1));
       cluster.isKept = false;
     }
   }
 
-  private void run(List<Fault> faults, int rounds) throws Exception {
+  private void run(List<Fault> faults, List<Fault> backToBack, int rounds) throws Exception {
     submit(new Configuration(), false);
     job.awaitLoaded();
     job.awaitHealthy();
     for (int round = 0; round < rounds; round++) {
       Collections.shuffle(faults, random);
       for (var fault : faults) {
-        Wait.pause(Duration.ofMillis(random.nextInt(MAX_PAUSE_MS)));
-        long start = System.nanoTime();
-        inflict(fault);
-        job.awaitHealthy();
-        System.out.printf(
-            "%-20s a checkpoint completed after %.1f s%n",
-            Names.of(fault), (System.nanoTime() - start) / 1e9);
-        long recoveredMs = System.currentTimeMillis();
-        job.await(
-            "more checkpoints",
-            () -> job.checkpointsMsSince(recoveredMs).size() >= CHECKPOINTS_UNTIL_SWEPT);
+        recoverFrom(List.of(fault));
+      }
+      for (var fault : backToBack) {
+        recoverFrom(List.of(fault, anyKill()));
       }
     }
     check(!cluster.snapshots().isEmpty(), "a running job has no snapshots");
@@ -123,6 +130,24 @@ final class Audit {
     System.out.println("No snapshot is left in the bucket.");
   }
 
+  /** Inflicts them back to back. */
+  private void recoverFrom(List<Fault> faults) throws Exception {
+    Wait.pause(Duration.ofMillis(random.nextInt(MAX_PAUSE_MS)));
+    long start = System.nanoTime();
+    for (var fault : faults) {
+      inflict(fault);
+    }
+    job.awaitHealthy();
+    System.out.printf(
+        "%-40s a checkpoint completed after %.1f s%n",
+        faults.stream().map(Names::of).collect(Collectors.joining(", ")),
+        (System.nanoTime() - start) / 1e9);
+  }
+
+  private Fault anyKill() {
+    return KILLS.get(random.nextInt(KILLS.size()));
+  }
+
   private static void check(boolean holds, String otherwise) {
     if (!holds) {
       throw new AssertionError(otherwise);
@@ -137,6 +162,10 @@ final class Audit {
   }
 
   private void submit(Configuration config, boolean closes) throws Exception {
+    job = start(config, parallelism, closes);
+  }
+
+  private FlinkJob start(Configuration config, int parallelism, boolean closes) throws Exception {
     config.set(CheckpointingOptions.TOLERABLE_FAILURE_NUMBER, Integer.MAX_VALUE);
     // Flink runs unaligned checkpoints only one at a time.
     boolean isUnaligned = random.nextBoolean();
@@ -145,12 +174,11 @@ final class Audit {
         .set(CheckpointingOptions.MAX_CONCURRENT_CHECKPOINTS, isUnaligned ? 1 : 3);
     config.set(PipelineOptions.MAX_PARALLELISM, 2 * FlinkCluster.SLOTS);
     var source = new PaymentSource(workload, options.number("rate", 10_000), closes);
-    job =
-        FlinkJob.submit(
-            cluster,
-            backend,
-            FlinkJob.settings(config, options, parallelism, Duration.ofSeconds(1)),
-            env -> PaymentsJob.define(env, source, backend.isAsync, true));
+    return FlinkJob.submit(
+        cluster,
+        backend,
+        FlinkJob.settings(config, options, parallelism, Duration.ofSeconds(1)),
+        env -> PaymentsJob.define(env, source, backend.isAsync, true));
   }
 
   private ChildProcess any(List<ChildProcess> processes) {
@@ -173,6 +201,8 @@ final class Audit {
                 Wait.pause(Duration.ofMillis(MAX_PAUSE_MS));
                 restart(List.of(any(cluster.taskManagers)));
               });
+      case KILL_IN_RESTORE -> killInRestore();
+      case SECOND_JOB -> startSecondJob();
       case KILL_ALL ->
           restart(
               Stream.of(cluster.nodes, cluster.taskManagers, List.of(cluster.jobManager))
@@ -191,23 +221,52 @@ final class Audit {
     }
   }
 
+  /** Frozen nodes hold the restore up until it is seen. */
+  private void killInRestore() throws Exception {
+    restart(cluster.taskManagers);
+    for (var node : cluster.nodes) {
+      node.signal("STOP");
+    }
+    job.await("a restore", () -> job.hasTask(ExecutionState.INITIALIZING));
+    for (var node : cluster.nodes) {
+      node.signal("CONT");
+    }
+    Wait.pause(Duration.ofMillis(random.nextInt(MAX_OPEN_MS)));
+    inflict(anyKill());
+  }
+
+  private void startSecondJob() throws Exception {
+    if (parallelism == FlinkCluster.SLOTS) {
+      job.rescale(--parallelism);
+    }
+    var second = start(new Configuration(), 1, false);
+    job.await("the second job's end", second::hasEnded);
+    var failure = cluster.rest.requestJobResult(second.id()).get().getSerializedThrowable();
+    var cause = failure.map(SerializedThrowable::getFullStringifiedStackTrace).orElse("");
+    check(cause.contains("is in use by the Flink job " + job.id()), "it has ended with: " + cause);
+  }
+
   private void visitRocksDb() throws Exception {
     var home = backend;
     if (home.isAsync) {
       var config = from(job.stop(SavepointFormatType.NATIVE));
       config.setString("tidemark.native-savepoints", "canonical");
       move(home, config);
+      job.awaitHealthy();
     }
     move(
         Backend.ROCKSDB,
         from(job.stop(home.isAsync ? SavepointFormatType.NATIVE : SavepointFormatType.CANONICAL)));
+    job.awaitHealthy();
     move(home, from(job.stop(SavepointFormatType.CANONICAL)));
   }
 
   private void move(Backend next, Configuration config) throws Exception {
     backend = next;
     submit(config, false);
-    job.awaitHealthy();
+    job.await(
+        "a restore",
+        () -> job.hasTask(ExecutionState.INITIALIZING) || job.hasTask(ExecutionState.RUNNING));
   }
 
   private void restart(List<ChildProcess> processes) throws Exception {

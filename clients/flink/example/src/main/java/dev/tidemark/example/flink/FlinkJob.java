@@ -24,6 +24,7 @@ import org.apache.flink.configuration.CoreOptions;
 import org.apache.flink.configuration.PipelineOptions;
 import org.apache.flink.configuration.StateBackendOptions;
 import org.apache.flink.core.execution.SavepointFormatType;
+import org.apache.flink.runtime.execution.ExecutionState;
 import org.apache.flink.runtime.jobgraph.JobResourceRequirements;
 import org.apache.flink.runtime.rest.messages.EmptyRequestBody;
 import org.apache.flink.runtime.rest.messages.checkpoints.CheckpointingStatisticsHeaders;
@@ -76,10 +77,22 @@ record FlinkJob(FlinkCluster cluster, JobID id) {
   /** Throws if the job has ended, or if any task has got a wrong answer. */
   void checkRunning() throws Exception {
     checkAnswers();
-    if (ask(cluster.rest.getJobStatus(id)).filter(JobStatus::isGloballyTerminalState).isPresent()) {
+    if (hasEnded()) {
       result();
       throw new IllegalStateException("the job has ended");
     }
+  }
+
+  boolean hasEnded() {
+    return ask(cluster.rest.getJobStatus(id))
+        .filter(JobStatus::isGloballyTerminalState)
+        .isPresent();
+  }
+
+  boolean hasTask(ExecutionState state) {
+    return ask(cluster.rest.getJobDetails(id)).stream()
+        .flatMap(details -> details.getJobVertexInfos().stream())
+        .anyMatch(vertex -> vertex.getTasksPerState().getOrDefault(state, 0) > 0);
   }
 
   void checkAnswers() throws IOException {

@@ -22,8 +22,8 @@ public final class Main {
           The same on each backend in turn, three times.
       sql [--on BACKEND,...] [--queries QUERY,...] [--events 2000000] [--dir DIR] [SETTING=VALUE...]
           Runs stateful SQL queries on each backend, and compares their results and speed.
-      audit [--seed 1] [--rounds 1] [--faults FAULT,...] [--rate 10000] [--state-mib 100]
-            [--dir DIR] [SETTING=VALUE...]
+      audit [--seed 1] [--rounds 1] [--faults FAULT,...] [--back-to-back FAULT,...]
+            [--rate 10000] [--state-mib 100] [--dir DIR] [SETTING=VALUE...]
           Kills and freezes TaskManagers, the JobManager and nodes, rescales the job and moves it
           by savepoints. It fails on any wrong read or count, or if a snapshot is left at the end.
       """;

@@ -8,9 +8,18 @@ class AuditTest {
   @Test
   void countsStayExactUnderFaultsAndNoSnapshotIsLeft() throws Exception {
     var faults =
-        "freeze-task-manager,kill-in-checkpoint,kill-job-manager,kill-node,rescale,rocksdb";
+        "freeze-task-manager,kill-in-checkpoint,kill-in-restore,kill-job-manager,kill-node,rescale,rocksdb";
     Audit.run(
         List.of(
-            "--rate", "1000", "--state-mib", "10", "--faults", faults, "--dir", "target/trials"));
+            "--rate",
+            "1000",
+            "--state-mib",
+            "10",
+            "--faults",
+            faults,
+            "--back-to-back",
+            "savepoint,kill-in-checkpoint",
+            "--dir",
+            "target/trials"));
   }
 }
