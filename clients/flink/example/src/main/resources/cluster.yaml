@@ -9,12 +9,12 @@ taskmanager.memory.task.off-heap.size: "{memory}"
 # RocksDB and ForSt. Managed memory is split among all slots, used or not, so it is not used.
 execution.checkpointing.incremental: true
 state.backend.rocksdb.memory.managed: false
-state.backend.rocksdb.memory.fixed-per-tm: "{memory}"
+state.backend.rocksdb.memory.fixed-per-tm: "{peers-memory}"
 state.backend.rocksdb.use-bloom-filter: true
 state.backend.rocksdb.compression.per.level: LZ4_COMPRESSION
 state.backend.rocksdb.checkpoint.transfer.thread.num: 16
 state.backend.forst.memory.managed: false
-state.backend.forst.memory.fixed-per-tm: "{memory}"
+state.backend.forst.memory.fixed-per-tm: "{peers-memory}"
 state.backend.forst.use-bloom-filter: true
 state.backend.forst.compression.per.level: LZ4_COMPRESSION
 state.backend.forst.cache.size-based-limit: 100g

@@ -172,7 +172,7 @@ final class Audit {
     config
         .set(CheckpointingOptions.ENABLE_UNALIGNED, isUnaligned)
         .set(CheckpointingOptions.MAX_CONCURRENT_CHECKPOINTS, isUnaligned ? 1 : 3);
-    config.set(PipelineOptions.MAX_PARALLELISM, 2 * FlinkCluster.SLOTS);
+    config.set(PipelineOptions.MAX_PARALLELISM, 2 * cluster.plan.slots());
     var source = new PaymentSource(workload, options.number("rate", 10_000), closes);
     return FlinkJob.submit(
         cluster,
@@ -210,7 +210,7 @@ final class Audit {
                   .toList());
       case RESCALE -> {
         parallelism =
-            (parallelism + random.nextInt(FlinkCluster.SLOTS - 1)) % FlinkCluster.SLOTS + 1;
+            (parallelism + random.nextInt(cluster.plan.slots() - 1)) % cluster.plan.slots() + 1;
         job.rescale(parallelism);
       }
       case SAVEPOINT ->
@@ -236,7 +236,7 @@ final class Audit {
   }
 
   private void startSecondJob() throws Exception {
-    if (parallelism == FlinkCluster.SLOTS) {
+    if (parallelism == cluster.plan.slots()) {
       job.rescale(--parallelism);
     }
     var second = start(new Configuration(), 1, false);

@@ -20,42 +20,48 @@ import org.apache.flink.configuration.RestOptions;
 /** Object storage, Tidemark's nodes, ZooKeeper, a JobManager and TaskManagers, all on loopback. */
 final class FlinkCluster extends ProcessGroup {
   static final int TASK_MANAGERS = 2;
-  static final int SLOTS = 6;
 
   /**
    * @param node more arguments of each node
-   * @param memoryMib what each TaskManager gives to its state backend
+   * @param memoryMib what each TaskManager gives to Tidemark
+   * @param peersMemoryMib and to RocksDB or ForSt
    * @param heartbeatTimeout after this long, Flink gives a silent process up
    */
   record Plan(
+      int slots,
       String java,
       String latency,
       int nodes,
       String node,
       int memoryMib,
+      int peersMemoryMib,
       Duration heartbeatTimeout) {
     /** Starts fast and notices failures soon. */
     static Plan small() {
       return new Plan(
+          6,
           SMALL_JVM,
           "1ms..10ms",
           3,
           "--threads 2 --memory 512MiB --cache-size 256MiB",
           32,
+          32,
           Duration.ofSeconds(10));
     }
 
-    /** The backend gets {@code memoryMib} in all. If it has nodes, they take half. */
-    static Plan timed(boolean hasNodes, int memoryMib, int stateMib) {
+    /** Each backend gets {@code memoryMib} in all. Tidemark's node takes half of that. */
+    static Plan timed(int slots, boolean hasNodes, int memoryMib, int stateMib) {
       var node =
           "--threads 4 --memory %dMiB --cache-size %dMiB"
               .formatted(memoryMib / 2, 1024 + 2 * stateMib);
       return new Plan(
+          slots,
           "-Xms2g -Xmx2g -XX:+UseParallelGC -XX:ParallelGCThreads=4",
           "20ms..200ms",
           hasNodes ? 1 : 0,
           node,
-          memoryMib / TASK_MANAGERS / (hasNodes ? 2 : 1),
+          memoryMib / TASK_MANAGERS / 2,
+          memoryMib / TASK_MANAGERS,
           Duration.ofMinutes(1));
     }
   }
@@ -66,7 +72,7 @@ final class FlinkCluster extends ProcessGroup {
   final List<ChildProcess> taskManagers = new ArrayList<>();
   final RestClusterClient<String> rest;
   private final List<String> nodeAddresses = new ArrayList<>();
-  private final Plan plan;
+  final Plan plan;
 
   FlinkCluster(Path parent, Plan plan) throws Exception {
     super(parent.toAbsolutePath());
@@ -146,8 +152,9 @@ final class FlinkCluster extends ProcessGroup {
               .replace("{zookeeper-port}", String.valueOf(zooKeeperPort))
               .replace("{s3}", storage.await(LISTENING))
               .replace("{nodes}", String.join(",", nodeAddresses))
-              .replace("{slots}", String.valueOf(SLOTS / TASK_MANAGERS))
+              .replace("{slots}", String.valueOf(plan.slots / TASK_MANAGERS))
               .replace("{memory}", plan.memoryMib + "m")
+              .replace("{peers-memory}", plan.peersMemoryMib + "m")
               .replace("{timeout}", plan.heartbeatTimeout.toSeconds() + "s");
       Files.writeString(dir.resolve("config.yaml"), text);
     }

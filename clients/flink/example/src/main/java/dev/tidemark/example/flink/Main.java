@@ -15,12 +15,13 @@ public final class Main {
       A BACKEND is rocksdb, forst, tidemark or tidemark-sync. A SETTING is any of a Flink job's.
 
       run [--on BACKEND,...] [--runs 1] [--seconds 60] [--state-mib 2048] [--memory-mib 256]
-          [--seed 1] [--dir DIR] [SETTING=VALUE...]
+          [--parallelism 2] [--seed 1] [--dir DIR] [SETTING=VALUE...]
           Runs the payments job at full speed, on Tidemark unless told otherwise, and checks every
           read. It prints the rate, the checkpoints' times, and how long a rescale takes.
       compare [the same options]
           The same on each backend in turn, three times.
-      sql [--on BACKEND,...] [--queries QUERY,...] [--events 2000000] [--dir DIR] [SETTING=VALUE...]
+      sql [--on BACKEND,...] [--queries QUERY,...] [--events 2000000] [--memory-mib 512]
+          [--dir DIR] [SETTING=VALUE...]
           Runs stateful SQL queries on each backend, and compares their results and speed.
       audit [--seed 1] [--rounds 1] [--faults FAULT,...] [--back-to-back FAULT,...]
             [--rate 10000] [--state-mib 100] [--dir DIR] [SETTING=VALUE...]

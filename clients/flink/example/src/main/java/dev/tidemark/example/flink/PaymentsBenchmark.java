@@ -8,62 +8,114 @@ import dev.tidemark.example.flink.payments.PaymentsJob;
 import dev.tidemark.example.flink.payments.Progress;
 import dev.tidemark.example.flink.payments.Workload;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
+import java.util.function.ToDoubleFunction;
 import org.apache.flink.configuration.CheckpointingOptions;
 import org.apache.flink.configuration.Configuration;
 
 /** Runs the payments job at full speed on each backend in turn, each time on a new cluster. */
 final class PaymentsBenchmark {
-  private static final int PARALLELISM = 2;
   private static final long RATE_WINDOW_MS = 1000;
-  private static final String ROW = "%-14s %10s %9s %14s %18s %18s%n";
+
+  /** A job that is not back at its rate by then is reported with this time. */
+  private static final long MAX_RESCALE_MS = 120_000;
+
+  private static final String ROW = "%-14s %8s %9s %9s %13s %16s %18s%n";
+
+  private record Result(double perCore, long slowestCheckpointMs, long rescaleMs) {}
+
+  /**
+   * From the request, until the first payment and until the start of a second at 90% of the rate.
+   */
+  private record Rescale(long firstMs, long recoveredMs) {}
 
   private PaymentsBenchmark() {}
 
   static void run(List<String> words, List<Backend> usual, int usualRuns) throws Exception {
     var options =
-        new Options(words, "on", "runs", "seconds", "state-mib", "memory-mib", "seed", "dir");
+        new Options(
+            words,
+            "on",
+            "runs",
+            "seconds",
+            "state-mib",
+            "memory-mib",
+            "parallelism",
+            "seed",
+            "dir");
     var backends = Names.list(options, "on", Backend.class, usual);
     System.out.printf(
-        ROW, "", "payments", "for each", "cores: Flink", "checkpoint, s:", "rescale, s: first");
+        ROW,
+        "",
+        "loaded",
+        "payments",
+        "for each",
+        "cores: Flink",
+        "checkpoint, s:",
+        "rescale, s: first");
     System.out.printf(
-        ROW, "", "a second", "core", "+ nodes", "median, slowest", "payment, 90% rate");
+        ROW, "", "in, s", "a second", "core", "+ nodes", "median, slowest", "payment, 90% rate");
+    var results = new LinkedHashMap<Backend, List<Result>>();
     for (int run = 0; run < options.number("runs", usualRuns); run++) {
       for (var backend : backends) {
-        int stateMib = options.number("state-mib", 2048);
-        var plan =
-            FlinkCluster.Plan.timed(
-                backend.needsNodes(),
-                options.number("memory-mib", Math.max(256, stateMib / 8)),
-                stateMib);
-        try (var cluster = new FlinkCluster(ProcessGroup.folder(options), plan)) {
-          var source =
-              new PaymentSource(
-                  Workload.ofSize(options.number("seed", 1) + run, (long) stateMib << 20),
-                  0,
-                  false);
-          // At full speed the job is always backed up, and an aligned barrier would time the
-          // queues.
-          var unaligned = new Configuration().set(CheckpointingOptions.ENABLE_UNALIGNED, true);
-          var settings = FlinkJob.settings(unaligned, options, PARALLELISM, Duration.ofSeconds(10));
-          var job =
-              FlinkJob.submit(
-                  cluster,
-                  backend,
-                  settings,
-                  env -> PaymentsJob.define(env, source, backend.isAsync, false));
-          measure(backend, job, Duration.ofSeconds(options.number("seconds", 60)));
-        }
+        results
+            .computeIfAbsent(backend, unused -> new ArrayList<>())
+            .add(run(backend, options, options.number("seed", 1) + run));
       }
+    }
+    printRatios(results);
+  }
+
+  private static void printRatios(Map<Backend, List<Result>> results) {
+    var own = results.remove(Backend.TIDEMARK);
+    if (own != null) {
+      results.forEach(
+          (other, its) ->
+              System.out.printf(
+                  "tidemark / %s, by medians: for each core %.2f, slowest checkpoint %.2f, rescale %.2f%n",
+                  other,
+                  median(own, Result::perCore) / median(its, Result::perCore),
+                  median(own, Result::slowestCheckpointMs)
+                      / median(its, Result::slowestCheckpointMs),
+                  median(own, Result::rescaleMs) / median(its, Result::rescaleMs)));
     }
   }
 
-  private static void measure(Backend backend, FlinkJob job, Duration length) throws Exception {
+  private static double median(List<Result> results, ToDoubleFunction<Result> figure) {
+    return results.stream().mapToDouble(figure).sorted().toArray()[results.size() / 2];
+  }
+
+  private static Result run(Backend backend, Options options, int seed) throws Exception {
+    int stateMib = options.number("state-mib", 2048);
+    int memoryMib = options.number("memory-mib", Math.max(256, stateMib / 8));
+    int parallelism = options.number("parallelism", 2);
+    var plan = FlinkCluster.Plan.timed(2 * parallelism, backend.needsNodes(), memoryMib, stateMib);
+    try (var cluster = new FlinkCluster(ProcessGroup.folder(options), plan)) {
+      var source = new PaymentSource(Workload.ofSize(seed, (long) stateMib << 20), 0, false);
+      // At full speed the job is always backed up, and an aligned barrier would time the queues.
+      var unaligned = new Configuration().set(CheckpointingOptions.ENABLE_UNALIGNED, true);
+      var settings = FlinkJob.settings(unaligned, options, parallelism, Duration.ofSeconds(10));
+      var job =
+          FlinkJob.submit(
+              cluster,
+              backend,
+              settings,
+              env -> PaymentsJob.define(env, source, backend.isAsync, false));
+      return measure(backend, job, Duration.ofSeconds(options.number("seconds", 60)));
+    }
+  }
+
+  private static Result measure(Backend backend, FlinkJob job, Duration length) throws Exception {
     var cluster = job.cluster();
+    long submittedMs = System.currentTimeMillis();
     job.awaitLoaded();
+    long loadMs = System.currentTimeMillis() - submittedMs;
     job.awaitHealthy();
     Wait.pause(length.dividedBy(2));
 
@@ -76,28 +128,34 @@ final class PaymentsBenchmark {
     double flinkCores = FlinkCluster.cpu(cluster.taskManagers).minus(flinkCpu).toMillis() / ms;
     double nodeCores = FlinkCluster.cpu(cluster.nodes).minus(nodesCpu).toMillis() / ms;
     double rate = rate(job.progressSince(startMs), startMs, endMs);
+
     job.await("a checkpoint", () -> !job.checkpointsMsSince(endMs).isEmpty());
     var checkpointsMs = job.checkpointsMsSince(startMs);
-
     var rescale = timeRescale(job, 0.9 * rate);
     job.checkRunning();
+    var result =
+        new Result(
+            rate / (flinkCores + nodeCores), Collections.max(checkpointsMs), rescale.recoveredMs);
     System.out.printf(
         ROW,
         backend,
+        loadMs / 1000,
         "%,.0f".formatted(rate),
-        "%,.0f".formatted(rate / (flinkCores + nodeCores)),
+        "%,.0f".formatted(result.perCore),
         "%.1f + %.1f".formatted(flinkCores, nodeCores),
-        seconds(checkpointsMs.get(checkpointsMs.size() / 2), Collections.max(checkpointsMs)),
-        rescale);
+        seconds(checkpointsMs.get(checkpointsMs.size() / 2), result.slowestCheckpointMs),
+        seconds(rescale.firstMs, rescale.recoveredMs));
+    return result;
   }
 
-  /** From the request to twice the parallelism, until the start of a second with this rate. */
-  private static String timeRescale(FlinkJob job, double wanted) throws Exception {
+  /** Doubles the parallelism, which then takes all slots. */
+  private static Rescale timeRescale(FlinkJob job, double wanted) throws Exception {
     long startMs = System.currentTimeMillis();
-    job.rescale(2 * PARALLELISM);
+    int parallelism = job.cluster().plan.slots();
+    job.rescale(parallelism);
     long firstMs =
         job.progressSince(startMs).stream()
-            .filter(it -> it.parallelism() > PARALLELISM)
+            .filter(it -> it.parallelism() == parallelism)
             .findFirst()
             .orElseThrow()
             .timeMs();
@@ -109,8 +167,11 @@ final class PaymentsBenchmark {
               .filter(ms -> rate(progress, ms, ms + RATE_WINDOW_MS) >= wanted)
               .findFirst();
         };
-    job.await("the earlier rate", () -> recoveredMs.call().isPresent());
-    return seconds(firstMs - startMs, recoveredMs.call().getAsLong() - startMs);
+    long lastMs = Math.max(firstMs, startMs + MAX_RESCALE_MS);
+    job.await(
+        "the earlier rate",
+        () -> recoveredMs.call().isPresent() || System.currentTimeMillis() > lastMs);
+    return new Rescale(firstMs - startMs, recoveredMs.call().orElse(lastMs) - startMs);
   }
 
   private static double rate(List<Progress> progress, long fromMs, long toMs) {

@@ -7,42 +7,68 @@ import dev.tidemark.example.flink.sql.Query;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.flink.configuration.Configuration;
 
 /** Runs each SQL query on each backend, and fails unless all give the result of the first. */
 final class SqlComparison {
-  private static final String ROW = "%-14s %-14s %10s %16s %16s%n";
+  private static final int PARALLELISM = 2;
+  private static final String ROW = "%-14s %10s%s%n";
+  private static final String COLUMN = " %22s";
+
+  /** {@code output} is the result's number of rows, and its checksum. */
+  private record Result(List<Long> output, long perSecond, long perCore) {}
 
   private SqlComparison() {}
 
   static void run(List<String> words) throws Exception {
-    run(words, FlinkCluster.Plan.timed(true, 512, 1024));
+    run(words, memoryMib -> FlinkCluster.Plan.timed(PARALLELISM, true, memoryMib, 16 * memoryMib));
   }
 
-  static void run(List<String> words, FlinkCluster.Plan plan) throws Exception {
-    var options = new Options(words, "on", "queries", "events", "dir");
+  static void run(List<String> words, IntFunction<FlinkCluster.Plan> plans) throws Exception {
+    var options = new Options(words, "on", "queries", "events", "memory-mib", "dir");
     var backends = Names.list(options, "on", Backend.class, List.of(Backend.values()));
     var queries = Names.list(options, "queries", Query.class, List.of(Query.values()));
+    var plan = plans.apply(options.number("memory-mib", 512));
     try (var cluster = new FlinkCluster(ProcessGroup.folder(options), plan)) {
-      System.out.printf(ROW, "", "", "rows", "events a second", "for each core");
+      System.out.println(
+          "Thousands of events a second / for each core (against " + backends.get(0) + ")");
+      System.out.printf(
+          ROW, "", "rows", backends.stream().map(COLUMN::formatted).collect(Collectors.joining()));
       for (var query : queries) {
-        var results = new LinkedHashMap<Backend, List<Long>>();
+        var results = new LinkedHashMap<Backend, Result>();
         for (var backend : backends) {
           results.put(backend, run(cluster, options, query, backend));
         }
-        if (Set.copyOf(results.values()).size() > 1 || results.get(backends.get(0)).get(0) == 0) {
+        var first = results.get(backends.get(0));
+        if (!results.values().stream().allMatch(it -> it.output.equals(first.output))
+            || first.output.get(0) == 0) {
           throw new AssertionError(
               "the rows and checksums of " + Names.of(query) + " are " + results);
         }
+        var columns =
+            results.values().stream()
+                .map(
+                    it ->
+                        "%d / %d (%.2f)"
+                            .formatted(
+                                it.perSecond / 1000,
+                                it.perCore / 1000,
+                                (double) it.perCore / first.perCore))
+                .map(COLUMN::formatted);
+        System.out.printf(
+            ROW,
+            Names.of(query),
+            "%,d".formatted(first.output.get(0)),
+            columns.collect(Collectors.joining()));
       }
     }
     System.out.println("All backends gave the same results.");
   }
 
-  /** Returns the result's number of rows and its checksum. */
-  private static List<Long> run(FlinkCluster cluster, Options options, Query query, Backend backend)
+  private static Result run(FlinkCluster cluster, Options options, Query query, Backend backend)
       throws Exception {
     int events = options.number("events", 2_000_000);
     var processes =
@@ -51,7 +77,8 @@ final class SqlComparison {
                 backend.needsNodes() ? cluster.nodes.stream() : Stream.empty())
             .toList();
     var before = FlinkCluster.cpu(processes);
-    var settings = FlinkJob.settings(new Configuration(), options, 2, Duration.ofSeconds(10));
+    var settings =
+        FlinkJob.settings(new Configuration(), options, PARALLELISM, Duration.ofSeconds(10));
     var result =
         FlinkJob.submit(
                 cluster,
@@ -60,14 +87,10 @@ final class SqlComparison {
                 env -> AuctionJob.define(env, query, events, backend.isAsync))
             .result();
     long cpuMs = FlinkCluster.cpu(processes).minus(before).toMillis();
-    long rows = result.getAccumulatorResult(AuctionJob.ROWS);
-    System.out.printf(
-        ROW,
-        Names.of(query),
-        backend,
-        "%,d".formatted(rows),
-        "%,d".formatted(events * 1000L / result.getNetRuntime()),
-        "%,d".formatted(events * 1000L / cpuMs));
-    return List.of(rows, result.getAccumulatorResult(AuctionJob.CHECKSUM));
+    List<Long> output =
+        List.of(
+            result.getAccumulatorResult(AuctionJob.ROWS),
+            result.getAccumulatorResult(AuctionJob.CHECKSUM));
+    return new Result(output, events * 1000L / result.getNetRuntime(), events * 1000L / cpuMs);
   }
 }

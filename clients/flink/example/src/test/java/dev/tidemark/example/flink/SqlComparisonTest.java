@@ -9,6 +9,6 @@ class SqlComparisonTest {
   void sqlGivesTheResultsThatItGivesOnRocksDb() throws Exception {
     var words =
         "--events 30000 --on rocksdb,tidemark,tidemark-sync --dir target/trials tidemark.shards=4";
-    SqlComparison.run(List.of(words.split(" ")), FlinkCluster.Plan.small());
+    SqlComparison.run(List.of(words.split(" ")), memoryMib -> FlinkCluster.Plan.small());
   }
 }
