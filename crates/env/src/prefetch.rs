@@ -1,8 +1,10 @@
 //! Software prefetch: starts to load memory into the processor's cache, and does not wait for it.
 #![expect(unsafe_code, reason = "it overlaps a batch's cache misses: see journal/read-engine.md")]
 
+use std::sync::Arc;
+
 const CACHE_LINE_BYTES: usize = 64;
-const GATHERED_LINES: usize = 128;
+const GATHERED_LINES: usize = 64;
 
 /// Prefetches all of `value`. It is only a hint, and changes nothing.
 #[inline]
@@ -31,6 +33,26 @@ impl Prefetches {
     #[inline]
     pub fn add<T: ?Sized>(&mut self, value: &T) {
         self.add_bytes(std::ptr::from_ref(value).cast(), size_of_val(value));
+    }
+
+    /// Adds all of `value`, and its counts of references, which lie before it.
+    #[inline]
+    pub fn add_shared<T: ?Sized>(&mut self, value: &Arc<T>) {
+        self.add_counted(Arc::as_ptr(value).cast(), size_of_val(&**value));
+    }
+
+    /// The same for a value that an [`Arc`] has, or has had, at `start`.
+    #[inline]
+    pub fn add_counted(&mut self, start: *const u8, size_bytes: usize) {
+        const COUNTS_BYTES: usize = 2 * size_of::<usize>();
+        self.add_bytes(start.wrapping_sub(COUNTS_BYTES), COUNTS_BYTES + size_bytes);
+    }
+
+    /// Lets `add` add for each of `items`, and issues it all.
+    #[inline]
+    pub fn stage<T>(&mut self, items: impl IntoIterator<Item = T>, add: impl Fn(&mut Self, T)) {
+        items.into_iter().for_each(|item| add(self, item));
+        self.issue();
     }
 
     /// Adds memory that need not be initialized, or even be there.

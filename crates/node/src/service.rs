@@ -9,7 +9,7 @@ use tidemark_cluster::ClusterId;
 use tidemark_env::{CpuAccount, Env, Instant, Pool, Spawned};
 use tidemark_protocol::wire::{self, Activity, reply, request};
 use tidemark_protocol::{Format, Reason, Refusal, TaskId};
-use tidemark_rpc::{PendingAnswer, TaskRead};
+use tidemark_rpc::{Binding, PendingAnswer, TaskRead};
 use tidemark_tree::Forest;
 
 use crate::constants::{PROBE_READ_TIMEOUT, RAISE_FORMAT_TIMEOUT};
@@ -19,7 +19,7 @@ use crate::lifecycle_phase::{Lifecycle, Phase};
 use crate::membership::Membership;
 use crate::orphan_scan::OrphanScanner;
 use crate::owner_requests::OwnerRequests;
-use crate::read::{FilterReader, Found, ReadRequest, Reader, StreamViews};
+use crate::read::{FilterReader, Found, ReadRequest, Reader, StreamViews, prefetch_replicas};
 use crate::refusals::with_storage_timeout;
 use crate::registry::Registry;
 use crate::report::{History, Metrics, Reporter, StoreLister};
@@ -128,6 +128,10 @@ impl tidemark_rpc::Session for Session {
 
     fn note_arrival(&self, at: Instant) {
         *self.arrival.lock() = Some(at);
+    }
+
+    fn prefetch(&self, stores: &[&Arc<Binding>]) {
+        prefetch_replicas(stores);
     }
 
     fn read(self: Arc<Self>, read: TaskRead, answer: &mut PendingAnswer) {

@@ -7,12 +7,14 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tidemark_access::Buffer;
+use tidemark_env::Prefetches;
 use tidemark_protocol::{
-    Handle, Incarnation, Invalid, MAX_STORES_PER_READ, OwnerFloor, PartitionId, ReadHeader,
+    Entry, Handle, Incarnation, Invalid, MAX_STORES_PER_READ, OwnerFloor, PartitionId, ReadHeader,
     ReadRef, TaskId, wire,
 };
 
-use crate::constants::BINDING_BYTES;
+use crate::Session;
+use crate::constants::{BINDING_BYTES, PREFETCHED_STORES};
 
 /// The partition that a handle was bound to.
 pub struct Binding {
@@ -49,6 +51,14 @@ impl Binding {
         let mut target = self.target.lock();
         let known = target.as_ref().and_then(|it| it.upgrade()?.downcast().ok());
         known.or_else(|| find().inspect(|found| *target = Some(Arc::downgrade(found) as _)))
+    }
+
+    /// Prefetches the object that [`Binding::resolve`] gave last.
+    #[inline]
+    pub fn prefetch<T>(&self, hints: &mut Prefetches) {
+        if let Some(target) = &*self.target.lock() {
+            hints.add_counted(target.as_ptr().cast(), size_of::<T>());
+        }
     }
 
     fn size_bytes(&self) -> u64 {
@@ -101,6 +111,24 @@ impl Bindings {
         if let Some(buffer) = &mut self.buffer {
             buffer.resize(self.bound_bytes + (self.table.capacity() * size_of::<usize>()) as u64);
         }
+    }
+
+    /// Has `session` prefetch for the first few reads of `entries`. Returns how many those are.
+    pub fn prefetch(&self, entries: &[u8], session: &dyn Session) -> usize {
+        let (mut bindings, mut reads) = (SmallVec::<[_; PREFETCHED_STORES]>::new(), 0);
+        let mut entries = Entry::all(entries);
+        while bindings.len() < PREFETCHED_STORES
+            && reads < PREFETCHED_STORES
+            && let Some(Entry::Read(read)) = entries.next()
+        {
+            let bound = |(Handle(handle), _)| self.table.get(usize::from(handle))?.as_ref();
+            bindings
+                .extend(read.stores().take(PREFETCHED_STORES - bindings.len()).filter_map(bound));
+            reads += 1;
+        }
+        Prefetches::default().stage(&bindings, |hints, binding| hints.add_shared(binding));
+        session.prefetch(&bindings);
+        reads
     }
 
     /// `read` lies in `message`.

@@ -272,6 +272,8 @@ pub const STAGED_LOOKUPS: usize = 32;
 /// A request prefetches a table's youngest files. Every lookup meets those, and few meet any one of
 /// a large run's.
 pub const MAX_PREFETCHED_TABLE_FILES: usize = 12;
+/// A cached block of up to this size is prefetched before it is searched.
+pub const MAX_PREFETCHED_BLOCK_BYTES: usize = 5 << 10;
 /// A request has at most this many blocks on their way from the disk cache.
 pub const DISK_BATCH_READS: usize = 48;
 /// Each thread keeps this many buffers for reuse: enough for such a batch.

@@ -5,6 +5,7 @@ use std::pin::pin;
 use std::sync::{Arc, Weak};
 
 use async_trait::async_trait;
+use tidemark_env::Prefetches;
 use tidemark_limits::SingleFlight;
 use tidemark_protocol::SnapshotId;
 
@@ -39,6 +40,14 @@ impl TreeInner {
             refreshes: SingleFlight::default(),
             open_snapshots: OpenSnapshots::default(),
         })
+    }
+
+    /// Prefetches what a read needs to get a view.
+    #[inline]
+    pub fn prefetch(&self, hints: &mut Prefetches) {
+        hints.add(&*self.warmer);
+        hints.add_shared(&self.outdated);
+        self.versions.prefetch(hints);
     }
 
     /// `None` if nothing has been published in `version`.

@@ -23,5 +23,5 @@ pub(crate) use self::miss_limiter::MissLimiter;
 pub(crate) use self::pinned_views::{StreamViews, ViewQuota};
 pub(crate) use self::reader::Reader;
 pub(crate) use self::request::ReadRequest;
-pub(crate) use self::source::Sources;
+pub(crate) use self::source::{Sources, prefetch_replicas};
 pub(crate) use self::standby_gate::StandbyGate;

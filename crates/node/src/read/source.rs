@@ -3,9 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_env::Env;
+use smallvec::SmallVec;
+use tidemark_env::{Env, Prefetches};
 use tidemark_protocol::{Epoch, Offset, OwnerFloor, Reason, Refusal, SnapshotId};
-use tidemark_tree::{Snapshot, View};
+use tidemark_rpc::{Binding, PREFETCHED_STORES};
+use tidemark_tree::{Snapshot, Tree, View};
 
 use super::request::{PerStore, ReadRequest, StoreRequest};
 use super::{StandbyGate, StreamViews};
@@ -106,6 +108,14 @@ impl Sources {
         let view = view.inspect_err(|error| self.registry.note_failure(&replica.id.task, error));
         check_view(view.map_err(refusal)?, owner)
     }
+}
+
+/// Prefetches what [`Sources::add_at_hand`] and the lookups will touch, for all `stores` at once.
+pub(crate) fn prefetch_replicas(stores: &[&Arc<Binding>]) {
+    Prefetches::default().stage(stores, |hints, binding| binding.prefetch::<Replica>(hints));
+    let replicas: SmallVec<[Arc<Replica>; PREFETCHED_STORES]> =
+        stores.iter().filter_map(|binding| binding.resolve(|| None)).collect();
+    Tree::prefetch(replicas.iter().map(|replica| &replica.tree));
 }
 
 /// For an external reader, once it is at `at_least` or later: the snapshot that is `named`, or the applied

@@ -36,6 +36,10 @@ impl BlockHandle {
     }
 }
 
+/// A part of one index, in which a search ends.
+#[derive(Clone, Copy)]
+pub struct IndexGroup(u32);
+
 struct Separator<'a> {
     shared_bytes: usize,
     rest: &'a [u8],
@@ -138,28 +142,48 @@ impl Index {
 
     /// The only block that can contain `key`. No block before it holds a higher key.
     pub fn block_of(&self, key: &[u8]) -> BlockHandle {
-        self.search(key, Ordering::is_le).0
+        self.block_in(self.group_of(key, Ordering::Greater), key)
+    }
+
+    /// The same, given the [first group](Index::first_group) of the keys from `key` on.
+    pub fn block_in(&self, group: IndexGroup, key: &[u8]) -> BlockHandle {
+        self.search(group, key, Ordering::Greater).0
     }
 
     /// The last block that can contain a key below `end`.
     pub fn block_below(&self, end: Option<&[u8]>) -> BlockHandle {
-        end.map_or_else(|| self.handle(self.blocks - 1), |end| self.search(end, Ordering::is_lt).0)
+        let (keys, direction) = (KeyRangeRef { start: &[], end }, Direction::Reverse);
+        self.first_block(self.first_group(keys, direction), keys, direction).0
+    }
+
+    /// The group of the block in which a range begins.
+    pub fn first_group(&self, keys: KeyRangeRef<'_>, direction: Direction) -> IndexGroup {
+        match (direction, keys.end) {
+            (Direction::Forward, _) => self.group_of(keys.start, Ordering::Greater),
+            (Direction::Reverse, Some(end)) => self.group_of(end, Ordering::Equal),
+            (Direction::Reverse, None) => IndexGroup(self.groups.len() as u32 - 1),
+        }
     }
 
     /// The block in which a range begins, and whether the range is sure to end there too. It is if the
     /// separator at the block's far side parts from the range's bounds before they part from each other.
-    pub fn first_block(&self, keys: KeyRangeRef<'_>, direction: Direction) -> (BlockHandle, bool) {
+    pub fn first_block(
+        &self,
+        group: IndexGroup,
+        keys: KeyRangeRef<'_>,
+        direction: Direction,
+    ) -> (BlockHandle, bool) {
         let common_bytes = keys.end.map_or(0, |end| shared_bytes(keys.start, end));
         match (direction, keys.end) {
             (Direction::Forward, _) => {
-                let (handle, [_, next_bytes]) = self.search(keys.start, Ordering::is_le);
+                let (handle, [_, next_bytes]) = self.search(group, keys.start, Ordering::Greater);
                 (handle, next_bytes < common_bytes)
             }
             (Direction::Reverse, Some(end)) => {
-                let (handle, [own_bytes, _]) = self.search(end, Ordering::is_lt);
+                let (handle, [own_bytes, _]) = self.search(group, end, Ordering::Equal);
                 (handle, own_bytes < common_bytes)
             }
-            (Direction::Reverse, None) => (self.block_below(None), false),
+            (Direction::Reverse, None) => (self.handle(self.blocks - 1), false),
         }
     }
 
@@ -184,29 +208,39 @@ impl Index {
             .for_each(|part| hints.add(&self.groups[count * part / PREFETCHED_PARTS]));
     }
 
-    /// Prefetches what a search for `key` will read after that.
+    /// Prefetches what a search in `group` will read.
     #[inline]
-    pub fn prefetch_entries(&self, key: &[u8], hints: &mut Prefetches) {
-        let entries =
-            &self.entries[self.groups[self.group_of(key, Ordering::is_le)].entry as usize..];
+    pub fn prefetch_entries(&self, IndexGroup(group): IndexGroup, hints: &mut Prefetches) {
+        let entries = &self.entries[self.groups[group as usize].entry as usize..];
         hints.add(&entries[..entries.len().min(USUAL_GROUP_BYTES)]);
     }
 
-    #[inline]
-    fn group_of(&self, key: &[u8], fits: impl Fn(Ordering) -> bool) -> usize {
+    /// The group of the block that [`Index::search`] finds.
+    fn group_of(&self, key: &[u8], too_high: Ordering) -> IndexGroup {
         let has_stem = shared_bytes(key, &self.stem) == self.stem.len();
-        let lead = has_stem.then(|| lead(key, self.stem.len()));
-        self.groups[1..].partition_point(|group| {
-            let order = lead.map_or(Ordering::Equal, |lead| group.lead.cmp(&lead));
-            fits(order.then_with(|| compare_keys(group.first(&self.entries), key)))
-        })
+        let (groups, lead) = (&self.groups[1..], lead(key, self.stem.len()));
+        // A search of the leads alone has no branch to mispredict. Only ties need the separators.
+        let (below, tied) = match has_stem {
+            true => groups.split_at(groups.partition_point(|group| group.lead < lead)),
+            false => groups.split_at(0),
+        };
+        let fits = |group: &Group| {
+            (!has_stem || group.lead == lead)
+                && compare_keys(group.first(&self.entries), key) < too_high
+        };
+        let fitting = if tied.first().is_some_and(fits) { tied.partition_point(fits) } else { 0 };
+        IndexGroup((below.len() + fitting) as u32)
     }
 
-    /// The last block whose separator compares with `key` as `fits` wants, or else the first. With the bytes
-    /// that `key` shares with that separator, and at most with the next.
-    fn search(&self, key: &[u8], fits: impl Fn(Ordering) -> bool) -> (BlockHandle, [usize; 2]) {
-        let group = self.group_of(key, &fits);
-        let mut entries = self.entries_from(group).take(GROUP_BLOCKS as usize);
+    /// The last block whose separator compares with `key` as less than `too_high`, or else the first. With the
+    /// bytes that `key` shares with that separator, and at most with the next.
+    fn search(
+        &self,
+        group: IndexGroup,
+        key: &[u8],
+        too_high: Ordering,
+    ) -> (BlockHandle, [usize; 2]) {
+        let mut entries = self.entries_from(group.0 as usize).take(GROUP_BLOCKS as usize);
         let (first, mut found) = entries.next().expect("no group is empty");
         let mut matched_bytes = shared_bytes(first.rest, key);
         for (separator, handle) in entries {
@@ -214,7 +248,7 @@ impl Index {
             if separator.shared_bytes <= matched_bytes {
                 let key = &key[separator.shared_bytes..];
                 let same_bytes = shared_bytes(separator.rest, key);
-                if !fits(separator.rest.get(same_bytes).cmp(&key.get(same_bytes))) {
+                if separator.rest.get(same_bytes).cmp(&key.get(same_bytes)) >= too_high {
                     return (found, [matched_bytes, separator.shared_bytes + same_bytes]);
                 }
                 matched_bytes = separator.shared_bytes + same_bytes;
@@ -302,7 +336,8 @@ mod tests {
                 let (start, end) = (probe.as_slice().min(&other), Some(probe.as_slice().max(&other)));
                 let (first, last) = (index.block_of(start), index.block_below(end));
                 for (direction, expected) in [(Direction::Forward, first), (Direction::Reverse, last)] {
-                    let (found, is_only) = index.first_block(KeyRangeRef { start, end }, direction);
+                    let keys = KeyRangeRef { start, end };
+                    let (found, is_only) = index.first_block(index.first_group(keys, direction), keys, direction);
                     prop_assert!(found == expected && (!is_only || last.number <= first.number));
                 }
             }

@@ -35,7 +35,7 @@ pub(crate) use self::compression::{compress, decompress};
 pub(crate) use self::fence::Fence;
 pub(crate) use self::fuse_filter::Filter;
 pub(crate) use self::hot_set::{BundledIndex, HotSetPart, StoredEntry};
-pub(crate) use self::index::{BlockHandle, Index};
+pub(crate) use self::index::{BlockHandle, Index, IndexGroup};
 pub(crate) use self::index_filter::IndexFilter;
 pub(crate) use self::live_files::{Kept, NamesFiles, live_files};
 pub(crate) use self::manifest::{

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use arc_swap::ArcSwapOption;
+use arc_swap::{ArcSwapOption, Guard};
 use parking_lot::Mutex;
-use tidemark_env::{Pool, Spawned};
+use tidemark_env::{Pool, Prefetches, Spawned};
 use tidemark_protocol::Generation;
 use tidemark_storage::Object;
 use tokio::sync::watch;
@@ -78,6 +78,16 @@ impl VersionSet {
 
     pub fn current(&self) -> Option<Arc<SuperVersion>> {
         self.current.load_full()
+    }
+
+    /// The same, without touching it. For a moment only.
+    pub fn peek(&self) -> Guard<Option<Arc<SuperVersion>>> {
+        self.current.load()
+    }
+
+    #[inline]
+    pub fn prefetch(&self, hints: &mut Prefetches) {
+        hints.add(&self.current);
     }
 
     /// The row cache of the current history.

@@ -2,11 +2,12 @@
 //! processor's cache and need not be zeroed.
 
 use std::cell::RefCell;
-use std::ops::{Deref, Range};
+use std::ops::Deref;
 
 use bytes::Bytes;
+use tidemark_env::prefetch;
 
-use crate::constants::{SPARE_BUFFER_BYTES, SPARE_BUFFERS};
+use crate::constants::{MAX_PREFETCHED_BLOCK_BYTES, SPARE_BUFFER_BYTES, SPARE_BUFFERS};
 use crate::error::Problem;
 use crate::format::{Block, Payload};
 
@@ -49,7 +50,8 @@ impl Drop for Buffer {
 pub enum BlockBytes {
     /// Perhaps with the block cache.
     Shared(Bytes),
-    Own(Buffer, Range<usize>),
+    /// The first so many bytes.
+    Own(Buffer, usize),
 }
 
 pub type HeldBlock = Block<BlockBytes>;
@@ -61,7 +63,7 @@ impl Deref for BlockBytes {
     fn deref(&self) -> &[u8] {
         match self {
             Self::Shared(bytes) => bytes,
-            Self::Own(buffer, used) => &buffer.0[used.clone()],
+            Self::Own(buffer, len) => &buffer.0[..*len],
         }
     }
 }
@@ -72,6 +74,14 @@ impl From<Bytes> for BlockBytes {
     }
 }
 
+/// Takes a block from the block cache. Each step of a search in it would wait for memory, so a usual one is prefetched whole.
+pub fn hold(block: Block) -> HeldBlock {
+    if block.bytes().len() <= MAX_PREFETCHED_BLOCK_BYTES {
+        prefetch(&block.bytes()[..]);
+    }
+    block.convert()
+}
+
 /// Unpacks a small block into a spare buffer.
 pub fn unpack(payload: Payload<'_>) -> Result<HeldBlock, Problem> {
     let (mut buffer, size_bytes) = (Buffer::take(), payload.unpacked_bytes());
@@ -79,5 +89,5 @@ pub fn unpack(payload: Payload<'_>) -> Result<HeldBlock, Problem> {
         buffer.0.resize(size_bytes, 0);
     }
     payload.unpack_into(&mut buffer.0[..size_bytes])?;
-    Block::parse(BlockBytes::Own(buffer, 0..size_bytes))
+    Block::parse(BlockBytes::Own(buffer, size_bytes))
 }

@@ -3,18 +3,23 @@
 
 use std::ops::Range;
 
+use smallvec::SmallVec;
 use tidemark_protocol::{Page, QueryRef, Record};
 
-use super::filter_probe::{Probe, Probes, probe_filters};
-use super::get::{Get, RowSink};
+use super::get::{Get, GetQuery, RowSink};
 use super::load::{Delivery, Load, Waiter};
+use super::locate::{Candidates, Query, locate};
 use super::merge_iter::{MergeIter, Slice, Stop};
 use super::multi_read::{DeadRows, ReadOutput};
+use super::range_query::RangeQuery;
 use super::read_ahead::{follow_range, known_start};
 use super::run_iter::RunIter;
 use super::source::Source;
 use crate::constants::{ROWS_PER_YIELD, STAGED_LOOKUPS};
+use crate::format::abbreviated_key;
 use crate::resources::{Allowance, Loan, ReadMemory};
+
+type Staged<T> = SmallVec<[T; STAGED_LOOKUPS]>;
 
 pub struct Engine<'a> {
     sources: &'a [Source<'a>],
@@ -31,7 +36,7 @@ pub struct Engine<'a> {
     /// Those of all ranges.
     iters: Vec<RunIter<'a>>,
     /// The lookups that can go on.
-    ready: Vec<u32>,
+    ready: SmallVec<[u32; 8]>,
     /// What parked lookups have asked for, and nobody has started yet.
     pub loads: Vec<(Waiter, Load<'a>)>,
     unfinished: usize,
@@ -84,52 +89,62 @@ impl<'a> Engine<'a> {
         queries: &mut impl Iterator<Item = QueryRef<'a>>,
         output: &mut ReadOutput,
     ) -> bool {
-        let mut probes = Probes::new();
-        probe_filters(self.sources, queries.take(STAGED_LOOKUPS), &mut probes);
-        let ranges = probes.iter().filter(|probe| matches!(probe.query, QueryRef::Range(..)));
-        let iters: usize = ranges.map(|probe| probe.runs.count()).sum();
-        self.iters.reserve(iters);
-        for &Probe { query, hash, runs } in &probes {
-            let (source, number) = (&self.sources[query.store()], output.next_query());
-            let is_empty = runs.is_empty() && source.view.unflushed.is_empty();
-            let state = match query {
+        let (staged, located) = (&mut Staged::new(), &mut Staged::new());
+        for query in queries.take(STAGED_LOOKUPS) {
+            let source = &self.sources[query.store()];
+            staged.push(query);
+            located.push(match query {
                 QueryRef::Get(_, key) => {
                     source.version.rows.note_get();
-                    (!is_empty).then(|| State::Get(Get::new(source, key, hash, runs)))
+                    Query::Get(GetQuery { source, key, hash: abbreviated_key::hash(key) })
                 }
                 QueryRef::Range(_, range) => {
                     source.version.rows.note_page();
-                    (!is_empty && !range.is_empty()).then(|| {
-                        let (first, limits) = (self.iters.len(), (runs, self.page_bytes));
-                        let mut merge = MergeIter::new(source, range, limits, &mut self.iters);
-                        if let DeadRows::EndInDelete(most) = self.dead_rows {
-                            merge.dead_rows_left = most;
-                        }
-                        State::Range(merge, first..self.iters.len(), false)
-                    })
+                    Query::Range(RangeQuery::new(source, range, self.page_bytes))
                 }
-            };
-            let Some(state) = state else {
+            });
+        }
+        let candidates = &mut Candidates::new();
+        locate(located, candidates);
+        let mut rest = &candidates[..];
+        for (position, (&query, located)) in (0..).zip(staged.iter().zip(&*located)) {
+            let (own, later) =
+                rest.split_at(rest.iter().take_while(|it| it.query == position).count());
+            let number = output.next_query();
+            if own.is_empty() && self.sources[query.store()].view.unflushed.is_empty()
+                || matches!(located, Query::Range(range) if range.is_empty())
+            {
                 output.put_page(number, &[], false);
                 continue;
-            };
-            if self.lookups.is_empty() {
-                self.lookups.reserve(probes.len());
-                self.ready.reserve(probes.len());
-                self.loads.reserve(probes.len() + iters);
             }
+            if self.lookups.is_empty() {
+                self.lookups.reserve(staged.len());
+                self.loads.reserve(rest.len());
+            }
+            let state = match *located {
+                Query::Get(get) => State::Get(Get::new(get, own)),
+                Query::Range(range) => {
+                    let first = self.iters.len();
+                    self.iters.reserve(rest.len());
+                    let mut merge = MergeIter::new(range, own, &mut self.iters);
+                    if let DeadRows::EndInDelete(most) = self.dead_rows {
+                        merge.dead_rows_left = most;
+                    }
+                    State::Range(merge, first..self.iters.len(), false)
+                }
+            };
             self.ready.push(self.lookups.len() as u32);
             self.lookups.push(Lookup { query, number, has_missed: false, awaited_loads: 0, state });
-            self.unfinished += 1;
+            (self.unfinished, rest) = (self.unfinished + 1, later);
         }
-        probes.len() == STAGED_LOOKUPS
+        staged.len() == STAGED_LOOKUPS
     }
 
     /// Advances the lookups that are ready, in turn. If some are still ready afterwards, long ranges
     /// have used up a slice, and other work should have a turn.
     pub fn run(&mut self, output: &mut ReadOutput) {
         let (mut ready, mut steps) = (std::mem::take(&mut self.ready), ROWS_PER_YIELD);
-        ready.retain(|&lookup| self.advance(lookup, &mut steps, output));
+        ready.retain(|&mut lookup| self.advance(lookup, &mut steps, output));
         self.ready = ready;
     }
 

@@ -2,19 +2,27 @@
 
 use tidemark_protocol::Record;
 
-use super::buffer::HeldBlock;
+use super::buffer::{HeldBlock, hold};
 use super::load::Load;
+use super::locate::Candidate;
 use super::multi_read::ReadOutput;
 use super::source::{Layer, Layers, RunSet, Source};
 use crate::constants::SMALL_READ_BYTES;
-use crate::format::{BlockHandle, Entry, abbreviated_key};
+use crate::format::{Entry, IndexGroup, abbreviated_key};
 use crate::resources::{Allowance, Loan};
-use crate::sst::{LedKey, Loaded, TableFile, TableRun};
+use crate::sst::{LedKey, TableFile, TableRun};
+
+#[derive(Clone, Copy)]
+pub struct GetQuery<'a> {
+    pub source: &'a Source<'a>,
+    pub key: &'a [u8],
+    pub hash: u64,
+}
 
 pub struct Get<'a> {
-    source: &'a Source<'a>,
-    key: &'a [u8],
-    hash: u64,
+    query: GetQuery<'a>,
+    /// The SST in which it is likely to end, and its place in that one's index.
+    likely: Option<(&'a TableFile, IndexGroup)>,
     /// The unflushed layers that it has yet to pass.
     unflushed: Layers<'a>,
     /// The runs that it has yet to pass.
@@ -39,14 +47,22 @@ pub struct RowSink<'o> {
 }
 
 impl<'a> Get<'a> {
-    pub fn new(source: &'a Source<'a>, key: &'a [u8], hash: u64, runs: RunSet) -> Self {
-        let (unflushed, room) = (source.unflushed(), Loan::default());
-        Self { source, key, hash, unflushed, runs, files: 0, has_looked: false, loaded: None, room }
+    pub fn new(query: GetQuery<'a>, candidates: &[Candidate<'a>]) -> Self {
+        Self {
+            query,
+            likely: candidates.first().and_then(|first| Some((&first.files[0], first.group?))),
+            unflushed: query.source.unflushed(),
+            runs: candidates.iter().map(|candidate| candidate.run).collect(),
+            files: 0,
+            has_looked: false,
+            loaded: None,
+            room: Loan::default(),
+        }
     }
 
     /// Goes on until it has its result, or needs a load.
     pub fn advance(&mut self, sink: &mut RowSink<'_>) -> Result<(), Load<'a>> {
-        let Self { source, key, hash, .. } = *self;
+        let GetQuery { source, key, hash } = self.query;
         while let Some(layer) = self.unflushed.clone().next() {
             match layer {
                 Layer::Batch(batch) if let Some(entry) = batch.find(key) => {
@@ -83,12 +99,12 @@ impl<'a> Get<'a> {
     /// Gives `sink` a row of a batch or of the row cache. A large one needs a loan first, since the
     /// copy stays for as long as the request's other lookups wait.
     fn copy(&mut self, entry: Option<Entry<'_>>, sink: &mut RowSink<'_>) -> Result<(), Load<'a>> {
-        let value = entry.and_then(|it| self.source.live_value(it));
+        let value = entry.and_then(|it| self.query.source.live_value(it));
         let size_bytes = value.map_or(0, <[u8]>::len) as u64;
         if size_bytes > self.room.bytes() {
             self.room = sink.allowance.try_borrow(size_bytes).ok_or(Load::Room(size_bytes))?;
         }
-        sink.put(self.source, entry);
+        sink.put(self.query.source, entry);
         sink.output.keep(std::mem::take(&mut self.room));
         Ok(())
     }
@@ -100,14 +116,14 @@ impl<'a> Get<'a> {
         sink: &mut RowSink<'_>,
         offer: impl Fn(Entry<'_>),
     ) -> Result<bool, Load<'a>> {
-        for file in &run.files_for(LedKey::new(self.key))[self.files..] {
+        for file in &run.files_for(LedKey::new(self.query.key))[self.files..] {
             let loaded = self.loaded.take();
             if let Some((block, loan)) =
                 loaded.map_or_else(|| self.block(file), |it| Ok(Some(it)))?
-                && let Some(entry) = block.find(self.key)
+                && let Some(entry) = block.find(self.query.key)
             {
                 offer(entry);
-                sink.put(self.source, Some(entry));
+                sink.put(self.query.source, Some(entry));
                 sink.output.keep(loan);
                 return Ok(true);
             }
@@ -119,31 +135,33 @@ impl<'a> Get<'a> {
 
     /// The block of `file` to look in, unless the file is ruled out.
     fn block(&self, file: &'a TableFile) -> Result<Option<(HeldBlock, Loan)>, Load<'a>> {
-        let prefix = file.prefix.of(self.key);
+        let prefix = file.prefix.of(self.query.key);
         let suffixes = file.lowest_suffix..=file.highest_suffix;
-        let suffix = prefix.map(|prefix| abbreviated_key::suffix(self.key, prefix.len()));
-        if self.source.has_expired(file) || suffix.is_some_and(|it| !suffixes.contains(&it)) {
+        let suffix = prefix.map(|prefix| abbreviated_key::suffix(self.query.key, prefix.len()));
+        if self.query.source.has_expired(file) || suffix.is_some_and(|it| !suffixes.contains(&it)) {
             return Ok(None);
         }
         let loaded = file.loaded().ok_or_else(|| self.load_indexes(file))?;
-        let Some(handle) = self.locate(loaded, prefix) else { return Ok(None) };
+        let has_prefix = |prefix| loaded.prefixes.may_hold(abbreviated_key::hash(prefix));
+        let handle = match self.likely {
+            _ if !prefix.is_none_or(has_prefix) => return Ok(None),
+            Some((likely, group)) if std::ptr::eq(likely, file) => {
+                file.index().block_in(group, self.query.key)
+            }
+            _ if loaded.keys.may_hold(self.query.hash) => file.index().block_of(self.query.key),
+            _ => return Ok(None),
+        };
         match file.sst.block(handle.number) {
             Some(block) if block.size_bytes() > SMALL_READ_BYTES => Err(Load::Cached(block)),
-            Some(block) => Ok(Some((block.convert(), Loan::default()))),
+            Some(block) => Ok(Some((hold(block), Loan::default()))),
             None => Err(Load::Block(file, handle)),
         }
-    }
-
-    fn locate(&self, loaded: &Loaded, prefix: Option<&[u8]>) -> Option<BlockHandle> {
-        let has_prefix = |prefix| loaded.prefixes.may_hold(abbreviated_key::hash(prefix));
-        let passes = loaded.keys.may_hold(self.hash) && prefix.is_none_or(has_prefix);
-        passes.then(|| loaded.index_filter.index.block_of(self.key))
     }
 
     /// With those that the other runs need, so that a cold get waits once.
     #[cold]
     fn load_indexes(&self, file: &'a TableFile) -> Load<'a> {
-        let (table, key) = (&self.source.table, LedKey::new(self.key));
+        let (table, key) = (&self.query.source.table, LedKey::new(self.query.key));
         let others = self.runs.filter_map(|run| table.run(run).files_for(key).first());
         let others = others.filter(|other| other.loaded().is_none() && !std::ptr::eq(*other, file));
         Load::Indexes([file].into_iter().chain(others).collect())

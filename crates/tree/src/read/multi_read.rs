@@ -12,7 +12,6 @@ use tidemark_protocol::{QueryRef, RangeRef, Record, ResultRef};
 
 use super::buffer::Buffer;
 use super::engine::Engine;
-use super::filter_probe::open_sources;
 use super::loader::{Failure, Loader};
 use super::source::Source;
 use super::view::View;
@@ -152,7 +151,7 @@ pub async fn multi_read<'a>(
     output: &mut ReadOutput,
 ) -> Result<(), Error> {
     let mut sources = SmallVec::<[Source<'_>; 4]>::new();
-    open_sources(views, &mut sources);
+    sources.extend(views.map(Source::new));
     let Some(first) = sources.first() else { return Ok(()) };
     let (env, disk) = (&first.version.io.resources.env, first.version.io.resources.disk.as_deref());
     let mut engine = Engine::new(&sources, limits.memory, limits.page_bytes);

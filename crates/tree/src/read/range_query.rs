@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tidemark_protocol::{Direction, KeyRangeRef, RangeRef};
+use tidemark_protocol::{CLIPPED_KEY_BYTES, Direction, KeyRangeRef, RangeRef};
 
 use super::source::Source;
 use crate::format::abbreviated_key;
@@ -13,6 +13,11 @@ pub struct RangeQuery<'a> {
     pub source: &'a Source<'a>,
     pub keys: KeyRangeRef<'a>,
     pub direction: Direction,
+    /// Its page ends once it has this many rows, or this many bytes.
+    pub max_rows: usize,
+    pub max_bytes: usize,
+    /// How many leading bytes all its keys have in common.
+    common_bytes: u32,
     /// The prefix that the whole range shares, if it does.
     prefix: Option<SharedPrefix>,
 }
@@ -26,14 +31,32 @@ struct SharedPrefix {
 }
 
 impl<'a> RangeQuery<'a> {
-    pub fn new(source: &'a Source<'a>, RangeRef { keys, direction, .. }: RangeRef<'a>) -> Self {
+    pub fn new(source: &'a Source<'a>, range: RangeRef<'a>, max_bytes: usize) -> Self {
+        let RangeRef { keys, direction, limit: max_rows } = range;
         let prefix = source.prefix.of_range(keys).map(|prefix| {
             let (len, end) = (prefix.len(), keys.end.filter(|end| end.starts_with(prefix)));
             let highest = end.map_or(u64::MAX, |end| abbreviated_key::suffix(end, len));
             let suffixes = [abbreviated_key::suffix(keys.start, len), highest];
             SharedPrefix { hash: abbreviated_key::hash(prefix), len, suffixes }
         });
-        Self { source, keys, direction, prefix }
+        let common_bytes = keys.end.map_or(0, |end| abbreviated_key::shared_bytes(keys.start, end));
+        let common_bytes = common_bytes.max(prefix.map_or(0, |prefix| prefix.len)) as u32;
+        Self { source, keys, direction, max_rows, max_bytes, common_bytes, prefix }
+    }
+
+    pub fn range(&self) -> RangeRef<'a> {
+        RangeRef { keys: self.keys, direction: self.direction, limit: self.max_rows }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.range().is_empty()
+    }
+
+    /// Abbreviates one of its keys. Of two keys, one with a lower rank comes first. Equal ranks say nothing.
+    #[inline]
+    pub fn rank(&self, key: &[u8]) -> u64 {
+        let rank = abbreviated_key::suffix(key, self.common_bytes as usize);
+        if self.direction == Direction::Forward { rank } else { !rank }
     }
 
     /// The key at which an earlier page has ended, if this is what was left of its range.
@@ -65,6 +88,13 @@ impl<'a> RangeQuery<'a> {
         self.source.has_expired(file) || self.prefix_in(file).is_some_and(is_outside)
     }
 
+    /// For a loaded file whose bounds in the manifest meet the range: whether its whole bounds do too.
+    pub fn overlaps(&self, file: &TableFile) -> bool {
+        let longest_bytes = self.keys.start.len().max(self.keys.end.map_or(0, <[u8]>::len));
+        longest_bytes <= CLIPPED_KEY_BYTES
+            || file.loaded().is_none_or(|loaded| loaded.index_filter.overlaps(self.keys))
+    }
+
     /// Whether the file may contain `key`, which is in the range, or a key that comes before it.
     pub fn may_reach(&self, file: &TableFile, key: &[u8]) -> bool {
         let suffix = self.prefix_in(file).map(|prefix| abbreviated_key::suffix(key, prefix.len));
@@ -82,6 +112,14 @@ impl<'a> RangeQuery<'a> {
     /// The one of `items`, which are in key order, that it comes to first.
     pub fn first<'t, T>(&self, items: &'t [T]) -> Option<&'t T> {
         if self.direction == Direction::Forward { items.first() } else { items.last() }
+    }
+
+    /// Takes the [first](RangeQuery::first) away.
+    pub fn drop_first<T>(&self, items: &mut &[T]) {
+        match self.direction {
+            Direction::Forward => items.split_off_first(),
+            Direction::Reverse => items.split_off_last(),
+        };
     }
 
     pub fn first_row(&self, rows: &Range<usize>) -> usize {

@@ -8,11 +8,13 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use smallvec::SmallVec;
+use tidemark_env::Prefetches;
 use tidemark_protocol::{KeyRangeRef, Prefix, Timestamp};
 
 use super::{LoadedIndex, PartitionIo, Sst};
+use crate::constants::MAX_PREFETCHED_TABLE_FILES;
 use crate::error::Error;
-use crate::format::{Filter, MAX_RUNS, abbreviated_key};
+use crate::format::{Filter, Index, MAX_RUNS, abbreviated_key};
 use crate::resources::Priority;
 
 /// Keeps a version's table from its first read until an index or a filter is evicted or reloaded.
@@ -96,6 +98,18 @@ impl TableSlot {
         };
         slot.get_or_insert_with(make).clone()
     }
+
+    #[inline]
+    pub fn prefetch_runs(&self, hints: &mut Prefetches) {
+        self.0.lock().as_ref().inspect(|table| hints.add_shared(table));
+    }
+
+    #[inline]
+    pub fn prefetch_files(&self, hints: &mut Prefetches) {
+        if let Some(SstTable { files, .. }) = self.0.lock().as_deref() {
+            hints.add(&files[..files.len().min(MAX_PREFETCHED_TABLE_FILES)]);
+        }
+    }
 }
 
 impl PartitionIo {
@@ -132,6 +146,11 @@ impl SstTable {
     #[inline]
     pub fn runs(&self) -> impl Iterator<Item = TableRun<'_>> {
         (0..self.runs.len()).map(|number| self.run(number))
+    }
+
+    /// Of all runs, tombstones included.
+    pub fn rows(&self) -> u64 {
+        self.runs().map(|run| run.rows).sum()
     }
 }
 
@@ -201,6 +220,13 @@ impl TableFile {
     #[inline]
     pub fn loaded(&self) -> Option<&Loaded> {
         self.loaded.get().or_else(|| self.look_in_slot())
+    }
+
+    /// # Panics
+    /// Unless it is [loaded](TableFile::loaded).
+    #[inline]
+    pub fn index(&self) -> &Index {
+        &self.loaded.get().expect("the file has been searched").index_filter.index
     }
 
     #[cold]
