@@ -75,7 +75,7 @@ impl Sources {
             let source = views.get(store.view, &replica.id, self.env.now())?;
             if source.offset < at_least { Err(behind(source.offset, at_least)) } else { Ok(source) }
         } else if store.is_owners() {
-            self.durable_state(&replica, store.floor).await
+            self.durable_state(&replica, store.floor, &read.queries).await
         } else {
             Box::pin(async {
                 let mut primary = self.claimer.primary(&replica, IfCorrupt::Refuse).await?;
@@ -96,8 +96,9 @@ impl Sources {
         &self,
         replica: &Replica,
         owner: OwnerFloor,
+        queries: &[u8],
     ) -> Result<Source, Refusal> {
-        self.gate.admit(replica).await?;
+        self.gate.admit(replica, queries).await?;
         if let Ok(source) = check_view(replica.tree.view(), owner) {
             return Ok(source);
         }

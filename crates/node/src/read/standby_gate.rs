@@ -9,7 +9,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tidemark_cluster::Role;
 use tidemark_env::{Env, Instant};
-use tidemark_protocol::{Reason, Refusal, TaskId};
+use tidemark_protocol::{Reason, Refusal, TaskId, key_hash};
 use tidemark_tree::Warmth;
 
 use crate::Config;
@@ -41,14 +41,14 @@ impl StandbyGate {
         Self { env, member, probe, waker, own_address, warmth, silent: Mutex::default() }
     }
 
-    pub(super) async fn admit(&self, replica: &Replica) -> Result<(), Refusal> {
+    pub(super) async fn admit(&self, replica: &Replica, queries: &[u8]) -> Result<(), Refusal> {
         let (tree, task) = (&replica.tree, &replica.id.task);
         if tree.is_awake() {
             return Ok(());
         }
         // While GETs queue, retries prove nothing: the primary is probably waiting for GETs too.
-        let is_cut_off =
-            replica.cold_reads.lock().note(self.env.now()) && !tree.storage_gets_are_queued();
+        let is_cut_off = replica.cold_reads.lock().note(self.env.now(), key_hash(queries))
+            && !tree.storage_gets_are_queued();
         self.waker.note_cold_read();
         let role = self.member.role(task);
         if is_cut_off || matches!(role, Role::Primary(_)) {

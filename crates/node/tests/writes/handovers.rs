@@ -1,4 +1,4 @@
-//! A node that drains to another, whose disk cache is full or whose link to storage is slow.
+//! A primary whose standby has a full disk cache, or a slow link to storage.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -89,4 +89,27 @@ async fn a_handover_waits_for_the_download_of_the_last_flush() {
         let cached_bytes: usize = disks[1].0.lock().values().map(|file| file.len()).sum();
         assert!(cached_bytes as u64 >= status.metrics["stored_bytes"], "after {delay_ms} ms");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cold_standby_refuses_any_number_of_hedges_but_answers_a_read_that_keeps_coming_back() {
+    let env = &Env::seeded(1);
+    let disks = [false, true].map(|is_full| Arc::new(Disk(Mutex::default(), is_full)));
+    let [primary, standby] = pair(env, &SharedLink::new(env, 1 << 30), disks).await;
+    let incarnation = primary.describe().await.unwrap().incarnation;
+    let is_answered = async |key: u32| {
+        env.sleep(Duration::from_millis(100)).await;
+        standby
+            .read(&key.to_string(), wire::StoreRead { incarnation, ..Default::default() })
+            .await
+            .is_ok()
+    };
+    for key in 0..100 {
+        assert!(!is_answered(key).await, "hedge {key}");
+    }
+    let began = env.now();
+    while !is_answered(100).await {
+        assert!(env.now() - began < Duration::from_millis(4200));
+    }
+    assert!(is_answered(101).await);
 }
