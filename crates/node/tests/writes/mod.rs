@@ -1,6 +1,7 @@
 //! Opens, segments and flushes, while nodes, disks and storage fail.
 
 mod ceiling;
+mod early_flushes;
 mod handovers;
 mod large_segments;
 mod late_uploads;
