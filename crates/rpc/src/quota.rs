@@ -1,7 +1,7 @@
 //! A bound on the memory of requests that wait, and of replies that wait to be taken.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -18,11 +18,16 @@ const LEAST_RESERVE_PART: u64 = 4;
 /// Beyond that it leaves half of the reserve, or this much of it if that is more. Requests can wait for long, and
 /// meanwhile a message of the largest size, or a read of the largest row, must fit beside them.
 const LEFT_RESERVE_BYTES: u64 = 20 << 20;
+/// Reads may always hold this part of the reserve between them. Segments wait for compactions and spills, and
+/// can fill a share for seconds. Their owners' reads must not fail meanwhile.
+const READS_RESERVE_PART: u64 = 16;
 
 pub(crate) struct Pool {
     capacity_bytes: u64,
     ledger: MemoryLedger,
     used_bytes: AtomicU64,
+    /// The part of that which is held by requests that cannot be dropped.
+    pinned_bytes: AtomicU64,
     shares: Mutex<BTreeMap<Principal, Weak<Share>>>,
 }
 
@@ -38,6 +43,7 @@ pub(crate) struct Share {
 pub(crate) struct Charge {
     share: Arc<Share>,
     bytes: u64,
+    is_pinned: AtomicBool,
 }
 
 impl Pool {
@@ -46,6 +52,7 @@ impl Pool {
             capacity_bytes,
             ledger,
             used_bytes: AtomicU64::new(0),
+            pinned_bytes: AtomicU64::new(0),
             shares: Mutex::default(),
         })
     }
@@ -94,16 +101,35 @@ impl Share {
         self.used_bytes.load(Relaxed) > limit_bytes
     }
 
+    pub fn is_full_for_reads(&self) -> bool {
+        let Pool { ledger, pinned_bytes, .. } = &*self.pool;
+        self.is_full()
+            && self.pool.used_bytes().saturating_sub(pinned_bytes.load(Relaxed))
+                >= ledger.reserve_bytes() / READS_RESERVE_PART
+    }
+
     pub fn charge(self: &Arc<Self>, bytes: u64) -> Charge {
         self.used_bytes.fetch_add(bytes, Relaxed);
         self.pool.used_bytes.fetch_add(bytes, Relaxed);
         self.pool.ledger.take(bytes);
-        Charge { share: self.clone(), bytes }
+        Charge { share: self.clone(), bytes, is_pinned: AtomicBool::new(false) }
+    }
+}
+
+impl Charge {
+    /// Notes that it is held by a request that cannot be dropped, such as a segment.
+    pub fn pin(&self) {
+        if !self.is_pinned.swap(true, Relaxed) {
+            self.share.pool.pinned_bytes.fetch_add(self.bytes, Relaxed);
+        }
     }
 }
 
 impl Drop for Charge {
     fn drop(&mut self) {
+        if *self.is_pinned.get_mut() {
+            self.share.pool.pinned_bytes.fetch_sub(self.bytes, Relaxed);
+        }
         self.share.used_bytes.fetch_sub(self.bytes, Relaxed);
         self.share.pool.used_bytes.fetch_sub(self.bytes, Relaxed);
         self.share.pool.ledger.give_back(self.bytes);

@@ -8,6 +8,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, join_all, pending, ready, select_all};
 use tidemark_access::Authenticator;
 use tidemark_env::Env;
+use tidemark_limits::MemoryLedger;
 use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{AnswerRef, Incarnation, OwnerFloor, PartitionId, Reason, Refusal};
 use tidemark_rpc::{
@@ -19,7 +20,7 @@ use tokio::net::TcpListener;
 /// The service never answers a read of this task.
 const SILENT: u32 = 0;
 
-/// Repeats a read's queries as often as the number of its task says.
+/// Repeats a read's queries as often as the number of its task says. It answers nothing else.
 struct Repeat;
 
 impl Service for Repeat {
@@ -33,24 +34,25 @@ impl Session for Repeat {
         self: Arc<Self>,
         body: request::Body,
     ) -> BoxFuture<'static, Result<reply::Body, Refusal>> {
-        let request::Body::Read(read) = body else { panic!("not a read") };
+        let request::Body::Read(read) = body else { return pending().boxed() };
         let results = read.queries.repeat(read.task as usize).into();
         let answers = reply::Body::Answers(wire::Answers { results, ..Default::default() });
         if read.task == SILENT { pending().boxed() } else { ready(Ok(answers)).boxed() }
     }
 }
 
-struct Caller(Peers, Peer);
+/// With the server, and its address.
+struct Caller(Peers, Peer, String);
 
 impl Caller {
     /// One for each transport, each with a server of its own.
     async fn all(limits: Limits) -> Vec<Self> {
         let start = async |network: Arc<dyn Network>| {
             let (env, listener) = (Env::system(), TcpListener::bind("127.0.0.1:0").await.unwrap());
-            let peer = Peer::new(&listener.local_addr().unwrap().to_string());
+            let address = listener.local_addr().unwrap().to_string();
             let server = Server::new(env.clone(), Authenticator::default(), limits.clone());
             env.detach(server.serve(Arc::new(Repeat), listener).map(drop));
-            Self(Peers::new(env, network), peer)
+            Self(Peers::new(env, network), Peer::new(&address), address)
         };
         vec![start(Arc::new(Frames::default())).await, start(Arc::new(Grpc::default())).await]
     }
@@ -83,5 +85,22 @@ async fn packed_reads_that_wait_count_against_their_callers_quota() {
         let (first, number, _) = select_all((0..4000).map(|_| caller.read(SILENT, b"key"))).await;
         assert!(matches!(first, Err(CallError::Refused(it)) if it.reason() == Reason::Busy));
         assert!(number > 500, "only {number} were let wait");
+    }
+}
+
+#[tokio::test]
+async fn reads_are_answered_while_waiting_segments_fill_their_callers_quota() {
+    let ledger = MemoryLedger::new(1 << 30, 16 << 20);
+    for caller in Caller::all(Limits { memory_bytes: 16 << 20, ledger, ..Limits::default() }).await
+    {
+        let append = wire::Append { records: vec![0; 20_000].into(), ..Default::default() };
+        let (body, limit) = (request::Body::Append(append), Duration::from_secs(60));
+        let send = |_| caller.0.call(&caller.2, Lane::Bulk, body.clone(), limit).boxed();
+        let (refused, _, _waiting) = select_all((0..500).map(send)).await;
+        assert!(matches!(refused, Err(CallError::Refused(it)) if it.reason() == Reason::Busy));
+        caller.read(1, b"key").await.unwrap();
+
+        let (refused, ..) = select_all((0..400).map(|_| caller.read(SILENT, b"key"))).await;
+        assert!(matches!(refused, Err(CallError::Refused(it)) if it.reason() == Reason::Busy));
     }
 }
