@@ -69,8 +69,10 @@ impl Flood {
                 ));
             }
         } else {
+            let incarnation =
+                client.describe(&PartitionId::new(JOB, "rows", 0)?).await?.incarnation;
             for _ in 0..connections {
-                senders.spawn(read(address.into(), kind, served_bytes.clone()));
+                senders.spawn(read(address.into(), kind, incarnation, served_bytes.clone()));
             }
         }
         Ok(Self { senders, served_bytes, began: Instant::now() })
@@ -86,24 +88,35 @@ impl Flood {
 }
 
 /// Connects again whenever the node closes the connection.
-async fn read(address: String, kind: Kind, served_bytes: Arc<AtomicU64>) -> Result<()> {
+async fn read(
+    address: String,
+    kind: Kind,
+    incarnation: u64,
+    served_bytes: Arc<AtomicU64>,
+) -> Result<()> {
     loop {
-        let message = move || Requests { requests: vec![request(kind)], ..Default::default() };
+        let message =
+            move || Requests { requests: vec![request(kind, incarnation)], ..Default::default() };
         let mut replies =
             Frames::new(Default::default()).connect(&address, stream::repeat_with(message).boxed());
         while let Some(Ok(message)) = replies.next().await {
-            let answers = message
-                .replies
-                .iter()
-                .filter(|it| matches!(it.body, Some(reply::Body::Answers(_))));
-            served_bytes.fetch_add(answers.map(|it| it.encoded_len() as u64).sum(), Relaxed);
+            for reply in message.replies {
+                match reply.body {
+                    Some(reply::Body::Answers(it)) => {
+                        _ = served_bytes.fetch_add(it.encoded_len() as u64, Relaxed)
+                    }
+                    Some(reply::Body::Refusal(why))
+                        if matches!(why.reason(), Reason::Busy | Reason::Unavailable) => {}
+                    other => bail!("a read of the flood has failed: {other:?}"),
+                }
+            }
         }
     }
 }
 
-fn request(kind: Kind) -> Request {
+fn request(kind: Kind, incarnation: u64) -> Request {
     let key = |_| Bytes::copy_from_slice(&fastrand::u64(..ROWS).to_be_bytes());
-    let mut store = wire::StoreRead { store: "rows".into(), ..Default::default() };
+    let mut store = wire::StoreRead { store: "rows".into(), incarnation, ..Default::default() };
     match kind {
         Kind::Scans => store.ranges = vec![wire::Range { start: key(0), ..Default::default() }],
         Kind::Batches => store.keys = (0..MAX_READS_PER_REQUEST).map(key).collect(),
