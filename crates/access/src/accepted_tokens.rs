@@ -60,6 +60,13 @@ impl Keyring {
         self.0.iter().map(|(name, entry)| (name, entry.grant()))
     }
 
+    /// Those of its tokens that `other` lacks, or has with another secret or grant.
+    pub(crate) fn grants_beyond(&self, other: &Self) -> impl Iterator<Item = (&Name, Grant)> {
+        self.grants().filter(|(name, grant)| {
+            other.find(&self.0[*name].sha256) != Some((name, grant.clone()))
+        })
+    }
+
     /// Compares with every entry, to prevent a timing attack.
     pub(crate) fn find(&self, digest: &Digest) -> Option<(&Name, Grant)> {
         let matches = self.0.iter().filter(|(_, entry)| entry.sha256 == *digest);

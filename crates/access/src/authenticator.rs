@@ -11,6 +11,7 @@ use tidemark_env::Env;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
 
+use crate::audit::{RefusalLog, log_token_changes};
 use crate::duplex::buffered;
 use crate::file_contents::FileContents;
 use crate::movable_stream::MovableStream;
@@ -38,6 +39,7 @@ struct Shared {
     keyring: Option<Reloading<Keyring>>,
     acceptor: Option<Reloading<TlsAcceptor>>,
     own: Option<Reloading<()>>,
+    refusals: RefusalLog,
     unauthenticated_calls: AtomicU64,
     failed_handshakes: AtomicU64,
 }
@@ -63,12 +65,24 @@ impl Authenticator {
         Ok(Self(Arc::new(Shared { keyring, acceptor, own: own.watch()?, ..Shared::default() })))
     }
 
-    /// Reloads the keyring and the certificates when they change, for as long as it is polled.
+    /// Reloads the keyring and the certificates when they change, and keeps the audit log, for as long as it is polled.
     pub async fn reload_loop(self, env: Env) -> Infallible {
-        let Shared { keyring, acceptor, own, .. } = &*self.0;
+        let Shared { keyring, acceptor, own, refusals, .. } = &*self.0;
         let (keyring, acceptor, own) = (keyring.as_ref(), acceptor.as_ref(), own.as_ref());
-        tokio::join!(biased; reload(&env, keyring), reload(&env, acceptor), reload(&env, own));
+        let reloads = async {
+            tokio::join!(biased; reload(&env, keyring), reload(&env, acceptor), reload(&env, own))
+        };
+        let audit = async {
+            if let Some(keyring) = keyring {
+                log_token_changes(keyring.value.subscribe()).await;
+            }
+        };
+        tokio::join!(biased; audit, refusals.summary_loop(&env), reloads);
         std::future::pending().await
+    }
+
+    pub(crate) fn refusals(&self) -> &RefusalLog {
+        &self.0.refusals
     }
 
     /// Whether connections use TLS.
@@ -102,7 +116,8 @@ impl Authenticator {
 
     /// Counters and gauges, each name ending in its unit.
     pub fn metrics(&self) -> Vec<(&'static str, u64)> {
-        let Shared { keyring, acceptor, own, unauthenticated_calls, failed_handshakes } = &*self.0;
+        let Shared { keyring, acceptor, own, unauthenticated_calls, failed_handshakes, .. } =
+            &*self.0;
         let unusable = keyring.iter().map(Reloading::is_unusable);
         let unusable = unusable.chain(acceptor.iter().map(Reloading::is_unusable));
         let unusable = unusable.chain(own.iter().map(Reloading::is_unusable));

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::fmt::Display;
 use std::future::poll_fn;
 use std::net::{IpAddr, SocketAddr};
 use std::pin::pin;
@@ -28,7 +29,7 @@ use crate::constants::{
     ACCEPT_RETRY_DELAY, AUTHENTICATION_TIMEOUT, FEW_UNAUTHENTICATED, MAX_ANONYMOUS_CALLS,
     REVOCATION_GRACE, SMALL_GROWTH_BYTES,
 };
-use crate::{Authenticator, Login, Socket, Unauthenticated};
+use crate::{Authenticator, Caller, Login, Socket, Unauthenticated};
 
 /// The limits of one port, over all its callers.
 #[derive(Clone, Copy, Debug)]
@@ -316,6 +317,10 @@ impl ConnectionHandle {
         let served = async {
             match self.limiter.auth.accept(socket).await {
                 Ok(socket) => serve(socket, self.clone()).await,
+                // TLS has refused the caller. A probe that only connects ends in another kind of error.
+                Err(error) if error.kind() == std::io::ErrorKind::InvalidData => {
+                    self.log_failed_login(&error)
+                }
                 Err(error) => tracing::debug!(from = %self.entry.host, "TLS failed: {error}"),
             }
         };
@@ -351,9 +356,8 @@ impl ConnectionHandle {
     /// authenticates the connection.
     pub fn admit(&self, authorization: Option<&[u8]>) -> Result<Login, Rejected> {
         let (limiter, entry) = (&self.limiter, &self.entry);
-        let login = limiter.auth.check(authorization).inspect_err(|why| {
-            tracing::debug!(from = %entry.host, "authentication failed: {why}");
-        })?;
+        let login =
+            limiter.auth.check(authorization).inspect_err(|why| self.log_failed_login(why))?;
         let mut all = limiter.all.lock();
         if entry.principal.get().is_some() {
             return Ok(login);
@@ -375,6 +379,24 @@ impl ConnectionHandle {
         all.authenticated.insert(entry.principal.get_or_init(|| principal).clone(), entry.clone());
         entry.login.send_replace(Some(login.clone()));
         Ok(login)
+    }
+
+    /// Who calls on this connection with `login`, for the audit log.
+    pub fn caller(&self, login: &Login) -> Caller {
+        Caller { host: self.entry.host, token: login.name().cloned() }
+    }
+
+    /// Tells the audit log of a request that `login` does not allow.
+    pub fn log_denial(&self, login: &Login, why: &dyn Display) {
+        self.limiter.auth.refusals().note(&self.caller(login), "a request is denied", why);
+    }
+
+    fn log_failed_login(&self, why: &dyn Display) {
+        self.limiter.auth.refusals().note(
+            &self.caller(&Login::ANONYMOUS),
+            "a login has failed",
+            why,
+        );
     }
 
     /// Call it before reading what may take memory. While the process is out of that, only a few

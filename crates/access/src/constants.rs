@@ -51,3 +51,12 @@ pub(crate) const MAX_TOKEN_BYTES: usize = 512;
 /// Out of memory, a connection whose buffers grow by more than this at once is evicted, whoever's it
 /// is. Reads and the usual segments are smaller.
 pub(crate) const SMALL_GROWTH_BYTES: u64 = 256 << 10;
+
+/// The audit log's budget for refusals is for this long. With the next two, they take at most 177 lines in it.
+pub(crate) const AUDIT_PERIOD: Duration = Duration::from_secs(60);
+/// In a period, this many callers have their refusals logged. Those of all others are counted together.
+pub(crate) const AUDIT_CALLERS: usize = 16;
+/// Each of those gets this many lines, and one with the count of the rest.
+pub(crate) const AUDIT_LINES_PER_CALLER: u64 = 10;
+/// A line lists this many of the snapshots that one request deletes.
+pub(crate) const AUDITED_SNAPSHOTS: usize = 16;

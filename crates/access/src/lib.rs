@@ -5,8 +5,10 @@
 //! reload their files when those change, so rotation needs no restart. Each port's
 //! [`ConnectionLimiter`] accepts connections and limits their number and buffers. An
 //! [`HttpSocket`] counts what an HTTP server keeps for one, with the help of `http2_frames`.
+//! The `audit` log has each administrative [`Act`], and each caller that is turned away.
 
 mod accepted_tokens;
+mod audit;
 mod authenticator;
 mod connection_limiter;
 mod constants;
@@ -26,6 +28,7 @@ mod tls;
 mod token_secret;
 
 pub use crate::accepted_tokens::Keyring;
+pub use crate::audit::{AUDIT_TARGET, Act, Caller};
 pub use crate::authenticator::{AuthConfig, Authenticator, Unauthenticated};
 pub use crate::connection_limiter::{
     Buffer, ConnectionHandle, ConnectionLimiter, ConnectionLimits, Principal, Rejected, keeping,

@@ -100,3 +100,12 @@ pub(crate) const COPY_PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 pub(crate) const MAX_CONCURRENT_RELEASES: usize = 1024;
 /// The partitions whose rows `clone` writes to Kafka at once. All their batches must fit in one producer's queue.
 pub const CLONED_LOGS_AT_ONCE: usize = 16;
+/// The audit log's acts may fill that queue up to this, so that no other lines can push them out.
+pub(crate) const ACT_QUEUE_BYTES: usize = 1 << 20;
+
+// `get` and `scan`
+
+/// A store's partitions are read this many at a time. One that no node has loaded takes a few GETs.
+pub(crate) const PARTITIONS_READ_AT_ONCE: usize = 128;
+/// Before `get` calls a key absent, it looks at this many of the store's, to see whether they are text.
+pub(crate) const SAMPLED_KEYS: usize = 64;

@@ -8,8 +8,11 @@ use std::io::{self, Write};
 use std::sync::OnceLock;
 
 use parking_lot::{Condvar, Mutex};
+use tidemark_access::AUDIT_TARGET;
+use tracing::{Level, Metadata};
+use tracing_subscriber::fmt::MakeWriter;
 
-use crate::constants::{LOG_QUEUE_BYTES, LOG_WRITE_TIMEOUT};
+use crate::constants::{ACT_QUEUE_BYTES, LOG_QUEUE_BYTES, LOG_WRITE_TIMEOUT};
 
 static QUEUE: OnceLock<(Mutex<Queue>, Condvar)> = OnceLock::new();
 
@@ -24,7 +27,25 @@ struct Queue {
 }
 
 /// Stderr, through the queue once that is started. Each write must be of whole lines.
-pub struct Stderr;
+pub struct Stderr {
+    /// Its lines are lost while the queue has this much.
+    queue_bytes: usize,
+}
+
+pub const STDERR: Stderr = Stderr { queue_bytes: LOG_QUEUE_BYTES };
+
+impl MakeWriter<'_> for Stderr {
+    type Writer = Self;
+
+    fn make_writer(&self) -> Self {
+        STDERR
+    }
+
+    fn make_writer_for(&self, line: &Metadata<'_>) -> Self {
+        let is_act = line.target() == AUDIT_TARGET && *line.level() == Level::INFO;
+        if is_act { Self { queue_bytes: ACT_QUEUE_BYTES } } else { STDERR }
+    }
+}
 
 impl Write for Stderr {
     fn write(&mut self, lines: &[u8]) -> io::Result<usize> {
@@ -32,7 +53,7 @@ impl Write for Stderr {
             return io::stderr().write_all(lines).map(|()| lines.len());
         };
         let mut queue = queue.lock();
-        if queue.is_behind && queue.lines.len() >= LOG_QUEUE_BYTES {
+        if queue.is_behind && queue.lines.len() >= self.queue_bytes {
             queue.lost_lines += 1;
             return Ok(lines.len());
         }
@@ -67,7 +88,7 @@ pub fn start() {
 }
 
 pub fn write_line(line: &str) {
-    let _ = Stderr.write_all(format!("{line}\n").as_bytes());
+    let _ = STDERR.make_writer().write_all(format!("{line}\n").as_bytes());
 }
 
 fn write_loop() {

@@ -4,9 +4,8 @@ use std::fmt;
 use std::time::Duration;
 
 use tidemark_client::KeyTime;
-use tidemark_protocol::{Invalid, Name, Prefix, Record, Settings, Timestamp};
+use tidemark_protocol::{Invalid, Name, Prefix, Record, Settings, StreamsStore, Timestamp};
 
-const TIME_BYTES: usize = 8;
 /// Milliseconds since 1970 stay below this for some thousand years.
 const MAX_LIKELY_TIME: i64 = 1 << 47;
 /// Kafka's own stores drop expired rows in segments of half their retention, or this if it is more.
@@ -37,15 +36,16 @@ impl StoreFormat {
 
     /// The name in Tidemark of the store that has this name in the job. No two stores share one.
     pub(crate) fn store_name(self, name: &str) -> String {
-        let stem = name.trim_end_matches(".kv");
-        let looks_timed = stem.ends_with(".window") || stem.ends_with(".session");
-        let ending = match self {
-            Self::KeyValue if looks_timed => ".kv",
-            Self::Plain | Self::KeyValue => "",
-            Self::Window => ".window",
-            Self::Session => ".session",
-        };
-        format!("{name}{ending}")
+        self.streams().map_or_else(|| name.into(), |kind| kind.store_name(name))
+    }
+
+    fn streams(self) -> Option<StreamsStore> {
+        match self {
+            Self::Plain => None,
+            Self::KeyValue => Some(StreamsStore::KeyValue),
+            Self::Window => Some(StreamsStore::Window),
+            Self::Session => Some(StreamsStore::Session),
+        }
     }
 
     /// The inverse of [`Self::store_name`], if a store of this format can have that name.
@@ -94,12 +94,8 @@ impl StoreFormat {
     }
 
     /// The length of the numbers with which a key ends. The first of them is the row's timestamp.
-    const fn key_suffix_bytes(self) -> usize {
-        match self {
-            Self::Plain | Self::KeyValue => 0,
-            Self::Window => TIME_BYTES + 4,
-            Self::Session => 2 * TIME_BYTES,
-        }
+    fn key_suffix_bytes(self) -> usize {
+        self.streams().map_or(0, StreamsStore::key_suffix_bytes)
     }
 
     /// The time in a record's or a row's key, if it has one.
@@ -153,11 +149,7 @@ impl StoreFormat {
             .ok_or_else(|| Invalid::new("a key is too short for its kind of store"))?;
         let (own, suffix) = key.split_at(key.len() - self.key_suffix_bytes());
         scratch.key.clear();
-        for &byte in own {
-            scratch.key.push(byte);
-            scratch.key.extend((byte == 0).then_some(0xff));
-        }
-        scratch.key.extend([0x00, 0x01]);
+        StreamsStore::put_prefix(own, &mut scratch.key);
         scratch.key.extend(suffix);
         Ok(Record { key: &scratch.key, value, timestamp: timestamp(time) })
     }

@@ -195,11 +195,20 @@ impl HttpServer {
         }
         let node =
             || node.cloned().ok_or_else(|| unavailable("the node is waiting for its storage"));
+        let audited = |failure: Failure| {
+            if failure.0 == StatusCode::FORBIDDEN {
+                connection.log_denial(&login, &failure.1);
+            }
+            failure
+        };
         match path {
             "/metrics" if login.may_monitor() => Ok((OPEN_METRICS, self.metrics(node()?).await)),
-            "/metrics" => Err((StatusCode::FORBIDDEN, "metrics need a token for all jobs".into())),
+            "/metrics" => {
+                Err(audited((StatusCode::FORBIDDEN, "metrics need a token for all jobs".into())))
+            }
             "/status.json" => {
-                let status = self.status(node()?, job(&login, asked.query.as_deref())?).await;
+                let job = job(&login, asked.query.as_deref()).map_err(audited)?;
+                let status = self.status(node()?, job).await;
                 Ok(("application/json", status.map_err(|why| unavailable(&why))?))
             }
             _ => Err((StatusCode::NOT_FOUND, "there is no such page".into())),

@@ -59,7 +59,9 @@ impl AdminClient {
         store: Option<&Name>,
         progress: impl Fn(usize, usize),
     ) -> Result<SnapshotListing, CallError> {
-        let peeked = self.peek_all((job, store), true, progress).await?;
+        let peeked = self
+            .peek_all((job, |it| store.is_none_or(|store| store.as_str() == it)), true, progress)
+            .await?;
         Ok(SnapshotListing::new(peeked, self.env.wall_clock_ms()))
     }
 

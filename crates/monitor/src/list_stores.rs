@@ -68,7 +68,17 @@ impl AdminClient {
         store: Option<&Name>,
         progress: impl Fn(usize, usize),
     ) -> Result<Vec<StoreSummary>, CallError> {
-        let peeked = self.peek_all((job, store), false, progress).await?;
+        self.stores_where(job, |it| store.is_none_or(|store| store.as_str() == it), progress).await
+    }
+
+    /// As [`AdminClient::stores`], for the stores whose names are `wanted`.
+    pub async fn stores_where(
+        &self,
+        job: Option<&Name>,
+        wanted: impl Fn(&str) -> bool,
+        progress: impl Fn(usize, usize),
+    ) -> Result<Vec<StoreSummary>, CallError> {
+        let peeked = self.peek_all((job, wanted), false, progress).await?;
         let summarize = |partitions: &[Peeked]| {
             let PartitionId { task, store } = &partitions[0].0;
             let (job, store) = (task.job.to_string(), store.to_string());
@@ -84,7 +94,7 @@ impl AdminClient {
     /// By job, store and task. Dropped partitions are among them.
     pub(crate) async fn peek_all(
         &self,
-        (job, store): (Option<&Name>, Option<&Name>),
+        (job, wanted): (Option<&Name>, impl Fn(&str) -> bool),
         with_snapshots: bool,
         progress: impl Fn(usize, usize),
     ) -> Result<Vec<Peeked>, CallError> {
@@ -94,7 +104,7 @@ impl AdminClient {
         let reply::Body::Listing(wire::Listing { stores: mut listed }) = reply else {
             return Err(not_a_node(node));
         };
-        listed.retain(|listed| store.is_none_or(|store| store.as_str() == listed.store));
+        listed.retain(|listed| wanted(&listed.store));
         let partitions = listed.iter().flat_map(|listed| {
             listed.tasks.iter().map(|&task| PartitionId::new(&listed.job, &listed.store, task))
         });

@@ -17,6 +17,7 @@ mod refusal;
 mod relay;
 mod snapshot_id;
 mod store_settings;
+mod streams_rows;
 mod timestamp_ceiling;
 mod trouble;
 
@@ -36,6 +37,7 @@ pub use crate::records::{Record, Records, RecordsBuilder, Segment, check_bound, 
 pub use crate::refusal::{Invalid, Reason, Refusal};
 pub use crate::snapshot_id::SnapshotId;
 pub use crate::store_settings::Settings;
+pub use crate::streams_rows::{JobRow, StreamsStore};
 pub use crate::timestamp_ceiling::Ceiling;
 
 /// The messages and the service of `proto/tidemark/v1/tidemark.proto`.

@@ -10,7 +10,7 @@ pub struct KeyFormat {
     // no journal entry.
     /// Keys and values are in hex [default: text, with \xNN for any byte and \\ for a backslash]
     #[arg(long)]
-    hex: bool,
+    pub hex: bool,
 }
 
 impl KeyFormat {

@@ -7,7 +7,6 @@ mod drain;
 mod drop;
 #[cfg(any(feature = "kafka", feature = "lab"))]
 mod future_timestamp_flags;
-mod get;
 #[cfg(feature = "kafka")]
 mod import;
 mod inspect;
@@ -19,11 +18,11 @@ mod raise_format;
 mod rebuild;
 mod reset_placement;
 mod restore;
-mod scan;
 mod snapshot;
 mod snapshot_copy;
 #[cfg(any(feature = "kafka", feature = "lab"))]
 mod snapshot_create;
+mod state;
 mod status;
 mod stores;
 mod target;
@@ -34,6 +33,8 @@ mod upgrade;
 mod verify;
 
 use std::process::ExitCode;
+
+use self::state::{get, scan};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -46,9 +47,9 @@ pub enum Command {
     Status(status::Args),
     /// List the stores that are in the bucket
     Stores(stores::Args),
-    /// Read one key of a partition
+    /// Read one key of a store, or of one partition
     Get(get::Args),
-    /// Read a range of a partition, all at one offset
+    /// Read a range of keys, one partition after another
     Scan(scan::Args),
     /// Delete a job's stores, one store or one partition, after asking
     Drop(drop::Args),

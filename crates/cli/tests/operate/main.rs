@@ -1,5 +1,6 @@
 //! What an operator sees and does, on clusters of real processes.
 
+mod audit;
 mod background_job;
 mod backups;
 mod browser;
@@ -11,6 +12,7 @@ mod http_client;
 mod metrics;
 mod restart;
 mod snapshots;
+mod state;
 mod status;
 mod status_page;
 mod timestamps;
