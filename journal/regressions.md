@@ -49,7 +49,7 @@ scripts/mutants lab/mutants/regressions/late-answer-becomes-floor.patch
 | --- | --- | --- | --- |
 | seeds 32, 42 | [An old primary's upload landed after the new primary's only orphan scan, and stayed.](../lab/mutants/regressions/one-orphan-scan-after-claim.patch) | Scan for 45 s after a claim. | `an_idle_primary_finds_a_dead_primarys_upload_that_lands_after_its_first_orphan_scan` |
 | reading | [An old hot set brought back a row that a half-done compaction had removed.](../lab/mutants/regressions/hot-set-revives-deleted-row.patch) | A compaction's stage takes the latest edition of all its inputs. | `a_row_that_a_compaction_removed_before_it_was_cut_short_does_not_come_back_with_the_hot_set` |
-| a test | [A review of the disk's places ran before the file that caused it was counted.](../lab/mutants/regressions/review-before-file-is-counted.patch) | Count first. | `a_review_that_runs_the_moment_it_is_asked_for_sees_the_new_file` |
+| a test | A review of the disk's places ran before the file that caused it was counted. | Count first. | None any more: [chunks](chunks.md) replaced the review. |
 | the benchmark | [An owner sent its whole tail again and again to a primary with no lease.](../lab/mutants/regressions/whole-tail-to-primary-without-lease.patch) | Ask with one segment. | `a_primary_without_a_lease_is_asked_with_one_segment_and_not_with_the_whole_tail` |
 | seed 910006 | [A drain waited for minutes for nodes that never got warm.](../lab/mutants/regressions/drain-never-ends.patch) | `--drain-timeout`. | `a_drain_waits_for_its_timeout_and_no_longer_for_nodes_that_never_get_warm` |
 

@@ -1,6 +1,6 @@
 # Alternatives
 
-Designs that were built, measured and not kept, and three small programs that compared several ways at once.
+Designs that were built, measured and not kept, and small programs that compared several ways at once.
 None is part of the build.
 
 ## Patches
@@ -37,7 +37,8 @@ Run each in its own folder.
 | --- | --- | --- |
 | [codecs](codecs) | lz4_flex, liblz4 and zstd on blocks, for [node-cpu](../node-cpu.md#kept) | `cargo run --release` |
 | [page-walks](page-walks) | ways to prefetch, for [read-engine](../read-engine.md#wrong-guess-that-a-prefetch-is-free) | `cc -O2 main.c && ./a.out` |
-| [disk-reads](disk-reads) | ways to read 3 KB from a disk, for [disk-cache](../disk-cache.md) | `cargo run --release -- DIR write 1048576` makes the files. Then `cargo run --release -- DIR WAY 20000 8`, where the way is `pool`, `inline`, `ring-task`, `ring-thread`, `ring-deferred` or `crate` |
+| [chunk-hits](chunk-hits) | foyer, many files and one file, for [chunks](../chunks.md#foyer) | `cargo run --release -- NEW_DIR foyer 16`. Its first lines name the other ways |
+| [disk-reads](disk-reads) | ways to read 3 KB from a disk, for [disk-cache](../disk-cache.md) | `cargo run --release -- DIR write 1048576` makes the files. Then `cargo run --release -- DIR WAY 20000 8`, where the way is `pool`, `inline`, `ring-task`, `ring-thread`, `ring-deferred` or `crate`. It builds at `5876ec2e` |
 
 `disk-reads` links the store's own disk cache, for the way `crate`. Its figures are from commit `226526d`, and
 the cache has changed since.

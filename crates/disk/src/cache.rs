@@ -4,19 +4,17 @@ use std::io;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::Ordering::Relaxed;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use parking_lot::RwLock;
 use tidemark_env::Prefetches;
-use tidemark_tree::{FileCache, FileRead};
+use tidemark_tree::{CHUNK_BYTES, CacheIndex, FileCache, FileRead, FileWrite, Rank};
 
 use crate::constants::MIN_SHARED_CACHE_BYTES;
-use crate::file_name::Key;
+use crate::entry::{Entry, Location, name_of, new_entry};
 use crate::folder::{Folder, OpenError};
-use crate::index::{Entry, Index};
 use crate::reader::{Read, ReadMethod, Reader};
 use crate::writer::Writer;
 
@@ -31,18 +29,16 @@ pub struct DiskCache {
 /// What the reader and the writer share.
 pub(crate) struct Shared {
     pub folder: Folder,
-    pub index: RwLock<Index>,
+    pub index: CacheIndex,
 }
 
 impl Shared {
-    /// Removes this copy of a file, and no later one. False if it was gone already.
-    pub fn forget(&self, entry: &Entry) -> bool {
-        let mut index = self.index.write();
-        let is_cached = !entry.removed.load(SeqCst);
-        if is_cached {
-            index.remove(entry.name.key);
+    /// Drops a file that the disk has failed on.
+    pub fn forget(&self, entry: &Entry, error: &io::Error) {
+        if !entry.chunks.is_empty() {
+            self.index.remove(entry.key);
+            tracing::warn!(file = %name_of(entry), %error, "dropping a file from the disk cache");
         }
-        is_cached
     }
 }
 
@@ -62,7 +58,7 @@ impl DiskCache {
         let (folder, path) = Folder::lock_on_shared_disk(parent, name)?;
         let method = ReadMethod::for_folder(&folder);
         let cache = Self::start(folder, &path, capacity_bytes, method)?;
-        match cache.capacity_bytes() >= capacity_bytes.min(MIN_SHARED_CACHE_BYTES) {
+        match cache.index().capacity_bytes() >= capacity_bytes.min(MIN_SHARED_CACHE_BYTES) {
             true => Ok(cache),
             false => Err(io::Error::other("the disk is nearly full")),
         }
@@ -79,43 +75,32 @@ impl DiskCache {
         capacity_bytes: u64,
         method: ReadMethod,
     ) -> io::Result<Self> {
-        let mut index = Index::default();
-        for name in folder.scan(path)? {
-            index.add(name);
-            index.set_wanted(name.key, false);
-        }
-        tracing::info!(?path, ?method, found_bytes = index.used_bytes, "opened the disk cache");
-        let shared = Arc::new(Shared { folder, index: index.into() });
+        let make_entry = |_: &str, key, chunks| new_entry(key, fastrand::u32(..), chunks);
+        let index = CacheIndex::new(capacity_bytes, CHUNK_BYTES, make_entry);
+        folder.scan(path, |entry, chunks| index.add_found(entry, chunks))?;
+        tracing::info!(?path, ?method, found_bytes = index.cached_bytes(), "opened the disk cache");
+        let shared = Arc::new(Shared { folder, index });
         let reader = Reader::start(shared.clone(), method)?;
         let writer = Writer::start(shared.clone(), capacity_bytes)?;
         Ok(Self { shared, reader, writer })
     }
-
-    /// The file's entry: by its hint, unless that copy has been removed.
-    fn entry(&self, read: &FileRead<'_>) -> Option<Arc<Entry>> {
-        let mut hint = read.hint.0.lock();
-        let hinted = hint.clone().and_then(|hint| hint.downcast::<Entry>().ok());
-        hinted.filter(|entry| !entry.removed.load(Relaxed)).or_else(|| {
-            let entry = self.shared.index.read().get(Key::of(read.path))?.clone();
-            *hint = Some(entry.clone());
-            Some(entry)
-        })
-    }
 }
 
-/// Counts a read of `entry`. `None` if it is beyond the file.
-fn read_of(entry: Arc<Entry>, range: Range<u64>) -> Option<Read> {
-    if range.start > range.end || range.end > entry.name.size_bytes {
-        return None;
-    }
-    entry.reads.fetch_add(1, Relaxed);
-    Some(Read { position: 0, entry, range, memory: Vec::new(), found: None })
+/// `None` unless all chunks of `range` are cached.
+fn read_of(entry: &Entry, range: Range<u64>) -> Option<Read> {
+    entry.chunks.has(&range).then(|| {
+        Location::of(entry).reads.fetch_add(1, Relaxed);
+        Read { position: 0, entry: entry.clone(), range, memory: Vec::new(), found: None }
+    })
 }
 
 #[async_trait]
 impl FileCache for DiskCache {
-    async fn read(&self, path: &str, range: Range<u64>) -> Option<Bytes> {
-        let entry = self.shared.index.read().get(Key::of(path))?.clone();
+    fn index(&self) -> &CacheIndex {
+        &self.shared.index
+    }
+
+    async fn read(&self, entry: &Entry, range: Range<u64>) -> Option<Bytes> {
         let read = self.reader.read(read_of(entry, range)?).await?;
         Some(Bytes::from(read.memory).slice(read.found?))
     }
@@ -123,9 +108,9 @@ impl FileCache for DiskCache {
     fn read_batch<'a>(&'a self, mut wanted: Vec<FileRead<'a>>) -> BoxFuture<'a, Vec<FileRead<'a>>> {
         let (mut reads, hints) = (Vec::with_capacity(wanted.len()), &mut Prefetches::default());
         for (position, wanted) in wanted.iter_mut().enumerate() {
-            if let Some(read) = self.entry(wanted).and_then(|it| read_of(it, wanted.range.clone()))
-            {
-                read.entry.prefetch_file(hints);
+            if let Some(read) = read_of(wanted.file, wanted.range.clone()) {
+                Location::of(wanted.file).prefetch_file(hints);
+                wanted.file.chunks.prefetch(wanted.range.start, hints);
                 reads.push(Read { position, memory: std::mem::take(&mut wanted.buffer), ..read });
             }
         }
@@ -148,14 +133,12 @@ impl FileCache for DiskCache {
         })
     }
 
-    async fn insert(&self, path: &str, bytes: Bytes) {
-        if !self.contains(path) {
-            self.writer.offer(Key::of(path), bytes).await;
-        }
+    async fn write(&self, write: FileWrite) {
+        self.writer.offer(write).await;
     }
 
-    fn contains(&self, path: &str) -> bool {
-        self.shared.index.read().get(Key::of(path)).is_some()
+    fn declines_writes(&self, rank: Rank) -> bool {
+        self.writer.declines(rank)
     }
 
     fn is_busy(&self) -> bool {
@@ -167,31 +150,13 @@ impl FileCache for DiskCache {
     }
 
     async fn try_read(&self) -> Option<bool> {
-        let entry = self.shared.index.read().any()?.clone();
-        let size_bytes = entry.name.size_bytes;
-        let start = fastrand::u64(..size_bytes.max(1));
-        // It does not count among the file's reads, which keep it in the cache.
-        let range = start..size_bytes.min(start + 1);
-        let read =
-            Read { position: 0, entry: entry.clone(), range, memory: Vec::new(), found: None };
-        let is_read = self.reader.read(read).await.is_some_and(|read| read.found.is_some());
-        Some(is_read || entry.removed.load(Relaxed))
-    }
-
-    fn capacity_bytes(&self) -> u64 {
-        self.writer.limit_bytes()
-    }
-
-    fn free_bytes(&self) -> u64 {
-        self.writer.free_bytes()
-    }
-
-    fn set_wanted(&self, path: &str, wanted: bool) {
-        self.shared.index.write().set_wanted(Key::of(path), wanted);
-    }
-
-    fn remove(&self, path: &str) {
-        self.shared.index.write().remove(Key::of(path));
+        let entry = self.shared.index.any()?;
+        let start =
+            fastrand::u64(fastrand::choice(entry.chunks.ranges(&entry.chunks.cached(), 0))?);
+        let read = self.reader.read(read_of(&entry, start..start + 1)?).await;
+        Some(
+            read.is_some_and(|read| read.found.is_some()) || !entry.chunks.has(&(start..start + 1)),
+        )
     }
 }
 

@@ -31,28 +31,19 @@ pub(crate) const RESUBMIT_AFTER: Duration = Duration::from_millis(1);
 
 // Writes
 
-/// A caller stops waiting for a write after this long.
+/// A disk that writes nothing for this long has hung.
 pub(crate) const WRITE_TIMEOUT: Duration = Duration::from_secs(1);
-/// Files that may wait for the writer thread. Further ones are not cached.
-pub(crate) const MAX_QUEUED_WRITES: usize = 1024;
-/// The same limit in bytes, since each is in memory until it is written.
-pub(crate) const MAX_QUEUED_WRITE_BYTES: u64 = 256 << 20;
-/// The limit once callers give up waiting. They then release the memory that was granted for their
-/// files, so nothing else bounds it.
-pub(crate) const MAX_OVERDUE_WRITE_BYTES: u64 = 8 << 20;
-/// Evicted files are deleted before the next write, or after this long.
+/// Beside its bytes, a write counts as this many for its timeout, since it has to make or open a file.
+pub(crate) const WRITE_COST_BYTES: u64 = 128 << 10;
+/// Writes are declined while this much is queued whose callers have given up. They have released the
+/// memory that was granted for it, so nothing else bounds it.
+pub(crate) const MAX_OVERDUE_WRITE_BYTES: u64 = 4 << 20;
+/// Removed files are deleted before the next write, or after this long.
 pub(crate) const DELETE_INTERVAL: Duration = Duration::from_millis(200);
 /// After a write has failed, the cache does not try to grow for this long.
 pub(crate) const DISK_FULL_BACKOFF: Duration = Duration::from_secs(30);
 /// The size of one write, or half of the last. Larger ones cost less CPU, but reads wait behind them.
 pub(crate) const WRITE_BYTES: usize = 1 << 20;
-
-// Eviction
-
-/// Sampled eviction: the coldest of this many random files goes.
-pub(crate) const EVICTION_SAMPLE: usize = 32;
-/// A new file is protected until one part in this many of the cache has been written after it.
-pub(crate) const NEW_FRACTION: u64 = 8;
 
 // The watchdog
 

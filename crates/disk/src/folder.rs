@@ -1,16 +1,18 @@
 //! The locked folder and the files in it. Everything here may block, unless the folder is in memory.
 
 use std::fs::{self, DirBuilder, File, TryLockError};
-use std::io::{self, IoSlice, Write};
+use std::io::{self, IoSlice, Seek, SeekFrom, Write};
+use std::ops::Range;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use rustix::fs::{AtFlags, Dir, Mode, OFlags, fstatvfs, openat, unlinkat};
 use rustix::process::{Resource, getrlimit};
+use tidemark_tree::{CHUNK_BYTES, ChunkMap, ChunkSet, FileWrite};
 
 use crate::aligned_buffer::{Buffer, PAGE_BYTES};
 use crate::constants::{
@@ -18,8 +20,9 @@ use crate::constants::{
     READS_PER_RECENCY_UPDATE, RESERVE_FRACTION, WRITE_BYTES,
 };
 use crate::direct_io::{NO_ACCESS_TIME, bypass_page_cache, is_in_memory, is_on_fuse};
+use crate::entry::{Entry, Location, name_of, new_entry};
 use crate::file_name::Name;
-use crate::index::Entry;
+use crate::holes::{data_ranges, punch_hole};
 
 /// Why a folder cannot be the disk cache.
 #[derive(Debug, thiserror::Error)]
@@ -108,60 +111,91 @@ impl Folder {
         used_bytes.saturating_add(free_bytes).saturating_sub(self.reserve_bytes)
     }
 
-    /// The files that an earlier run finished. Those that it did not are deleted.
-    pub fn scan(&self, path: &Path) -> io::Result<Vec<Name>> {
-        let mut names = Vec::new();
+    /// Gives `found` each file that an earlier run has left, with the chunks that are all there. A file
+    /// that has none is deleted.
+    pub fn scan(&self, path: &Path, found: impl Fn(Entry, &ChunkSet)) -> io::Result<()> {
         for item in fs::read_dir(path)? {
             let item = item?;
             let Some(name) = item.file_name().to_str().and_then(Name::parse) else { continue };
-            match item.metadata() {
-                Ok(found) if !found.is_file() => {}
-                Ok(found) if name.is_finished_at(found.len()) => names.push(name),
-                _ => self.delete(name),
+            if !item.file_type().is_ok_and(|kind| kind.is_file()) {
+                continue;
+            }
+            let map = ChunkMap::new(name.size_bytes, CHUNK_BYTES);
+            let file = self.open_with(name, OFlags::RDONLY | NO_ACCESS_TIME);
+            let ranges = file.iter().flat_map(data_ranges);
+            let chunks = ranges.fold(ChunkSet::default(), |all, range| all.or(&map.within(range)));
+            match chunks.is_empty() {
+                true => self.delete(name),
+                false => found(new_entry(name.key, name.nonce, map), &chunks),
             }
         }
-        Ok(names)
+        Ok(())
     }
 
     /// The file, if it is open already. This never blocks.
     pub fn opened(&self, entry: &Entry) -> Option<Arc<File>> {
         // Some reads look the file up in `open_files`, so that it counts as recently used there.
-        let is_noted = entry.reads.load(Relaxed).is_multiple_of(READS_PER_RECENCY_UPDATE);
-        let file = if is_noted { None } else { entry.opened.lock().upgrade() };
+        let Location { reads, opened, .. } = Location::of(entry);
+        let is_noted = reads.load(Relaxed).is_multiple_of(READS_PER_RECENCY_UPDATE);
+        let file = if is_noted { None } else { opened.lock().upgrade() };
         file.or_else(|| {
-            let file = self.open_files.get(&entry.name)?;
-            *entry.opened.lock() = Arc::downgrade(&file);
+            let mut opened = opened.lock();
+            let file = self.open_files.get(&name_of(entry))?;
+            *opened = Arc::downgrade(&file);
             Some(file)
         })
     }
 
     pub fn open(&self, entry: &Entry) -> io::Result<Arc<File>> {
-        if let Some(file) = self.opened(entry) {
-            return Ok(file);
-        }
-        let file = Arc::new(self.open_with(entry.name, OFlags::RDONLY | NO_ACCESS_TIME)?);
-        self.open_files.insert(entry.name, file.clone());
+        self.opened(entry).map_or_else(|| self.open_and_keep(entry, OFlags::RDONLY), Ok)
+    }
+
+    fn open_and_keep(&self, entry: &Entry, flags: OFlags) -> io::Result<Arc<File>> {
+        let (name, removals) = (name_of(entry), entry.chunks.removals());
+        let is_wanted = flags.contains(OFlags::CREATE) || !entry.chunks.is_empty();
+        let file = Arc::new(self.open_with(name, flags | NO_ACCESS_TIME)?);
+        let mut opened = Location::of(entry).opened.lock();
+        self.open_files.insert(name, file.clone());
         // It may have been deleted meanwhile, and would keep its space for as long as it is open.
-        if entry.removed.load(SeqCst) {
-            self.open_files.remove(&entry.name);
+        match is_wanted && entry.chunks.removals() == removals {
+            true => *opened = Arc::downgrade(&file),
+            false => drop(self.open_files.remove(&name)),
         }
         Ok(file)
     }
 
     /// Nothing is synced: readers verify checksums. The file stays open, so that its first read needs
-    /// no trip to the thread pool.
-    pub fn write(&self, name: Name, bytes: &[u8]) -> io::Result<()> {
-        let file = match *self.is_erased.lock() {
-            true => return Err(io::Error::other("the node is stopping")),
-            false => {
-                self.open_with(name, OFlags::RDWR | NO_ACCESS_TIME | OFlags::CREATE | OFlags::EXCL)?
-            }
+    /// no trip to the thread pool. Only one thread may write.
+    pub fn write(&self, write: &FileWrite, is_new: bool, on_progress: impl Fn()) -> io::Result<()> {
+        let file = match is_new {
+            false => self.open_with(name_of(&write.file), OFlags::WRONLY)?.into(),
+            true => match *self.is_erased.lock() {
+                true => return Err(io::Error::other("the node is stopping")),
+                false => {
+                    self.open_and_keep(&write.file, OFlags::RDWR | OFlags::CREATE | OFlags::TRUNC)?
+                }
+            },
         };
-        let written =
-            if self.in_memory { (&file).write_all(bytes) } else { write_aligned(&file, bytes) };
-        written.inspect_err(|_| self.delete(name))?;
-        self.open_files.insert(name, file.into());
-        Ok(())
+        let written = write.pieces().try_for_each(|(start, bytes)| {
+            (&*file).seek(SeekFrom::Start(start))?;
+            match self.in_memory {
+                true => bytes
+                    .chunks(WRITE_BYTES)
+                    .try_for_each(|it| (&*file).write_all(it).map(|()| on_progress())),
+                false => write_aligned(&file, bytes, &on_progress),
+            }
+        });
+        if written.is_err() && is_new {
+            self.delete(name_of(&write.file));
+        }
+        written
+    }
+
+    pub fn punch_holes(&self, entry: &Entry, ranges: &[Range<u64>]) -> io::Result<()> {
+        let file = self.open_with(name_of(entry), OFlags::WRONLY)?;
+        let padded =
+            |range: &Range<u64>| range.start..range.end.next_multiple_of(PAGE_BYTES as u64);
+        ranges.iter().try_for_each(|range| punch_hole(&file, padded(range)))
     }
 
     /// As if descriptors had run short.
@@ -201,14 +235,14 @@ impl Folder {
 
 /// The allocator starts a large buffer on a page, and then only its last page has to be copied.
 /// That page stays whole: cutting it would read it into the page cache, and write it again.
-fn write_aligned(mut file: &File, bytes: &[u8]) -> io::Result<()> {
+fn write_aligned(mut file: &File, bytes: &[u8], on_progress: impl Fn()) -> io::Result<()> {
     let is_aligned = bytes.as_ptr().addr().is_multiple_of(PAGE_BYTES);
     let (direct, rest) =
         bytes.split_at(if is_aligned { bytes.len() / PAGE_BYTES * PAGE_BYTES } else { 0 });
     // Each write waits for the disk, so the last takes all that is left, and that page too.
     let (early, mut last) =
         direct.split_at((direct.len() / WRITE_BYTES).saturating_sub(1) * WRITE_BYTES);
-    early.chunks(WRITE_BYTES).try_for_each(|part| file.write_all(part))?;
+    early.chunks(WRITE_BYTES).try_for_each(|part| file.write_all(part).map(|()| on_progress()))?;
     let mut buffer = Buffer::covering(0..rest.len().min(WRITE_BYTES) as u64, PAGE_BYTES);
     for part in rest.chunks(WRITE_BYTES) {
         buffer.aligned()[..part.len()].copy_from_slice(part);
@@ -222,6 +256,7 @@ fn write_aligned(mut file: &File, bytes: &[u8]) -> io::Result<()> {
                 written_bytes => IoSlice::advance_slices(&mut slices, written_bytes),
             }
         }
+        on_progress();
     }
     file.write_all(last)
 }

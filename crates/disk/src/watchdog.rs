@@ -36,8 +36,7 @@ impl Watchdog {
 
     /// The answer to a request for `size_bytes`, if one comes in time.
     pub async fn wait<F: Future>(&self, size_bytes: u64, answer: F) -> Option<F::Output> {
-        let limit =
-            self.deadline + Duration::from_secs_f64(size_bytes as f64 / SLOWEST_BYTES_PER_S);
+        let limit = self.limit(size_bytes);
         let (mut answer, mut before) = (pin!(answer), 0);
         for _ in 0..MAX_BUSY_TIMEOUTS {
             before = self.finished.load(Relaxed);
@@ -58,6 +57,26 @@ impl Watchdog {
             }
         }
         None
+    }
+
+    /// The answer to a request that ends a queue of `queued_bytes`. It waits until the disk has hung, or
+    /// has had the time for all of those.
+    pub async fn wait_in_queue<F: Future>(
+        &self,
+        queued_bytes: u64,
+        answer: F,
+    ) -> Option<F::Output> {
+        let (mut answer, began) = (pin!(answer), tokio::time::Instant::now());
+        loop {
+            let output = self.wait(0, &mut answer).await;
+            if output.is_some() || self.is_hung() || began.elapsed() >= self.limit(queued_bytes) {
+                return output;
+            }
+        }
+    }
+
+    fn limit(&self, size_bytes: u64) -> Duration {
+        self.deadline + Duration::from_secs_f64(size_bytes as f64 / SLOWEST_BYTES_PER_S)
     }
 }
 
@@ -87,6 +106,22 @@ mod tests {
         assert!(is_answered(1000, 3).await);
         assert!(!is_answered(10, 3).await);
         assert!(!is_answered(1000, 30).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_request_waits_for_the_queue_before_it_unless_the_disk_hangs_or_crawls() {
+        for (queued_bytes, works, is_answered) in
+            [(200 << 20, true, true), (200 << 20, false, false), (1 << 20, true, false)]
+        {
+            let watchdog = Watchdog::new(DEADLINE);
+            let disk = async {
+                for _ in 0..40 {
+                    tokio::time::sleep(DEADLINE / 2).await;
+                    works.then(|| watchdog.note_progress());
+                }
+            };
+            assert_eq!(watchdog.wait_in_queue(queued_bytes, disk).await.is_some(), is_answered);
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -1,164 +1,182 @@
-//! The one thread that adds and deletes files.
+//! The one thread that writes and frees chunks.
+//!
+//! The files of replicas that serve reads go before those of standbys. Their callers wait for as long as
+//! the disk works at a modest rate, so a busy machine slows flushes and compactions and loses no new file.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
 use std::time::Instant;
 
-use bytes::Bytes;
+use parking_lot::{Condvar, Mutex};
+use tidemark_tree::{Discard, FileWrite, Rank};
 use tokio::sync::oneshot;
 
 use crate::cache::{Shared, start_thread};
 use crate::constants::{
-    DELETE_INTERVAL, DISK_FULL_BACKOFF, MAX_OVERDUE_WRITE_BYTES, MAX_QUEUED_WRITE_BYTES,
-    MAX_QUEUED_WRITES, WRITE_TIMEOUT,
+    DELETE_INTERVAL, DISK_FULL_BACKOFF, MAX_OVERDUE_WRITE_BYTES, WRITE_COST_BYTES, WRITE_TIMEOUT,
 };
-use crate::file_name::{Key, Name};
-use crate::index::footprint_bytes;
+use crate::entry::name_of;
+use crate::overdue::Overdue;
+use crate::overdue::Tracked;
 use crate::watchdog::Watchdog;
 
-pub(crate) struct Writer {
-    state: Arc<WriterState>,
-    queue: SyncSender<Offer>,
-}
+pub(crate) struct Writer(Arc<WriterState>);
 
 struct Offer {
-    key: Key,
-    bytes: Bytes,
+    write: FileWrite,
     done: oneshot::Sender<()>,
+    tracked: Arc<Tracked>,
 }
 
-/// What the thread shares with those who offer it files.
+/// What the thread shares with those who offer it chunks.
 struct WriterState {
     shared: Arc<Shared>,
+    /// The index gets less while the disk is full or down to its reserve.
     capacity_bytes: u64,
-    /// The capacity, or less while the disk is full or down to its reserve.
-    limit_bytes: AtomicU64,
-    queued_bytes: AtomicU64,
-    /// Whether the last caller gave up waiting for its write.
-    is_behind: AtomicBool,
+    queue: Mutex<Queue>,
+    changed: Condvar,
+    /// The writes that nobody waits for any more, in the order of [`Queue::offers`].
+    overdue: [Overdue; 2],
     watchdog: Watchdog,
+}
+
+#[derive(Default)]
+struct Queue {
+    /// Those of served replicas, and those of standbys.
+    offers: [VecDeque<Offer>; 2],
+    /// The cost of all, and of the one that is being written.
+    cost_bytes: u64,
+    is_closed: bool,
+}
+
+fn cost_bytes(write: &FileWrite) -> u64 {
+    write.bytes.len() as u64 + WRITE_COST_BYTES
 }
 
 impl Writer {
     pub fn start(shared: Arc<Shared>, capacity_bytes: u64) -> io::Result<Self> {
-        let (limit_bytes, queued_bytes, is_behind) =
-            (capacity_bytes.into(), 0.into(), false.into());
-        let watchdog = Watchdog::new(WRITE_TIMEOUT);
-        let state = Arc::new(WriterState {
-            shared,
-            capacity_bytes,
-            limit_bytes,
-            queued_bytes,
-            is_behind,
-            watchdog,
-        });
-        state.update_limit();
-        let (queue, offers) = sync_channel(MAX_QUEUED_WRITES);
-        let writer = Self { state: state.clone(), queue };
-        start_thread("disk-write", move || state.run(&offers)).map(|()| writer)
+        let ((queue, changed, overdue), watchdog) =
+            (Default::default(), Watchdog::new(WRITE_TIMEOUT));
+        let state =
+            Arc::new(WriterState { shared, capacity_bytes, queue, changed, overdue, watchdog });
+        state.update_capacity();
+        let writer = Self(state.clone());
+        start_thread("disk-write", move || state.run()).map(|()| writer)
     }
 
-    /// Returns once the file is readable, declined or overdue.
-    pub async fn offer(&self, key: Key, bytes: Bytes) {
-        let WriterState { queued_bytes, is_behind, watchdog, .. } = &*self.state;
-        let size_bytes = footprint_bytes(bytes.len() as u64);
-        let most_bytes = self.state.queue_limit_bytes();
-        let admit = |queued| (queued < most_bytes).then_some(queued + size_bytes);
-        if watchdog.is_hung() || queued_bytes.fetch_update(Relaxed, Relaxed, admit).is_err() {
+    /// Returns once the chunks are readable, declined or overdue. Until then the caller counts their
+    /// memory, which is what bounds the queue.
+    pub async fn offer(&self, write: FileWrite) {
+        let WriterState { shared, queue, changed, overdue, watchdog, .. } = &*self.0;
+        let rank = shared.index.rank(write.file.key);
+        if self.declines(rank) {
             return;
         }
+        let awaited = overdue[lane(rank)].track(write.bytes.len() as u64);
         let (done, written) = oneshot::channel();
-        if self.queue.try_send(Offer { key, bytes, done }).is_ok() {
-            is_behind.store(watchdog.wait(size_bytes, written).await.is_none(), Relaxed);
-        } else {
-            queued_bytes.fetch_sub(size_bytes, Relaxed);
-        }
+        let queued_bytes = {
+            let mut queue = queue.lock();
+            queue.cost_bytes += cost_bytes(&write);
+            queue.offers[lane(rank)].push_back(Offer { write, done, tracked: awaited.0.clone() });
+            queue.cost_bytes
+        };
+        changed.notify_one();
+        watchdog.wait_in_queue(queued_bytes, written).await;
     }
 
-    pub fn limit_bytes(&self) -> u64 {
-        self.state.limit_bytes.load(Relaxed)
+    pub fn declines(&self, rank: Rank) -> bool {
+        self.0.watchdog.is_hung() || self.0.overdue[lane(rank)].bytes() >= MAX_OVERDUE_WRITE_BYTES
     }
+}
 
-    /// Zero while offers are declined, so that nobody downloads a file for nothing.
-    pub fn free_bytes(&self) -> u64 {
-        let WriterState { shared, limit_bytes, queued_bytes, watchdog, .. } = &*self.state;
-        let queued_bytes = queued_bytes.load(Relaxed);
-        if watchdog.is_hung() || queued_bytes >= self.state.queue_limit_bytes() {
-            return 0;
-        }
-        let index = shared.index.read();
-        limit_bytes
-            .load(Relaxed)
-            .saturating_sub(index.used_bytes - index.unwanted_bytes + queued_bytes)
+fn lane(rank: Rank) -> usize {
+    usize::from(rank < Rank::Served)
+}
+
+impl Drop for Writer {
+    fn drop(&mut self) {
+        self.0.queue.lock().is_closed = true;
+        self.0.changed.notify_one();
     }
 }
 
 impl WriterState {
-    fn queue_limit_bytes(&self) -> u64 {
-        if self.is_behind.load(Relaxed) { MAX_OVERDUE_WRITE_BYTES } else { MAX_QUEUED_WRITE_BYTES }
-    }
-
-    fn run(&self, offers: &Receiver<Offer>) {
+    fn run(&self) {
         tidemark_env::give_way_to_woken_threads();
         let mut full_until = Instant::now();
         loop {
-            let offer = offers.recv_timeout(DELETE_INTERVAL);
-            self.delete_removed();
+            let (offer, is_closed) = self.next_offer();
+            self.free_discards();
             if Instant::now() >= full_until {
-                self.update_limit();
+                self.update_capacity();
             }
-            let Offer { key, bytes, done } = match offer {
-                Ok(offer) => offer,
-                Err(RecvTimeoutError::Timeout) => continue,
-                Err(RecvTimeoutError::Disconnected) => return,
+            let Offer { mut write, done, tracked } = match offer {
+                Some(offer) => offer,
+                None if is_closed => return,
+                None => continue,
             };
-            if let Err(error) = self.write(key, &bytes) {
-                // From here on a new file takes the place of an old one, which a full disk allows.
-                let used_bytes = self.shared.index.read().used_bytes;
-                self.limit_bytes.store(used_bytes, Relaxed);
+            if let Err(error) = self.write(&mut write) {
+                // From here on a new chunk takes the place of an old one, which a full disk allows.
+                let used_bytes = self.shared.index.cached_bytes();
+                self.shared.index.set_capacity_bytes(used_bytes);
                 if Instant::now() >= full_until {
                     tracing::warn!(%error, used_bytes, "cannot write to the disk cache");
                     full_until = Instant::now() + DISK_FULL_BACKOFF;
                 }
             }
-            self.queued_bytes.fetch_sub(footprint_bytes(bytes.len() as u64), Relaxed);
+            self.queue.lock().cost_bytes -= cost_bytes(&write);
             self.watchdog.note_progress();
+            drop((write, tracked));
             let _ = done.send(());
         }
     }
 
-    fn write(&self, key: Key, bytes: &[u8]) -> io::Result<()> {
-        let name = Name { key, size_bytes: bytes.len() as u64, nonce: fastrand::u32(..) };
-        let room = self.limit_bytes.load(Relaxed).checked_sub(footprint_bytes(name.size_bytes));
-        if let Some(rest_bytes) = room.filter(|_| self.shared.index.read().get(key).is_none()) {
-            self.shrink_to(rest_bytes);
-            self.shared.folder.write(name, bytes)?;
-            self.shared.index.write().add(name);
+    /// With whether the cache has been dropped.
+    fn next_offer(&self) -> (Option<Offer>, bool) {
+        let mut queue = self.queue.lock();
+        if queue.cost_bytes == 0 && !queue.is_closed {
+            self.changed.wait_for(&mut queue, DELETE_INTERVAL);
+        }
+        (queue.offers.iter_mut().find_map(VecDeque::pop_front), queue.is_closed)
+    }
+
+    fn write(&self, write: &mut FileWrite) -> io::Result<()> {
+        let Shared { folder, index } = &*self.shared;
+        let Some(removals) = index.make_room(write) else { return Ok(()) };
+        let is_new = write.file.chunks.is_empty();
+        self.free_discards();
+        match folder.write(write, is_new, || self.watchdog.note_progress()) {
+            Ok(()) => index.commit(write, removals),
+            // Somebody has deleted the file's earlier chunks.
+            Err(error) if !is_new && error.kind() == io::ErrorKind::NotFound => {
+                index.remove(write.file.key)
+            }
+            Err(error) => return Err(error),
         }
         Ok(())
     }
 
-    /// Lowers the limit below the capacity as far as the folder's reserve demands, and evicts to it.
-    fn update_limit(&self) {
-        let used_bytes = self.shared.index.read().used_bytes;
-        let limit_bytes = self.capacity_bytes.min(self.shared.folder.max_bytes(used_bytes));
-        self.limit_bytes.store(limit_bytes, Relaxed);
-        if used_bytes > limit_bytes {
-            self.shrink_to(limit_bytes);
+    /// Lowers the index's capacity as far as the folder's reserve demands.
+    fn update_capacity(&self) {
+        let Shared { folder, index } = &*self.shared;
+        index.set_capacity_bytes(self.capacity_bytes.min(folder.max_bytes(index.cached_bytes())));
+        self.free_discards();
+    }
+
+    fn free_discards(&self) {
+        let Shared { folder, index } = &*self.shared;
+        let batches = std::iter::repeat_with(|| index.take_discards());
+        for discard in batches.take_while(|batch| !batch.is_empty()).flatten() {
+            match discard {
+                Discard::File(entry) => folder.delete(name_of(&entry)),
+                Discard::Ranges(entry, ranges) => {
+                    if let Err(error) = folder.punch_holes(&entry, &ranges) {
+                        self.shared.forget(&entry, &error);
+                    }
+                }
+            }
+            self.watchdog.note_progress();
         }
-    }
-
-    fn shrink_to(&self, limit_bytes: u64) {
-        // The lock is let go after each file, since every read needs it.
-        while self.shared.index.write().evict_above(limit_bytes) {}
-        self.delete_removed();
-    }
-
-    fn delete_removed(&self) {
-        let to_delete = std::mem::take(&mut self.shared.index.write().to_delete);
-        to_delete.into_iter().for_each(|name| self.shared.folder.delete(name));
     }
 }

@@ -4,7 +4,6 @@ mod reads;
 mod shortage;
 mod writes;
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +11,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::BoxStream;
-use parking_lot::Mutex;
 use tidemark_env::Env;
 use tidemark_limits::MemoryLedger;
 use tidemark_node::{Config, Node};
@@ -20,7 +18,7 @@ use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{PartitionId, Reason, Record, RecordsBuilder, Refusal, Timestamp};
 use tidemark_rpc::{Broken, Network, Service, Session};
 use tidemark_storage::{Bucket, Cloud, Condition, Error, Listed, Object, Storage, Tag};
-use tidemark_tree::FileCache;
+use tidemark_tree::{FileCache, MemoryCache};
 
 struct NoNetwork;
 
@@ -31,37 +29,6 @@ impl Network for NoNetwork {
         _: BoxStream<'static, wire::Requests>,
     ) -> BoxStream<'static, Result<wire::Replies, Broken>> {
         futures::stream::empty().boxed()
-    }
-}
-
-/// Its files, and whether it is full.
-#[derive(Default)]
-struct Disk(Mutex<BTreeMap<String, Bytes>>, bool);
-
-#[async_trait::async_trait]
-impl FileCache for Disk {
-    async fn read(&self, path: &str, range: Range<u64>) -> Option<Bytes> {
-        Some(self.0.lock().get(path)?.slice(range.start as usize..range.end as usize))
-    }
-
-    async fn insert(&self, path: &str, bytes: Bytes) {
-        self.0.lock().extend((!self.1).then(|| (path.into(), bytes)));
-    }
-
-    fn contains(&self, path: &str) -> bool {
-        self.0.lock().contains_key(path)
-    }
-
-    fn capacity_bytes(&self) -> u64 {
-        1 << 30
-    }
-
-    fn free_bytes(&self) -> u64 {
-        if self.1 { 0 } else { 1 << 30 }
-    }
-
-    fn remove(&self, path: &str) {
-        self.0.lock().remove(path);
     }
 }
 
@@ -509,7 +476,7 @@ async fn a_corrupt_manifest_is_named_and_a_drop_replaces_it_without_reusing_an_e
 
 #[tokio::test(start_paused = true)]
 async fn a_primary_whose_disk_loses_a_spill_falls_back_to_durable_and_takes_the_segment_again() {
-    let (env, disk) = (Env::seeded(1), Arc::new(Disk::default()));
+    let (env, disk) = (Env::seeded(1), Arc::new(MemoryCache::new(1 << 30)));
     let storage = Storage::new(env.clone(), Arc::new(Cloud::in_memory(env.clone())));
     let rig = Rig::start_with_disk(env, storage, Some(disk.clone())).await;
     let epoch = rig.open(1, 0).await.epoch;
@@ -523,7 +490,7 @@ async fn a_primary_whose_disk_loses_a_spill_falls_back_to_durable_and_takes_the_
             assert_eq!(send_part(index, false).await, None);
         }
         if loses {
-            assert!(!std::mem::take(&mut *disk.0.lock()).is_empty(), "nothing was spilled");
+            assert!(!std::mem::take(&mut *disk.files()).is_empty(), "nothing was spilled");
         }
         assert_eq!(send_part(19, true).await, None);
         rig.env.sleep(Duration::from_secs(20)).await;

@@ -67,7 +67,7 @@ pub(crate) const SILENT_CONNECTION_AFTER: Range<Duration> =
     Duration::from_secs(1)..Duration::from_millis(2500);
 /// A connection that has carried a long response keeps a buffer of up to 400 kB. So ranged GETs
 /// above this size use a separate, smaller pool.
-pub(crate) const LONG_RANGE_BYTES: u64 = 32 << 10;
+pub(crate) const LONG_RANGE_BYTES: u64 = 48 << 10;
 /// What such a connection keeps.
 pub(crate) const LONG_CONNECTION_BYTES: u64 = 400 << 10;
 /// The most idle connections kept in the pool for long ranges.

@@ -161,10 +161,6 @@ pub const BLOCKS_PER_LZ4_TRIAL: u32 = 64;
 pub const DISK_READS_PER_CACHED_BLOCK: u64 = 8;
 /// One in this many, while most of a tree's cached blocks are evicted before their next read.
 pub const THRASHING_READS_PER_CACHED_BLOCK: u64 = 64;
-/// An SST is downloaded whole once reads have sent a GET for each this much of it.
-pub const DOWNLOAD_BYTES_PER_MISS: u64 = 256 << 10;
-/// But never for fewer misses than this.
-pub const DOWNLOAD_MIN_MISSES: u64 = 4;
 /// Eviction of filters goes on until this part of their share is free, and loading stops there.
 pub const INDEX_EVICTION_SLACK_PART: u64 = 10;
 /// The least time between two eviction passes, each of which visits every open SST.
@@ -621,14 +617,6 @@ pub const FILL_BURST: Duration = Duration::from_millis(20);
 pub const MAX_FILL_PAUSE: Duration = Duration::from_secs(10);
 /// How many downloaded files are offered to the disk cache at once. It declines any beyond its queue.
 pub const DOWNLOAD_WRITES_AT_ONCE: usize = 4;
-/// This part of the disk cache is left for what is written between two reviews of admission.
-pub const DISK_SLACK_PART: u64 = 64;
-/// The least time between two periodic reviews, each of which visits every tree.
-pub const ADMISSION_INTERVAL: Duration = Duration::from_millis(250);
-/// A rejected standby counts as this many times its size, or two would keep evicting each other.
-pub const ADMISSION_HYSTERESIS: u64 = 3;
-/// A tree's heat is the count of its block reads over about this long.
-pub const HEAT_WINDOW: Duration = Duration::from_secs(60);
 
 // Snapshots
 

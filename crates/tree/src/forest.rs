@@ -18,13 +18,13 @@ use crate::inspect;
 use crate::inspect::{FileSummary, ListPosition, ManifestSummary, PartitionList};
 use crate::manifest::{VersionSet, VersionSets};
 use crate::resources::{
-    BlockCachePurge, FileCache, ObsoleteFiles, Purpose, ReadMemory, Resources, purge_loop,
+    BlockCachePurge, FileCache, ObsoleteFiles, Purpose, Rank, ReadMemory, Resources, purge_loop,
 };
 use crate::row_cache::{RowCaches, row_eviction_loop};
 use crate::sst::{OpenSsts, PartitionIo, index_eviction_loop};
 use crate::tree::Tree;
 use crate::tree_inner::TreeInner;
-use crate::warm::{DiskAdmission, FillBudget, Lane, Lanes, prefill_loop};
+use crate::warm::{FillBudget, Lane, Lanes, Warmers, prefill_loop, refill_loop};
 
 /// What all trees of a node share: storage, caches and budgets. Cheap to clone.
 #[derive(Clone)]
@@ -33,7 +33,7 @@ pub struct Forest {
     open_ssts: Arc<OpenSsts>,
     row_caches: Arc<RowCaches>,
     replicas: Arc<VersionSets>,
-    admission: Arc<DiskAdmission>,
+    warmers: Arc<Warmers>,
     lanes: Lanes,
     fill_budget: Arc<FillBudget>,
     deletions: Arc<DeletionQueue>,
@@ -50,20 +50,19 @@ impl Forest {
         let (purge, dropped) = BlockCachePurge::new();
         let (obsolete_files, queued) = ObsoleteFiles::new(env.clone(), config.delete_grace);
         let resources = Arc::new(Resources::new(env, storage, disk, config, purge, obsolete_files));
-        let Resources { env, memory, config, disk, disk_usage, .. } = &*resources;
+        let Resources { env, memory, config, disk, .. } = &*resources;
         let row_caches =
             Arc::new(RowCaches::new(memory.clone(), config.memory_bytes, disk.is_some()));
         let (open_ssts, replicas) = (Arc::<OpenSsts>::default(), Arc::<VersionSets>::default());
-        let admission = DiskAdmission::new(replicas.clone());
+        let warmers = Arc::<Warmers>::default();
         let deletions = DeletionQueue::new(env.clone());
         let evict_indexes = index_eviction_loop(env.clone(), memory.clone(), open_ssts.clone());
-        let review =
-            admission.clone().review_loop(Arc::downgrade(&resources), disk_usage.changed.clone());
+        let refill = refill_loop(env.clone(), Arc::downgrade(&resources), warmers.clone());
         let prefill = prefill_loop(env.clone(), row_caches.clone(), replicas.clone());
         let mut tasks = vec![
             env.spawn_on(Pool::Flush, row_eviction_loop(row_caches.clone())),
             env.spawn_on(Pool::Flush, evict_indexes),
-            env.spawn_on(Pool::Flush, review),
+            env.spawn_on(Pool::Flush, refill),
             env.spawn_on(Pool::Flush, prefill),
             env.spawn_on(Pool::Flush, purge_loop(memory.clone(), dropped)),
         ];
@@ -71,16 +70,7 @@ impl Forest {
         resources.own(tasks);
         let fill_budget = FillBudget::new(env.clone());
         let lanes = Lane::all(&resources, &fill_budget);
-        Self {
-            resources,
-            open_ssts,
-            row_caches,
-            replicas,
-            admission,
-            lanes,
-            fill_budget,
-            deletions,
-        }
+        Self { resources, open_ssts, row_caches, replicas, warmers, lanes, fill_budget, deletions }
     }
 
     /// A new replica of a partition, with nothing loaded. Makes no request.
@@ -88,7 +78,7 @@ impl Forest {
         let io =
             PartitionIo::new(self.resources.clone(), self.open_ssts.clone(), Paths::new(partition));
         let versions = VersionSet::new(io, &self.row_caches, &self.replicas);
-        Tree(TreeInner::new(versions, self.admission.clone(), self.lanes.clone()))
+        Tree(TreeInner::new(versions, &self.warmers, self.lanes.clone()))
     }
 
     /// The partitions of one job, or of all, that have a manifest. Dropped ones keep theirs.
@@ -212,6 +202,16 @@ impl Forest {
         self.deletions.failing_for()
     }
 
+    fn standbys_that_do_not_fit(&self) -> u64 {
+        match self.resources.disk.as_ref().is_none_or(|it| it.index().room(Rank::Standby).fits_all)
+        {
+            true => 0,
+            false => {
+                self.warmers.all().iter().filter(|it| it.is_incomplete_standby()).count() as u64
+            }
+        }
+    }
+
     /// Counters and gauges, each name ending in its unit. Runs, rows and stored bytes are those of
     /// every replica, standbys included.
     pub fn metrics(&self) -> Vec<(&'static str, u64)> {
@@ -240,12 +240,12 @@ impl Forest {
             ),
             ("file_list_bytes", resources.file_lists.used_bytes()),
             ("undeleted_files", self.deletions.undeleted_files()),
-            ("disk_wanted_bytes", resources.disk_usage.size_bytes.value()),
+            ("disk_wanted_bytes", resources.open_file_bytes.value()),
             ("served_bytes", served_bytes),
-            ("fill_left_bytes", resources.disk_usage.unfilled_bytes.value()),
+            ("fill_left_bytes", resources.unfilled_bytes.value()),
             ("fill_done_bytes", fill_done_bytes),
             ("fill_bytes_per_s", fill_bytes_per_s),
-            ("standbys_without_disk_cache", self.admission.rejected_trees()),
+            ("standbys_without_disk_cache", self.standbys_that_do_not_fit()),
             ("unflushed_bytes", resources.memory.used_bytes(Purpose::Unflushed)),
             ("buffer_bytes", resources.memory.used_bytes(Purpose::Buffers)),
             ("read_buffer_bytes", resources.reads.lent_bytes()),

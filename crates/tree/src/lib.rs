@@ -52,8 +52,12 @@ pub use crate::manifest::ManifestUpdate;
 pub use crate::read::{
     DeadRows, LookupBlocks, ReadLimits, ReadOutput, SoundFiles, View, multi_read,
 };
-pub use crate::resources::{FileCache, FileHint, FileRead, JobTotals, ReadMemory};
+pub use crate::resources::{
+    CHUNK_BYTES, CacheIndex, CachedFile, ChunkMap, ChunkSet, Discard, FileCache, FileKey, FileRead,
+    FileWrite, JobTotals, MemoryCache, MemoryFiles, Rank, ReadMemory,
+};
 pub use crate::snapshot_copy::{SnapshotCopier, SnapshotOffer};
 pub use crate::tree::Tree;
 pub use crate::version::{FrozenList, SharedList, UnflushedBatch};
+pub use crate::warm::HeatReporter;
 pub use crate::writer::Writer;

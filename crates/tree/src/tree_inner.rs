@@ -16,7 +16,7 @@ use crate::read::{OutdatedCheck, View};
 use crate::resources::Priority;
 use crate::row_cache::SuperVersion;
 use crate::version::Version;
-use crate::warm::{DiskAdmission, Lanes, Role, Warmer};
+use crate::warm::{Lanes, Role, Warmer, Warmers};
 
 pub struct TreeInner {
     pub warmer: Arc<Warmer>,
@@ -28,13 +28,9 @@ pub struct TreeInner {
 }
 
 impl TreeInner {
-    pub fn new(
-        versions: Arc<VersionSet>,
-        admission: Arc<DiskAdmission>,
-        lanes: Lanes,
-    ) -> Arc<Self> {
+    pub fn new(versions: Arc<VersionSet>, warmers: &Arc<Warmers>, lanes: Lanes) -> Arc<Self> {
         Arc::new_cyclic(|tree: &Weak<Self>| Self {
-            warmer: Warmer::new(versions.clone(), admission, lanes),
+            warmer: Warmer::new(versions.clone(), warmers, lanes),
             versions,
             outdated: Arc::new(tree.clone()),
             refreshes: SingleFlight::default(),

@@ -17,7 +17,7 @@ use crate::resources::Purpose;
 use crate::snapshot_copy::SnapshotCopier;
 use crate::tree_inner::TreeInner;
 use crate::version::{Contents, MemoryBatch, UnflushedBatch};
-use crate::warm::{HotSetUploader, Role};
+use crate::warm::{HeatReporter, HotSetUploader, Role};
 
 /// The primary's right to change a tree. Compactions and the deletion of obsolete files run while
 /// it lives.
@@ -104,9 +104,14 @@ impl Writer {
             .spawn_on(Pool::Flush, flush::write_pipelined(self.manifest.clone(), batches))
     }
 
-    /// As [`Tree::lacking_bytes`](crate::Tree::lacking_bytes).
-    pub fn lacking_bytes(&self) -> u64 {
-        self.tree.warmer.lacking_bytes()
+    /// Makes the reports of hot chunks for one follower.
+    pub fn heat_reporter(&self) -> HeatReporter {
+        HeatReporter::new(self.tree.versions.clone())
+    }
+
+    /// How much a move target may [lack](crate::Tree::lacking_bytes), and miss no more than this replica.
+    pub fn dispensable_bytes(&self) -> u64 {
+        self.tree.warmer.dispensable_bytes()
     }
 
     /// Whether reads have needed the disk cache or object storage since the last call.

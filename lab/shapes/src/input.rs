@@ -210,6 +210,7 @@ impl Input {
             _ if shape.entities == 0 => 0,
             Entity::Record => self.entity(shape, time_ms, random(self.seed, sequence)),
             Entity::Found => self.entity(shape, time_ms, random(found, repeat)),
+            Entity::Any => random(bits, 3) % count,
             Entity::Sweep(start) => ((start * count as f64) as u64 + position + repeat) % count,
         };
         let delay_ms = step.ahead.map_or(0, |ahead| random(bits, 1) % (ms(ahead) + 1));
@@ -226,7 +227,9 @@ impl Input {
         let drifts = shape.drift_every.map_or(0, |every| time_ms / ms(every));
         let shift = drifts * active.div_ceil(DRIFT_PARTS) % count;
         let rank = zipf_rank(active, shape.skew, unit(bits)) + count - shift;
-        (u128::from(rank) * SCATTER % u128::from(count)) as u64
+        let adjacent = shape.adjacent_entities.unwrap_or(1).min(count);
+        let group = u128::from(rank / adjacent) * SCATTER % u128::from(count / adjacent);
+        group as u64 * adjacent + rank % adjacent
     }
 
     /// Rises with the index, and looks random in its low bits. It is below `u64::MAX`.

@@ -22,7 +22,8 @@ pub const BUILT_IN: &[(&str, &str)] = &built_in!(
     "large-values",
     "across-entities",
     "long-queue",
-    "large-overwrites"
+    "large-overwrites",
+    "hot-blocks"
 );
 
 /// A record's sequence numbers have this many values, one for each time that a step repeats.
@@ -86,6 +87,8 @@ pub struct StoreShape {
     pub entities: u64,
     /// Records use only this many of them, but for `stray_share`.
     pub active_entities: Option<u64>,
+    /// Entities of like rank lie side by side in key order, so many at a time. Otherwise each lies alone.
+    pub adjacent_entities: Option<u64>,
     /// The share of records that use any entity at all.
     #[serde(skip_serializing_if = "is_default")]
     pub stray_share: f64,
@@ -180,6 +183,8 @@ pub enum Entity {
     Record,
     /// One that is computed from what the record last read in an earlier store.
     Found,
+    /// Any at all, active or not.
+    Any,
     /// The next in key order with each record, starting at this share of all entities.
     Sweep(f64),
 }
@@ -293,6 +298,7 @@ impl StoreShape {
         ensure!(most <= MAX_VALUE_BYTES, "a value can have at most 8 MiB");
         ensure!(self.entities > 0 || !self.key.contains(&KeyPart::Entity), "it needs entities");
         ensure!(self.active_entities <= Some(self.entities), "active_entities exceeds entities");
+        ensure!(self.adjacent_entities != Some(0), "adjacent_entities must be above 0");
         ensure!((0.0..=3.0).contains(&self.skew), "skew must be from 0 to 3");
         let periods = [self.retention, self.window, self.drift_every];
         let mut periods = periods.into_iter().chain(self.steps.iter().map(|step| step.every));

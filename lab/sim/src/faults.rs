@@ -155,7 +155,7 @@ async fn inject(world: &Arc<World>, fault: Fault) -> Option<()> {
         KillNode => crash(world, rng.any(world.nodes.alive())?).await,
         KillAllNodes => {
             let nodes = world.nodes.alive();
-            (0..MAX_NODES).for_each(|node| *world.nodes.disk(node) = Disk::default());
+            (0..MAX_NODES).for_each(|node| world.nodes.disk(node).replace(&Disk::default()));
             futures::future::join_all(nodes.into_iter().map(|node| crash(world, node))).await;
         }
         Pause => {
@@ -291,19 +291,19 @@ async fn break_disk(world: &Arc<World>, process: Process) {
     let Host::Node(node) = process.host else { unreachable!("only nodes have disks") };
     match world.rng.below(4) {
         0 => world.nodes.disk(node).corrupt(&world.rng),
-        1 => *world.nodes.disk(node) = Disk::default(),
+        1 => world.nodes.disk(node).replace(&Disk::default()),
         2 => {
             world.nodes.disk(node).full = true;
             world.sleep(a_while(&world.rng)).await;
             world.nodes.disk(node).full = false;
         }
         _ => {
-            let mut old = world.nodes.disk(node).clone();
+            let mut old = world.nodes.disk(node).copy();
             world.sleep(a_while(&world.rng)).await;
             if world.rng.one_in(2) {
                 old.corrupt(&world.rng);
             }
-            *world.nodes.disk(node) = old;
+            world.nodes.disk(node).replace(&old);
             crash(world, process).await;
         }
     }

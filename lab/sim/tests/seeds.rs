@@ -91,6 +91,7 @@ const SITUATIONS: &[&str] = &[
     "read cancelled",
     "read from a pinned view",
     "read from disk",
+    "read from a partly cached file",
     "read sent to the standby",
     "replay",
     "request carried out late",

@@ -34,6 +34,9 @@ pub struct Args {
     /// Give the nodes no disk cache, and keep the working set within their memory
     #[arg(long)]
     no_disk: bool,
+    /// Make each node's disk cache this share of the state's size, such as 0.25
+    #[arg(long, value_name = "SHARE", conflicts_with = "no_disk")]
+    disk_share: Option<f64>,
     /// Run embedded RocksDB too, and both at half of its highest rate
     #[arg(long, value_name = "PEER", value_parser = ["rocksdb"], conflicts_with = "cache_on_tmpfs")]
     against: Option<String>,
@@ -83,6 +86,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let shapes = Shapes {
         local: args.local.local()?,
         no_disk: args.no_disk,
+        disk_share: args.disk_share,
         against_rocksdb: args.against.is_some(),
         scale: args.scale,
         rate: args.rate,

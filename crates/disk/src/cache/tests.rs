@@ -1,16 +1,18 @@
 use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
 use tempfile::{TempDir, tempdir};
-use tidemark_tree::FileHint;
+use tidemark_tree::FileKey;
 
 use super::*;
 
 const WAYS: [ReadMethod; 3] = [ReadMethod::Inline, ReadMethod::Pool, ReadMethod::FOR_A_DISK];
 const PAGE: u64 = 4096;
+const CHUNK: u64 = CHUNK_BYTES;
 
 fn open(folder: &TempDir, capacity_bytes: u64, method: ReadMethod) -> DiskCache {
     let path = folder.path();
@@ -26,22 +28,47 @@ fn files(folder: &TempDir) -> Vec<PathBuf> {
     fs::read_dir(folder).unwrap().map(|item| item.unwrap().path()).collect()
 }
 
+/// What the files take on the disk.
+fn allocated_bytes(folder: &TempDir) -> u64 {
+    files(folder).iter().flat_map(fs::metadata).map(|found| found.blocks() * 512).sum()
+}
+
+fn entry(cache: &DiskCache, path: &str, size_bytes: u64) -> Entry {
+    cache.index().open(path, size_bytes, Rank::Served)
+}
+
+fn part(entry: &Entry, range: Range<u64>) -> Bytes {
+    contents(entry.chunks.size_bytes()).slice(range.start as usize..range.end as usize)
+}
+
 /// A busy machine may make a write overdue, but it still happens. The file is left closed, so that
 /// a read finds whatever a test puts in its place.
-async fn insert(cache: &DiskCache, path: &str, size_bytes: u64) -> Bytes {
-    let bytes = contents(size_bytes);
-    cache.insert(path, bytes.clone()).await;
-    until(async || cache.contains(path)).await;
+async fn write(cache: &DiskCache, entry: &Entry, range: Range<u64>) {
+    cache.write(FileWrite::new(entry, range.start, part(entry, range.clone()))).await;
+    until(async || entry.chunks.has(&range)).await;
     cache.shared.folder.close_files();
-    bytes
+}
+
+async fn insert(cache: &DiskCache, path: &str, size_bytes: u64) -> (Entry, Bytes) {
+    let entry = entry(cache, path, size_bytes);
+    write(cache, &entry, 0..size_bytes).await;
+    (entry, contents(size_bytes))
+}
+
+/// Puts a named pipe in place of the only file. Opening that blocks until it has a writer.
+fn make_it_hang(folder: &TempDir) -> PathBuf {
+    let pipe = files(folder).remove(0);
+    fs::remove_file(&pipe).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    pipe
 }
 
 /// A busy machine may make a read overdue too. A wrong answer is never asked again.
-async fn read(cache: &DiskCache, path: &str, range: Range<u64>) -> Option<Bytes> {
+async fn read(cache: &DiskCache, entry: &Entry, range: Range<u64>) -> Option<Bytes> {
     let mut answer = None;
     until(async || {
-        answer = cache.read(path, range.clone()).await;
-        answer.is_some() || !cache.contains(path)
+        answer = cache.read(entry, range.clone()).await;
+        answer.is_some() || !entry.chunks.has(&range)
     })
     .await;
     answer
@@ -62,70 +89,126 @@ async fn any_range_reads_back_in_every_way() {
     for method in WAYS {
         let folder = tempdir().unwrap();
         let cache = &open(&folder, 1 << 30, method);
-        for size in [0, 1, 511, PAGE, 70_001, (2 << 20) + 13] {
+        for size in [1, 511, PAGE, 70_001, (2 << 20) + 13] {
             let path = &format!("{}/{size}", "long".repeat(200));
-            let bytes = &insert(cache, path, size).await;
-            assert_eq!(read(cache, path, 0..size).await.as_ref(), Some(bytes));
-            assert_eq!(cache.read(path, 0..size + 1).await, None);
+            let (file, bytes) = &insert(cache, path, size).await;
+            assert_eq!(read(cache, file, 0..size).await.as_ref(), Some(bytes));
+            assert_eq!(cache.read(file, 0..size + 1).await, None);
             // More at once than a ring holds.
             let reads = (0..700).map(|seed| async move {
                 let mut random = fastrand::Rng::with_seed(seed);
                 let start = random.u64(..=size);
                 let end = random.u64(start..=size.min(start + 9000));
                 let expected = bytes.slice(start as usize..end as usize);
-                assert_eq!(read(cache, path, start..end).await, Some(expected));
+                assert_eq!(read(cache, file, start..end).await, Some(expected));
             });
             join_all(reads).await;
         }
-        assert_eq!(cache.read("another", 0..1).await, None);
+        assert_eq!(cache.read(&entry(cache, "another", 1), 0..1).await, None);
     }
 }
 
 #[tokio::test]
-async fn a_stream_of_unread_files_evicts_no_hot_one_and_stays_within_the_size() {
-    let folder = tempdir().unwrap();
-    let cache = open(&folder, 100 * PAGE, ReadMethod::Inline);
-    let hot: Vec<_> = (0..20).map(|number| format!("hot/{number}")).collect();
-    for path in &hot {
-        insert(&cache, path, PAGE).await;
-    }
-    for number in 0..400 {
-        for path in hot.iter().filter(|_| number % 4 == 0) {
-            assert!(cache.read(path, 0..1).await.is_some(), "{path} was evicted");
+async fn only_ranges_whose_chunks_were_all_written_read_back() {
+    for method in WAYS {
+        let folder = tempdir().unwrap();
+        let cache = open(&folder, 1 << 20, method);
+        let file = entry(&cache, "file", 9 * CHUNK + 100);
+        for range in [9 * CHUNK..9 * CHUNK + 100, CHUNK..2 * CHUNK, 2 * CHUNK..3 * CHUNK] {
+            write(&cache, &file, range).await;
         }
-        insert(&cache, &format!("cold/{number}"), PAGE).await;
-        assert!(files(&folder).len() <= 100);
+        for range in [CHUNK + 5..3 * CHUNK, 9 * CHUNK + 1..9 * CHUNK + 100] {
+            assert_eq!(read(&cache, &file, range.clone()).await, Some(part(&file, range)));
+        }
+        for range in [0..1, CHUNK - 1..CHUNK + 1, CHUNK..3 * CHUNK + 1] {
+            assert_eq!(cache.read(&file, range).await, None);
+        }
     }
-    assert_eq!((files(&folder).len(), cache.free_bytes()), (100, 0));
-    cache.insert("too large", contents(101 * PAGE)).await;
-    assert_eq!((files(&folder).len(), cache.contains("too large")), (100, false));
 }
 
 #[tokio::test]
-async fn a_restart_keeps_whole_files_and_deletes_only_its_own() {
+async fn a_stream_of_unread_files_evicts_no_hot_chunk_and_stays_within_the_size() {
+    let folder = tempdir().unwrap();
+    let (cache, mut hot) = (open(&folder, 100 * CHUNK, ReadMethod::Inline), Vec::new());
+    for number in 0..100 {
+        let (file, bytes) = insert(&cache, &number.to_string(), 8 * CHUNK - 5).await;
+        if number < 40 {
+            file.chunks.note_read(&(CHUNK..CHUNK + 1));
+            hot.push((file, bytes.slice(CHUNK as usize..2 * CHUNK as usize)));
+        }
+        assert!(allocated_bytes(&folder) <= 100 * CHUNK);
+    }
+    for (file, bytes) in hot {
+        assert_eq!(cache.read(&file, CHUNK..2 * CHUNK).await, Some(bytes));
+    }
+    let too_large = entry(&cache, "too large", 101 * CHUNK);
+    cache.write(FileWrite::new(&too_large, 0, contents(101 * CHUNK))).await;
+    assert!(too_large.chunks.is_empty() && allocated_bytes(&folder) > 90 * CHUNK);
+}
+
+#[tokio::test]
+async fn a_chunk_that_is_evicted_during_its_read_is_a_miss_and_not_zeros() {
+    for method in WAYS {
+        let folder = tempdir().unwrap();
+        let cache = open(&folder, 3 * CHUNK, method);
+        let (file, _) = insert(&cache, "file", 2 * CHUNK).await;
+        file.chunks.note_read(&(CHUNK..CHUNK + 1));
+        let late = read_of(&file, 0..100).unwrap();
+        insert(&cache, "new", 2 * CHUNK).await;
+        assert!(cache.reader.read(late).await.is_none_or(|read| read.found.is_none()));
+        assert!(file.chunks.has(&(CHUNK..2 * CHUNK)));
+    }
+}
+
+#[tokio::test]
+async fn a_burst_of_new_files_reaches_the_disk_whole() {
+    let folder = tempdir().unwrap();
+    let (cache, bytes) = (open(&folder, 1 << 30, ReadMethod::Inline), contents(100));
+    let entries = Vec::from_iter((0..3000).map(|number| entry(&cache, &number.to_string(), 100)));
+    join_all(entries.iter().map(|it| cache.write(FileWrite::new(it, 0, bytes.clone())))).await;
+    until(async || entries.iter().all(|entry| entry.chunks.is_whole())).await;
+}
+
+#[tokio::test]
+async fn a_restart_keeps_the_chunks_that_are_all_there_and_deletes_only_its_own_files() {
     let folder = tempdir().unwrap();
     let cache = open(&folder, 1 << 20, ReadMethod::Inline);
-    insert(&cache, "torn", 9000).await;
-    File::options().write(true).open(&files(&folder)[0]).unwrap().set_len(PAGE).unwrap();
-    let whole = insert(&cache, "whole", 5000).await;
-    insert(&cache, "removed", 5000).await;
-    cache.remove("removed");
+    insert(&cache, "torn", 3 * CHUNK).await;
+    File::options().write(true).open(&files(&folder)[0]).unwrap().set_len(CHUNK + PAGE).unwrap();
+    let (_, bytes) = insert(&cache, "whole", 5000).await;
+    write(&cache, &entry(&cache, "sparse", 9 * CHUNK), 4 * CHUNK..6 * CHUNK).await;
+    cache.index().remove(insert(&cache, "removed", 5000).await.0.key);
     let foreign = ["0-0-1.tidemark", "notes.txt"].map(|name| folder.path().join(name));
     foreign.iter().for_each(|path| fs::write(path, "x").unwrap());
-    until(async || files(&folder).len() == 4).await;
+    until(async || files(&folder).len() == 5).await;
     drop(cache);
 
     let cache = DiskCache::open(folder.path(), 1 << 20).unwrap();
-    assert_eq!(read(&cache, "whole", 0..5000).await, Some(whole));
-    assert!(!cache.contains("torn") && !cache.contains("removed"));
-    for path in ["torn", "whole", "removed"] {
-        cache.set_wanted(path, true);
+    assert_eq!(read(&cache, &entry(&cache, "whole", 5000), 0..5000).await, Some(bytes));
+    for (path, chunks, kept) in [("torn", 3, 0..CHUNK), ("sparse", 9, 4 * CHUNK..6 * CHUNK)] {
+        let file = entry(&cache, path, chunks * CHUNK);
+        assert_eq!(read(&cache, &file, kept.clone()).await, Some(part(&file, kept)));
     }
-    assert_eq!(cache.free_bytes(), (1 << 20) - 2 * PAGE);
+    assert_eq!(cache.index().cached_bytes(), 3 * CHUNK + 2 * PAGE);
     drop(cache);
 
     let _smaller = DiskCache::open(folder.path(), PAGE).unwrap();
     assert!(files(&folder).len() == 2 && foreign.iter().all(|path| path.exists()));
+}
+
+/// That release wrote whole files, padded to a page, and left a short one if it was stopped.
+#[tokio::test]
+async fn a_folder_of_the_first_release_is_taken_over() {
+    let (folder, bytes) = (tempdir().unwrap(), contents(70_001));
+    let name = "06b05ab6733a618578af5f94892f3950-0badcafe-70001.tidemark";
+    let file = File::create(folder.path().join(name)).unwrap();
+    file.write_all_at(&bytes, 0).and(file.set_len(18 * PAGE)).unwrap();
+    let short = format!("{:032x}-00000001-70001.tidemark", FileKey::of("short").0);
+    fs::write(folder.path().join(short), &bytes[..PAGE as usize]).unwrap();
+
+    let cache = DiskCache::open(folder.path(), 1 << 20).unwrap();
+    assert_eq!(read(&cache, &entry(&cache, "abc", 70_001), 0..70_001).await, Some(bytes));
+    assert!(entry(&cache, "short", 70_001).chunks.is_empty() && files(&folder).len() == 1);
 }
 
 #[tokio::test]
@@ -133,10 +216,11 @@ async fn a_new_file_is_read_without_being_opened_again() {
     for method in WAYS {
         let (folder, bytes) = (tempdir().unwrap(), contents(9000));
         let cache = open(&folder, 1 << 20, method);
-        cache.insert("file", bytes.clone()).await;
-        until(async || cache.contains("file")).await;
+        let file = entry(&cache, "file", 9000);
+        cache.write(FileWrite::new(&file, 0, bytes.clone())).await;
+        until(async || file.chunks.is_whole()).await;
         fs::remove_file(&files(&folder)[0]).unwrap();
-        assert_eq!(read(&cache, "file", 0..9000).await, Some(bytes));
+        assert_eq!(read(&cache, &file, 0..9000).await, Some(bytes));
     }
 }
 
@@ -155,12 +239,12 @@ async fn a_file_that_is_cut_short_or_gone_is_a_miss_and_can_be_cached_again() {
         let cut = |path| File::options().write(true).open(path).unwrap().set_len(100).unwrap();
         let harms: [&dyn Fn(PathBuf); 2] = [&cut, &|path| fs::remove_file(path).unwrap()];
         for harm in harms {
-            insert(&cache, "file", 9000).await;
+            let (file, _) = insert(&cache, "file", 9000).await;
             harm(files(&folder).remove(0));
-            assert_eq!(read(&cache, "file", 50..5000).await, None);
+            assert_eq!(read(&cache, &file, 50..5000).await, None);
         }
-        let bytes = insert(&cache, "file", 9000).await;
-        assert_eq!(read(&cache, "file", 0..9000).await, Some(bytes));
+        let (file, bytes) = insert(&cache, "file", 9000).await;
+        assert_eq!(read(&cache, &file, 0..9000).await, Some(bytes));
     }
 }
 
@@ -170,9 +254,10 @@ async fn a_folder_that_cannot_be_written_declines_files_and_shows_no_room() {
     let cache = open(&folder, 1 << 20, ReadMethod::FOR_A_DISK);
     fs::remove_dir(&folder).unwrap();
     fs::create_dir(&folder).unwrap();
-    cache.insert("file", contents(100)).await;
-    until(async || cache.free_bytes() == 0).await;
-    assert!(!cache.contains("file") && files(&folder).is_empty());
+    let file = entry(&cache, "file", 100);
+    cache.write(FileWrite::new(&file, 0, contents(100))).await;
+    until(async || cache.index().capacity_bytes() == 0).await;
+    assert!(file.chunks.is_empty() && files(&folder).is_empty());
 }
 
 #[tokio::test]
@@ -180,48 +265,14 @@ async fn a_hung_read_is_a_miss_and_later_reads_do_not_wait_for_it() {
     for method in [ReadMethod::Pool, ReadMethod::FOR_A_DISK] {
         let folder = tempdir().unwrap();
         let cache = open(&folder, 1 << 20, method);
-        insert(&cache, "hangs", 100).await;
-        // Opening a pipe blocks until it has a writer.
-        let pipe = files(&folder).remove(0);
-        fs::remove_file(&pipe).unwrap();
-        assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
-        let sound = insert(&cache, "sound", 100).await;
-        assert_eq!(cache.read("hangs", 0..100).await, None);
-        assert_eq!(cache.read("sound", 0..100).now_or_never(), Some(None));
+        let (hangs, _) = insert(&cache, "hangs", 100).await;
+        let pipe = make_it_hang(&folder);
+        let (sound, bytes) = insert(&cache, "sound", 100).await;
+        assert_eq!(cache.read(&hangs, 0..100).await, None);
+        assert_eq!(cache.read(&sound, 0..100).now_or_never(), Some(None));
         let _writer = File::options().read(true).write(true).open(&pipe).unwrap();
-        assert_eq!(read(&cache, "sound", 0..100).await, Some(sound));
+        assert_eq!(read(&cache, &sound, 0..100).await, Some(bytes));
     }
-}
-
-#[tokio::test]
-async fn files_that_no_tree_wants_count_as_room_and_go_first() {
-    let folder = tempdir().unwrap();
-    let cache = open(&folder, 3 * PAGE, ReadMethod::Inline);
-    for path in ["kept", "left behind", "let go"] {
-        insert(&cache, path, PAGE).await;
-    }
-    drop(cache);
-    let cache = open(&folder, 3 * PAGE, ReadMethod::Inline);
-    assert_eq!(cache.free_bytes(), 3 * PAGE);
-    cache.set_wanted("kept", true);
-    cache.set_wanted("let go", true);
-    read(&cache, "let go", 0..1).await;
-    cache.set_wanted("let go", false);
-    assert_eq!(cache.free_bytes(), 2 * PAGE);
-    insert(&cache, "new", 2 * PAGE).await;
-    assert!(cache.contains("kept") && !cache.contains("left behind") && !cache.contains("let go"));
-}
-
-#[tokio::test]
-async fn a_small_file_that_was_never_read_goes_before_a_large_one_that_was() {
-    let folder = tempdir().unwrap();
-    let cache = open(&folder, 30 * PAGE, ReadMethod::Inline);
-    insert(&cache, "held", 20 * PAGE).await;
-    read(&cache, "held", 0..1).await.unwrap();
-    for (path, pages) in [("stood by for", 1), ("young", 9), ("new", 1)] {
-        insert(&cache, path, pages * PAGE).await;
-    }
-    assert!(cache.contains("held") && !cache.contains("stood by for"));
 }
 
 #[tokio::test]
@@ -229,11 +280,11 @@ async fn nodes_that_ask_for_the_same_folder_on_a_shared_disk_get_one_each() {
     let parent = tempfile::tempdir_in("/var/tmp").unwrap();
     let open = || DiskCache::open_on_shared_disk(parent.path(), "node", 100 * PAGE).unwrap();
     let first = open();
-    let bytes = insert(&first, "a", PAGE).await;
+    let (file, bytes) = insert(&first, "a", PAGE).await;
     let (second, third) = (open(), open());
-    assert!(!second.contains("a") && !third.contains("a"));
+    assert!([second, third].iter().all(|cache| entry(cache, "a", PAGE).chunks.is_empty()));
     assert_eq!(files(&parent).len(), 3);
-    assert_eq!(read(&first, "a", 0..PAGE).await, Some(bytes));
+    assert_eq!(read(&first, &file, 0..PAGE).await, Some(bytes));
 }
 
 #[cfg(target_os = "linux")]
@@ -252,34 +303,33 @@ async fn a_cache_gives_its_space_up_to_the_reserve() {
     // No disk has this much free.
     locked.reserve_bytes = u64::MAX;
     let cache = DiskCache::start(locked, folder.path(), 100 * PAGE, ReadMethod::Pool).unwrap();
-    cache.insert("b", contents(PAGE)).await;
-    assert_eq!((cache.capacity_bytes(), cache.free_bytes(), files(&folder)), (0, 0, vec![]));
+    cache.write(FileWrite::new(&entry(&cache, "b", PAGE), 0, contents(PAGE))).await;
+    assert_eq!((cache.index().capacity_bytes(), files(&folder)), (0, vec![]));
 }
 
 #[tokio::test]
-async fn batches_read_back_in_every_way_and_a_hint_does_not_outlive_its_file() {
+async fn batches_read_back_in_every_way_and_miss_a_file_that_was_removed() {
     for method in WAYS {
         let folder = tempdir().unwrap();
         let cache = &open(&folder, 1 << 30, method);
-        let (paths, hints) = (["a", "gone", "b"], &[(); 3].map(|()| FileHint::default()));
         for size in [30_000, 20_000] {
             let mut files = Vec::new();
-            for (number, path) in paths.into_iter().enumerate() {
-                cache.remove(path);
-                files.push(insert(cache, path, size + number as u64).await);
+            for (number, path) in (0..).zip(["a", "gone", "b"]) {
+                files.push(insert(cache, path, size + number).await);
             }
-            cache.remove("gone");
+            cache.index().remove(files[1].0.key);
             // More at once than a ring holds.
             let batch = async |seed: u64| {
                 let wanted = |number: usize| {
                     let (file, start) = (number % 3, seed * 31 + number as u64 * 300);
-                    let (path, hint, buffer) = (paths[file], &hints[file], vec![7; number * 100]);
-                    FileRead { path, hint, range: start..start + 2000, buffer, found: None }
+                    let (file, buffer) = (&files[file].0, vec![7; number * 100]);
+                    FileRead { file, range: start..start + 2000, buffer, found: None }
                 };
                 let reads = cache.read_batch((0..40).map(wanted).collect()).await;
                 reads.into_iter().enumerate().all(
                     |(number, FileRead { range, buffer, found, .. })| {
-                        let expected = &files[number % 3][range.start as usize..range.end as usize];
+                        let expected =
+                            &files[number % 3].1[range.start as usize..range.end as usize];
                         assert!(
                             found
                                 .clone()
@@ -298,14 +348,10 @@ async fn batches_read_back_in_every_way_and_a_hint_does_not_outlive_its_file() {
 async fn reads_that_have_given_up_on_a_hung_disk_do_not_pile_up() {
     let folder = tempdir().unwrap();
     let cache = open(&folder, 1 << 20, ReadMethod::Pool);
-    insert(&cache, "file", 2 * PAGE).await;
-    // Opening a named pipe blocks until somebody writes to it.
-    let file = files(&folder).remove(0);
-    fs::remove_file(&file).unwrap();
-    assert!(std::process::Command::new("mkfifo").arg(&file).status().unwrap().success());
-    let entry = cache.shared.index.read().get(Key::of("file")).unwrap().clone();
+    let (entry, _) = insert(&cache, "file", 2 * PAGE).await;
+    make_it_hang(&folder);
     let before = Arc::strong_count(&entry);
-    let reads = join_all((0..2000).map(|_| cache.read("file", 0..PAGE))).await;
+    let reads = join_all((0..2000).map(|_| cache.read(&entry, 0..PAGE))).await;
     assert!(reads.iter().all(Option::is_none));
     // Each read that is still queued holds the file's entry, as it does its buffer.
     let left = Arc::strong_count(&entry) - before;
@@ -318,23 +364,20 @@ async fn long_reads_that_have_given_up_on_a_slow_disk_do_not_pile_up() {
     const SIZE_BYTES: u64 = 2 << 20;
     let folder = tempdir().unwrap();
     let cache = open(&folder, 1 << 30, ReadMethod::Pool);
-    insert(&cache, "slow", SIZE_BYTES).await;
-    let pipe = files(&folder).remove(0);
-    fs::remove_file(&pipe).unwrap();
-    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
-    let sound = insert(&cache, "sound", SIZE_BYTES).await;
-    let entry = cache.shared.index.read().get(Key::of("slow")).unwrap().clone();
+    let (entry, _) = insert(&cache, "slow", SIZE_BYTES).await;
+    let pipe = make_it_hang(&folder);
+    let (other, sound) = insert(&cache, "sound", SIZE_BYTES).await;
     let before = Arc::strong_count(&entry);
     for _ in 0..4 {
         // Short reads go on, so the disk does not count as hung.
         let reads =
-            tokio::join!(biased; cache.read("slow", 0..SIZE_BYTES), read(&cache, "sound", 0..9));
+            tokio::join!(biased; cache.read(&entry, 0..SIZE_BYTES), read(&cache, &other, 0..9));
         assert_eq!(reads, (None, Some(sound.slice(..9))));
     }
     let left = Arc::strong_count(&entry) - before;
     assert!(left <= 1, "the disk still has {left} reads");
     let _writer = File::options().read(true).write(true).open(&pipe).unwrap();
-    assert_eq!(read(&cache, "sound", 0..SIZE_BYTES).await, Some(sound));
+    assert_eq!(read(&cache, &other, 0..SIZE_BYTES).await, Some(sound));
 }
 
 #[tokio::test]
@@ -343,12 +386,10 @@ async fn a_disk_has_room_for_spare_reads_until_many_are_in_flight_and_memory_nev
     assert!(!open(&folder, 1 << 20, ReadMethod::Inline).has_room());
     let folder = tempdir().unwrap();
     let cache = open(&folder, 1 << 20, ReadMethod::Pool);
-    insert(&cache, "file", PAGE).await;
+    let (entry, _) = insert(&cache, "file", PAGE).await;
     assert!(cache.has_room());
-    let pipe = files(&folder).remove(0);
-    fs::remove_file(&pipe).unwrap();
-    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    make_it_hang(&folder);
     let count = crate::constants::MAX_READS_WITH_ROOM;
-    join_all((0..count).map(|_| cache.read("file", 0..PAGE))).await;
+    join_all((0..count).map(|_| cache.read(&entry, 0..PAGE))).await;
     assert!(!cache.has_room());
 }

@@ -101,6 +101,7 @@ impl Followers {
             primary.writer.save_hot_set().await;
         }
         let mut updates = primary.writer.manifest_update();
+        let mut heat = primary.writer.heat_reporter();
         let mut backoff = Backoff::new(FOLLOW_BACKOFF[0], FOLLOW_BACKOFF[1]);
         let (mut was_quick, mut kept_serial, mut last_read) = (true, None, env.now());
         loop {
@@ -114,6 +115,7 @@ impl Followers {
                     manifest_update: update.clone(),
                     is_move_target,
                     last: false,
+                    heat_report: heat.report(),
                 });
                 let reply = tokio::select! {
                     biased;
@@ -121,13 +123,16 @@ impl Followers {
                     never = self.note_if_overdue(&address), if is_move_target => match never {},
                 };
                 let Ok(reply::Body::Followed(followed)) = reply else {
+                    heat.note_failure();
                     self.note_follower(&address, None, false);
                     backoff.wait(env).await;
                     continue;
                 };
                 backoff.reset();
                 kept_serial = followed.keeps_manifest.then_some(latest.manifest_serial);
+                heat.note_followers_disk(followed.disk_percent);
                 warm = followed.warm
+                    && !(followed.lacking_bytes > 0 && heat.owes_first_report())
                     && !(is_move_target
                         && self.would_cool_reads(followed.lacking_bytes, &mut last_read));
                 primary.writer.note_followers_disk(followed.disk_percent);
@@ -141,6 +146,7 @@ impl Followers {
                 biased;
                 changed = updates.changed() => if changed.is_err() { return },
                 () = env.sleep(FOLLOW_POLL_INTERVAL), if !warm => {}
+                () = heat.changed() => {}
             }
         }
     }
@@ -154,7 +160,7 @@ impl Followers {
         }
         lacking_bytes > 0
             && now - *last_read < UNREAD_AFTER
-            && lacking_bytes > writer.lacking_bytes()
+            && lacking_bytes > writer.dispensable_bytes()
     }
 
     /// Runs during a request to a move target, which stops counting as caught up if it is slow.

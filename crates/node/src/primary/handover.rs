@@ -31,6 +31,7 @@ pub(super) async fn hand_over(
         manifest_update,
         is_move_target: true,
         last: true,
+        heat_report: Default::default(),
     });
     let (mut least_bytes, mut progressed) = (u64::MAX, env.now());
     while member.released_to(&primary.id.task).as_ref() == Some(move_target) {

@@ -18,6 +18,7 @@ pub(crate) async fn follow(
     let replica = registry.named(follow.partition.as_ref())?;
     let (tree, update) = (&replica.tree, follow.manifest_update);
     replica.has_warmed_up.lock().get_or_insert(false);
+    tree.set_heat_report(follow.heat_report);
     let load = async {
         match (follow.is_move_target, follow.last) {
             (false, _) => tree.follow(update).await,

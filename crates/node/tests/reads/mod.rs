@@ -25,9 +25,9 @@ use tidemark_protocol::{
 };
 use tidemark_rpc::Service;
 use tidemark_storage::{Bucket, Cloud, Condition, Error, Listed, Object, Storage, Tag};
-use tidemark_tree::{FileCache, FileRead};
+use tidemark_tree::{CacheIndex, CachedFile, FileCache, FileRead, FileWrite, MemoryCache};
 
-use crate::{Disk, NoNetwork, Rig, partition, reason};
+use crate::{NoNetwork, Rig, partition, reason};
 
 /// The least that a node accepts.
 const MEMORY_BYTES: u64 = 128 << 20;
@@ -35,7 +35,7 @@ const MEMORY_BYTES: u64 = 128 << 20;
 /// Takes a while for each read. A wave of lookups has one batch of them under way at a time.
 struct SlowDisk {
     env: Env,
-    files: Disk,
+    files: MemoryCache,
     latency_ms: AtomicU64,
     batches: AtomicUsize,
     /// For each batch, how many were under way halfway through it, itself included.
@@ -50,9 +50,13 @@ impl SlowDisk {
 
 #[async_trait::async_trait]
 impl FileCache for SlowDisk {
-    async fn read(&self, path: &str, range: Range<u64>) -> Option<Bytes> {
+    fn index(&self) -> &CacheIndex {
+        self.files.index()
+    }
+
+    async fn read(&self, file: &Arc<CachedFile>, range: Range<u64>) -> Option<Bytes> {
         self.wait().await;
-        self.files.read(path, range).await
+        self.files.read(file, range).await
     }
 
     fn read_batch<'a>(&'a self, reads: Vec<FileRead<'a>>) -> BoxFuture<'a, Vec<FileRead<'a>>> {
@@ -66,24 +70,8 @@ impl FileCache for SlowDisk {
         })
     }
 
-    async fn insert(&self, path: &str, bytes: Bytes) {
-        self.files.insert(path, bytes).await;
-    }
-
-    fn contains(&self, path: &str) -> bool {
-        self.files.contains(path)
-    }
-
-    fn capacity_bytes(&self) -> u64 {
-        self.files.capacity_bytes()
-    }
-
-    fn free_bytes(&self) -> u64 {
-        self.files.free_bytes()
-    }
-
-    fn remove(&self, path: &str) {
-        self.files.remove(path);
+    async fn write(&self, write: FileWrite) {
+        self.files.write(write).await;
     }
 }
 
@@ -154,7 +142,8 @@ impl Store {
     async fn start(bucket: Arc<SlowGets>, has_disk: bool, log_epoch: u64) -> Self {
         let env = bucket.env.clone();
         let storage = Storage::new(env.clone(), bucket.clone());
-        let (files, latency_ms, batches, side_by_side) = Default::default();
+        let (latency_ms, batches, side_by_side) = Default::default();
+        let files = MemoryCache::new(1 << 30);
         let disk = SlowDisk { env: env.clone(), files, latency_ms, batches, side_by_side };
         let (disk, mut config) = (Arc::new(disk), Config::new("node".into()));
         config.tree.memory_bytes = MEMORY_BYTES;

@@ -15,7 +15,9 @@ use tidemark_rpc::{Broken, Network, Service, Session, exchange};
 use tidemark_storage::Storage;
 
 use super::shared_link::{SharedLink, random_row};
-use crate::{Disk, Rig};
+use tidemark_tree::MemoryCache;
+
+use crate::Rig;
 
 struct Nodes(Env, Mutex<BTreeMap<String, Arc<dyn Session>>>);
 
@@ -30,9 +32,9 @@ impl Network for Nodes {
 }
 
 /// The first is the primary of a partition that has a file, and the second its standby.
-async fn pair(env: &Env, link: &Arc<SharedLink>, disks: [Arc<Disk>; 2]) -> [Rig; 2] {
+async fn pair(env: &Env, link: &Arc<SharedLink>, disks: [Arc<MemoryCache>; 2]) -> [Rig; 2] {
     let network = Arc::new(Nodes(env.clone(), Mutex::default()));
-    let start = async |address: &str, disk: &Arc<Disk>| {
+    let start = async |address: &str, disk: &Arc<MemoryCache>| {
         let mut config = Config::new(address.into());
         (config.cluster.slots, config.flush_bytes) = (1, 1);
         let (storage, ledger) =
@@ -60,7 +62,8 @@ async fn until_primary(rig: &Rig) {
 async fn a_drain_waits_for_its_timeout_before_it_hands_over_to_a_node_that_has_fewer_files() {
     for has_files in [true, false] {
         let env = &Env::seeded(1);
-        let disks = [!has_files, true].map(|is_full| Arc::new(Disk(Mutex::default(), is_full)));
+        let disks = [!has_files, true]
+            .map(|is_full| Arc::new(MemoryCache::new(if is_full { 0 } else { 1 << 30 })));
         let [first, second] = pair(env, &SharedLink::new(env, 1 << 30), disks).await;
         let began = env.now();
         first.node.drain();
@@ -76,7 +79,7 @@ async fn a_handover_waits_for_the_download_of_the_last_flush() {
     for delay_ms in (0..3000).step_by(100) {
         let env = &Env::seeded(1);
         let (link, disks) =
-            (SharedLink::new(env, 1 << 30), [(); 2].map(|()| Arc::<Disk>::default()));
+            (SharedLink::new(env, 1 << 30), [(); 2].map(|()| Arc::new(MemoryCache::new(1 << 30))));
         let [first, second] = pair(env, &link, disks.clone()).await;
         first.node.drain();
         env.sleep(Duration::from_millis(delay_ms)).await;
@@ -86,7 +89,7 @@ async fn a_handover_waits_for_the_download_of_the_last_flush() {
         }
         until_primary(&second).await;
         let status = second.node.report(&wire::Report::default()).status.unwrap();
-        let cached_bytes: usize = disks[1].0.lock().values().map(|file| file.len()).sum();
+        let cached_bytes: usize = disks[1].files().values().map(|file| file.len()).sum();
         assert!(cached_bytes as u64 >= status.metrics["stored_bytes"], "after {delay_ms} ms");
     }
 }
@@ -94,7 +97,8 @@ async fn a_handover_waits_for_the_download_of_the_last_flush() {
 #[tokio::test(start_paused = true)]
 async fn a_cold_standby_refuses_any_number_of_hedges_but_answers_a_read_that_keeps_coming_back() {
     let env = &Env::seeded(1);
-    let disks = [false, true].map(|is_full| Arc::new(Disk(Mutex::default(), is_full)));
+    let disks =
+        [false, true].map(|is_full| Arc::new(MemoryCache::new(if is_full { 0 } else { 1 << 30 })));
     let [primary, standby] = pair(env, &SharedLink::new(env, 1 << 30), disks).await;
     let incarnation = primary.describe().await.unwrap().incarnation;
     let is_answered = async |key: u32| {

@@ -9,7 +9,9 @@ use tidemark_protocol::wire;
 use tidemark_storage::{Cloud, Storage};
 
 use super::shared_link::{SharedLink, random_row};
-use crate::{Disk, Rig, segment};
+use tidemark_tree::MemoryCache;
+
+use crate::{Rig, segment};
 
 const PARTS: u32 = 24;
 /// How long both clients wait for the answer to a part, before they start over.
@@ -43,12 +45,12 @@ async fn expect_rows(rig: &Rig, parts: &[wire::Append]) {
 
 #[tokio::test(start_paused = true)]
 async fn a_segment_that_takes_minutes_becomes_durable_on_a_disk_that_loses_every_spill() {
-    let (env, disk) = (Env::seeded(1), Arc::new(Disk::default()));
+    let (env, disk) = (Env::seeded(1), Arc::new(MemoryCache::new(1 << 30)));
     let storage = Storage::new(env.clone(), Arc::new(Cloud::in_memory(env.clone())));
     let rig = Rig::start_with_disk(env.clone(), storage, Some(disk.clone())).await;
     rig.open(1, 0).await;
     let pause = async || {
-        disk.0.lock().clear();
+        disk.files().clear();
         env.sleep(Duration::from_secs(10)).await;
     };
     for durable in [0, PARTS.into()] {

@@ -26,7 +26,7 @@ impl ReclaimThreshold {
 
     /// For a tree's primary. `None` unless its own disk cache is nearly full, or its follower's.
     pub fn new(resources: &Resources, followers_percent: u32) -> Option<Self> {
-        let capacity_bytes = resources.disk.as_ref()?.capacity_bytes();
+        let capacity_bytes = resources.disk.as_ref()?.index().capacity_bytes();
         let ([start, highest, hopeless], [most, least]) =
             (DISK_PRESSURE_PERCENTS, RECLAIM_FREED_SHARES);
         let percents = [resources.disk_percent(), followers_percent].into_iter();

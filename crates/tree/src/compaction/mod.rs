@@ -2,8 +2,10 @@
 //!
 //! A job merges an `input` for each run into one `output`. A flush is a job too, whose youngest input
 //! is its `new_rows`. While a tree is filled, a `subcompaction` is a job for a part of the keys.
+//! Beside a small disk cache, each new file has `inherited_heat`.
 
 mod disk_pressure;
+mod inherited_heat;
 mod input;
 mod job;
 mod new_rows;

@@ -387,9 +387,7 @@ pub struct StoredManifestUpdate {
     /// What its running compactions have uploaded so far.
     #[prost(message, repeated, tag = 2)]
     pub upcoming: Vec<SstMeta>,
-    /// About how many of its block reads in the last minute missed the block cache.
-    #[prost(uint64, tag = 3)]
-    pub heat: u64,
+    // Tag 3 is taken: release 0.1.0 sends a count of reads in it.
     /// Set in place of the manifest, for a follower that has that: its generation.
     #[prost(uint64, tag = 4)]
     pub generation: u64,

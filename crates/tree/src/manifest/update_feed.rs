@@ -10,7 +10,6 @@ use tidemark_protocol::{Generation, Incarnation, Offset};
 use tokio::sync::watch;
 
 use crate::format::{PartitionMeta, SstId, SstMeta, StoredManifestUpdate};
-use crate::sst::PartitionIo;
 
 /// What a standby needs to keep up.
 #[derive(Clone, Debug, Default)]
@@ -30,7 +29,6 @@ pub struct ManifestUpdate {
 }
 
 pub struct UpdateFeed {
-    io: Arc<PartitionIo>,
     state: Mutex<State>,
     updates: watch::Sender<ManifestUpdate>,
 }
@@ -54,8 +52,8 @@ pub struct Upcoming {
 }
 
 impl UpdateFeed {
-    pub(super) fn new(io: Arc<PartitionIo>) -> Arc<Self> {
-        Arc::new(Self { io, state: Mutex::default(), updates: watch::Sender::default() })
+    pub(super) fn new() -> Arc<Self> {
+        Arc::new(Self { state: Mutex::default(), updates: watch::Sender::default() })
     }
 
     pub fn subscribe(&self) -> watch::Receiver<ManifestUpdate> {
@@ -99,11 +97,9 @@ impl UpdateFeed {
     fn send(&self, state: &State) {
         let State { incarnation, offset, dropped, manifest_serial, .. } = *state;
         let upcoming = state.upcoming.values().flatten().cloned().collect();
-        let heat = self.io.stats.demand.measure_heat(self.io.resources.env.now());
         let update = StoredManifestUpdate {
             manifest: Bytes::new(),
             upcoming,
-            heat,
             generation: state.generation.0,
         };
         let without_manifest = update.to_bytes();

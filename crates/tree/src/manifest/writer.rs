@@ -74,7 +74,7 @@ impl ManifestWriter {
             fence: fence.into(),
             has_stray_write: AtomicBool::default(),
             missing,
-            updates: UpdateFeed::new(versions.io.clone()),
+            updates: UpdateFeed::new(),
             superseded: watch::Sender::default(),
             on_commit,
         });

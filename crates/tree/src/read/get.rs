@@ -151,7 +151,7 @@ impl<'a> Get<'a> {
             _ if loaded.keys.may_hold(self.query.hash) => file.index().block_of(self.query.key),
             _ => return Ok(None),
         };
-        match file.sst.block(handle.number) {
+        match file.sst.block(handle) {
             Some(block) if block.size_bytes() > SMALL_READ_BYTES => Err(Load::Cached(block)),
             Some(block) => Ok(Some((hold(block), Loan::default()))),
             None => Err(Load::Block(file, handle)),

@@ -266,7 +266,7 @@ impl<'a> RunIter<'a> {
         }
         let left = self.blocks_left(file, next.number, query);
         let mut stall = Stall { query, progress: &mut self.progress, file, next, left };
-        let is_on_disk = file.sst.is_likely_on_disk();
+        let is_on_disk = file.sst.has_on_disk(next.range());
         if let Some(allowance) = far.filter(|_| !is_on_disk)
             && let Some((handles, loan)) = stall.read_far_ahead(allowance)
         {
@@ -360,7 +360,7 @@ impl<'a> RunIter<'a> {
     fn small_block(&mut self, file: &TableFile, handle: BlockHandle) -> Option<HeldBlock> {
         let Some(Large { ahead, .. }) = self.large.as_deref_mut().filter(|it| !it.ahead.is_empty())
         else {
-            let block = file.sst.block(handle.number)?;
+            let block = file.sst.block(handle)?;
             if block.size_bytes() <= SMALL_READ_BYTES {
                 return Some(hold(block));
             }

@@ -2,8 +2,7 @@
 //! no tree.
 //!
 //! Lower layers also report to higher ones through here: obsolete files go to the
-//! `deletion_queue_sender`, `skipped_tombstones` to the compaction scheduler, and `disk_demand` to
-//! disk admission.
+//! `deletion_queue_sender`, and `skipped_tombstones` to the compaction scheduler.
 
 mod background_buffer_limits;
 mod block_admission;
@@ -11,8 +10,8 @@ mod block_cache_purge;
 mod compaction_limiter;
 mod compaction_pacer;
 mod deletion_queue_sender;
+mod disk_cache;
 mod disk_demand;
-mod file_cache;
 mod file_list_budget;
 mod get_scheduler;
 mod hedge_policy;
@@ -40,9 +39,12 @@ pub(crate) use self::block_cache_purge::{BlockCachePurge, purge_loop};
 use self::compaction_limiter::{CompactionLimiter, with_fitting_files};
 use self::compaction_pacer::CompactionPacer;
 pub(crate) use self::deletion_queue_sender::{Deletion, ObsoleteFiles};
-pub(crate) use self::disk_demand::DiskDemand;
-use self::disk_demand::DiskUsage;
-pub use self::file_cache::{FileCache, FileHint, FileRead};
+pub(crate) use self::disk_cache::DiskRoom;
+pub use self::disk_cache::{
+    CHUNK_BYTES, CacheIndex, CachedFile, ChunkMap, ChunkSet, Discard, FileCache, FileKey, FileRead,
+    FileWrite, MemoryCache, MemoryFiles, Rank,
+};
+pub(crate) use self::disk_demand::NEARLY_FULL_PERCENT;
 use self::file_list_budget::FileListBudget;
 pub(crate) use self::file_list_budget::{FileListCharge, Need};
 use self::get_scheduler::GetScheduler;
@@ -76,7 +78,12 @@ pub struct Resources {
     pub file_lists: Arc<FileListBudget>,
     /// When a segment last found no room among the unflushed batches.
     pub refused_at: Mutex<Option<Instant>>,
-    pub disk_usage: DiskUsage,
+    /// What all open files would take in the disk cache.
+    pub open_file_bytes: Gauge,
+    /// What is queued to fill the disk cache.
+    pub unfilled_bytes: Gauge,
+    /// What misses have fetched, and is on its way into the disk cache.
+    pub missed_write_bytes: Gauge,
     /// A permit for each downloaded file that is on its way into the disk cache.
     pub disk_writes: Semaphore,
     pub spills: SpillSpace,
@@ -116,7 +123,9 @@ impl Resources {
             storage: storage.with_circuit_breaker(),
             file_lists: FileListBudget::new(config.file_list_bytes, config.file_bytes as u64),
             refused_at: Mutex::default(),
-            disk_usage: DiskUsage::default(),
+            open_file_bytes: Gauge::default(),
+            unfilled_bytes: Gauge::default(),
+            missed_write_bytes: Gauge::default(),
             disk_writes: Semaphore::new(DOWNLOAD_WRITES_AT_ONCE),
             spills: SpillSpace::default(),
             background_tasks: OnceLock::new(),
@@ -161,10 +170,16 @@ impl Resources {
         self.file_lists.may_shrink(job, self.memory.used_bytes(Purpose::Unflushed))
     }
 
+    /// The room that files of `rank` have in the disk cache. None while that takes no writes.
+    pub fn disk_room(&self, rank: Rank) -> DiskRoom {
+        let disk = self.disk.as_ref().filter(|disk| !disk.declines_writes(rank));
+        disk.map(|disk| disk.index().room(rank)).unwrap_or_default()
+    }
+
     /// How full the disk cache would be with all open files. 0 if there is none.
     pub fn disk_percent(&self) -> u32 {
-        let capacity_bytes = self.disk.as_ref().map_or(0, |disk| disk.capacity_bytes());
-        let percent = (self.disk_usage.size_bytes.value() * 100).checked_div(capacity_bytes);
+        let capacity_bytes = self.disk.as_ref().map_or(0, |disk| disk.index().capacity_bytes());
+        let percent = (self.open_file_bytes.value() * 100).checked_div(capacity_bytes);
         percent.map_or(0, |percent| percent.try_into().unwrap_or(u32::MAX))
     }
 }

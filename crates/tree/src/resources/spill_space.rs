@@ -3,7 +3,7 @@
 use parking_lot::Mutex;
 use tidemark_env::Instant;
 
-use super::file_cache::FileCache;
+use super::disk_cache::{FileCache, Rank};
 use super::metrics::Gauge;
 use crate::constants::{SPILL_DISK_PART, SPILL_PAUSE_AFTER_LOSS};
 
@@ -14,11 +14,13 @@ pub struct SpillSpace {
 }
 
 impl SpillSpace {
-    /// Whether `disk` can take `size_bytes` more without evicting a file that is wanted.
+    /// Whether `disk` can take `size_bytes` more without evicting a served file.
     pub fn has_room(&self, disk: &dyn FileCache, size_bytes: u64, now: Instant) -> bool {
         now >= *self.paused_until.lock()
-            && self.used_bytes.value() + size_bytes <= disk.capacity_bytes() / SPILL_DISK_PART
-            && size_bytes <= disk.free_bytes()
+            && self.used_bytes.value() + size_bytes
+                <= disk.index().capacity_bytes() / SPILL_DISK_PART
+            && !disk.declines_writes(Rank::Spill)
+            && size_bytes <= disk.index().room(Rank::Served).free_bytes
     }
 
     /// A loss ends a primary's term, so a disk that keeps losing files must not get more.

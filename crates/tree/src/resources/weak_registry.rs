@@ -1,4 +1,5 @@
 use std::collections::BTreeMap;
+use std::ops::RangeBounds;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -37,6 +38,10 @@ impl<K: Ord, V> WeakRegistry<K, V> {
     }
 
     pub fn all(&self) -> Vec<Arc<V>> {
-        self.0.lock().values().filter_map(Weak::upgrade).collect()
+        self.range(..)
+    }
+
+    pub fn range(&self, keys: impl RangeBounds<K>) -> Vec<Arc<V>> {
+        self.0.lock().range(keys).filter_map(|(_, value)| value.upgrade()).collect()
     }
 }

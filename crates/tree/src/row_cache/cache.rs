@@ -107,7 +107,7 @@ impl RowCache {
         self.has_gets() && !self.has_pages.load(Relaxed)
     }
 
-    /// Beside a disk cache, misses bring the file there instead.
+    /// Beside a disk cache, misses bring their chunks there instead.
     pub(super) fn note_miss(&self, newest_rows: u8, is_first_load: bool) {
         if !self.all.has_disk {
             let mut misses = self.misses.lock();

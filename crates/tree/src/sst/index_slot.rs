@@ -105,7 +105,7 @@ impl Sst {
     ) -> Result<Arc<LoadedIndex>, Error> {
         // The permit is awaited outside the single flight, so that no caller waits at another's
         // priority.
-        let has_permit = !self.is_on_disk() && self.index_filter_permit(priority).await?;
+        let has_permit = !self.has_index_on_disk() && self.index_filter_permit(priority).await?;
         if let Some(index_filter) = self.index_slot.loaded.load_full() {
             return Ok(index_filter);
         }
@@ -118,6 +118,7 @@ impl Sst {
         priority: Priority,
         has_permit: bool,
     ) -> Result<Arc<LoadedIndex>, Error> {
+        self.note_wanted(self.meta.index_filter_range(), priority);
         let file = self.clone();
         let load = async move {
             file.index_slot.coming.notify_waiters();

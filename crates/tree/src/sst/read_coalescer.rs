@@ -4,6 +4,7 @@
 //! blocks that lie close together. So the longer the queue, the more each GET is worth.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use futures::channel::oneshot;
 
@@ -68,9 +69,11 @@ impl ReadCoalescer {
         (handles, self.is_queued)
     }
 
-    /// All the blocks that no GET has been sent for, now that the whole file has come.
-    pub fn take_all(&mut self) -> Vec<BlockHandle> {
-        let unsent = self.blocks.values_mut().filter(|miss| !miss.is_sent);
+    /// The blocks in `range` that no GET has been sent for, now that another has brought them.
+    pub fn take_within(&mut self, range: &Range<u64>) -> Vec<BlockHandle> {
+        let is_within = |own: Range<u64>| range.start <= own.start && own.end <= range.end;
+        let unsent =
+            self.blocks.values_mut().filter(|it| !it.is_sent && is_within(it.handle.range()));
         let take = |miss: &mut Miss| {
             miss.is_sent = true;
             miss.handle

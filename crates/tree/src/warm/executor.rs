@@ -19,8 +19,8 @@ use crate::constants::{
     DISK_LOADS_AT_ONCE, LOADS_IN_FLIGHT_PART, MIN_LOADS_IN_FLIGHT, TURN_BACKLOGS,
 };
 use crate::error::Error;
-use crate::resources::{BufferLimit, Class, Counter, GaugeGuard, Priority, Resources};
-use crate::sst::Sst;
+use crate::resources::{BufferLimit, Class, Counter, GaugeGuard, Grant, Priority, Resources};
+use crate::sst::{Chunks, Sst};
 
 /// A load in a backlog.
 pub struct QueuedLoad {
@@ -33,8 +33,8 @@ pub struct QueuedLoad {
 
 impl QueuedLoad {
     pub fn new(file: &Arc<Sst>, part: Part, urgency: Urgency) -> Self {
-        let (io, fills) = (&file.io, part == Part::Download && urgency.fills());
-        let gauges = [&io.stats.demand.unfilled_bytes, &io.resources.disk_usage.unfilled_bytes];
+        let (io, fills) = (&file.io, matches!(part, Part::Download(_)) && urgency.fills());
+        let gauges = [&io.stats.demand.unfilled_bytes, &io.resources.unfilled_bytes];
         let unfilled = fills.then(|| gauges.map(|gauge| gauge.add(load_bytes(file, part))));
         Self { file: Arc::downgrade(file), part, unfilled }
     }
@@ -185,16 +185,17 @@ impl Lane {
 
     /// Waits until there is room for the load.
     async fn start(&self, mut load: QueuedLoad, running: Running) {
-        let Some((file, due)) = still_due(&load.file, load.part) else { return };
+        let Some((file, due)) = still_due(&load.file, load.part, self.urgency) else { return };
+        let (downloads, urgency) = (matches!(due, Part::Download(_)), self.urgency);
         // A load of an earlier plan is fetching it, so this one only waits.
-        let is_under_way = due == Part::Download && file.is_downloading();
+        let is_under_way = downloads && file.is_downloading();
         load.unfilled.take_if(|_| is_under_way);
         let size_bytes = if is_under_way { 0 } else { load_bytes(&file, due) };
-        let slots = if file.is_on_disk() { self.disk_slots } else { 1 };
+        let slots = if !downloads && file.has_index_on_disk() { self.disk_slots } else { 1 };
         let (io, priority) = (file.io.clone(), self.priority);
         drop(file);
         let slots = self.slots.clone().acquire_many_owned(slots).await;
-        let permit = match due == Part::Download && self.urgency.fills() && !is_under_way {
+        let permit = match downloads && urgency.fills() && !is_under_way {
             true => Some(self.fill_budget.acquire(&io.resources, self.urgency, size_bytes).await),
             false => None,
         };
@@ -206,15 +207,15 @@ impl Lane {
             let attempt = || async {
                 // Retries have none, so that files which keep failing hold up no others.
                 let permit = permit.lock().take();
-                let Some((file, part)) = still_due(&load.file, due) else { return Ok(()) };
+                let Some((file, part)) = still_due(&load.file, due, urgency) else { return Ok(()) };
                 let outcome = match part {
                     Part::IndexFilter => file.load_filters(priority).await,
-                    Part::Download => file.download(grant.clone(), priority).await,
+                    Part::Download(which) => download(&file, which, grant.clone(), priority).await,
                     Part::Blocks => file.load_all_blocks().await,
                 };
                 // Later plans pass it over. A read that needs it will report that.
                 file.is_corrupt.store(matches!(outcome, Err(Error::Corrupt { .. })), Relaxed);
-                if let (Some(permit), Part::Download, Ok(())) = (permit, part, &outcome) {
+                if let (Some(permit), Part::Download(_), Ok(())) = (permit, part, &outcome) {
                     io.stats.count(Counter::FilledBytes, size_bytes);
                     permit.finish();
                 }
@@ -225,26 +226,41 @@ impl Lane {
     }
 }
 
+/// Only the download of a whole file brings its index and filters along.
+async fn download(
+    file: &Arc<Sst>,
+    which: Chunks,
+    grant: Arc<Grant>,
+    priority: Priority,
+) -> Result<(), Error> {
+    file.download(which, grant, priority).await?;
+    if needs_index_filter(file) { file.load_filters(priority).await } else { Ok(()) }
+}
+
+fn needs_index_filter(file: &Sst) -> bool {
+    !file.has_filters() && file.has_room_for_filters()
+        || !file.has_index_filter() && file.has_index_on_disk() && file.has_room_for_index()
+}
+
 /// What a load fetches. Budgets and progress go by this, and know nothing else of a file.
 fn load_bytes(file: &Sst, part: Part) -> u64 {
     match part {
         Part::IndexFilter => file.meta.index_filter_bytes.into(),
-        Part::Download | Part::Blocks => file.meta.size_bytes(),
+        Part::Download(which) => file.download_bytes(which),
+        Part::Blocks => file.meta.size_bytes(),
     }
 }
 
 /// Since the plan, a read may have loaded the file, or other replicas may have taken its room.
-fn still_due(file: &Weak<Sst>, part: Part) -> Option<(Arc<Sst>, Part)> {
+fn still_due(file: &Weak<Sst>, part: Part, urgency: Urgency) -> Option<(Arc<Sst>, Part)> {
     let file = file.upgrade()?;
     let part = match part {
-        Part::Download if file.needs_download() => part,
+        Part::Download(Chunks::All) if file.needs_download(!urgency.fills()) => part,
+        Part::Download(_) if file.download_bytes(Chunks::Hot) > 0 => Part::Download(Chunks::Hot),
         Part::Blocks if file.io.resources.memory.spare_block_bytes() > file.meta.size_bytes() => {
             part
         }
-        _ if !file.has_filters() && file.has_room_for_filters() => Part::IndexFilter,
-        _ if !file.has_index_filter() && file.is_on_disk() && file.has_room_for_index() => {
-            Part::IndexFilter
-        }
+        _ if needs_index_filter(&file) => Part::IndexFilter,
         _ => return None,
     };
     Some((file, part))

@@ -12,14 +12,17 @@ use tidemark_env::{Env, Pool, Spawned};
 use tidemark_limits::ByteSemaphore;
 
 use crate::constants::{
-    BUFFERS_PART, CATCH_UP_FILES_AT_ONCE, DISPLACED_BLOCKS_PART, DOWNLOAD_MIN_MISSES,
-    PREFILL_CHECK_INTERVAL, PREFILLS_AT_ONCE, UNPACKED_TO_STORED,
+    BUFFERS_PART, CATCH_UP_FILES_AT_ONCE, DISPLACED_BLOCKS_PART, PREFILL_CHECK_INTERVAL,
+    PREFILLS_AT_ONCE, UNPACKED_TO_STORED,
 };
 use crate::manifest::{VersionSet, VersionSets};
 use crate::resources::{FillGuard, Purpose};
 use crate::row_cache::{Prefill, RowCache, RowCaches, Share, SuperVersion};
 use crate::sst::Sst;
 use crate::version::Run;
+
+/// No run is read whole for fewer misses than this.
+const MIN_MISSES_TO_LOAD_RUN: u64 = 4;
 
 pub async fn prefill_loop(env: Env, caches: Arc<RowCaches>, replicas: Arc<VersionSets>) {
     let buffer_bytes = (caches.budget_bytes() / BUFFERS_PART).max(PREFILLS_AT_ONCE);
@@ -64,7 +67,7 @@ fn missed_run(version: &SuperVersion) -> Option<&Arc<Run>> {
     version.runs.iter().rev().find(|run| {
         let misses: u64 = run.files.iter().map(|file| file.misses.load(Relaxed)).sum();
         let room_bytes = resources.memory.spare_block_bytes() + std::mem::take(&mut stale_bytes);
-        misses >= (run.files.len() as u64).max(DOWNLOAD_MIN_MISSES)
+        misses >= (run.files.len() as u64).max(MIN_MISSES_TO_LOAD_RUN)
             && run.shape.bytes * UNPACKED_TO_STORED <= room_bytes
     })
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tidemark_protocol::{Direction, KeyRange, Prefix, Settings, Timestamp};
-use tidemark_tree::{Config, Warmth};
+use tidemark_tree::{CHUNK_BYTES, Config, Warmth};
 
 use crate::world::{Disk, LATENCY, World, all_rows, head, key, partition, put, records, value};
 
@@ -194,7 +194,7 @@ async fn compactions_cool_neither_the_primary_nor_its_standby() {
         for disk in &disks[usize::from(!has_disk)..] {
             let (mut live, view) = (world.files().await, writer.view().unwrap());
             live.retain(|file| view.hot_set_files().all(|path| path != file.path));
-            assert!(disk.files.lock().keys().eq(live.iter().map(|file| &file.path)));
+            assert!(disk.files().keys().eq(live.iter().map(|file| &file.path)));
         }
     }
 }
@@ -255,7 +255,7 @@ async fn a_standby_downloads_a_long_compaction_while_it_is_written() {
             break;
         }
         manifest_update.changed().await.unwrap();
-        most_files = disk.files.lock().len();
+        most_files = disk.files().len();
     }
 }
 
@@ -356,7 +356,7 @@ async fn a_standby_loads_as_much_as_it_is_told() {
         let node = world.node(&Config { warmth, ..Config::default() }, Some(disk.clone()));
         node.tree.follow(manifest_update.bytes.clone()).await.unwrap();
         assert_eq!(
-            (node.metric("index_filter_bytes") > 0, disk.files.lock().len()),
+            (node.metric("index_filter_bytes") > 0, disk.files().len()),
             (has_indexes, files)
         );
     }
@@ -375,11 +375,13 @@ async fn the_disk_cache_fills_by_itself_and_serves_after_a_restart() {
     assert_eq!(node.requests(), 1);
 
     world.settle().await;
-    disk.files.lock().clear();
+    disk.files().clear();
     for number in (200..2000).step_by(100) {
         view.get(&key(number)).await.unwrap().unwrap();
     }
-    assert!(node.metric("miss_gets") <= 6 && disk.files.lock().len() == 1);
+    assert!(node.metric("miss_gets") <= view.stored_bytes().div_ceil(CHUNK_BYTES));
+    world.settle().await;
+    assert!(node.tree.lacking_bytes() == 0 && disk.files().len() == 1);
 }
 
 #[tokio::test(start_paused = true)]

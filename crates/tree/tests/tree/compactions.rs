@@ -128,7 +128,7 @@ async fn a_flush_leaves_a_corrupt_run_to_a_compaction() {
     }
     for file in world.files().await {
         let zeros = vec![0; file.size_bytes as usize];
-        disk.files.lock().insert(file.path.clone(), zeros.clone().into());
+        disk.files().insert(file.path.clone(), zeros.clone().into());
         world.write(&file.path, zeros).await;
     }
     put(&writer, (8..1000).step_by(9)).await.unwrap();
@@ -352,7 +352,7 @@ async fn a_standby_that_joins_during_a_compaction_gets_each_file_once_and_says_w
             standby.tree.follow(bytes).await.unwrap();
             follows += 1;
             let view = standby.tree.view().unwrap();
-            let has_all = view.files().all(|file| disk.files.lock().contains_key(file));
+            let has_all = view.files().all(|file| disk.files().contains_key(file));
             assert_eq!(standby.tree.is_warm(), has_all);
             assert!(has_all || !outlasts && follows > 1);
             if view.runs() == 1 {
@@ -365,7 +365,7 @@ async fn a_standby_that_joins_during_a_compaction_gets_each_file_once_and_says_w
         assert_eq!(all_rows(&standby.tree.view().unwrap()).await.unwrap().len(), 40_000);
         assert!(standby.tree.is_warm() && standby.metric("miss_gets") == 0);
         let live = world.files().await;
-        assert!(disk.files.lock().keys().eq(live.iter().map(|file| &file.path)));
+        assert!(disk.files().keys().eq(live.iter().map(|file| &file.path)));
         // The inputs have as many files as the output, give or take the last of each.
         assert!(standby.requests() <= 2 * live.len() as u64 + 2);
     }

@@ -117,11 +117,24 @@ async fn a_file_that_a_compaction_replaced_is_outdated_and_not_corrupt() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_file_that_is_cut_short_after_its_index_was_loaded_is_named() {
+    let (world, path) = one_file(6).await;
+    let view = world.node(&Config::default(), None).refresh().await;
+    world.settle().await;
+    world.write(&path, world.read(&path).await[..10].to_vec()).await;
+    assert!(names(&view.get(&key(0)).await, &path));
+}
+
+#[tokio::test(start_paused = true)]
 async fn corruption_in_the_disk_cache_is_fetched_again() {
     let (world, path) = one_file(6).await;
     for bytes in spoilt(&world.read(&path).await).step_by(7) {
         let disk = Disk::new(1 << 20);
-        disk.files.lock().insert(path.clone(), bytes.into());
+        let earlier = world.node(&Config::default(), Some(disk.clone()));
+        earlier.refresh().await;
+        world.settle().await;
+        drop(earlier);
+        disk.files().insert(path.clone(), bytes.into());
         let node = world.node(&Config::default(), Some(disk));
         let rows = all_rows(&node.refresh().await).await.unwrap();
         assert!(rows.iter().map(|row| row.value.to_vec()).eq((0..6).map(value)));

@@ -124,6 +124,24 @@ async fn a_new_standby_takes_one_get_a_file_and_keeps_to_the_fill_rate() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_late_downloads_of_a_warm_standby_are_not_held_to_the_fill_rate() {
+    let world = &World::new(1);
+    let writer = written(world.node(&config(), None).tree, 1).await;
+    let standby = on_slow_link(
+        world,
+        &Config { fill_bytes_per_s: Some(100_000), gets_per_s: 32, ..config() },
+    );
+    while standby.tree.follow(update(&writer)).await.is_err() {}
+    assert!(standby.tree.is_warm());
+    put(&writer, 9000..99_000).await.unwrap();
+    standby.tree.follow(update(&writer)).await.unwrap();
+    let lacking_s = download_s(standby.tree.lacking_bytes());
+    assert!(
+        lacking_s > 5.0 && seconds(world, filled(world, &[&standby.tree])).await < 1.2 * lacking_s
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_standbys_fill_slows_down_only_while_reads_queue_for_the_disk() {
     let world = &World::new(1);
     let old = world.node(&config(), None);

@@ -2,6 +2,7 @@
 
 mod cached_scans;
 mod caches;
+mod chunks;
 mod compactions;
 mod corruption;
 mod file_filters;

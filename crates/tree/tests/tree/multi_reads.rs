@@ -82,9 +82,9 @@ async fn every_result_agrees_with_a_map_wherever_its_blocks_are() {
         for round in 0..6 {
             let node = world.node(&config, (round % 3 > 0).then(|| disk.clone()));
             node.refresh().await;
-            disk.files.lock().retain(|_, _| rng.u8(..10) > 0);
-            let spoiled = disk.files.lock().keys().nth(rng.usize(..8)).cloned();
-            spoiled.map(|path| disk.files.lock().insert(path, vec![0; 50_000].into()));
+            disk.files().retain(|_, _| rng.u8(..10) > 0);
+            let spoiled = disk.files().keys().nth(rng.usize(..8)).cloned();
+            spoiled.map(|path| disk.files().insert(path, vec![0; 50_000].into()));
             let keys: Vec<_> = (0..150).map(|_| random_key(rng)).collect();
             let range = |key: &Vec<u8>| match rng.u8(..3) {
                 0 => KeyRange::between(key, &random_key(rng)),
@@ -163,7 +163,7 @@ async fn rows_that_have_expired_for_the_reader_use_up_no_limit_and_stay_for_othe
     let meta = PartitionMeta { stream_time: Timestamp(99), ..head(settings) };
     writer.publish(vec![writer.batch(records(rows), Timestamp::ZERO)], meta).await.unwrap();
     // A page that comes from storage is one that the row cache would take.
-    disk.files.lock().clear();
+    disk.files().clear();
     for (reader_ms, first) in [(1049, 50), (1049, 50), (0, 0)] {
         let view = node.tree.view().unwrap().for_reader_at(Timestamp(reader_ms));
         let page = view.page(&KeyRange::prefix(&[]), Direction::Forward, 1, usize::MAX).await;

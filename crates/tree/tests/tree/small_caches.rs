@@ -86,7 +86,7 @@ async fn a_primary_without_room_for_its_filters_says_so_and_reads_blocks_instead
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_full_disk_keeps_the_primaries_and_the_standby_that_is_read_most() {
+async fn a_full_disk_keeps_the_primaries_and_the_standby_that_is_read() {
     let world = World::new(1);
     let [cool, hot, _third] = primaries(&world).await;
     for number in (0..2 * ROWS).step_by(40) {
@@ -98,6 +98,7 @@ async fn a_full_disk_keeps_the_primaries_and_the_standby_that_is_read_most() {
     put(&hot, 0..1).await.unwrap();
     let node = world.node(&config(1 << 30), Some(Disk::new(TREE_BYTES * 5 / 2)));
     let standbys = [standby(&node, 0, &cool).await, standby(&node, 1, &hot).await];
+    crate::chunks::follow_with_heat(&standbys[1], &hot, &mut hot.heat_reporter()).await;
     let held = node.tree_of(2).claim(&|| true).await.unwrap();
     world.settle().await;
     let requests = node.requests();

@@ -9,7 +9,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use tidemark_protocol::{Direction, KeyRange, Settings, Timestamp};
 use tidemark_storage::Storage;
-use tidemark_tree::{Config, Error, FileCache, Forest, UnflushedBatch, Writer};
+use tidemark_tree::{
+    CacheIndex, CachedFile, Config, Error, FileCache, FileWrite, Forest, UnflushedBatch, Writer,
+};
 
 use crate::world::{Disk, Node, World, all_rows, head, key, numbered, partition, put, records};
 
@@ -49,7 +51,7 @@ async fn spills_make_no_request_and_their_flush_puts_every_row_in_storage() {
         world.settle().await;
         let elsewhere = world.node(&Config::default(), None).refresh().await;
         assert_eq!(all_rows(&elsewhere).await.unwrap().len(), rows);
-        assert_eq!(disk.files.lock().len(), elsewhere.files().count(), "spills were left behind");
+        assert_eq!(disk.files().len(), elsewhere.files().count(), "spills were left behind");
     }
 }
 
@@ -58,7 +60,7 @@ async fn a_lost_spill_fails_its_readers_and_its_flush_and_the_next_goes_to_stora
     let (world, disk) = (World::new(1), Disk::new(1 << 30));
     let (node, writer) = start(&world, &disk).await;
     let spills = spill(&writer, 2, 100).await;
-    disk.files.lock().clear();
+    disk.files().clear();
     let applied = writer.view().unwrap().with_unflushed(spills.clone(), Timestamp::ZERO);
     assert!(matches!(applied.get(&key(5)).await, Err(Error::SpillLost)));
     assert!(matches!(all_rows(&applied).await, Err(Error::SpillLost)));
@@ -67,7 +69,7 @@ async fn a_lost_spill_fails_its_readers_and_its_flush_and_the_next_goes_to_stora
 
     let writer = node.claim().await;
     let spills = spill(&writer, 2, 100).await;
-    disk.files.lock().clear();
+    disk.files().clear();
     writer.publish(spills, head(Settings::default())).await.unwrap();
     assert_eq!(all_rows(&writer.view().unwrap()).await.unwrap().len(), 200);
 }
@@ -80,28 +82,16 @@ struct Failing {
 
 #[async_trait::async_trait]
 impl FileCache for Failing {
-    async fn read(&self, path: &str, range: Range<u64>) -> Option<Bytes> {
-        if self.times_out.swap(false, Relaxed) { None } else { self.disk.read(path, range).await }
+    fn index(&self) -> &CacheIndex {
+        self.disk.index()
     }
 
-    async fn insert(&self, path: &str, bytes: Bytes) {
-        self.disk.insert(path, bytes).await;
+    async fn read(&self, file: &Arc<CachedFile>, range: Range<u64>) -> Option<Bytes> {
+        if self.times_out.swap(false, Relaxed) { None } else { self.disk.read(file, range).await }
     }
 
-    fn contains(&self, path: &str) -> bool {
-        self.disk.contains(path)
-    }
-
-    fn capacity_bytes(&self) -> u64 {
-        self.disk.capacity_bytes()
-    }
-
-    fn free_bytes(&self) -> u64 {
-        self.disk.free_bytes()
-    }
-
-    fn remove(&self, path: &str) {
-        self.disk.remove(path);
+    async fn write(&self, write: FileWrite) {
+        self.disk.write(write).await;
     }
 }
 
@@ -113,7 +103,7 @@ async fn a_read_of_a_spoiled_spill_finds_it_lost(times_out: bool) {
     let writer = forest.tree(partition()).claim(&|| true).await.unwrap();
     put(&writer, 0..0).await.unwrap();
     let spill = writer.spill(vec![writer.batch(numbered(0..100), Timestamp::ZERO)]).await.unwrap();
-    disk.files.lock().values_mut().for_each(|file| *file = vec![0; file.len()].into());
+    disk.files().values_mut().for_each(|file| *file = vec![0; file.len()].into());
     assert!(world.files().await.is_empty(), "storage has no file that could be corrupt");
 
     let applied = writer.view().unwrap().with_unflushed(vec![spill], Timestamp::ZERO);

@@ -1,6 +1,6 @@
 //! A bucket that can misbehave, a disk cache in memory, and shorthands.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +14,10 @@ use tidemark_protocol::{
     Timestamp,
 };
 use tidemark_storage::{Bucket, Cloud, Condition, Error, Listed, Object, Storage, Tag};
-use tidemark_tree::{Config, FileCache, Forest, PartitionMeta, Row, Tree, View, Writer};
+use tidemark_tree::{
+    CacheIndex, CachedFile, Config, FileCache, FileWrite, Forest, MemoryCache, MemoryFiles,
+    PartitionMeta, Row, Tree, View, Writer,
+};
 
 pub const MANIFEST: &str = "manifests/job/store/1";
 pub const LATENCY: Duration = Duration::from_millis(20);
@@ -210,11 +213,8 @@ impl Bucket for Link {
     }
 }
 
-/// Declines what does not fit in place of files that are not wanted.
 pub struct Disk {
-    capacity_bytes: u64,
-    pub files: Mutex<BTreeMap<String, Bytes>>,
-    spare: Mutex<BTreeSet<String>>,
+    cache: MemoryCache,
     /// If set, a read takes a millisecond by this clock.
     pub latency: Mutex<Option<Env>>,
     pub has_room: Mutex<bool>,
@@ -223,36 +223,31 @@ pub struct Disk {
 
 impl Disk {
     pub fn new(capacity_bytes: u64) -> Arc<Self> {
-        let (files, spare, latency, has_room, is_busy) = Default::default();
-        Arc::new(Self { capacity_bytes, files, spare, latency, has_room, is_busy })
+        let (latency, has_room, is_busy) = Default::default();
+        Arc::new(Self { cache: MemoryCache::new(capacity_bytes), latency, has_room, is_busy })
+    }
+
+    pub fn files(&self) -> parking_lot::MutexGuard<'_, MemoryFiles> {
+        self.cache.files()
     }
 }
 
 #[async_trait]
 impl FileCache for Disk {
-    async fn read(&self, path: &str, range: Range<u64>) -> Option<Bytes> {
+    fn index(&self) -> &CacheIndex {
+        self.cache.index()
+    }
+
+    async fn read(&self, file: &Arc<CachedFile>, range: Range<u64>) -> Option<Bytes> {
         let env = self.latency.lock().clone();
         if let Some(env) = env {
             env.sleep(Duration::from_millis(1)).await;
         }
-        let file = self.files.lock().get(path)?.clone();
-        let within = |position: u64| file.len().min(position as usize);
-        Some(file.slice(within(range.start)..within(range.end)))
+        self.cache.read(file, range).await
     }
 
-    async fn insert(&self, path: &str, bytes: Bytes) {
-        if bytes.len() as u64 <= self.free_bytes() {
-            let (mut files, mut spare) = (self.files.lock(), self.spare.lock());
-            files.insert(path.into(), bytes);
-            spare.remove(path);
-            while files.values().map(|file| file.len() as u64).sum::<u64>() > self.capacity_bytes {
-                files.remove(&spare.pop_first().unwrap());
-            }
-        }
-    }
-
-    fn contains(&self, path: &str) -> bool {
-        self.files.lock().contains_key(path)
+    async fn write(&self, write: FileWrite) {
+        self.cache.write(write).await;
     }
 
     fn is_busy(&self) -> bool {
@@ -261,25 +256,6 @@ impl FileCache for Disk {
 
     fn has_room(&self) -> bool {
         *self.has_room.lock()
-    }
-
-    fn capacity_bytes(&self) -> u64 {
-        self.capacity_bytes
-    }
-
-    fn free_bytes(&self) -> u64 {
-        let (files, spare) = (self.files.lock(), self.spare.lock());
-        let wanted = files.iter().filter(|(path, _)| !spare.contains(*path));
-        self.capacity_bytes - wanted.map(|(_, file)| file.len() as u64).sum::<u64>()
-    }
-
-    fn set_wanted(&self, path: &str, wanted: bool) {
-        let mut spare = self.spare.lock();
-        _ = if wanted { spare.remove(path) } else { spare.insert(path.into()) };
-    }
-
-    fn remove(&self, path: &str) {
-        self.files.lock().remove(path);
     }
 }
 

@@ -35,6 +35,8 @@ pub struct Shapes {
     pub local: Local,
     /// The nodes have no disk cache, and the rate is kept so low that the working set fits them.
     pub no_disk: bool,
+    /// Each node's disk cache is this share of the state's size, and not ample.
+    pub disk_share: Option<f64>,
     /// Runs each workload on RocksDB too.
     pub against_rocksdb: bool,
     /// Multiplies each workload's size and its own rate.
@@ -62,6 +64,7 @@ impl Shapes {
         ensure!(self.scale > 0.0 && self.scale.is_finite(), "the scale must be above 0");
         let rates = [self.rate, self.load];
         ensure!(rates.iter().flatten().all(|it| *it > 0.0), "the rate must be above 0");
+        ensure!(self.disk_share.is_none_or(|it| it > 0.0), "the disk's share must be above 0");
         if self.against_rocksdb {
             Peer::check_built()?;
         }
@@ -84,6 +87,7 @@ impl Shapes {
             local: &self.local,
             workload,
             state_bytes: draw.state_bytes,
+            disk_share: self.disk_share,
             side: Side::RocksDb { memory_bytes: memory.total_bytes() },
             rate: None,
             rehearse: false,

@@ -68,6 +68,9 @@ impl Draw {
             ("state_bytes", Some(self.state_bytes as f64)),
             ("row_memory_bytes", Some(ours.row_memory_bytes as f64)),
             ("state_to_memory", share(self.state_bytes, ours.row_memory_bytes)),
+            ("disk_to_files", share(ours.disk_bytes, ours.file_bytes).filter(|_| !self.no_disk)),
+            ("compacted_bytes_per_s", Some(ours.compacted_bytes as f64 / ours.seconds)),
+            ("background_gets_per_s", Some(ours.background_gets as f64 / ours.seconds)),
             ("seconds", Some(ours.seconds)),
             ("peer_highest_records_per_s", self.search.as_ref().map(Measured::records_per_s)),
             ("peer_rate_held", peer.and_then(|it| share(it.tasks.records, it.tasks.due_records))),
@@ -254,10 +257,14 @@ impl fmt::Display for ShapesReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         for draw in self.draws.iter().take(WORST_SHOWN).rev() {
             let (name, rate) = (&draw.workload.name, short(draw.rate));
-            let no_disk = if self.options.no_disk { " --no-disk" } else { "" };
+            let disk = match self.options.disk_share {
+                Some(share) => format!(" --disk-share {share}"),
+                None if self.options.no_disk => " --no-disk".into(),
+                None => String::new(),
+            };
             writeln!(
                 f,
-                "# {name}.toml\n# tidemark bench shapes --workload {name}.toml --rate {rate}{no_disk}"
+                "# {name}.toml\n# tidemark bench shapes --workload {name}.toml --rate {rate}{disk}"
             )?;
             writeln!(f, "{}", draw.workload.to_toml())?;
         }

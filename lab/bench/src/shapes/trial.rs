@@ -66,6 +66,7 @@ pub(super) struct Trial<'a> {
     pub local: &'a Local,
     pub workload: &'a Workload,
     pub state_bytes: u64,
+    pub disk_share: Option<f64>,
     pub side: Side,
     /// Records a second. `None` for as many as the tasks can take.
     pub rate: Option<f64>,
@@ -87,6 +88,11 @@ pub(super) struct Measured {
     pub node_cpu_s: f64,
     pub tail_bytes: u64,
     pub row_memory_bytes: u64,
+    /// Of all nodes: their disk caches, and what their files would take there at the end.
+    pub disk_bytes: u64,
+    pub file_bytes: u64,
+    pub compacted_bytes: u64,
+    pub background_gets: u64,
     pub miss_gets: u64,
     pub hedged_gets: u64,
     pub max_runs: u64,
@@ -105,9 +111,14 @@ impl Measured {
 }
 
 impl Trial<'_> {
+    fn disk_bytes(&self) -> u64 {
+        let ample_bytes = (self.state_bytes * DISK_TO_STATE).max(LEAST_DISK_BYTES);
+        self.disk_share.map_or(ample_bytes, |share| (share * self.state_bytes as f64) as u64)
+    }
+
     /// Dropping the future ends every process that it started and deletes their files.
     pub async fn run(&self) -> Result<Measured> {
-        let disk_bytes = (self.state_bytes * DISK_TO_STATE).max(LEAST_DISK_BYTES);
+        let disk_bytes = self.disk_bytes();
         let folders = Folders::with_room(self.local, self.state_bytes, disk_bytes)?;
         let mut cluster = Cluster::start(self.local.cluster_spec(&folders)?).await?;
         if let Side::Tidemark { memory, disk_cache } = self.side {
@@ -226,6 +237,10 @@ impl Trial<'_> {
             let rise = |name| now.get(name) - first.get(name);
             (measured.node_cpu_s, measured.miss_gets) =
                 (rise("cpu_us") as f64 / 1e6, rise("miss_gets"));
+            measured.disk_bytes = self.disk_bytes() * Memory::NODES;
+            measured.file_bytes = now.get("disk_wanted_bytes");
+            measured.compacted_bytes = rise("compacted_bytes");
+            measured.background_gets = rise("background_gets");
             measured.hedged_gets = rise("hedged_gets");
             measured.max_runs = measured.max_runs.max(now.get("max_runs"));
             let row_bytes = now.get("cache_bytes") + now.get("unflushed_bytes");

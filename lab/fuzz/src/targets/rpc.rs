@@ -143,6 +143,7 @@ impl NodeUnderTest {
                 let last = manifest_update.len().is_multiple_of(2);
                 Body::Follow(wire::Follow {
                     partition,
+                    heat_report: manifest_update.clone(),
                     manifest_update,
                     is_move_target: random.bool(),
                     last,

@@ -13,7 +13,10 @@ use tidemark_env::Env;
 use tidemark_protocol::{
     Direction, Incarnation, KeyRange, Offset, PartitionId, Prefix, Record, RecordsBuilder, Settings,
 };
-use tidemark_tree::{Config, Error, FileCache, Forest, PartitionMeta, Tree, View, Writer};
+use tidemark_tree::{
+    CHUNK_BYTES, CacheIndex, CachedFile, Config, Error, FileCache, FileKey, FileWrite, Forest,
+    MemoryCache, PartitionMeta, Tree, View, Writer,
+};
 
 use super::checksummed;
 use crate::memory_bucket::{MemoryBucket, Objects};
@@ -218,30 +221,20 @@ pub async fn objects(round: &mut Round) {
 }
 
 /// A disk cache that has every file, one of them corrupt, and never evicts it.
-struct CorruptCache(Objects);
+struct CorruptCache(Objects, MemoryCache);
 
 #[async_trait]
 impl FileCache for CorruptCache {
-    async fn read(&self, path: &str, range: Range<u64>) -> Option<Bytes> {
-        let file = self.0.get(path)?;
+    fn index(&self) -> &CacheIndex {
+        self.1.index()
+    }
+
+    async fn read(&self, file: &Arc<CachedFile>, range: Range<u64>) -> Option<Bytes> {
+        let (_, file) = self.0.iter().find(|(path, _)| FileKey::of(path) == file.key)?;
         Some(file.slice(file.len().min(range.start as usize)..file.len().min(range.end as usize)))
     }
 
-    async fn insert(&self, _: &str, _: Bytes) {}
-
-    fn contains(&self, path: &str) -> bool {
-        self.0.contains_key(path)
-    }
-
-    fn capacity_bytes(&self) -> u64 {
-        u64::MAX
-    }
-
-    fn free_bytes(&self) -> u64 {
-        0
-    }
-
-    fn remove(&self, _: &str) {}
+    async fn write(&self, _: FileWrite) {}
 }
 
 /// A corrupt disk cache causes neither a wrong answer nor an error.
@@ -253,7 +246,10 @@ pub async fn cache(round: &mut Round) {
         let mut bytes = file.to_vec();
         mutation::mutate(random, &mut bytes);
         *file = bytes.into();
-        let tree = open(&sample.env, &sample.bucket(), Some(Arc::new(CorruptCache(cached))));
+        let intact =
+            MemoryCache::with_files(0, CHUNK_BYTES, Arc::new(sample.objects.clone().into()));
+        let tree =
+            open(&sample.env, &sample.bucket(), Some(Arc::new(CorruptCache(cached, intact))));
         let mut rows = sample.rows.clone();
         if random.u32(..32) == 0 {
             let flushes = act_as_primary(random, &sample.env, &tree, &mut rows);

@@ -183,7 +183,7 @@ async fn boot(
     let bucket = BucketClient { world: world.clone(), node: process.clone() };
     let storage = Storage::new(process.env(), Arc::new(bucket));
     let disk = world.plan.disk_bytes.map(|capacity_bytes| -> Arc<dyn FileCache> {
-        Arc::new(DiskCache { world: world.clone(), node, capacity_bytes })
+        Arc::new(DiskCache::open(world, node, capacity_bytes))
     });
     let network = Arc::new(Socket { world: world.clone(), caller: process.clone() });
     let mut config = world.plan.node.clone();

@@ -91,7 +91,7 @@ async fn stop_nodes(world: &World) -> Vec<Process> {
         }
     }
     expect(world, "a drain does not finish", || world.nodes.draining()).await;
-    (0..MAX_NODES).for_each(|node| *world.nodes.disk(node) = Disk::default());
+    (0..MAX_NODES).for_each(|node| world.nodes.disk(node).replace(&Disk::default()));
     for path in manifests::orphans(world) {
         let partition = manifests::partition_of(world, &path).expect("an orphan has one");
         let is_dropped = world.facts.of(partition).manifest.as_ref().map(|it| it.head.dropped);
