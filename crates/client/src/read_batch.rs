@@ -34,8 +34,7 @@ pub struct ReadBatch {
 /// A batch's answers. A get's is one row with an empty key, or none.
 #[derive(Default)]
 pub(crate) struct Answers {
-    /// Of all whole answers, in the order in which those came. They share a buffer, since one for
-    /// each would have left the processor's cache by the next read.
+    /// Of all whole answers, in the order in which those came. Those from the cache mostly stay there.
     pub(crate) rows: Rows,
     /// For each query, where its rows are once it is answered.
     places: Vec<Option<(Mark, Mark)>>,
@@ -171,11 +170,9 @@ impl ReadBatch {
 
     /// Takes out the rows of its only query. Large ones are not copied.
     pub(crate) fn take_rows(&mut self) -> Rows {
-        let rows = &mut self.answers.rows;
-        match rows.size_bytes() > MAX_KEPT_BUFFER_BYTES {
-            true => std::mem::take(rows),
-            false => rows.clone(),
-        }
+        let rows = self.answers.rows.take(MAX_KEPT_BUFFER_BYTES);
+        self.clear();
+        rows
     }
 
     /// Takes the answers out, once all are whole.

@@ -1,7 +1,16 @@
 //! The answer to a range.
 
-use bytes::Bytes;
+use std::sync::Arc;
 
+use bytes::Bytes;
+use tidemark_env::prefetch;
+
+/// An answer copies its rows out of a smaller buffer, and shares a larger one.
+const MIN_SHARED_BYTES: usize = 256;
+/// This much of each shared buffer is prefetched for the caller.
+const WARMED_BYTES: usize = 4 << 10;
+/// Set in a key's length if the row is in a shared buffer.
+const SHARED: u32 = 1 << 31;
 /// Up to this many rows are gathered without an allocation.
 pub(crate) const USUAL_ROWS: usize = 16;
 
@@ -15,11 +24,29 @@ pub struct Row {
 }
 
 /// Rows in the order in which they were read. They lie in one buffer, and keep nothing else alive.
-#[derive(Clone, Default, PartialEq, Eq)]
+#[derive(Clone, Default, Eq)]
 pub struct Rows {
-    /// For each row two lengths, its key and its value.
+    /// For each row two lengths. Then its key and its value, or the number of a shared buffer and its place there.
     bytes: Vec<u8>,
     len: usize,
+    /// The cache's buffers. Only a batch's rows have any: callers are given copies.
+    shared: Vec<Arc<[u8]>>,
+}
+
+/// Where a key lies in a buffer, with its value behind it.
+#[derive(Clone, Copy)]
+pub(crate) struct Place {
+    pub(crate) at: usize,
+    pub(crate) key_bytes: usize,
+    pub(crate) value_bytes: usize,
+}
+
+impl Place {
+    /// The key and the value.
+    #[inline]
+    pub(crate) fn within(self, buffer: &[u8]) -> (&[u8], &[u8]) {
+        buffer[self.at..][..self.key_bytes + self.value_bytes].split_at(self.key_bytes)
+    }
 }
 
 /// A position between two of some [`Rows`].
@@ -40,23 +67,28 @@ impl Rows {
         self.len == 0
     }
 
-    pub(crate) fn size_bytes(&self) -> usize {
-        self.bytes.len()
-    }
-
     /// Each key with its value.
     #[inline]
     pub fn iter(&self) -> impl ExactSizeIterator<Item = (&[u8], &[u8])> {
-        unpack(&self.bytes, self.len)
+        self.between((Mark::default(), self.end()))
     }
 
     pub(crate) fn clear(&mut self) {
         self.bytes.clear();
         self.len = 0;
+        // Each count would otherwise wait for memory by itself.
+        self.shared.iter().for_each(|buffer| prefetch(&buffer[..1]));
+        self.shared.clear();
+    }
+
+    /// Prefetches the shared rows, which nothing has loaded yet.
+    pub(crate) fn prefetch(&self) {
+        self.shared.iter().for_each(|it| prefetch(&it[..it.len().min(WARMED_BYTES)]));
     }
 
     pub(crate) fn shrink_to(&mut self, capacity_bytes: usize) {
         self.bytes.shrink_to(capacity_bytes);
+        self.shared.shrink_to(capacity_bytes / size_of::<Arc<[u8]>>());
     }
 
     /// Where the next row will go.
@@ -70,12 +102,35 @@ impl Rows {
         &self,
         (start, end): (Mark, Mark),
     ) -> impl ExactSizeIterator<Item = (&[u8], &[u8])> {
-        unpack(&self.bytes[start.bytes..end.bytes], end.rows - start.rows)
+        let mut bytes = &self.bytes[start.bytes..end.bytes];
+        (start.rows..end.rows).map(move |_| {
+            let [key_bytes, value_bytes] = take_pair(&mut bytes);
+            let (is_shared, key_bytes) = (key_bytes & SHARED != 0, (key_bytes & !SHARED) as usize);
+            let place = Place { at: 0, key_bytes, value_bytes: value_bytes as usize };
+            if is_shared {
+                let [buffer, at] = take_pair(&mut bytes).map(|it| it as usize);
+                return Place { at, ..place }.within(&self.shared[buffer]);
+            }
+            let row = place.within(bytes);
+            bytes = &bytes[key_bytes + place.value_bytes..];
+            row
+        })
     }
 
-    /// A copy of those.
-    pub(crate) fn copy_between(&self, (start, end): (Mark, Mark)) -> Self {
-        Self { bytes: self.bytes[start.bytes..end.bytes].into(), len: end.rows - start.rows }
+    /// A copy of those, which shares nothing.
+    pub(crate) fn copy_between(&self, marks: (Mark, Mark)) -> Self {
+        let size_bytes = self.between(marks).map(|(key, value)| 8 + key.len() + value.len()).sum();
+        let mut copy = Self { bytes: Vec::with_capacity(size_bytes), ..Self::default() };
+        self.between(marks).for_each(|(key, value)| copy.push(key, value));
+        copy
+    }
+
+    /// Takes all out, sharing nothing. They take its buffer along if that is larger than `kept_bytes`.
+    pub(crate) fn take(&mut self, kept_bytes: usize) -> Self {
+        match self.shared.is_empty() && self.bytes.len() > kept_bytes {
+            true => std::mem::take(self),
+            false => self.split_off(Mark::default()),
+        }
     }
 
     /// Takes out the rows from `start` on.
@@ -90,14 +145,22 @@ impl Rows {
         if self.is_empty() && self.bytes.capacity() < other.bytes.len() {
             return *self = other;
         }
-        self.bytes.extend_from_slice(&other.bytes);
-        self.len += other.len;
+        other.iter().for_each(|(key, value)| self.push(key, value));
+    }
+}
+
+impl PartialEq for Rows {
+    fn eq(&self, other: &Self) -> bool {
+        self.iter().eq(other.iter())
     }
 }
 
 /// Where a read puts its rows.
 pub(crate) trait RowSink {
     fn push(&mut self, key: &[u8], value: &[u8]);
+
+    /// Adds the row at `place`, and keeps `buffer` in place of a copy if that is cheaper.
+    fn share(&mut self, buffer: &Arc<[u8]>, place: Place);
 
     /// How many it has taken.
     fn count(&self) -> usize;
@@ -111,6 +174,21 @@ impl RowSink for Rows {
         self.bytes.extend_from_slice(lengths.as_flattened());
         self.bytes.extend_from_slice(key);
         self.bytes.extend_from_slice(value);
+        self.len += 1;
+    }
+
+    #[inline]
+    fn share(&mut self, buffer: &Arc<[u8]>, place: Place) {
+        if buffer.len() < MIN_SHARED_BYTES {
+            let (key, value) = place.within(buffer);
+            return self.push(key, value);
+        }
+        if self.shared.last().is_none_or(|last| !Arc::ptr_eq(last, buffer)) {
+            self.shared.push(buffer.clone());
+        }
+        let (Place { at, key_bytes, value_bytes }, number) = (place, self.shared.len() - 1);
+        let words = [key_bytes | SHARED as usize, value_bytes, number, at];
+        self.bytes.extend_from_slice(words.map(|word| (word as u32).to_le_bytes()).as_flattened());
         self.len += 1;
     }
 
@@ -128,28 +206,35 @@ impl RowSink for RowCount {
         self.0 += 1;
     }
 
+    fn share(&mut self, _: &Arc<[u8]>, _: Place) {
+        self.0 += 1;
+    }
+
     fn count(&self) -> usize {
         self.0
     }
 }
 
 #[inline]
-fn unpack(mut bytes: &[u8], len: usize) -> impl ExactSizeIterator<Item = (&[u8], &[u8])> {
-    (0..len).map(move |_| {
-        let (lengths, rest) = bytes.split_first_chunk().expect("each row has its lengths");
-        let [k0, k1, k2, k3, v0, v1, v2, v3] = *lengths;
-        let (key, rest) = rest.split_at(u32::from_le_bytes([k0, k1, k2, k3]) as usize);
-        let value;
-        (value, bytes) = rest.split_at(u32::from_le_bytes([v0, v1, v2, v3]) as usize);
-        (key, value)
-    })
+fn take_pair(bytes: &mut &[u8]) -> [u32; 2] {
+    let pair;
+    (pair, *bytes) = bytes.split_first_chunk().expect("each row has its lengths");
+    let [a0, a1, a2, a3, b0, b1, b2, b3] = *pair;
+    [[a0, a1, a2, a3], [b0, b1, b2, b3]].map(u32::from_le_bytes)
 }
 
 impl From<Rows> for Vec<Row> {
-    fn from(Rows { bytes, len }: Rows) -> Self {
-        let bytes = Bytes::from(bytes);
-        let row = |(key, value)| Row { key: bytes.slice_ref(key), value: bytes.slice_ref(value) };
-        unpack(&bytes, len).map(row).collect()
+    fn from(Rows { bytes, len, shared }: Rows) -> Self {
+        assert!(shared.is_empty(), "callers are given copies");
+        let all = Bytes::from(bytes);
+        let mut rest = &all[..];
+        let row = |_| {
+            let lengths = take_pair(&mut rest);
+            let [key, value] =
+                lengths.map(|len| rest.split_off(..len as usize).expect("it is whole"));
+            Row { key: all.slice_ref(key), value: all.slice_ref(value) }
+        };
+        (0..len).map(row).collect()
     }
 }
 
@@ -163,7 +248,7 @@ impl From<Vec<Row>> for Rows {
 
 impl std::fmt::Debug for Rows {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        Vec::from(self.clone()).fmt(f)
+        Vec::from(self.copy_between((Mark::default(), self.end()))).fmt(f)
     }
 }
 

@@ -69,7 +69,7 @@ impl Task {
 
     /// The input position of the last confirmed commit, by this owner or an earlier one.
     pub fn position(&self) -> Option<u64> {
-        self.owner.state.lock().position
+        self.owner.state().position
     }
 
     /// The epoch that the store issued to this owner.
@@ -85,7 +85,7 @@ impl Task {
     /// # Panics
     /// If the task has no such store.
     pub fn offsets(&self, store: Store) -> Offsets {
-        self.owner.state.lock().partitions[store.0].tail.offsets()
+        self.owner.state().partitions[store.0].tail.offsets()
     }
 
     /// How many of this task's queries so far have needed a node's answer, prefetched or not.
@@ -281,7 +281,7 @@ impl Task {
         let batch_bytes = partition.write(record)?;
         self.transaction_bytes = transaction_bytes;
         if batch_bytes >= config.send_bytes.min(TARGET_MESSAGE_BYTES)
-            && let Some(records) = partition.seal()
+            && let Some(records) = partition.overlay.seal()
         {
             self.has_sent = true;
             _ = self.committer.send(Command::Send(store.0, records));
@@ -350,7 +350,7 @@ impl Task {
             )));
         }
         for (store, partition) in state.partitions.iter_mut().enumerate() {
-            if let Some(records) = partition.seal() {
+            if let Some(records) = partition.overlay.seal() {
                 _ = self.committer.send(Command::Send(store, records));
             }
             partition.settle();

@@ -9,7 +9,13 @@ const GATHERED_LINES: usize = 64;
 /// Prefetches all of `value`. It is only a hint, and changes nothing.
 #[inline]
 pub fn prefetch<T: ?Sized>(value: &T) {
-    lines(std::ptr::from_ref(value).cast(), size_of_val(value)).for_each(prefetch_line);
+    prefetch_bytes(std::ptr::from_ref(value).cast(), size_of_val(value));
+}
+
+/// As [`prefetch`], for memory that need not be initialized, or even be there.
+#[inline]
+pub fn prefetch_bytes(start: *const u8, size_bytes: usize) {
+    lines(start, size_bytes).for_each(prefetch_line);
 }
 
 /// Gathers prefetches, and issues them back to back.

@@ -3,6 +3,8 @@
 use std::sync::atomic::AtomicU16;
 use std::sync::atomic::Ordering::Relaxed;
 
+use tidemark_env::prefetch;
+
 use crate::constants::{
     ABSENT_KEY_SAMPLE, ABSENT_KEYS_PER_HIT, MAX_ABSENT_KEY_CREDIT, MAX_DOORKEEPER_MARKS,
 };
@@ -21,10 +23,18 @@ impl Doorkeeper {
         Self { marks: (0..count).map(|_| AtomicU16::new(0)).collect() }
     }
 
+    fn place(&self, hash: u32) -> &AtomicU16 {
+        &self.marks[hash as usize & (self.marks.len() - 1)]
+    }
+
+    pub(super) fn prefetch(&self, hash: u32) {
+        prefetch(self.place(hash));
+    }
+
     /// Notes a key, and says whether it was remembered.
     pub(super) fn has_returned(&self, hash: u32) -> bool {
         let mark = (hash.wrapping_mul(0x9e37_79b9) >> 16) as u16 | 1;
-        let place = &self.marks[hash as usize & (self.marks.len() - 1)];
+        let place = self.place(hash);
         // A swap would wait for all earlier stores, and a mark that a race loses does no harm.
         let before = place.load(Relaxed);
         place.store(mark, Relaxed);

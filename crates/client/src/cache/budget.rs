@@ -12,7 +12,6 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 
 use super::admission::Doorkeeper;
-use super::store_index::StoreIndex;
 use crate::constants::{
     EVICTION_STEP_PART, FILTER_CACHE_PART, FILTER_STEP_BYTES, FULL_CACHE_PART, HIT_CREDIT_BYTES,
     LARGEST_ENTRY_PART, MAX_CREDIT_PASSES, SCARCE_CACHE_PART, USUAL_ENTRY_BYTES,
@@ -23,9 +22,16 @@ pub(crate) struct Budget {
     used_bytes: AtomicUsize,
     /// All [`Reservation`]s together.
     reserved_bytes: AtomicUsize,
-    /// The hand is in the first. Locked before any of them.
-    stores: Mutex<VecDeque<Weak<Mutex<StoreIndex>>>>,
-    doorkeeper: Doorkeeper,
+    /// Each store's task, and its number there. The hand is in the first.
+    stores: Mutex<VecDeque<(Weak<dyn Swept>, usize)>>,
+    pub(super) doorkeeper: Doorkeeper,
+}
+
+/// A task, whose caches are under its own lock.
+pub(crate) trait Swept: Send + Sync {
+    /// Moves the CLOCK's hand through one store until it has evicted `wanted_bytes`, and says whether it
+    /// came round first. `None` if that cache is empty, or the task is locked: it never waits.
+    fn sweep(&self, store: usize, wanted_bytes: usize) -> Option<bool>;
 }
 
 /// A filter's part of the budget. The hand does not take it.
@@ -60,12 +66,13 @@ impl Budget {
         self.capacity_bytes / FILTER_CACHE_PART - self.reserved_bytes()
     }
 
-    pub(super) fn register(&self, store: &Arc<Mutex<StoreIndex>>) {
+    /// Lets the hand evict from the `count` stores of `task`.
+    pub(crate) fn register(&self, task: &Weak<dyn Swept>, count: usize) {
         let mut stores = self.stores.lock();
-        if stores.len() == stores.capacity() {
-            stores.retain(|store| store.strong_count() > 0);
+        if stores.len() + count > stores.capacity() {
+            stores.retain(|(task, _)| task.strong_count() > 0);
         }
-        stores.push_back(Arc::downgrade(store));
+        stores.extend((0..count).map(|store| (task.clone(), store)));
     }
 
     pub(super) fn is_full(&self) -> bool {
@@ -86,29 +93,38 @@ impl Budget {
         !self.is_full() || self.doorkeeper.has_returned(hash)
     }
 
-    /// Notes that a store has changed its size, and says whether it is time to [`Budget::evict`].
-    pub(super) fn resize(&self, before_bytes: usize, after_bytes: usize) -> bool {
-        let change = after_bytes.wrapping_sub(before_bytes);
-        change != 0
-            && self.used_bytes.fetch_add(change, Relaxed).wrapping_add(change) > self.capacity_bytes
+    /// Notes that a store has changed its size.
+    #[inline]
+    pub(super) fn resize(&self, before_bytes: usize, after_bytes: usize) {
+        if after_bytes != before_bytes {
+            self.used_bytes.fetch_add(after_bytes.wrapping_sub(before_bytes), Relaxed);
+        }
     }
 
-    /// The caller holds no store's lock.
-    pub(super) fn evict(&self) {
-        let mut stores = self.stores.lock();
+    /// Brings it within its capacity, unless only tasks that are locked have anything left. Each of those
+    /// calls this as it is unlocked.
+    #[inline]
+    pub(crate) fn evict(&self) {
+        if self.used_bytes() > self.capacity_bytes {
+            self.move_hand();
+        }
+    }
+
+    fn move_hand(&self) {
+        let (mut stores, mut in_vain) = (self.stores.lock(), 0);
         let aim_bytes = self.capacity_bytes - self.capacity_bytes / EVICTION_STEP_PART;
-        while let Some(wanted_bytes @ 1..) = self.used_bytes().checked_sub(aim_bytes) {
-            let Some(store) = stores.front() else { return };
-            let Some(store) = store.upgrade() else {
+        while let Some(wanted_bytes @ 1..) = self.used_bytes().checked_sub(aim_bytes)
+            && in_vain < stores.len()
+        {
+            let (task, store) = &stores[0];
+            let Some(swept) = task.upgrade().map(|task| task.sweep(*store, wanted_bytes)) else {
                 stores.pop_front();
                 continue;
             };
-            let mut store = store.lock();
-            let before_bytes = store.size_bytes();
-            if store.sweep(wanted_bytes) {
+            in_vain = if swept.is_some() { 0 } else { in_vain + 1 };
+            if swept != Some(false) {
                 stores.rotate_left(1);
             }
-            self.resize(before_bytes, store.size_bytes());
         }
     }
 }
@@ -137,17 +153,15 @@ impl Reservation {
         true
     }
 
-    /// Makes room for a little more of it, and says whether there is more to do. To evict megabytes at once
-    /// would hold up every task.
-    pub(crate) fn evict_step(&mut self) -> bool {
-        if self.set_used(self.size_bytes.min(self.used_bytes + FILTER_STEP_BYTES)) {
-            self.budget.evict();
-        }
+    /// Charges a little more of it, which [`Budget::evict`] then makes room for, and says whether there is more to
+    /// do. To evict megabytes at once would hold up every task.
+    pub(crate) fn charge_step(&mut self) -> bool {
+        self.set_used(self.size_bytes.min(self.used_bytes + FILTER_STEP_BYTES));
         self.used_bytes < self.size_bytes
     }
 
-    fn set_used(&mut self, used_bytes: usize) -> bool {
-        self.budget.resize(std::mem::replace(&mut self.used_bytes, used_bytes), used_bytes)
+    fn set_used(&mut self, used_bytes: usize) {
+        self.budget.resize(std::mem::replace(&mut self.used_bytes, used_bytes), used_bytes);
     }
 }
 

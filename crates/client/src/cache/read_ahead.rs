@@ -1,7 +1,7 @@
 //! What to ask a node for: the part of a read that is not known, and a little more, so that the next
 //! read is.
 
-use tidemark_protocol::{Direction, Prefix, Record};
+use tidemark_protocol::{Direction, RangeRef, Record};
 
 use super::span::Span;
 use super::store_index::StoreIndex;
@@ -11,34 +11,57 @@ use crate::constants::{
     SEQUENTIAL_MISSES,
 };
 
-/// A range that has come to a gap in what is known.
+/// A range that has come to a gap in what is known. The default is a query to ask as it is.
+#[derive(Default)]
 pub(crate) struct Miss {
-    /// All that is left of the read. It starts in the gap.
-    pub(crate) rest: InlineRange,
-    /// What to ask for: from the same start up to the next span, with a limit that is no lower.
-    pub(crate) gap: InlineRange,
+    /// `None` if the whole range is to be asked for, as it is.
+    pub(crate) part: Option<Box<MissedPart>>,
     /// Above the read's end. Where time follows the key, that end rises with each read, and what
     /// lies beyond is nothing but the owner's own next writes.
-    pub(crate) beyond: Option<InlineRange>,
+    pub(crate) beyond: Option<Box<InlineRange>>,
+}
+
+pub(crate) struct MissedPart {
+    rest: InlineRange,
+    gap: InlineRange,
 }
 
 impl Miss {
-    pub(super) fn plan(rest: InlineRange, index: &StoreIndex, prefix: Prefix) -> Self {
+    /// All that is left of the `range` that has missed. It starts in the gap.
+    pub(crate) fn rest<'a>(&'a self, range: RangeRef<'a>) -> RangeRef<'a> {
+        self.part.as_ref().map_or(range, |part| part.rest.as_ref())
+    }
+
+    /// What to ask for: from the same start up to the next span, with a limit that is no lower.
+    pub(crate) fn gap<'a>(&'a self, range: RangeRef<'a>) -> RangeRef<'a> {
+        self.part.as_ref().map_or(range, |part| part.gap.as_ref())
+    }
+
+    /// For a `range` with no span near it.
+    pub(super) fn whole(range: RangeRef<'_>, index: &StoreIndex) -> Self {
+        let beyond = index.hasher.prefix.of(range.keys.start).and_then(|prefix| {
+            let start = range.keys.end.filter(|end| end.starts_with(prefix))?;
+            Some(InlineRange::forward(start, InlineRange::end_of_prefix(prefix), 1).into())
+        });
+        Self { part: None, beyond }
+    }
+
+    pub(super) fn plan(range: RangeRef<'_>, rest: InlineRange, index: &StoreIndex) -> Self {
         let (keys, direction) = (rest.as_ref().keys, rest.direction);
         let (mut gap, mut ahead, mut lower) = (rest.clone(), 0, None::<&Span>);
         // The span behind the gap, the one ahead of it, and perhaps the prefix's own.
-        for span in index.spans_near(keys, direction).take(3) {
+        for span in index.spans_near(keys, index.hasher.of_range(keys), direction).take(3) {
             let (start, end) = (&gap.start[..], gap.end.as_deref());
             let is_behind = match direction {
-                Direction::Forward => span.end.as_deref() == Some(start),
-                Direction::Reverse => Some(&span.start[..]) == end,
+                Direction::Forward => span.end() == Some(start),
+                Direction::Reverse => Some(span.start()) == end,
             };
-            match (direction, span.end.as_deref()) {
+            match (direction, span.end()) {
                 _ if is_behind => ahead = span.ahead[direction as usize],
                 (Direction::Forward, _)
-                    if *span.start > *start && end.is_none_or(|end| *span.start < *end) =>
+                    if span.start() > start && end.is_none_or(|end| span.start() < end) =>
                 {
-                    gap.end = Some(span.start.clone());
+                    gap.end = Some(Key::from_slice(span.start()));
                 }
                 (Direction::Reverse, Some(top))
                     if top > start && end.is_none_or(|end| top < end) =>
@@ -47,14 +70,14 @@ impl Miss {
                 }
                 _ => {}
             }
-            if span.end.as_deref() == Some(&gap.start[..]) {
+            if span.end() == Some(&gap.start[..]) {
                 lower = Some(span);
             }
         }
         gap.limit = gap.limit.saturating_add(ahead.into());
         // With no declared prefix, only an end that has been seen to move is worth a second range.
         // In reverse, the span below may be any that was ever read, and far beyond a small limit.
-        let prefix = prefix.of_range(keys);
+        let prefix = index.hasher.prefix.of_range(keys);
         let may_be_far = prefix.is_none() && direction == Direction::Reverse;
         let has_moved = lower.is_some() && !(may_be_far && keys.start.is_empty());
         let lower = lower.filter(|_| !may_be_far || rest.limit > MAX_QUICK_ROWS);
@@ -63,10 +86,11 @@ impl Miss {
             |start| {
                 let rows = lower.map_or(0, |span| span.ahead[Direction::Forward as usize]);
                 let end = prefix.and_then(InlineRange::end_of_prefix);
-                InlineRange::forward(start, end, usize::from(rows) + 1)
+                InlineRange::forward(start, end, usize::from(rows) + 1).into()
             },
         );
-        Self { rest, gap, beyond }
+        let is_whole = gap.as_ref() == range && rest == gap;
+        Self { part: (!is_whole).then(|| MissedPart { rest, gap }.into()), beyond }
     }
 }
 

@@ -1,146 +1,121 @@
-//! A known range: two bounds, and all the live rows between them, as a slotted page.
+//! A known range: two bounds, and all the live rows between them.
 
-use std::cmp::Ordering;
+use std::ops::Range;
 
-use tidemark_env::{Prefetches, prefetch};
+use tidemark_env::prefetch;
 use tidemark_protocol::{Direction, KeyRangeRef, RangeRef, Record, compare_keys};
 
+use super::Expiry;
 use super::budget::Credit;
 use super::inline_range::successor;
-use super::{Expiry, Key, packed_row};
-use crate::constants::{MAX_RING_SLACK_ROWS, MAX_SPAN_BYTES, SEARCHED_PARTS, WARMED_SPAN_BYTES};
-use crate::rows::RowSink;
+use super::slotted_page::{Slot, SlottedPage, row_bytes};
+use crate::constants::{MAX_RING_SLACK_ROWS, MAX_SPAN_BYTES, SEARCHED_PARTS};
+use crate::rows::{Place, RowSink};
 
-/// What a span takes beside its rows: itself, its share of its table, and its allocations' headers.
-const OVERHEAD_BYTES: usize = size_of::<Span>() * 3 / 2 + 32;
+/// What a span takes beside its page: itself, its share of its table or B-tree, and its allocation's header.
+const OVERHEAD_BYTES: usize = 2 * size_of::<Span>() + 32;
 const NO_READ: u16 = u16::MAX;
 
 pub(super) struct Span {
-    pub(super) start: Key,
-    /// Exclusive. `None`: to the last key.
-    pub(super) end: Option<Key>,
-    /// Packed rows in any order, with dead ones among them.
-    heap: Vec<u8>,
-    /// Where each row starts in the heap, in key order.
-    slots: Vec<u32>,
-    live_bytes: u32,
+    pub(super) page: SlottedPage,
+    /// Of its prefix, while it is in the hash table.
+    pub(super) hash: u32,
+    pub(super) credit: Credit,
     /// For each [`Direction`], how many more rows to ask for when a read runs off that side.
     pub(super) ahead: [u16; 2],
     /// How many of its lowest rows no read has reached since it was last packed.
     unread: u16,
-    pub(super) credit: Credit,
+}
+
+impl From<SlottedPage> for Span {
+    fn from(page: SlottedPage) -> Self {
+        let credit = Credit::new(OVERHEAD_BYTES + page.capacity_bytes());
+        Self { page, hash: 0, credit, ahead: [0; 2], unread: NO_READ }
+    }
 }
 
 impl Span {
     /// `rows` are ascending.
     pub(super) fn new<'a>(
-        start: Key,
-        end: Option<Key>,
-        rows: impl Iterator<Item = &'a Record<'a>> + Clone,
-    ) -> Self {
-        let mut span = Self::pack(start, end, rows.copied(), 0);
-        span.credit = Credit::new(span.size_bytes());
-        span
-    }
-
-    /// Leaves room for `more_bytes`, and for an eighth more than all that.
-    fn pack<'a>(
-        start: Key,
-        end: Option<Key>,
+        keys: KeyRangeRef<'_>,
         rows: impl Iterator<Item = Record<'a>> + Clone,
-        more_bytes: usize,
     ) -> Self {
-        let add = |(count, bytes), row| (count + 1, bytes + packed_row::size_bytes(&row));
-        let (count, live_bytes) = rows.clone().fold((0, 0), add);
-        let room_bytes = live_bytes + more_bytes;
-        let mut heap = Vec::with_capacity(room_bytes + room_bytes.min(MAX_SPAN_BYTES) / 8);
-        let mut slots = Vec::with_capacity(count + count / 8 + 2);
-        for row in rows {
-            slots.push(heap.len() as u32);
-            packed_row::append(&mut heap, &row);
-        }
-        let (live_bytes, credit) = (live_bytes as u32, Credit::default());
-        Self { start, end, heap, slots, live_bytes, ahead: [0; 2], unread: NO_READ, credit }
+        SlottedPage::new(keys, rows, 0).into()
     }
 
     pub(super) fn size_bytes(&self) -> usize {
-        let spilled = |key: &Key| if key.spilled() { 2 * key.len() } else { 0 };
-        let bounds_bytes = spilled(&self.start) + self.end.as_ref().map_or(0, spilled);
-        OVERHEAD_BYTES + bounds_bytes + self.heap.capacity() + 4 * self.slots.capacity()
+        OVERHEAD_BYTES + self.page.capacity_bytes()
+    }
+
+    #[inline]
+    pub(super) fn start(&self) -> &[u8] {
+        self.page.start()
+    }
+
+    /// Exclusive. `None`: to the last key.
+    #[inline]
+    pub(super) fn end(&self) -> Option<&[u8]> {
+        self.page.end()
     }
 
     pub(super) fn keys(&self) -> KeyRangeRef<'_> {
-        KeyRangeRef { start: &self.start, end: self.end.as_deref() }
+        KeyRangeRef { start: self.start(), end: self.end() }
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.slots.is_empty()
+        self.page.len() == 0
     }
 
     pub(super) fn contains(&self, key: &[u8]) -> bool {
-        compare_keys(&self.start, key).is_le() && self.ends_above(key)
+        compare_keys(self.start(), key).is_le() && self.ends_above(key)
     }
 
     pub(super) fn ends_above(&self, key: &[u8]) -> bool {
-        self.end.as_ref().is_none_or(|end| compare_keys(key, end).is_lt())
+        self.end().is_none_or(|end| compare_keys(key, end).is_lt())
     }
 
     /// Whether it goes on at least up to `end`.
     pub(super) fn reaches(&self, end: Option<&[u8]>) -> bool {
-        self.end.as_ref().is_none_or(|own| end.is_some_and(|end| compare_keys(end, own).is_le()))
+        self.end().is_none_or(|own| end.is_some_and(|end| compare_keys(end, own).is_le()))
     }
 
     /// Whether it has the keys just below `end`.
     pub(super) fn is_just_below(&self, end: Option<&[u8]>) -> bool {
-        end.is_none_or(|end| compare_keys(&self.start, end).is_lt()) && self.reaches(end)
+        end.is_none_or(|end| compare_keys(self.start(), end).is_lt()) && self.reaches(end)
     }
 
-    /// Whether it overlaps these bounds, or borders on them.
-    pub(super) fn touches(&self, start: &[u8], end: Option<&[u8]>) -> bool {
-        end.is_none_or(|end| *self.start <= *end) && self.reaches(Some(start))
+    /// Whether it overlaps `keys`, or borders on them.
+    pub(super) fn touches(&self, KeyRangeRef { start, end }: KeyRangeRef<'_>) -> bool {
+        end.is_none_or(|end| self.start() <= end) && self.reaches(Some(start))
     }
 
-    fn row(&self, slot: u32) -> Record<'_> {
-        packed_row::first(&self.heap[slot as usize..])
-    }
-
-    fn rows(&self, indexes: std::ops::Range<usize>) -> impl Iterator<Item = Record<'_>> + Clone {
-        self.slots[indexes].iter().map(|&slot| self.row(slot))
-    }
-
-    /// Keys mostly arrive in order, so the last row is tried first. Each step of a binary search in a
-    /// large span would wait for memory, so it first narrows down among rows that are prefetched together.
+    /// Keys mostly arrive in order, so the last row is tried first. Each step of a binary search would
+    /// wait for memory, so it narrows down among rows that are prefetched together.
     fn search(&self, key: &[u8]) -> Result<usize, usize> {
-        let order = |&slot: &u32| -> Ordering { compare_keys(self.row(slot).key, key) };
-        if self.slots.last().is_none_or(|last| order(last).is_lt()) {
-            return Err(self.slots.len());
-        }
-        let (mut first, mut slots) = (0, &self.slots[..]);
-        while self.heap.len() > WARMED_SPAN_BYTES && slots.len() > 2 {
-            let step = slots.len().div_ceil(SEARCHED_PARTS);
-            let lasts = || slots.chunks(step).map(|part| &part[part.len() - 1]);
-            lasts().for_each(|&slot| {
-                prefetch(&self.heap[slot as usize + packed_row::HEADER_BYTES - 1])
-            });
-            if step == 1 {
-                break;
-            }
-            let (mut low, mut high) = (0, slots.len().div_ceil(step) - 1);
+        let is_below = |index| compare_keys(self.page.key(index), key).is_lt();
+        let Some(mut last) = self.page.len().checked_sub(1).filter(|&last| !is_below(last)) else {
+            return Err(self.page.len());
+        };
+        let mut first = 0;
+        while first < last {
+            let step = (last - first).div_ceil(SEARCHED_PARTS);
+            let (mut low, mut high) = (0, (last - first) / step);
+            let end_of = move |part| first + part * step + step - 1;
+            (0..high).filter_map(|part| self.page.key(end_of(part)).first()).for_each(prefetch);
             while low < high {
                 let middle = low.midpoint(high);
-                match order(&slots[middle * step + step - 1]).is_lt() {
+                match is_below(end_of(middle)) {
                     true => low = middle + 1,
                     false => high = middle,
                 }
             }
-            (first, slots) =
-                (first + low * step, &slots[low * step..slots.len().min((low + 1) * step)]);
+            (first, last) = (first + low * step, last.min(end_of(low)));
         }
-        slots.binary_search_by(order).map(|index| first + index).map_err(|index| first + index)
+        if self.page.key(last) == key { Ok(last) } else { Err(last) }
     }
 
     fn rows_below(&self, key: &[u8]) -> usize {
-        if compare_keys(key, &self.start).is_le() {
+        if compare_keys(key, self.start()).is_le() {
             0
         } else {
             self.search(key).unwrap_or_else(|index| index)
@@ -152,76 +127,55 @@ impl Span {
         self.credit.earn(returned_bytes, self.size_bytes());
     }
 
-    /// Prefetches its slots, and the rows too if it `is_read`. A write mostly appends.
-    pub(super) fn prefetch(&self, is_read: bool, hints: &mut Prefetches) {
-        self.slots.last().inspect(|last| hints.add(*last));
-        if is_read && self.heap.len() <= WARMED_SPAN_BYTES {
-            hints.add(&self.heap[..]);
-        }
-    }
-
-    /// Prefetches the key that a write compares first. Its slots have been prefetched.
-    pub(super) fn prefetch_last_row(&self, hints: &mut Prefetches) {
-        self.slots.last().inspect(|&&last| hints.add(&self.heap[last as usize]));
-    }
-
-    /// The row of a key that it contains.
-    pub(super) fn get(&mut self, key: &[u8]) -> Option<Record<'_>> {
+    /// Adds to `rows` the live value of a key that it contains, if there is one.
+    pub(super) fn get(&mut self, key: &[u8], expiry: Expiry, rows: &mut impl RowSink) {
         let found = self.search(key);
-        let row_bytes = found.map_or(0, |index| self.row(self.slots[index]).size_bytes());
-        self.note_read(found.unwrap_or_else(|index| index), row_bytes);
-        found.ok().map(|index| self.row(self.slots[index]))
+        let slot = found.ok().map(|index| self.page.slot(index));
+        self.note_read(found.unwrap_or_else(|index| index), slot.map_or(0, Slot::size_bytes));
+        if let Some(Slot { place, .. }) = slot.filter(|slot| !expiry.hides(slot.written)) {
+            let value = Place { at: place.at + place.key_bytes, key_bytes: 0, ..place };
+            self.page.answer(value, 1, rows);
+        }
     }
 
     /// Adds its live rows of `range` to `rows`, and says whether that is the end of the read.
     pub(super) fn read(
         &mut self,
-        range: RangeRef<'_>,
+        RangeRef { keys: KeyRangeRef { start, end }, direction, limit }: RangeRef<'_>,
         expiry: Expiry,
         rows: &mut impl RowSink,
     ) -> bool {
-        if self.heap.len() <= WARMED_SPAN_BYTES {
-            prefetch(&self.heap[..]);
-        }
-        let (start, end) = (range.keys.start, range.keys.end);
-        let is_own_end = |end: &&[u8]| self.end.as_ref().is_some_and(|own| **own <= **end);
-        let high =
-            end.filter(|end| !is_own_end(end)).map_or(self.slots.len(), |it| self.rows_below(it));
+        let inner_end = end.filter(|end| self.ends_above(end));
+        let high = inner_end.map_or(self.page.len(), |end| self.rows_below(end));
         let low = self.rows_below(start).min(high);
-        let (before, mut passed, mut size_bytes, mut has_dead_rows) = (rows.count(), 0, 0, false);
-        let found =
-            range.direction.arrange(self.slots[low..high].iter()).map(|&slot| self.row(slot));
-        let live = found.filter(|row| {
-            let is_live = expiry.is_live(row);
+        let (mut found, mut passed, mut size_bytes) = (0, 0, 0);
+        for index in direction.arrange(low..high) {
+            let Slot { place, written } = self.page.slot(index);
             passed += 1;
-            has_dead_rows |= !is_live && expiry.is_dead(row);
-            is_live
-        });
-        for (key, value) in live.filter_map(|row| Some((row.key, row.value?))).take(range.limit) {
-            size_bytes += key.len() + value.len();
-            rows.push(key, value);
+            if !expiry.hides(written) {
+                self.page.answer(place, limit.min(high - low), rows);
+                (found, size_bytes) = (found + 1, size_bytes + place.key_bytes + place.value_bytes);
+                if found == limit {
+                    break;
+                }
+            }
         }
-        let lowest = if range.direction == Direction::Forward { low } else { high - passed };
+        let lowest = if direction == Direction::Forward { low } else { high - passed };
         self.note_read(lowest, size_bytes);
-        if has_dead_rows {
+        if passed > found {
             self.remove_dead_rows(lowest..lowest + passed, expiry);
         }
-        rows.count() - before == range.limit
-            || match range.direction {
+        found == limit
+            || match direction {
                 Direction::Forward => self.reaches(end),
-                Direction::Reverse => *self.start <= *start,
+                Direction::Reverse => compare_keys(self.start(), start).is_le(),
             }
     }
 
-    fn remove_dead_rows(&mut self, indexes: std::ops::Range<usize>, expiry: Expiry) {
-        let Self { slots, heap, live_bytes, .. } = self;
-        let dead = slots.extract_if(indexes, |&mut slot| {
-            let row = packed_row::first(&heap[slot as usize..]);
-            let is_dead = expiry.is_dead(&row);
-            *live_bytes -= if is_dead { packed_row::size_bytes(&row) as u32 } else { 0 };
-            is_dead
-        });
-        if dead.count() > 0 {
+    fn remove_dead_rows(&mut self, indexes: Range<usize>, expiry: Expiry) {
+        let len_before = self.page.len();
+        self.page.remove(indexes, |slot| expiry.hides_for_good(slot.written));
+        if self.page.len() < len_before {
             self.unread = 0;
             self.shrink_if_sparse();
         }
@@ -229,19 +183,16 @@ impl Span {
 
     /// Applies a put or a delete of a key that it contains, and says whether it had no row of that.
     pub(super) fn write(&mut self, row: &Record<'_>, expiry: Expiry, is_scarce: bool) -> bool {
-        // A large span is about to be packed again, which need not keep what has expired.
-        let is_full = self.heap.len() + packed_row::size_bytes(row) > self.heap.capacity();
-        if is_full && self.heap.len() > WARMED_SPAN_BYTES && expiry.settings.retention_ms > 0 {
-            self.remove_dead_rows(0..self.slots.len(), expiry);
+        // It is about to be packed again, which need not keep what has expired.
+        if !self.page.has_room_for(row) && expiry.settings.retention_ms > 0 {
+            self.remove_dead_rows(0..self.page.len(), expiry);
         }
         let found = self.search(row.key);
         if let Ok(index) = found {
-            let old = &mut self.heap[self.slots[index] as usize..];
-            if row.value.is_some() && packed_row::overwrite(old, row) {
+            if row.value.is_some() && self.page.overwrite(index, row) {
                 return false;
             }
-            self.live_bytes -= packed_row::size_bytes(&packed_row::first(old)) as u32;
-            self.slots.remove(index);
+            self.page.remove(index..index + 1, |_| true);
         }
         match row.value {
             Some(_) => self.insert(found.unwrap_or_else(|index| index), row, is_scarce),
@@ -253,71 +204,50 @@ impl Span {
     /// A time series gains rows at its top while reads move away from its bottom. So if memory
     /// `is_scarce`, an append makes its room by raising the start past the rows that no read reaches.
     fn insert(&mut self, mut index: usize, row: &Record<'_>, is_scarce: bool) {
-        let size_bytes = packed_row::size_bytes(row);
-        if self.heap.len() + size_bytes > self.heap.capacity() {
-            let may_drop = is_scarce && index == self.slots.len() && self.unread != NO_READ;
+        if !self.page.has_room_for(row) {
+            let may_drop = is_scarce && index == self.page.len() && self.unread != NO_READ;
             let dropped = if may_drop { index.min(self.unread.into()) } else { 0 };
-            if (1..=MAX_RING_SLACK_ROWS).contains(&dropped) && self.replace_lowest(row) {
+            if (1..=MAX_RING_SLACK_ROWS).contains(&dropped) && self.page.replace_lowest(row) {
+                self.unread = NO_READ;
                 return;
             }
-            self.repack(dropped, size_bytes);
+            self.repack(dropped, row_bytes(row));
             index -= dropped;
         }
-        self.slots.insert(index, self.heap.len() as u32);
-        packed_row::append(&mut self.heap, row);
-        self.live_bytes += size_bytes as u32;
-    }
-
-    /// Appends `row` in the place of its lowest, as in a ring buffer, if they are of one size.
-    fn replace_lowest(&mut self, row: &Record<'_>) -> bool {
-        let (slot, lowest) = (self.slots[0], self.row(self.slots[0]));
-        if packed_row::size_bytes(&lowest) != packed_row::size_bytes(row) {
-            return false;
-        }
-        (self.start, self.unread) = (successor(lowest.key), NO_READ);
-        packed_row::replace(&mut self.heap[slot as usize..], row);
-        self.slots.rotate_left(1);
-        true
+        self.page.insert(index, row);
     }
 
     fn shrink_if_sparse(&mut self) {
-        if self.heap.capacity() > OVERHEAD_BYTES + 4 * self.live_bytes as usize {
+        if self.page.unused_bytes() > OVERHEAD_BYTES + 3 * self.page.live_bytes() {
             self.repack(0, 0);
         }
     }
 
     /// Without its `dropped` lowest rows.
     fn repack(&mut self, dropped: usize, more_bytes: usize) {
-        let start = match dropped.checked_sub(1) {
-            Some(last) => successor(self.row(self.slots[last]).key),
-            None => self.start.clone(),
-        };
-        let packed =
-            Self::pack(start, self.end.clone(), self.rows(dropped..self.slots.len()), more_bytes);
-        *self = Self { ahead: self.ahead, credit: self.credit, ..packed };
+        let raised = dropped.checked_sub(1).map(|last| successor(self.page.key(last)));
+        let keys = KeyRangeRef { start: raised.as_deref().unwrap_or(self.start()), ..self.keys() };
+        self.page.prefetch_for_search();
+        self.page = SlottedPage::new(keys, self.page.rows(dropped..self.page.len()), more_bytes);
+        self.unread = NO_READ;
     }
 
     /// A copy of the rows at `indexes`, which lie between these bounds, with their part of its credit.
-    fn part(&self, start: &[u8], end: Option<&[u8]>, indexes: std::ops::Range<usize>) -> Self {
-        let part = Self::pack(start.into(), end.map(Key::from_slice), self.rows(indexes), 0);
-        let keeps_side = [end == self.end.as_deref(), *start == *self.start];
+    fn part(&self, start: &[u8], end: Option<&[u8]>, indexes: Range<usize>) -> Self {
+        let part = Self::new(KeyRangeRef { start, end }, self.page.rows(indexes));
+        let keeps_side = [end == self.end(), start == self.start()];
         let ahead = [0, 1].map(|side| if keeps_side[side] { self.ahead[side] } else { 0 });
         Self { ahead, credit: self.credit.part(part.size_bytes(), self.size_bytes()), ..part }
     }
 
-    /// What it has below `other`, and what it has above.
-    pub(super) fn without(&self, other: &Self) -> [Option<Self>; 2] {
-        let below = (self.start < other.start).then(|| {
-            let end = if self.ends_above(&other.start) {
-                Some(&other.start[..])
-            } else {
-                self.end.as_deref()
-            };
-            self.part(&self.start, end, 0..self.rows_below(&other.start))
+    /// What it has below `hole`, and what it has above.
+    pub(super) fn without(&self, hole: KeyRangeRef<'_>) -> [Option<Self>; 2] {
+        let below = (self.start() < hole.start).then(|| {
+            let end = if self.ends_above(hole.start) { Some(hole.start) } else { self.end() };
+            self.part(self.start(), end, 0..self.rows_below(hole.start))
         });
-        let above = other.end.as_deref().filter(|end| self.ends_above(end)).map(|end| {
-            let indexes = self.rows_below(end)..self.slots.len();
-            self.part(end.max(&self.start), self.end.as_deref(), indexes)
+        let above = hole.end.filter(|end| self.ends_above(end)).map(|end| {
+            self.part(end.max(self.start()), self.end(), self.rows_below(end)..self.page.len())
         });
         [below, above]
     }
@@ -325,59 +255,49 @@ impl Span {
     /// What it has below the ascending `keys`, of which it contains the first, and what it has above
     /// the last that it contains.
     pub(super) fn around(&self, keys: &[&[u8]]) -> impl Iterator<Item = Self> + use<> {
-        let last = keys[keys.partition_point(|key| self.ends_above(key)) - 1];
-        let hole = Self::new(Key::from_slice(keys[0]), Some(successor(last)), [].iter());
-        self.without(&hole).into_iter().flatten()
+        let end = successor(keys[keys.partition_point(|key| self.ends_above(key)) - 1]);
+        self.without(KeyRangeRef { start: keys[0], end: Some(&end) }).into_iter().flatten()
     }
 
     /// Whether `upper` starts where it ends.
     pub(super) fn borders_on(&self, upper: &Self) -> bool {
-        self.end.as_ref() == Some(&upper.start)
+        self.end() == Some(upper.start())
     }
 
     /// Whether it [borders on](Span::borders_on) `upper`, and the two together would be small.
     pub(super) fn should_join(&self, upper: &Self) -> bool {
-        let is_small = (self.live_bytes + upper.live_bytes) as usize <= MAX_SPAN_BYTES / 2;
+        let is_small = self.page.live_bytes() + upper.page.live_bytes() <= MAX_SPAN_BYTES / 2;
         self.borders_on(upper) && (is_small || self.is_empty() || upper.is_empty())
     }
 
     /// Takes in the span that it [borders on](Span::borders_on).
-    pub(super) fn join(mut self, mut upper: Self) -> Self {
+    pub(super) fn join(self, upper: Self) -> Self {
         assert!(self.borders_on(&upper), "a gap between two spans would become known");
-        let (start, end) = (std::mem::take(&mut self.start), upper.end.take());
+        let keys = KeyRangeRef { start: self.start(), end: upper.end() };
         let ahead =
             [upper.ahead[Direction::Forward as usize], self.ahead[Direction::Reverse as usize]];
-        let credit = self.credit + upper.credit;
-        let joined = match (self.is_empty(), upper.is_empty()) {
-            (true, _) => Self { start, end, ..upper },
-            (_, true) => Self { start, end, ..self },
-            _ => {
-                let rows = self.rows(0..self.slots.len()).chain(upper.rows(0..upper.slots.len()));
-                Self::pack(start, end, rows, 0)
-            }
-        };
-        Self { ahead, credit, ..joined }
+        let rows = self.page.rows(0..self.page.len()).chain(upper.page.rows(0..upper.page.len()));
+        Self { ahead, credit: self.credit + upper.credit, ..Self::new(keys, rows) }
     }
 
     pub(super) fn is_too_large(&self) -> bool {
-        self.live_bytes as usize > MAX_SPAN_BYTES && self.slots.len() > 1
+        self.page.live_bytes() > MAX_SPAN_BYTES && self.page.len() > 1
     }
 
     /// Cuts one that [is too large](Span::is_too_large) into halves of the largest size, ascending.
     pub(super) fn split(&self) -> Vec<Self> {
-        let (mut parts, mut first, mut size_bytes) = (Vec::new(), 0, 0);
-        let mut start = &self.start[..];
-        for (index, row) in self.rows(0..self.slots.len()).enumerate() {
-            let row_bytes = packed_row::size_bytes(&row);
+        let (mut parts, mut start, mut first, mut size_bytes) = (Vec::new(), self.start(), 0, 0);
+        for index in 0..self.page.len() {
+            let (key, row_bytes) = (self.page.key(index), self.page.slot(index).size_bytes());
             if index > first
                 && (size_bytes >= MAX_SPAN_BYTES / 2 || size_bytes + row_bytes > MAX_SPAN_BYTES)
             {
-                parts.push(self.part(start, Some(row.key), first..index));
-                (start, first, size_bytes) = (row.key, index, 0);
+                parts.push(self.part(start, Some(key), first..index));
+                (start, first, size_bytes) = (key, index, 0);
             }
             size_bytes += row_bytes;
         }
-        parts.push(self.part(start, self.end.as_deref(), first..self.slots.len()));
+        parts.push(self.part(start, self.end(), first..self.page.len()));
         parts
     }
 }

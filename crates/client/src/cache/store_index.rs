@@ -7,28 +7,23 @@
 //! A key may be in all three. A write goes to each, and an empty one costs nothing.
 
 use std::collections::BTreeMap;
-use std::hash::BuildHasher;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
-use foldhash::fast::FixedState;
 use hashbrown::HashTable;
-use tidemark_env::Prefetches;
-use tidemark_protocol::{Direction, KeyRangeRef, Prefix, RangeRef, Record};
+use tidemark_env::prefetch_bytes;
+use tidemark_protocol::{Direction, KeyRangeRef, RangeRef, Record};
 
-use super::budget::Credit;
+use super::single_row::SingleRow;
 use super::span::Span;
-use super::{Expiry, InlineRange, Key, Step, packed_row, prefetch_bucket, widen};
-use crate::constants::{ORDERED_FILTER_WORDS, WARMED_ROW_BYTES};
+use super::{Expiry, Hashes, InlineRange, Key, KeyHasher};
+use crate::constants::ORDERED_FILTER_WORDS;
 use crate::rows::RowSink;
 
-/// What a single row takes beside its bytes: its share of the table, and its allocation's header.
-const ROW_OVERHEAD_BYTES: usize = 2 * size_of::<RowEntry>() + 16;
-
-pub(crate) struct StoreIndex {
-    prefix: Prefix,
-    hasher: FixedState,
-    rows: HashTable<RowEntry>,
-    by_prefix: HashTable<Span>,
+/// Each `prefix` that it is given is a hash: that of the prefix of a key, or of all keys of a range.
+pub(super) struct StoreIndex {
+    pub(super) hasher: KeyHasher,
+    pub(super) rows: HashTable<SingleRow>,
+    pub(super) by_prefix: HashTable<Span>,
     /// By their starts.
     ordered: BTreeMap<Key, Span>,
     /// A Bloom filter of the prefixes that those have keys of. It spares most other keys the B-tree.
@@ -39,18 +34,12 @@ pub(crate) struct StoreIndex {
 
 type Filter = [u64; ORDERED_FILTER_WORDS];
 
-/// Where a key would be among the single rows, and among the spans of prefixes.
-#[derive(Clone, Copy)]
-pub(crate) struct Hashes {
-    row: Option<u32>,
-    prefix: Option<u32>,
-}
-
-struct RowEntry {
-    packed: Box<[u8]>,
-    /// Spares the table a visit to each row when it grows.
-    hash: u32,
-    credit: Credit,
+/// How much of a range was known.
+pub(super) enum Known {
+    Nothing,
+    /// All that comes before this.
+    Until(InlineRange),
+    All,
 }
 
 /// Where the CLOCK sweep goes on.
@@ -60,20 +49,26 @@ enum Hand {
     Ordered(Key),
 }
 
-impl RowEntry {
-    fn size_bytes(&self) -> usize {
-        ROW_OVERHEAD_BYTES + self.packed.len()
-    }
-
-    fn is_of(&self, hash: u32, key: &[u8]) -> bool {
-        self.hash == hash && packed_row::first(&self.packed).key == key
-    }
+/// A table takes its bucket from the low bits, and a tag from the high ones.
+fn widen(hash: u32) -> u64 {
+    u64::from(hash) << 32 | u64::from(hash)
 }
 
-fn pack(row: &Record<'_>) -> Box<[u8]> {
-    let mut packed = Vec::with_capacity(packed_row::size_bytes(row));
-    packed_row::append(&mut packed, row);
-    packed.into()
+/// Prefetches the control bytes for `hash`, and the bucket in which its entry most likely is.
+#[inline]
+pub(super) fn prefetch_bucket<T>(table: &HashTable<T>, hash: u32) {
+    // The table hands out no address of its control bytes, so they are loaded. Which address is then
+    // prefetched takes no branch.
+    let home = table.get_bucket(hash as usize & (table.num_buckets() - 1));
+    let home: *const u8 =
+        home.map_or(std::ptr::from_ref(table).cast(), |it| std::ptr::from_ref(it).cast());
+    [0, size_of::<T>() - 1].into_iter().for_each(|at| prefetch_bytes(home.wrapping_add(at), 1));
+}
+
+/// The entry that is most likely to have `hash`. It loads only control bytes.
+#[inline]
+pub(super) fn likely_entry<T>(table: &HashTable<T>, hash: u32) -> Option<&T> {
+    table.iter_hash(widen(hash)).next()
 }
 
 /// Changes `span`, and adds the change of its size to `size_bytes`.
@@ -85,100 +80,49 @@ fn resizing<T>(size_bytes: &mut usize, span: &mut Span, change: impl FnOnce(&mut
 }
 
 impl StoreIndex {
-    pub(super) fn new(prefix: Prefix, seed: u64) -> Self {
-        let (rows, by_prefix, ordered, ordered_prefixes) = Default::default();
-        let hasher = FixedState::with_seed(seed);
-        Self {
-            prefix,
-            hasher,
-            rows,
-            by_prefix,
-            ordered,
-            ordered_prefixes,
-            size_bytes: 0,
-            hand: Hand::Rows(0),
-        }
-    }
-
-    /// Without a prefix all spans were ordered, and the filter has let every key pass. They stay so.
-    pub(super) fn set_prefix(&mut self, prefix: Prefix) {
-        assert_eq!(self.prefix, Prefix::NONE, "spans would be lost in the hash table");
-        self.prefix = prefix;
+    pub(super) fn new(hasher: KeyHasher) -> Self {
+        let (rows, by_prefix, ordered, ordered_prefixes, size_bytes) = Default::default();
+        Self { hasher, rows, by_prefix, ordered, ordered_prefixes, size_bytes, hand: Hand::Rows(0) }
     }
 
     pub(super) fn size_bytes(&self) -> usize {
         self.size_bytes
     }
 
-    pub(super) fn hash(&self, bytes: &[u8]) -> u32 {
-        self.hasher.hash_one(bytes) as u32
-    }
-
-    /// For [`StoreIndex::prefetch`]. Unless `key` `is_row`'s, it is the start of a range.
-    pub(crate) fn hashes(&self, key: &[u8], is_row: bool) -> Hashes {
-        let prefix = self.prefix.of(key).filter(|_| !self.by_prefix.is_empty());
-        let row = (is_row && !self.rows.is_empty()).then(|| self.hash(key));
-        Hashes { row, prefix: prefix.map(|prefix| self.hash(prefix)) }
-    }
-
-    /// Takes one step toward what a write needs, or a key that `is_read`.
-    pub(crate) fn prefetch(
-        &self,
-        hashes: Hashes,
-        step: Step,
-        is_read: bool,
-        hints: &mut Prefetches,
-    ) {
-        let row = hashes.row.filter(|_| step != Step::Row);
-        if let Some(entry) = row.and_then(|hash| prefetch_bucket(&self.rows, hash, step, hints)) {
-            hints.add(&entry.packed[..entry.packed.len().min(WARMED_ROW_BYTES)]);
-        }
-        let prefix = hashes.prefix.filter(|_| step != Step::Row || !is_read);
-        match prefix.and_then(|hash| prefetch_bucket(&self.by_prefix, hash, step, hints)) {
-            Some(span) if step == Step::Entry => span.prefetch(is_read, hints),
-            Some(span) => span.prefetch_last_row(hints),
-            None => {}
-        }
-    }
-
-    pub(super) fn get_row(&mut self, key: &[u8]) -> Option<Record<'_>> {
-        let hash = (!self.rows.is_empty()).then(|| self.hash(key))?;
-        let entry = self.rows.find_mut(widen(hash), |entry| entry.is_of(hash, key))?;
-        entry.credit.earn(entry.packed.len(), entry.size_bytes());
-        Some(packed_row::first(&entry.packed))
+    pub(super) fn row_of(&mut self, key: &[u8], hash: u32) -> Option<&mut SingleRow> {
+        self.rows.find_mut(widen(hash), |single| single.is_of(hash, key))
     }
 
     pub(super) fn insert_row(&mut self, hash: u32, row: Record<'_>) {
-        let is_same = |entry: &RowEntry| entry.is_of(hash, row.key);
-        self.rows.entry(widen(hash), is_same, |entry| widen(entry.hash)).or_insert_with(|| {
-            let mut entry = RowEntry { packed: pack(&row), hash, credit: Credit::default() };
-            entry.credit = Credit::new(entry.size_bytes());
-            self.size_bytes += entry.size_bytes();
-            entry
+        let is_same = |single: &SingleRow| single.is_of(hash, row.key);
+        self.rows.entry(widen(hash), is_same, |single| widen(single.hash)).or_insert_with(|| {
+            let single = SingleRow::new(hash, &row);
+            self.size_bytes += single.size_bytes();
+            single
         });
     }
 
-    /// The bucket of the span of `prefix`.
-    fn bucket_of(&self, prefix: Option<&[u8]>) -> Option<usize> {
-        let prefix = prefix.filter(|_| !self.by_prefix.is_empty())?;
-        let is_same = |span: &Span| span.start.starts_with(prefix);
-        self.by_prefix.find_bucket_index(widen(self.hash(prefix)), is_same)
+    /// The bucket of the span of `prefix`. Prefixes with the same hash share it, so only the span's bounds
+    /// tell whose it is.
+    fn bucket_of(&self, prefix: Option<u32>) -> Option<usize> {
+        self.by_prefix.find_bucket_index(widen(prefix?), |span| Some(span.hash) == prefix)
     }
 
     /// False if no ordered span has keys of `prefix`.
-    fn may_be_ordered(&self, prefix: Option<&[u8]>) -> bool {
+    #[inline]
+    pub(super) fn may_be_ordered(&self, prefix: Option<u32>) -> bool {
         let has = |(word, bit): (usize, u64)| self.ordered_prefixes[word] & bit != 0;
-        !self.ordered.is_empty() && prefix.is_none_or(|prefix| has(self.filter_bit(prefix)))
+        !self.ordered.is_empty() && prefix.is_none_or(|prefix| has(filter_bit(prefix)))
     }
 
-    fn filter_bit(&self, prefix: &[u8]) -> (usize, u64) {
-        let hash = self.hash(prefix);
-        ((hash / u64::BITS) as usize % ORDERED_FILTER_WORDS, 1 << (hash % u64::BITS))
+    /// False if no span has keys of `prefix`.
+    pub(super) fn may_have_span(&self, prefix: Option<u32>) -> bool {
+        self.bucket_of(prefix).is_some() || self.may_be_ordered(prefix)
     }
 
     /// `filter` with the prefixes of `span` added.
     fn with_prefixes_of(&self, mut filter: Filter, span: &Span) -> Filter {
-        match self.prefix.of_range(span.keys()).map(|prefix| self.filter_bit(prefix)) {
+        match self.hasher.of_range(span.keys()).map(filter_bit) {
             Some((word, bit)) => filter[word] |= bit,
             None => filter.fill(u64::MAX),
         }
@@ -186,8 +130,7 @@ impl StoreIndex {
     }
 
     /// The span that has `key`.
-    pub(super) fn span_of(&mut self, key: &[u8]) -> Option<&mut Span> {
-        let prefix = self.prefix.of(key);
+    pub(super) fn span_of(&mut self, key: &[u8], prefix: Option<u32>) -> Option<&mut Span> {
         let (bucket, may_be_ordered) = (self.bucket_of(prefix), self.may_be_ordered(prefix));
         let hashed = bucket.and_then(|bucket| self.by_prefix.get_bucket_mut(bucket));
         let ordered = may_be_ordered.then_some(&mut self.ordered);
@@ -198,9 +141,10 @@ impl StoreIndex {
     pub(super) fn spans_near<'a>(
         &'a self,
         keys: KeyRangeRef<'a>,
+        prefix: Option<u32>,
         direction: Direction,
     ) -> impl Iterator<Item = &'a Span> {
-        let (prefix, KeyRangeRef { start, end }) = (self.prefix.of_range(keys), keys);
+        let KeyRangeRef { start, end } = keys;
         let (bucket, ordered) =
             (self.bucket_of(prefix), self.may_be_ordered(prefix).then_some(&self.ordered));
         let ordered = ordered.into_iter().flat_map(move |spans| {
@@ -209,22 +153,23 @@ impl StoreIndex {
             direction.arrange(below.into_iter().chain(within)).map(|(_, span)| span)
         });
         let hashed = bucket.and_then(|bucket| self.by_prefix.get_bucket(bucket));
-        hashed.into_iter().chain(ordered).filter(move |span| span.touches(start, end))
+        hashed.into_iter().chain(ordered).filter(move |span| span.touches(keys))
     }
 
-    pub(super) fn touches(&self, keys: KeyRangeRef<'_>) -> bool {
-        self.spans_near(keys, Direction::Forward).next().is_some()
+    pub(super) fn touches(&self, keys: KeyRangeRef<'_>, prefix: Option<u32>) -> bool {
+        self.may_have_span(prefix)
+            && self.spans_near(keys, prefix, Direction::Forward).next().is_some()
     }
 
-    /// Adds to `rows` the first rows of `range`, from span to span. Gives what is left at a gap.
+    /// Adds to `rows` the first rows of `range`, from span to span, up to a gap.
     pub(super) fn read(
         &mut self,
         range: RangeRef<'_>,
+        prefix: Option<u32>,
         expiry: Expiry,
         rows: &mut impl RowSink,
-    ) -> Option<InlineRange> {
+    ) -> Known {
         let (mut rest, mut empty_spans) = (None::<InlineRange>, 0);
-        let prefix = self.prefix.of_range(range.keys);
         let (bucket, may_be_ordered) = (self.bucket_of(prefix), self.may_be_ordered(prefix));
         let is_whole = loop {
             let left = rest.as_ref().map_or(range, InlineRange::as_ref);
@@ -245,9 +190,9 @@ impl StoreIndex {
             empty_spans += usize::from(span.is_empty());
             let rest = rest.get_or_insert_with(|| range.into());
             rest.limit -= rows.count() - len_before;
-            match (range.direction, &span.end) {
-                (Direction::Forward, Some(end)) => rest.start = end.clone(),
-                _ => rest.end = Some(span.start.clone()),
+            match (range.direction, span.end()) {
+                (Direction::Forward, Some(end)) => rest.start = Key::from_slice(end),
+                _ => rest.end = Some(start_of(span)),
             }
         };
         if let Some(rest) = rest.as_ref().filter(|_| empty_spans > 1) {
@@ -257,7 +202,7 @@ impl StoreIndex {
             };
             self.join_empty_spans(from, to);
         }
-        (!is_whole).then(|| rest.unwrap_or_else(|| range.into()))
+        if is_whole { Known::All } else { rest.map_or(Known::Nothing, Known::Until) }
     }
 
     /// So that the next read of a queue's head steps over one span, and not all that were emptied.
@@ -266,8 +211,7 @@ impl StoreIndex {
         let empty: Vec<_> =
             spans.filter(|(_, span)| span.is_empty()).map(|it| it.0.clone()).collect();
         for start in empty {
-            let lower =
-                ordered_below(&mut self.ordered, Some(&start)).map(|span| span.start.clone());
+            let lower = ordered_below(&mut self.ordered, Some(&start)).map(|it| start_of(it));
             if let Some(lower) = lower {
                 let joined = self.take_ordered(&lower).join(self.take_ordered(&start));
                 self.put_ordered(joined);
@@ -277,37 +221,40 @@ impl StoreIndex {
 
     /// Applies a put or a delete wherever its key is known, and says whether it was known to be
     /// absent. See `Span::insert` for `is_scarce`.
-    pub(super) fn write(&mut self, row: Record<'_>, expiry: Expiry, is_scarce: bool) -> bool {
+    pub(super) fn write(
+        &mut self,
+        row: Record<'_>,
+        hashes: Hashes,
+        expiry: Expiry,
+        is_scarce: bool,
+    ) -> bool {
         let mut was_absent = false;
-        if let Some(hash) = (!self.rows.is_empty()).then(|| self.hash(row.key))
-            && let Some(entry) = self.rows.find_mut(widen(hash), |it| it.is_of(hash, row.key))
-        {
-            was_absent = packed_row::first(&entry.packed).value.is_none();
-            if !packed_row::overwrite(&mut entry.packed, &row) {
-                self.size_bytes -= entry.size_bytes();
-                entry.packed = pack(&row);
-                self.size_bytes += entry.size_bytes();
-            }
+        if let Some(single) = self.row_of(row.key, hashes.key) {
+            was_absent = single.row().value.is_none();
+            let before_bytes = single.size_bytes();
+            single.write(&row);
+            self.size_bytes += single.size_bytes();
+            self.size_bytes -= before_bytes;
         }
         let write = |span: &mut Span| span.write(&row, expiry, is_scarce);
-        if self.may_be_ordered(self.prefix.of(row.key))
+        if self.may_be_ordered(hashes.prefix)
             && let Some(span) = ordered_at(&mut self.ordered, row.key)
         {
-            let start = span.start.clone();
+            let start = start_of(span);
             was_absent |= resizing(&mut self.size_bytes, span, write);
-            if span.start != start || span.is_too_large() {
+            if *span.start() != *start || span.is_too_large() {
                 let span = self.take_ordered(&start);
                 self.put_ordered(span);
             }
         }
-        if let Some(bucket) = self.bucket_of(self.prefix.of(row.key))
+        if let Some(bucket) = self.bucket_of(hashes.prefix)
             && let Some(span) =
                 self.by_prefix.get_bucket_mut(bucket).filter(|it| it.contains(row.key))
         {
             was_absent |= resizing(&mut self.size_bytes, span, write);
             if span.is_too_large() {
                 let span = self.take_hashed(bucket);
-                self.put_hashed(span);
+                self.put_hashed(span.hash, span);
             }
         }
         was_absent
@@ -317,16 +264,16 @@ impl StoreIndex {
     /// all that it has of them, so that it is copied once. Its sides stay: one may be a long stretch
     /// of deletes at a queue's head, which is costly to learn again.
     pub(super) fn forget(&mut self, keys: &[&[u8]]) {
-        let (key, hash) = (keys[0], self.hash(keys[0]));
+        let (key, Hashes { key: hash, prefix }) = (keys[0], self.hasher.of_key(keys[0]));
         if let Ok(entry) = self.rows.find_entry(widen(hash), |entry| entry.is_of(hash, key)) {
             self.size_bytes -= entry.remove().0.size_bytes();
         }
-        if let Some(bucket) = self.bucket_of(self.prefix.of(key))
+        if let Some(bucket) = self.bucket_of(prefix)
             && self.by_prefix.get_bucket(bucket).is_some_and(|span| span.contains(key))
         {
             self.take_hashed(bucket).around(keys).for_each(|side| self.insert_span(side));
         }
-        if let Some(start) = ordered_at(&mut self.ordered, key).map(|span| span.start.clone()) {
+        if let Some(start) = ordered_at(&mut self.ordered, key).map(|it| start_of(it)) {
             self.take_ordered(&start).around(keys).for_each(|side| self.put_ordered(side));
         }
     }
@@ -334,17 +281,17 @@ impl StoreIndex {
     /// Adds a span, in place of whatever was known of its keys.
     pub(super) fn insert_span(&mut self, mut span: Span) {
         // A range across prefixes sees only ordered spans, so the gaps that it fills go there too.
-        let is_alone = |&prefix: &&[u8]| {
-            let mut near = self.spans_near(span.keys(), Direction::Forward);
+        let is_alone = |&prefix: &u32| {
+            let mut near = self.spans_near(span.keys(), Some(prefix), Direction::Forward);
             !self.may_be_ordered(Some(prefix))
-                || near.all(|other| self.prefix.of_range(other.keys()) == Some(prefix))
+                || near.all(|other| self.are_of_one_prefix(&span, other))
         };
-        let Some(prefix) = self.prefix.of_range(span.keys()).filter(is_alone) else {
+        let Some(prefix) = self.hasher.of_range(span.keys()).filter(is_alone) else {
             return self.insert_ordered(span);
         };
         match self.bucket_of(Some(prefix)).map(|bucket| self.take_hashed(bucket)) {
-            Some(old) if old.touches(&span.start, span.end.as_deref()) => {
-                let [below, above] = old.without(&span);
+            Some(old) if old.touches(span.keys()) && self.are_of_one_prefix(&span, &old) => {
+                let [below, above] = old.without(span.keys());
                 span = [below, Some(span), above]
                     .into_iter()
                     .flatten()
@@ -354,19 +301,23 @@ impl StoreIndex {
             Some(old) => self.insert_ordered(old),
             None => {}
         }
-        self.put_hashed(span);
+        self.put_hashed(prefix, span);
+    }
+
+    fn are_of_one_prefix(&self, span: &Span, other: &Span) -> bool {
+        self.hasher.prefix.of_range(span.keys()) == self.hasher.prefix.of_range(other.keys())
     }
 
     fn insert_ordered(&mut self, mut span: Span) {
-        let last = span.end.as_deref().map_or(Unbounded, Included);
+        let last = span.end().map_or(Unbounded, Included);
         let touched = self.ordered.range::<[u8], _>((Unbounded, last)).rev();
-        let touched = touched.take_while(|(_, old)| old.reaches(Some(&span.start)));
+        let touched = touched.take_while(|(_, old)| old.reaches(Some(span.start())));
         for start in touched.map(|(start, _)| start.clone()).collect::<Vec<_>>() {
             let old = self.take_ordered(&start);
             let [below, above] = match (old.borders_on(&span), span.borders_on(&old)) {
                 (true, _) => [Some(old), None],
                 (_, true) => [None, Some(old)],
-                _ => old.without(&span),
+                _ => old.without(span.keys()),
             };
             match above {
                 Some(above) if span.should_join(&above) => span = span.join(above),
@@ -387,16 +338,15 @@ impl StoreIndex {
     }
 
     /// For a prefix that has no span. Of a large one, only the top stays in the hash table.
-    fn put_hashed(&mut self, mut span: Span) {
+    fn put_hashed(&mut self, prefix: u32, mut span: Span) {
         if span.is_too_large() {
             let mut parts = span.split();
             span = parts.pop().expect("a span has a last part");
             parts.into_iter().for_each(|part| self.insert_ordered(part));
         }
-        let (prefix, hasher) = (self.prefix, &self.hasher);
-        let hash = |span: &Span| prefix_hash(hasher, prefix, span);
+        span.hash = prefix;
         self.size_bytes += span.size_bytes();
-        self.by_prefix.insert_unique(hash(&span), span, hash);
+        self.by_prefix.insert_unique(widen(prefix), span, |span| widen(span.hash));
     }
 
     fn take_ordered(&mut self, start: &[u8]) -> Span {
@@ -412,7 +362,7 @@ impl StoreIndex {
         }
         self.size_bytes += span.size_bytes();
         self.ordered_prefixes = self.with_prefixes_of(self.ordered_prefixes, &span);
-        let replaced = self.ordered.insert(span.start.clone(), span);
+        let replaced = self.ordered.insert(start_of(&span), span);
         assert!(replaced.is_none(), "two spans start at one key");
     }
 
@@ -435,10 +385,7 @@ impl StoreIndex {
                     *bucket += 1;
                 }
                 Hand::ByPrefix(bucket) if *bucket >= self.by_prefix.num_buckets() => {
-                    let (prefix, hasher) = (self.prefix, &self.hasher);
-                    self.by_prefix.shrink_to(2 * self.by_prefix.len(), |span| {
-                        prefix_hash(hasher, prefix, span)
-                    });
+                    self.by_prefix.shrink_to(2 * self.by_prefix.len(), |span| widen(span.hash));
                     self.hand = Hand::Ordered(Key::new());
                 }
                 Hand::ByPrefix(bucket) => {
@@ -472,8 +419,12 @@ fn stays(span: &mut Span) -> bool {
     span.credit.pay(size_bytes)
 }
 
-fn prefix_hash(hasher: &FixedState, prefix: Prefix, span: &Span) -> u64 {
-    widen(hasher.hash_one(prefix.of(&span.start).expect("the span is within a prefix")) as u32)
+fn start_of(span: &Span) -> Key {
+    Key::from_slice(span.start())
+}
+
+fn filter_bit(prefix: u32) -> (usize, u64) {
+    ((prefix / u64::BITS) as usize % ORDERED_FILTER_WORDS, 1 << (prefix % u64::BITS))
 }
 
 /// The span that has `key`.

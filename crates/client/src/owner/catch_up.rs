@@ -28,11 +28,11 @@ impl CatchUp {
     pub(super) async fn run(self, producer: &mut dyn Producer) {
         producer.retire();
         // Until then the senders do the work.
-        while self.owner.state.lock().refusal.is_none() {
+        while self.owner.state().refusal.is_none() {
             self.owner.failed.notified().await;
         }
         let is_behind = |Partition { tail, .. }: &_| tail.durable() < tail.offsets().committed;
-        let is_needed = self.owner.state.lock().partitions.iter().any(is_behind);
+        let is_needed = self.owner.state().partitions.iter().any(is_behind);
         // Each with the number of times that it has fenced this too.
         let mut stores = Vec::from_iter(self.owner.stores.iter().map(|store| (store, 0)));
         while is_needed && !stores.is_empty() {
@@ -97,10 +97,7 @@ impl CatchUp {
 
     fn committed(&self, store: &Opened) -> Offset {
         let index = self.owner.stores.iter().position(|it| it.id == store.id);
-        self.owner.state.lock().partitions[index.expect("it is the owner's")]
-            .tail
-            .offsets()
-            .committed
+        self.owner.state().partitions[index.expect("it is the owner's")].tail.offsets().committed
     }
 
     /// A rebuilt store refuses the log's epoch that it has fenced, but takes another import. Two at once

@@ -22,9 +22,7 @@ impl Import {
     pub(crate) async fn open(client: &Arc<Shared>, target: Target) -> Result<Self, Error> {
         let store = target.open(client, Proof::Import(wire::Done {})).await?;
         let router = client.router(&target.id.task);
-        let mut owner = Owner::new(client.clone(), router, vec![store]);
-        owner.is_import = true;
-        let owner = Arc::new(owner);
+        let owner = Owner::new(client.clone(), router, vec![store], true);
         Ok(Self { _senders: start_senders(&owner), changelog: target.extent.id, owner })
     }
 

@@ -56,7 +56,7 @@ impl SegmentPacer {
         loop {
             self.wanted.notified().await;
             // An owner without a tail is silent.
-            let has_tail = || owner.state.lock().partitions[store].tail.size_bytes() > 0;
+            let has_tail = || owner.state().partitions[store].tail.size_bytes() > 0;
             let Some(primary) = owner.router.route().primary.clone().filter(|_| has_tail()) else {
                 continue;
             };

@@ -43,7 +43,7 @@ pub(crate) async fn open_without_log(
         open_without_log_epoch(client, (&targets, IfDropped::Create), &mut counter).await?;
     counter.committed = stores.iter().map(|(_, partition)| partition.tail.durable()).collect();
     counter.ends.clone_from(&counter.committed);
-    let owner = Arc::new(Owner::new(client.clone(), client.router(&task), stores));
+    let owner = Owner::new(client.clone(), client.router(&task), stores, false);
     let committer = start_committer(&owner, Box::new(counter), None);
     Ok(OpenTask { committer, senders: start_senders(&owner), owner })
 }

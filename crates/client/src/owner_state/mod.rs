@@ -6,7 +6,8 @@ mod announced;
 mod prefetched;
 mod wanted_snapshots;
 
-use std::sync::Arc;
+use std::ops::{Deref, DerefMut};
+use std::sync::{Arc, Weak};
 
 use parking_lot::{Mutex, MutexGuard};
 use tidemark_env::Instant;
@@ -18,6 +19,7 @@ use tokio::sync::Notify;
 
 pub(crate) use self::prefetched::{Fetched, Kept, Prefetched, Purpose};
 use self::wanted_snapshots::WantedSnapshots;
+use crate::cache::{Budget, Swept};
 use crate::constants::BLOCKED_TICK;
 use crate::partition::Partition;
 use crate::route::Router;
@@ -30,7 +32,7 @@ pub(crate) struct Owner {
     pub(crate) stores: Vec<Opened>,
     /// What reads name each of them by.
     pub(crate) handles: Vec<StoreHandle>,
-    pub(crate) state: Mutex<State>,
+    state: Mutex<State>,
     /// An import reads as fast as it can, so its tail is meant to be full.
     pub(crate) is_import: bool,
     /// Wakes whoever waits in [`Owner::until`].
@@ -89,12 +91,48 @@ impl State {
     }
 }
 
+/// A task's state, locked. Its caches may grow meanwhile: the eviction follows the unlocking.
+pub(crate) struct Locked<'a> {
+    state: MutexGuard<'a, State>,
+    _evict: Evict<'a>,
+}
+
+struct Evict<'a>(&'a Budget);
+
+impl Drop for Evict<'_> {
+    #[inline]
+    fn drop(&mut self) {
+        self.0.evict();
+    }
+}
+
+impl Deref for Locked<'_> {
+    type Target = State;
+
+    fn deref(&self) -> &State {
+        &self.state
+    }
+}
+
+impl DerefMut for Locked<'_> {
+    fn deref_mut(&mut self) -> &mut State {
+        &mut self.state
+    }
+}
+
+impl Swept for Owner {
+    fn sweep(&self, store: usize, wanted_bytes: usize) -> Option<bool> {
+        self.state.try_lock()?.partitions[store].cache.sweep(wanted_bytes)
+    }
+}
+
 impl Owner {
     pub(crate) fn new(
         client: Arc<Shared>,
         router: Arc<Router>,
         stores: Vec<(Opened, Partition)>,
-    ) -> Self {
+        is_import: bool,
+    ) -> Arc<Self> {
         let (stores, partitions): (Vec<Opened>, _) = stores.into_iter().unzip();
         let handles = stores.iter().map(|store| client.nodes.handle(store.id.clone())).collect();
         let prefetched = Prefetched::new(client.env.random());
@@ -109,21 +147,24 @@ impl Owner {
             failure: None,
             refusal: None,
         };
-        Self {
-            client,
-            router,
-            stores,
-            handles,
-            state: Mutex::new(state),
-            is_import: false,
-            changed: Notify::new(),
-            failed: Notify::new(),
-        }
+        let (state, changed, failed) = (Mutex::new(state), Notify::new(), Notify::new());
+        let owner =
+            Arc::new(Self { client, router, stores, handles, state, is_import, changed, failed });
+        let swept: Weak<Self> = Arc::downgrade(&owner);
+        owner.client.cache.register(&(swept as _), owner.stores.len());
+        owner
+    }
+
+    /// The state, even if the task has failed.
+    #[inline]
+    pub(crate) fn state(&self) -> Locked<'_> {
+        Locked { state: self.state.lock(), _evict: Evict(&self.client.cache) }
     }
 
     /// The state, unless the task has failed.
-    pub(crate) fn lock(&self) -> Result<MutexGuard<'_, State>, Error> {
-        let state = self.state.lock();
+    #[inline]
+    pub(crate) fn lock(&self) -> Result<Locked<'_>, Error> {
+        let state = self.state();
         match &state.failure {
             None => Ok(state),
             Some(failure) => Err(failure.clone()),
@@ -131,8 +172,8 @@ impl Owner {
     }
 
     /// The state, unless a store has refused this owner.
-    pub(crate) fn lock_to_send(&self) -> Result<MutexGuard<'_, State>, Error> {
-        let state = self.state.lock();
+    pub(crate) fn lock_to_send(&self) -> Result<Locked<'_>, Error> {
+        let state = self.state();
         state.refusal.clone().map_or(Ok(state), Err)
     }
 
@@ -140,7 +181,7 @@ impl Owner {
     ///
     /// The senders go on: a tail has only confirmed records, and a store that has a newer owner refuses them.
     pub(crate) fn fail(&self, error: Error) -> Error {
-        let failure = self.state.lock().failure.get_or_insert(error).clone();
+        let failure = self.state().failure.get_or_insert(error).clone();
         self.changed.notify_waiters();
         self.failed.notify_one();
         failure
@@ -149,7 +190,7 @@ impl Owner {
     /// As [`Owner::fail`], for a store's refusal. It also ends the senders.
     pub(crate) fn fail_refused(&self, error: Error) -> Error {
         let failure = self.fail(error.clone());
-        self.state.lock().refusal.get_or_insert(error);
+        self.state().refusal.get_or_insert(error);
         self.failed.notify_one();
         self.stores.iter().for_each(|store| store.work.notify_one());
         failure
@@ -157,7 +198,7 @@ impl Owner {
 
     /// Changes the state, and does what follows from the tails' new size.
     pub(crate) fn update<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
-        let mut state = self.state.lock();
+        let mut state = self.state();
         let before_bytes = state.tail_bytes();
         let outcome = change(&mut state);
         let tail_bytes = state.tail_bytes();
@@ -207,7 +248,7 @@ impl Owner {
     /// What the primary should tell operators, if `store` has committed more than `sent` or the
     /// tails are full.
     pub(crate) fn backlog(&self, store: usize, sent: Offset) -> Option<wire::Backlog> {
-        let state = self.state.lock();
+        let state = self.state();
         let committed = state.partitions[store].tail.offsets().committed;
         let blocked = state.tail_bytes() >= self.client.config.tail_bytes.max(1);
         (blocked || committed > sent).then_some(wire::Backlog { committed: committed.0, blocked })

@@ -4,7 +4,7 @@
 //! Where keys or their suffixes rise with time, that covers all that was written since the last
 //! flush, and takes no memory. See journal/file-bounds.md.
 
-use tidemark_protocol::{KeyRangeRef, Offset, Prefix, Timestamp, wire};
+use tidemark_protocol::{KeyRangeRef, Offset, Prefix, Timestamp, compare_keys, wire};
 
 use crate::cache::{Expiry, Key};
 
@@ -30,15 +30,22 @@ impl FileBounds {
     }
 
     fn have_expired(&self, expiry: Expiry) -> bool {
-        expiry.settings.expired(self.newest, expiry.settled)
+        expiry.hides_for_good(self.newest)
     }
 
-    pub(super) fn exclude(&self, key: &[u8], expiry: Expiry) -> bool {
+    /// Whether no file has `key`, or any later key of its `range`.
+    pub(super) fn exclude(
+        &self,
+        key: &[u8],
+        range: Option<KeyRangeRef<'_>>,
+        expiry: Expiry,
+    ) -> bool {
         let is_late = |(prefix, end): &(Prefix, [u8; 8])| {
-            prefix.of(key).is_some_and(|prefix| key[prefix.len()..] >= end[..])
+            prefix.of(key).is_some_and(|it| compare_keys(&key[it.len()..], end).is_ge())
+                && range.is_none_or(|range| prefix.of_range(range).is_some())
         };
         self.have_expired(expiry)
-            || self.end.as_deref().is_some_and(|end| key >= end)
+            || self.end.as_deref().is_some_and(|end| compare_keys(key, end).is_ge())
             || self.suffix_end.as_ref().is_some_and(is_late)
     }
 

@@ -7,17 +7,15 @@
 //! it is needed.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::hash::BuildHasher;
 use std::ops::Bound;
 
-use foldhash::fast::FixedState;
 use futures::future::Either;
 use smallvec::SmallVec;
-use tidemark_env::Prefetches;
+use tidemark_env::{prefetch, prefetch_bytes};
 use tidemark_protocol::{Direction, KeyRangeRef, Prefix, RangeRef, compare_keys};
 
 use super::overlay::{Batches, RecordHandle};
-use crate::cache::Key;
+use crate::cache::{Key, KeyHasher};
 use crate::constants::{
     KEPT_SORTED_RECORDS, MIN_INDEX_BUCKETS, SHORT_CHAIN_RECORDS, WALKS_PER_ORDERING,
     WARMED_RECORD_BYTES,
@@ -25,8 +23,6 @@ use crate::constants::{
 use crate::rows::USUAL_ROWS;
 
 pub(crate) struct Index {
-    prefix: Prefix,
-    hasher: FixedState,
     /// A power of two of them, and at least as many as links.
     buckets: Vec<Bucket>,
     /// One for each record, oldest first.
@@ -78,67 +74,89 @@ fn filter_bits(hash: u32) -> u32 {
 }
 
 impl Index {
-    pub(crate) fn new(prefix: Prefix, seed: u64) -> Self {
-        let (hasher, (buckets, links, sorted, ordered)) =
-            (FixedState::with_seed(seed), Default::default());
+    pub(crate) fn new() -> Self {
+        let (buckets, links, sorted, ordered) = Default::default();
         // The numbers wrap around early on, so that the tests see it happen.
-        Self {
-            prefix,
-            hasher,
-            buckets,
-            links,
-            first: u32::MAX - 20,
-            open: 0,
-            walked: 0,
-            sorted,
-            ordered,
-        }
+        Self { buckets, links, first: u32::MAX - 20, open: 0, walked: 0, sorted, ordered }
     }
 
-    /// See [`Prefix::guess`]. If there is one, keys are hashed by it from now on.
-    pub(crate) fn guess_prefix(&mut self, batches: &Batches) -> Option<Prefix> {
+    /// See [`Prefix::guess`].
+    pub(crate) fn guess_prefix(&self, batches: &Batches) -> Option<Prefix> {
         let put = |index: usize| {
             Some(batches.row(self.links[index].handle)).filter(|row| row.value.is_some())
         };
-        self.prefix = Prefix::guess(self.links.len(), |index| Some(put(index)?.key))?;
-        for index in 0..self.links.len() {
-            self.links[index].hash = self.hash(batches.key(self.links[index].handle));
+        Prefix::guess(self.links.len(), |index| Some(put(index)?.key))
+    }
+
+    pub(crate) fn rehash(&mut self, hasher: KeyHasher, batches: &Batches) {
+        for link in &mut self.links {
+            link.hash = hasher.of_key(batches.key(link.handle)).chain();
         }
         self.sorted.clear();
         self.resize(self.buckets.len());
-        Some(self.prefix)
-    }
-
-    pub(crate) fn hash(&self, key: &[u8]) -> u32 {
-        self.hasher.hash_one(self.prefix.of(key).unwrap_or(key)) as u32
     }
 
     fn bucket(&self, hash: u32) -> Option<&Bucket> {
         self.buckets.get(hash as usize & self.buckets.len().wrapping_sub(1))
     }
 
-    pub(crate) fn prefetch(&self, hash: u32, hints: &mut Prefetches) {
-        self.bucket(hash).inspect(|bucket| hints.add(*bucket));
+    pub(crate) fn prefetch_bucket(&self, hash: u32) {
+        self.bucket(hash).inspect(|bucket| prefetch(&bucket.newest));
     }
 
-    /// Prefetches where the next link will go.
-    pub(crate) fn prefetch_end(&self, hints: &mut Prefetches) {
+    /// The newest link that may have `hash`.
+    #[inline]
+    fn newest(&self, hash: u32) -> Option<usize> {
+        let passes = |bucket: &&Bucket| bucket.hashes & filter_bits(hash) == filter_bits(hash);
+        let position = self.bucket(hash).filter(passes)?.newest.wrapping_sub(self.first) as usize;
+        (position < self.links.len()).then_some(position)
+    }
+
+    /// False if no record has `hash`.
+    #[inline]
+    pub(crate) fn may_have(&self, hash: u32) -> bool {
+        self.newest(hash).is_some()
+    }
+
+    /// Whether the chain of `hash` is shorter than `count`. It loads no record.
+    pub(crate) fn has_fewer(&self, hash: u32, count: usize) -> bool {
+        self.walk(hash).nth(count - 1).is_none()
+    }
+
+    pub(crate) fn prefetch_link(&self, hash: u32) {
+        self.newest(hash).inspect(|&position| prefetch(&self.links[position]));
+    }
+
+    /// Prefetches where the next `count` links will go.
+    pub(crate) fn prefetch_end(&self, count: usize) {
         let end = self.links.back().map(|last| std::ptr::from_ref(last).wrapping_add(1));
-        end.inspect(|end| hints.add_bytes(end.cast(), 4 * size_of::<Link>()));
+        end.inspect(|end| prefetch_bytes(end.cast(), count * size_of::<Link>()));
     }
 
-    /// Adds a record of the open transaction, as the newest of `key`.
-    pub(crate) fn insert(&mut self, key: &[u8], handle: RecordHandle) {
+    /// Adds a record, as the newest of its key. After one that `is_open`, all are until the transaction ends.
+    pub(crate) fn insert(
+        &mut self,
+        hash: u32,
+        handle: RecordHandle,
+        is_open: bool,
+        batches: &Batches,
+    ) {
         self.sorted.clear();
         if self.links.len() == self.buckets.len() {
             self.resize(MIN_INDEX_BUCKETS.max(2 * self.buckets.len()));
         }
-        self.links.push_back(Link { handle, hash: self.hash(key), previous: 0 });
+        self.links.push_back(Link { handle, hash, previous: 0 });
         self.chain(self.links.len() - 1);
-        self.open += 1;
+        self.open += usize::from(is_open);
         if let Some(ordered) = &mut self.ordered {
-            ordered.insert(key, handle, self.links[self.links.len() - self.open].handle);
+            let first_open = self.links.get(self.links.len() - self.open);
+            ordered.insert(batches.key(handle), handle, first_open.map(|link| link.handle));
         }
+    }
+
+    /// The records of the open transaction, oldest first.
+    pub(crate) fn open_handles(&self) -> impl Iterator<Item = RecordHandle> {
+        self.links.range(self.links.len() - self.open..).map(|link| link.handle)
     }
 
     /// Makes the link at `position` the newest of its bucket.
@@ -162,15 +180,11 @@ impl Index {
 
     /// Each link in the bucket of `hash`, newest first, unless none has that hash.
     fn walk(&self, hash: u32) -> impl Iterator<Item = &Link> {
-        let passes = |bucket: &&Bucket| bucket.hashes & filter_bits(hash) == filter_bits(hash);
-        let mut next = self.bucket(hash).filter(passes).map(|bucket| bucket.newest);
-        let mut end = self.links.len();
-        std::iter::from_fn(move || {
-            end =
-                Some(next?.wrapping_sub(self.first) as usize).filter(|&position| position < end)?;
-            next = Some(self.links[end].previous);
-            Some(&self.links[end])
-        })
+        let earlier = |&position: &usize| {
+            let previous = self.links[position].previous.wrapping_sub(self.first) as usize;
+            (previous < position).then_some(previous)
+        };
+        std::iter::successors(self.newest(hash), earlier).map(|position| &self.links[position])
     }
 
     /// Applies `search` to the records with this `hash`, newest first. `None` if their chain is long,
@@ -195,9 +209,9 @@ impl Index {
         (steps <= most).then_some(found)
     }
 
-    pub(crate) fn get(&mut self, key: &[u8], batches: &Batches) -> Option<RecordHandle> {
+    pub(crate) fn get(&mut self, key: &[u8], hash: u32, batches: &Batches) -> Option<RecordHandle> {
         let is_same = |handle: &RecordHandle| batches.key(*handle) == key;
-        self.search(self.hash(key), |mut handles| (&mut handles).find(is_same))
+        self.search(hash, |mut handles| (&mut handles).find(is_same))
             .unwrap_or_else(|| self.ordered(batches).get(key).copied())
     }
 
@@ -206,11 +220,11 @@ impl Index {
     pub(crate) fn range<'a, W: Fn(&RecordHandle) -> bool + Copy>(
         &'a mut self,
         RangeRef { keys, direction, limit }: RangeRef<'_>,
+        prefix: Option<u32>,
         batches: &Batches,
         wanted: W,
     ) -> impl Iterator<Item = RecordHandle> + use<'a, W> {
-        let hash = self.prefix.of_range(keys).map(|prefix| self.hash(prefix));
-        let chained = hash.and_then(|hash| self.chained(hash, keys, direction, batches, wanted));
+        let chained = prefix.and_then(|hash| self.chained(hash, keys, direction, batches, wanted));
         let mut handles = match chained {
             Some(handles) => Either::Left(handles.into_iter()),
             None => {
@@ -260,7 +274,11 @@ impl Index {
             let handles = self.links.range(..settled).map(keyed).collect();
             let mut ordered = Ordered { handles, ..Ordered::default() };
             for link in self.links.range(settled..) {
-                ordered.insert(batches.key(link.handle), link.handle, self.links[settled].handle);
+                ordered.insert(
+                    batches.key(link.handle),
+                    link.handle,
+                    Some(self.links[settled].handle),
+                );
             }
             ordered.into()
         });
@@ -325,10 +343,12 @@ impl Index {
 }
 
 impl Ordered {
-    /// For a record of the transaction that begins with `first`.
-    fn insert(&mut self, key: &[u8], handle: RecordHandle, first: RecordHandle) {
+    /// The open transaction begins with `first_open`.
+    fn insert(&mut self, key: &[u8], handle: RecordHandle, first_open: Option<RecordHandle>) {
         let hidden = self.handles.insert(Key::from_slice(key), handle);
-        self.hidden.extend(hidden.filter(|hidden| hidden.is_before(first.batch())));
+        let is_settled =
+            |it: &RecordHandle| first_open.is_some_and(|open| it.is_before(open.batch()));
+        self.hidden.extend(hidden.filter(is_settled));
     }
 }
 

@@ -5,7 +5,7 @@
 //! for the primary. When they are below the floor they leave both.
 //!
 //! A write is only appended at first. It reaches the index, the cache and the filter at the next read, or once
-//! there are several, so that their cache misses overlap.
+//! there are many, so that `staging` can overlap their cache misses.
 //!
 //! A read of known ranges needs nothing else. Any other lays the overlay over a node's answer, or over
 //! nothing if the `file_bounds` show that a node would have no rows. The `key_filter` shows that for most absent keys.
@@ -15,6 +15,7 @@ mod index;
 mod key_filter;
 mod overlay;
 mod pending_snapshots;
+mod staging;
 mod tail;
 #[cfg(test)]
 mod tests;
@@ -22,7 +23,6 @@ mod tests;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use tidemark_env::Prefetches;
 use tidemark_protocol::{
     Direction, Invalid, Offset, Prefix, QueryRef, RangeRef, Record, Records, ResultRef, Settings,
     TARGET_MESSAGE_BYTES, Timestamp, lay_over, wire,
@@ -33,13 +33,15 @@ use self::key_filter::KeyFilter;
 pub(crate) use self::key_filter::LoadStep;
 use self::overlay::Overlay;
 pub(crate) use self::pending_snapshots::PendingSnapshots;
+pub(crate) use self::staging::{Staged, stage, stage_answers};
 pub use self::tail::Offsets;
 use self::tail::Tail;
 pub(crate) use self::tail::{Action, Outgoing};
 use crate::cache::{
-    Budget, Cause, Expiry, InlineRange, Key, Learned, Miss, SequenceDetector, Step, StoreCache,
+    Budget, Cause, Expiry, Hashes, InlineRange, KeyHasher, Learned, Miss, SequenceDetector,
+    StoreCache,
 };
-use crate::constants::{MAX_KEPT_BUFFER_BYTES, MAX_QUICK_ROWS, STAGED_KEYS, STAGED_STORES};
+use crate::constants::MAX_QUICK_ROWS;
 use crate::rows::{RowCount, RowSink, USUAL_ROWS};
 use crate::{Error, Rows};
 
@@ -48,14 +50,28 @@ pub(crate) struct Partition {
     pub(crate) tail: Tail,
     pub(crate) sequence: SequenceDetector,
     pub(crate) filter: KeyFilter,
-    cache: StoreCache,
+    pub(crate) cache: StoreCache,
     /// At the floor or above.
     file_bounds: Option<FileBounds>,
     settings: Settings,
     /// The store has declared no prefix, and has yet to write enough for a guess.
     needs_prefix: bool,
-    /// For each indexed record of the open transaction, whether the cache knew its key to be absent.
-    were_absent: Vec<bool>,
+}
+
+/// A query with its hashes. It is good only until the next write or commit.
+#[derive(Clone, Copy)]
+pub(crate) struct Lookup<'a> {
+    pub(crate) query: QueryRef<'a>,
+    /// A range has only that of its prefix.
+    hashes: Hashes,
+    /// What the filter says of a get, if it has been asked ahead.
+    is_filtered: Option<bool>,
+}
+
+impl Lookup<'_> {
+    fn key_hash(&self) -> Option<u32> {
+        matches!(self.query, QueryRef::Get(..)).then_some(self.hashes.key)
+    }
 }
 
 impl Partition {
@@ -68,150 +84,110 @@ impl Partition {
         seed: u64,
     ) -> Self {
         Self {
-            overlay: Overlay::new(settings, time, seed),
+            overlay: Overlay::new(time),
             tail: Tail::new(durable),
             sequence: SequenceDetector::default(),
             filter: KeyFilter::new(budget.clone()),
-            cache: StoreCache::new(budget, settings.prefix, durable == Offset::ZERO, seed),
+            cache: StoreCache::new(
+                budget,
+                KeyHasher::new(settings.prefix, seed),
+                durable == Offset::ZERO,
+            ),
             file_bounds: None,
             settings,
             needs_prefix: settings.prefix == Prefix::NONE,
-            were_absent: Vec::new(),
         }
     }
 
     /// Adds a record to the open transaction, and gives the size of the batch that it joined.
     pub(crate) fn write(&mut self, record: Record<'_>) -> Result<usize, Invalid> {
-        let batch_bytes = self.overlay.write(record)?;
-        if self.overlay.unindexed_len() == STAGED_KEYS {
+        let hashes = self.cache.hasher().of_key(record.key);
+        let batch_bytes = self.overlay.write(record, hashes, self.filter.hash_to_add(record))?;
+        if self.overlay.has_many_unindexed() {
             self.index_writes();
         }
         Ok(batch_bytes)
     }
 
-    /// Closes the batch that is growing, if there is one, so that it can go to the log.
-    pub(crate) fn seal(&mut self) -> Option<Records> {
-        self.index_writes();
-        self.overlay.seal()
-    }
-
     /// Puts the open transaction, all sealed, beyond the reach of an abort.
     pub(crate) fn settle(&mut self) {
         self.overlay.settle();
-        self.were_absent.clear();
-        self.were_absent.shrink_to(MAX_KEPT_BUFFER_BYTES);
-        if self.needs_prefix
-            && let Some(prefix) = self.overlay.guess_prefix()
-        {
+        if !self.needs_prefix {
+            return;
+        }
+        self.index_writes();
+        if let Some(prefix) = self.overlay.index.guess_prefix(&self.overlay.batches) {
             self.needs_prefix = false;
             self.cache.set_prefix(prefix);
+            self.overlay.index.rehash(self.cache.hasher(), &self.overlay.batches);
         }
     }
 
     /// Discards the open transaction. Rows that it added are deleted, which leaves their ranges whole.
     /// What other keys were before is not kept, so they are read again.
     pub(crate) fn abort(&mut self) {
-        self.seal();
-        let expiry = self.expiry();
-        self.overlay.abort(|mut keys| {
-            assert_eq!(keys.len(), self.were_absent.len(), "each write was applied to the cache");
-            let mut were_absent = self.were_absent.drain(..);
-            for key in keys.extract_if(.., |_| were_absent.next() == Some(true)) {
-                self.cache.write(Record { key, value: None, timestamp: Timestamp::ZERO }, expiry);
+        self.overlay.seal();
+        self.index_writes();
+        let (expiry, mut changed) = (self.expiry(), Vec::new());
+        for (key, was_absent) in self.overlay.open_keys() {
+            if was_absent {
+                let delete = Record { key, value: None, timestamp: Timestamp::ZERO };
+                self.cache.write(delete, self.cache.hasher().of_key(key), expiry);
+            } else {
+                changed.push(key);
             }
-            self.cache.forget(&mut keys);
-        });
+        }
+        self.cache.forget(&mut changed);
+        self.overlay.abort();
     }
 
-    /// Applies the latest writes to the overlay's index and to the cache. Every read begins with this.
+    /// Applies the latest writes to the overlay's index, the cache and the filter. Every read begins with this.
     #[inline]
     fn index_writes(&mut self) {
-        if self.overlay.unindexed_len() > 0 {
+        if !self.overlay.unindexed.is_empty() {
             self.index_some_writes();
         }
     }
 
     fn index_some_writes(&mut self) {
-        if self.overlay.unindexed_len() > 1 {
-            Self::prepare(std::slice::from_mut(self), std::iter::empty());
+        if self.overlay.unindexed.len() > 1 {
+            staging::prefetch_written_buckets(self);
+            staging::prefetch_written_entries(self);
         }
+        self.add_writes_to_filter();
         self.apply_writes();
+    }
+
+    fn add_writes_to_filter(&mut self) {
+        self.overlay.unindexed.iter().for_each(|record| self.filter.add(record.filter_hash));
     }
 
     fn apply_writes(&mut self) {
         let expiry = self.expiry();
-        self.overlay.index_writes(|row| {
-            self.filter.note_write(row);
-            self.were_absent.push(self.cache.write(row, expiry));
+        self.overlay.index_writes(|it, batches| {
+            self.cache.may_know(it.hashes)
+                && self.cache.write(batches.row(it.handle), it.hashes, expiry)
         });
     }
 
-    /// Prefetches what the latest writes and `queries` will touch, in all `partitions` together.
-    pub(crate) fn prepare<'a>(
-        partitions: &mut [Self],
-        queries: impl Iterator<Item = QueryRef<'a>>,
-    ) {
-        let hints = &mut Prefetches::default();
-        hints.add(&partitions[..partitions.len().min(STAGED_STORES)]);
-        hints.issue();
-        for partition in partitions.iter().take(STAGED_STORES) {
-            partition.cache.prefetch_index(hints);
-            partition.overlay.prefetch_unindexed(hints);
-        }
-        hints.issue();
-        let caches: SmallVec<[_; 8]> = partitions.iter().map(|it| it.cache.index()).collect();
-        let mut probes = SmallVec::<[_; 2 * STAGED_KEYS]>::new();
-        let mut add = |store: usize, key: &[u8], is_row, is_read, hints: &mut _| {
-            partitions[store].overlay.prefetch(key, hints);
-            probes.push((store, caches[store].hashes(key, is_row), is_read));
-        };
-        for (store, partition) in partitions.iter().enumerate() {
-            for row in partition.overlay.unindexed() {
-                add(store, row.key, true, false, hints);
-                partition.filter.prefetch_written(row.key, hints);
-            }
-        }
-        let mut gets = SmallVec::<[_; STAGED_KEYS]>::new();
-        for query in queries {
-            let is_get = matches!(query, QueryRef::Get(..));
-            add(query.store(), query.key(), is_get, true, hints);
-            gets.extend(is_get.then(|| (&partitions[query.store()], query.key())));
-        }
-        gets.retain(|(partition, _)| partition.filter.prefetch_files(hints));
-        for step in Step::ALL {
-            for &(store, hashes, is_read) in &probes {
-                caches[store].prefetch(hashes, step, is_read, hints);
-            }
-            hints.issue();
-        }
-        gets.into_iter().for_each(|(it, key)| it.filter.prefetch(key, it.expiry(), hints));
-        hints.issue();
-        drop(caches);
-        partitions.iter_mut().for_each(Self::apply_writes);
-    }
-
-    /// Prefetches where the writes will go that are likely to follow a node's answers.
-    pub(crate) fn prepare_for_writes(partitions: &[Self]) {
-        let hints = &mut Prefetches::default();
-        let partitions = &partitions[..partitions.len().min(STAGED_STORES)];
-        hints.add(partitions);
-        hints.issue();
-        for partition in partitions {
-            partition.cache.prefetch_index(hints);
-            partition.overlay.prefetch_end(hints);
-        }
-        hints.issue();
+    /// Forgets `records` or more of those below the floor, and says whether any are left.
+    pub(crate) fn trim(&mut self, records: usize) -> bool {
+        self.index_writes();
+        self.overlay.trim(records)
     }
 
     /// Takes in the committed records up to `end`, read back from the log.
     pub(crate) fn replay(&mut self, end: Offset, records: Records) -> Result<(), Error> {
         let batches = in_messages(records);
         self.tail.replay(end, batches.clone())?;
+        self.index_writes();
         for batch in &batches {
             let expiry = self.expiry();
             self.overlay.replay(batch, |row| {
-                self.filter.note_write(row);
-                self.cache.write(row, expiry);
+                let hashes = self.cache.hasher().of_key(row.key);
+                self.filter.add(self.filter.hash_to_add(row));
+                self.cache.write(row, hashes, expiry);
+                hashes
             });
         }
         Ok(())
@@ -222,7 +198,7 @@ impl Partition {
         self.tail.replay(end, in_messages(records))
     }
 
-    /// Takes in the primary's report, and says whether that leaves more to [`Overlay::trim`].
+    /// Takes in the primary's report, and says whether that leaves more to [`Partition::trim`].
     /// Records below the floor do no harm meanwhile: the overlay has each key's newest.
     pub(crate) fn progress(&mut self, progress: &wire::Progress) -> Result<bool, Error> {
         let count = self.tail.progress(progress)?;
@@ -263,65 +239,101 @@ impl Partition {
         Expiry { settings: self.settings, now, settled }
     }
 
-    /// Says whether the key's value or its absence is known, and adds the value to `rows`.
-    pub(crate) fn get(&mut self, key: &[u8], rows: &mut impl RowSink) -> bool {
-        self.index_writes();
-        let expiry = self.expiry();
-        let mut found = |row: Record<'_>| expiry.add_if_live(Record { key: &[], ..row }, rows);
-        self.cache.get(key, &mut found)
-            || self.overlay.get(key).inspect(|&row| self.cache.learn_row(row)).map(found).is_some()
-            || self.file_bounds.as_ref().is_some_and(|bounds| bounds.exclude(key, expiry))
-            || self.filter.excludes(key, expiry)
+    #[inline]
+    pub(crate) fn lookup<'a>(&self, query: QueryRef<'a>) -> Lookup<'a> {
+        let hashes = match query {
+            QueryRef::Get(_, key) => self.cache.hasher().of_key(key),
+            QueryRef::Range(_, it) => {
+                Hashes { key: 0, prefix: self.cache.hasher().of_range(it.keys) }
+            }
+        };
+        Lookup { query, hashes, is_filtered: None }
     }
 
-    /// Whether the overlay has a record of `key`.
-    pub(crate) fn has_written(&mut self, key: &[u8]) -> bool {
-        self.index_writes();
-        self.overlay.get(key).is_some()
-    }
-
-    /// Adds to `rows` the first rows of `range`, as far as that needs no node. Gives what is left.
-    pub(crate) fn read(&mut self, range: RangeRef<'_>, rows: &mut Rows) -> Option<Miss> {
-        let miss = self.read_known(range, rows)?;
-        let rest = miss.rest.as_ref();
-        let Some(part) = self.part_in_overlay(rest) else { return Some(miss) };
+    /// Adds to `rows` a get's value or a range's first rows, as far as that needs no node. Gives what is left.
+    #[inline]
+    pub(crate) fn read(&mut self, lookup: &Lookup<'_>, rows: &mut Rows) -> Option<Miss> {
+        let miss = self.read_known(lookup, rows)?;
+        let QueryRef::Range(_, range) = lookup.query else { return Some(miss) };
+        let rest = miss.rest(range);
+        let Some(part) = self.part_in_overlay(rest, lookup.hashes.prefix) else {
+            return Some(miss);
+        };
         let nothing = ResultRef { query: 0, rows: &[], more: false };
         self.take_page(part.as_ref(), nothing, Some(Cause::Overlay), Some((rest, rows)));
-        if let Some(beyond) = miss.beyond.filter(|it| self.is_in_no_file(it.as_ref())) {
+        if let Some(beyond) =
+            miss.beyond.as_deref().filter(|it| self.is_in_no_file(InlineRange::as_ref(it)))
+        {
             self.take_page(beyond.as_ref(), nothing, Some(Cause::Beyond), None);
         }
         None
     }
 
     /// What [`Partition::read`] would leave now.
-    pub(crate) fn miss(&mut self, range: RangeRef<'_>) -> Option<Miss> {
-        let miss = self.read_known(range, &mut RowCount::default())?;
-        self.part_in_overlay(miss.rest.as_ref()).is_none().then_some(miss)
+    pub(crate) fn miss(&mut self, lookup: &Lookup<'_>) -> Option<Miss> {
+        let miss = self.read_known(lookup, &mut RowCount::default())?;
+        let QueryRef::Range(_, range) = lookup.query else { return Some(miss) };
+        self.part_in_overlay(miss.rest(range), lookup.hashes.prefix).is_none().then_some(miss)
     }
 
-    fn read_known(&mut self, range: RangeRef<'_>, rows: &mut impl RowSink) -> Option<Miss> {
+    #[inline]
+    fn read_known(&mut self, lookup: &Lookup<'_>, rows: &mut impl RowSink) -> Option<Miss> {
         self.index_writes();
-        if range.is_empty() { None } else { self.cache.read(range, self.expiry(), rows) }
+        match lookup.query {
+            QueryRef::Get(_, key) => (!self.get(key, lookup, rows)).then(Miss::default),
+            QueryRef::Range(_, range) if range.is_empty() => None,
+            QueryRef::Range(_, range) => {
+                self.cache.read(range, lookup.hashes.prefix, self.expiry(), rows)
+            }
+        }
     }
 
-    fn first_in_no_file(&self, range: RangeRef<'_>) -> Option<Key> {
-        self.file_bounds.as_ref()?.first_excluded(range.keys, self.expiry())
+    /// Says whether the key's value or its absence is known.
+    fn get(&mut self, key: &[u8], lookup: &Lookup<'_>, rows: &mut impl RowSink) -> bool {
+        let expiry = self.expiry();
+        if self.cache.get(key, lookup.hashes, expiry, rows) {
+            return true;
+        }
+        if let Some(row) = self.overlay.get(key, lookup.hashes) {
+            self.cache.learn_row(row, lookup.hashes.key);
+            expiry.add_if_live(Record { key: &[], ..row }, rows);
+            return true;
+        }
+        if self.file_bounds.as_ref().is_some_and(|bounds| bounds.exclude(key, None, expiry)) {
+            return true;
+        }
+        let is_filtered = lookup.is_filtered.or_else(|| self.filter.probe(key, expiry));
+        is_filtered.inspect(|&it| self.filter.note_probe(it, expiry)) == Some(true)
     }
 
-    fn is_in_no_file(&self, range: RangeRef<'_>) -> bool {
-        self.first_in_no_file(range).is_some_and(|first| *first == *range.keys.start)
+    /// Whether the overlay has a record of `key`.
+    pub(crate) fn has_written(&mut self, key: &[u8]) -> bool {
+        self.index_writes();
+        self.overlay.get(key, self.cache.hasher().of_key(key)).is_some()
+    }
+
+    fn is_in_no_file(&self, RangeRef { keys, .. }: RangeRef<'_>) -> bool {
+        self.file_bounds
+            .as_ref()
+            .is_some_and(|it| it.exclude(keys.start, Some(keys), self.expiry()))
     }
 
     /// The part of `range` that no file has, if its whole answer lies there.
-    fn part_in_overlay(&mut self, range: RangeRef<'_>) -> Option<InlineRange> {
-        let part = InlineRange { start: self.first_in_no_file(range)?, ..range.into() };
-        let expiry = self.expiry();
-        let mut fills_limit = || {
-            let rows = self.overlay.range(part.as_ref(), self.settings);
-            rows.filter(|row| expiry.is_live(row)).nth(range.limit - 1).is_some()
-        };
+    fn part_in_overlay(&mut self, range: RangeRef<'_>, prefix: Option<u32>) -> Option<InlineRange> {
+        if self.is_in_no_file(range) {
+            return Some(range.into());
+        }
         let may_stop_early = range.direction == Direction::Reverse && range.limit <= MAX_QUICK_ROWS;
-        (*part.start == *range.keys.start || may_stop_early && fills_limit()).then_some(part)
+        if !may_stop_early || prefix.is_some_and(|it| self.overlay.index.has_fewer(it, range.limit))
+        {
+            return None;
+        }
+        let expiry = self.expiry();
+        let start = self.file_bounds.as_ref()?.first_excluded(range.keys, expiry)?;
+        let part = InlineRange { start, ..range.into() };
+        let prefix = self.cache.hasher().of_range(part.as_ref().keys);
+        let rows = self.overlay.range(part.as_ref(), prefix, self.settings);
+        rows.filter(|row| expiry.is_live(row)).nth(range.limit - 1).is_some().then_some(part)
     }
 
     /// Takes the `result`, at the floor or above, of a key that the overlay does not hold. The cache
@@ -338,7 +350,7 @@ impl Partition {
         let row = result.records().next().unwrap_or(absent);
         if is_offered {
             self.filter.note_answer(row.value.is_none());
-            self.cache.learn_row(Record { key, ..row });
+            self.cache.learn_row(Record { key, ..row }, self.cache.hasher().of_key(key).key);
         }
         if let Some(rows) = rows {
             self.expiry().add_if_live(Record { key: &[], ..row }, rows);
@@ -348,37 +360,44 @@ impl Partition {
     /// Lays the overlay over the first `page` of `asked`, read at the floor or above, and offers the
     /// result to the cache if there is a `cause`. `read` is a read that starts where `asked` does,
     /// with its rows so far. Gives what is left of that.
-    pub(crate) fn take_page(
-        &mut self,
+    pub(crate) fn take_page<'a>(
+        &'a mut self,
         asked: RangeRef<'_>,
-        page: ResultRef<'_>,
+        page: ResultRef<'a>,
         cause: Option<Cause>,
         read: Option<(RangeRef<'_>, &mut Rows)>,
     ) -> Option<InlineRange> {
         self.index_writes();
         let expiry = self.expiry();
         let (mut rows, mut live_rows, mut dead_rows) = (SmallVec::<[_; USUAL_ROWS]>::new(), 0, 0);
-        let mut last = None;
-        for row in lay_over(
-            self.overlay.range(asked, self.settings),
-            page.records(),
-            page.more,
-            asked.direction,
-        ) {
+        let (mut last, prefix) = (None, self.cache.hasher().of_range(asked.keys));
+        let wants_more = |row: Record<'a>| {
             last = Some(row.key);
             if expiry.is_dead(&row) {
                 dead_rows += 1;
-                continue;
+            } else {
+                rows.push(row);
+                live_rows += usize::from(expiry.is_live(&row));
             }
-            rows.push(row);
-            live_rows += usize::from(expiry.is_live(&row));
-            if live_rows == asked.limit {
-                break;
-            }
+            live_rows < asked.limit
+        };
+        if self.overlay.may_have(prefix) {
+            let newer = self.overlay.range(asked, prefix, self.settings);
+            lay_over(newer, page.records(), page.more, asked.direction).all(wants_more);
+        } else {
+            page.records().all(wants_more);
         }
         let edge = last.filter(|_| page.more || live_rows == asked.limit);
         if let Some(cause) = cause {
-            self.cache.learn_range(Learned { asked, cause, rows: &rows, edge, page, dead_rows });
+            self.cache.learn_range(Learned {
+                asked,
+                prefix,
+                cause,
+                rows: &rows,
+                edge,
+                page,
+                dead_rows,
+            });
         }
         let (range, answer) = read?;
         let live = rows.iter().filter(|row| expiry.is_live(row));

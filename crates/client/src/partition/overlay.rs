@@ -3,13 +3,17 @@
 
 use std::collections::VecDeque;
 
-use tidemark_env::{Prefetches, prefetch};
-use tidemark_protocol::{
-    Invalid, Prefix, RangeRef, Record, Records, RecordsBuilder, Settings, Timestamp,
-};
+use tidemark_env::{prefetch, prefetch_bytes};
+use tidemark_protocol::{Invalid, RangeRef, Record, Records, RecordsBuilder, Settings, Timestamp};
 
 use super::index::Index;
-use crate::constants::{MAX_TRIM_STEPS, WARMED_BATCH_BYTES, WARMED_RECORD_BYTES};
+use crate::cache::Hashes;
+use crate::constants::{
+    MAX_TRIM_STEPS, MAX_UNINDEXED_BYTES, MAX_UNINDEXED_RECORDS, WARMED_BATCH_BYTES,
+};
+
+/// In a position: the cache knew that the key had no row before this record.
+const WAS_ABSENT: u32 = 1 << 31;
 
 /// Where a record lies, and when it was written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,8 +26,8 @@ pub(crate) struct RecordHandle {
 
 impl RecordHandle {
     fn new(batch: u32, position: usize, written: Timestamp) -> Self {
-        let position = position.try_into().expect("a batch is a few megabytes at most");
-        Self { batch, position, written }
+        assert!(position < WAS_ABSENT as usize, "a batch is a few megabytes at most");
+        Self { batch, position: position as u32, written }
     }
 
     pub(crate) fn batch(self) -> u32 {
@@ -55,7 +59,7 @@ impl Batches {
         } else {
             self.sealed[handle.batch.wrapping_sub(self.first) as usize].bytes()
         };
-        &batch[handle.position as usize..]
+        &batch[(handle.position & !WAS_ABSENT) as usize..]
     }
 
     /// The record, with the stream time at which it was written for its timestamp.
@@ -74,11 +78,22 @@ impl Batches {
     }
 }
 
+/// A record that is not in the index yet, with all that it takes to prefetch for it.
+#[derive(Clone, Copy)]
+pub(super) struct Unindexed {
+    pub(super) handle: RecordHandle,
+    pub(super) hashes: Hashes,
+    /// What to add to the store's filter.
+    pub(super) filter_hash: Option<u64>,
+    pub(super) size_bytes: u32,
+}
+
 pub(crate) struct Overlay {
-    batches: Batches,
-    index: Index,
-    /// The last records of the growing batch, which are not in the index yet.
-    unindexed: Vec<RecordHandle>,
+    pub(super) batches: Batches,
+    pub(super) index: Index,
+    /// The last records.
+    pub(super) unindexed: Vec<Unindexed>,
+    unindexed_bytes: usize,
     /// Stream time, the open transaction included.
     time: Timestamp,
     /// What an abort goes back to.
@@ -103,14 +118,15 @@ struct Undo {
 }
 
 impl Overlay {
-    pub(crate) fn new(settings: Settings, time: Timestamp, seed: u64) -> Self {
+    pub(crate) fn new(time: Timestamp) -> Self {
         // The numbers wrap around early on, so that the tests see it happen.
         let batches = Batches { first: u32::MAX - 2, ..Batches::default() };
         let undo = Undo { batch: batches.first, time };
         Self {
             batches,
-            index: Index::new(settings.prefix, seed),
+            index: Index::new(),
             unindexed: Vec::new(),
+            unindexed_bytes: 0,
             time,
             undo,
             usual_bytes: 0,
@@ -130,32 +146,40 @@ impl Overlay {
     }
 
     /// Adds a record to the open transaction, and gives the size of the batch that it joined.
-    pub(crate) fn write(&mut self, record: Record<'_>) -> Result<usize, Invalid> {
+    pub(super) fn write(
+        &mut self,
+        record: Record<'_>,
+        hashes: Hashes,
+        filter_hash: Option<u64>,
+    ) -> Result<usize, Invalid> {
         if self.batches.growing.len_bytes() == 0 {
             self.batches.growing = RecordsBuilder::with_capacity(self.usual_bytes * 5 / 4);
         }
         let position = self.batches.growing.push(record)?;
         self.time = self.time.max(record.timestamp);
-        self.unindexed.push(RecordHandle::new(self.batches.growing_number(), position, self.time));
+        let handle = RecordHandle::new(self.batches.growing_number(), position, self.time);
+        let size_bytes = record.size_bytes() as u32;
+        self.unindexed.push(Unindexed { handle, hashes, filter_hash, size_bytes });
+        self.unindexed_bytes += record.size_bytes();
+        self.prefetch_end();
         Ok(self.batches.growing.len_bytes())
     }
 
-    pub(crate) fn unindexed_len(&self) -> usize {
-        self.unindexed.len()
+    pub(super) fn has_many_unindexed(&self) -> bool {
+        self.unindexed.len() >= MAX_UNINDEXED_RECORDS || self.unindexed_bytes >= MAX_UNINDEXED_BYTES
     }
 
-    pub(crate) fn unindexed(&self) -> impl Iterator<Item = Record<'_>> {
-        self.unindexed.iter().map(|&handle| self.batches.row(handle))
-    }
-
-    /// Adds the latest writes to the index, which all but another write needs first. `written` sees
-    /// each.
-    pub(crate) fn index_writes(&mut self, mut written: impl FnMut(Record<'_>)) {
-        for handle in self.unindexed.drain(..) {
-            let row = self.batches.row(handle);
-            self.index.insert(row.key, handle);
-            written(row);
+    /// Adds the latest writes to the index, which a read, an abort and a trim need first. `written` sees
+    /// each, and says whether its key was known to be absent.
+    pub(super) fn index_writes(&mut self, mut written: impl FnMut(&Unindexed, &Batches) -> bool) {
+        for record in &self.unindexed {
+            let mut handle = record.handle;
+            handle.position |= if written(record, &self.batches) { WAS_ABSENT } else { 0 };
+            let is_open = !handle.is_before(self.undo.batch);
+            self.index.insert(record.hashes.chain(), handle, is_open, &self.batches);
         }
+        self.unindexed.clear();
+        self.unindexed_bytes = 0;
     }
 
     /// With [`Overlay::unsealed`], these are all its records.
@@ -168,46 +192,35 @@ impl Overlay {
         self.batches.growing.iter()
     }
 
-    /// See [`Index::guess_prefix`].
-    pub(super) fn guess_prefix(&mut self) -> Option<Prefix> {
-        self.index.guess_prefix(&self.batches)
+    /// Prefetches where the next write will go.
+    pub(super) fn prefetch_end(&self) {
+        prefetch_bytes(self.batches.growing.bytes().as_ptr_range().end, WARMED_BATCH_BYTES);
+        prefetch_bytes(self.unindexed.as_ptr_range().end.cast(), size_of::<Unindexed>());
     }
 
-    /// Prefetches the bucket of `key`.
-    pub(crate) fn prefetch(&self, key: &[u8], hints: &mut Prefetches) {
-        self.index.prefetch(self.index.hash(key), hints);
-    }
-
-    /// Prefetches where the next writes will go.
-    pub(crate) fn prefetch_end(&self, hints: &mut Prefetches) {
-        let end = self.batches.growing.bytes().as_ptr_range().end;
-        hints.add_bytes(end, WARMED_BATCH_BYTES);
-    }
-
-    /// Prefetches the latest writes, and where the index will link them.
-    pub(crate) fn prefetch_unindexed(&self, hints: &mut Prefetches) {
-        for &handle in &self.unindexed {
-            hints.add_bytes(self.batches.packed(handle).as_ptr(), WARMED_RECORD_BYTES);
-        }
-        self.index.prefetch_end(hints);
-    }
-
-    /// Adds a batch from the log, while no transaction is open. `written` sees each of its rows.
-    pub(crate) fn replay(&mut self, records: &Records, mut written: impl FnMut(Record<'_>)) {
+    /// Adds a batch from the log, while no transaction is open. `written` sees each of its rows, and hashes its key.
+    pub(super) fn replay(
+        &mut self,
+        records: &Records,
+        mut written: impl FnMut(Record<'_>) -> Hashes,
+    ) {
         let batch = self.batches.growing_number();
         self.batches.sealed.push_back(records.clone());
         for (position, record) in records.positioned() {
             self.time = self.time.max(record.timestamp);
-            let handle = RecordHandle::new(batch, position, self.time);
-            self.index.insert(record.key, handle);
-            written(Record { timestamp: self.time, ..record });
+            let hash = written(Record { timestamp: self.time, ..record }).chain();
+            self.index.insert(
+                hash,
+                RecordHandle::new(batch, position, self.time),
+                false,
+                &self.batches,
+            );
         }
         self.settle();
     }
 
     /// Closes the batch that is growing, if there is one, so that it can go to the log.
-    pub(super) fn seal(&mut self) -> Option<Records> {
-        assert!(self.unindexed.is_empty(), "writes are indexed before their batch is sealed");
+    pub(crate) fn seal(&mut self) -> Option<Records> {
         if self.batches.growing.len_bytes() == 0 {
             return None;
         }
@@ -225,19 +238,29 @@ impl Overlay {
         self.index.settle();
     }
 
-    /// Forgets the open transaction, all sealed. `undone` sees each key that it wrote.
-    pub(super) fn abort(&mut self, undone: impl FnOnce(Vec<&[u8]>)) {
-        let settled = self.undo.batch.wrapping_sub(self.batches.first) as usize;
-        let records = self.batches.sealed.range(settled..).flat_map(Records::iter);
+    /// The keys that the open transaction has written, each with whether it was known to be absent.
+    pub(super) fn open_keys(&self) -> impl Iterator<Item = (&[u8], bool)> {
+        self.index.open_handles().map(|it| (self.batches.key(it), it.position & WAS_ABSENT != 0))
+    }
+
+    /// Forgets the open transaction, all sealed and indexed.
+    pub(super) fn abort(&mut self) {
         self.index.abort(&self.batches);
-        undone(records.map(|record| record.key).collect());
-        self.batches.sealed.truncate(settled);
+        self.batches.sealed.truncate(self.undo.batch.wrapping_sub(self.batches.first) as usize);
         self.time = self.undo.time;
     }
 
     /// The newest record of `key`.
-    pub(super) fn get(&mut self, key: &[u8]) -> Option<Record<'_>> {
-        Some(self.batches.row(self.index.get(key, &self.batches)?))
+    #[inline]
+    pub(super) fn get(&mut self, key: &[u8], hashes: Hashes) -> Option<Record<'_>> {
+        let hash = Some(hashes.chain()).filter(|&hash| self.index.may_have(hash))?;
+        Some(self.batches.row(self.index.get(key, hash, &self.batches)?))
+    }
+
+    /// False if it has no record with this hash of a `prefix`.
+    #[inline]
+    pub(super) fn may_have(&self, prefix: Option<u32>) -> bool {
+        prefix.is_none_or(|prefix| self.index.may_have(prefix))
     }
 
     /// The newest record of each key of `range`, which is not empty, whatever its limit. Those that
@@ -245,11 +268,12 @@ impl Overlay {
     pub(super) fn range<'a>(
         &'a mut self,
         range: RangeRef<'_>,
+        prefix: Option<u32>,
         settings: Settings,
     ) -> impl Iterator<Item = Record<'a>> + use<'a> {
         let (batches, settled) = (&self.batches, self.undo.time);
         let is_unexpired = move |handle: &RecordHandle| !settings.expired(handle.written, settled);
-        self.index.range(range, batches, is_unexpired).map(|handle| batches.row(handle))
+        self.index.range(range, prefix, batches, is_unexpired).map(|handle| batches.row(handle))
     }
 
     /// The next `count` batches are below the floor.
@@ -258,7 +282,7 @@ impl Overlay {
     }
 
     /// Forgets `records` or more of those below the floor, and says whether any are left.
-    pub(crate) fn trim(&mut self, records: usize) -> bool {
+    pub(super) fn trim(&mut self, records: usize) -> bool {
         let trim = self.trim.take().unwrap_or_else(|| {
             let count = std::mem::take(&mut self.due);
             let records = self.batches.sealed.range(..count).map(Records::len).sum();

@@ -5,11 +5,13 @@ mod filter;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use parking_lot::{Mutex, MutexGuard};
 use proptest::prelude::*;
 use tidemark_protocol::{Direction, KeyRange, Page, Prefix};
 
 use super::tail::Action;
 use super::*;
+use crate::cache::Swept;
 use crate::{Answer, Query, Range, Row, Store};
 
 /// A store's rows at one point of its log.
@@ -75,9 +77,18 @@ fn result(page: &Page) -> ResultRef<'_> {
     ResultRef { query: 0, rows: page.rows.bytes(), more: page.more }
 }
 
+impl Swept for Mutex<Partition> {
+    fn sweep(&self, _: usize, wanted_bytes: usize) -> Option<bool> {
+        self.try_lock()?.cache.sweep(wanted_bytes)
+    }
+}
+
 /// A partition, with the log and the primary that it would have.
 struct Rig {
-    partition: Partition,
+    partition: Arc<Mutex<Partition>>,
+    budget: Arc<Budget>,
+    /// The last answer as it shares the cache's rows, and a copy.
+    held: (Rows, Rows),
     settings: Settings,
     now: Model,
     /// The state at each boundary between segments, from the floor on.
@@ -97,8 +108,13 @@ impl Rig {
 
     /// It has no rows at `offset`, but knows that only at 0.
     fn opened_at(offset: Offset, settings: Settings, budget: &Arc<Budget>) -> Self {
+        let partition = Partition::new(settings, offset, Timestamp::ZERO, budget.clone(), 1);
+        let partition = Arc::new(Mutex::new(partition));
+        budget.register(&(Arc::downgrade(&partition) as _), 1);
         Self {
-            partition: Partition::new(settings, offset, Timestamp::ZERO, budget.clone(), 1),
+            partition,
+            budget: budget.clone(),
+            held: Default::default(),
             settings,
             now: Model::default(),
             committed: vec![(offset, Model::default())],
@@ -110,6 +126,12 @@ impl Rig {
         }
     }
 
+    /// Evicts first, as its owner would have done when it was unlocked.
+    fn partition(&self) -> MutexGuard<'_, Partition> {
+        self.budget.evict();
+        self.partition.lock()
+    }
+
     /// Writes a value that was never written before, or a delete.
     fn write(&mut self, key: &[u8], is_put: bool, timestamp: u64) {
         self.writes += 1;
@@ -117,26 +139,26 @@ impl Rig {
         let value = self.writes.to_be_bytes().repeat(self.value_words[self.writes as usize % 3]);
         let record =
             Record { key, value: is_put.then_some(&value[..]), timestamp: Timestamp(timestamp) };
-        self.partition.write(record).unwrap();
+        self.partition().write(record).unwrap();
         self.now.apply(record);
     }
 
     fn seal(&mut self) {
-        self.unconfirmed.extend(self.partition.seal());
+        self.unconfirmed.extend(self.partition.lock().overlay.seal());
     }
 
     fn commit(&mut self) {
         self.seal();
-        self.partition.settle();
+        self.partition().settle();
         let records: usize = self.unconfirmed.iter().map(Records::len).sum();
-        let end = Offset(self.partition.tail.offsets().committed.0 + records as u64 + 1);
-        self.partition.tail.confirm(end, std::mem::take(&mut self.unconfirmed)).unwrap();
+        let end = Offset(self.partition().tail.offsets().committed.0 + records as u64 + 1);
+        self.partition.lock().tail.confirm(end, std::mem::take(&mut self.unconfirmed)).unwrap();
         self.committed.push((end, self.now.clone()));
-        self.partition.overlay.trim(1);
+        self.partition().trim(1);
     }
 
     fn abort(&mut self) {
-        self.partition.abort();
+        self.partition().abort();
         self.unconfirmed.clear();
         self.now = self.committed.last().unwrap().1.clone();
     }
@@ -144,15 +166,16 @@ impl Rig {
     /// Has all that is committed applied, and all but the last `spared` segments made durable.
     fn flush(&mut self, spared: usize) {
         self.flush_untrimmed(spared);
-        while self.partition.overlay.trim(usize::MAX) {}
+        while self.partition().trim(usize::MAX) {}
     }
 
     fn flush_untrimmed(&mut self, spared: usize) {
-        while let Action::Append(segment) = self.partition.tail.next() {
-            self.partition.tail.resume_from(segment.end).unwrap();
+        let next = || self.partition().tail.next();
+        while let Action::Append(segment) = next() {
+            self.partition().tail.resume_from(segment.end).unwrap();
         }
         self.committed.drain(..self.committed.len().saturating_sub(spared + 1));
-        let (applied, floor) = (self.partition.tail.offsets().applied.0, self.committed[0].0.0);
+        let (applied, floor) = (self.partition().tail.offsets().applied.0, self.committed[0].0.0);
         let (durable, rows) = &self.committed[self.writes as usize % self.committed.len()];
         let file_bounds = self.sends_bounds.then(|| rows.bounds(*durable, self.settings));
         let progress = wire::Progress {
@@ -164,12 +187,18 @@ impl Rig {
             placement_version: 0,
             file_bounds,
         };
-        self.partition.progress(&progress).unwrap();
+        self.partition().progress(&progress).unwrap();
     }
 
     /// Reads as a task does, from a replica that `pick` chooses among those at or above the floor.
     fn read(&mut self, query: &Query, pick: usize) -> Answer {
+        self.budget.evict();
+        assert_eq!(self.held.0, self.held.1, "a write has changed an answer");
+        if pick % 2 == 1 {
+            self.held = Default::default();
+        }
         let Self { partition, committed, settings, node_reads, .. } = self;
+        let partition = &mut *partition.lock();
         let mut replica = || {
             *node_reads += 1;
             &committed[(pick + *node_reads as usize) % committed.len()].1
@@ -179,12 +208,16 @@ impl Rig {
             replica.page(*settings, range.as_ref(), max_rows)
         };
         let (mut ahead, mut rows) = (Vec::new(), Rows::default());
+        let mut lookup = partition.lookup(query.as_ref());
         if pick.is_multiple_of(3) {
-            Partition::prepare(std::slice::from_mut(partition), [query.as_ref(); 2].into_iter());
+            let (twice, mut staged) = ([(&[][..], query.as_ref()); 2], Staged::new());
+            stage(std::slice::from_mut(partition), &mut twice.into_iter(), &mut staged);
+            lookup = staged[0].1;
         }
+        let mut miss = partition.read(&lookup, &mut rows);
         let answer = match query {
             Query::Get(_, key) => {
-                if !partition.get(key, &mut rows) {
+                if miss.is_some() {
                     let (replica, range) = (replica(), partition.sequence.note(key));
                     ahead.extend(range.map(|it| (page(replica, &it), it, Cause::Sequence)));
                     let (wire::Lookup { value, written_ms }, mut found) =
@@ -199,21 +232,28 @@ impl Rig {
                 Answer::Get(rows.iter().next().map(|(_, value)| Bytes::copy_from_slice(value)))
             }
             Query::Range(_, range) => {
-                let mut miss = partition.read(range.as_ref(), &mut rows);
-                while let Some(Miss { rest, gap, beyond }) = miss {
-                    let replica = replica();
-                    ahead.extend(beyond.map(|it| (page(replica, &it), it, Cause::Beyond)));
-                    let (page, read) = (page(replica, &gap), Some((rest.as_ref(), &mut rows)));
+                let mut left = InlineRange::from(range.as_ref());
+                while let Some(mut it) = miss {
+                    let (replica, gap) = (replica(), it.gap(left.as_ref()).into());
+                    ahead.extend(
+                        it.beyond.take().map(|it| (page(replica, &it), *it, Cause::Beyond)),
+                    );
+                    let (page, read) =
+                        (page(replica, &gap), Some((it.rest(left.as_ref()), &mut rows)));
                     let rest =
                         partition.take_page(gap.as_ref(), result(&page), Some(Cause::Read), read);
-                    miss = rest.and_then(|rest| partition.read(rest.as_ref(), &mut rows));
+                    let Some(rest) = rest else { break };
+                    left = rest;
+                    miss = partition
+                        .read(&partition.lookup(QueryRef::Range(0, left.as_ref())), &mut rows);
                 }
-                Answer::Range(rows)
+                Answer::Range(rows.clone().take(0))
             }
         };
         for (page, range, cause) in ahead {
             partition.take_page(range.as_ref(), result(&page), Some(cause), None);
         }
+        self.held = (rows.clone(), rows.take(0));
         answer
     }
 
@@ -320,7 +360,7 @@ impl Rig {
             Step::Abort => self.abort(),
             Step::Flush { spared } => self.flush(spared),
             Step::FlushUntrimmed { spared } => self.flush_untrimmed(spared),
-            Step::Trim { records } => _ = self.partition.overlay.trim(records),
+            Step::Trim { records } => _ = self.partition().trim(records),
             Step::ToggleBounds => self.sends_bounds ^= true,
             Step::Read { query, pick } => self.check(&query, pick),
         }
@@ -331,7 +371,7 @@ fn play(mut rig: Rig, steps: Vec<Step>) {
     steps.into_iter().for_each(|step| rig.take(step));
     rig.commit();
     rig.flush(0);
-    assert_eq!(rig.partition.tail.size_bytes(), 0);
+    assert_eq!(rig.partition().tail.size_bytes(), 0);
 }
 
 proptest! {
@@ -490,8 +530,8 @@ fn what_was_known_and_written_before_a_prefix_is_guessed_stays_right() {
             _ => {}
         }
     }
-    assert_eq!(rig.partition.overlay.guess_prefix(), Some(Prefix::Bytes(1)));
-    assert!(!rig.partition.needs_prefix);
+    assert_eq!(rig.partition().cache.hasher().prefix, Prefix::Bytes(1));
+    assert!(!rig.partition().needs_prefix);
     rig.check(&Query::Range(Store(0), Range::all()), 1);
 }
 
@@ -503,8 +543,9 @@ fn a_short_range_in_reverse_asks_for_nothing_above_just_because_something_below_
     rig.flush(0);
     let below = |start: &[u8], end| Range::between(start, &[end]).reverse().limit(2);
     rig.check(&Query::Range(Store(0), Range::between(&[10], &[100]).limit(5)), 1);
-    let mut rows_above = |start| {
-        let miss = rig.partition.miss(below(start, 150).as_ref()).unwrap();
+    let rows_above = |start| {
+        let (partition, range) = (&mut *rig.partition(), below(start, 150));
+        let miss = partition.miss(&partition.lookup(QueryRef::Range(0, range.as_ref()))).unwrap();
         miss.beyond.map(|beyond| beyond.limit)
     };
     assert_eq!([rows_above(&[]), rows_above(&[1])], [None, Some(1)]);
@@ -602,7 +643,7 @@ fn a_cached_row_that_grows_too_large_for_the_cache_leaves_it() {
     let mut rig = Rig::new(Settings::default(), 1000);
     rig.get(b"key");
     let record = Record { key: b"key", value: Some(&[0; 2000]), timestamp: Timestamp::ZERO };
-    rig.partition.write(record).unwrap();
+    rig.partition().write(record).unwrap();
     rig.now.apply(record);
     rig.commit();
     rig.flush(0);

@@ -40,7 +40,7 @@ struct FilterLoader {
 
 impl FilterLoader {
     fn with_partition<T>(&self, work: impl FnOnce(&mut Partition) -> T) -> T {
-        work(&mut self.owner.state.lock().partitions[self.store])
+        work(&mut self.owner.state().partitions[self.store])
     }
 
     async fn run(mut self) {

@@ -27,7 +27,7 @@ use self::want::{ReadAhead, Want};
 use crate::cache::{Cause, InlineRange};
 use crate::constants::{LARGE_READ_QUERIES, STAGED_KEYS};
 use crate::owner_state::{Fetched, Owner, Purpose, State};
-use crate::partition::Partition;
+use crate::partition::{Partition, Staged, stage, stage_answers};
 use crate::query_types::packed_queries;
 use crate::read_batch::Answers;
 use crate::{Error, ReadBatch};
@@ -90,31 +90,26 @@ impl<'a> Read<'a> {
         let (State { partitions, prefetched, .. }, (queries, answers)) =
             (&mut *owner.lock()?, batch.parts());
         let (mut wants, mut done, mut ahead, mut count) = (Vec::new(), Vec::new(), Vec::new(), 0);
-        let mut queries = packed_queries(queries);
+        let (mut queries, mut staged) = (packed_queries(queries), Staged::new());
         for index in 0..answers.len() {
-            if index.is_multiple_of(STAGED_KEYS) && answers.len() > index + 1 {
-                Partition::prepare(partitions, queries.clone().take(STAGED_KEYS).map(|it| it.1));
+            if index.is_multiple_of(STAGED_KEYS) {
+                stage(partitions, &mut queries, &mut staged);
             }
-            let (packed, query) = queries.next().expect("each answer has its query");
             if answers.has(index) {
                 continue;
             }
-            let (start, rows) = (answers.rows.end(), &mut answers.rows);
-            let want = match query {
-                QueryRef::Get(store, key) => {
-                    (!partitions[store].get(key, rows)).then(|| Want::whole(index, packed))
+            let &(packed, ref lookup) = &staged[index % STAGED_KEYS];
+            let (store, start, rows) =
+                (lookup.query.store(), answers.rows.end(), &mut answers.rows);
+            let want = partitions[store].read(lookup, rows).map(|mut miss| {
+                let known = miss.part.as_ref().map(|_| rows.split_off(start));
+                let mut want = Want::whole(index, packed);
+                if !prefetched.has(packed) {
+                    ReadAhead::add_beyond(&mut ahead, store, &mut miss);
+                    known.into_iter().for_each(|rows| want.go_on(rows, &miss));
                 }
-                QueryRef::Range(store, range) => {
-                    partitions[store].read(range, rows).map(|mut miss| {
-                        let known = rows.split_off(start);
-                        if prefetched.has(packed) {
-                            return Want::whole(index, packed);
-                        }
-                        ahead.extend(ReadAhead::beyond(store, &mut miss));
-                        Want::of_miss(index, packed, known, miss)
-                    })
-                }
-            };
+                want
+            });
             count += 1;
             if want.is_none() {
                 answers.finish(index, start);
@@ -167,6 +162,7 @@ impl<'a> Read<'a> {
             Box::pin(self.take_prefetched(0)).await?;
         }
         self.ask_until(0).await?;
+        self.answers.rows.prefetch();
         self.release()
     }
 
@@ -256,7 +252,7 @@ impl<'a> Read<'a> {
             self.owner.client.config.timeout.saturating_sub(std::mem::take(&mut self.waited));
         let reply = Request::new(asked).send(self.owner, false, timeout).await?;
         let partitions = &mut self.owner.lock()?.partitions;
-        Partition::prepare_for_writes(partitions);
+        stage_answers(partitions, self.wants.iter().map(Want::query));
         let mut fetched = (0..).map(|number| reply.get(number));
         self.take(partitions, Some(Cause::Read), |_| fetched.next().flatten());
         ReadAhead::learn_all(partitions, &ahead, &reply, count);

@@ -5,17 +5,15 @@
 
 use std::sync::Arc;
 
-use smallvec::SmallVec;
 use tidemark_protocol::{QueryRef, RangeRef, ResultRef, TARGET_MESSAGE_BYTES};
 
 use super::round_trip::{Reply, Request};
 use super::{ReadAhead, learn, packed_queries, unpack};
 use crate::Error;
-use crate::cache::{Cause, Miss};
-use crate::constants::{MIN_REQUEST_RANGES, RENEWED_QUERIES, STAGED_KEYS};
+use crate::cache::Cause;
+use crate::constants::{MIN_REQUEST_RANGES, RENEWED_QUERIES};
 use crate::owner_state::{Fetched, Kept, Owner, Prefetched, Purpose, State};
-use crate::partition::Partition;
-use crate::rows::RowCount;
+use crate::partition::{Staged, stage};
 
 /// Announces a read of each of the packed `queries` that `is_valid`, and starts to fetch those that
 /// would need a node now.
@@ -24,8 +22,7 @@ pub(crate) fn announce(
     queries: &[u8],
     is_valid: impl Fn(QueryRef<'_>) -> bool,
 ) {
-    let (Ok(mut state), mut ahead, mut rows) = (owner.lock(), Vec::new(), RowCount::default())
-    else {
+    let (Ok(mut state), mut ahead, mut staged) = (owner.lock(), Vec::new(), Staged::new()) else {
         return;
     };
     let (State { partitions, prefetched, .. }, mut needed, mut rests) =
@@ -33,23 +30,20 @@ pub(crate) fn announce(
     prefetched.announced.begin();
     let mut valid = packed_queries(queries).filter(|&(_, query)| is_valid(query)).peekable();
     while valid.peek().is_some() {
-        let staged: SmallVec<[_; STAGED_KEYS]> = valid.by_ref().take(STAGED_KEYS).collect();
-        Partition::prepare(partitions, staged.iter().map(|&(_, query)| query));
-        for (packed, query) in staged {
+        stage(partitions, &mut valid, &mut staged);
+        for &(packed, ref lookup) in &staged {
             prefetched.announced.push(packed);
-            match query {
-                QueryRef::Get(store, key) if partitions[store].get(key, &mut rows) => {}
-                QueryRef::Get(..) => needed.push(packed),
-                QueryRef::Range(store, range) => {
-                    let Some(mut miss) = partitions[store].miss(range) else { continue };
-                    ahead.extend(ReadAhead::beyond(store, &mut miss));
-                    // With a second gap, the read would make a round trip of its own for that.
-                    let gap = miss.gap.as_ref();
-                    match gap != range && gap.keys == miss.rest.as_ref().keys {
-                        true => QueryRef::Range(store, gap).pack(&mut rests),
-                        false => needed.push(packed),
-                    }
+            let store = lookup.query.store();
+            let Some(mut miss) = partitions[store].miss(lookup) else { continue };
+            ReadAhead::add_beyond(&mut ahead, store, &mut miss);
+            match lookup.query {
+                // With a second gap, the read would make a round trip of its own for that.
+                QueryRef::Range(_, all)
+                    if miss.gap(all) != all && miss.gap(all).keys == miss.rest(all).keys =>
+                {
+                    QueryRef::Range(store, miss.gap(all)).pack(&mut rests);
                 }
+                _ => needed.push(packed),
             }
         }
     }
@@ -65,10 +59,9 @@ pub(crate) fn renew_after(owner: &Arc<Owner>, query: QueryRef<'_>) {
     let State { partitions, prefetched, .. } = &mut *state;
     let next = packed_queries(prefetched.announced.after(query)).take(RENEWED_QUERIES);
     let next: Vec<u8> = next.flat_map(|(packed, _)| packed).copied().collect();
-    let is_missing = |&(packed, query): &(&[u8], QueryRef<'_>)| match query {
-        _ if prefetched.has(packed) => false,
-        QueryRef::Get(store, key) => !partitions[store].get(key, &mut RowCount::default()),
-        QueryRef::Range(store, range) => partitions[store].miss(range).is_some(),
+    let is_missing = |&(packed, query): &(&[u8], QueryRef<'_>)| {
+        let partition = &mut partitions[query.store()];
+        !prefetched.has(packed) && partition.miss(&partition.lookup(query)).is_some()
     };
     let missing: Vec<_> = packed_queries(&next).filter(is_missing).collect();
     let missing = missing.into_iter().map(|(packed, _)| (packed, Purpose::Awaited));
@@ -84,9 +77,10 @@ pub(crate) fn has_first_page(state: &mut State, store: usize, range: RangeRef<'_
         prefetched.has(&packed)
     };
     let mut has_gap = || {
-        let miss = partitions[store].miss(RangeRef { limit: 1, ..range });
-        miss.is_some_and(|Miss { gap, .. }| {
-            has(RangeRef { limit: range.limit.saturating_add(gap.limit - 1), ..gap.as_ref() })
+        let (partition, first) = (&mut partitions[store], RangeRef { limit: 1, ..range });
+        partition.miss(&partition.lookup(QueryRef::Range(store, first))).is_some_and(|miss| {
+            let gap = miss.gap(first);
+            has(RangeRef { limit: range.limit.saturating_add(gap.limit - 1), ..gap })
         })
     };
     !prefetched.is_empty() && (has(range) || has_gap())
@@ -117,7 +111,7 @@ pub(super) fn start<'a>(
 /// What a node has at hand comes first, so a cold query delays only the reads that need it.
 async fn fetch_all(owner: Arc<Owner>, mut queries: Vec<u8>, mut ahead: Vec<ReadAhead>) {
     while !queries.is_empty() {
-        let ranges = owner.state.lock().prefetched.request_ranges;
+        let ranges = owner.state().prefetched.request_ranges;
         let later = queries.split_off(size_of_first(&queries, ranges));
         let ahead = Vec::from_iter(ahead.drain(..ahead.len().min(ranges)));
         let request =

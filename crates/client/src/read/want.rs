@@ -1,7 +1,7 @@
 //! What a read asks a node for: the queries that the task could not answer, and ranges to read ahead.
 
 use smallvec::SmallVec;
-use tidemark_protocol::QueryRef;
+use tidemark_protocol::{QueryRef, RangeRef};
 
 use super::round_trip::Reply;
 use super::{if_fresh, learn, unpack};
@@ -45,13 +45,11 @@ impl<'a> Want<'a> {
         Self { index, query, part: None }
     }
 
-    /// For the first gap in the range of `query`, which comes after `rows`.
-    pub(super) fn of_miss(index: usize, query: &'a [u8], rows: Rows, miss: Miss) -> Self {
-        let (mut want, Miss { rest, gap, .. }) = (Self::whole(index, query), miss);
-        if rest != gap || !matches!(unpack(query), QueryRef::Range(_, all) if all == gap.as_ref()) {
-            want.ask_for(rows, &gap, rest);
+    /// Has it ask for the first gap in its range, which comes after `rows`.
+    pub(super) fn go_on(&mut self, rows: Rows, miss: &Miss) {
+        if let QueryRef::Range(_, range) = self.whole_query() {
+            self.ask_for(rows, miss.gap(range), miss.rest(range).into());
         }
-        want
     }
 
     pub(super) fn has_rows(&self) -> bool {
@@ -106,15 +104,19 @@ impl<'a> Want<'a> {
             QueryRef::Range(_, asked) => {
                 let read = self.part.as_ref().map_or(asked, |part| part.rest.as_ref());
                 let rest = partition.take_page(asked, fetched.result, cause, Some((read, rows)));
-                rest.and_then(|rest| partition.read(rest.as_ref(), rows))
+                rest.and_then(|left| {
+                    let lookup = partition.lookup(QueryRef::Range(0, left.as_ref()));
+                    partition.read(&lookup, rows).map(|miss| (miss, left))
+                })
             }
         };
         let earlier = earlier.filter(|rows| !rows.is_empty());
-        let Some(Miss { rest, gap, .. }) = miss else {
+        let Some((miss, left)) = miss else {
             earlier.into_iter().for_each(|rows| answers.rows.append(rows));
             answers.finish(self.index, start);
             return true;
         };
+        let (rest, gap) = (miss.rest(left.as_ref()), miss.gap(left.as_ref()));
         let count = fetched.result.records().count();
         let longer = match self.query() {
             // The node has cut it short, as where its cached rows end. That says nothing of dead rows.
@@ -123,12 +125,12 @@ impl<'a> Want<'a> {
         };
         let next = match fetched.result.more {
             // Many rows were dead. The next span may know of many more.
-            true => InlineRange { limit: gap.limit.max(longer), ..gap },
+            true => RangeRef { limit: gap.limit.max(longer), ..gap },
             // A second gap: all of the rest, or many small spans would cost a round trip each.
-            false => InlineRange { limit: gap.limit, ..rest.clone() },
+            false => RangeRef { limit: gap.limit, ..rest },
         };
         let rows = earlier.unwrap_or_else(|| answers.rows.split_off(start));
-        self.ask_for(rows, &next, rest);
+        self.ask_for(rows, next, rest.into());
         false
     }
 
@@ -145,10 +147,10 @@ impl<'a> Want<'a> {
         super::packed_queries(used).for_each(|(packed, _)| prefetched.release(packed));
     }
 
-    fn ask_for(&mut self, rows: Rows, next: &InlineRange, rest: InlineRange) {
+    fn ask_for(&mut self, rows: Rows, next: RangeRef<'_>, rest: InlineRange) {
         let mut asked = self.part.take().map(|part| part.asked).unwrap_or_default();
         let last_start = asked.len();
-        QueryRef::Range(unpack(self.query).store(), next.as_ref()).pack(&mut asked);
+        QueryRef::Range(unpack(self.query).store(), next).pack(&mut asked);
         self.part = Some(Box::new(Part { rows, rest, asked, last_start }));
     }
 }
@@ -170,8 +172,10 @@ impl ReadAhead {
         }
     }
 
-    pub(super) fn beyond(store: usize, miss: &mut Miss) -> Option<Self> {
-        Some(Self { store, range: miss.beyond.take()?, cause: Cause::Beyond })
+    pub(super) fn add_beyond(all: &mut Vec<Self>, store: usize, miss: &mut Miss) {
+        if let Some(range) = miss.beyond.take() {
+            all.push(Self { store, range: *range, cause: Cause::Beyond });
+        }
     }
 
     /// Adds one to `all` for each store whose `misses` go on from its earlier ones.

@@ -1,13 +1,13 @@
 //! The owner's copy of the filters that nodes keep for a store's files.
 //!
 //! A get probes three bytes in each run, and finds none of them in the processor's cache. So all that leads to
-//! them lies in one array, with a cache line for each file, and they can be prefetched together.
+//! them lies in one array, with a cache line for each file, and no branch depends on them.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use tidemark_env::Prefetches;
+use tidemark_env::prefetch;
 use tidemark_protocol::{FilterLayout, Timestamp, clip_key, wire};
 
 use crate::Error;
@@ -19,7 +19,7 @@ use crate::constants::USUAL_RUNS;
 pub(super) struct FileFilters {
     /// Run by run, and each run in the order of keys.
     files: Vec<File>,
-    run_lengths: SmallVec<[usize; USUAL_RUNS]>,
+    run_lengths: SmallVec<[u32; USUAL_RUNS]>,
 }
 
 #[repr(align(64))]
@@ -45,9 +45,8 @@ struct Listed {
 
 /// A key's first 8 bytes as a number, which settles most comparisons.
 fn lead(key: &[u8]) -> u64 {
-    let mut padded = [0; 8];
-    padded.iter_mut().zip(key).for_each(|(to, from)| *to = *from);
-    u64::from_be_bytes(padded)
+    let padded = || std::array::from_fn(|index| key.get(index).copied().unwrap_or(0));
+    u64::from_be_bytes(key.first_chunk().copied().unwrap_or_else(padded))
 }
 
 impl File {
@@ -84,7 +83,7 @@ impl FileFilters {
             |it: &wire::FilterFile| earlier.remove(&it.id[..]).unwrap_or_else(|| File::new(it));
         Ok(Self {
             files: runs.iter().flat_map(|run| &run.files).map(file).collect(),
-            run_lengths: runs.iter().map(|run| run.files.len()).collect(),
+            run_lengths: runs.iter().map(|run| run.files.len() as u32).collect(),
         })
     }
 
@@ -126,45 +125,27 @@ impl FileFilters {
         Ok(())
     }
 
-    /// Visits the files whose bounds include `key`, and whose rows have not all expired.
-    #[inline]
-    fn for_each_candidate(&self, key: &[u8], expiry: Expiry, mut visit: impl FnMut(&File)) {
-        let (lead, key, mut rest) = (lead(key), clip_key(key), &self.files[..]);
+    /// Prefetches the array, unless it is so long that a search touches only a part of it.
+    pub(super) fn prefetch(&self) {
+        prefetch(&self.files[..self.files.len().min(2 * USUAL_RUNS)]);
+    }
+
+    /// Whether a file may have a live row of `key`, whose hash is `hash`. All must be loaded.
+    pub(super) fn may_hold(&self, key: &[u8], hash: u64, expiry: Expiry) -> bool {
+        let (lead, key, mut rest, mut passes) = (lead(key), clip_key(key), &self.files[..], false);
         let is_below =
             |it: &File| it.leads[1].cmp(&lead).then_with(|| (*it.listed.last).cmp(key)).is_lt();
         let is_above =
             |it: &File| it.leads[0].cmp(&lead).then_with(|| (*it.listed.first).cmp(key)).is_gt();
         for &length in &self.run_lengths {
-            let run = rest.split_off(..length).expect("the runs have all files");
+            let run = rest.split_off(..length as usize).expect("the runs have all files");
             // Neighbours share a bound if their keys differ only beyond what is kept of it.
             let files = run[run.partition_point(is_below)..].iter().take_while(|it| !is_above(it));
-            files
-                .filter(|it| !expiry.settings.expired(it.newest, expiry.settled))
-                .for_each(&mut visit);
-        }
-    }
-
-    /// Prefetches the array, unless it is so long that a search touches only a part of it.
-    pub(super) fn prefetch_files(&self, hints: &mut Prefetches) {
-        hints.add(&self.files[..self.files.len().min(2 * USUAL_RUNS)]);
-    }
-
-    /// Prefetches what [`FileFilters::may_hold`] will read.
-    pub(super) fn prefetch(&self, key: &[u8], hash: u64, expiry: Expiry, hints: &mut Prefetches) {
-        self.for_each_candidate(key, expiry, |File { layout, fingerprints, .. }| {
-            for slot in layout.slots_of(layout.mix(hash)) {
-                hints.add_bytes(fingerprints.as_ptr().wrapping_add(slot), 1);
+            // It does not stop at the first, so that no probe waits for the one before.
+            for it in files.filter(|it| !expiry.hides_for_good(it.newest)) {
+                passes |= it.fingerprints.is_empty() || it.layout.may_hold(&it.fingerprints, hash);
             }
-        });
-    }
-
-    /// Whether a file may have a live row of `key`, whose hash is `hash`. All must be loaded.
-    pub(super) fn may_hold(&self, key: &[u8], hash: u64, expiry: Expiry) -> bool {
-        let mut passes = false;
-        // It does not stop at the first, so that no probe waits for the one before.
-        self.for_each_candidate(key, expiry, |File { layout, fingerprints, .. }| {
-            passes |= fingerprints.is_empty() || layout.may_hold(fingerprints, hash);
-        });
+        }
         passes
     }
 }

@@ -14,7 +14,7 @@ mod written_keys;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_env::Prefetches;
+use tidemark_env::prefetch;
 use tidemark_protocol::{Record, Records, Timestamp, key_hash, wire};
 use tokio::sync::Notify;
 
@@ -72,10 +72,12 @@ impl Table {
         self.end.as_deref().is_none_or(|end| key < end)
     }
 
+    fn hash_to_add(&self, record: Record<'_>) -> Option<u64> {
+        (record.value.is_some() && self.covers(record.key)).then(|| key_hash(record.key))
+    }
+
     fn add(&mut self, record: Record<'_>) {
-        if record.value.is_some() && self.covers(record.key) {
-            self.written.add(key_hash(record.key));
-        }
+        self.hash_to_add(record).inspect(|&hash| self.written.add(hash));
     }
 }
 
@@ -116,49 +118,51 @@ impl KeyFilter {
         }
     }
 
+    /// What [`KeyFilter::add`] must be given for this write, before the next get.
     #[inline]
-    pub(super) fn note_write(&mut self, record: Record<'_>) {
-        let Some(table) = &mut self.table else { return };
-        table.add(record);
+    pub(super) fn hash_to_add(&self, record: Record<'_>) -> Option<u64> {
+        self.table.as_ref()?.hash_to_add(record)
+    }
+
+    #[inline]
+    pub(super) fn add(&mut self, hash: Option<u64>) {
+        let (Some(table), Some(hash)) = (&mut self.table, hash) else { return };
+        table.written.add(hash);
         if table.written.is_full() {
             self.want();
         }
     }
 
-    /// The first of two stages that prefetch for [`KeyFilter::excludes`]. Says whether the second is of use.
-    pub(super) fn prefetch_files(&self, hints: &mut Prefetches) -> bool {
-        let table = self.table.as_ref().filter(|it| it.is_whole);
-        table.inspect(|table| table.files.prefetch_files(hints)).is_some()
+    /// The first of two steps that prefetch for [`KeyFilter::probe`].
+    pub(super) fn prefetch_table(&self) {
+        self.table.as_deref().inspect(|table| prefetch(*table));
     }
 
-    pub(super) fn prefetch(&self, key: &[u8], expiry: Expiry, hints: &mut Prefetches) {
-        if let Some(table) = self.table.as_ref().filter(|it| it.covers(key)) {
-            let hash = key_hash(key);
-            table.written.prefetch(hash, hints);
-            table.files.prefetch(key, hash, expiry, hints);
-        }
+    pub(super) fn prefetch_files(&self) {
+        self.table.as_ref().inspect(|table| table.files.prefetch());
     }
 
-    /// Prefetches for [`KeyFilter::note_write`].
-    pub(super) fn prefetch_written(&self, key: &[u8], hints: &mut Prefetches) {
-        self.table.as_ref().inspect(|table| table.written.prefetch(key_hash(key), hints));
+    /// Prefetches for [`KeyFilter::add`].
+    pub(super) fn prefetch_written(&self, hash: Option<u64>) {
+        self.table.as_ref().zip(hash).inspect(|(table, hash)| table.written.prefetch(*hash));
     }
 
-    /// Whether `key` certainly has no live row.
+    /// Whether `key` certainly has no live row. `None` if it has no say on that key.
     #[inline]
-    pub(super) fn excludes(&mut self, key: &[u8], expiry: Expiry) -> bool {
-        let Some(table) = self.table.as_mut().filter(|it| it.is_whole && it.covers(key)) else {
-            return false;
-        };
+    pub(super) fn probe(&self, key: &[u8], expiry: Expiry) -> Option<bool> {
+        let table = self.table.as_ref().filter(|it| it.is_whole && it.covers(key))?;
         let hash = key_hash(key);
-        let is_absent = !table.written.may_hold(hash) && !table.files.may_hold(key, hash, expiry);
+        Some(!(table.written.may_hold(hash) | table.files.may_hold(key, hash, expiry)))
+    }
+
+    /// Counts a [probe](KeyFilter::probe) that a get has needed.
+    pub(super) fn note_probe(&mut self, is_absent: bool, expiry: Expiry) {
         self.probes += 1;
         self.hits += usize::from(is_absent);
         self.new_hits += u64::from(is_absent);
-        if expiry.settings.expired(table.listed_at, expiry.settled) {
+        if self.table.as_ref().is_some_and(|table| expiry.hides_for_good(table.listed_at)) {
             self.want();
         }
-        is_absent
     }
 
     fn room_bytes(&self) -> usize {
@@ -214,7 +218,7 @@ impl KeyFilter {
             batch.iter().for_each(|record| table.add(record));
             records += batch.len();
         }
-        if table.memory.evict_step() || !table.backlog.is_empty() {
+        if table.memory.charge_step() || !table.backlog.is_empty() {
             return LoadStep::Pause;
         }
         let next = table.files.next_page();

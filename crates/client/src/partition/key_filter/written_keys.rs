@@ -1,6 +1,6 @@
 //! A Bloom filter of the keys that the owner has put. All bits of a key lie in one word, so it costs one cache miss.
 
-use tidemark_env::Prefetches;
+use tidemark_env::prefetch;
 
 use crate::constants::{WRITTEN_KEY_BITS, WRITTEN_KEY_PROBES};
 
@@ -30,8 +30,8 @@ impl WrittenKeys {
         (word as usize, (0..WRITTEN_KEY_PROBES).fold(0, |bits, probe| bits | bit(probe)))
     }
 
-    pub(super) fn prefetch(&self, hash: u64, hints: &mut Prefetches) {
-        hints.add(&self.words[self.place(hash).0]);
+    pub(super) fn prefetch(&self, hash: u64) {
+        prefetch(&self.words[self.place(hash).0]);
     }
 
     pub(super) fn add(&mut self, hash: u64) {

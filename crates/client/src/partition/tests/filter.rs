@@ -134,19 +134,19 @@ proptest! {
                     list = Some(files.list(&rig.committed[pick % rig.committed.len()], end));
                 }
                 FilterStep::Begin => {
-                    let outcome = list.take().and_then(|it| rig.partition.begin_filter(&it).ok());
+                    let outcome = list.take().and_then(|it| rig.partition().begin_filter(&it).ok());
                     has_begun = outcome.unwrap_or(has_begun);
                 }
-                FilterStep::Load { steps } => _ = has_begun && files.load(&mut rig.partition.filter, steps),
+                FilterStep::Load { steps } => _ = has_begun && files.load(&mut rig.partition().filter, steps),
                 FilterStep::Clear => {
-                    rig.partition.filter.clear();
+                    rig.partition().filter.clear();
                     has_begun = false;
                 }
             }
-            rig.partition.index_writes();
-            let expiry = rig.partition.expiry();
+            rig.partition().index_writes();
+            let expiry = rig.partition().expiry();
             for key in rig.now.rows.keys().filter(|key| rig.now.lookup(settings, key).value.is_some()) {
-                prop_assert!(!rig.partition.filter.excludes(key, expiry), "it excludes {key:?}");
+                prop_assert!(rig.partition().filter.probe(key, expiry) != Some(true), "it excludes {key:?}");
             }
             prop_assert!(budget.used_bytes() as u64 <= cache_bytes);
         }
@@ -174,13 +174,13 @@ fn a_filter_is_wanted_only_if_gets_mostly_find_nothing_and_answers_them_once_it_
         rig.node_reads - before
     };
     node_reads(&mut rig, 0..140);
-    assert!(!rig.partition.filter.is_wanted());
+    assert!(!rig.partition().filter.is_wanted());
     node_reads(&mut rig, 140..200);
-    assert!(rig.partition.filter.is_wanted());
-    assert_eq!(rig.partition.begin_filter(&list), Ok(true));
-    assert!(files.load(&mut rig.partition.filter, 3));
+    assert!(rig.partition().filter.is_wanted());
+    assert_eq!(rig.partition().begin_filter(&list), Ok(true));
+    assert!(files.load(&mut rig.partition().filter, 3));
     assert_eq!(node_reads(&mut rig, 200..300), 100);
-    files.load(&mut rig.partition.filter, usize::MAX);
+    files.load(&mut rig.partition().filter, usize::MAX);
     assert!(node_reads(&mut rig, 300..1300) < 300);
 }
 
@@ -192,16 +192,16 @@ fn a_filter_hides_no_write_before_it_is_indexed_or_after_it_is_flushed() {
             if is_written_before_the_load {
                 rig.write(&key, true, 0);
             }
-            assert_eq!(rig.partition.begin_filter(&list), Ok(true));
-            files.load(&mut rig.partition.filter, usize::MAX);
+            assert_eq!(rig.partition().begin_filter(&list), Ok(true));
+            files.load(&mut rig.partition().filter, usize::MAX);
             if !is_written_before_the_load {
                 rig.write(&key, true, 0);
             }
-            assert_eq!(rig.partition.overlay.unindexed_len(), 1);
+            assert_eq!(rig.partition().overlay.unindexed.len(), 1);
             rig.get(&key);
             rig.commit();
             rig.flush(0);
-            rig.partition.cache.forget(&mut [&key[..]]);
+            rig.partition().cache.forget(&mut [&key[..]]);
             rig.get(&key);
             assert_eq!(rig.node_reads, 1);
         }
@@ -212,16 +212,16 @@ fn a_filter_hides_no_write_before_it_is_indexed_or_after_it_is_flushed() {
 fn a_list_that_the_floor_has_passed_or_that_is_beyond_the_last_commit_is_not_used() {
     let (mut rig, _, list) = flushed();
     let ahead = wire::FilterList { offset: list.offset + 1, ..list.clone() };
-    assert!(rig.partition.begin_filter(&ahead).is_err());
+    assert!(rig.partition().begin_filter(&ahead).is_err());
     rig.write(b"new", true, 0);
     rig.commit();
     rig.flush(0);
-    assert!(rig.partition.begin_filter(&list).is_err());
+    assert!(rig.partition().begin_filter(&list).is_err());
 }
 
 #[test]
 fn a_malformed_list_or_page_is_an_error() {
-    let (mut rig, files, mut list) = flushed();
+    let (rig, files, mut list) = flushed();
     let whole = files.0.values().find(|page| page.size_bytes > 0).unwrap();
     let part = |bytes| wire::FilterPage { fingerprints: vec![0; bytes].into(), ..whole.clone() };
     let changed = [
@@ -232,11 +232,11 @@ fn a_malformed_list_or_page_is_an_error() {
         wire::FilterPage { size_bytes: 2 * FILTER_BYTES, ..part(10) },
     ];
     for page in changed {
-        rig.partition.filter.clear();
-        rig.partition.begin_filter(&list).unwrap();
-        rig.partition.filter.take_page(&part(10)).unwrap();
-        assert!(rig.partition.filter.take_page(&page).is_err(), "{page:?}");
+        rig.partition().filter.clear();
+        rig.partition().begin_filter(&list).unwrap();
+        rig.partition().filter.take_page(&part(10)).unwrap();
+        assert!(rig.partition().filter.take_page(&page).is_err(), "{page:?}");
     }
     list.runs[0].files.reverse();
-    assert!(rig.partition.begin_filter(&list).is_err());
+    assert!(rig.partition().begin_filter(&list).is_err());
 }
