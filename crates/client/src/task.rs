@@ -32,7 +32,7 @@ pub type PendingCommit = BoxFuture<'static, Result<(), Error>>;
 /// Any call may be dropped before it completes. A commit has then either not begun, and the
 /// transaction is still open, or it goes on as after [`Task::start_commit`].
 pub struct Task {
-    owner: Arc<Owner>,
+    pub(crate) owner: Arc<Owner>,
     committer: mpsc::UnboundedSender<Command>,
     _senders: Vec<Spawned<()>>,
     _filter_loaders: Vec<Spawned<()>>,

@@ -22,6 +22,7 @@ mod store_index;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
+use tidemark_env::prefetch;
 use tidemark_protocol::{
     Direction, KeyRangeRef, Prefix, RangeRef, Record, ResultRef, Settings, Timestamp,
 };
@@ -34,7 +35,7 @@ use self::inline_range::successor;
 use self::read_ahead::rows_ahead;
 pub(crate) use self::read_ahead::{Miss, SequenceDetector};
 use self::span::Span;
-use self::store_index::{Known, StoreIndex, likely_entry, prefetch_bucket};
+use self::store_index::{Known, StoreIndex, likely_entry};
 use crate::constants::{COSTLY_DEAD_ROWS, MAX_ADMITTED_PAGE_BYTES};
 use crate::rows::RowSink;
 
@@ -165,11 +166,14 @@ impl StoreCache {
     /// The first of two steps that prefetch for a single `key` if there is one, and for the span of its `prefix`.
     #[inline]
     pub(crate) fn prefetch_buckets(&self, key: Option<u32>, prefix: Option<u32>) {
-        key.inspect(|&key| prefetch_bucket(&self.index.rows, key));
-        prefix.inspect(|&prefix| prefetch_bucket(&self.index.by_prefix, prefix));
+        key.and_then(|key| likely_entry(&self.index.rows, key)).into_iter().for_each(prefetch);
+        prefix
+            .and_then(|prefix| likely_entry(&self.index.by_prefix, prefix))
+            .into_iter()
+            .for_each(prefetch);
     }
 
-    /// The second. False if the cache has nothing of either.
+    /// The second. Says whether a read is likely to be answered, or a write to be applied.
     pub(crate) fn prefetch_entries(
         &self,
         key: Option<u32>,
@@ -178,13 +182,14 @@ impl StoreCache {
     ) -> bool {
         let single = key.and_then(|key| likely_entry(&self.index.rows, key));
         let span = prefix.and_then(|prefix| likely_entry(&self.index.by_prefix, prefix));
-        single.inspect(|single| single.prefetch());
+        let is_write = matches!(access, Access::Write(_));
+        single.inspect(|single| single.prefetch(is_write));
         span.inspect(|span| match access {
             Access::Slots => span.page.prefetch_slots(),
             Access::Search => span.page.prefetch_for_search(),
             Access::Write(size_bytes) => span.page.prefetch_for_write(size_bytes as usize),
         });
-        single.is_some() || span.is_some() || self.index.may_be_ordered(prefix)
+        single.is_some() || span.is_some() || is_write && self.index.may_be_ordered(prefix)
     }
 
     /// Prefetches what decides whether an answer with this hash is taken.

@@ -47,8 +47,10 @@ impl SingleRow {
         self.hash == hash && self.row().key == key
     }
 
-    pub(super) fn prefetch(&self) {
-        prefetch(&self.bytes[..self.bytes.len().min(WARMED_ROW_BYTES)]);
+    /// A read needs only its key.
+    pub(super) fn prefetch(&self, is_written: bool) {
+        let size_bytes = if is_written { WARMED_ROW_BYTES } else { HEADER_BYTES + 16 };
+        prefetch(&self.bytes[..self.bytes.len().min(size_bytes)]);
     }
 
     /// Adds its value to `rows`, if it is live.

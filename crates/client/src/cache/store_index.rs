@@ -10,7 +10,6 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
 use hashbrown::HashTable;
-use tidemark_env::prefetch_bytes;
 use tidemark_protocol::{Direction, KeyRangeRef, RangeRef, Record};
 
 use super::single_row::SingleRow;
@@ -52,17 +51,6 @@ enum Hand {
 /// A table takes its bucket from the low bits, and a tag from the high ones.
 fn widen(hash: u32) -> u64 {
     u64::from(hash) << 32 | u64::from(hash)
-}
-
-/// Prefetches the control bytes for `hash`, and the bucket in which its entry most likely is.
-#[inline]
-pub(super) fn prefetch_bucket<T>(table: &HashTable<T>, hash: u32) {
-    // The table hands out no address of its control bytes, so they are loaded. Which address is then
-    // prefetched takes no branch.
-    let home = table.get_bucket(hash as usize & (table.num_buckets() - 1));
-    let home: *const u8 =
-        home.map_or(std::ptr::from_ref(table).cast(), |it| std::ptr::from_ref(it).cast());
-    [0, size_of::<T>() - 1].into_iter().for_each(|at| prefetch_bytes(home.wrapping_add(at), 1));
 }
 
 /// The entry that is most likely to have `hash`. It loads only control bytes.

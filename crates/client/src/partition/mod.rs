@@ -33,7 +33,9 @@ use self::key_filter::KeyFilter;
 pub(crate) use self::key_filter::LoadStep;
 use self::overlay::Overlay;
 pub(crate) use self::pending_snapshots::PendingSnapshots;
-pub(crate) use self::staging::{Staged, stage, stage_answers};
+pub(crate) use self::staging::{
+    Staged, prefetch_heads, prefetch_partitions, prefetch_written_buckets, stage, stage_answers,
+};
 pub use self::tail::Offsets;
 use self::tail::Tail;
 pub(crate) use self::tail::{Action, Outgoing};
@@ -64,8 +66,6 @@ pub(crate) struct Lookup<'a> {
     pub(crate) query: QueryRef<'a>,
     /// A range has only that of its prefix.
     hashes: Hashes,
-    /// What the filter says of a get, if it has been asked ahead.
-    is_filtered: Option<bool>,
 }
 
 impl Lookup<'_> {
@@ -154,17 +154,13 @@ impl Partition {
             staging::prefetch_written_buckets(self);
             staging::prefetch_written_entries(self);
         }
-        self.add_writes_to_filter();
         self.apply_writes();
-    }
-
-    fn add_writes_to_filter(&mut self) {
-        self.overlay.unindexed.iter().for_each(|record| self.filter.add(record.filter_hash));
     }
 
     fn apply_writes(&mut self) {
         let expiry = self.expiry();
         self.overlay.index_writes(|it, batches| {
+            self.filter.add(it.filter_hash);
             self.cache.may_know(it.hashes)
                 && self.cache.write(batches.row(it.handle), it.hashes, expiry)
         });
@@ -247,7 +243,7 @@ impl Partition {
                 Hashes { key: 0, prefix: self.cache.hasher().of_range(it.keys) }
             }
         };
-        Lookup { query, hashes, is_filtered: None }
+        Lookup { query, hashes }
     }
 
     /// Adds to `rows` a get's value or a range's first rows, as far as that needs no node. Gives what is left.
@@ -280,7 +276,7 @@ impl Partition {
     fn read_known(&mut self, lookup: &Lookup<'_>, rows: &mut impl RowSink) -> Option<Miss> {
         self.index_writes();
         match lookup.query {
-            QueryRef::Get(_, key) => (!self.get(key, lookup, rows)).then(Miss::default),
+            QueryRef::Get(_, key) => (!self.get(key, lookup.hashes, rows)).then(Miss::default),
             QueryRef::Range(_, range) if range.is_empty() => None,
             QueryRef::Range(_, range) => {
                 self.cache.read(range, lookup.hashes.prefix, self.expiry(), rows)
@@ -289,21 +285,18 @@ impl Partition {
     }
 
     /// Says whether the key's value or its absence is known.
-    fn get(&mut self, key: &[u8], lookup: &Lookup<'_>, rows: &mut impl RowSink) -> bool {
+    fn get(&mut self, key: &[u8], hashes: Hashes, rows: &mut impl RowSink) -> bool {
         let expiry = self.expiry();
-        if self.cache.get(key, lookup.hashes, expiry, rows) {
+        if self.cache.get(key, hashes, expiry, rows) {
             return true;
         }
-        if let Some(row) = self.overlay.get(key, lookup.hashes) {
-            self.cache.learn_row(row, lookup.hashes.key);
+        if let Some(row) = self.overlay.get(key, hashes) {
+            self.cache.learn_row(row, hashes.key);
             expiry.add_if_live(Record { key: &[], ..row }, rows);
             return true;
         }
-        if self.file_bounds.as_ref().is_some_and(|bounds| bounds.exclude(key, None, expiry)) {
-            return true;
-        }
-        let is_filtered = lookup.is_filtered.or_else(|| self.filter.probe(key, expiry));
-        is_filtered.inspect(|&it| self.filter.note_probe(it, expiry)) == Some(true)
+        self.file_bounds.as_ref().is_some_and(|bounds| bounds.exclude(key, None, expiry))
+            || self.filter.excludes(key, expiry)
     }
 
     /// Whether the overlay has a record of `key`.

@@ -20,11 +20,6 @@ pub(crate) fn stage<'a>(
     queries: &mut impl Iterator<Item = (&'a [u8], QueryRef<'a>)>,
     staged: &mut Staged<'a>,
 ) {
-    for Partition { overlay, filter, .. } in first_stores(partitions) {
-        prefetch(&overlay.unindexed[..]);
-        overlay.index.prefetch_end(overlay.unindexed.len());
-        filter.prefetch_table();
-    }
     staged.clear();
     for (packed, query) in queries.take(STAGED_KEYS) {
         staged.push((packed, partitions[query.store()].lookup(query)));
@@ -32,28 +27,21 @@ pub(crate) fn stage<'a>(
     if staged.len() < 2 {
         return;
     }
+    prefetch_heads(partitions);
     for (_, lookup) in staged.iter() {
         prefetch_buckets(&partitions[lookup.query.store()], lookup);
     }
-    for partition in partitions.iter() {
-        partition.filter.prefetch_files();
-        prefetch_written_buckets(partition);
-    }
+    partitions.iter().for_each(prefetch_written_buckets);
+    partitions.iter().for_each(prefetch_written_entries);
     for (_, lookup) in staged.iter() {
-        let Partition { cache, overlay, .. } = &partitions[lookup.query.store()];
+        let partition @ Partition { cache, overlay, filter, .. } =
+            &partitions[lookup.query.store()];
         let start = lookup.query.key();
         let is_prefix = cache.hasher().prefix.of(start).is_some_and(|it| it.len() == start.len());
         let access = if is_prefix { Access::Slots } else { Access::Search };
         if !cache.prefetch_entries(lookup.key_hash(), lookup.hashes.prefix, access) {
             overlay.index.prefetch_link(lookup.hashes.chain());
-        }
-    }
-    partitions.iter().for_each(prefetch_written_entries);
-    // The filter must have every write before it is asked.
-    partitions.iter_mut().for_each(Partition::add_writes_to_filter);
-    for (_, lookup) in staged {
-        if let QueryRef::Get(store, key) = lookup.query {
-            lookup.is_filtered = partitions[store].filter.probe(key, partitions[store].expiry());
+            lookup.key_hash().inspect(|_| filter.prefetch(start, partition.expiry()));
         }
     }
     partitions.iter_mut().for_each(Partition::apply_writes);
@@ -64,7 +52,8 @@ pub(crate) fn stage_answers<'a>(
     partitions: &[Partition],
     queries: impl Iterator<Item = QueryRef<'a>>,
 ) {
-    first_stores(partitions).iter().for_each(|partition| partition.overlay.prefetch_end());
+    prefetch_partitions(partitions);
+    partitions.iter().take(STAGED_STORES).for_each(|partition| partition.overlay.prefetch_end());
     for query in queries.take(STAGED_KEYS) {
         let (partition, lookup) =
             (&partitions[query.store()], partitions[query.store()].lookup(query));
@@ -73,11 +62,17 @@ pub(crate) fn stage_answers<'a>(
     }
 }
 
-/// Prefetches them, too.
-fn first_stores(partitions: &[Partition]) -> &[Partition] {
-    let first = &partitions[..partitions.len().min(STAGED_STORES)];
-    prefetch(first);
-    first
+pub(crate) fn prefetch_partitions(partitions: &[Partition]) {
+    prefetch(&partitions[..partitions.len().min(STAGED_STORES)]);
+}
+
+/// Prefetches what any read goes on to from there.
+pub(crate) fn prefetch_heads(partitions: &[Partition]) {
+    for Partition { overlay, filter, .. } in partitions.iter().take(STAGED_STORES) {
+        prefetch(&overlay.unindexed[..]);
+        overlay.index.prefetch_end(overlay.unindexed.len());
+        filter.prefetch_table();
+    }
 }
 
 fn prefetch_buckets(Partition { overlay, cache, .. }: &Partition, lookup: &Lookup<'_>) {
@@ -85,7 +80,9 @@ fn prefetch_buckets(Partition { overlay, cache, .. }: &Partition, lookup: &Looku
     cache.prefetch_buckets(lookup.key_hash(), lookup.hashes.prefix);
 }
 
-pub(super) fn prefetch_written_buckets(Partition { overlay, cache, filter, .. }: &Partition) {
+/// Prefetches where the latest writes will be looked up.
+pub(crate) fn prefetch_written_buckets(Partition { overlay, cache, filter, .. }: &Partition) {
+    filter.prefetch_files();
     for record in &overlay.unindexed {
         overlay.index.prefetch_bucket(record.hashes.chain());
         filter.prefetch_written(record.filter_hash);

@@ -2,7 +2,7 @@
 //!
 //! The partition answers what it knows. `round_trip` asks for the rest in one request, `hedge` picks the
 //! node, and `prefetch` asks for answers ahead of their reads.
-//! The `filter_loader` lets a partition answer for absent keys too.
+//! The `filter_loader` lets a partition answer for absent keys too. `staging` prefetches memory for several tasks at once.
 //!
 //! Nothing here changes what the task would read next, so a read may be dropped at any point. Once
 //! one has been, the next goes by way of prefetches, which outlive it: a caller that keeps dropping
@@ -13,6 +13,7 @@ mod filter_loader;
 mod hedge;
 mod prefetch;
 mod round_trip;
+mod staging;
 mod want;
 
 use std::sync::Arc;
@@ -23,11 +24,12 @@ use tidemark_protocol::QueryRef;
 pub(crate) use self::filter_loader::start_filter_loaders;
 pub(crate) use self::prefetch::{announce, has_first_page};
 use self::round_trip::Request;
+pub(crate) use self::staging::OWNER_PREFETCHES;
 use self::want::{ReadAhead, Want};
 use crate::cache::{Cause, InlineRange};
-use crate::constants::{LARGE_READ_QUERIES, STAGED_KEYS};
+use crate::constants::{LARGE_READ_QUERIES, STAGED_KEYS, USUAL_REQUEST_QUERIES};
 use crate::owner_state::{Fetched, Owner, Purpose, State};
-use crate::partition::{Partition, Staged, stage, stage_answers};
+use crate::partition::{Partition, Staged, prefetch_partitions, stage, stage_answers};
 use crate::query_types::packed_queries;
 use crate::read_batch::Answers;
 use crate::{Error, ReadBatch};
@@ -91,6 +93,9 @@ impl<'a> Read<'a> {
             (&mut *owner.lock()?, batch.parts());
         let (mut wants, mut done, mut ahead, mut count) = (Vec::new(), Vec::new(), Vec::new(), 0);
         let (mut queries, mut staged) = (packed_queries(queries), Staged::new());
+        if answers.len() > 1 {
+            prefetch_partitions(partitions);
+        }
         for index in 0..answers.len() {
             if index.is_multiple_of(STAGED_KEYS) {
                 stage(partitions, &mut queries, &mut staged);
@@ -116,7 +121,7 @@ impl<'a> Read<'a> {
             }
             match want {
                 Some(want) if wants.is_empty() => {
-                    wants.reserve_exact(answers.len() - index);
+                    wants.reserve_exact(USUAL_REQUEST_QUERIES);
                     wants.push(want);
                 }
                 Some(want) => wants.push(want),

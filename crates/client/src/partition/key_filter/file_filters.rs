@@ -1,7 +1,7 @@
 //! The owner's copy of the filters that nodes keep for a store's files.
 //!
 //! A get probes three bytes in each run, and finds none of them in the processor's cache. So all that leads to
-//! them lies in one array, with a cache line for each file, and no branch depends on them.
+//! them lies in one array, with a cache line for each file, and they can be prefetched together.
 
 use std::collections::BTreeMap;
 
@@ -126,13 +126,32 @@ impl FileFilters {
     }
 
     /// Prefetches the array, unless it is so long that a search touches only a part of it.
-    pub(super) fn prefetch(&self) {
+    pub(super) fn prefetch_files(&self) {
         prefetch(&self.files[..self.files.len().min(2 * USUAL_RUNS)]);
+    }
+
+    /// Prefetches what [`FileFilters::may_hold`] will read.
+    pub(super) fn prefetch(&self, key: &[u8], hash: u64, expiry: Expiry) {
+        self.for_each_candidate(key, expiry, |File { layout, fingerprints, .. }| {
+            let slots = layout.slots_of(layout.mix(hash));
+            slots.into_iter().filter_map(|slot| fingerprints.get(slot)).for_each(prefetch);
+        });
     }
 
     /// Whether a file may have a live row of `key`, whose hash is `hash`. All must be loaded.
     pub(super) fn may_hold(&self, key: &[u8], hash: u64, expiry: Expiry) -> bool {
-        let (lead, key, mut rest, mut passes) = (lead(key), clip_key(key), &self.files[..], false);
+        let mut passes = false;
+        // It does not stop at the first, so that no probe waits for the one before.
+        self.for_each_candidate(key, expiry, |File { layout, fingerprints, .. }| {
+            passes |= fingerprints.is_empty() || layout.may_hold(fingerprints, hash);
+        });
+        passes
+    }
+
+    /// Visits the files whose bounds include `key`, and whose rows have not all expired.
+    #[inline]
+    fn for_each_candidate(&self, key: &[u8], expiry: Expiry, mut visit: impl FnMut(&File)) {
+        let (lead, key, mut rest) = (lead(key), clip_key(key), &self.files[..]);
         let is_below =
             |it: &File| it.leads[1].cmp(&lead).then_with(|| (*it.listed.last).cmp(key)).is_lt();
         let is_above =
@@ -141,11 +160,7 @@ impl FileFilters {
             let run = rest.split_off(..length as usize).expect("the runs have all files");
             // Neighbours share a bound if their keys differ only beyond what is kept of it.
             let files = run[run.partition_point(is_below)..].iter().take_while(|it| !is_above(it));
-            // It does not stop at the first, so that no probe waits for the one before.
-            for it in files.filter(|it| !expiry.hides_for_good(it.newest)) {
-                passes |= it.fingerprints.is_empty() || it.layout.may_hold(&it.fingerprints, hash);
-            }
+            files.filter(|it| !expiry.hides_for_good(it.newest)).for_each(&mut visit);
         }
-        passes
     }
 }

@@ -133,13 +133,21 @@ impl KeyFilter {
         }
     }
 
-    /// The first of two steps that prefetch for [`KeyFilter::probe`].
+    /// The first of three steps that prefetch for [`KeyFilter::excludes`].
     pub(super) fn prefetch_table(&self) {
         self.table.as_deref().inspect(|table| prefetch(*table));
     }
 
     pub(super) fn prefetch_files(&self) {
-        self.table.as_ref().inspect(|table| table.files.prefetch());
+        self.table.as_ref().inspect(|table| table.files.prefetch_files());
+    }
+
+    pub(super) fn prefetch(&self, key: &[u8], expiry: Expiry) {
+        if let Some(table) = self.table.as_ref().filter(|it| it.is_whole && it.covers(key)) {
+            let hash = key_hash(key);
+            table.written.prefetch(hash);
+            table.files.prefetch(key, hash, expiry);
+        }
     }
 
     /// Prefetches for [`KeyFilter::add`].
@@ -147,22 +155,21 @@ impl KeyFilter {
         self.table.as_ref().zip(hash).inspect(|(table, hash)| table.written.prefetch(*hash));
     }
 
-    /// Whether `key` certainly has no live row. `None` if it has no say on that key.
+    /// Whether `key` certainly has no live row.
     #[inline]
-    pub(super) fn probe(&self, key: &[u8], expiry: Expiry) -> Option<bool> {
-        let table = self.table.as_ref().filter(|it| it.is_whole && it.covers(key))?;
+    pub(super) fn excludes(&mut self, key: &[u8], expiry: Expiry) -> bool {
+        let Some(table) = self.table.as_mut().filter(|it| it.is_whole && it.covers(key)) else {
+            return false;
+        };
         let hash = key_hash(key);
-        Some(!(table.written.may_hold(hash) | table.files.may_hold(key, hash, expiry)))
-    }
-
-    /// Counts a [probe](KeyFilter::probe) that a get has needed.
-    pub(super) fn note_probe(&mut self, is_absent: bool, expiry: Expiry) {
+        let is_absent = !table.written.may_hold(hash) && !table.files.may_hold(key, hash, expiry);
         self.probes += 1;
         self.hits += usize::from(is_absent);
         self.new_hits += u64::from(is_absent);
-        if self.table.as_ref().is_some_and(|table| expiry.hides_for_good(table.listed_at)) {
+        if expiry.hides_for_good(table.listed_at) {
             self.want();
         }
+        is_absent
     }
 
     fn room_bytes(&self) -> usize {

@@ -146,7 +146,7 @@ proptest! {
             rig.partition().index_writes();
             let expiry = rig.partition().expiry();
             for key in rig.now.rows.keys().filter(|key| rig.now.lookup(settings, key).value.is_some()) {
-                prop_assert!(rig.partition().filter.probe(key, expiry) != Some(true), "it excludes {key:?}");
+                prop_assert!(!rig.partition().filter.excludes(key, expiry), "it excludes {key:?}");
             }
             prop_assert!(budget.used_bytes() as u64 <= cache_bytes);
         }
