@@ -217,7 +217,9 @@ impl Committer {
             let tail = &mut state.partitions[store].tail;
             let has_moved = end != tail.offsets().committed;
             tail.confirm(end, batches)?;
-            if has_moved {
+            let is_primary = |node| self.owner.router.with_route(|route| route.is_primary(node));
+            let is_held = tail.may_hold() && state.held_for[store].as_ref().is_some_and(is_primary);
+            if has_moved && !is_held {
                 self.owner.stores[store].work.notify_one();
             }
         }

@@ -43,12 +43,12 @@ impl SegmentPacer {
         *self.due.lock() = now + (self.period - Duration::from_nanos(into_period_ns as u64));
     }
 
-    /// Until when to hold the commits that the primary lacks, if at all.
-    pub(super) fn hold_until(&self, owner: &Owner) -> Option<Instant> {
+    /// Until when to hold the commits that the primary lacks, if at all, and which primary that is.
+    pub(super) fn hold_until(&self, owner: &Owner) -> Option<(Instant, Arc<Node>)> {
         let due = Some(*self.due.lock()).filter(|&due| owner.client.env.now() < due)?;
         self.wanted.notify_one();
         let polled = self.polled.lock().clone()?;
-        owner.router.route().is_primary(&polled).then_some(due)
+        owner.router.route().is_primary(&polled).then_some((due, polled))
     }
 
     /// Keeps the long poll open while commits come fast and the store has no readers. It never returns.

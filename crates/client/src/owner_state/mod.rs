@@ -22,7 +22,7 @@ use self::wanted_snapshots::WantedSnapshots;
 use crate::cache::{Budget, Swept};
 use crate::constants::BLOCKED_TICK;
 use crate::partition::Partition;
-use crate::route::Router;
+use crate::route::{Node, Router};
 use crate::shared::Shared;
 use crate::{Checkpoint, Error, StoreIdentity};
 
@@ -72,6 +72,8 @@ impl Opened {
 pub(crate) struct State {
     /// One for each store.
     pub(crate) partitions: Vec<Partition>,
+    /// For each store whose sender is holding commits back, the primary that they wait for.
+    pub(crate) held_for: Vec<Option<Arc<Node>>>,
     pub(crate) position: Option<u64>,
     pub(crate) wanted_snapshots: WantedSnapshots,
     /// The commits and aborts that the log has yet to answer.
@@ -139,6 +141,7 @@ impl Owner {
         let busy_at = Instant::default();
         let state = State {
             partitions,
+            held_for: vec![None; stores.len()],
             position: None,
             wanted_snapshots: WantedSnapshots::default(),
             unanswered: 0,

@@ -153,7 +153,7 @@ impl Overlay {
         filter_hash: Option<u64>,
     ) -> Result<usize, Invalid> {
         if self.batches.growing.len_bytes() == 0 {
-            self.batches.growing = RecordsBuilder::with_capacity(self.usual_bytes * 5 / 4);
+            self.batches.growing = RecordsBuilder::with_capacity(self.room_bytes());
         }
         let position = self.batches.growing.push(record)?;
         self.time = self.time.max(record.timestamp);
@@ -163,6 +163,11 @@ impl Overlay {
         self.unindexed_bytes += record.size_bytes();
         self.prefetch_end();
         Ok(self.batches.growing.len_bytes())
+    }
+
+    /// What a new batch has room for.
+    fn room_bytes(&self) -> usize {
+        self.usual_bytes + self.usual_bytes / 16
     }
 
     pub(super) fn has_many_unindexed(&self) -> bool {
@@ -224,7 +229,11 @@ impl Overlay {
         if self.batches.growing.len_bytes() == 0 {
             return None;
         }
-        let records = std::mem::take(&mut self.batches.growing).finish();
+        let growing = std::mem::take(&mut self.batches.growing);
+        // To give back less is not worth a copy.
+        let spare_bytes = self.room_bytes().checked_sub(growing.len_bytes());
+        let is_tight = spare_bytes.is_some_and(|spare| spare <= growing.len_bytes() / 8);
+        let records = if is_tight { growing.finish_loosely() } else { growing.finish() };
         self.usual_bytes = records.bytes().len();
         self.batches.sealed.push_back(records.clone());
         Some(records)
