@@ -29,7 +29,7 @@ final class StreamThreads {
     var thread = new ThreadContext(worker);
     var writes = new WriteLimiter(thread);
     thread.listeners.addAll(List.of(new InputGate(thread), writes, new ThreadPrefetch(prefetch)));
-    thread.listeners.addAll(List.of(new EarlyPolls(writes), new InputTurns()));
+    thread.listeners.addAll(List.of(new EarlyPolls(thread.stores, writes), new InputTurns()));
     thread.listeners.add(new WantedSnapshots(thread));
     // Last, since it may throw as a store closes, and the others must still hear of that.
     thread.listeners.add(

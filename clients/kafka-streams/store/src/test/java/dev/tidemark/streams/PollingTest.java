@@ -75,7 +75,7 @@ class PollingTest {
       assertCounted(instance, 1, 5 * POLL);
     }
     var range = ahead.stream().limit(4 * POLL).mapToLong(it -> it).summaryStatistics();
-    assertTrue(range.getMin() >= POLL / 4 && range.getMax() <= POLL * 3 / 2, range.toString());
+    assertTrue(range.getMin() >= POLL && range.getMax() <= 2 * POLL, range.toString());
   }
 
   @ParameterizedTest

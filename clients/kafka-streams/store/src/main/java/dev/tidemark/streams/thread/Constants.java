@@ -40,8 +40,13 @@ public final class Constants {
   /** A thread whose tasks are busy still polls this often, so that a rebalance can go on. */
   static final long POLL_EVERY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** A poll with fewer records of a partition shows no backlog that another poll could take. */
+  /** A poll with fewer records shows no backlog that another poll could take. */
   static final int MIN_RECORDS_TO_POLL_AHEAD = 200;
+
+  /**
+   * A poll ahead may take this long, since the consumer receives a fetch only while it is polled.
+   */
+  static final Duration FETCH_WAIT = Duration.ofMillis(10);
 
   /**
    * After its tasks have started again, a thread waits this long for the input whose turn it is.

@@ -117,6 +117,7 @@ public final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte
     // A rebalance within the poll may have lost a task or a transaction.
     threadContext.checkRejoin();
     writes.review(gate.isFillingIndex());
+    earlyPolls.holdIdleTasks();
     return records;
   }
 
@@ -166,8 +167,8 @@ public final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte
     try {
       boolean takesInput = admitsInput && !earlyPolls.isOverdue();
       withAssignment(() -> pause(takesInput ? turns.skipped(inner) : inner.assignment()));
-      boolean hasWork = gate.isFillingIndex() || earlyPolls.hasHeld();
-      var records = inner.poll(hasWork ? Duration.ZERO : timeout);
+      var records =
+          inner.poll(earlyPolls.timeout(gate.isFillingIndex() ? Duration.ZERO : timeout, inner));
       threadContext.deadline.notePoll();
       threadContext.polled(records, inner.groupMetadata().memberId());
       return records;
