@@ -59,7 +59,9 @@ final class OperatorBenchmark {
         equalMemory(options)
             .map(memory -> EqualMemory.STATE_PER_MEMORY * memory.totalBytes())
             .orElse(STATE_PER_CLIENT_MEMORY * memoryBytes());
-    input = Input.forState(stateBytes, seed);
+    stateBytes =
+        options.find("state-megabytes").map(it -> Long.parseLong(it) << 20).orElse(stateBytes);
+    input = Input.forState(stateBytes, options.number("timed-percent", 150), seed);
   }
 
   static void run(List<String> words) throws Exception {
@@ -70,6 +72,8 @@ final class OperatorBenchmark {
             "jobs",
             "megabytes",
             "equal-megabytes",
+            "state-megabytes",
+            "timed-percent",
             "round-trip-us",
             "seed",
             "stores",
@@ -143,8 +147,15 @@ final class OperatorBenchmark {
     var runs = new EnumMap<StoreEngine, Run>(StoreEngine.class);
     for (StoreEngine engine : StoreEngine.chosen(options)) {
       runs.put(engine, time(engine));
+      freeDisk(engine.toString());
     }
     return runs;
+  }
+
+  private void freeDisk(String name) throws Exception {
+    var topics = cluster.admin.listTopics().names().get().stream();
+    cluster.admin.deleteTopics(topics.filter(it -> it.startsWith(name)).toList()).all().get();
+    cluster.wipe(name);
   }
 
   private Run time(StoreEngine engine) throws Exception {
@@ -237,7 +248,7 @@ final class OperatorBenchmark {
       var ends = consumer.endOffsets(partitions);
       while (partitions.stream().anyMatch(it -> consumer.position(it) < ends.get(it))) {
         for (var record : consumer.poll(Duration.ofMillis(100))) {
-          if (record.timestamp() <= input.endMs() - job.unsettledMs()) {
+          if (record.timestamp() <= input.settledMs(job)) {
             last.put(record.key(), record.value());
           }
         }

@@ -16,7 +16,8 @@ final class OperatorMoveBenchmark {
   private OperatorMoveBenchmark() {}
 
   static void run(Job job, Options options) throws Exception {
-    var input = Input.forState(options.number("megabytes", 5000) * 1_000_000L, System.nanoTime());
+    var input =
+        Input.forState(options.number("megabytes", 5000) * 1_000_000L, 5, System.nanoTime());
     var plan = LocalCluster.Plan.timed(options, "--cache-dir {dir} --cache-size 1TiB");
     String words =
         "--operator %s topic.retention.ms=-1 %s".formatted(job.name(), options.propertyWords());
@@ -27,7 +28,7 @@ final class OperatorMoveBenchmark {
       cluster.create(FraudTopology.output(NAME), Input.PARTITIONS, Map.of());
       // The first instance builds the state, and runs until its first windows have closed.
       for (int move = 0, sent = 0; move <= options.number("runs", 3); move++) {
-        int until = move == 0 ? input.cards() + input.cards() / 20 : sent + EVENTS_PER_MOVE;
+        int until = move == 0 ? input.events() : sent + EVENTS_PER_MOVE;
         input.send(cluster.kafka, job, sent, until);
         sent = until;
         long before = cluster.committed(NAME);

@@ -196,26 +196,35 @@ final class PaymentsBenchmark {
     side.feed.saturate(RAMP);
     var readings = new ArrayList<>(List.of(read(cluster, side)));
     for (int third = 0; third < 3; third++) {
-      side.feed.saturate(seconds("seconds", 30).dividedBy(3));
+      saturate(cluster, side, seconds("seconds", 30).dividedBy(3));
       readings.add(read(cluster, side));
     }
     side.feed.drain();
     Reading from = readings.get(0);
     Reading to = readings.get(3);
+    double lateOverFirst =
+        to.perSecondSince(readings.get(2)) / readings.get(1).perSecondSince(from);
+    var turn = turn(from, to, p99Ms(side, to.perSecondSince(from)), lateOverFirst);
+    side.turns.add(turn);
+    print(name(side.engine), turn);
+  }
+
+  private Turn turn(Reading from, Reading to, double p99Ms, double lateOverFirst) {
     double records = to.records - from.records;
     double instanceNanos = to.instanceCpu.minus(from.instanceCpu).toNanos();
-    var turn =
-        new Turn(
-            to.perSecondSince(from) / threads,
-            instanceNanos / 1e3 / records,
-            to.nodesCpu.minus(from.nodesCpu).toNanos() / 1e3 / records,
-            to.gcCpu.minus(from.gcCpu).toNanos() / instanceNanos,
-            p99Ms(side, to.perSecondSince(from)),
-            to.perSecondSince(readings.get(2)) / readings.get(1).perSecondSince(from));
-    side.turns.add(turn);
+    return new Turn(
+        to.perSecondSince(from) / threads,
+        instanceNanos / 1e3 / records,
+        to.nodesCpu.minus(from.nodesCpu).toNanos() / 1e3 / records,
+        to.gcCpu.minus(from.gcCpu).toNanos() / instanceNanos,
+        p99Ms,
+        lateOverFirst);
+  }
+
+  private static void print(String name, Turn turn) {
     System.out.printf(
-        "%-10s %,11.0f %,10.0f %10.1f %9.1f %5.0f%% %5.0f %12.2f%n",
-        name(side.engine),
+        "%-10s %,11.0f %,10.0f %10.1f %9.1f %5.1f%% %5.0f %12.2f%n",
+        name,
         turn.perThread,
         turn.perCore(),
         turn.instanceCpu,
@@ -223,6 +232,16 @@ final class PaymentsBenchmark {
         turn.gcShare * 100,
         turn.p99Ms,
         turn.lateOverFirst);
+  }
+
+  /** Prints each whole minute, which shows what grows in a long run. */
+  private void saturate(LocalCluster cluster, Side side, Duration time) throws Exception {
+    for (; time.toMinutes() > 0; time = time.minusMinutes(1)) {
+      Reading from = read(cluster, side);
+      side.feed.saturate(Duration.ofMinutes(1));
+      print(" a minute", turn(from, read(cluster, side), Double.NaN, Double.NaN));
+    }
+    side.feed.saturate(time);
   }
 
   /** At half of the rate of RocksDB's turn, which comes first. Not a number if it has none. */

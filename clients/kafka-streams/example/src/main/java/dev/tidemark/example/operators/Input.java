@@ -12,8 +12,10 @@ import org.apache.kafka.common.serialization.StringSerializer;
 /**
  * A job's input. Its first events name each card once, which builds the state. The rest draw their
  * cards evenly, so that no cache helps much. Events are up to half a second out of order.
+ *
+ * @param events in each topic
  */
-public record Input(int cards, long seed) {
+public record Input(int cards, int events, long seed) {
   public static final int PARTITIONS = 4;
 
   /** No event is smaller. */
@@ -26,22 +28,25 @@ public record Input(int cards, long seed) {
 
   private static final int DISORDER_MS = 500;
 
+  /** Streams emits what has closed once a second, and a fast job has then gone this far. */
+  private static final int MAX_EVENTS_PER_SECOND = 300_000;
+
+  /** The jobs' grace period, and the disorder. */
+  private static final int CLOSE_MS = 1000 + DISORDER_MS;
+
   /** A prime, so that multiplying by it shuffles the cards. */
   private static final long SHUFFLE = 2_654_435_761L;
 
-  /** Enough cards that one event of each takes this much. */
-  public static Input forState(long stateBytes, long seed) {
-    return new Input((int) (stateBytes / EVENT_BYTES), seed);
+  /** Enough cards that one event of each takes this much, and then so many events for 100 cards. */
+  public static Input forState(long stateBytes, int laterPercent, long seed) {
+    long cards = stateBytes / EVENT_BYTES;
+    return new Input((int) cards, Math.toIntExact(cards * (100 + laterPercent) / 100), seed);
   }
 
-  /** In each topic. */
-  public int events() {
-    return cards * 5 / 2;
-  }
-
-  /** The time of the last event. */
-  public long endMs() {
-    return START_MS + ROUND_MS * events() / cards;
+  /** The job's output up to this time depends on the input alone, and not on the clock. */
+  public long settledMs(Job job) {
+    long lagMs = Math.min(ROUND_MS * 3 / 4, ROUND_MS * MAX_EVENTS_PER_SECOND / cards + CLOSE_MS);
+    return START_MS + ROUND_MS * events / cards - (job.closeMs() < 0 ? 0 : job.closeMs() + lagMs);
   }
 
   /** Fills the job's topics. */

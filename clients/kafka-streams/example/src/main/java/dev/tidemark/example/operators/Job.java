@@ -10,21 +10,18 @@ import org.apache.kafka.streams.Topology;
 /**
  * One row of the table. Of its output, the last value of each key depends on the input alone.
  *
- * @param unsettledMs output of this much event time before the end depends on the clock too
+ * @param closeMs how much event time it waits before it emits a result, or -1 if it emits at once
  * @param isOptIn whether it needs a rehearsal, since its keys are in no record's bytes
  */
 public record Job(
     String name,
     List<String> topics,
     Format format,
-    long unsettledMs,
+    long closeMs,
     boolean isOptIn,
     Consumer<Parts> build) {
   static final String LEFT = "left";
   static final String RIGHT = "right";
-
-  /** Streams emits what has closed once a second, and a fast job has then gone this far. */
-  private static final long EMIT_LAG_MS = ROUND_MS * 3 / 4;
 
   public static final List<Job> ALL =
       List.of(
@@ -64,23 +61,23 @@ public record Job(
           of("hashed-chain", ProcessorJobs::hashedChain).optingIn());
 
   private static Job of(String name, Consumer<Parts> build) {
-    return new Job(name, List.of(LEFT), Format.JSON, 0, false, build);
+    return new Job(name, List.of(LEFT), Format.JSON, -1, false, build);
   }
 
   private Job ofTwoTopics() {
-    return new Job(name, List.of(LEFT, RIGHT), format, unsettledMs, isOptIn, build);
+    return new Job(name, List.of(LEFT, RIGHT), format, closeMs, isOptIn, build);
   }
 
   private Job in(Format other) {
-    return new Job(name, topics, other, unsettledMs, isOptIn, build);
+    return new Job(name, topics, other, closeMs, isOptIn, build);
   }
 
-  private Job emittingAfter(long closeMs) {
-    return new Job(name, topics, format, closeMs + EMIT_LAG_MS, isOptIn, build);
+  private Job emittingAfter(long afterMs) {
+    return new Job(name, topics, format, afterMs, isOptIn, build);
   }
 
   private Job optingIn() {
-    return new Job(name, topics, format, unsettledMs, true, build);
+    return new Job(name, topics, format, closeMs, true, build);
   }
 
   public static Job named(String name) {
