@@ -27,12 +27,22 @@ public final class RecentPolls {
   /** A record's objects. */
   private static final int RECORD_BYTES = 160;
 
-  private record Batch(List<ConsumerRecord<byte[], byte[]>> records, long sizeBytes) {}
+  private record Batch(List<ConsumerRecord<byte[], byte[]>> records, long sizeBytes) {
+    long lastOffset() {
+      return records.get(records.size() - 1).offset();
+    }
+  }
 
   private static final class Kept {
     final Deque<Batch> batches = new ArrayDeque<>();
     long sizeBytes;
     int records;
+
+    /** The offset of the last record that was looked up as a store's input. */
+    long inHand;
+
+    /** One was looked up after a later one, as when {@code suppress()} lets a record go. */
+    boolean goesBack;
   }
 
   private final Map<TopicPartition, Kept> partitions = new HashMap<>();
@@ -56,6 +66,8 @@ public final class RecentPolls {
         }
       }
       var kept = partitions.computeIfAbsent(source, none -> new Kept());
+      // A task that starts again goes back to its committed offset.
+      kept.inHand = Math.min(kept.inHand, records.get(0).offset());
       while (kept.records > POLLED_RECORDS_KEPT) {
         dropOldest(kept);
       }
@@ -87,6 +99,17 @@ public final class RecentPolls {
     return bytes == null ? 0 : bytes.length;
   }
 
+  /** Forgets the polls that their tasks have passed. Each garbage collection would copy them. */
+  void dropPassed() {
+    for (var kept : partitions.values()) {
+      while (!kept.goesBack
+          && kept.records > 0
+          && kept.batches.getLast().lastOffset() < kept.inHand) {
+        dropOldest(kept);
+      }
+    }
+  }
+
   private void dropOldest(Kept kept) {
     var oldest = kept.batches.removeLast();
     kept.records -= oldest.records.size();
@@ -96,7 +119,13 @@ public final class RecentPolls {
 
   /** The record at {@code input}, and those that were polled behind it. Empty if it is not here. */
   List<ConsumerRecord<byte[], byte[]>> from(RecordMetadata input) {
-    var records = since(new TopicPartition(input.topic(), input.partition()), input.offset());
+    var source = new TopicPartition(input.topic(), input.partition());
+    var kept = partitions.get(source);
+    if (kept != null) {
+      kept.goesBack |= input.offset() < kept.inHand;
+      kept.inHand = input.offset();
+    }
+    var records = since(source, input.offset());
     return records.isEmpty() || records.get(0).offset() == input.offset() ? records : List.of();
   }
 
@@ -105,7 +134,7 @@ public final class RecentPolls {
     List<ConsumerRecord<byte[], byte[]>> later = List.of();
     for (var batch : batches(source)) {
       var records = batch.records;
-      if (offset > records.get(records.size() - 1).offset()) {
+      if (offset > batch.lastOffset()) {
         break;
       } else if (offset >= records.get(0).offset()) {
         // Offsets rise by at least one, so the record is no later than this.

@@ -76,6 +76,10 @@ public final class ThreadPrefetch implements ThreadListener {
   }
 
   private void prefetch(ConsumerRecords<byte[], byte[]> records) {
+    // A record cache's flush reads the keys of earlier records.
+    if (stores.stream().noneMatch(store -> store.ownership.isCached)) {
+      polls.dropPassed();
+    }
     polls.add(records);
     for (var store : stores) {
       store.keys.polled(records);
