@@ -13,16 +13,20 @@ use crate::message::Role;
 use crate::transport;
 
 pub(crate) struct Connections {
-    /// From each machine in turn, so that the busiest tasks do not share one.
+    /// From each machine in turn, in the order of their addresses, so that the busiest tasks do not share one.
     pub workers: Vec<TcpStream>,
     pub checkers: Vec<TcpStream>,
 }
 
 impl Connections {
-    pub async fn accept(deployment: &Deployment, worker_count: u32) -> Result<Self> {
+    pub async fn accept(
+        deployment: &Deployment,
+        worker_count: u32,
+        checker_count: usize,
+    ) -> Result<Self> {
         let (mut workers, mut checkers) = (Vec::new(), BTreeMap::new());
         let mut by_machine = BTreeMap::<IpAddr, u32>::new();
-        while workers.len() < worker_count as usize || checkers.len() < deployment.checkers {
+        while workers.len() < worker_count as usize || checkers.len() < checker_count {
             let Ok(accepted) = timeout(POLL, deployment.listener.accept()).await else {
                 deployment.check_alive()?;
                 continue;
@@ -32,10 +36,10 @@ impl Connections {
                 Ok(Ok(Role::Worker)) if workers.len() < worker_count as usize => {
                     let turn = by_machine.entry(from.ip()).or_default();
                     *turn += 1;
-                    workers.push((*turn, stream));
+                    workers.push(((*turn, from.ip()), stream));
                 }
                 Ok(Ok(Role::Checker(shard))) => {
-                    let wanted = (shard as usize) < deployment.checkers;
+                    let wanted = (shard as usize) < checker_count;
                     let is_new = checkers.insert(shard, stream).is_none();
                     ensure!(wanted && is_new, "checker {shard}, at {from}, is one too many");
                 }

@@ -111,6 +111,8 @@ pub(crate) const FOLLOW_EVERY: Duration = Duration::from_secs(2);
 pub(crate) const LOG_READ_BYTES: usize = 1 << 20;
 /// How many tasks' state is scanned at once.
 pub(crate) const PARALLEL_SCANS: usize = 32;
+/// A scan counts its progress in steps of this size.
+pub(crate) const SCAN_PROGRESS_BYTES: u64 = 1 << 20;
 /// A final scan may meet a node that is still recovering from a fault.
 pub(crate) const SCAN_TRIES: usize = 3;
 /// How long the last segments may take to reach their primary.
@@ -119,7 +121,7 @@ pub(crate) const SCAN_WAIT: Duration = Duration::from_secs(60);
 pub(crate) const PEER_SCAN_BYTES: u64 = 16 << 20;
 /// Only this many wrong reads are described.
 pub(crate) const WRONG_READS_SHOWN: u64 = 10;
-/// How often a remote checker reports how much of the log it has read.
+/// How often a remote checker reports what it has checked.
 pub(crate) const CHECKER_PROGRESS_EVERY: Duration = Duration::from_millis(250);
 
 // Peers.

@@ -1,20 +1,20 @@
 //! A run from start to finish.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tidemark_client::{Client, Config, TaskId};
 use tidemark_log::LogClient;
 use tidemark_payments::Table;
 use tidemark_protocol::wire::Route;
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-use crate::checker::{Backend, Checked, Followers, Models};
+use crate::checker::{Backend, Checked, Checks};
 use crate::connections::Connections;
 use crate::constants::{POLL, STUCK};
 use crate::deployment::{Deployment, Launch, set_storage_faults};
@@ -61,7 +61,9 @@ pub async fn run(
         let rate = scenario.workload.payments_per_s as f64 * scenario.load;
         step(format!("Running {rate:.0} payments a second, and checking every read."));
         run.load().await?;
-        step("Checking all state against the log.".into());
+        if run.deployment.scans {
+            step("Checking all state against the log.".into());
+        }
         run.finish(seed).await
     };
     let report = report.await;
@@ -84,10 +86,11 @@ struct Run<'a> {
     log: LogClient,
     sampler: Sampler,
     pool: WorkerPool<'a>,
-    models: Arc<Models>,
-    followers: Followers,
+    checks: Checks,
     faults: FaultInjector<'a>,
     second_jobs: JoinSet<Result<()>>,
+    /// Where the tasks were, before a zone was to be killed.
+    routes_before_loss: Vec<Route>,
     timeline: Timeline,
     preload: Duration,
 }
@@ -99,13 +102,10 @@ impl<'a> Run<'a> {
         deployment: &'a mut Deployment,
         on_progress: ProgressSink<'a>,
     ) -> Result<Self> {
-        // Not from the seed: an existing cluster may still have the job of a run with the same seed.
-        let job = format!("payments-{:08x}", fastrand::u32(..));
-        let inputs = scenario.workload.inputs(seed);
-        let models = tokio::task::spawn_blocking({
-            let inputs = inputs.clone();
-            || Arc::new(Models::new(inputs))
-        });
+        let job = match deployment.keeps_job {
+            true => format!("payments-seed-{seed}"),
+            false => format!("payments-{:08x}", fastrand::u32(..)),
+        };
         let config = Config {
             credentials: deployment.credentials.clone(),
             ..Config::new(&deployment.nodes)
@@ -114,7 +114,7 @@ impl<'a> Run<'a> {
         let sampler = Sampler::new(client.clone());
         await_nodes(deployment, &sampler).await?;
         let Connections { workers, checkers } =
-            Connections::accept(deployment, scenario.workers.count).await?;
+            Connections::accept(deployment, scenario.workers.count, deployment.checkers).await?;
         let run_config = RunConfig {
             worker: 0,
             job,
@@ -123,7 +123,8 @@ impl<'a> Run<'a> {
             workload: scenario.workload.clone(),
             workers: scenario.workers.clone(),
             zones: scenario.zones,
-            flush_age: scenario.nodes.flush_age,
+            flush_age: scenario.nodes.preload_flush_age.unwrap_or(scenario.nodes.flush_age),
+            scans: deployment.scans,
             nodes: deployment.nodes.clone(),
             logs: deployment.logs.clone(),
             echoes: deployment.echoes.clone(),
@@ -131,16 +132,15 @@ impl<'a> Run<'a> {
         };
         let tasks = (0..scenario.workload.tasks).map(|index| run_config.task_id(index));
         let tasks: Vec<_> = tasks.collect::<Result<_, _>>()?;
-        let models = models.await?;
         let backend = match deployment.peer(scenario) {
             Some(setup) => Backend::Peer(setup.start()?, scenario.workload.retention),
             None => Backend::Nodes(client.clone()),
         };
-        let followers = match checkers.is_empty() {
-            true => Followers::start(&backend, &log, &tasks, &inputs),
-            false => Followers::delegate(checkers, &run_config),
+        let checks = match checkers.is_empty() {
+            true => Checks::start(backend, &run_config, |_| true).await?,
+            false => Checks::delegate(checkers, &run_config).await?,
         };
-        let pool = WorkerPool::start(workers, run_config, &models, on_progress).await?;
+        let pool = WorkerPool::start(workers, run_config, checks.reads(), on_progress).await?;
         let warm_up_s = scenario.warm_up.as_secs() as usize;
         let seconds = vec![Second::default(); warm_up_s + scenario.duration.as_secs() as usize];
         let timeline = Timeline { seconds, warm_up_s, ..Timeline::default() };
@@ -156,8 +156,8 @@ impl<'a> Run<'a> {
             log,
             sampler,
             pool,
-            models,
-            followers,
+            checks,
+            routes_before_loss: Vec::new(),
             timeline,
             preload,
         })
@@ -168,8 +168,9 @@ impl<'a> Run<'a> {
         let (mut bytes, mut progressed) = (0, began);
         while self.pool.ready_tasks() < self.tasks.len() {
             self.handle_messages(Instant::now() + POLL).await?;
-            if self.followers.followed_bytes() > bytes {
-                (bytes, progressed) = (self.followers.followed_bytes(), Instant::now());
+            let followed_bytes = self.checks.so_far().followed_bytes;
+            if followed_bytes > bytes {
+                (bytes, progressed) = (followed_bytes, Instant::now());
             }
             ensure!(progressed.elapsed() < STUCK, "the preload is stuck");
             let (ready, logged) = (self.pool.ready_tasks(), ByteSize(bytes).display().si());
@@ -214,13 +215,15 @@ impl<'a> Run<'a> {
         Ok(try_join_all(self.tasks.iter().map(|task| self.client.locate(task))).await?)
     }
 
+    /// SIGUSR1 ends it early.
     async fn load(&mut self) -> Result<()> {
+        let mut enough = signal(SignalKind::user_defined1())?;
         if let Some(control) = &self.deployment.storage {
             set_storage_faults(control, &self.scenario.storage, None).await?;
         }
         let mut sample = self.sampler.read(self.deployment).await;
         let origin = Instant::now();
-        self.pool.tell_all(Command::Start(Duration::ZERO)).await?;
+        self.pool.start_load().await?;
         let warm_up = Duration::from_secs(self.timeline.warm_up_s as u64);
         let mut idle_before = None;
         let counts_moves = self.scenario.targets.contains_key("needless_moves");
@@ -237,7 +240,9 @@ impl<'a> Run<'a> {
                 self.carry_out(event, origin).await?;
             }
             self.handle_messages(origin + end).await?;
-            self.faults.collect(self.deployment, &mut self.timeline)?;
+            for action in self.faults.collect(self.deployment, &mut self.timeline)? {
+                self.follow_manual_fault(action, origin).await?;
+            }
             let second = &mut self.timeline.seconds[index];
             second.start = std::mem::replace(&mut sample, self.sampler.read(self.deployment).await);
             second.end = sample.clone();
@@ -245,6 +250,13 @@ impl<'a> Run<'a> {
                 second.node_moves = Some(watcher.count_moves().await);
             }
             self.show_second(index);
+            if index >= self.timeline.warm_up_s && enough.recv().now_or_never().is_some() {
+                self.timeline.seconds.truncate(index + 1);
+                if self.deployment.local.is_none() {
+                    self.faults.stop_watching();
+                }
+                break;
+            }
         }
         let idle = idle_before.zip(self.idle_storage_requests().await);
         self.timeline.idle_storage_requests = idle.and_then(|(from, to)| to.checked_sub(from));
@@ -272,28 +284,54 @@ impl<'a> Run<'a> {
             }
             Action::AssignTasks => self.pool.assign(&self.routes().await?).await,
             Action::KillZone => {
-                let routes = self.routes().await?;
+                self.routes_before_loss = self.routes().await?;
+                if self.deployment.local.is_none() {
+                    return self.faults.begin(self.deployment, &self.timeline, origin).await;
+                }
                 self.pool.kill_last_zone().await?;
                 self.faults.begin(self.deployment, &self.timeline, origin).await?;
-                self.pool.assign_orphans(&routes).await
+                self.pool.assign_orphans(&self.routes_before_loss).await
             }
             Action::RestartZone => {
                 self.faults.begin(self.deployment, &self.timeline, origin).await?;
-                let processes = self.deployment.local.as_mut().context("no zone was killed")?;
-                let count = processes.restart_workers().await?;
-                let workers = Connections::accept(self.deployment, count).await?.workers;
-                self.pool.add_workers(workers, Some(origin)).await
+                let Some(processes) = &mut self.deployment.local else { return Ok(()) };
+                processes.restart_workers().await?;
+                self.accept_missing_workers(origin).await
             }
             _ => self.faults.begin(self.deployment, &self.timeline, origin).await,
         }
     }
 
+    /// Does to a zone's workers what someone else has been seen to do to its nodes.
+    async fn follow_manual_fault(&mut self, action: Action, origin: Instant) -> Result<()> {
+        match action {
+            _ if self.deployment.local.is_some() => Ok(()),
+            Action::KillZone => {
+                self.pool.kill_last_zone().await?;
+                self.pool.assign_orphans(&self.routes_before_loss).await
+            }
+            Action::RestartZone => self.accept_missing_workers(origin).await,
+            _ => Ok(()),
+        }
+    }
+
+    async fn accept_missing_workers(&mut self, origin: Instant) -> Result<()> {
+        let count = self.scenario.workers.count - self.pool.worker_count();
+        let workers = Connections::accept(self.deployment, count, 0).await?.workers;
+        self.pool.add_workers(workers, Some(origin)).await
+    }
+
     /// Shows the second before `index`, for which the workers have had time to report.
     fn show_second(&self, index: usize) {
         let Some(before) = index.checked_sub(1) else { return };
-        let (work, reads) = (&self.timeline.seconds[before].work, self.models.counts());
+        let (Second { work, end, .. }, reads) =
+            (&self.timeline.seconds[before], self.checks.so_far().reads);
+        let to_fill = match end.gauges.get("fill_left_bytes") {
+            0 => String::new(),
+            bytes => format!(", {} to download", ByteSize(bytes).display().si()),
+        };
         self.status(format!(
-            "{index} of {} s: {} payments/s, read p99 {:.1} ms, {} reads checked, {} wrong",
+            "{index} of {} s: {} payments/s, read p99 {:.1} ms, {} reads checked, {} wrong{to_fill}",
             self.timeline.seconds.len(),
             work.commits.count(),
             work.reads.ms(0.99).unwrap_or_default(),
@@ -319,13 +357,13 @@ impl<'a> Run<'a> {
                 _ => ensure!(began.elapsed() < STUCK, "some tasks cannot finish"),
             }
         };
-        let (log, state) = self.followers.finish(positions).await?;
+        self.check_state(positions).await?;
         while let Some(result) = self.second_jobs.join_next().await {
             result?.context("in the second job")?;
         }
         self.deployment.check_alive()?;
         self.pool.tell_all(Command::Exit).await?;
-        if self.deployment.local.is_none() {
+        if self.deployment.local.is_none() && !self.deployment.keeps_job {
             delete_job(&self.client, &self.log, &self.tasks).await?;
         }
         Ok(Report::new(&Outcome {
@@ -334,13 +372,24 @@ impl<'a> Run<'a> {
             deployment: self.deployment,
             preload: self.preload,
             timeline: &self.timeline,
-            checked: Checked { reads: self.models.counts(), log, state },
+            checked: self.checks.so_far(),
         }))
+    }
+
+    async fn check_state(&mut self, positions: Vec<u64>) -> Result<()> {
+        self.checks.finish(positions).await;
+        while !self.checks.are_over()? {
+            let Checked { scanned_bytes, tasks, .. } = self.checks.so_far();
+            let scanned = ByteSize(scanned_bytes).display().si();
+            self.status(format!("{scanned} scanned, {tasks} of {} tasks done", self.tasks.len()));
+            self.handle_messages(Instant::now() + POLL).await?;
+        }
+        Ok(())
     }
 
     async fn handle_messages(&mut self, deadline: Instant) -> Result<()> {
         self.deployment.check_alive()?;
-        self.followers.check_alive()?;
+        self.checks.are_over()?;
         self.pool.handle_messages(deadline, &mut self.timeline).await
     }
 

@@ -62,6 +62,10 @@ pub struct Existing {
     pub echoes: Vec<String>,
     /// Each of the log's processes has a checker, which connects as the workers do.
     pub checkers: bool,
+    /// Goes on with the job that an earlier run with the same seed has left, and leaves it too.
+    pub keeps_job: bool,
+    /// Ends with the check of every row.
+    pub scans: bool,
 }
 
 pub(crate) struct Deployment {
@@ -74,6 +78,8 @@ pub(crate) struct Deployment {
     pub echoes: Vec<String>,
     /// How many remote checkers are to connect.
     pub checkers: usize,
+    pub keeps_job: bool,
+    pub scans: bool,
     pub storage: Option<Control>,
     pub local: Option<Processes>,
 }
@@ -113,6 +119,10 @@ impl Deployment {
     pub async fn set_up(launch: &Launch, scenario: &Scenario) -> Result<Self> {
         match launch {
             Launch::Local(local) => {
+                ensure!(
+                    scenario.storage.node_link.is_none(),
+                    "node_link needs a cluster that is running already, with an s3-relay for each node"
+                );
                 let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
                 let processes = Processes::start(local, scenario, listener.local_addr()?).await?;
                 let cluster = &processes.cluster;
@@ -125,17 +135,26 @@ impl Deployment {
                     logs: text(cluster.log_addresses()),
                     echoes: text(vec![processes.echo.address()]),
                     checkers: 0,
+                    keeps_job: false,
+                    scans: true,
                     storage: Some(cluster.control()),
                     local: Some(processes),
                 })
             }
-            Launch::Existing(Existing { listen, nodes, logs, s3, echoes, checkers }) => {
+            Launch::Existing(Existing {
+                listen,
+                nodes,
+                logs,
+                s3,
+                echoes,
+                checkers,
+                keeps_job,
+                scans,
+            }) => {
                 let stops = |event: &Event| matches!(event.action, Action::StopStorage { .. });
                 let stops = scenario.events.iter().any(stops);
                 ensure!(!stops || !s3.is_empty(), "only the S3 stand-ins can be told to stop");
-                let loses_zone = scenario.events.iter().any(|it| it.action == Action::KillZone);
-                ensure!(!loses_zone, "only a run that starts its own processes can kill a zone");
-                let has_link = scenario.storage.link.is_some();
+                let has_link = scenario.storage.link.or(scenario.storage.node_link).is_some();
                 ensure!(!has_link || !s3.is_empty(), "only the S3 stand-ins can limit their link");
                 let listener = TcpListener::bind(listen).await;
                 Ok(Self {
@@ -146,6 +165,8 @@ impl Deployment {
                     logs: logs.clone(),
                     echoes: echoes.clone(),
                     checkers: if *checkers { logs.len() } else { 0 },
+                    keeps_job: *keeps_job,
+                    scans: *scans,
                     storage: (!s3.is_empty()).then(|| Control::new(s3.iter().copied())),
                     local: None,
                 })
@@ -220,12 +241,12 @@ impl Processes {
         nodes.filter(|node| !self.down.contains(&node.address())).cloned().collect()
     }
 
-    /// Starts the workers again that an event has killed. Gives their number.
-    pub async fn restart_workers(&mut self) -> Result<u32> {
+    /// Starts the workers again that an event has killed.
+    pub async fn restart_workers(&mut self) -> Result<()> {
         let dead = self.workers.iter().filter(|worker| worker.exit_status().is_some());
-        let started = try_join_all(dead.map(Process::restart)).await?;
+        try_join_all(dead.map(Process::restart)).await?;
         self.has_lost_workers = false;
-        Ok(started.len() as u32)
+        Ok(())
     }
 
     pub async fn shut_down(&self) {
@@ -253,7 +274,15 @@ pub(crate) async fn set_storage_faults(
 ) -> Result<()> {
     let (latency, bytes_per_s) = (storage.latency, Some(storage.bandwidth.0));
     let total_bytes_per_s = storage.link.map(|link| link.0.div_ceil(control.server_count() as u64));
-    let faults = Faults { latency, bytes_per_s, total_bytes_per_s, outage, ..Faults::default() };
+    let relay_bytes_per_s = storage.node_link.map(|link| link.0);
+    let faults = Faults {
+        latency,
+        bytes_per_s,
+        total_bytes_per_s,
+        relay_bytes_per_s,
+        outage,
+        ..Faults::default()
+    };
     control.set_faults(&faults).await
 }
 
@@ -279,6 +308,7 @@ pub fn node_args(scenario: &Scenario, cache_dir: &Path) -> Vec<String> {
         format!("--flush-age={}", humantime::format_duration(nodes.flush_age)),
         format!("--standby={}", nodes.standby),
     ];
+    args.extend(nodes.file_size.map(|size| format!("--file-size={}B", size.0)));
     if let Some(gets_per_s) = nodes.gets_per_s {
         args.push(format!("--storage-get-rate={}", gets_per_s.div_ceil(nodes.count.into())));
     }

@@ -25,6 +25,8 @@ pub(crate) struct FaultInjector<'a> {
     scenario: &'a Scenario,
     client: Client,
     busiest: TaskId,
+    /// The nodes of the zone that someone else was asked to kill.
+    last_zone: Vec<String>,
     on_progress: ProgressSink<'a>,
     /// Each gives the number of its event, the start of the load, and how long after that it ended.
     running: JoinSet<Result<(usize, Instant, Duration, FaultResult)>>,
@@ -46,7 +48,8 @@ struct FaultResult {
 struct Seen {
     /// If it was not when it was asked for.
     began: Option<Instant>,
-    gone: Option<String>,
+    gone: Vec<String>,
+    back: Vec<String>,
     joined: Vec<String>,
 }
 
@@ -57,7 +60,14 @@ impl<'a> FaultInjector<'a> {
         busiest: TaskId,
         on_progress: ProgressSink<'a>,
     ) -> Self {
-        Self { scenario, client, busiest, on_progress, running: JoinSet::new() }
+        Self {
+            scenario,
+            client,
+            busiest,
+            last_zone: Vec::new(),
+            on_progress,
+            running: JoinSet::new(),
+        }
     }
 
     /// Sets off the timeline's last event.
@@ -93,16 +103,23 @@ impl<'a> FaultInjector<'a> {
         Ok(())
     }
 
-    /// Takes note of the events that have come to their end.
-    pub fn collect(&mut self, deployment: &mut Deployment, timeline: &mut Timeline) -> Result<()> {
+    /// Takes note of the events that have come to their end, and gives their actions.
+    pub fn collect(
+        &mut self,
+        deployment: &mut Deployment,
+        timeline: &mut Timeline,
+    ) -> Result<Vec<Action>> {
+        let mut actions = Vec::new();
         while let Some(result) = self.running.try_join_next() {
             let (number, origin, ended, FaultResult { back, joined, seen }) = result??;
             let span = &mut timeline.events[number];
             span.began = seen.began.map_or(span.began, |began| began - origin);
             deployment.nodes.extend(seen.joined);
-            if let Some(node) = seen.gone {
-                self.say(format!("the node at {node} is gone"));
-                deployment.gone.push(node);
+            deployment.gone.retain(|node| !seen.back.contains(node));
+            actions.push(span.action);
+            if !seen.gone.is_empty() {
+                seen.gone.iter().for_each(|node| self.say(format!("the node at {node} is gone")));
+                deployment.gone.extend(seen.gone);
                 continue;
             }
             span.ended = Some(ended);
@@ -113,7 +130,14 @@ impl<'a> FaultInjector<'a> {
                 processes.cluster.nodes.extend(joined);
             }
         }
-        Ok(())
+        Ok(actions)
+    }
+
+    /// Gives up on the events that someone else has yet to finish.
+    pub fn stop_watching(&mut self) {
+        if !std::mem::take(&mut self.running).is_empty() {
+            self.say("the load ends before an event has".into());
+        }
     }
 
     pub fn are_over(&self) -> bool {
@@ -178,21 +202,34 @@ impl<'a> FaultInjector<'a> {
 
     /// Asks for the event, and watches for it.
     async fn await_manual_fault(
-        &self,
+        &mut self,
         deployment: &Deployment,
         action: Action,
     ) -> Result<FaultFuture> {
-        let primary = self.client.locate(&self.busiest).await?.primary;
-        self.say(format!("that is yours to do, now; the busiest task is at {primary}"));
         let watcher = NodeWatcher { client: self.client.clone(), nodes: deployment.live_nodes() };
         ensure!(!watcher.nodes.is_empty(), "no node is left");
-        let known = deployment.nodes.clone();
+        if action == Action::KillZone {
+            let name = self.scenario.zones.last();
+            self.last_zone = watcher.nodes_in(&name).await;
+            ensure!(!self.last_zone.is_empty(), "no node has --zone={name}");
+        }
+        let primary = self.client.locate(&self.busiest).await?.primary;
+        self.say(format!("that is yours to do, now; the busiest task is at {primary}"));
+        let (known, zone) = (deployment.nodes.clone(), self.last_zone.clone());
         let fault = async move {
             let mut seen = Seen::default();
             match action {
                 Action::KillNode | Action::DrainNode => {
                     let (node, heard) = watcher.silence().await;
-                    (seen.gone, seen.began) = (Some(node), Some(heard));
+                    (seen.gone, seen.began) = (vec![node], Some(heard));
+                }
+                Action::KillZone => {
+                    (seen.began, seen.gone) = (watcher.silence_of_all(&zone).await, zone);
+                }
+                Action::RestartZone => {
+                    seen.began = Some(watcher.first_answer(&zone).await);
+                    join_all(zone.iter().map(|node| watcher.answer(node))).await;
+                    seen.back = zone;
                 }
                 Action::StopNode { .. } => {
                     let (node, heard) = watcher.silence().await;
@@ -203,7 +240,7 @@ impl<'a> FaultInjector<'a> {
                 Action::DoubleNodes => {
                     seen.joined = watcher.arrivals(&known, watcher.nodes.len()).await;
                 }
-                Action::RestartNodes | Action::WipeNodes => watcher.restarts().await,
+                Action::RestartNodes | Action::WipeNodes => seen.began = watcher.restarts().await,
                 other => bail!("{other:?} is done to no process"),
             }
             Ok(FaultResult { seen, ..FaultResult::default() })

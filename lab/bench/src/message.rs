@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidemark_client::{TaskLoad, Zones, assign_by_zone};
-use tidemark_payments::{Findings, ReadDigest, Workload};
+use tidemark_payments::{ReadDigest, Workload};
 use tidemark_peers::Setup;
 use tidemark_protocol::wire::Route;
 use tidemark_protocol::{Invalid, TaskId};
 
+use crate::checker::Checked;
 use crate::scenario::Workers;
 use crate::timeline::Work;
 use crate::zones::ZoneCount;
@@ -22,11 +23,20 @@ pub(crate) enum Role {
     Checker(u32),
 }
 
-/// From a remote checker. It is sent a [`RunConfig`], and at the end every task's last position.
+/// To a remote checker, after its [`RunConfig`].
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum CheckerCommand {
+    ReadDigests(Vec<(u32, ReadDigest)>),
+    /// With every task's last position.
+    Finish(Vec<u64>),
+}
+
+/// From a remote checker. The first says that tasks may now commit.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum CheckerMessage {
-    Followed { bytes: u64 },
-    Found { log: Findings, state: Findings },
+    /// Since its last message.
+    Checked(Checked),
+    Finished,
     Failed(String),
 }
 
@@ -40,7 +50,10 @@ pub(crate) struct RunConfig {
     pub workload: Workload,
     pub workers: Workers,
     pub zones: ZoneCount,
+    /// Of the preload.
     pub flush_age: Duration,
+    /// The run ends with the check of every row.
+    pub scans: bool,
     pub nodes: Vec<String>,
     pub logs: Vec<String>,
     /// The control's processes.
@@ -104,12 +117,15 @@ impl RunConfig {
 pub(crate) enum Command {
     /// Comes first, and once.
     Configure(Box<RunConfig>),
-    /// Open the task, preload it if it is new, and run it once the load has started.
+    /// Open the task, finish its preload, and run it once the load has started.
     Take(u32),
     /// Drop the task at once.
     Release(u32),
-    /// The load started this long before this arrives.
-    Start(Duration),
+    /// The load started this long before this arrives, with the tasks at these positions.
+    Start {
+        ago: Duration,
+        positions: Vec<u64>,
+    },
     /// Freeze for this long, with each task's last commit confirmed and its segments unsent.
     Pause(Duration),
     /// Take no more input, and commit.
@@ -122,7 +138,7 @@ pub(crate) enum Command {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum WorkerMessage {
     /// The task is preloaded, and waits for the load.
-    Ready(u32),
+    Ready { task: u32, position: u64 },
     /// The task is open here, so every earlier owner is stale.
     Opened(u32),
     /// The task has made its first commit here.

@@ -32,6 +32,7 @@ const BUILT_IN: &[(&str, &str)] = &[
     ("many", include_str!("../scenarios/many.toml")),
     ("scale-out", include_str!("../scenarios/scale-out.toml")),
     ("overload", include_str!("../scenarios/overload.toml")),
+    ("terabyte", include_str!("../scenarios/terabyte.toml")),
     ("demo", include_str!("../scenarios/demo.toml")),
 ];
 
@@ -129,6 +130,11 @@ pub(crate) struct Nodes {
     pub standby: String,
     #[serde(with = "humantime_serde")]
     pub flush_age: Duration,
+    /// The stream time between the preload's flushes, if it is not `flush_age`.
+    #[serde(default, with = "humantime_serde")]
+    pub preload_flush_age: Option<Duration>,
+    /// `--file-size`, if it is not the default.
+    pub file_size: Option<ByteSize>,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -139,6 +145,8 @@ pub(crate) struct Storage {
     pub bandwidth: ByteSize,
     /// In one second and each way, for all requests of all nodes together.
     pub link: Option<ByteSize>,
+    /// The same for each node. It takes a `tidemark s3-relay` between the node and storage.
+    pub node_link: Option<ByteSize>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
@@ -271,7 +279,8 @@ impl Scenario {
             "each zone needs a worker and a node"
         );
         ensure!((0.0..=1.0).contains(&workers.abort_share), "abort_share must be 0 to 1");
-        ensure!(self.storage.link != Some(ByteSize(0)), "the link must be above 0");
+        let links = [self.storage.link, self.storage.node_link];
+        ensure!(!links.contains(&Some(ByteSize(0))), "the link must be above 0");
         Ok(())
     }
 

@@ -7,14 +7,14 @@ use tidemark_payments::Input;
 /// When each payment of one task is due, however the task is doing.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Arrivals {
-    /// The first position after the preload.
+    /// The task's position when the load started.
     first: u64,
     gap_ns: f64,
 }
 
 impl Arrivals {
-    pub fn new(input: &Input, load: f64) -> Self {
-        Self { first: input.window(), gap_ns: 1e9 / (input.payments_per_s() as f64 * load) }
+    pub fn new(input: &Input, first: u64, load: f64) -> Self {
+        Self { first, gap_ns: 1e9 / (input.payments_per_s() as f64 * load) }
     }
 
     pub fn due_at(self, position: u64) -> Duration {

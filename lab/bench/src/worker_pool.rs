@@ -1,6 +1,5 @@
 //! The coordinator's side of the workers: who has which task, and what they report.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -10,7 +9,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use crate::checker::Models;
+use crate::checker::ReadChecker;
 use crate::constants::{MAX_TASKS_TO_PRINT_MOVES, MESSAGE_QUEUE};
 use crate::message::{Command, RunConfig, WorkerMessage};
 use crate::progress::{Progress, ProgressSink};
@@ -23,7 +22,7 @@ pub(crate) struct WorkerPool<'a> {
     tasks: Vec<Assignment>,
     message: mpsc::Receiver<Received>,
     sender: mpsc::Sender<Received>,
-    models: Arc<Models>,
+    reads: ReadChecker,
     listeners: JoinSet<()>,
     on_progress: ProgressSink<'a>,
 }
@@ -39,7 +38,8 @@ struct WorkerHandle {
 #[derive(Default)]
 struct Assignment {
     worker: usize,
-    ready: bool,
+    /// Its position before the load, once it is preloaded.
+    first_position: Option<u64>,
     /// When it was told to move, until its first commit.
     moving_since: Option<Instant>,
     /// When its present worker first had it open.
@@ -58,15 +58,14 @@ impl<'a> WorkerPool<'a> {
     pub async fn start(
         workers: Vec<TcpStream>,
         run_config: RunConfig,
-        models: &Arc<Models>,
+        reads: ReadChecker,
         on_progress: ProgressSink<'a>,
     ) -> Result<Self> {
         let (sender, message) = mpsc::channel(MESSAGE_QUEUE);
         let first_workers = run_config.first_workers();
         let (handles, tasks, listeners) = Default::default();
-        let models = models.clone();
         let mut pool =
-            Self { run_config, handles, tasks, sender, message, models, listeners, on_progress };
+            Self { run_config, handles, tasks, sender, message, reads, listeners, on_progress };
         pool.add_workers(workers, None).await?;
         for (task, worker) in (0..).zip(first_workers) {
             pool.handles[worker].commands.send(&Command::Take(task)).await?;
@@ -86,9 +85,9 @@ impl<'a> WorkerPool<'a> {
             let run_config = RunConfig { worker: worker as u32, ..self.run_config.clone() };
             commands.send(&Command::Configure(run_config.into())).await?;
             if let Some(origin) = origin {
-                commands.send(&Command::Start(origin.elapsed())).await?;
+                commands.send(&self.start_command(origin.elapsed())).await?;
             }
-            self.listeners.spawn(listen(worker, inbox, self.models.clone(), self.sender.clone()));
+            self.listeners.spawn(listen(worker, inbox, self.reads.clone(), self.sender.clone()));
             self.handles.push(WorkerHandle {
                 commands,
                 paused: false,
@@ -96,6 +95,15 @@ impl<'a> WorkerPool<'a> {
             });
         }
         Ok(())
+    }
+
+    pub async fn start_load(&mut self) -> Result<()> {
+        self.tell_all(self.start_command(Duration::ZERO)).await
+    }
+
+    fn start_command(&self, ago: Duration) -> Command {
+        let positions = self.tasks.iter().map(|task| task.first_position.expect("all are ready"));
+        Command::Start { ago, positions: positions.collect() }
     }
 
     pub fn worker_count(&self) -> u32 {
@@ -150,7 +158,7 @@ impl<'a> WorkerPool<'a> {
     }
 
     pub fn ready_tasks(&self) -> usize {
-        self.tasks.iter().filter(|task| task.ready).count()
+        self.tasks.iter().filter(|task| task.first_position.is_some()).count()
     }
 
     pub fn any_paused(&self) -> bool {
@@ -199,7 +207,9 @@ impl<'a> WorkerPool<'a> {
         let Received { worker, message, at } = received;
         let owns = |task: u32| self.tasks[task as usize].worker == worker;
         match message {
-            WorkerMessage::Ready(task) => self.tasks[task as usize].ready = true,
+            WorkerMessage::Ready { task, position } => {
+                self.tasks[task as usize].first_position = Some(position);
+            }
             WorkerMessage::Opened(task) if owns(task) => {
                 self.tasks[task as usize].opened_at.get_or_insert(at);
             }
@@ -295,15 +305,13 @@ fn portion(share: f64, count: usize) -> usize {
 async fn listen(
     worker: usize,
     mut inbox: Inbox<WorkerMessage>,
-    models: Arc<Models>,
+    reads: ReadChecker,
     pool: mpsc::Sender<Received>,
 ) {
     let tell = |message| pool.send(Received { worker, message, at: Instant::now() });
     loop {
         match inbox.receive().await {
-            Ok(WorkerMessage::ReadDigests(digests)) => {
-                digests.iter().for_each(|(task, digest)| models.check(*task, digest));
-            }
+            Ok(WorkerMessage::ReadDigests(digests)) => reads.check(digests).await,
             Ok(message) => drop(tell(message).await),
             Err(error) => {
                 return drop(tell(WorkerMessage::Failed(format!("it is gone: {error}"))).await);

@@ -112,6 +112,15 @@ impl Input {
         }
     }
 
+    /// For each card, how many payments it has made before `end`. Repeats do not count.
+    pub(crate) fn payments_by_card(&self, end: u64) -> Vec<u32> {
+        let mut payments = vec![0; self.cards as usize];
+        for position in (0..end).filter(|&position| !self.is_repeat(position)) {
+            payments[self.card_index(position) as usize] += 1;
+        }
+        payments
+    }
+
     pub(crate) fn bits(&self, purpose: Purpose, index: u64) -> u64 {
         draw(draw(self.seed, purpose as u64), index)
     }

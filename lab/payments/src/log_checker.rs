@@ -53,6 +53,18 @@ impl LogChecker {
         Self { input, seen_end: 0, history_end: 0, profiles, events, findings: Findings::default() }
     }
 
+    /// The log checker of a task that has committed `position`. It takes the log so far to be what
+    /// the input says, so the final state is held to all of the input.
+    pub fn resumed(input: Input, position: u64) -> Self {
+        let Some(last) = (0..position).rfind(|&position| !input.is_repeat(position)) else {
+            return Self::new(input);
+        };
+        let (events, end) = (input.payments_by_card(position), last + 1);
+        let profiles = events.iter().copied().map(Some).collect();
+        let findings = Findings::default();
+        Self { input, seen_end: end, history_end: end, profiles, events, findings }
+    }
+
     /// Takes a table's next committed record.
     pub fn record(&mut self, table: Table, key: &[u8], value: &[u8]) {
         self.findings.rows += 1;

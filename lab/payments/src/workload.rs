@@ -54,13 +54,12 @@ impl Workload {
     pub fn check(&self) -> Result<(), &'static str> {
         let rules = [
             ((1..=1_000_000).contains(&self.tasks), "tasks must be 1 to 1,000,000"),
-            ((1..=1 << 31).contains(&self.cards), "cards must be 1 to 2^31"),
+            (
+                (1..=u64::from(self.tasks) << 31).contains(&self.cards),
+                "a task must have 1 to 2^31 cards",
+            ),
             ((1..=1 << 30).contains(&self.payments_per_s), "payments_per_s must be 1 to 2^30"),
             (self.retention >= Duration::from_secs(1), "retention must be a second or more"),
-            (
-                self.retention.as_secs().saturating_mul(self.payments_per_s) <= 1 << 31,
-                "retention must hold at most 2^31 payments",
-            ),
             ((0.0..=0.5).contains(&self.repeat_share), "repeat_share must be 0 to 0.5"),
             ((0.0..=4.0).contains(&self.zipf), "zipf must be 0 to 4"),
             (self.drift_every >= Duration::from_millis(1), "drift_every must be 1ms or more"),
@@ -77,7 +76,10 @@ impl Workload {
                 "a working set must have from one of a task's cards to all",
             ),
         ];
-        rules.into_iter().find(|(holds, _)| !holds).map_or(Ok(()), |(_, rule)| Err(rule))
+        rules.into_iter().find(|(holds, _)| !holds).map_or(Ok(()), |(_, rule)| Err(rule))?;
+        // The checks keep a task's positions in 32 bits.
+        let fits = |rate: u64| self.retention.as_secs().saturating_mul(rate) <= 1 << 31;
+        self.rates().all(fits).then_some(()).ok_or("a task must retain at most 2^31 payments")
     }
 
     /// Every task's input, the busiest first.
@@ -146,6 +148,13 @@ mod tests {
         let rates: Vec<_> = Workload::peak().rates().collect();
         assert_eq!(rates[0], 8418);
         assert!(rates.iter().sum::<u64>().abs_diff(505_100) < 50);
+    }
+
+    #[test]
+    fn the_limit_on_retained_payments_is_for_each_task() {
+        let day = Workload { retention: Duration::from_secs(86_400), ..Workload::peak() };
+        assert_eq!(day.check(), Ok(()));
+        assert!(Workload { tasks: 6, ..day }.check().is_err());
     }
 
     #[test]

@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use std::future::{Ready, ready};
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::executor::block_on;
 use tidemark_payments::{
     Answers, Findings, HISTORY_ROWS, Input, Job, LogChecker, Model, Payment, Preload, ReadDigest,
@@ -25,6 +26,9 @@ struct Maps {
     log: Vec<(Table, Row)>,
     /// A fault: rows stay this much too long.
     linger_ms: u64,
+    /// A fault: a commit at this position or later is saved, and is never answered.
+    hangs_from: Option<u64>,
+    position: u64,
 }
 
 impl Maps {
@@ -80,9 +84,13 @@ impl State for Maps {
         Ok(())
     }
 
-    async fn commit(&mut self, _: u64) -> Result<Self::Commit, Infallible> {
+    async fn commit(&mut self, position: u64) -> Result<Self::Commit, Infallible> {
         self.log.append(&mut self.open);
         self.committed = (self.tables.clone(), self.times_ms);
+        self.position = position;
+        if self.hangs_from.is_some_and(|from| position >= from) {
+            std::future::pending::<()>().await;
+        }
         Ok(ready(Ok(())))
     }
 
@@ -144,7 +152,10 @@ impl Rig {
 
     /// What is wrong and what is lost: in the log, and in the state.
     fn close(&self) -> [(u64, u64); 2] {
-        let mut log_checker = LogChecker::new(self.input.clone());
+        self.close_with(LogChecker::new(self.input.clone()))
+    }
+
+    fn close_with(&self, mut log_checker: LogChecker) -> [(u64, u64); 2] {
         for (table, (key, value)) in &self.maps.log {
             log_checker.record(*table, key, value);
         }
@@ -171,6 +182,24 @@ fn honest_state_passes_with_batches_of_any_size_and_aborts() {
         rig.commit();
     }
     assert_eq!(rig.close(), [(0, 0), (0, 0)]);
+}
+
+#[test]
+fn a_preload_that_was_cut_short_goes_on_and_the_rows_from_before_are_still_checked() {
+    let (mut rig, flush_age) = (Rig::preloaded(), Duration::from_millis(300));
+    let cut_short = Maps { hangs_from: Some(500), ..Maps::default() };
+    let whole = std::mem::replace(&mut rig.maps, cut_short).tables;
+    assert!(Preload::run(&rig.input, &mut rig.maps, flush_age).now_or_never().is_none());
+    rig.maps.hangs_from = None;
+    let (position, earlier) = (rig.maps.position, std::mem::take(&mut rig.maps.log));
+    let Ok(()) = block_on(Preload::resume(&rig.input, &mut rig.maps, flush_age, position));
+    assert!(rig.maps.tables == whole);
+    let resumed = || LogChecker::resumed(rig.input.clone(), position);
+    assert_eq!(rig.close_with(resumed()), [(0, 0), (0, 0)]);
+
+    let (_, (id, _)) = earlier.iter().rfind(|(table, _)| *table == Table::Seen).unwrap();
+    rig.maps.tables[Table::Seen as usize].remove(id);
+    assert_eq!(rig.close_with(resumed()), [(0, 0), (0, 1)]);
 }
 
 #[test]

@@ -51,3 +51,7 @@ pub(crate) const CONTROL_TIMEOUT: Duration = Duration::from_secs(10);
 pub const LINK_PIECE_BYTES: u64 = 16 << 10;
 /// A link makes up for a timer that fired up to this late.
 pub const LINK_BURST: Duration = Duration::from_millis(20);
+/// A relay copies this much at once. Only a connection that has bytes to pass has such a buffer.
+pub(crate) const RELAY_PIECE_BYTES: usize = 256 << 10;
+/// How often a relay asks its first server for the limit.
+pub(crate) const RELAY_LIMIT_POLL: Duration = Duration::from_secs(1);

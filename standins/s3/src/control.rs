@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use futures::future::join_all;
 use http_body_util::{BodyExt, Full};
 use hyper::{Method, Request, header};
 use hyper_util::rt::TokioIo;
@@ -46,6 +47,11 @@ impl Control {
         self.ask_each::<Faults>(Method::PUT, "faults", body.into()).await.map(drop)
     }
 
+    /// Each server's faults.
+    pub async fn faults(&self) -> Result<Vec<Faults>> {
+        self.ask_each(Method::GET, "faults", Bytes::new()).await
+    }
+
     /// The sum of the servers' counts.
     pub async fn counts(&self) -> Result<Counts> {
         let each = self.ask_each::<Counts>(Method::GET, "counts", Bytes::new()).await?;
@@ -72,18 +78,18 @@ impl Control {
         path: &str,
         body: Bytes,
     ) -> Result<Vec<T>> {
-        let mut answers = Vec::new();
-        for &server in &self.servers {
+        let (method, body) = (&method, &body);
+        let ask_one = |server: SocketAddr| async move {
             let request = Request::builder()
-                .method(&method)
+                .method(method)
                 .uri(format!("/_control/{path}"))
                 .header(header::HOST, server.to_string())
                 .body(Full::new(body.clone()))?;
             let answer = tokio::time::timeout(CONTROL_TIMEOUT, ask(server, request)).await;
             let answer = answer.context("no answer").flatten();
-            answers.push(answer.with_context(|| format!("cannot control S3 at {server}"))?);
-        }
-        Ok(answers)
+            answer.with_context(|| format!("cannot control S3 at {server}"))
+        };
+        join_all(self.servers.iter().copied().map(ask_one)).await.into_iter().collect()
     }
 }
 

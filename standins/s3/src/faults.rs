@@ -20,6 +20,8 @@ pub struct Faults {
     pub bytes_per_s: Option<u64>,
     /// How fast the bytes of all requests together travel, in each direction.
     pub total_bytes_per_s: Option<u64>,
+    /// The same for each [`Relay`](crate::Relay) whose first server this is.
+    pub relay_bytes_per_s: Option<u64>,
     /// Requests that fail with 500 and change nothing.
     pub error_rate: f64,
     /// No request is served.
@@ -75,7 +77,7 @@ impl Faults {
         let rates = [self.error_rate, self.lost_answer_rate, self.late_put_rate];
         ensure!(rates.iter().all(|rate| (0.0..=1.0).contains(rate)), "a rate is from 0 to 1");
         ensure!(
-            ![self.bytes_per_s, self.total_bytes_per_s].contains(&Some(0)),
+            ![self.bytes_per_s, self.total_bytes_per_s, self.relay_bytes_per_s].contains(&Some(0)),
             "the bandwidth cannot be 0"
         );
         ensure!(self.latency.max.max(self.late_put_delay) <= DELAY_MAX, "a delay is at most a day");

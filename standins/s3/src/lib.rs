@@ -19,6 +19,7 @@ mod listing;
 mod object;
 mod operation;
 mod payload;
+mod relay;
 mod reply;
 mod server;
 mod service;
@@ -30,6 +31,7 @@ mod xml;
 pub use crate::control::{Control, Listed};
 pub use crate::counts::{Count, Counts};
 pub use crate::faults::{Faults, Latency, Outage};
+pub use crate::relay::Relay;
 pub use crate::server::Server;
 
 /// Runs file I/O on a thread that may block. It runs to its end even if the caller hangs up.

@@ -32,9 +32,6 @@ impl Server {
     /// Loads what `dir` holds, and listens. Call it within a Tokio runtime.
     pub fn bind(dir: &Path, address: SocketAddr, faults: Faults) -> Result<Self> {
         faults.check()?;
-        // Each request in flight has a connection of its own. If this fails we serve fewer.
-        let maximum = getrlimit(Resource::Nofile).maximum;
-        let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
         let store = Store::open(dir).with_context(|| format!("cannot use {}", dir.display()))?;
         let listener = listen(address).with_context(|| format!("cannot listen on {address}"))?;
         let service = Arc::new(Service::new(store, faults));
@@ -49,18 +46,28 @@ impl Server {
     /// Serves for ever. There is nothing to save at the end, so any signal may stop it.
     pub async fn run(self) -> Infallible {
         loop {
-            match self.listener.accept().await {
-                Ok((stream, _)) => drop(tokio::spawn(converse(self.service.clone(), stream))),
-                Err(error) => {
-                    tracing::warn!("cannot accept a connection: {error}");
-                    tokio::time::sleep(Duration::from_millis(100)).await;
-                }
+            tokio::spawn(converse(self.service.clone(), accept(&self.listener).await));
+        }
+    }
+}
+
+/// Waits out errors, such as a lack of descriptors.
+pub(crate) async fn accept(listener: &TcpListener) -> TcpStream {
+    loop {
+        match listener.accept().await {
+            Ok((stream, _)) => return stream,
+            Err(error) => {
+                tracing::warn!("cannot accept a connection: {error}");
+                tokio::time::sleep(Duration::from_millis(100)).await;
             }
         }
     }
 }
 
-fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    // Each request in flight has a connection of its own. If this fails we serve fewer.
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;

@@ -135,9 +135,15 @@ struct ExistingArgs {
     // Spreads the checking over the log's machines; by how much that relieves this one was not
     // measured. Off since those processes must be started by hand. Turn it on for a run on separate
     // machines. See journal/benchmark-checks.md.
-    /// Leave the log and the final state to one `tidemark bench-checker` for each of --logs
+    /// Leave all checks to one `tidemark bench-checker` for each of --logs
     #[arg(long)]
     checkers: bool,
+    /// Go on with the job that an earlier run with this --seed has left, if any, and leave it for the next
+    #[arg(long, requires = "seed")]
+    keep_job: bool,
+    /// Leave the check of every row to a later run
+    #[arg(long, requires = "keep_job")]
+    no_scan: bool,
 }
 
 impl LocalArgs {
@@ -196,9 +202,19 @@ pub fn run(args: Args) -> Result<ExitCode> {
         println!("{}", tidemark_bench::node_args(&scenario, &cache_dir).join(" "));
         return Ok(ExitCode::SUCCESS);
     }
-    let ExistingArgs { listen, nodes, logs, s3, echoes, checkers } = args.existing;
+    let ExistingArgs { listen, nodes, logs, s3, echoes, checkers, keep_job, no_scan } =
+        args.existing;
     let launch = match listen {
-        Some(listen) => Launch::Existing(Existing { listen, nodes, logs, s3, echoes, checkers }),
+        Some(listen) => Launch::Existing(Existing {
+            listen,
+            nodes,
+            logs,
+            s3,
+            echoes,
+            checkers,
+            keeps_job: keep_job,
+            scans: !no_scan,
+        }),
         None => args.local.launch()?,
     };
     let baseline = args.baseline.as_deref().map(read_baseline).transpose()?;

@@ -13,6 +13,7 @@ mod log;
 mod progress;
 mod report_files;
 mod s3;
+mod s3_relay;
 
 use std::process::ExitCode;
 
@@ -36,6 +37,8 @@ pub enum Command {
     ChaosWorker,
     /// Run a stand-in for S3, with faults that can be set while it runs
     S3(s3::Args),
+    /// Run one machine's link to the S3 stand-ins, whose rate a benchmark can limit
+    S3Relay(s3_relay::Args),
     /// Run a stand-in for a transactional log
     Log(log::Args),
 }
@@ -51,6 +54,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Chaos(args) => chaos::run(args),
         Command::ChaosWorker => chaos::work(),
         Command::S3(args) => s3::run(args),
+        Command::S3Relay(args) => s3_relay::run(args),
         Command::Log(args) => log::run(args),
     }
 }

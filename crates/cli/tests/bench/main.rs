@@ -3,6 +3,7 @@
 mod corrupting_proxy;
 mod distributed;
 mod faults;
+mod kept_job;
 mod shapes;
 
 use std::path::{Path, PathBuf};

@@ -62,7 +62,11 @@ impl Fields {
             fields.steal_time(seconds);
         }
         fields.checks(&outcome.checked);
-        fields.trees(&outcome.checked, &span);
+        let state_bytes = match outcome.deployment.scans {
+            true => outcome.checked.state.bytes,
+            false => outcome.scenario.state_bytes(),
+        };
+        fields.trees(state_bytes, &span);
         fields.storage(&span);
         fields.strain(outcome, &span);
         fill::measure(&mut fields, outcome.scenario, outcome.timeline);
@@ -103,14 +107,17 @@ impl Fields {
         Value::Object(self.0.clone())
     }
 
-    fn set_up(&mut self, Outcome { scenario, seed, deployment, preload, .. }: &Outcome<'_>) {
+    fn set_up(
+        &mut self,
+        Outcome { scenario, seed, deployment, preload, timeline, .. }: &Outcome<'_>,
+    ) {
         self.set("scenario", scenario.name.as_str());
         self.set("scale", scenario.scale);
         self.set("seed", *seed);
         self.set("tasks", scenario.workload.tasks);
         self.set("workers", scenario.workers.count);
         self.set("nodes", deployment.nodes.len());
-        self.set("seconds", scenario.duration.as_secs());
+        self.set("seconds", timeline.measured().len());
         self.set("warm_up_s", scenario.warm_up.as_secs());
         self.set("tls", deployment.credentials.tls.is_some());
         self.set("preload_s", preload.as_secs_f64());
@@ -247,7 +254,7 @@ impl Fields {
         self.set("worst_5s_steal_share", windows.filter_map(share).reduce(f64::max));
     }
 
-    fn checks(&mut self, Checked { reads, log, state }: &Checked) {
+    fn checks(&mut self, Checked { reads, log, state, .. }: &Checked) {
         self.set("reads_checked", reads.checked);
         self.set("reads_unchecked", reads.unchecked);
         self.set("log_records_checked", log.rows);
@@ -256,8 +263,8 @@ impl Fields {
         self.set("lost_updates", log.lost + state.lost);
     }
 
-    fn trees(&mut self, checked: &Checked, span: &Span<'_>) {
-        let (state_bytes, row_memory) = (checked.state.bytes, span.peak(Second::row_memory_bytes));
+    fn trees(&mut self, state_bytes: u64, span: &Span<'_>) {
+        let row_memory = span.peak(Second::row_memory_bytes);
         self.set("state_bytes", state_bytes);
         self.set("row_memory_bytes", row_memory);
         self.set("state_to_memory", row_memory.map(|bytes| state_bytes as f64 / bytes as f64));

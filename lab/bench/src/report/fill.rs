@@ -4,10 +4,14 @@ use super::fields::Fields;
 use super::recovery;
 use crate::Scenario;
 use crate::event::Action;
+use crate::scenario::Storage;
 use crate::timeline::{Second, Timeline};
 
 pub(super) fn measure(fields: &mut Fields, scenario: &Scenario, timeline: &Timeline) {
-    let Some(link_bytes_per_s) = scenario.storage.link.map(|link| link.0 as f64) else { return };
+    let Storage { link, node_link, .. } = scenario.storage;
+    let of_all_nodes = node_link.map(|link| link * scenario.nodes.count);
+    let Some(link) = link.into_iter().chain(of_all_nodes).min() else { return };
+    let link_bytes_per_s = link.0 as f64;
     let fills = |second: &&Second| {
         second.rise("filled_bytes") > 0 || second.start.gauges.get("fill_left_bytes") > 0
     };

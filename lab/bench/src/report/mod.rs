@@ -134,6 +134,9 @@ fn notes(outcome: &Outcome<'_>, fields: &Fields) -> Vec<String> {
         notes
             .push("The run did not start the cluster, so it cannot vouch for its settings.".into());
     }
+    if !deployment.scans {
+        notes.push("No row of the final state was checked, and its size is an estimate.".into());
+    }
     if deployment.echoes.is_empty() {
         notes.push("No control ran: start `tidemark bench-echo` beside each node.".into());
     }

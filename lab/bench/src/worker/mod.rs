@@ -7,7 +7,8 @@ mod task_loop;
 mod ticks;
 mod tidemark_state;
 
-use std::collections::BTreeMap;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -67,6 +68,7 @@ pub async fn work(address: &str) -> Result<()> {
         }),
         barrier,
         inputs,
+        preloading: RefCell::default(),
         ticks: Ticks::new(shared.clone()),
         shared,
     });
@@ -90,6 +92,8 @@ struct Worker {
     log: Arc<dyn Changelog>,
     barrier: Arc<CommitBarrier>,
     inputs: Vec<Input>,
+    /// The tasks whose preload has begun here.
+    preloading: RefCell<BTreeSet<u32>>,
 }
 
 impl Worker {
@@ -104,7 +108,7 @@ impl Worker {
                     old.inspect(JoinHandle::abort);
                 }
                 Command::Release(task) => drop(tasks.remove(&task).inspect(JoinHandle::abort)),
-                Command::Start(ago) => self.shared.start(ago),
+                Command::Start { ago, positions } => self.shared.start(ago, positions),
                 Command::Pause(duration) => self.pause(std::mem::take(&mut tasks), duration).await,
                 Command::Finish => self.shared.finishing.set(true),
                 Command::Exit => return Ok(()),
@@ -151,17 +155,20 @@ impl Worker {
         let client = if is_idle { &self.idle_client } else { &self.client };
         let opened = client.open(id, self.log.clone(), &specs).await?;
         self.shared.send(WorkerMessage::Opened(task)).await;
-        let position = opened.position();
+        let position = opened.position().unwrap_or(0);
         let state = slot.insert(TidemarkState::new(opened));
-        if position.is_none() {
-            let idle_age = run_config.workload.retention / IDLE_FLUSHES;
-            Preload::run(input, state, if is_idle { idle_age } else { run_config.flush_age })
-                .await?;
-            self.shared.send(WorkerMessage::Ready(task)).await;
-        }
-        let position = position.unwrap_or(input.window());
         if position < input.window() {
-            return Err(Error::Invalid("its preload was cut short".into()));
+            // Its cards would be in the log twice, which only a new run's checker allows for.
+            if !self.preloading.borrow_mut().insert(task) && position == 0 {
+                return Err(Error::Invalid("its preload was cut short".into()));
+            }
+            let idle_age = run_config.workload.retention / IDLE_FLUSHES;
+            let flush_age = if is_idle { idle_age } else { run_config.flush_age };
+            Preload::resume(input, state, flush_age, position).await?;
+        }
+        let position = position.max(input.window());
+        if !self.shared.has_started() {
+            self.shared.send(WorkerMessage::Ready { task, position }).await;
         }
         self.shared.started().await;
         if is_idle {

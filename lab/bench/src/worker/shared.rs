@@ -24,6 +24,8 @@ pub(super) struct Shared {
     digests: RefCell<Vec<(u32, ReadDigest)>>,
     moved: RefCell<BTreeSet<u32>>,
     origin: SetOnce<Instant>,
+    /// Each task's, when the load started.
+    first_positions: RefCell<Vec<u64>>,
     outbox: Mutex<Outbox<WorkerMessage>>,
 }
 
@@ -36,12 +38,13 @@ impl Shared {
             digests: RefCell::default(),
             moved: RefCell::default(),
             origin: SetOnce::new(),
+            first_positions: RefCell::default(),
             outbox: Mutex::new(outbox),
         }
     }
 
     pub fn note_arrival(&self, task: u32) {
-        if self.origin.initialized() {
+        if self.has_started() {
             self.moved.borrow_mut().insert(task);
         }
     }
@@ -51,7 +54,16 @@ impl Shared {
         self.moved.borrow().contains(&task)
     }
 
-    pub fn start(&self, ago: Duration) {
+    pub fn first_position(&self, task: u32) -> u64 {
+        self.first_positions.borrow()[task as usize]
+    }
+
+    pub fn has_started(&self) -> bool {
+        self.origin.initialized()
+    }
+
+    pub fn start(&self, ago: Duration, positions: Vec<u64>) {
+        self.first_positions.replace(positions);
         self.origin.set(Instant::now() - ago).expect("the load starts once");
     }
 

@@ -60,7 +60,7 @@ impl<S: ReadAll> TaskLoop<S> {
             is_being_read: false,
             failure: None,
             job: Job::new(input.clone()),
-            arrivals: Arrivals::new(input, shared.run_config.load),
+            arrivals: Arrivals::new(input, shared.first_position(task), shared.run_config.load),
             random: fastrand::Rng::with_seed(
                 shared.run_config.seed ^ (u64::from(task) << 32) ^ from,
             ),
