@@ -68,4 +68,4 @@ Their reads waited for that disk. We did not find out who was using it.
 | Downloads under 2 MiB had no congestion window. | Those from 32 KiB have one of their own. |
 | A node that came back with its disk was given other slots. | It keeps its slots, and fetches only what was written meanwhile. |
 | The disk cache keeps open a quarter of the process's descriptors, and other reads are slow. | A node warns at its start if that is too few for its disk. |
-| Every node fetches the whole placement at each change. | As it was: 24 kB/s for each of 250 nodes. A change would need a new stored format. |
+| Every node fetches the whole placement at each change. | It still does, but [that is 6 to 11 times smaller](a-terabyte.md#the-placement). |

@@ -8,7 +8,7 @@ use tidemark_protocol::Format;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Twice the largest placement. Decoded, an object may be dozens of times as large.
-const MAX_BYTES: usize = 4 << 20;
+pub(crate) const MAX_BYTES: usize = 4 << 20;
 
 /// An object is not what any member wrote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

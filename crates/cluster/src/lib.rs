@@ -32,6 +32,7 @@ mod lease_survey;
 mod load;
 mod member;
 mod overlapping_retry;
+mod packed_slots;
 mod placement;
 mod placement_reset;
 mod plan;

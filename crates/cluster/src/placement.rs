@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::format::{Corrupt, UNKNOWN_FORMAT, decode, encode_in};
 use crate::lease::MemberId;
-use crate::{Role, Term};
+use crate::{Role, Term, packed_slots};
 
 pub(crate) const PATH: &str = "cluster/placement";
 /// Every member keeps all slots in memory, and the planner several times over.
@@ -43,6 +43,9 @@ pub(crate) struct Placement {
     /// The nodes that slots are reserved for. None at format 1.
     #[prost(message, repeated, tag = "9")]
     pub absences: Vec<Absence>,
+    /// Stands for `slots` in storage, from format 2 on. Always empty in memory.
+    #[prost(bytes = "bytes", tag = "10")]
+    pub packed_slots: Bytes,
 }
 
 /// A node that has left, or is about to, and is expected back.
@@ -200,13 +203,22 @@ impl Slot {
 
 impl Placement {
     pub fn read(bytes: &[u8]) -> Result<Self, Corrupt> {
-        let placement: Self = decode(bytes)?;
+        let mut placement: Self = decode(bytes)?;
+        let packed = std::mem::take(&mut placement.packed_slots);
+        if !packed.is_empty() {
+            placement.slots = packed_slots::unpack(&packed, placement.members.len() as u32)?;
+        }
         placement.check().map(|()| placement)
     }
 
     pub fn encode(&self) -> Bytes {
         assert_eq!(self.check(), Ok(()));
-        encode_in(self.format(), self)
+        let mut stored = self.clone();
+        if self.format() > Format::V1 {
+            let slots = std::mem::take(&mut stored.slots);
+            stored.packed_slots = packed_slots::pack(slots, self.members.len() as u32);
+        }
+        encode_in(self.format(), &stored)
     }
 
     /// What a node must be able to read, to be a member.

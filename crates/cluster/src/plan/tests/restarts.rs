@@ -37,6 +37,21 @@ fn a_rolling_restart_copies_nothing_and_leaves_every_role_as_it_was() {
 }
 
 #[test]
+fn the_stored_placement_grows_with_the_tasks_and_the_nodes_and_hardly_with_unused_slots() {
+    let mut model = Model::with_disks(84, &["a", "b", "c"], 70);
+    for is_killed in [false, true, false] {
+        let stopped = model.stop(0, is_killed);
+        model.start_like(&stopped);
+        while model.plan() {
+            let stored = model.placement.encode();
+            assert!(Placement::read(&stored).unwrap() == model.placement);
+            assert!(stored.len() < 600 * 10 + 84 * 50 + 5040, "{} bytes", stored.len());
+            model.report();
+        }
+    }
+}
+
+#[test]
 fn a_dead_node_is_replaced_at_once_and_still_gets_back_the_slots_that_are_on_its_disk() {
     for percent_full in [30, 72] {
         let (mut model, mut kept, mut all) = (Model::with_disks(14, &[""], percent_full), 0, 0);
