@@ -1,65 +1,24 @@
-//! The tree's policy: every tunable choice, with its unit and its reason. Constants of the stored
-//! format are in `format`.
+//! The tree's tunable choices, each with its unit and its reason. Those of the caches, of warming and of GETs
+//! are beside their code, unless several modules use them. Constants of the stored format are in `format`.
 //!
 //! A `_PART` is a divisor, so 8 means an eighth. A `_SHARE` is a fraction.
 
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use tidemark_limits::FairShare;
 use tidemark_protocol::{MAX_VALUE_BYTES, TARGET_MESSAGE_BYTES};
 
 // The memory budget
 
-/// The least and the most eighths of the budget that unflushed batches get. They give way only
-/// to the working set: small flushes and their compactions take back much of what was saved.
-pub const UNFLUSHED_EIGHTHS: (u64, u64) = (1, 2);
-/// The same beside a disk cache, where the memory caches matter less.
-pub const UNFLUSHED_EIGHTHS_WITH_DISK: (u64, u64) = (2, 4);
 /// After a segment was refused, unflushed batches do not give way for this long, unless reads are short of GETs.
 pub const WRITERS_FIRST_FOR: Duration = Duration::from_secs(1);
 /// The caches leave this part of the budget free in the ledger, so that work can start at once
 /// while they shrink. It is as large as the buffers of any one job.
 pub const HEADROOM_PART: u64 = 16;
-/// Whatever else the process holds, the budget keeps this part of its size, so that work goes on.
-pub const MIN_BUDGET_PART: u64 = 8;
-/// Past the first share of the budget, standbys lose their filters and indexes; past the second,
-/// any tree may. Lower than with a disk cache, since an evicted row costs a GET just as a missing
-/// filter does.
-pub const INDEX_FILTER_SHARES: [f64; 2] = [0.4, 0.5];
-/// The same beside a disk cache.
-pub const INDEX_FILTER_SHARES_WITH_DISK: [f64; 2] = [0.5, 0.75];
-/// The block cache is resized in steps of 1/32 of the budget, and never shrinks below one.
-pub const BLOCK_CACHE_STEPS: u64 = 32;
-/// The block cache has a shard, and so a lock, for each this much of the budget.
-pub const BLOCK_CACHE_SHARD_BYTES: u64 = 16 << 20;
-/// The share of the block cache that is kept for blocks that are read again. The rest is first in,
-/// first out, so that a block that has just been written lasts until a range wants it.
-pub const HOT_BLOCKS_SHARE: f64 = 0.25;
-/// The same beside a disk cache, which has those blocks.
-pub const HOT_BLOCKS_SHARE_WITH_DISK: f64 = 0.97;
-/// The eighths of the caches' memory that rows may take. Blocks get the rest.
-pub const ROW_CACHE_EIGHTHS: u64 = 7;
-/// The same beside a disk cache, where a cached row saves far less.
-pub const ROW_CACHE_EIGHTHS_WITH_DISK: u64 = 2;
-/// Without a disk cache, buffers wait rather than take this part of the budget from rows on probation.
-pub const DEAR_PROBATION_PART: u64 = 8;
-/// The room that protected rows have lately had shrinks by this part at each measurement, so by about
-/// 2% a second.
-pub const LASTING_ROOM_DECAY_PART: u64 = 1024;
-/// With more dropped SSTs queued, their blocks are left for the block cache to evict.
-pub const PURGE_QUEUE_FILES: usize = 1 << 16;
 
 // Buffers
 
 /// The most of the budget that one kind of work holds, unless it is a single job.
 pub const BUFFERS_PART: u64 = 8;
-/// A kind of background work also holds no more than this many times what is still spare, so that it
-/// leaves some for the other kinds.
-pub const BUFFERS_FAIR_SHARE: FairShare = FairShare::new(2);
-/// Without a disk cache, the loads that end reads' misses may have this part of the ledger's reserve,
-/// out of the half that other buffers leave.
-pub const WARMING_RESERVE_PART: u64 = 4;
 /// The part of the budget for GETs that fetch several missed blocks at once.
 pub const COALESCED_GET_BUFFERS_PART: u64 = 16;
 /// Even the smallest job counts as this large, which bounds the number of jobs.
@@ -102,42 +61,12 @@ pub const MAX_OVERDRAWN_ROW_BYTES: u64 = 256 << 10;
 pub const MEMORY_BYTES_PER_GET: u64 = 512 << 10;
 /// But it may always have this many, which at 200 ms each is more than the default rate.
 pub const MIN_CONCURRENT_GETS: u64 = 256;
-/// The token bucket saves up unused GETs for this long.
-pub const GET_BURST: Duration = Duration::from_millis(25);
-/// Queued background work may use only this much of the burst, which leaves the rest to reads.
-pub const BACKGROUND_GET_BURST: Duration = Duration::from_millis(5);
-/// A job's reads are refused once its queue would take this many seconds at the node's whole rate.
-pub const MAX_GET_QUEUE_S: usize = 5;
-/// Without a disk cache, a tree whose reads wait for more blocks is cold. Two ranges may need this many.
-pub const FEW_AWAITED_BLOCKS: u64 = 24;
 /// The budget counts as used up once GETs have been queued for this long without a break.
 pub const USED_UP_AFTER: Duration = Duration::from_secs(1);
 /// Reads that have waited for such a budget keep writers from the rows' memory for this long.
 pub const STARVED_FOR: Duration = Duration::from_secs(5);
 /// How often a compaction that needs GETs checks whether the background queue has emptied.
 pub const BACKGROUND_QUEUE_POLL: Duration = Duration::from_millis(500);
-/// After this long it starts anyway.
-pub const BACKGROUND_QUEUE_TIMEOUT: Duration = Duration::from_secs(20);
-/// The first and the longest pause between retries while object storage is unavailable.
-pub const STORAGE_BACKOFF: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(4)];
-/// The most hedges for one GET.
-pub const MAX_HEDGES: usize = 3;
-/// A larger GET spends its time on transfer, which a hedge would only double.
-pub const MAX_HEDGED_BYTES: u64 = 256 << 10;
-/// It takes this many GETs to earn a hedge, so in the long run at most a third of all are hedges.
-pub const GETS_PER_HEDGE: u32 = 2;
-/// Unused hedges are saved up to this many.
-pub const MAX_SAVED_HEDGES: u32 = 50;
-/// The delay before a hedge while no GET has been timed.
-pub const FIRST_HEDGE_DELAY: Duration = Duration::from_millis(500);
-/// A GET counts as no slower than this, so that an outage does not put off hedges long after it.
-pub const MAX_HEDGE_LATENCY: Duration = Duration::from_secs(2);
-/// The moving averages of latency are over about this many GETs.
-pub const HEDGE_LATENCY_SAMPLES: f64 = 32.0;
-/// Hedges go at once if the mean deviation of latency is over this share of its mean.
-pub const HEDGE_AT_ONCE_DEVIATION: f64 = 0.25;
-/// The most that one GET for several missed blocks may span.
-pub const MAX_COALESCED_GET_BYTES: u64 = 1 << 20;
 /// While the row cache is filling, a read waits this long before it sends a GET of its own. The few
 /// GETs of that load began earlier, and answer nearly all reads.
 pub const ROW_CACHE_HEAD_START: Duration = Duration::from_millis(250);
@@ -161,104 +90,17 @@ pub const BLOCKS_PER_LZ4_TRIAL: u32 = 64;
 pub const DISK_READS_PER_CACHED_BLOCK: u64 = 8;
 /// One in this many, while most of a tree's cached blocks are evicted before their next read.
 pub const THRASHING_READS_PER_CACHED_BLOCK: u64 = 64;
-/// Eviction of filters goes on until this part of their share is free, and loading stops there.
-pub const INDEX_EVICTION_SLACK_PART: u64 = 10;
-/// The least time between two eviction passes, each of which visits every open SST.
-pub const INDEX_EVICTION_INTERVAL: Duration = Duration::from_millis(250);
-/// Filters that were unused for this many passes make way for those that reads want.
-pub const STALE_FILTER_PASSES: u8 = 40;
-/// How many SSTs have their evicted filters reloaded at once.
-pub const FILTER_RELOADS_AT_ONCE: usize = 32;
 
 // The row cache and the hot set
 
-/// A longer page is part of a scan, and is not cached.
-pub const MAX_CACHED_PAGE_ROWS: usize = 512;
-/// No row or page may take more than this part of the row cache.
-pub const MAX_CACHE_ENTRY_PART: u64 = 4;
-/// A span of several rows is no larger. It is searched row by row, and copied whole by each flush
-/// that changes it.
-pub const MAX_SPAN_BYTES: usize = 8 << 10;
-/// Spans that have been read are compressed once all take this part of the budget.
-pub const UNPACKED_ROWS_PART: u64 = 8;
-/// The sizes of such spans' rows. Fewer bytes gain little, and more would need a loan to unpack.
-pub const PACKED_SPAN_BYTES: RangeInclusive<usize> = 256..=SMALL_READ_BYTES as usize;
 /// A guess at how many times its files' size a tree's rows take in memory.
 pub const UNPACKED_TO_STORED: u64 = 2;
-/// A span moves to the protected tier once it has been read or rewritten this often.
-pub const USES_TO_PROTECT: u8 = 2;
-/// The part of what is not protected that rows which were read once cannot take from unused ones.
-pub const MIN_UNUSED_PART: u64 = 4;
-/// Where that is little, unused rows may take the rest of it, up to this part of the budget. Those of
-/// the last flush are what the owner has just let go.
-pub const FRESH_ROWS_PART: u64 = 10;
-/// The part of the row cache that protected entries cannot take from probation.
-pub const MIN_PROBATION_PART: u64 = 16;
-/// The most of the whole budget that probation gets, so that blocks have room. It does not shrink
-/// with what is free, since blocks give way for that already.
-pub const MAX_PROBATION_PART: u64 = 3;
-/// Eviction begins when less than this part is free, and frees as much again.
-pub const ROW_EVICTION_SLACK_PART: u64 = 32;
-/// The LRU clock counts inserted bytes. It ticks this often while they add up to the memory budget.
-pub const LRU_TICKS: u64 = 256;
-/// Eviction tells ages apart by this many bits after their first, so to within 3%.
-pub const AGE_CLASS_BITS: u32 = 5;
-/// Bounds the time for which eviction locks a table, and so blocks its reads.
-pub const SPANS_PER_LOCK: usize = 256;
-/// The same for applying a flush.
-pub const CHANGES_PER_LOCK: usize = 64;
-/// The same for loading a hot set.
+/// Bounds the time for which loading rows locks a table, and so blocks its reads.
 pub const HOT_SET_ENTRIES_PER_LOCK: usize = 256;
-/// A catch-up lets other work run after this many bytes of blocks. It keeps its version's files from
-/// being deleted, so it must not wait for a turn at every block.
-pub const CATCH_UP_BYTES_PER_YIELD: u64 = 64 << 10;
-/// A flush up to this size is applied without yielding, so that no read finds the table behind.
-pub const SMALL_FLUSH_BYTES: u64 = 256 << 10;
-/// A flush of this size into a tree that nobody has read is a backfill's, and empties its table. To
-/// keep those rows would take longer than the flush did, and the next ones would push them out.
-pub const BACKFILL_FLUSH_BYTES: u64 = 16 << 20;
-/// Cached rows are dropped if the runs that they lack are more than this many times as large.
-pub const MAX_CATCH_UP_RATIO: u64 = 256;
 /// How many SSTs or parts of a hot set are read at once.
 pub const CATCH_UP_FILES_AT_ONCE: usize = 8;
-/// While reads miss, the node looks this often for trees that are worth a prefill.
-pub const PREFILL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
-/// A row cache is cold while fewer lookups than this hit for each that misses.
-pub const HITS_PER_COLD_MISS: u64 = 4;
-/// Fewer misses in a row may be chance.
-pub const MIN_COLD_MISSES: u64 = 6;
-/// Misses that are further apart are not in a row.
-pub const MAX_COLD_MISS_GAP: Duration = Duration::from_millis(500);
-/// A tree gets the next one no sooner. What it brought cannot have been what reads want.
-pub const MIN_PREFILL_GAP: Duration = Duration::from_secs(10);
-/// More at once would take longer each, and so be overtaken by more flushes.
-pub const PREFILLS_AT_ONCE: u64 = 4;
-/// A young run that is read whole may displace this part of the cached blocks.
-pub const DISPLACED_BLOCKS_PART: u64 = 4;
-/// A hot set has at most this many files, each a quarter of an SST's size.
-pub const MAX_HOT_SET_PARTS: usize = 32;
-/// The list of its spans may take the caches' headroom, and this much at least: about 30,000 spans.
-pub const MIN_HOT_SET_LIST_BYTES: u64 = 4 << 20;
-/// A hot set is saved again once this part of it is new.
-pub const HOT_SET_NEW_PART: u64 = 4;
-/// It is also saved again once the runs that it lacks are this many times as large.
-pub const HOT_SET_BEHIND_RATIO: u64 = 4;
 /// It is dropped once the runs have shrunk so far that it is this many times as large as all of them.
 pub const HOT_SET_OUTGROWN_RATIO: u64 = 4;
-/// It is saved early once the protected tier has grown by this part. Each entry that it lacks costs
-/// the next primary a GET for every run.
-pub const HOT_SET_GROWTH_PART: u64 = 64;
-/// Where standbys stay cold, it is also saved early once this many SSTs have come after it.
-pub const STALE_HOT_SET_FILES: usize = 3;
-/// A hot set has a copy of an SST's index and filters up to this size. For larger ones the bytes
-/// take as long as the GET.
-pub const MAX_BUNDLED_INDEX_BYTES: u32 = 128 << 10;
-/// It has no more of them, which is enough for two files in each run.
-pub const MAX_BUNDLED_INDEXES: usize = 24;
-/// How often within `Config::hot_set_age` the uploader checks for those.
-pub const HOT_SET_CHECKS: u32 = 8;
-/// A planned move waits no longer for a new hot set.
-pub const MOVE_HOT_SET_TIMEOUT: Duration = Duration::from_secs(5);
 
 // Reads
 
@@ -545,12 +387,6 @@ pub const COMPACTION_UPLOADS_AT_ONCE: usize = 2 * MIN_LOADS_IN_FLIGHT as usize;
 pub const OUTPUT_BYTES_PER_YIELD: usize = 256 << 10;
 /// A large row that is copied as it is packed counts with this part of its size.
 pub const COPY_COST_PART: usize = 8;
-/// Spilled SSTs may take this part of the disk cache.
-pub const SPILL_DISK_PART: u64 = 4;
-/// Reads of one that time out are tried this often, since no other copy can stand in for it.
-pub const SPILL_READ_ATTEMPTS: usize = 4;
-/// After the disk cache has lost one, it gets no more for this long.
-pub const SPILL_PAUSE_AFTER_LOSS: Duration = Duration::from_secs(60);
 /// How many spilled runs are merged at once.
 pub const SPILL_FAN_IN: usize = 16;
 /// A flush merges the runs that are due with it if all come to no more than this. The task's tail
@@ -580,42 +416,9 @@ pub const SAMPLES_PER_SUBFLUSH: usize = 64;
 
 // Warming
 
-/// A lane has at most this part of a second's GET rate under way. More would only hold memory while
-/// they wait for the scheduler.
-pub const LOADS_IN_FLIGHT_PART: u32 = 4;
-/// But it may always have this many.
+/// A lane may always have this many loads under way.
 pub const MIN_LOADS_IN_FLIGHT: u32 = 8;
-/// A lane loads this many indexes and filters from the disk cache at once. Reads queue behind them in
-/// the device.
-pub const DISK_LOADS_AT_ONCE: u32 = 4;
-/// A replica's turn in a lane ends after this many times the loads that it began with. So it can catch up
-/// with what is written meanwhile, and one that never does holds up no other for good.
-pub const TURN_BACKLOGS: usize = 2;
-/// A move target's SSTs may take this part of the free block cache, before they are decompressed.
-pub const MOVE_TARGET_BLOCKS_PART: u64 = 16;
-/// A standby waits no longer for downloads, since the owner's floor waits for the standby.
-pub const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
-/// A new standby waits this long for its turn. After longer, it would download SSTs that compactions
-/// have replaced.
-pub const NEW_STANDBY_TIMEOUT: Duration = Duration::from_secs(1);
-/// The least and the most bytes of downloads that fill the disk cache at once. At 80 MB/s for each
-/// request, the most is 2.5 GB/s in files of the default size.
-pub const FILL_WINDOW_BYTES: RangeInclusive<u64> = 1 << 20..=1 << 30;
-/// This many are always allowed, so that one is being carried while the next waits for its first byte.
-pub const MIN_FILLS_IN_FLIGHT: usize = 2;
-/// A download has queued if it takes this long, beside its size at [`SLOW_FILL_BYTES_PER_S`].
-pub const FILL_DELAY: Duration = Duration::from_secs(1);
-/// Object storage is faster than this for each request, while the link has room.
-pub const SLOW_FILL_BYTES_PER_S: u64 = 32 << 20;
-/// Reads are being slowed if a read of the disk cache takes this long.
-pub const SLOW_DISK_READ: Duration = Duration::from_millis(2);
-/// Standbys and move targets then fill at this rate.
-pub const YIELDING_FILL_BYTES_PER_S: u64 = 64 << 20;
-/// The burst of the token bucket that keeps a fill to its rate.
-pub const FILL_BURST: Duration = Duration::from_millis(20);
-/// After a longer pause, progress is counted from zero again.
-pub const MAX_FILL_PAUSE: Duration = Duration::from_secs(10);
-/// How many downloaded files are offered to the disk cache at once. It declines any beyond its queue.
+/// How many downloaded files are offered to the disk cache at once. New files queue behind them.
 pub const DOWNLOAD_WRITES_AT_ONCE: usize = 4;
 
 // Snapshots

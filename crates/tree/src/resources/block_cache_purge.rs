@@ -10,7 +10,9 @@ use tidemark_env::yield_now;
 use tokio::sync::mpsc;
 
 use super::memory_budget::MemoryBudget;
-use crate::constants::PURGE_QUEUE_FILES;
+
+/// With more dropped SSTs queued, their blocks are left for the block cache to evict.
+const PURGE_QUEUE_FILES: usize = 1 << 16;
 
 /// A file's serial number, and a bit for each of its blocks that may be in the cache.
 type Dropped = (u64, Box<[AtomicU64]>);

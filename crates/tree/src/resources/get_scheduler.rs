@@ -11,11 +11,17 @@ use tidemark_limits::TokenBucket;
 use tidemark_protocol::Name;
 
 use super::metrics::Gauge;
-use crate::constants::{
-    BACKGROUND_GET_BURST, BACKGROUND_QUEUE_POLL, BACKGROUND_QUEUE_TIMEOUT, GET_BURST,
-    MAX_GET_QUEUE_S, USED_UP_AFTER,
-};
+use crate::constants::{BACKGROUND_QUEUE_POLL, USED_UP_AFTER};
 use crate::error::Error;
+
+/// The token bucket saves up unused GETs for this long.
+const GET_BURST: Duration = Duration::from_millis(25);
+/// Queued background work may use only this much of the burst, which leaves the rest to reads.
+const BACKGROUND_GET_BURST: Duration = Duration::from_millis(5);
+/// A job's reads are refused once its queue would take this many seconds at the node's whole rate.
+const MAX_GET_QUEUE_S: usize = 5;
+/// A compaction that waits for the background queue to empty starts anyway after this long.
+const BACKGROUND_QUEUE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Highest first. A permit goes to the priority that [`RESERVED`] names, or else to the highest
 /// that has a queue.

@@ -9,10 +9,18 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use crate::constants::{
-    FIRST_HEDGE_DELAY, GETS_PER_HEDGE, HEDGE_AT_ONCE_DEVIATION, HEDGE_LATENCY_SAMPLES,
-    MAX_HEDGE_LATENCY, MAX_SAVED_HEDGES,
-};
+/// It takes this many GETs to earn a hedge, so in the long run at most a third of all are hedges.
+const GETS_PER_HEDGE: u32 = 2;
+/// Unused hedges are saved up to this many.
+const MAX_SAVED_HEDGES: u32 = 50;
+/// The delay before a hedge while no GET has been timed.
+const FIRST_HEDGE_DELAY: Duration = Duration::from_millis(500);
+/// A GET counts as no slower than this, so that an outage does not put off hedges long after it.
+const MAX_HEDGE_LATENCY: Duration = Duration::from_secs(2);
+/// The moving averages of latency are over about this many GETs.
+const HEDGE_LATENCY_SAMPLES: f64 = 32.0;
+/// Hedges go at once if the mean deviation of latency is over this share of its mean.
+const HEDGE_AT_ONCE_DEVIATION: f64 = 0.25;
 
 const FULL_BUDGET_GETS: u32 = MAX_SAVED_HEDGES * GETS_PER_HEDGE;
 

@@ -12,17 +12,49 @@ use foldhash::fast::FixedState;
 use parking_lot::Mutex;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
-use tidemark_limits::MemoryLedger;
+use tidemark_limits::{FairShare, MemoryLedger};
 use tokio::sync::Notify;
 
-use crate::constants::{
-    BLOCK_CACHE_SHARD_BYTES, BLOCK_CACHE_STEPS, BUFFERS_FAIR_SHARE, BUFFERS_PART,
-    DEAR_PROBATION_PART, HEADROOM_PART, HOT_BLOCKS_SHARE, HOT_BLOCKS_SHARE_WITH_DISK,
-    INDEX_FILTER_SHARES, INDEX_FILTER_SHARES_WITH_DISK, LASTING_ROOM_DECAY_PART, MIN_BUDGET_PART,
-    ROW_CACHE_EIGHTHS, ROW_CACHE_EIGHTHS_WITH_DISK, UNFLUSHED_EIGHTHS, UNFLUSHED_EIGHTHS_WITH_DISK,
-    WARMING_RESERVE_PART,
-};
+use crate::constants::{BUFFERS_PART, HEADROOM_PART};
 use crate::format::Block;
+
+/// The least and the most eighths of the budget that unflushed batches get. They give way only
+/// to the working set: small flushes and their compactions take back much of what was saved.
+const UNFLUSHED_EIGHTHS: (u64, u64) = (1, 2);
+/// The same beside a disk cache, where the memory caches matter less.
+const UNFLUSHED_EIGHTHS_WITH_DISK: (u64, u64) = (2, 4);
+/// Whatever else the process holds, the budget keeps this part of its size, so that work goes on.
+const MIN_BUDGET_PART: u64 = 8;
+/// Past the first share of the budget, standbys lose their filters and indexes; past the second,
+/// any tree may. Lower than with a disk cache, since an evicted row costs a GET just as a missing
+/// filter does.
+const INDEX_FILTER_SHARES: [f64; 2] = [0.4, 0.5];
+/// The same beside a disk cache.
+const INDEX_FILTER_SHARES_WITH_DISK: [f64; 2] = [0.5, 0.75];
+/// The block cache is resized in steps of 1/32 of the budget, and never shrinks below one.
+const BLOCK_CACHE_STEPS: u64 = 32;
+/// The block cache has a shard, and so a lock, for each this much of the budget.
+const BLOCK_CACHE_SHARD_BYTES: u64 = 16 << 20;
+/// The share of the block cache that is kept for blocks that are read again. The rest is first in,
+/// first out, so that a block that has just been written lasts until a range wants it.
+const HOT_BLOCKS_SHARE: f64 = 0.25;
+/// The same beside a disk cache, which has those blocks.
+const HOT_BLOCKS_SHARE_WITH_DISK: f64 = 0.97;
+/// The eighths of the caches' memory that rows may take. Blocks get the rest.
+const ROW_CACHE_EIGHTHS: u64 = 7;
+/// The same beside a disk cache, where a cached row saves far less.
+const ROW_CACHE_EIGHTHS_WITH_DISK: u64 = 2;
+/// Without a disk cache, buffers wait rather than take this part of the budget from rows on probation.
+const DEAR_PROBATION_PART: u64 = 8;
+/// The room that protected rows have lately had shrinks by this part at each measurement, so by about
+/// 2% a second.
+const LASTING_ROOM_DECAY_PART: u64 = 1024;
+/// A kind of background work also holds no more than this many times what is still spare, so that it
+/// leaves some for the other kinds.
+const BUFFERS_FAIR_SHARE: FairShare = FairShare::new(2);
+/// Without a disk cache, the loads that end reads' misses may have this part of the ledger's reserve,
+/// out of the half that other buffers leave.
+const WARMING_RESERVE_PART: u64 = 4;
 
 /// What the cache and the allocator add to a block.
 const BLOCK_OVERHEAD_BYTES: u64 = 128;

@@ -1,11 +1,17 @@
 //! The part of the disk cache that holds spilled SSTs, which are not in object storage.
 
+use std::time::Duration;
+
 use parking_lot::Mutex;
 use tidemark_env::Instant;
 
 use super::disk_cache::{FileCache, Rank};
 use super::metrics::Gauge;
-use crate::constants::{SPILL_DISK_PART, SPILL_PAUSE_AFTER_LOSS};
+
+/// Spilled SSTs may take this part of the disk cache.
+const SPILL_DISK_PART: u64 = 4;
+/// After the disk cache has lost one, it gets no more for this long.
+const SPILL_PAUSE_AFTER_LOSS: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct SpillSpace {

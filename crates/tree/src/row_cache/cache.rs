@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -13,13 +14,19 @@ use tokio::sync::Notify;
 use super::eviction::{RowCaches, evict_oldest};
 use super::span::{Key, KnownRange};
 use super::span_table::{LruTier, SpanTable, TierBytes};
-use crate::constants::{
-    HITS_PER_COLD_MISS, MAX_CACHE_ENTRY_PART, MAX_COLD_MISS_GAP, MIN_PREFILL_GAP,
-    VERIFIED_CACHE_BYTES,
-};
+use crate::constants::VERIFIED_CACHE_BYTES;
 use crate::format::{FlushId, SstId};
 use crate::resources::WarmUp;
 use crate::sst::PartitionIo;
+
+/// No row or page may take more than this part of the row cache.
+const MAX_CACHE_ENTRY_PART: u64 = 4;
+/// A row cache is cold while fewer lookups than this hit for each that misses.
+const HITS_PER_COLD_MISS: u64 = 4;
+/// Misses that are further apart are not in a row.
+const MAX_COLD_MISS_GAP: Duration = Duration::from_millis(500);
+/// A tree gets its next prefill no sooner. What the last one brought cannot have been what reads want.
+const MIN_PREFILL_GAP: Duration = Duration::from_secs(10);
 
 pub struct RowCache {
     pub(super) all: Arc<RowCaches>,

@@ -16,11 +16,24 @@ use tokio::sync::Notify;
 use super::cache::RowCache;
 use super::span::Key;
 use super::span_table::{LruTier, TierBytes, Usage, age_class};
-use crate::constants::{
-    FRESH_ROWS_PART, LRU_TICKS, MAX_PROBATION_PART, MIN_PROBATION_PART, MIN_UNUSED_PART,
-    ROW_EVICTION_SLACK_PART, UNPACKED_ROWS_PART,
-};
 use crate::resources::{MemoryBudget, Purpose, WeakRegistry};
+
+/// Spans that have been read are compressed once all take this part of the budget.
+const UNPACKED_ROWS_PART: u64 = 8;
+/// The part of what is not protected that rows which were read once cannot take from unused ones.
+const MIN_UNUSED_PART: u64 = 4;
+/// Where that is little, unused rows may take the rest of it, up to this part of the budget. Those of
+/// the last flush are what the owner has just let go.
+const FRESH_ROWS_PART: u64 = 10;
+/// The part of the row cache that protected entries cannot take from probation.
+const MIN_PROBATION_PART: u64 = 16;
+/// The most of the whole budget that probation gets, so that blocks have room. It does not shrink
+/// with what is free, since blocks give way for that already.
+const MAX_PROBATION_PART: u64 = 3;
+/// Eviction begins when less than this part is free, and frees as much again.
+const ROW_EVICTION_SLACK_PART: u64 = 32;
+/// The LRU clock counts inserted bytes. It ticks this often while they add up to the memory budget.
+const LRU_TICKS: u64 = 256;
 
 const TIERS: [(LruTier, Purpose); 3] = [
     (LruTier::Unused, Purpose::UnusedRows),

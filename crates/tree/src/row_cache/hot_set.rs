@@ -17,16 +17,31 @@ use super::span::KnownRange;
 use super::span_table::{Origin, SpanTable};
 use super::version_with_cache::SuperVersion;
 use crate::config::{Config, Warmth};
-use crate::constants::{
-    HEADROOM_PART, HOT_SET_BEHIND_RATIO, HOT_SET_ENTRIES_PER_LOCK, HOT_SET_GROWTH_PART,
-    HOT_SET_NEW_PART, MAX_BUNDLED_INDEX_BYTES, MAX_BUNDLED_INDEXES, MAX_HOT_SET_PARTS,
-    MIN_HOT_SET_LIST_BYTES, STALE_HOT_SET_FILES,
-};
+use crate::constants::{HEADROOM_PART, HOT_SET_ENTRIES_PER_LOCK};
 use crate::error::Error;
 use crate::format::{BundledIndex, FlushId, HotSetPart, IndexFilter, SstId, SstMeta};
 use crate::resources::{Counter, Priority};
 use crate::sst::{PartitionIo, Sst};
 use crate::version::HotSet;
+
+/// A hot set has at most this many files, each a quarter of an SST's size.
+const MAX_HOT_SET_PARTS: usize = 32;
+/// The list of its spans may take the caches' headroom, and this much at least: about 30,000 spans.
+const MIN_HOT_SET_LIST_BYTES: u64 = 4 << 20;
+/// A hot set is saved again once this part of it is new.
+const HOT_SET_NEW_PART: u64 = 4;
+/// It is also saved again once the runs that it lacks are this many times as large.
+const HOT_SET_BEHIND_RATIO: u64 = 4;
+/// It is saved early once the protected tier has grown by this part. Each entry that it lacks costs
+/// the next primary a GET for every run.
+const HOT_SET_GROWTH_PART: u64 = 64;
+/// Where standbys stay cold, it is also saved early once this many SSTs have come after it.
+const STALE_HOT_SET_FILES: usize = 3;
+/// A hot set has a copy of an SST's index and filters up to this size. For larger ones the bytes
+/// take as long as the GET.
+const MAX_BUNDLED_INDEX_BYTES: u32 = 128 << 10;
+/// It has no more of them, which is enough for two files in each run.
+const MAX_BUNDLED_INDEXES: usize = 24;
 
 /// What is to go into a hot set that is yet to be written. With no parts, the old one is only dropped.
 pub struct HotSetDraft {

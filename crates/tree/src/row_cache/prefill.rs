@@ -19,13 +19,14 @@ use super::eviction::Share;
 use super::span::{Key, just_after};
 use super::span_table::{Origin, SpanTable, record};
 use super::version_with_cache::SuperVersion;
-use crate::constants::{
-    BUFFERS_PART, HOT_SET_ENTRIES_PER_LOCK, MIN_COLD_MISSES, UNPACKED_TO_STORED,
-};
+use crate::constants::{BUFFERS_PART, HOT_SET_ENTRIES_PER_LOCK, UNPACKED_TO_STORED};
 use crate::error::Error;
 use crate::format::Entry;
 use crate::resources::{Counter, Priority};
 use crate::sst::Sst;
+
+/// Fewer misses in a row may be chance.
+const MIN_COLD_MISSES: u64 = 6;
 
 /// What a B-tree and the allocator add to a selected row.
 const SELECTED_ROW_BYTES: u64 = 128;

@@ -1,15 +1,19 @@
 //! A known range: two bounds and all the live rows between them. No I/O.
 
 use std::borrow::Cow;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
 use tidemark_protocol::{KeyRange, Record, Records, RecordsBuilder, Timestamp};
 
-use crate::constants::PACKED_SPAN_BYTES;
+use crate::constants::SMALL_READ_BYTES;
 use crate::error::Problem;
 use crate::format::{Entry, Row, StoredEntry, compress, decompress};
+
+/// The sizes of such spans' rows. Fewer bytes gain little, and more would need a loan to unpack.
+const PACKED_SPAN_BYTES: RangeInclusive<usize> = 256..=SMALL_READ_BYTES as usize;
 
 const MALFORMED: Problem = "a known range is malformed";
 /// In place of the length of an end, where there is none.

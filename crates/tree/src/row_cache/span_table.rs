@@ -10,8 +10,17 @@ use smallvec::SmallVec;
 use tidemark_protocol::{Direction, KeyRange, Page, Record, Timestamp, lay_over};
 
 use super::span::{Key, KnownRange, Span, is_below, just_after};
-use crate::constants::{AGE_CLASS_BITS, MAX_SPAN_BYTES, SPANS_PER_LOCK, USES_TO_PROTECT};
 use crate::format::{Entry, FlushId, PageBuilder};
+
+/// A span of several rows is no larger. It is searched row by row, and copied whole by each flush
+/// that changes it.
+const MAX_SPAN_BYTES: usize = 8 << 10;
+/// A span moves to the protected tier once it has been read or rewritten this often.
+const USES_TO_PROTECT: u8 = 2;
+/// Eviction tells ages apart by this many bits after their first, so to within 3%.
+const AGE_CLASS_BITS: u32 = 5;
+/// Bounds the time for which eviction locks a table, and so blocks its reads.
+const SPANS_PER_LOCK: usize = 256;
 
 /// What the B-tree, whose nodes are a little over half full, and the allocator add to a span.
 const SLOT_BYTES: u64 = 2 * size_of::<(Key, Slot)>() as u64 + 16;

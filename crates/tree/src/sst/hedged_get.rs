@@ -8,9 +8,13 @@ use tidemark_storage::Error as StorageError;
 use tokio::sync::mpsc;
 
 use super::partition_io::PartitionIo;
-use crate::constants::{MAX_HEDGED_BYTES, MAX_HEDGES};
 use crate::error::Error;
 use crate::resources::{Counter, Priority, Resources};
+
+/// The most hedges for one GET.
+const MAX_HEDGES: usize = 3;
+/// A larger GET spends its time on transfer, which a hedge would only double.
+const MAX_HEDGED_BYTES: u64 = 256 << 10;
 
 type Response = Result<Bytes, StorageError>;
 

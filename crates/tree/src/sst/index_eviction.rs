@@ -7,16 +7,23 @@
 use std::cmp::Reverse;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use futures::{FutureExt, StreamExt};
 use tidemark_env::{Env, Spawned};
 
 use super::Sst;
 use super::partition_io::OpenSsts;
-use crate::constants::{
-    FILTER_RELOADS_AT_ONCE, INDEX_EVICTION_INTERVAL, INDEX_EVICTION_SLACK_PART, STALE_FILTER_PASSES,
-};
 use crate::resources::{MemoryBudget, Priority, Purpose};
+
+/// Eviction of filters goes on until this part of their share is free, and loading stops there.
+const INDEX_EVICTION_SLACK_PART: u64 = 10;
+/// The least time between two eviction passes, each of which visits every open SST.
+const INDEX_EVICTION_INTERVAL: Duration = Duration::from_millis(250);
+/// Filters that were unused for this many passes make way for those that reads want.
+const STALE_FILTER_PASSES: u8 = 40;
+/// How many SSTs have their evicted filters reloaded at once.
+const FILTER_RELOADS_AT_ONCE: usize = 32;
 
 /// Loading stops once indexes and filters take this much.
 fn load_limit_bytes(memory: &MemoryBudget, is_needed: bool) -> u64 {

@@ -15,12 +15,20 @@ use tokio::sync::{Semaphore, watch};
 
 use super::fill_budget::FillBudget;
 use super::plan::{Part, Urgency};
-use crate::constants::{
-    DISK_LOADS_AT_ONCE, LOADS_IN_FLIGHT_PART, MIN_LOADS_IN_FLIGHT, TURN_BACKLOGS,
-};
+use crate::constants::MIN_LOADS_IN_FLIGHT;
 use crate::error::Error;
 use crate::resources::{BufferLimit, Class, Counter, GaugeGuard, Grant, Priority, Resources};
 use crate::sst::{Chunks, Sst};
+
+/// A lane has at most this part of a second's GET rate under way. More would only hold memory while
+/// they wait for the scheduler.
+const LOADS_IN_FLIGHT_PART: u32 = 4;
+/// A lane loads this many indexes and filters from the disk cache at once. Reads queue behind them in
+/// the device.
+const DISK_LOADS_AT_ONCE: u32 = 4;
+/// A replica's turn in a lane ends after this many times the loads that it began with. So it can catch up
+/// with what is written meanwhile, and one that never does holds up no other for good.
+const TURN_BACKLOGS: usize = 2;
 
 /// A load in a backlog.
 pub struct QueuedLoad {

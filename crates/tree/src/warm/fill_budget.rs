@@ -5,6 +5,7 @@
 //! leaves the order of downloads to the lanes. A less urgent lane gets nothing while a more urgent one
 //! has downloads waiting.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,11 +15,25 @@ use tidemark_limits::TokenBucket;
 use tokio::sync::Notify;
 
 use super::plan::Urgency;
-use crate::constants::{
-    FILL_BURST, FILL_DELAY, FILL_WINDOW_BYTES, MAX_FILL_PAUSE, MIN_FILLS_IN_FLIGHT, SLOW_DISK_READ,
-    SLOW_FILL_BYTES_PER_S, YIELDING_FILL_BYTES_PER_S,
-};
 use crate::resources::{Counter, Resources};
+
+/// The least and the most bytes of downloads that fill the disk cache at once. At 80 MB/s for each
+/// request, the most is 2.5 GB/s in files of the default size.
+const FILL_WINDOW_BYTES: RangeInclusive<u64> = 1 << 20..=1 << 30;
+/// This many are always allowed, so that one is being carried while the next waits for its first byte.
+const MIN_FILLS_IN_FLIGHT: usize = 2;
+/// A download has queued if it takes this long, beside its size at [`SLOW_FILL_BYTES_PER_S`].
+const FILL_DELAY: Duration = Duration::from_secs(1);
+/// Object storage is faster than this for each request, while the link has room.
+const SLOW_FILL_BYTES_PER_S: u64 = 32 << 20;
+/// Reads are being slowed if a read of the disk cache takes this long.
+const SLOW_DISK_READ: Duration = Duration::from_millis(2);
+/// Standbys and move targets then fill at this rate.
+const YIELDING_FILL_BYTES_PER_S: u64 = 64 << 20;
+/// The burst of the token bucket that keeps a fill to its rate.
+const FILL_BURST: Duration = Duration::from_millis(20);
+/// After a longer pause, progress is counted from zero again.
+const MAX_FILL_PAUSE: Duration = Duration::from_secs(10);
 
 /// One for each node.
 pub struct FillBudget {

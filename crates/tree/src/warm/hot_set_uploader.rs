@@ -1,18 +1,23 @@
 //! Uploads the hot set now and then, while it changes, and drops one that is corrupt or missing.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join;
 use parking_lot::Mutex;
 use tidemark_env::{Pool, Spawned};
 use tokio::sync::Notify;
 
-use crate::constants::{HOT_SET_CHECKS, MOVE_HOT_SET_TIMEOUT};
 use crate::error::Error;
 use crate::manifest::ManifestWriter;
 use crate::row_cache::{HotSetDraft, note_hot_set_saved};
 use crate::sst::Sst;
 use crate::version::{HotSet, Version};
+
+/// How often within `Config::hot_set_age` the uploader checks for those.
+const HOT_SET_CHECKS: u32 = 8;
+/// A planned move waits no longer for a new hot set.
+const MOVE_HOT_SET_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// One for each tree of which this node is the primary. Its task keeps it alive until it is stopped.
 pub struct HotSetUploader {

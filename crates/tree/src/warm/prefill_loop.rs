@@ -6,20 +6,25 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, stream};
 use tidemark_env::{Env, Pool, Spawned};
 use tidemark_limits::ByteSemaphore;
 
-use crate::constants::{
-    BUFFERS_PART, CATCH_UP_FILES_AT_ONCE, DISPLACED_BLOCKS_PART, PREFILL_CHECK_INTERVAL,
-    PREFILLS_AT_ONCE, UNPACKED_TO_STORED,
-};
+use crate::constants::{BUFFERS_PART, CATCH_UP_FILES_AT_ONCE, UNPACKED_TO_STORED};
 use crate::manifest::{VersionSet, VersionSets};
 use crate::resources::{FillGuard, Purpose};
 use crate::row_cache::{Prefill, RowCache, RowCaches, Share, SuperVersion};
 use crate::sst::Sst;
 use crate::version::Run;
+
+/// While reads miss, the node looks this often for trees that are worth a prefill.
+const PREFILL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// More prefills at once would take longer each, and so be overtaken by more flushes.
+const PREFILLS_AT_ONCE: u64 = 4;
+/// A young run that is read whole may displace this part of the cached blocks.
+const DISPLACED_BLOCKS_PART: u64 = 4;
 
 /// No run is read whole for fewer misses than this.
 const MIN_MISSES_TO_LOAD_RUN: u64 = 4;
