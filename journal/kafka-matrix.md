@@ -125,6 +125,19 @@ Its threads were idle for 3 to 14 s of about 250, through 6 aborts where the fai
 On `a0262364`, 26 cells ran to their end at a load of 25 to 160, and all passed: all of 4.4.0 but its `compare` with the streams protocol, six of 3.9.2, three of 4.0.2, and the
 `library` cells of the other versions. Five more, among them 3.9.2's `compare` and its `faults` with `at_least_once`, were stopped unfinished to free the machine. The rest were not run.
 
+### A transaction that hung after it was aborted
+
+On `a74b3a74`, 3.9.2's `compare` on three brokers failed: one task never started after the faults, and our warning named an open transaction in its changelog. The brokers' files showed this:
+
+1. A zombie wrote offsets 19,898 to 19,902, and its transaction was aborted within half a second. The coordinator's log has `CompleteAbort`, and the job went on for three minutes.
+2. On all three brokers the log cleaner had removed the marker at 19,903, but kept the emptied batch, which was that producer's last.
+3. The producer snapshots of broker 2, which had been killed, had an open transaction from 19,898. Those of the other two had none.
+
+So we infer that broker 2 rebuilt its producers' state from the cleaned log, and then became the leader. No client can end such a transaction, and the guide's cure is `kafka-transactions abort`.
+The test invites it: it keeps deletes for seconds, and trims the topic. We made no control on RocksDB, whose restore must wait for the same offset. The test is unchanged.
+
+An earlier start of the matrix failed six cells because it was given a node binary from before frames.
+
 ## As a new user
 
 Two fresh projects followed the guide. One was a fat jar with protobuf 3.21, gRPC 1.53, a global table, a versioned store and `suppress()`: on 3.9.2 with
