@@ -1,6 +1,7 @@
 //! A node starts on all that an earlier version left: leases, placement, manifests, files, a hot
 //! set and a disk cache. Each folder under `tests/fixtures` is one such version's, and never changes:
-//! `0.1` is of a build before the first release, and `format-1` of release 0.1.0.
+//! `0.1` is of a build before the first release, and `format-1` of release 0.1.0. `format-2-named` also has a zone,
+//! a packed placement, a named snapshot and its backup.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -59,6 +60,17 @@ async fn restore(fixture: &Path, dir: &TempDir) -> Cluster {
 fn partition(store: &str) -> PartitionId {
     let task = ["rows", "dropped", "kept", "logless"].iter().position(|&name| name == store);
     PartitionId::new("job", store, task.unwrap() as u32).unwrap()
+}
+
+fn named() -> PartitionId {
+    PartitionId::new("named", "cards", 0).unwrap()
+}
+
+async fn operate(cluster: &Cluster, args: &str) {
+    let mut command = tokio::process::Command::new(&cluster.spec.binary);
+    command.args(args.split(' ')).arg(format!("--nodes={}", cluster.nodes[0].address()));
+    let output = command.envs(cluster.spec.env.iter().cloned()).output().await.unwrap();
+    assert!(output.status.success(), "{args}: {output:?}");
 }
 
 async fn files_of(cluster: &Cluster, store: &str) -> Vec<String> {
@@ -138,6 +150,23 @@ async fn a_node_reads_and_opens_the_snapshots_of_format_2() {
             task.range(Store(0), Range::all()).await.unwrap(),
             Vec::from_iter(rows.map(row))
         );
+    }
+}
+
+#[tokio::test]
+async fn a_named_snapshot_of_format_2_and_its_backup_keep_their_rows_and_their_position() {
+    let [dir, new_dir] = [(); 2].map(|()| TempDir::new().unwrap());
+    let mut old = restore(&fixtures().join("format-2-named"), &dir).await;
+    old.add_node().await.unwrap();
+    let found = client(&old.nodes[0].address().to_string()).snapshots(&named()).await.unwrap();
+    assert!(found[0].is_named("first") && found[0].cut().unwrap().position == Some(7), "{found:?}");
+    let new = Cluster::start(ClusterSpec::new(BINARY, new_dir.path())).await.unwrap();
+    operate(&new, &format!("restore named first --yes --from {}/backup", old.storage_url())).await;
+    for cluster in [old, new] {
+        let client = client(&cluster.nodes[0].address().to_string());
+        let rows = client.reader(named(), Offset(0), TIMEOUT).scan(Range::all()).await.unwrap();
+        let rows: Vec<_> = rows.value.map(Result::unwrap).collect().await;
+        assert_eq!(rows, Vec::from_iter((0..10).map(row)));
     }
 }
 
@@ -265,17 +294,19 @@ async fn a_placement_of_an_unknown_format_is_refused_and_left_alone() {
 async fn record_what_a_version_leaves() {
     let (dir, binary) = (TempDir::new().unwrap(), std::env::var("TIDEMARK_BINARY"));
     let mut spec = ClusterSpec::new(binary.as_deref().unwrap_or(BINARY), dir.path());
-    spec.node_args =
-        ["--flush-age=500ms", "--lease=1s", "--cache-dir={dir}"].map(Into::into).into();
+    spec.node_args = ["--flush-age=500ms", "--lease=1s", "--zone=east", "--cache-dir={dir}"]
+        .map(Into::into)
+        .into();
     let mut cluster = Cluster::start(spec).await.unwrap();
     let (node, log) = (&cluster.nodes[0], cluster.logs[0].address().to_string());
     for rows in [0..ROWS - 50, ROWS - 50..ROWS] {
         job::write(&node.address().to_string(), &log, rows).await;
     }
     let (client, log) = (client(&node.address().to_string()), Arc::new(LogClient::new([log])));
-    record_drops(&client, log).await;
+    record_drops(&client, log.clone()).await;
     if client.describe(&partition("rows")).await.unwrap().format >= 2 {
         record_snapshots(&client).await;
+        record_backup(&cluster, log).await;
     }
     // Only a node without a disk cache keeps rows, and so has a hot set to save.
     node.kill().await;
@@ -336,4 +367,15 @@ async fn record_snapshots(client: &Client) {
     }
     let complete = Vec::from_iter(SnapshotId::new(SNAPSHOTS[0].0));
     client.update_snapshots(&id, &SnapshotUpdate { complete, ..Default::default() }).await.unwrap();
+}
+
+async fn record_backup(cluster: &Cluster, log: Arc<LogClient>) {
+    let client = client(&cluster.nodes[0].address().to_string());
+    let mut task = client.open(named().task, log, &[StoreSpec::new("cards")]).await.unwrap();
+    put_rows(&mut task, 0..10);
+    task.commit(7).await.unwrap();
+    task.flush().await.unwrap();
+    operate(cluster, &format!("snapshot create named first --logs {}", cluster.logs[0].address()))
+        .await;
+    operate(cluster, &format!("backup named first --to {}/backup", cluster.storage_url())).await;
 }
