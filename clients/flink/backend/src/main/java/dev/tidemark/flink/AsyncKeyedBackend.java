@@ -49,6 +49,7 @@ final class AsyncKeyedBackend<K> implements AsyncKeyedStateBackend<K> {
   @Override
   @SuppressWarnings("unchecked")
   public void setup(StateRequestHandler controller) {
+    executor.setController((StateExecutionController<?>) controller);
     factory =
         new AsyncStates<>(
             subtask.catalog, subtask.keys, (StateExecutionController<K>) controller, executor);

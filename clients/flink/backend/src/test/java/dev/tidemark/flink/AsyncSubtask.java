@@ -57,6 +57,11 @@ final class AsyncSubtask {
     context.release();
   }
 
+  /** Returns whether there was any. */
+  boolean runMail() {
+    return controller.getMailboxExecutor().tryYield();
+  }
+
   void drain() {
     controller.drainInflightRecords(0);
   }

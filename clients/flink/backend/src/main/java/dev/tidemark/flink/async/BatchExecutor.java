@@ -1,18 +1,22 @@
 package dev.tidemark.flink.async;
 
+import dev.tidemark.client.Clock;
 import dev.tidemark.client.ReadBatch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.apache.flink.core.asyncprocessing.AsyncFutureImpl;
 import org.apache.flink.core.asyncprocessing.InternalAsyncFuture;
 import org.apache.flink.runtime.asyncprocessing.AsyncRequestContainer;
+import org.apache.flink.runtime.asyncprocessing.StateExecutionController;
 import org.apache.flink.runtime.asyncprocessing.StateExecutor;
 import org.apache.flink.runtime.asyncprocessing.StateRequest;
 import org.apache.flink.util.ExceptionUtils;
 import org.apache.flink.util.Preconditions;
+import org.apache.flink.util.function.ThrowingRunnable;
 
 /**
  * Runs the operations of a subtask's async states, all on the task's thread.
@@ -25,11 +29,15 @@ public final class BatchExecutor implements StateExecutor {
   /** While fewer rounds are under way, an idle task sends even a small one. */
   private static final int MAX_ROUNDS_IN_FLIGHT = 4;
 
+  /** Flink alone would keep a buffer that is not full for a second. */
+  private static final long LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
   /** The reads of one round trip, and the operations that wait for them. */
   static final class Round {
     private final ReadBatch reads = new ReadBatch();
     private final List<Operation> operations = new ArrayList<>();
     private CompletableFuture<Void> answered;
+    private Clock.Timer linger;
     private boolean isWatched;
   }
 
@@ -52,6 +60,13 @@ public final class BatchExecutor implements StateExecutor {
 
   /** After a round has failed, some operations are half done. So no checkpoint may follow. */
   private RuntimeException failure;
+
+  private StateExecutionController<?> controller;
+
+  /** Flink makes the controller only after the executor. */
+  public void setController(StateExecutionController<?> controller) {
+    this.controller = controller;
+  }
 
   /** Flink drains all records before a checkpoint, but stops short if it is interrupted. */
   public void checkDrained() {
@@ -88,6 +103,9 @@ public final class BatchExecutor implements StateExecutor {
     if (!operation.isDone()) {
       operation.round = open;
       open.operations.add(operation);
+      if (open.operations.size() == 1) {
+        sendAfterLinger(open);
+      }
       return;
     }
     operation.round = null;
@@ -95,6 +113,19 @@ public final class BatchExecutor implements StateExecutor {
     if (operation.future != null) {
       operation.future.complete(operation.result());
     }
+  }
+
+  private void sendAfterLinger(Round round) {
+    ThrowingRunnable<RuntimeException> handOver =
+        () -> {
+          if (open == round) {
+            controller.triggerIfNeeded(true);
+          }
+        };
+    // The future swallows the refusal of a mailbox that has been closed.
+    var due = new CompletableFuture<Void>();
+    due.thenRun(() -> controller.getMailboxExecutor().execute(handOver, "Tidemark's reads"));
+    round.linger = Clock.SYSTEM.schedule(LINGER_NANOS, () -> due.complete(null));
   }
 
   /** Blocks until a submitted operation is done. */
@@ -112,6 +143,7 @@ public final class BatchExecutor implements StateExecutor {
     while (!open.operations.isEmpty()) {
       var round = open;
       open = new Round();
+      round.linger.cancel();
       round.answered = round.reads.send();
       inFlight.add(round);
       if (round.answered.isDone()) {
