@@ -80,9 +80,21 @@
           <!-- For scripts/flink-example. -->
           <includeScope>runtime</includeScope>
           <outputFile>${project.build.directory}/classpath</outputFile>
-          <!-- Flink loads its S3 client only as a plugin. -->
-          <artifact>org.apache.flink:flink-s3-fs-hadoop:${flink.runtime.version}</artifact>
-          <outputDirectory>${project.build.directory}/plugins/s3</outputDirectory>
+          <!-- Flink loads its S3 clients only as plugins. -->
+          <artifactItems>
+            <artifactItem>
+              <groupId>org.apache.flink</groupId>
+              <artifactId>flink-s3-fs-hadoop</artifactId>
+              <version>${flink.runtime.version}</version>
+              <outputDirectory>${project.build.directory}/plugins/s3</outputDirectory>
+            </artifactItem>
+            <artifactItem>
+              <groupId>org.apache.flink</groupId>
+              <artifactId>flink-s3-fs-presto</artifactId>
+              <version>${flink.runtime.version}</version>
+              <outputDirectory>${project.build.directory}/plugins/s3p</outputDirectory>
+            </artifactItem>
+          </artifactItems>
           <overWriteReleases>true</overWriteReleases>
           <stripVersion>true</stripVersion>
         </configuration>

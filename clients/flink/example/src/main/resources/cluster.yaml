@@ -10,11 +10,13 @@ taskmanager.memory.task.off-heap.size: "{memory}"
 execution.checkpointing.incremental: true
 state.backend.rocksdb.memory.managed: false
 state.backend.rocksdb.memory.fixed-per-tm: "{peers-memory}"
+state.backend.rocksdb.thread.num: 4
 state.backend.rocksdb.use-bloom-filter: true
 state.backend.rocksdb.compression.per.level: LZ4_COMPRESSION
 state.backend.rocksdb.checkpoint.transfer.thread.num: 16
 state.backend.forst.memory.managed: false
 state.backend.forst.memory.fixed-per-tm: "{peers-memory}"
+state.backend.forst.thread.num: 4
 state.backend.forst.use-bloom-filter: true
 state.backend.forst.compression.per.level: LZ4_COMPRESSION
 state.backend.forst.cache.size-based-limit: 100g
@@ -31,7 +33,6 @@ web.checkpoints.history: 1000
 web.refresh-interval: 200ms
 
 # Checkpoints go to the stand-in, and nothing asks a cloud for credentials.
-execution.checkpointing.dir: s3://flink/checkpoints
 execution.checkpointing.num-retained: 2
 s3.endpoint: "http://{s3}"
 s3.endpoint.region: us-east-1
@@ -41,6 +42,8 @@ s3.secret-key: dummy
 s3.aws.credentials.provider: org.apache.hadoop.fs.s3a.SimpleAWSCredentialsProvider
 s3.buffer.dir: "{dir}/uploads"
 s3.directory.marker.retention: keep
+s3.use-instance-credentials: false
+s3.staging-directory: "{dir}/uploads"
 security.delegation.tokens.enabled: false
 
 # What Flink's start scripts would work out.
@@ -64,6 +67,8 @@ high-availability.zookeeper.quorum: "127.0.0.1:{zookeeper-port}"
 high-availability.zookeeper.client.session-timeout: "{timeout}"
 high-availability.zookeeper.client.tolerate-suspended-connections: true
 heartbeat.interval: 1s
+# ForSt's tasks often miss the first interrupt, and the next would come after 30 s.
+task.cancellation.interval: 200ms
 heartbeat.timeout: "{timeout}"
 cluster.registration.error-delay: 500ms
 restart-strategy.type: fixed-delay

@@ -17,6 +17,14 @@ enum Backend {
     this.isAsync = isAsync;
   }
 
+  /**
+   * Presto's S3 client makes fewer requests than Hadoop's, but cannot upload the peers' large files
+   * to the stand-in.
+   */
+  String checkpointDirectory() {
+    return (needsNodes() ? "s3p" : "s3a") + "://flink/checkpoints";
+  }
+
   boolean needsNodes() {
     return type.equals(FACTORY);
   }

@@ -40,7 +40,11 @@ record FlinkJob(FlinkCluster cluster, JobID id) {
       Consumer<StreamExecutionEnvironment> definition)
       throws Exception {
     var config =
-        cluster.rest.getFlinkConfiguration().set(StateBackendOptions.STATE_BACKEND, backend.type);
+        cluster
+            .rest
+            .getFlinkConfiguration()
+            .set(StateBackendOptions.STATE_BACKEND, backend.type)
+            .set(CheckpointingOptions.CHECKPOINTS_DIRECTORY, backend.checkpointDirectory());
     config.addAll(settings);
     var env = new StreamExecutionEnvironment(config);
     definition.accept(env);
