@@ -58,7 +58,7 @@ final class SubtaskState<K> {
   /** Closing it cancels running checkpoints, and ends the ownership of all partitions. */
   final CloseableRegistry resources;
 
-  private final Stores stores;
+  final Stores stores;
   private final int maxParallelism;
   private final StreamCompressionDecorator compression;
   private final boolean savepointsAreCanonical;

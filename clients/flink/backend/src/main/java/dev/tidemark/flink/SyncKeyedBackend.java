@@ -3,6 +3,7 @@ package dev.tidemark.flink;
 import dev.tidemark.client.Prefix;
 import dev.tidemark.flink.rows.KeyCodec;
 import dev.tidemark.flink.rows.Shape;
+import dev.tidemark.flink.sync.Prefetcher;
 import dev.tidemark.flink.sync.SyncState;
 import dev.tidemark.flink.table.Schema;
 import java.util.ArrayList;
@@ -39,6 +40,7 @@ import org.apache.flink.util.StateMigrationException;
 final class SyncKeyedBackend<K> extends AbstractKeyedStateBackend<K> {
   private final SubtaskState<K> subtask;
   private final Map<String, SyncState<K, ?, ?>> states = new HashMap<>();
+  private final Prefetcher<K> prefetcher;
 
   SyncKeyedBackend(
       SubtaskState<K> subtask,
@@ -56,6 +58,13 @@ final class SyncKeyedBackend<K> extends AbstractKeyedStateBackend<K> {
         subtask.resources,
         new InternalKeyContextImpl<>(subtask.keyGroups, parameters.getNumberOfKeyGroups()));
     this.subtask = subtask;
+    prefetcher = new Prefetcher<>(parameters.getEnv(), subtask.stores, states.values());
+  }
+
+  @Override
+  public void setCurrentKey(K key) {
+    super.setCurrentKey(key);
+    prefetcher.onRecord(key);
   }
 
   @Override

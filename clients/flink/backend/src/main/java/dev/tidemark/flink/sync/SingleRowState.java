@@ -15,7 +15,7 @@ abstract class SingleRowState<K, N, V> extends SyncState<K, N, V> {
   }
 
   public final V getInternal() {
-    return codec.readValue(Shape.VALUE, getValueSerializer(), query(shard(), prefix()));
+    return codec.readValue(Shape.VALUE, getValueSerializer(), query(shard(), prefixToRead()));
   }
 
   public final void updateInternal(V value) {

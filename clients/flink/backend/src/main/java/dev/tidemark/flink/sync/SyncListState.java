@@ -28,7 +28,7 @@ final class SyncListState<K, N, E> extends SyncState<K, N, List<E>>
   @Override
   public List<E> getInternal() {
     var list = new ArrayList<E>();
-    new PagedRows(shard(), prefix())
+    new PagedRows(shard(), prefixToRead())
         .forEachRemaining(row -> list.add(codec.readValue(Shape.LIST, elements, row.value)));
     return list.isEmpty() ? null : list;
   }
@@ -67,7 +67,8 @@ final class SyncListState<K, N, E> extends SyncState<K, N, List<E>>
 
   @Override
   public void clear() {
-    new PagedRows(shard(), prefix()).forEachRemaining(row -> table.put(keyGroup(), row.key, null));
+    new PagedRows(shard(), prefixToRead())
+        .forEachRemaining(row -> table.put(keyGroup(), row.key, null));
   }
 
   @Override
@@ -76,7 +77,7 @@ final class SyncListState<K, N, E> extends SyncState<K, N, List<E>>
     for (N source : sources == null ? List.<N>of() : sources) {
       if (source != null) {
         setCurrentNamespace(source);
-        for (var row : new PagedRows(shard(), prefix()).toList()) {
+        for (var row : new PagedRows(shard(), prefixToRead()).toList()) {
           values.add(row.value);
           table.put(keyGroup(), row.key, null);
         }

@@ -31,14 +31,25 @@ final class SyncMapState<K, N, U, V> extends SyncState<K, N, Map<U, V>>
     return codec.key(prefix(), mapKeys, key);
   }
 
+  /**
+   * Absent keys are left to the filter, or a set of ids would be fetched whole to look for each.
+   */
+  private byte[] read(U key) {
+    var value = shard().partition.get(rowKey(key));
+    if (value != null) {
+      noteRead();
+    }
+    return value;
+  }
+
   @Override
   public V get(U key) {
-    return codec.readValue(Shape.MAP, mapValues, shard().partition.get(rowKey(key)));
+    return codec.readValue(Shape.MAP, mapValues, read(key));
   }
 
   @Override
   public boolean contains(U key) {
-    return shard().partition.get(rowKey(key)) != null;
+    return read(key) != null;
   }
 
   @Override
@@ -60,12 +71,13 @@ final class SyncMapState<K, N, U, V> extends SyncState<K, N, Map<U, V>>
 
   @Override
   public void clear() {
-    new PagedRows(shard(), prefix()).forEachRemaining(row -> table.put(keyGroup(), row.key, null));
+    new PagedRows(shard(), prefixToRead())
+        .forEachRemaining(row -> table.put(keyGroup(), row.key, null));
   }
 
   @Override
   public boolean isEmpty() {
-    return shard().page(Range.prefix(prefix()), 1).rows().isEmpty();
+    return shard().page(Range.prefix(prefixToRead()), 1).rows().isEmpty();
   }
 
   @Override
@@ -90,7 +102,7 @@ final class SyncMapState<K, N, U, V> extends SyncState<K, N, Map<U, V>>
 
   private <T> Iterable<T> view(Function<Map.Entry<U, V>, T> part) {
     int keyGroup = keyGroup();
-    var prefix = prefix();
+    var prefix = prefixToRead();
     return () ->
         new Iterator<>() {
           private final PagedRows rows = new PagedRows(table.shard(keyGroup), prefix);

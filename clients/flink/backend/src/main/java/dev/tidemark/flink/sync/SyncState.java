@@ -6,6 +6,8 @@ import dev.tidemark.flink.store.Shard;
 import dev.tidemark.flink.table.Catalog;
 import dev.tidemark.flink.table.StateTable;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import org.apache.flink.api.common.state.AggregatingStateDescriptor;
@@ -31,6 +33,11 @@ public abstract class SyncState<K, N, V> implements InternalKvState<K, N, V> {
   private final Catalog.KeyedState<N, V> state;
   private final KeyCodec<K, N> keys;
   private N namespace;
+
+  /** That of the last read. The next records are expected to read it too. */
+  private N readNamespace;
+
+  private long foreseeableReads;
 
   SyncState(AbstractKeyedStateBackend<K> backend, Catalog.KeyedState<N, V> state) {
     this.backend = backend;
@@ -77,6 +84,40 @@ public abstract class SyncState<K, N, V> implements InternalKvState<K, N, V> {
         Objects.requireNonNull(
             backend.getCurrentKey(), "keyed state was used outside of a keyed context");
     return keys.prefix(keyGroup(), key, namespace);
+  }
+
+  /** As {@link #prefix}, for a read that a prefetch could answer. */
+  final byte[] prefixToRead() {
+    noteRead();
+    return prefix();
+  }
+
+  final void noteRead() {
+    foreseeableReads += Objects.equals(namespace, readNamespace) ? 1 : 0;
+    readNamespace = namespace;
+  }
+
+  /** How many reads since the last call had the namespace of the read before. */
+  final long takeForeseeableReads() {
+    long reads = foreseeableReads;
+    foreseeableReads = 0;
+    return reads;
+  }
+
+  final long prefetchRoom() {
+    return shard().partition.prefetchRoom();
+  }
+
+  /** Starts to fetch what records with these keys will read. */
+  final void prefetch(List<K> upcoming) {
+    var prefixes = new HashMap<Shard, List<byte[]>>();
+    for (K key : upcoming) {
+      int keyGroup = KeyGroupRangeAssignment.assignToKeyGroup(key, backend.getNumberOfKeyGroups());
+      prefixes
+          .computeIfAbsent(table.shard(keyGroup), shard -> new ArrayList<>())
+          .add(keys.prefix(keyGroup, key, readNamespace));
+    }
+    prefixes.forEach((shard, own) -> shard.partition.prefetch(own));
   }
 
   /** Starts to fetch what these timers will read, if they have this state's kind of namespace. */

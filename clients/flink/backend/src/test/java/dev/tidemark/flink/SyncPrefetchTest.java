@@ -1,0 +1,121 @@
+package dev.tidemark.flink;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.tidemark.flink.config.Settings;
+import dev.tidemark.flink.config.TidemarkOptions;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.apache.flink.api.common.functions.MapFunction;
+import org.apache.flink.api.common.functions.OpenContext;
+import org.apache.flink.api.common.state.MapState;
+import org.apache.flink.api.common.state.MapStateDescriptor;
+import org.apache.flink.api.common.state.ValueState;
+import org.apache.flink.api.common.state.ValueStateDescriptor;
+import org.apache.flink.api.common.typeinfo.Types;
+import org.apache.flink.configuration.Configuration;
+import org.apache.flink.configuration.JobManagerOptions;
+import org.apache.flink.configuration.MemorySize;
+import org.apache.flink.configuration.RestOptions;
+import org.apache.flink.configuration.StateBackendOptions;
+import org.apache.flink.metrics.Gauge;
+import org.apache.flink.runtime.minicluster.MiniCluster;
+import org.apache.flink.runtime.minicluster.MiniClusterConfiguration;
+import org.apache.flink.runtime.testutils.InMemoryReporter;
+import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+import org.apache.flink.streaming.api.functions.co.RichCoMapFunction;
+import org.apache.flink.streaming.api.functions.sink.v2.DiscardingSink;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A real job, whose state is several times its memory. Each key comes twice. */
+class SyncPrefetchTest {
+  private static final long KEYS = 30_000;
+
+  /** Counts the keys of which it finds all state again. */
+  private static final class Rereader extends RichCoMapFunction<Long, Long, Long>
+      implements MapFunction<Long, Long> {
+    private static final long serialVersionUID = 1;
+    private transient ValueState<byte[]> value;
+    private transient MapState<Long, byte[]> iterated;
+    private transient MapState<Long, byte[]> lookedUp;
+
+    @Override
+    public void open(OpenContext context) {
+      var states = getRuntimeContext();
+      value = states.getState(new ValueStateDescriptor<>("value", byte[].class));
+      iterated = states.getMapState(new MapStateDescriptor<>("iterated", Long.class, byte[].class));
+      lookedUp =
+          states.getMapState(new MapStateDescriptor<>("looked up", Long.class, byte[].class));
+    }
+
+    @Override
+    public Long map(Long number) throws Exception {
+      if (value.value() != null
+          && iterated.keys().iterator().next() == key(number)
+          && lookedUp.contains(key(number))) {
+        getRuntimeContext().getLongCounter("found").add(1);
+      }
+      value.update(new byte[500]);
+      for (var map : List.of(iterated, lookedUp)) {
+        map.put(key(number), new byte[500]);
+      }
+      return number;
+    }
+
+    @Override
+    public Long map1(Long number) throws Exception {
+      return map(number);
+    }
+
+    @Override
+    public Long map2(Long number) throws Exception {
+      return map(number);
+    }
+  }
+
+  private static long key(long number) {
+    return new SplittableRandom(number % KEYS).nextLong();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void mostRecordsWaitForNoReadOfTheirOwn(boolean hasTwoInputs) throws Exception {
+    var env =
+        new StreamExecutionEnvironment(
+            SuiteBackend.newJob()
+                .set(StateBackendOptions.STATE_BACKEND, TidemarkStateBackendFactory.class.getName())
+                .set(TidemarkOptions.MEMORY, new MemorySize(Settings.MIN_MEMORY_BYTES))
+                .set(TidemarkOptions.SHARDS, 4));
+    var first = env.fromSequence(0, (hasTwoInputs ? KEYS / 2 : KEYS) * 2 - 1);
+    if (hasTwoInputs) {
+      first
+          .map(it -> 2 * it)
+          .connect(first.map(it -> 2 * it + 1))
+          .keyBy(SyncPrefetchTest::key, SyncPrefetchTest::key)
+          .map(new Rereader(), Types.LONG)
+          .sinkTo(new DiscardingSink<>());
+    } else {
+      first
+          .keyBy(SyncPrefetchTest::key)
+          .map(new Rereader(), Types.LONG)
+          .sinkTo(new DiscardingSink<>());
+    }
+
+    var metrics = InMemoryReporter.createWithRetainedMetrics();
+    var config =
+        new Configuration()
+            .set(RestOptions.BIND_ADDRESS, "127.0.0.1")
+            .set(JobManagerOptions.BIND_HOST, "127.0.0.1");
+    var plan =
+        new MiniClusterConfiguration.Builder().setConfiguration(metrics.addToConfiguration(config));
+    try (var flink = new MiniCluster(plan.withRandomPorts().build())) {
+      flink.start();
+      var result = flink.executeJobBlocking(env.getStreamGraph().getJobGraph());
+      assertEquals(KEYS, result.<Long>getAccumulatorResult("found"));
+      var gauge = (Gauge<?>) metrics.findMetric(result.getJobID(), "nodeRequests").orElseThrow();
+      assertTrue((long) gauge.getValue() < KEYS / 2, gauge.getValue() + " reads have waited");
+    }
+  }
+}
