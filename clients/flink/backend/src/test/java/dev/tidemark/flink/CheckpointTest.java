@@ -216,7 +216,23 @@ class CheckpointTest {
       kept.addAll(snapshotsOf(snapshot(successor, 6, NATIVE)));
     }
     successor.notifyCheckpointComplete(6);
-    DevCluster.await("the releases", () -> kept.containsAll(job.storedSnapshots()));
+    if (isCanonical) {
+      DevCluster.await(
+          "the savepoint's own release", () -> kept.containsAll(job.storedSnapshots()));
+    }
+    assertEquals(kept, job.storedSnapshots());
+  }
+
+  /**
+   * A JobManager that has recovered a checkpoint never deletes its shared state, unless it was
+   * claimed.
+   */
+  @Test
+  void aStopReleasesTheRestoredCheckpointIfALaterOneHasCompleted() throws Exception {
+    sample.write(1);
+    var successor = job.sync(job.checkpoint(subtask, 1));
+    var kept = snapshotsOf(job.checkpoint(successor, 2), snapshot(successor, 3, NATIVE));
+    successor.notifyCheckpointComplete(3);
     assertEquals(kept, job.storedSnapshots());
   }
 

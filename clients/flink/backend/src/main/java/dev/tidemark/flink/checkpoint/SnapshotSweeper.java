@@ -22,7 +22,8 @@ import org.slf4j.LoggerFactory;
  *       have died after it took their snapshots.
  *   <li>Once Flink has released a snapshot of that checkpoint. All of earlier attempts are then
  *       subsumed, and none of their snapshots is shared with later ones. A JobManager may have died
- *       before it released them.
+ *       before it released them, and its successor deletes no shared state of the checkpoints that
+ *       it recovers.
  * </ol>
  *
  * <p>A job that stops with a savepoint before then sweeps at once, and ends only when that is done.
@@ -38,7 +39,10 @@ public final class SnapshotSweeper {
 
   private final Stores stores;
   final SnapshotIds ids;
+
+  /** The snapshots of the restored checkpoint, until a later one has completed. */
   private final Set<Long> restoredIds = new HashSet<>();
+
   private long restored;
   private long ownedAfter = Long.MAX_VALUE;
 
@@ -95,6 +99,7 @@ public final class SnapshotSweeper {
 
   /** Starts a sweep if one is due. One that fails is repeated after the next checkpoint. */
   void onCheckpointComplete(List<ShardSnapshot> taken) {
+    restoredIds.clear();
     if (sweptAfter <= ownedAfter || !running.isDone()) {
       return;
     }
@@ -130,8 +135,8 @@ public final class SnapshotSweeper {
   }
 
   /**
-   * Flink is about to discard all checkpoints of the job. The restored one is left to it, since the
-   * job goes back to that if its JobManager dies now.
+   * Flink is about to discard all checkpoints of the job. The latest is left to it, since the job
+   * goes back to that if its JobManager dies now.
    */
   void onStop(long savepoint) {
     // Only a checkpoint shows whether the job has claimed the one that it restored.
