@@ -59,6 +59,8 @@ either what was chosen or a target that was missed.
 | [warm-up-plan](warm-up-plan.md) | What should a replica load before reads ask for it? | What one pure function says, in four lanes by urgency. |
 | [filling-a-disk](filling-a-disk.md) | How is an empty disk filled, and when is a move target warm? | By a window of bytes, primaries first and task by task. When it lacks no more than its primary. |
 | [chunks](chunks.md) | What does a disk keep that is too small for all files? | The chunks that are read. Heat passes to new files by key range, and to standbys. |
+| [slabs](slabs.md) | How many files should the disk cache have? | 32 large ones, whose freed extents are overwritten. That saves 2 µs a payment. |
+| [node-floor](node-floor.md) | Can a node take half the CPU for a payment? | No. The kernel and lz4 are nearly half, and no other part is large. |
 | [disk-cache](disk-cache.md) | What is the cheapest way to read 3 KB from a local disk? | io_uring, or a plain `pread` on tmpfs. |
 | [pacing](pacing.md) | How does background work keep out of the way of reads? | Compactions run at a rate that follows flushes and their backlog, and yield the core between slices. |
 | [waves](waves.md) | Why did compactions still come in waves? | Trees were in step, and merging flushes were not paced. Thresholds are now staggered. |

@@ -4,18 +4,18 @@ use std::io;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use tidemark_env::Prefetches;
-use tidemark_tree::{CHUNK_BYTES, CacheIndex, FileCache, FileRead, FileWrite, Rank};
+use tidemark_tree::{CHUNK_BYTES, CacheIndex, CachedFile, FileCache, FileRead, FileWrite, Rank};
 
 use crate::constants::MIN_SHARED_CACHE_BYTES;
-use crate::entry::{Entry, Location, name_of, new_entry};
+use crate::entry::{Entry, new_entry};
 use crate::folder::{Folder, OpenError};
 use crate::reader::{Read, ReadMethod, Reader};
+use crate::slabs::Slabs;
 use crate::writer::Writer;
 
 /// A [`FileCache`] in a local folder. Whatever happens to the disk, callers only see misses. They
@@ -29,15 +29,16 @@ pub struct DiskCache {
 /// What the reader and the writer share.
 pub(crate) struct Shared {
     pub folder: Folder,
+    pub slabs: Slabs,
     pub index: CacheIndex,
 }
 
 impl Shared {
     /// Drops a file that the disk has failed on.
-    pub fn forget(&self, entry: &Entry, error: &io::Error) {
+    pub fn forget(&self, entry: &CachedFile, error: &io::Error) {
         if !entry.chunks.is_empty() {
             self.index.remove(entry.key);
-            tracing::warn!(file = %name_of(entry), %error, "dropping a file from the disk cache");
+            tracing::warn!(%error, "dropping a file from the disk cache");
         }
     }
 }
@@ -75,23 +76,15 @@ impl DiskCache {
         capacity_bytes: u64,
         method: ReadMethod,
     ) -> io::Result<Self> {
-        let make_entry = |_: &str, key, chunks| new_entry(key, fastrand::u32(..), chunks);
+        let make_entry = |_: &str, key, chunks| new_entry(key, chunks, None);
         let index = CacheIndex::new(capacity_bytes, CHUNK_BYTES, make_entry);
-        folder.scan(path, |entry, chunks| index.add_found(entry, chunks))?;
-        tracing::info!(?path, ?method, found_bytes = index.cached_bytes(), "opened the disk cache");
-        let shared = Arc::new(Shared { folder, index });
+        let shared = Arc::new(Shared { slabs: Slabs::open(&folder), folder, index });
         let reader = Reader::start(shared.clone(), method)?;
         let writer = Writer::start(shared.clone(), capacity_bytes)?;
+        let found_bytes = shared.index.cached_bytes();
+        tracing::info!(?path, ?method, found_bytes, "opened the disk cache");
         Ok(Self { shared, reader, writer })
     }
-}
-
-/// `None` unless all chunks of `range` are cached.
-fn read_of(entry: &Entry, range: Range<u64>) -> Option<Read> {
-    entry.chunks.has(&range).then(|| {
-        Location::of(entry).reads.fetch_add(1, Relaxed);
-        Read { position: 0, entry: entry.clone(), range, memory: Vec::new(), found: None }
-    })
 }
 
 #[async_trait]
@@ -101,33 +94,32 @@ impl FileCache for DiskCache {
     }
 
     async fn read(&self, entry: &Entry, range: Range<u64>) -> Option<Bytes> {
-        let read = self.reader.read(read_of(entry, range)?).await?;
+        let read = self.reader.read(Read::new(entry.clone(), range)?).await?;
         Some(Bytes::from(read.memory).slice(read.found?))
     }
 
     fn read_batch<'a>(&'a self, mut wanted: Vec<FileRead<'a>>) -> BoxFuture<'a, Vec<FileRead<'a>>> {
-        let (mut reads, hints) = (Vec::with_capacity(wanted.len()), &mut Prefetches::default());
-        for (position, wanted) in wanted.iter_mut().enumerate() {
-            if let Some(read) = read_of(wanted.file, wanted.range.clone()) {
-                Location::of(wanted.file).prefetch_file(hints);
-                wanted.file.chunks.prefetch(wanted.range.start, hints);
-                reads.push(Read { position, memory: std::mem::take(&mut wanted.buffer), ..read });
-            }
-        }
-        hints.issue();
-        let finish = |wanted: &mut [FileRead<'_>], Read { position, memory, found, .. }| {
-            (wanted[position].buffer, wanted[position].found) = (memory, found);
-        };
+        Prefetches::default()
+            .stage(&wanted, |hints, it| it.file.chunks.prefetch(it.range.start, hints));
         if self.reader.is_inline() {
-            for mut read in reads {
-                self.reader.read_inline(&mut read);
-                finish(&mut wanted, read);
+            for wanted in &mut wanted {
+                if let Some(mut read) = Read::new(&**wanted.file, wanted.range.clone()) {
+                    read.memory = std::mem::take(&mut wanted.buffer);
+                    self.reader.read_inline(&mut read);
+                    (wanted.buffer, wanted.found) = (read.memory, read.found);
+                }
             }
             return Box::pin(std::future::ready(wanted));
         }
+        let mut reads = Vec::with_capacity(wanted.len());
+        for (position, wanted) in wanted.iter_mut().enumerate() {
+            if let Some(read) = Read::new(wanted.file.clone(), wanted.range.clone()) {
+                reads.push(Read { position, memory: std::mem::take(&mut wanted.buffer), ..read });
+            }
+        }
         Box::pin(async move {
-            for read in self.reader.read_all(reads).await {
-                finish(&mut wanted, read);
+            for Read { position, memory, found, .. } in self.reader.read_all(reads).await {
+                (wanted[position].buffer, wanted[position].found) = (memory, found);
             }
             wanted
         })
@@ -153,7 +145,7 @@ impl FileCache for DiskCache {
         let entry = self.shared.index.any()?;
         let start =
             fastrand::u64(fastrand::choice(entry.chunks.ranges(&entry.chunks.cached(), 0))?);
-        let read = self.reader.read(read_of(&entry, start..start + 1)?).await;
+        let read = self.reader.read(Read::new(entry.clone(), start..start + 1)?).await;
         Some(
             read.is_some_and(|read| read.found.is_some()) || !entry.chunks.has(&(start..start + 1)),
         )

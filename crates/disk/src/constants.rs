@@ -17,7 +17,7 @@ pub(crate) const MAX_READS_WITH_ROOM: usize = MAX_CONCURRENT_READS / 2;
 pub(crate) const SHORT_READ_BYTES: u64 = 32 << 10;
 /// Longer ones wait while the disk has this much in reads whose callers have given up.
 pub(crate) const MAX_OVERDUE_READ_BYTES: u64 = 2 << 20;
-/// Threads for blocking reads: long ones, those that must open a file, and all without io_uring.
+/// Threads for blocking reads: long ones, and all without io_uring.
 pub(crate) const POOL_THREADS: usize = 32;
 /// Longer reads go to the thread pool, since submitting them would stall a serving thread.
 #[cfg(target_os = "linux")]
@@ -59,10 +59,15 @@ pub(crate) const MAX_BUSY_TIMEOUTS: u32 = 8;
 
 // The folder
 
-/// The size of the cache of file descriptors, unless a quarter of the process's limit is less.
-pub(crate) const MAX_OPEN_FILES: u64 = 1 << 17;
-/// One read in this many updates its file's recency in that cache. The others skip the lookup.
-pub(crate) const READS_PER_RECENCY_UPDATE: u64 = 64;
+/// How many files hold the cached bytes. So few that the kernel's state of each stays in the processor's
+/// cache, and so many that allocating or freeing in one, which locks it, holds up few reads.
+pub(crate) const SLABS: usize = 32;
+/// Freed extents stay on the disk for reuse, up to one part in this many of what is cached.
+pub(crate) const SPARE_PART: u64 = 8;
+/// They stay for this long at most, since they have rows that may have been deleted.
+pub(crate) const SPARE_AGE: Duration = Duration::from_secs(30);
+/// The files of release 0.1 may take one part in this many of the process's descriptors.
+pub(crate) const OWN_FILES_PART: u64 = 4;
 /// Attempts to lock the folder. A node that was just killed may keep its lock for a moment.
 pub(crate) const LOCK_ATTEMPTS: u32 = 20;
 /// Delay between those attempts.

@@ -1,4 +1,7 @@
-//! What a cached file is called. Its name and its holes are all that a restart needs to know of it.
+//! What the cache's files are called.
+//!
+//! Release 0.1 had a file for each SST, with its key and size in the name. The slabs and the catalog have
+//! such names with a size of 0. So after a rollback, that release deletes them as unfinished.
 
 use std::fmt;
 
@@ -10,11 +13,16 @@ const SUFFIX: &str = ".tidemark";
 pub(crate) struct Name {
     pub key: FileKey,
     pub size_bytes: u64,
-    /// Random, so that deleting an old copy of a file never hits a new one.
-    pub nonce: u32,
+    nonce: u32,
 }
 
 impl Name {
+    pub const CATALOG: Self = Self { nonce: u32::MAX, ..Self::slab(0) };
+
+    pub const fn slab(number: usize) -> Self {
+        Self { key: FileKey(0), size_bytes: 0, nonce: number as u32 }
+    }
+
     /// `None` for any file that the cache did not make.
     pub fn parse(text: &str) -> Option<Self> {
         let (key, rest) = text.strip_suffix(SUFFIX)?.split_once('-')?;

@@ -2,27 +2,19 @@
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, IoSlice, Seek, SeekFrom, Write};
-use std::ops::Range;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
-use quick_cache::sync::Cache;
-use rustix::fs::{AtFlags, Dir, Mode, OFlags, fstatvfs, openat, unlinkat};
-use rustix::process::{Resource, getrlimit};
-use tidemark_tree::{CHUNK_BYTES, ChunkMap, ChunkSet, FileWrite};
+use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, fstatvfs, openat, unlinkat};
 
 use crate::aligned_buffer::{Buffer, PAGE_BYTES};
 use crate::constants::{
-    LOCK_ATTEMPTS, LOCK_RETRY_DELAY, MAX_FOLDERS_OF_A_NAME, MAX_OPEN_FILES, MAX_RESERVE_BYTES,
-    READS_PER_RECENCY_UPDATE, RESERVE_FRACTION, WRITE_BYTES,
+    LOCK_ATTEMPTS, LOCK_RETRY_DELAY, MAX_FOLDERS_OF_A_NAME, MAX_RESERVE_BYTES, RESERVE_FRACTION,
+    WRITE_BYTES,
 };
 use crate::direct_io::{NO_ACCESS_TIME, bypass_page_cache, is_in_memory, is_on_fuse};
-use crate::entry::{Entry, Location, name_of, new_entry};
 use crate::file_name::Name;
-use crate::holes::{data_ranges, punch_hole};
 
 /// Why a folder cannot be the disk cache.
 #[derive(Debug, thiserror::Error)]
@@ -41,7 +33,6 @@ pub(crate) struct Folder {
     pub in_memory: bool,
     /// How much of the disk the cache must leave free.
     pub reserve_bytes: u64,
-    open_files: Cache<Name, Arc<File>>,
     /// Held while a file is created, so that [`Folder::erase`] misses none.
     is_erased: Mutex<bool>,
 }
@@ -83,12 +74,9 @@ impl Folder {
         for _ in 0..attempts {
             match handle.try_lock() {
                 Ok(()) => {
-                    // The rest of the process's descriptors are left for its sockets.
-                    let allowed = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 4;
-                    let open_files = Cache::new(allowed.min(MAX_OPEN_FILES) as usize);
                     let in_memory = is_in_memory(&handle);
                     let is_erased = Mutex::new(false);
-                    return Ok(Self { handle, in_memory, reserve_bytes: 0, open_files, is_erased });
+                    return Ok(Self { handle, in_memory, reserve_bytes: 0, is_erased });
                 }
                 Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_RETRY_DELAY),
                 Err(TryLockError::Error(error)) => return Err(error.into()),
@@ -111,101 +99,47 @@ impl Folder {
         used_bytes.saturating_add(free_bytes).saturating_sub(self.reserve_bytes)
     }
 
-    /// Gives `found` each file that an earlier run has left, with the chunks that are all there. A file
-    /// that has none is deleted.
-    pub fn scan(&self, path: &Path, found: impl Fn(Entry, &ChunkSet)) -> io::Result<()> {
-        for item in fs::read_dir(path)? {
+    /// The files that the cache has made.
+    pub fn list(&self) -> io::Result<Vec<Name>> {
+        let mut names = Vec::new();
+        for item in Dir::read_from(&self.handle)? {
             let item = item?;
-            let Some(name) = item.file_name().to_str().and_then(Name::parse) else { continue };
-            if !item.file_type().is_ok_and(|kind| kind.is_file()) {
-                continue;
-            }
-            let map = ChunkMap::new(name.size_bytes, CHUNK_BYTES);
-            let file = self.open_with(name, OFlags::RDONLY | NO_ACCESS_TIME);
-            let ranges = file.iter().flat_map(data_ranges);
-            let chunks = ranges.fold(ChunkSet::default(), |all, range| all.or(&map.within(range)));
-            match chunks.is_empty() {
-                true => self.delete(name),
-                false => found(new_entry(name.key, name.nonce, map), &chunks),
+            if matches!(item.file_type(), FileType::RegularFile | FileType::Unknown) {
+                names.extend(item.file_name().to_str().ok().and_then(Name::parse));
             }
         }
-        Ok(())
+        Ok(names)
     }
 
-    /// The file, if it is open already. This never blocks.
-    pub fn opened(&self, entry: &Entry) -> Option<Arc<File>> {
-        // Some reads look the file up in `open_files`, so that it counts as recently used there.
-        let Location { reads, opened, .. } = Location::of(entry);
-        let is_noted = reads.load(Relaxed).is_multiple_of(READS_PER_RECENCY_UPDATE);
-        let file = if is_noted { None } else { opened.lock().upgrade() };
-        file.or_else(|| {
-            let mut opened = opened.lock();
-            let file = self.open_files.get(&name_of(entry))?;
-            *opened = Arc::downgrade(&file);
-            Some(file)
-        })
+    pub fn open(&self, name: Name) -> io::Result<File> {
+        self.open_with(name, OFlags::empty())
     }
 
-    pub fn open(&self, entry: &Entry) -> io::Result<Arc<File>> {
-        self.opened(entry).map_or_else(|| self.open_and_keep(entry, OFlags::RDONLY), Ok)
-    }
-
-    fn open_and_keep(&self, entry: &Entry, flags: OFlags) -> io::Result<Arc<File>> {
-        let (name, removals) = (name_of(entry), entry.chunks.removals());
-        let is_wanted = flags.contains(OFlags::CREATE) || !entry.chunks.is_empty();
-        let file = Arc::new(self.open_with(name, flags | NO_ACCESS_TIME)?);
-        let mut opened = Location::of(entry).opened.lock();
-        self.open_files.insert(name, file.clone());
-        // It may have been deleted meanwhile, and would keep its space for as long as it is open.
-        match is_wanted && entry.chunks.removals() == removals {
-            true => *opened = Arc::downgrade(&file),
-            false => drop(self.open_files.remove(&name)),
+    pub fn create(&self, name: Name) -> io::Result<File> {
+        match *self.is_erased.lock() {
+            true => Err(io::Error::other("the node is stopping")),
+            false => self.open_with(name, OFlags::CREATE | OFlags::TRUNC),
         }
-        Ok(file)
     }
 
-    /// Nothing is synced: readers verify checksums. The file stays open, so that its first read needs
-    /// no trip to the thread pool. Only one thread may write.
-    pub fn write(&self, write: &FileWrite, is_new: bool, on_progress: impl Fn()) -> io::Result<()> {
-        let file = match is_new {
-            false => self.open_with(name_of(&write.file), OFlags::WRONLY)?.into(),
-            true => match *self.is_erased.lock() {
-                true => return Err(io::Error::other("the node is stopping")),
-                false => {
-                    self.open_and_keep(&write.file, OFlags::RDWR | OFlags::CREATE | OFlags::TRUNC)?
-                }
-            },
-        };
-        let written = write.pieces().try_for_each(|(start, bytes)| {
-            (&*file).seek(SeekFrom::Start(start))?;
-            match self.in_memory {
-                true => bytes
-                    .chunks(WRITE_BYTES)
-                    .try_for_each(|it| (&*file).write_all(it).map(|()| on_progress())),
-                false => write_aligned(&file, bytes, &on_progress),
-            }
-        });
-        if written.is_err() && is_new {
-            self.delete(name_of(&write.file));
+    /// `position` is that of a page. Only one thread may write.
+    pub fn write(
+        &self,
+        mut file: &File,
+        position: u64,
+        bytes: &[u8],
+        on_progress: impl Fn(),
+    ) -> io::Result<()> {
+        file.seek(SeekFrom::Start(position))?;
+        match self.in_memory {
+            true => bytes
+                .chunks(WRITE_BYTES)
+                .try_for_each(|it| file.write_all(it).map(|()| on_progress())),
+            false => write_aligned(file, bytes, on_progress),
         }
-        written
-    }
-
-    pub fn punch_holes(&self, entry: &Entry, ranges: &[Range<u64>]) -> io::Result<()> {
-        let file = self.open_with(name_of(entry), OFlags::WRONLY)?;
-        let padded =
-            |range: &Range<u64>| range.start..range.end.next_multiple_of(PAGE_BYTES as u64);
-        ranges.iter().try_for_each(|range| punch_hole(&file, padded(range)))
-    }
-
-    /// As if descriptors had run short.
-    #[cfg(test)]
-    pub fn close_files(&self) {
-        self.open_files.clear();
     }
 
     pub fn delete(&self, name: Name) {
-        self.open_files.remove(&name);
         if let Err(error) = unlinkat(&self.handle, name.to_string(), AtFlags::empty()) {
             tracing::debug!(file = %name, %error, "cannot delete a cached file");
         }
@@ -214,19 +148,16 @@ impl Folder {
     /// Deletes all the cache's files, finished or not, and takes no more.
     pub fn erase(&self) -> io::Result<()> {
         *self.is_erased.lock() = true;
-        for item in Dir::read_from(&self.handle)? {
-            if let Some(name) = item?.file_name().to_str().ok().and_then(Name::parse) {
-                self.delete(name);
-            }
-        }
+        self.list()?.into_iter().for_each(|name| self.delete(name));
         Ok(())
     }
 
     fn open_with(&self, name: Name, flags: OFlags) -> io::Result<File> {
         // Mode 0600, since the files hold users' rows.
-        let (flags, mode) = (flags | OFlags::CLOEXEC | OFlags::NOFOLLOW, Mode::RUSR | Mode::WUSR);
+        let mode = Mode::RUSR | Mode::WUSR;
+        let flags = flags | OFlags::RDWR | OFlags::CLOEXEC | OFlags::NOFOLLOW | NO_ACCESS_TIME;
         let file = File::from(openat(&self.handle, name.to_string(), flags, mode)?);
-        if !self.in_memory {
+        if !self.in_memory && name != Name::CATALOG {
             bypass_page_cache(&file);
         }
         Ok(file)

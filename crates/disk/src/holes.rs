@@ -16,6 +16,19 @@ pub(crate) fn data_ranges(file: &File) -> impl Iterator<Item = Range<u64>> {
     std::iter::successors(next(0), move |last| next(last.end))
 }
 
+/// Allocates `range` before it is written. On ext4 a write into a hole would keep the file's reads waiting for
+/// as long as it takes. If this fails, the write finds out why.
+#[allow(unused_variables, reason = "only Linux needs it")]
+pub(crate) fn reserve(file: &File, range: Range<u64>) {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::fs::fallocate(
+        file,
+        rustix::fs::FallocateFlags::empty(),
+        range.start,
+        range.end - range.start,
+    );
+}
+
 #[cfg(target_os = "linux")]
 pub(crate) fn punch_hole(file: &File, range: Range<u64>) -> io::Result<()> {
     use rustix::fs::{FallocateFlags, fallocate};

@@ -16,9 +16,9 @@ use crate::cache::{Shared, start_thread};
 use crate::constants::{
     DELETE_INTERVAL, DISK_FULL_BACKOFF, MAX_OVERDUE_WRITE_BYTES, WRITE_COST_BYTES, WRITE_TIMEOUT,
 };
-use crate::entry::name_of;
 use crate::overdue::Overdue;
 use crate::overdue::Tracked;
+use crate::space::Space;
 use crate::watchdog::Watchdog;
 
 pub(crate) struct Writer(Arc<WriterState>);
@@ -56,13 +56,15 @@ fn cost_bytes(write: &FileWrite) -> u64 {
 
 impl Writer {
     pub fn start(shared: Arc<Shared>, capacity_bytes: u64) -> io::Result<Self> {
+        let mut space = Space::recover(shared.clone())?;
         let ((queue, changed, overdue), watchdog) =
             (Default::default(), Watchdog::new(WRITE_TIMEOUT));
         let state =
             Arc::new(WriterState { shared, capacity_bytes, queue, changed, overdue, watchdog });
-        state.update_capacity();
+        state.update_capacity(&mut space);
+        space.trim(0, || ());
         let writer = Self(state.clone());
-        start_thread("disk-write", move || state.run()).map(|()| writer)
+        start_thread("disk-write", move || state.run(&mut space)).map(|()| writer)
     }
 
     /// Returns once the chunks are readable, declined or overdue. Until then the caller counts their
@@ -102,21 +104,22 @@ impl Drop for Writer {
 }
 
 impl WriterState {
-    fn run(&self) {
+    fn run(&self, space: &mut Space) {
         tidemark_env::give_way_to_woken_threads();
         let mut full_until = Instant::now();
         loop {
             let (offer, is_closed) = self.next_offer();
-            self.free_discards();
+            self.free_discards(space);
             if Instant::now() >= full_until {
-                self.update_capacity();
+                self.update_capacity(space);
             }
+            space.trim(0, || self.watchdog.note_progress());
             let Offer { mut write, done, tracked } = match offer {
                 Some(offer) => offer,
                 None if is_closed => return,
                 None => continue,
             };
-            if let Err(error) = self.write(&mut write) {
+            if let Err(error) = self.write(space, &mut write) {
                 // From here on a new chunk takes the place of an old one, which a full disk allows.
                 let used_bytes = self.shared.index.cached_bytes();
                 self.shared.index.set_capacity_bytes(used_bytes);
@@ -141,37 +144,29 @@ impl WriterState {
         (queue.offers.iter_mut().find_map(VecDeque::pop_front), queue.is_closed)
     }
 
-    fn write(&self, write: &mut FileWrite) -> io::Result<()> {
-        let Shared { folder, index } = &*self.shared;
-        let Some(removals) = index.make_room(write) else { return Ok(()) };
-        let is_new = write.file.chunks.is_empty();
-        self.free_discards();
-        match folder.write(write, is_new, || self.watchdog.note_progress()) {
-            Ok(()) => index.commit(write, removals),
-            // Somebody has deleted the file's earlier chunks.
-            Err(error) if !is_new && error.kind() == io::ErrorKind::NotFound => {
-                index.remove(write.file.key)
-            }
-            Err(error) => return Err(error),
-        }
+    fn write(&self, space: &mut Space, write: &mut FileWrite) -> io::Result<()> {
+        let Some(removals) = self.shared.index.make_room(write) else { return Ok(()) };
+        self.free_discards(space);
+        space.write(write, || self.watchdog.note_progress())?;
+        self.shared.index.commit(write, removals);
         Ok(())
     }
 
     /// Lowers the index's capacity as far as the folder's reserve demands.
-    fn update_capacity(&self) {
-        let Shared { folder, index } = &*self.shared;
-        index.set_capacity_bytes(self.capacity_bytes.min(folder.max_bytes(index.cached_bytes())));
-        self.free_discards();
+    fn update_capacity(&self, space: &mut Space) {
+        let Shared { folder, index, .. } = &*self.shared;
+        let max_bytes = folder.max_bytes(index.cached_bytes() + space.spare_bytes());
+        index.set_capacity_bytes(self.capacity_bytes.min(max_bytes));
+        self.free_discards(space);
     }
 
-    fn free_discards(&self) {
-        let Shared { folder, index } = &*self.shared;
-        let batches = std::iter::repeat_with(|| index.take_discards());
+    fn free_discards(&self, space: &mut Space) {
+        let batches = std::iter::repeat_with(|| self.shared.index.take_discards());
         for discard in batches.take_while(|batch| !batch.is_empty()).flatten() {
             match discard {
-                Discard::File(entry) => folder.delete(name_of(&entry)),
+                Discard::File(entry) => space.free(&entry),
                 Discard::Ranges(entry, ranges) => {
-                    if let Err(error) = folder.punch_holes(&entry, &ranges) {
+                    if let Err(error) = space.free_ranges(&entry, &ranges) {
                         self.shared.forget(&entry, &error);
                     }
                 }

@@ -5,7 +5,6 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use anyhow::bail;
-use rustix::process::{Resource, getrlimit};
 use tidemark_disk::{DiskCache, OpenError};
 use tidemark_tree::FileCache;
 
@@ -65,7 +64,6 @@ pub(super) async fn open(
     if is_word(&path, NONE) || size_bytes == 0 {
         return Ok(None);
     }
-    warn_of_few_descriptors(args);
     // The port outlasts a restart, and tells apart the nodes of one machine.
     let (folder, name) = (path.clone(), format!("port-{}", args.listen.port()));
     let opened = on_disk(move || match is_default {
@@ -86,17 +84,6 @@ pub(super) async fn open(
         }
     }
     Ok(None)
-}
-
-/// The cache keeps open a quarter of what the process may, and any other read has to open its file.
-fn warn_of_few_descriptors(args: &Args) {
-    let needed = (args.cache_size.as_u64() / args.file_size.as_u64().max(1)).saturating_mul(4);
-    if let Some(limit) = getrlimit(Resource::Nofile).current.filter(|&limit| limit < needed) {
-        tracing::warn!(
-            "the process may open only {limit} files, so reads of a full disk cache will be slower; \
-             raise its hard limit to {needed}"
-        );
-    }
 }
 
 /// By the XDG Base Directory Specification, which ignores a relative path.

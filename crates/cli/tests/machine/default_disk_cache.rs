@@ -47,8 +47,11 @@ async fn each_node_of_a_machine_has_its_own_folder_and_finds_it_again_after_a_ki
     write_and_check(&cluster, &nodes.0).await;
     let folders = list(&home.path().join(".cache/tidemark"));
     assert_eq!(folders.len(), 2);
-    // A file exists before it is written, and a restart deletes one that a kill left empty.
-    let is_written = |file: &PathBuf| file.metadata().is_ok_and(|it| it.len() > 0);
+    // A restart finds a file once the catalog has its record.
+    let is_written = |file: &PathBuf| {
+        file.to_str().unwrap().ends_with("ffffffff-0.tidemark")
+            && file.metadata().unwrap().len() > 0
+    };
     let has_files = async || folders.iter().all(|folder| list(folder).iter().any(is_written));
     eventually("the primary and the standby both cache the file", has_files).await;
 

@@ -1,4 +1,5 @@
 use std::fs::{self, File};
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -6,9 +7,11 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use tempfile::{TempDir, tempdir};
-use tidemark_tree::FileKey;
+use tidemark_tree::{ChunkMap, FileKey};
 
 use super::*;
+use crate::entry::Location;
+use crate::file_name::Name;
 
 const WAYS: [ReadMethod; 3] = [ReadMethod::Inline, ReadMethod::Pool, ReadMethod::FOR_A_DISK];
 const PAGE: u64 = 4096;
@@ -28,9 +31,17 @@ fn files(folder: &TempDir) -> Vec<PathBuf> {
     fs::read_dir(folder).unwrap().map(|item| item.unwrap().path()).collect()
 }
 
-/// What the files take on the disk.
+fn catalog(folder: &TempDir) -> PathBuf {
+    folder.path().join(Name::CATALOG.to_string())
+}
+
+fn slabs(folder: &TempDir) -> Vec<PathBuf> {
+    files(folder).into_iter().filter(|path| *path != catalog(folder)).collect()
+}
+
+/// What the slabs take on the disk.
 fn allocated_bytes(folder: &TempDir) -> u64 {
-    files(folder).iter().flat_map(fs::metadata).map(|found| found.blocks() * 512).sum()
+    slabs(folder).iter().flat_map(fs::metadata).map(|found| found.blocks() * 512).sum()
 }
 
 fn entry(cache: &DiskCache, path: &str, size_bytes: u64) -> Entry {
@@ -41,12 +52,10 @@ fn part(entry: &Entry, range: Range<u64>) -> Bytes {
     contents(entry.chunks.size_bytes()).slice(range.start as usize..range.end as usize)
 }
 
-/// A busy machine may make a write overdue, but it still happens. The file is left closed, so that
-/// a read finds whatever a test puts in its place.
+/// A busy machine may make a write overdue, but it still happens.
 async fn write(cache: &DiskCache, entry: &Entry, range: Range<u64>) {
     cache.write(FileWrite::new(entry, range.start, part(entry, range.clone()))).await;
     until(async || entry.chunks.has(&range)).await;
-    cache.shared.folder.close_files();
 }
 
 async fn insert(cache: &DiskCache, path: &str, size_bytes: u64) -> (Entry, Bytes) {
@@ -55,12 +64,9 @@ async fn insert(cache: &DiskCache, path: &str, size_bytes: u64) -> (Entry, Bytes
     (entry, contents(size_bytes))
 }
 
-/// Puts a named pipe in place of the only file. Opening that blocks until it has a writer.
-fn make_it_hang(folder: &TempDir) -> PathBuf {
-    let pipe = files(folder).remove(0);
-    fs::remove_file(&pipe).unwrap();
-    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
-    pipe
+/// The pool's reads of the file block until the result is dropped.
+async fn make_it_hang(entry: &Entry) -> impl Sized {
+    Location::of(entry).gate.write().await
 }
 
 /// A busy machine may make a read overdue too. A wrong answer is never asked again.
@@ -153,7 +159,7 @@ async fn a_chunk_that_is_evicted_during_its_read_is_a_miss_and_not_zeros() {
         let cache = open(&folder, 3 * CHUNK, method);
         let (file, _) = insert(&cache, "file", 2 * CHUNK).await;
         file.chunks.note_read(&(CHUNK..CHUNK + 1));
-        let late = read_of(&file, 0..100).unwrap();
+        let late = Read::new(file.clone(), 0..100).unwrap();
         insert(&cache, "new", 2 * CHUNK).await;
         assert!(cache.reader.read(late).await.is_none_or(|read| read.found.is_none()));
         assert!(file.chunks.has(&(CHUNK..2 * CHUNK)));
@@ -174,13 +180,12 @@ async fn a_restart_keeps_the_chunks_that_are_all_there_and_deletes_only_its_own_
     let folder = tempdir().unwrap();
     let cache = open(&folder, 1 << 20, ReadMethod::Inline);
     insert(&cache, "torn", 3 * CHUNK).await;
-    File::options().write(true).open(&files(&folder)[0]).unwrap().set_len(CHUNK + PAGE).unwrap();
+    File::options().write(true).open(&slabs(&folder)[0]).unwrap().set_len(CHUNK + PAGE).unwrap();
     let (_, bytes) = insert(&cache, "whole", 5000).await;
-    write(&cache, &entry(&cache, "sparse", 9 * CHUNK), 4 * CHUNK..6 * CHUNK).await;
     cache.index().remove(insert(&cache, "removed", 5000).await.0.key);
+    write(&cache, &entry(&cache, "sparse", 9 * CHUNK), 4 * CHUNK..6 * CHUNK).await;
     let foreign = ["0-0-1.tidemark", "notes.txt"].map(|name| folder.path().join(name));
     foreign.iter().for_each(|path| fs::write(path, "x").unwrap());
-    until(async || files(&folder).len() == 5).await;
     drop(cache);
 
     let cache = DiskCache::open(folder.path(), 1 << 20).unwrap();
@@ -193,7 +198,8 @@ async fn a_restart_keeps_the_chunks_that_are_all_there_and_deletes_only_its_own_
     drop(cache);
 
     let _smaller = DiskCache::open(folder.path(), PAGE).unwrap();
-    assert!(files(&folder).len() == 2 && foreign.iter().all(|path| path.exists()));
+    foreign.iter().for_each(|path| fs::remove_file(path).unwrap());
+    assert_eq!(allocated_bytes(&folder), 0);
 }
 
 /// That release wrote whole files, padded to a page, and left a short one if it was stopped.
@@ -207,8 +213,112 @@ async fn a_folder_of_the_first_release_is_taken_over() {
     fs::write(folder.path().join(short), &bytes[..PAGE as usize]).unwrap();
 
     let cache = DiskCache::open(folder.path(), 1 << 20).unwrap();
-    assert_eq!(read(&cache, &entry(&cache, "abc", 70_001), 0..70_001).await, Some(bytes));
+    let old = entry(&cache, "abc", 70_001);
+    assert_eq!(read(&cache, &old, 0..70_001).await, Some(bytes.clone()));
     assert!(entry(&cache, "short", 70_001).chunks.is_empty() && files(&folder).len() == 1);
+
+    cache.index().remove(old.key);
+    write(&cache, &old, 0..70_001).await;
+    assert_eq!(read(&cache, &old, 0..70_001).await, Some(bytes));
+    assert!(!folder.path().join(name).exists() && file.metadata().unwrap().len() == 0);
+}
+
+/// It deletes a file whose name has the right form, and another size than the file.
+#[tokio::test]
+async fn the_first_release_would_delete_all_files_of_this_one() {
+    let folder = tempdir().unwrap();
+    insert(&open(&folder, 1 << 20, ReadMethod::Inline), "file", 100).await;
+    let mut names =
+        Vec::from_iter(files(&folder).iter().map(|it| it.file_name().unwrap().to_owned()));
+    names.sort();
+    assert_eq!(
+        names,
+        ["0000001f", "ffffffff"]
+            .map(|it| format!("{:032}-{it}-0.tidemark", 0))
+            .each_ref()
+            .map(String::as_str)
+    );
+}
+
+/// Files come whole or in chunks, and go by eviction or removal. The cache restarts now and then.
+#[tokio::test]
+async fn reused_extents_never_give_the_bytes_of_another_file() {
+    const CAPACITY_BYTES: u64 = 300 * CHUNK;
+    let (folder, mut random) = (tempdir().unwrap(), fastrand::Rng::with_seed(1));
+    let size_of = |number: u64| 1 + number * 2711;
+    let (mut cached_bytes, all) = (0, Vec::from_iter((0..80).map(size_of).map(contents)));
+    for method in WAYS.repeat(2) {
+        let cache = open(&folder, CAPACITY_BYTES, method);
+        assert_eq!(cache.index().cached_bytes(), cached_bytes);
+        let entries = Vec::from_iter((0..80).map(|it| entry(&cache, &it.to_string(), size_of(it))));
+        for step in (0..200).rev() {
+            let number = random.usize(..entries.len());
+            let (file, bytes) = (&entries[number], &all[number]);
+            for range in file.chunks.ranges(&file.chunks.cached(), 0) {
+                let expected = bytes.slice(range.start as usize..range.end as usize);
+                assert_eq!(read(&cache, file, range).await, Some(expected));
+            }
+            let start = random.u64(..bytes.len() as u64) / CHUNK * CHUNK * random.u64(0..2);
+            file.chunks.note_read(&(start..start + 1));
+            if step == 0 || random.bool() {
+                cache.index().remove(file.key);
+            }
+            // Room for the missing chunks may be made by evicting the file's others.
+            until(async || {
+                cache.write(FileWrite::new(file, start, bytes.slice(start as usize..))).await;
+                file.chunks.has(&(start..bytes.len() as u64))
+            })
+            .await;
+        }
+        cached_bytes = cache.index().cached_bytes();
+    }
+}
+
+#[tokio::test]
+async fn a_read_that_outlasts_its_files_removal_is_a_miss_though_the_file_is_back() {
+    let folder = tempdir().unwrap();
+    let cache = open(&folder, 1 << 20, ReadMethod::Inline);
+    let (file, _) = insert(&cache, "file", CHUNK).await;
+    let late = Read::new(file.clone(), 0..100).unwrap();
+    cache.index().remove(file.key);
+    write(&cache, &file, 0..CHUNK).await;
+    assert_eq!(cache.reader.read(late).await.unwrap().found, None);
+}
+
+#[tokio::test]
+async fn a_new_file_takes_the_place_of_a_removed_one_and_unused_room_is_given_back() {
+    let folder = tempdir().unwrap();
+    let (cache, mut entries) = (open(&folder, 1 << 30, ReadMethod::Inline), Vec::new());
+    for number in 0..200 {
+        entries.push(insert(&cache, &number.to_string(), CHUNK).await.0);
+        if number >= 20 {
+            cache.index().remove(entries.remove(0).key);
+        }
+    }
+    let lengths = slabs(&folder).into_iter().map(|slab| slab.metadata().unwrap().len());
+    assert_eq!(lengths.sum::<u64>(), 21 * CHUNK);
+    entries.iter().for_each(|entry| cache.index().remove(entry.key));
+    until(async || allocated_bytes(&folder) == 0).await;
+}
+
+/// As after a power cut, or with a disk that has gone bad.
+#[tokio::test]
+async fn a_catalog_with_damaged_and_overlapping_records_gives_no_extent_twice() {
+    let folder = tempdir().unwrap();
+    insert(&open(&folder, 1 << 20, ReadMethod::Inline), "gone", 2 * CHUNK).await;
+    let stale = fs::read(catalog(&folder)).unwrap();
+    fs::remove_file(catalog(&folder)).unwrap();
+    let cache = open(&folder, 1 << 20, ReadMethod::Inline);
+    assert_eq!(allocated_bytes(&folder), 0);
+    let (_, bytes) = insert(&cache, "file", CHUNK).await;
+    drop(cache);
+    let records = [&[7; 32], &fs::read(catalog(&folder)).unwrap()[..], &stale, &[7; 5]].concat();
+    fs::write(catalog(&folder), records).unwrap();
+
+    let cache = open(&folder, 1 << 20, ReadMethod::Inline);
+    assert_eq!(cache.index().cached_bytes(), CHUNK);
+    insert(&cache, "new", 3 * CHUNK).await;
+    assert_eq!(read(&cache, &entry(&cache, "file", CHUNK), 0..CHUNK).await, Some(bytes));
 }
 
 #[tokio::test]
@@ -219,7 +329,7 @@ async fn a_new_file_is_read_without_being_opened_again() {
         let file = entry(&cache, "file", 9000);
         cache.write(FileWrite::new(&file, 0, bytes.clone())).await;
         until(async || file.chunks.is_whole()).await;
-        fs::remove_file(&files(&folder)[0]).unwrap();
+        fs::remove_file(&slabs(&folder)[0]).unwrap();
         assert_eq!(read(&cache, &file, 0..9000).await, Some(bytes));
     }
 }
@@ -232,17 +342,14 @@ fn two_caches_never_share_a_folder() {
 }
 
 #[tokio::test]
-async fn a_file_that_is_cut_short_or_gone_is_a_miss_and_can_be_cached_again() {
+async fn a_file_that_is_cut_short_is_a_miss_and_can_be_cached_again() {
     for method in WAYS {
         let folder = tempdir().unwrap();
         let cache = open(&folder, 1 << 20, method);
         let cut = |path| File::options().write(true).open(path).unwrap().set_len(100).unwrap();
-        let harms: [&dyn Fn(PathBuf); 2] = [&cut, &|path| fs::remove_file(path).unwrap()];
-        for harm in harms {
-            let (file, _) = insert(&cache, "file", 9000).await;
-            harm(files(&folder).remove(0));
-            assert_eq!(read(&cache, &file, 50..5000).await, None);
-        }
+        let (file, _) = insert(&cache, "file", 9000).await;
+        cut(slabs(&folder).remove(0));
+        assert_eq!(read(&cache, &file, 50..5000).await, None);
         let (file, bytes) = insert(&cache, "file", 9000).await;
         assert_eq!(read(&cache, &file, 0..9000).await, Some(bytes));
     }
@@ -265,12 +372,16 @@ async fn a_hung_read_is_a_miss_and_later_reads_do_not_wait_for_it() {
     for method in [ReadMethod::Pool, ReadMethod::FOR_A_DISK] {
         let folder = tempdir().unwrap();
         let cache = open(&folder, 1 << 20, method);
-        let (hangs, _) = insert(&cache, "hangs", 100).await;
-        let pipe = make_it_hang(&folder);
+        // A ring waits for an empty pipe as it would for a hung disk.
+        let (pipe, writer) = std::io::pipe().unwrap();
+        let own = (Name::slab(99), File::from(OwnedFd::from(pipe)));
+        let hangs = new_entry(FileKey(1), ChunkMap::new(100, CHUNK), Some(own));
+        cache.index().add_found(hangs.clone(), &hangs.chunks.within(0..100));
+        let hang = (make_it_hang(&hangs).await, writer);
         let (sound, bytes) = insert(&cache, "sound", 100).await;
         assert_eq!(cache.read(&hangs, 0..100).await, None);
         assert_eq!(cache.read(&sound, 0..100).now_or_never(), Some(None));
-        let _writer = File::options().read(true).write(true).open(&pipe).unwrap();
+        drop(hang);
         assert_eq!(read(&cache, &sound, 0..100).await, Some(bytes));
     }
 }
@@ -304,7 +415,7 @@ async fn a_cache_gives_its_space_up_to_the_reserve() {
     locked.reserve_bytes = u64::MAX;
     let cache = DiskCache::start(locked, folder.path(), 100 * PAGE, ReadMethod::Pool).unwrap();
     cache.write(FileWrite::new(&entry(&cache, "b", PAGE), 0, contents(PAGE))).await;
-    assert_eq!((cache.index().capacity_bytes(), files(&folder)), (0, vec![]));
+    assert_eq!((cache.index().capacity_bytes(), allocated_bytes(&folder)), (0, 0));
 }
 
 #[tokio::test]
@@ -349,7 +460,7 @@ async fn reads_that_have_given_up_on_a_hung_disk_do_not_pile_up() {
     let folder = tempdir().unwrap();
     let cache = open(&folder, 1 << 20, ReadMethod::Pool);
     let (entry, _) = insert(&cache, "file", 2 * PAGE).await;
-    make_it_hang(&folder);
+    let _hang = make_it_hang(&entry).await;
     let before = Arc::strong_count(&entry);
     let reads = join_all((0..2000).map(|_| cache.read(&entry, 0..PAGE))).await;
     assert!(reads.iter().all(Option::is_none));
@@ -365,7 +476,7 @@ async fn long_reads_that_have_given_up_on_a_slow_disk_do_not_pile_up() {
     let folder = tempdir().unwrap();
     let cache = open(&folder, 1 << 30, ReadMethod::Pool);
     let (entry, _) = insert(&cache, "slow", SIZE_BYTES).await;
-    let pipe = make_it_hang(&folder);
+    let hang = make_it_hang(&entry).await;
     let (other, sound) = insert(&cache, "sound", SIZE_BYTES).await;
     let before = Arc::strong_count(&entry);
     for _ in 0..4 {
@@ -376,7 +487,7 @@ async fn long_reads_that_have_given_up_on_a_slow_disk_do_not_pile_up() {
     }
     let left = Arc::strong_count(&entry) - before;
     assert!(left <= 1, "the disk still has {left} reads");
-    let _writer = File::options().read(true).write(true).open(&pipe).unwrap();
+    drop(hang);
     assert_eq!(read(&cache, &other, 0..SIZE_BYTES).await, Some(sound));
 }
 
@@ -388,7 +499,7 @@ async fn a_disk_has_room_for_spare_reads_until_many_are_in_flight_and_memory_nev
     let cache = open(&folder, 1 << 20, ReadMethod::Pool);
     let (entry, _) = insert(&cache, "file", PAGE).await;
     assert!(cache.has_room());
-    make_it_hang(&folder);
+    let _hang = make_it_hang(&entry).await;
     let count = crate::constants::MAX_READS_WITH_ROOM;
     join_all((0..count).map(|_| cache.read(&entry, 0..PAGE))).await;
     assert!(!cache.has_room());
