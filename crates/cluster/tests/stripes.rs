@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidemark_storage::{Bucket, Striped};
-use world::{Faults, Link, World};
+use tidemark_storage::{Bucket, Striped, Uploads};
+use world::{Ailments, Faults, Link, World};
 
 /// A settled cluster with 12 tasks, and each node's links to the two buckets.
 async fn striped(seed: u64, nodes: usize) -> (World, Vec<[Arc<Link>; 2]>) {
@@ -165,4 +165,22 @@ async fn a_member_whose_lease_is_too_short_for_a_heartbeat_stops_no_other() {
     set_faults(&links, 1, Faults { heartbeat_delay, ..Faults::default() });
     world.run(40).await;
     assert_eq!(world.primaries().iter().sum::<usize>(), 12);
+}
+
+/// Uploads to the other bucket end, so soon all that a node has under way are those that fail.
+#[tokio::test(start_paused = true)]
+async fn a_node_loses_its_tasks_for_failing_uploads_only_if_more_than_one_bucket_fails_them() {
+    let (mut world, links) = striped(1, 3).await;
+    let uploads_fail = Faults { uploads_fail: true, ..Faults::default() };
+    set_faults(&links, 0, uploads_fail);
+    for (node, failing_s) in [30, 0, 0].into_iter().enumerate() {
+        let [failing_for, ago] = [failing_s, failing_s + 2].map(Duration::from_secs);
+        let uploads = Uploads { failing_for, succeeded_ago: Some(ago) };
+        world.ail(node, Ailments { uploads, ..Ailments::default() });
+    }
+    world.run(60).await;
+    assert_eq!(world.primaries(), [4; 3]);
+    set_faults(&links[..1], 1, uploads_fail);
+    world.run(6).await;
+    assert_eq!(world.primaries()[0], 0);
 }

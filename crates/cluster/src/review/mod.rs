@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::{join_all, join3};
+use futures::future::{join_all, join3, select_ok};
 use futures::stream::FuturesUnordered;
 use tidemark_protocol::wire::{Probe, Trouble};
 
@@ -79,7 +79,7 @@ impl Limits {
 }
 
 pub(crate) async fn run(shared: &Shared, host: &dyn Host) {
-    join3(probe_loop(shared, host), cut_off_loop(shared), trial_upload_loop(shared)).await;
+    join3(probe_loop(shared, host), cut_off_loop(shared), trial_upload_loop(shared, host)).await;
 }
 
 /// The reply to a peer's `probe`. The node has waited for a `disk_read`, if it has a file to read.
@@ -221,15 +221,27 @@ async fn cut_off_loop(shared: &Shared) {
     }
 }
 
-/// A node without tasks uploads nothing, so it would never find out that its uploads still fail.
-async fn trial_upload_loop(shared: &Shared) {
+/// A node without tasks uploads nothing, so it would never find out that its uploads still fail. On striped
+/// storage, trials to two stripes also tell whether the fault is the node's.
+async fn trial_upload_loop(shared: &Shared, host: &dyn Host) {
     let Shared { env, storage, config, review, .. } = shared;
+    let (limits, stripes) = (Limits::of(config.lease), storage.stripe_count());
+    let trial = |stripe| {
+        let path = storage.path_in_stripe(&stripe_heartbeat::any_name(env), stripe % stripes);
+        Box::pin(async move {
+            storage.put(&path, vec![0; TRIAL_UPLOAD_BYTES].into()).await.map(|_| path)
+        })
+    };
+    let mut have_failed = false;
     loop {
-        env.sleep(Limits::of(config.lease).probe_timeout).await;
-        if review.lock().trouble() == Trouble::UploadsFail {
-            let path = stripe_heartbeat::any_name(env);
-            if storage.put(&path, vec![0; TRIAL_UPLOAD_BYTES].into()).await.is_ok() {
-                let _ = storage.delete(&[path]).await;
+        review.lock().may_be_one_stripe = stripes > 1 && !std::mem::take(&mut have_failed);
+        env.sleep(limits.probe_timeout).await;
+        let is_in_doubt = stripes > 1 && !host.uploads().failing_for.is_zero();
+        if is_in_doubt || review.lock().trouble() == Trouble::UploadsFail {
+            let trials = (env.random() as usize % stripes..).take(stripes.min(2)).map(trial);
+            match select_ok(trials).await.map(|(path, _)| path) {
+                Ok(path) => drop(storage.delete(&[path]).await),
+                Err(_) => have_failed = true,
             }
         }
     }

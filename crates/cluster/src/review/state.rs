@@ -29,6 +29,8 @@ pub(crate) struct Review {
     pub is_throttled: bool,
     /// See [`Evidence::is_cut_off`].
     pub(super) is_cut_off: bool,
+    /// See [`Evidence::may_be_one_stripe`].
+    pub(super) may_be_one_stripe: bool,
     storage: RecentDelay,
     disk: RecentDelay,
     uploads: Uploads,
@@ -157,8 +159,14 @@ impl Review {
         let is_cut_off = self.is_cut_off
             && self.heard.is_empty()
             && self.watched.values().all(|delay| delay.mean() >= limits.no_answers);
-        let evidence =
-            Evidence { limits, own: &own, storage: self.storage.mean(), witnesses, is_cut_off };
+        let evidence = Evidence {
+            limits,
+            own: &own,
+            storage: self.storage.mean(),
+            witnesses,
+            is_cut_off,
+            may_be_one_stripe: self.may_be_one_stripe,
+        };
         let verdict = evidence.verdict();
         let is_excused =
             is_slowness(verdict) && self.trouble() == Trouble::None && evidence.is_busier();

@@ -19,6 +19,9 @@ pub(super) struct Evidence<'a> {
     pub witnesses: Vec<Witness<'a>>,
     /// It hears from no peer, while the lease of one shows that the others reach each other.
     pub is_cut_off: bool,
+    /// Its storage is striped, and no trial upload has failed. The uploads that keep failing may then
+    /// all be for one overloaded stripe, which would fail any other node too.
+    pub may_be_one_stripe: bool,
 }
 
 /// A peer that has lately been heard from.
@@ -59,7 +62,7 @@ impl Evidence<'_> {
                 Trouble::Unreachable,
             ),
             (waits_for_storage(no_storage), Trouble::StorageFails),
-            (self.uploads_fail(), Trouble::UploadsFail),
+            (self.uploads_fail() && !self.may_be_one_stripe, Trouble::UploadsFail),
             (self.answers_later_than(SLOW_DELAY, false), Trouble::SlowAnswers),
             (self.is_behind_most(disk, SLOW_DELAY, |says| says.disk_us), Trouble::SlowDisk),
             (waits_for_storage(slow_storage), Trouble::SlowStorage),

@@ -17,6 +17,8 @@ pub struct Faults {
     /// No request is answered.
     pub cut: bool,
     pub writes_fail: bool,
+    /// Only the PUTs that have a body and no condition.
+    pub uploads_fail: bool,
     pub reads_fail: bool,
     /// This many GETs in a hundred fail.
     pub failing_reads_percent: u64,
@@ -106,6 +108,9 @@ impl Bucket for Link {
         let Faults { heartbeat_delay: delay, heartbeat_hang_percent: percent, .. } =
             *self.faults.lock();
         if path.starts_with("cluster/heartbeats/") {
+            if self.faults.lock().uploads_fail && !bytes.is_empty() {
+                return Err(Error::Unavailable("uploads fail".into()));
+            }
             if percent > 0 && self.env.random() % 100 < percent {
                 std::future::pending::<()>().await;
             }
