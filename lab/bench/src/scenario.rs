@@ -1,6 +1,7 @@
 //! What a run does, as data.
 
 use std::collections::BTreeMap;
+use std::num::NonZero;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -99,6 +100,8 @@ pub(crate) struct Workers {
     pub cache: ByteSize,
     /// The most for each task.
     pub tail: ByteSize,
+    /// The most cards or payments that all workers together preload in a second.
+    pub preload_per_s: Option<NonZero<u64>>,
     /// Before the load starts, tasks that have the same primary are put on the same workers.
     ///
     /// On 6 nodes that gave 1.4 times RocksDB's work for each core, against 0.8. Off since a job

@@ -21,27 +21,33 @@ impl<'a, S: State> Preload<'a, S> {
         state: &'a mut S,
         flush_age: Duration,
     ) -> Result<(), S::Error> {
-        Self::resume(input, state, flush_age, 0).await
+        Self::resume(input, state, flush_age, 0, async |_| ()).await
     }
 
     /// Goes on with a preload that has committed `position`. At 0 it writes all cards again.
+    /// Before each transaction it waits for `pace`, which is given the number of new cards or payments.
     pub async fn resume(
         input: &'a Input,
         state: &'a mut S,
         flush_age: Duration,
         position: u64,
+        pace: impl AsyncFn(usize),
     ) -> Result<(), S::Error> {
         let mut preload = Self { input, state, payments: input.payments_by_card(position) };
         if position == 0 {
             for first in (0..input.cards()).step_by(TRANSACTION_ROWS) {
-                preload.commit_cards((first..input.cards()).take(TRANSACTION_ROWS), 0).await?;
+                let cards = (first..input.cards()).take(TRANSACTION_ROWS);
+                pace(cards.len()).await;
+                preload.commit_cards(cards, 0).await?;
             }
         }
         let slice = (flush_age.as_secs_f64() * input.payments_per_s() as f64).max(1.0) as usize;
         for start in (position..input.window()).step_by(slice) {
             let end = input.window().min(start + slice as u64);
             for first in (start..end).step_by(TRANSACTION_ROWS) {
-                preload.commit_payments(first, end.min(first + TRANSACTION_ROWS as u64)).await?;
+                let payments = TRANSACTION_ROWS.min((end - first) as usize);
+                pace(payments).await;
+                preload.commit_payments(first, first + payments as u64).await?;
             }
             preload.state.flush().await?;
         }

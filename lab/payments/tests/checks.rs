@@ -192,7 +192,8 @@ fn a_preload_that_was_cut_short_goes_on_and_the_rows_from_before_are_still_check
     assert!(Preload::run(&rig.input, &mut rig.maps, flush_age).now_or_never().is_none());
     rig.maps.hangs_from = None;
     let (position, earlier) = (rig.maps.position, std::mem::take(&mut rig.maps.log));
-    let Ok(()) = block_on(Preload::resume(&rig.input, &mut rig.maps, flush_age, position));
+    let Ok(()) =
+        block_on(Preload::resume(&rig.input, &mut rig.maps, flush_age, position, async |_| ()));
     assert!(rig.maps.tables == whole);
     let resumed = || LogChecker::resumed(rig.input.clone(), position);
     assert_eq!(rig.close_with(resumed()), [(0, 0), (0, 0)]);

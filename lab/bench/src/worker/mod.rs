@@ -7,7 +7,7 @@ mod task_loop;
 mod ticks;
 mod tidemark_state;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -20,7 +20,7 @@ use tidemark_harness::Usage;
 use tidemark_log::LogClient;
 use tidemark_payments::{Input, Preload, Table};
 use tokio::task::{JoinHandle, LocalSet, spawn_local};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use self::pause::{CommitBarrier, PausableLog};
 use self::peer_state::PeerState;
@@ -69,6 +69,7 @@ pub async fn work(address: &str) -> Result<()> {
         barrier,
         inputs,
         preloading: RefCell::default(),
+        preload_turn: Cell::new(Instant::now()),
         ticks: Ticks::new(shared.clone()),
         shared,
     });
@@ -94,6 +95,8 @@ struct Worker {
     inputs: Vec<Input>,
     /// The tasks whose preload has begun here.
     preloading: RefCell<BTreeSet<u32>>,
+    /// When the next transaction of a paced preload may begin.
+    preload_turn: Cell<Instant>,
 }
 
 impl Worker {
@@ -164,7 +167,10 @@ impl Worker {
             }
             let idle_age = run_config.workload.retention / IDLE_FLUSHES;
             let flush_age = if is_idle { idle_age } else { run_config.flush_age };
-            Preload::resume(input, state, flush_age, position).await?;
+            Preload::resume(input, state, flush_age, position, async |count| {
+                self.pace_preload(count).await
+            })
+            .await?;
         }
         let position = position.max(input.window());
         if !self.shared.has_started() {
@@ -179,6 +185,16 @@ impl Worker {
         let (state, outcome) = task_loop.run(&self.ticks).await;
         *slot = Some(state);
         outcome
+    }
+
+    /// Waits for the turn of so many cards or payments.
+    async fn pace_preload(&self, count: usize) {
+        let workers = &self.shared.run_config.workers;
+        let Some(per_s) = workers.preload_per_s else { return };
+        let turn = self.preload_turn.get().max(Instant::now());
+        let takes_s = count as f64 * f64::from(workers.count) / per_s.get() as f64;
+        self.preload_turn.set(turn + Duration::from_secs_f64(takes_s));
+        sleep_until(turn).await;
     }
 
     /// Blocking the only thread stops the worker as surely as a signal would, on any machine.
