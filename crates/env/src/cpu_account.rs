@@ -63,8 +63,8 @@ impl AccountId {
     }
 
     /// That of the account which this thread works for.
-    pub fn current() -> Self {
-        METER.with_borrow(|meter| Self::of(meter.account.as_ref()))
+    pub fn current() -> Option<Self> {
+        METER.with_borrow(|meter| meter.account.as_ref().map(|it| Self::of(Some(it))))
     }
 }
 

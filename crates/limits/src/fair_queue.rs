@@ -1,13 +1,22 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
+
+use crate::FairShare;
+
+/// While users compete, each may hold twice what it leaves free.
+const HEADROOM: FairShare = FairShare::new(2);
 
 /// A semaphore that is fair among users, however many waiters each has: start-time fair queueing.
 ///
 /// The next to enter is the first waiter of the user that has been charged least. Entering costs its
 /// permits. A user saves nothing up while it is away, but then goes before all that are busy.
+///
+/// Being next is of little use if the permits are held for long. So once two users have met, and until nobody
+/// waits, none gets the last permits while it holds many. One that is alone may have all.
 pub struct FairQueue<K> {
     capacity: u64,
     state: Arc<Mutex<State<K>>>,
@@ -18,6 +27,8 @@ pub struct FairQueue<K> {
 pub struct Front {
     queue: Option<Arc<dyn Release>>,
     permits: u64,
+    /// Its user's count, if it has queued.
+    held: Option<Arc<AtomicU64>>,
 }
 
 struct State<K> {
@@ -26,11 +37,13 @@ struct State<K> {
     virtual_time: u64,
     arrivals: u64,
     /// Empty once the queue has been idle.
-    users: BTreeMap<K, User>,
+    users: BTreeMap<Option<K>, User>,
+    is_contested: bool,
 }
 
 struct User {
     charged: u64,
+    held: Arc<AtomicU64>,
     waiters: VecDeque<Waiter>,
 }
 
@@ -54,7 +67,13 @@ impl<K: Ord + Clone + Send + 'static> FairQueue<K> {
     /// With this many permits, or one at least. Whoever asks for more gets all.
     pub fn new(capacity: u64) -> Self {
         let capacity = capacity.max(1);
-        let state = State { free: capacity, virtual_time: 0, arrivals: 0, users: BTreeMap::new() };
+        let state = State {
+            free: capacity,
+            virtual_time: 0,
+            arrivals: 0,
+            users: BTreeMap::new(),
+            is_contested: false,
+        };
         Self { capacity, state: Arc::new(Mutex::new(state)) }
     }
 
@@ -68,18 +87,26 @@ impl<K: Ord + Clone + Send + 'static> FairQueue<K> {
         self.state.lock().available()
     }
 
-    /// Waits for `user`'s turn, and for one permit.
-    pub async fn enter(&self, user: &K) -> Front {
-        self.enter_many(user, 1).await
+    /// Whether two users have met since nobody last waited.
+    pub fn is_contested(&self) -> bool {
+        self.state.lock().is_contested
     }
 
-    /// Waits for `user`'s turn, and for `permits`.
-    pub async fn enter_many(&self, user: &K, permits: u64) -> Front {
+    /// Waits for `user`'s turn, and for one permit.
+    pub async fn enter(&self, user: &K) -> Front {
+        self.enter_many(Some(user.clone()), 1).await
+    }
+
+    /// Waits for `user`'s turn, and for `permits`. `None` is for housekeeping, which takes turns as one
+    /// more user, but for which no permits are kept free.
+    pub async fn enter_many(&self, user: Option<K>, permits: u64) -> Front {
         let (wake, front) = oneshot::channel();
         {
             let mut state = self.state.lock();
             state.arrivals += 1;
             let (arrival, permits) = (state.arrivals, permits.min(self.capacity));
+            let is_rival = |other: &Option<K>| user.is_some() && other.is_some() && *other != user;
+            state.is_contested |= state.users.keys().any(is_rival);
             state.user(user).waiters.push_back(Waiter { arrival, permits, wake });
             let_in(&self.state, state);
         }
@@ -91,12 +118,12 @@ impl<K: Ord + Clone + Send + 'static> FairQueue<K> {
         let (mut state, permits) = (self.state.lock(), permits.min(self.capacity));
         state.available().checked_sub(permits)?;
         state.free -= permits;
-        Some(Front { queue: Some(self.state.clone()), permits })
+        Some(Front { queue: Some(self.state.clone()), permits, held: None })
     }
 
     /// Adds a cost that was not known on entering. Call it before the [`Front`] is dropped.
     pub fn charge(&self, user: &K, cost: u64) {
-        self.state.lock().user(user).charged += cost;
+        self.state.lock().user(Some(user.clone())).charged += cost;
     }
 }
 
@@ -105,24 +132,35 @@ impl<K: Ord + Clone> State<K> {
         if self.users.values().all(|user| user.waiters.is_empty()) { self.free } else { 0 }
     }
 
-    fn user(&mut self, user: &K) -> &mut User {
-        let new = User { charged: self.virtual_time, waiters: VecDeque::new() };
-        self.users.entry(user.clone()).or_insert(new)
+    fn user(&mut self, user: Option<K>) -> &mut User {
+        let new =
+            || User { charged: self.virtual_time, held: Arc::default(), waiters: VecDeque::new() };
+        self.users.entry(user).or_insert_with(new)
     }
 
     /// Gives the waiter whose turn it is its permits, if they are free.
-    fn next_waiter(&mut self) -> Option<Waiter> {
+    fn next_waiter(&mut self) -> Option<(Waiter, Arc<AtomicU64>)> {
         self.users.retain(|_, user| {
             while user.waiters.pop_front_if(|waiter| waiter.wake.is_closed()).is_some() {}
-            !user.waiters.is_empty() || user.charged > self.virtual_time
+            !user.waiters.is_empty()
+                || user.charged > self.virtual_time
+                || user.held.load(Relaxed) > 0
         });
-        let waiting = self.users.values_mut().filter(|user| !user.waiters.is_empty());
+        let may_have = |held: u64, more: u64| {
+            !self.is_contested
+                || held == 0
+                || held + more <= HEADROOM.limit(self.free.saturating_sub(more))
+        };
+        let waiting = self.users.values_mut().filter(|user| {
+            user.waiters.front().is_some_and(|it| may_have(user.held.load(Relaxed), it.permits))
+        });
         let user = waiting.min_by_key(|user| (user.charged, user.waiters[0].arrival))?;
         let waiter = user.waiters.pop_front_if(|waiter| waiter.permits <= self.free)?;
-        self.virtual_time = user.charged;
-        user.charged += waiter.permits;
+        self.virtual_time = self.virtual_time.max(user.charged);
+        user.charged = self.virtual_time + waiter.permits;
+        user.held.fetch_add(waiter.permits, Relaxed);
         self.free -= waiter.permits;
-        Some(waiter)
+        Some((waiter, user.held.clone()))
     }
 }
 
@@ -130,8 +168,8 @@ fn let_in<K: Ord + Clone + Send + 'static>(
     queue: &Arc<Mutex<State<K>>>,
     mut state: MutexGuard<'_, State<K>>,
 ) {
-    while let Some(Waiter { permits, wake, .. }) = state.next_waiter() {
-        let front = Front { queue: Some(queue.clone()), permits };
+    while let Some((Waiter { permits, wake, .. }, held)) = state.next_waiter() {
+        let front = Front { queue: Some(queue.clone()), permits, held: Some(held) };
         // If the waiter has just given up, dropping its permits takes the lock.
         MutexGuard::unlocked(&mut state, || drop(wake.send(front)));
     }
@@ -141,24 +179,33 @@ impl<K: Ord + Clone + Send + 'static> Release for Mutex<State<K>> {
     fn release(self: Arc<Self>, permits: u64) {
         let mut state = self.lock();
         state.free += permits;
-        if state.available() > 0 { state.users.clear() } else { let_in(&self, state) }
+        if state.available() == 0 {
+            return let_in(&self, state);
+        }
+        state.is_contested = false;
+        state.users.clear();
     }
 }
 
 impl Front {
     /// Gives back what it has beyond `permits`.
     pub fn shrink_to(&mut self, permits: u64) {
-        if let Some(queue) = self.queue.as_ref().filter(|_| permits < self.permits) {
-            queue.clone().release(std::mem::replace(&mut self.permits, permits) - permits);
+        if permits < self.permits {
+            self.give_back(self.queue.clone(), self.permits - permits);
         }
+    }
+
+    fn give_back(&mut self, queue: Option<Arc<dyn Release>>, permits: u64) {
+        self.permits -= permits;
+        self.held.iter().for_each(|held| _ = held.fetch_sub(permits, Relaxed));
+        queue.expect("it has not been dropped").release(permits);
     }
 }
 
 impl Drop for Front {
     fn drop(&mut self) {
-        if let Some(queue) = self.queue.take() {
-            queue.release(self.permits);
-        }
+        let queue = self.queue.take();
+        self.give_back(queue, self.permits);
     }
 }
 
@@ -166,8 +213,9 @@ impl Drop for Front {
 mod tests {
     use std::pin::pin;
 
-    use futures::FutureExt;
     use futures::future::join_all;
+    use futures::stream::FuturesUnordered;
+    use futures::{FutureExt, StreamExt};
 
     use super::*;
 
@@ -197,8 +245,8 @@ mod tests {
     #[test]
     fn permits_go_to_a_newcomer_although_the_waiters_before_it_are_not_polled() {
         let queue = FairQueue::new(4);
-        let mut held = queue.enter_many(&'a', 4).now_or_never().unwrap();
-        let mut flood: Vec<_> = (0..100).map(|_| queue.enter_many(&'a', 2).boxed()).collect();
+        let mut held = queue.enter_many(Some('a'), 4).now_or_never().unwrap();
+        let mut flood: Vec<_> = (0..100).map(|_| queue.enter_many(Some('a'), 2).boxed()).collect();
         assert!(flood.iter_mut().all(|waiter| waiter.now_or_never().is_none()));
         let mut newcomer = pin!(queue.enter(&'b'));
         assert!(newcomer.as_mut().now_or_never().is_none());
@@ -207,10 +255,26 @@ mod tests {
     }
 
     #[test]
+    fn a_flood_leaves_permits_free_once_it_has_met_another_user_and_only_then() {
+        for (other, most) in [(None, 90), (Some('b'), 60)] {
+            let queue = FairQueue::new(90);
+            let mut flood: FuturesUnordered<_> = (0..1000).map(|_| queue.enter(&'a')).collect();
+            let mut take_all =
+                || Vec::from_iter(std::iter::from_fn(|| flood.next().now_or_never()?));
+            let held = take_all();
+            let mut visit = pin!(queue.enter_many(other, 1));
+            assert!(held.len() == 90 && visit.as_mut().now_or_never().is_none());
+            drop(held);
+            assert!(visit.now_or_never().is_some());
+            assert_eq!(take_all().len(), most);
+        }
+    }
+
+    #[test]
     fn nobody_slips_past_a_waiter_and_one_that_gives_up_loses_no_permits() {
         let queue = FairQueue::new(4);
         let held = queue.try_enter(1).unwrap();
-        let mut waiters = [9, 9].map(|permits| queue.enter_many(&'a', permits).boxed());
+        let mut waiters = [9, 9].map(|permits| queue.enter_many(Some('a'), permits).boxed());
         assert!(waiters.iter_mut().all(|waiter| waiter.now_or_never().is_none()));
         assert!(queue.try_enter(1).is_none());
         let [early, late] = waiters;

@@ -6,6 +6,7 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use tidemark_access::Principal;
+use tidemark_env::AccountId;
 use tidemark_limits::{FairShare, MemoryLedger};
 use tokio::sync::Notify;
 
@@ -28,10 +29,10 @@ pub(crate) struct Pool {
     used_bytes: AtomicU64,
     /// The part of that which is held by requests that cannot be dropped.
     pinned_bytes: AtomicU64,
-    shares: Mutex<BTreeMap<Principal, Weak<Share>>>,
+    shares: Mutex<BTreeMap<(Principal, AccountId), Weak<Share>>>,
 }
 
-/// One principal's part of a pool.
+/// One principal's part of a pool. A principal that several jobs use has one more for each.
 pub(crate) struct Share {
     pool: Arc<Pool>,
     used_bytes: AtomicU64,
@@ -59,12 +60,16 @@ impl Pool {
 
     /// The principal's share, which outlasts its streams for as long as anything is charged to it.
     pub fn share(self: &Arc<Self>, principal: Principal) -> Arc<Share> {
-        let mut shares = self.shares.lock();
-        shares.get(&principal).and_then(Weak::upgrade).unwrap_or_else(|| {
+        self.share_for_job(principal, AccountId::default())
+    }
+
+    pub fn share_for_job(self: &Arc<Self>, principal: Principal, job: AccountId) -> Arc<Share> {
+        let (mut shares, owner) = (self.shares.lock(), (principal, job));
+        shares.get(&owner).and_then(Weak::upgrade).unwrap_or_else(|| {
             shares.retain(|_, share| share.strong_count() > 0);
             let (used_bytes, shed) = Default::default();
             let share = Arc::new(Share { pool: self.clone(), used_bytes, shed });
-            shares.insert(principal, Arc::downgrade(&share));
+            shares.insert(owner, Arc::downgrade(&share));
             share
         })
     }
@@ -76,13 +81,14 @@ impl Pool {
     pub fn used_by_principal(&self) -> Vec<(Principal, u64)> {
         let shares = self.shares.lock();
         let used = |share: &Weak<Share>| Some(share.upgrade()?.used_bytes.load(Relaxed));
-        shares.iter().filter_map(|(who, share)| Some((who.clone(), used(share)?))).collect()
+        shares.iter().filter_map(|((who, _), share)| Some((who.clone(), used(share)?))).collect()
     }
 
     /// Drops those of the principal's waiting requests that change nothing.
     pub fn shed(&self, principal: &Principal) {
-        let share = self.shares.lock().get(principal).and_then(Weak::upgrade);
-        share.inspect(|share| share.shed.notify_waiters());
+        let shares = self.shares.lock();
+        let own = shares.iter().filter(|((who, _), _)| who == principal);
+        own.filter_map(|(_, share)| share.upgrade()).for_each(|share| share.shed.notify_waiters());
     }
 
     fn left_bytes(&self) -> u64 {

@@ -59,13 +59,14 @@ impl Seat {
     }
 
     /// The connection now works for `job`. All those whose jobs have no account share one place.
-    pub fn serve(&self, job: &str, session: &dyn Session) {
+    pub fn serve(&self, job: &str, session: &dyn Session) -> AccountId {
         let mut state = self.state.lock();
         if state.job != job {
             state.account = session.account(job);
             state.job = state.account.as_ref().map(|_| job.into()).unwrap_or_default();
             self.env.work_for(state.account.as_ref());
         }
+        AccountId::of(state.account.as_ref())
     }
 
     /// When the connection began to wait for its present turn.

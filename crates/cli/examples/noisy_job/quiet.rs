@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use tidemark_client::{Answer, Query, Store, Task, Timestamp};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::{ROWS, client, load, open, value};
 
@@ -15,6 +15,8 @@ const KEYS_PER_READ: u32 = 8;
 const MOST_TICKS_AT_ONCE: u32 = 8;
 const COMMIT_EVERY: Duration = Duration::from_millis(50);
 const PUTS_PER_COMMIT: u32 = 500;
+/// How long the last reads and commits are waited for. A task sends a segment about once a second.
+const GRACE: Duration = Duration::from_secs(2);
 
 pub struct Job {
     readers: Vec<Task>,
@@ -66,7 +68,8 @@ async fn read(task: &mut Task, began: Instant, length: Duration) -> Result<(f64,
             .iter()
             .map(|key| Query::Get(Store(0), key.to_be_bytes().to_vec().into()))
             .collect();
-        for (key, answer) in keys.into_iter().zip(task.read(&gets).await?) {
+        let Ok(answers) = timeout_at(began + length + GRACE, task.read(&gets)).await else { break };
+        for (key, answer) in keys.into_iter().zip(answers?) {
             ensure!(answer == Answer::Get(Some(value(key).to_vec().into())), "row {key} is wrong");
         }
         times.extend((done..end).map(|tick| due(tick).elapsed()));
@@ -76,7 +79,7 @@ async fn read(task: &mut Task, began: Instant, length: Duration) -> Result<(f64,
     Ok((f64::from(done) / f64::from(ticks(length)), times))
 }
 
-/// Gives the share of the commits that the node has applied, two seconds after the last was due.
+/// Gives the share of the commits that the node has applied in time.
 async fn write(task: &mut Task, began: Instant, length: Duration) -> Result<f64> {
     let mut ends = Vec::new();
     for commit in 0..length.div_duration_f64(COMMIT_EVERY) as u32 {
@@ -87,8 +90,7 @@ async fn write(task: &mut Task, began: Instant, length: Duration) -> Result<f64>
         task.commit(task.position().map_or(0, |last| last + 1)).await?;
         ends.push(task.offsets(Store(0)).committed);
     }
-    // A task sends a segment about once a second.
-    sleep_until(began + length + Duration::from_secs(2)).await;
+    sleep_until(began + length + GRACE).await;
     let applied = task.offsets(Store(0)).applied;
     Ok(ends.iter().filter(|&&end| end <= applied).count() as f64 / ends.len() as f64)
 }

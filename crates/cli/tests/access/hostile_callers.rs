@@ -234,6 +234,24 @@ async fn a_token_that_is_over_its_quota_still_gets_the_nodes_status(transport: T
     let mut call = Stream::open(transport, &attack.world.address(), &admin).await;
     call.send_all(repeat_n(get("key", u64::MAX), 16_000));
     attack.until("rejected_requests.request_memory", |count| count > 1000).await;
+    // A stream has the quota of the job that it has named last.
+    let mut other = Stream::open(transport, &attack.world.address(), &admin).await;
+    other.send_all([get("key", 0), request::Body::Status(Default::default())]);
+    assert_eq!(count_busy(&mut other, 2).await, 1);
+}
+
+async fn jobs_that_share_a_token_do_not_fill_each_others_quota(transport: Transport) {
+    let attack = Attack::start(transport, "").await;
+    let admin = attack.world.admin();
+    let _tasks =
+        tokio::join!(attack.world.open(&admin, "hostile"), attack.world.open(&admin, "honest"));
+    let mut flood = Stream::open(transport, &attack.world.address(), &admin).await;
+    flood.send_all(repeat_n(get("key", u64::MAX), 16_000));
+    attack.until("rejected_requests.request_memory", |count| count > 1000).await;
+    let mut call = Stream::open(transport, &attack.world.address(), &admin).await;
+    let store = wire::StoreRead { keys: vec!["key".into()], ..Default::default() };
+    call.send_all(repeat_n(read("honest", store, 0), 10));
+    assert_eq!(count_busy(&mut call, 10).await, 0);
 }
 
 async fn open_scans_are_bounded_for_each_stream_and_leave_room_for_other_jobs(
@@ -348,6 +366,7 @@ on_each_transport! {
     small_messages_of_many_requests_count_for_what_they_take_in_memory,
     reads_that_wait_are_bounded_however_often_their_caller_comes_back,
     a_token_that_is_over_its_quota_still_gets_the_nodes_status,
+    jobs_that_share_a_token_do_not_fill_each_others_quota,
     open_scans_are_bounded_for_each_stream_and_leave_room_for_other_jobs,
     asking_about_countless_names_does_not_fill_a_node,
     a_malformed_message_ends_its_stream_after_the_replies_to_those_before,
