@@ -64,6 +64,8 @@ pub struct FrameReader {
     decoded_bytes: usize,
     partial: Option<PartialFrame>,
     arrived_bytes: u64,
+    /// If it lends its buffers, the last that it has lent.
+    lent: Option<Bytes>,
 }
 
 struct PartialFrame {
@@ -73,6 +75,20 @@ struct PartialFrame {
 }
 
 impl FrameReader {
+    /// From now on, a packed frame that ends the read buffer takes that along, in place of a copy. The buffer is
+    /// used again once the frame is dropped. This is for a client, whose reads drop their answers at once.
+    pub(crate) fn lend_buffers(&mut self) {
+        self.lent = Some(Bytes::new());
+    }
+
+    /// Gives the read buffer from `start` on, and goes on with the one that was lent before, if that is back.
+    fn lend(&mut self, start: usize) -> Bytes {
+        let mut next = self.lent.take().filter(Bytes::is_unique).map(Vec::from).unwrap_or_default();
+        next.clear();
+        self.decoded_bytes = 0;
+        self.lent.insert(std::mem::replace(&mut self.buffer, next).into()).slice(start..)
+    }
+
     /// The next frame, whose payload may have `max_bytes`. After an error the reader is of no more use.
     pub fn poll_frame(
         &mut self,
@@ -163,6 +179,9 @@ impl FrameReader {
                 if len > max_bytes {
                     return Err(FrameError::TooLong(len));
                 }
+                if self.lent.is_some() && kind == FrameKind::Packed && len == rest.len() {
+                    return Ok(Some((kind, self.lend(self.buffer.len() - len))));
+                }
                 self.partial.insert(PartialFrame {
                     kind,
                     len,
@@ -190,6 +209,23 @@ mod tests {
     use std::task::Waker;
 
     use super::*;
+
+    #[test]
+    fn a_lent_buffer_is_used_again_only_once_its_frame_is_dropped() {
+        let mut reader = FrameReader::default();
+        reader.lend_buffers();
+        let mut receive = |byte| {
+            let frame = [FrameKind::Packed as u8, 0, 0, 0, 1, byte];
+            match reader.poll_frame(&mut Context::from_waker(Waker::noop()), &mut &frame[..], 1) {
+                Poll::Ready(Ok((_, payload))) => payload,
+                other => panic!("{other:?}"),
+            }
+        };
+        let held = [1, 2, 3].map(&mut receive);
+        let dropped = [4, 5, 6].map(|byte| receive(byte).as_ptr());
+        assert_eq!(held.concat(), [1, 2, 3]);
+        assert_eq!(dropped[0], dropped[2]);
+    }
 
     #[test]
     fn a_large_frame_can_be_charged_before_it_is_read_though_all_of_it_has_come() {

@@ -32,8 +32,8 @@ pub(crate) struct FrameSocket {
     output: Vec<u8>,
     written_bytes: usize,
     interval: BoxFuture<'static, ()>,
-    /// Whether a frame was sent in the present interval.
-    has_sent: bool,
+    /// The most that `output` has held in the present interval.
+    most_output_bytes: usize,
     /// How many intervals have ended since the last sign of life. Counting them, and not the time,
     /// keeps a process that was paused from blaming the other side.
     silent_intervals: u32,
@@ -55,12 +55,17 @@ impl FrameSocket {
             reader: FrameReader::default(),
             output: preface.into(),
             written_bytes: 0,
-            has_sent: false,
+            most_output_bytes: 0,
             silent_intervals: 0,
             was_drained: false,
             unread_bytes: 0,
             backlog_end: 0,
         }
+    }
+
+    /// See [`FrameReader::lend_buffers`].
+    pub fn lend_buffers(&mut self) {
+        self.reader.lend_buffers();
     }
 
     /// The memory that it holds.
@@ -98,7 +103,7 @@ impl FrameSocket {
         self.output.reserve_exact(HEADER_BYTES + len);
         self.output.put_u8(kind as u8);
         self.output.put_u32(len.try_into().expect("a message is far below 4 GiB"));
-        self.has_sent = true;
+        self.most_output_bytes = self.most_output_bytes.max(self.output.len() + len);
         &mut self.output
     }
 
@@ -119,7 +124,7 @@ impl FrameSocket {
     }
 
     /// Gives back the write buffer once all has been written. A node does so at once. A client
-    /// waits for the next heartbeat, since the system's allocator would map fresh pages for each segment.
+    /// waits for an interval that has needed under half of it, since the system's allocator would map fresh pages for each segment.
     pub fn shrink(&mut self) {
         if self.output.is_empty() {
             self.output.shrink_to(KEPT_WRITE_BUFFER_BYTES);
@@ -181,12 +186,14 @@ impl FrameSocket {
         while self.silent_intervals <= limit {
             ready!(self.interval.poll_unpin(cx));
             self.interval = self.env.sleep(HEARTBEAT_INTERVAL);
-            self.shrink();
-            if !self.has_sent && self.output.is_empty() {
+            if self.most_output_bytes < self.output.capacity() / 2 {
+                self.shrink();
+            }
+            if self.most_output_bytes == 0 && self.output.is_empty() {
                 self.send(FrameKind::Heartbeat, &[]);
             }
             self.unread_bytes = if self.was_drained { 0 } else { self.socket.unread_bytes() };
-            (self.has_sent, self.was_drained) = (false, false);
+            (self.most_output_bytes, self.was_drained) = (0, false);
             self.silent_intervals += 1;
         }
         Poll::Ready(())
