@@ -4,10 +4,8 @@ use std::collections::VecDeque;
 use std::task::Poll;
 
 use futures::{Stream, stream};
-use smallvec::SmallVec;
 use tidemark_rpc::corked;
 
-use crate::read::OWNER_PREFETCHES;
 use crate::{Error, ReadBatch, Task};
 
 /// Does [`Task::read_batch`] for several tasks at once, in one message to each node. `parts` says where
@@ -36,10 +34,6 @@ pub fn read_all<T, I: IntoIterator<Item = T>>(
         let outcome = task.read_batch(batch).await;
         (item, outcome)
     };
-    let mut items: SmallVec<[T; 8]> = items.into_iter().collect();
-    for step in OWNER_PREFETCHES {
-        items.iter_mut().for_each(|item| step(&parts(item).0.owner));
-    }
     let mut waiting: Vec<_> = items.into_iter().map(|item| Box::pin(read(item))).collect();
     let mut ended = VecDeque::with_capacity(waiting.len());
     // All share the caller's waker: a node answers them together, so each wake ends many.

@@ -1,7 +1,7 @@
 //! Queries that share a round trip, and their answers, in buffers that are used again.
 
 use bytes::Bytes;
-use tidemark_protocol::{Direction, KeyRangeRef, QueryRef, RangeRef};
+use tidemark_protocol::{Direction, KeyRangeRef, MAX_KEY_BYTES, QueryRef, RangeRef};
 
 use crate::cache::InlineRange;
 use crate::constants::{MAX_KEPT_ANSWERS, MAX_KEPT_BUFFER_BYTES};
@@ -29,6 +29,8 @@ pub struct ReadBatch {
     /// Packed.
     queries: Vec<u8>,
     answers: Answers,
+    /// The highest store and the longest key or bound of any query.
+    most: (usize, usize),
 }
 
 /// A batch's answers. A get's is one row with an empty key, or none.
@@ -79,6 +81,7 @@ impl ReadBatch {
         places.shrink_to(MAX_KEPT_ANSWERS);
         rows.clear();
         rows.shrink_to(MAX_KEPT_BUFFER_BYTES);
+        self.most = (0, 0);
         self.queries.clear();
         self.queries.shrink_to(MAX_KEPT_BUFFER_BYTES);
     }
@@ -155,9 +158,17 @@ impl ReadBatch {
     }
 
     fn add(&mut self, query: QueryRef<'_>) -> usize {
+        let end = if let QueryRef::Range(_, range) = query { range.keys.end } else { None };
+        let key_bytes = query.key().len().max(end.map_or(0, <[u8]>::len));
+        self.most = (self.most.0.max(query.store()), self.most.1.max(key_bytes));
         query.pack(&mut self.queries);
         self.answers.places.push(None);
         self.len() - 1
+    }
+
+    /// False if a query may be invalid in a task with this many `stores`.
+    pub(crate) fn is_surely_valid(&self, stores: usize) -> bool {
+        self.most.0 < stores.min(u16::MAX.into()) && self.most.1 <= MAX_KEY_BYTES
     }
 
     pub(crate) fn queries(&self) -> &[u8] {

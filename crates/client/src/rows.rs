@@ -159,15 +159,14 @@ impl PartialEq for Rows {
 pub(crate) trait RowSink {
     fn push(&mut self, key: &[u8], value: &[u8]);
 
-    /// Adds the row at `place`, and keeps `buffer` in place of a copy if that is cheaper.
-    fn share(&mut self, buffer: &Arc<[u8]>, place: Place);
+    /// Adds the rows at `places`. If it `may_share`, it keeps a large `buffer` in place of copies.
+    fn extend(&mut self, buffer: &Arc<[u8]>, may_share: bool, places: impl Iterator<Item = Place>);
 
     /// How many it has taken.
     fn count(&self) -> usize;
 }
 
 impl RowSink for Rows {
-    #[inline]
     fn push(&mut self, key: &[u8], value: &[u8]) {
         let lengths = [key, value]
             .map(|field| u32::try_from(field.len()).expect("no row comes near 4 GB").to_le_bytes());
@@ -178,18 +177,22 @@ impl RowSink for Rows {
     }
 
     #[inline]
-    fn share(&mut self, buffer: &Arc<[u8]>, place: Place) {
-        if buffer.len() < MIN_SHARED_BYTES {
-            let (key, value) = place.within(buffer);
-            return self.push(key, value);
+    fn extend(&mut self, buffer: &Arc<[u8]>, may_share: bool, places: impl Iterator<Item = Place>) {
+        let (is_shared, len_before) = (may_share && buffer.len() >= MIN_SHARED_BYTES, self.len);
+        for place @ Place { at, key_bytes, value_bytes } in places {
+            if is_shared {
+                let words = [key_bytes | SHARED as usize, value_bytes, self.shared.len(), at];
+                self.bytes
+                    .extend_from_slice(words.map(|it| (it as u32).to_le_bytes()).as_flattened());
+                self.len += 1;
+            } else {
+                let (key, value) = place.within(buffer);
+                self.push(key, value);
+            }
         }
-        if self.shared.last().is_none_or(|last| !Arc::ptr_eq(last, buffer)) {
+        if is_shared && self.len > len_before {
             self.shared.push(buffer.clone());
         }
-        let (Place { at, key_bytes, value_bytes }, number) = (place, self.shared.len() - 1);
-        let words = [key_bytes | SHARED as usize, value_bytes, number, at];
-        self.bytes.extend_from_slice(words.map(|word| (word as u32).to_le_bytes()).as_flattened());
-        self.len += 1;
     }
 
     fn count(&self) -> usize {
@@ -206,8 +209,8 @@ impl RowSink for RowCount {
         self.0 += 1;
     }
 
-    fn share(&mut self, _: &Arc<[u8]>, _: Place) {
-        self.0 += 1;
+    fn extend(&mut self, _: &Arc<[u8]>, _: bool, places: impl Iterator<Item = Place>) {
+        self.0 += places.count();
     }
 
     fn count(&self) -> usize {

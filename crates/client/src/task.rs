@@ -32,7 +32,7 @@ pub type PendingCommit = BoxFuture<'static, Result<(), Error>>;
 /// Any call may be dropped before it completes. A commit has then either not begun, and the
 /// transaction is still open, or it goes on as after [`Task::start_commit`].
 pub struct Task {
-    pub(crate) owner: Arc<Owner>,
+    owner: Arc<Owner>,
     committer: mpsc::UnboundedSender<Command>,
     _senders: Vec<Spawned<()>>,
     _filter_loaders: Vec<Spawned<()>>,
@@ -173,7 +173,7 @@ impl Task {
 
     /// Answers all queries of `batch`, mostly in one round trip at most.
     pub async fn read_batch(&mut self, batch: &mut ReadBatch) -> Result<(), Error> {
-        QueryRef::all(batch.queries()).try_for_each(|query| self.check(query))?;
+        self.check_batch(batch)?;
         batch.parts().1.reset();
         let mut read = Read::start(&self.owner, batch, self.is_reading)?;
         self.node_reads += self.count_reads(read.queries, read.node_reads());
@@ -189,7 +189,7 @@ impl Task {
     /// Between calls the task may write and commit, and add queries. Each answer is as of the call
     /// that gave it.
     pub async fn read_some(&mut self, batch: &mut ReadBatch) -> Result<(), Error> {
-        QueryRef::all(batch.queries()).try_for_each(|query| self.check(query))?;
+        self.check_batch(batch)?;
         let mut read = Read::start(&self.owner, batch, true)?;
         let (queries, node_reads) = (read.queries, read.node_reads());
         read.finish_some().await?;
@@ -222,6 +222,13 @@ impl Task {
     /// As [`Task::prefetch`], for the queries of `batch`.
     pub fn prefetch_batch(&mut self, batch: &ReadBatch) {
         announce(&self.owner, batch.queries(), |query| self.check(query).is_ok());
+    }
+
+    fn check_batch(&self, batch: &ReadBatch) -> Result<(), Invalid> {
+        if batch.is_surely_valid(self.owner.stores.len()) {
+            return Ok(());
+        }
+        QueryRef::all(batch.queries()).try_for_each(|query| self.check(query))
     }
 
     fn check(&self, query: QueryRef<'_>) -> Result<(), Invalid> {

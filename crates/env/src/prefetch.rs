@@ -9,13 +9,23 @@ const GATHERED_LINES: usize = 64;
 /// Prefetches all of `value`. It is only a hint, and changes nothing.
 #[inline]
 pub fn prefetch<T: ?Sized>(value: &T) {
-    prefetch_bytes(std::ptr::from_ref(value).cast(), size_of_val(value));
+    let (start, size_bytes) = (std::ptr::from_ref(value).cast(), size_of_val(value));
+    match size_bytes == align_of_val(value).min(CACHE_LINE_BYTES) {
+        true => prefetch_line(start),
+        false => prefetch_bytes(start, size_bytes),
+    }
 }
 
 /// As [`prefetch`], for memory that need not be initialized, or even be there.
 #[inline]
 pub fn prefetch_bytes(start: *const u8, size_bytes: usize) {
-    lines(start, size_bytes).for_each(prefetch_line);
+    // A loop over addresses, which the compiler does not unroll at each call.
+    let (mut line, end) =
+        (start.addr() & !(CACHE_LINE_BYTES - 1), start.addr().wrapping_add(size_bytes));
+    while size_bytes > 0 && line < end {
+        prefetch_line(start.with_addr(line));
+        line = line.saturating_add(CACHE_LINE_BYTES);
+    }
 }
 
 /// Gathers prefetches, and issues them back to back.

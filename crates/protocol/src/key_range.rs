@@ -136,8 +136,15 @@ impl<'a> KeyRangeRef<'a> {
         let Some(last) = prefix.iter().rposition(|&byte| byte != u8::MAX) else {
             return Some(prefix);
         };
-        let beyond_prefix = prefix[..last].iter().copied().chain([prefix[last] + 1]);
-        self.end?.iter().copied().le(beyond_prefix).then_some(prefix)
+        // The end may be the prefix with that byte raised, or anything lower.
+        let (end, stem) = (self.end?, &prefix[..last]);
+        let is_within = match end.strip_prefix(stem) {
+            Some(rest) => {
+                rest.first().is_none_or(|&byte| byte <= prefix[last]) || rest == [prefix[last] + 1]
+            }
+            None => end < stem,
+        };
+        is_within.then_some(prefix)
     }
 }
 

@@ -29,9 +29,15 @@ impl<'a> Record<'a> {
     /// Appends its packed form to `bytes`.
     #[inline]
     pub fn pack(&self, bytes: &mut Vec<u8>) {
-        put_varint(self.key.len() as u64, bytes);
-        put_varint(self.value.map_or(0, |value| value.len() as u64 + 1), bytes);
-        put_varint(self.timestamp.0, bytes);
+        let value_len = self.value.map_or(0, |value| value.len() as u64 + 1);
+        let (mut header, mut len) = ([0; 32], 0);
+        for mut number in [self.key.len() as u64, value_len, self.timestamp.0] {
+            while number >= 0x80 {
+                (header[len % 32], len, number) = (number as u8 | 0x80, len + 1, number >> 7);
+            }
+            (header[len % 32], len) = (number as u8, len + 1);
+        }
+        bytes.extend_from_slice(&header[..len]);
         bytes.extend_from_slice(self.key);
         bytes.extend_from_slice(self.value.unwrap_or_default());
     }
@@ -57,8 +63,27 @@ impl<'a> Record<'a> {
     }
 }
 
+/// One of up to 8 bytes takes no loop, and no branch on its length.
 #[inline]
 fn take_varint(bytes: &mut &[u8]) -> Option<u64> {
+    if let [short @ ..0x80, rest @ ..] = *bytes {
+        *bytes = rest;
+        return Some((*short).into());
+    }
+    let word = bytes.first_chunk().map_or(u64::MAX, |word| u64::from_le_bytes(*word));
+    let ends = !word & 0x8080_8080_8080_8080;
+    if ends == 0 {
+        return take_any_varint(bytes);
+    }
+    *bytes = &bytes[ends.trailing_zeros() as usize / 8 + 1..];
+    let sevens = word & (ends ^ (ends - 1));
+    let pairs = sevens & 0x007f_007f_007f_007f | (sevens & 0x7f00_7f00_7f00_7f00) >> 1;
+    let fours = pairs & 0x0000_3fff_0000_3fff | (pairs & 0x3fff_0000_3fff_0000) >> 2;
+    Some(fours & 0x0fff_ffff | fours >> 32 << 28)
+}
+
+#[cold]
+fn take_any_varint(bytes: &mut &[u8]) -> Option<u64> {
     let mut number = 0;
     for shift in (0..u64::BITS).step_by(7) {
         let byte = u64::from(*bytes.split_off_first()?);
@@ -68,15 +93,6 @@ fn take_varint(bytes: &mut &[u8]) -> Option<u64> {
         }
     }
     None
-}
-
-#[inline]
-fn put_varint(mut number: u64, bytes: &mut Vec<u8>) {
-    while number >= 0x80 {
-        bytes.push(number as u8 | 0x80);
-        number >>= 7;
-    }
-    bytes.push(number as u8);
 }
 
 /// Refuses a key that no row can have.
@@ -334,6 +350,12 @@ pub(crate) mod tests {
             let records = Records::parse(pack(&owned).bytes().clone()).unwrap();
             prop_assert!(records.iter().eq(owned.iter().map(borrow)));
             prop_assert_eq!(records, pack(&owned));
+        }
+
+        #[test]
+        fn both_ways_to_take_a_varint_agree(bytes in prop::collection::vec(100..=255u8, 0..12)) {
+            let (mut fast, mut slow) = (&bytes[..], &bytes[..]);
+            prop_assert_eq!((take_varint(&mut fast), fast), (take_any_varint(&mut slow), slow));
         }
 
         #[test]

@@ -59,7 +59,8 @@ impl SingleRow {
         let row = self.row();
         if let Some(value) = row.value.filter(|_| expiry.is_live(&row)) {
             let at = self.bytes.len() - value.len();
-            rows.share(&self.bytes, Place { at, key_bytes: 0, value_bytes: value.len() });
+            let value = Place { at, key_bytes: 0, value_bytes: value.len() };
+            rows.extend(&self.bytes, true, std::iter::once(value));
         }
     }
 

@@ -151,9 +151,21 @@ impl SlottedPage {
     }
 
     #[inline]
+    fn packed_slots(&self) -> &[[u8; SLOT_BYTES]] {
+        self.bytes[self.slots.start as usize..self.slots.end as usize].as_chunks().0
+    }
+
+    #[inline]
     pub(super) fn slot(&self, index: usize) -> Slot {
-        let slots = &self.bytes[self.slot_at(index)..self.slots.end as usize];
-        Slot::unpack(slots.first_chunk().expect("it has that many rows"))
+        Slot::unpack(&self.packed_slots()[index])
+    }
+
+    #[inline]
+    pub(super) fn slots(
+        &self,
+        indexes: Range<usize>,
+    ) -> impl DoubleEndedIterator<Item = Slot> + Clone {
+        self.packed_slots()[indexes].iter().map(Slot::unpack)
     }
 
     #[inline]
@@ -163,23 +175,22 @@ impl SlottedPage {
     }
 
     pub(super) fn rows(&self, indexes: Range<usize>) -> impl Iterator<Item = Record<'_>> + Clone {
-        indexes.map(|index| {
-            let Slot { place, written } = self.slot(index);
+        self.slots(indexes).map(|Slot { place, written }| {
             let (key, value) = place.within(&self.bytes);
             Record { key, value: Some(value), timestamp: written }
         })
     }
 
-    /// Adds what is at `place` to `rows`, as one of up to `count` rows. They share the page only if those are
+    /// Adds what is at `places` to `rows`: up to `count` rows. They share the page only if those are
     /// half of its own, or a write meanwhile would copy far more than sharing has saved.
     #[inline]
-    pub(super) fn answer(&self, place: Place, count: usize, rows: &mut impl RowSink) {
-        if 2 * count >= self.len() {
-            rows.share(&self.bytes, place);
-        } else {
-            let (key, value) = place.within(&self.bytes);
-            rows.push(key, value);
-        }
+    pub(super) fn answer(
+        &self,
+        places: impl Iterator<Item = Place>,
+        count: usize,
+        rows: &mut impl RowSink,
+    ) {
+        rows.extend(&self.bytes, 2 * count >= self.len(), places);
     }
 
     /// Adds a put that it [has room for](SlottedPage::has_room_for).
@@ -223,8 +234,9 @@ impl SlottedPage {
 
     /// Removes the rows at `indexes` that `leave`.
     pub(super) fn remove(&mut self, indexes: Range<usize>, leaves: impl Fn(Slot) -> bool) {
-        let Some(first) = indexes.clone().find(|&index| leaves(self.slot(index))) else { return };
-        let (mut kept_at, end_at) = (self.slot_at(first), self.slot_at(indexes.end));
+        let Some(first) = self.slots(indexes.clone()).position(&leaves) else { return };
+        let (mut kept_at, end_at) =
+            (self.slot_at(indexes.start + first), self.slot_at(indexes.end));
         let bytes = Arc::make_mut(&mut self.bytes);
         for at in (kept_at..end_at).step_by(SLOT_BYTES) {
             let slot = Slot::unpack(bytes[at..].first_chunk().expect("a slot starts here"));

@@ -134,7 +134,7 @@ impl Span {
         self.note_read(found.unwrap_or_else(|index| index), slot.map_or(0, Slot::size_bytes));
         if let Some(Slot { place, .. }) = slot.filter(|slot| !expiry.hides(slot.written)) {
             let value = Place { at: place.at + place.key_bytes, key_bytes: 0, ..place };
-            self.page.answer(value, 1, rows);
+            self.page.answer(std::iter::once(value), 1, rows);
         }
     }
 
@@ -148,18 +148,12 @@ impl Span {
         let inner_end = end.filter(|end| self.ends_above(end));
         let high = inner_end.map_or(self.page.len(), |end| self.rows_below(end));
         let low = self.rows_below(start).min(high);
-        let (mut found, mut passed, mut size_bytes) = (0, 0, 0);
-        for index in direction.arrange(low..high) {
-            let Slot { place, written } = self.page.slot(index);
-            passed += 1;
-            if !expiry.hides(written) {
-                self.page.answer(place, limit.min(high - low), rows);
-                (found, size_bytes) = (found + 1, size_bytes + place.key_bytes + place.value_bytes);
-                if found == limit {
-                    break;
-                }
-            }
-        }
+        let (before, mut passed, mut size_bytes) = (rows.count(), 0, 0);
+        let slots = direction.arrange(self.page.slots(low..high)).inspect(|_| passed += 1);
+        let live = slots.filter(|slot| !expiry.hides(slot.written)).take(limit).map(|it| it.place);
+        let live = live.inspect(|place| size_bytes += place.key_bytes + place.value_bytes);
+        self.page.answer(live, limit.min(high - low), rows);
+        let found = rows.count() - before;
         let lowest = if direction == Direction::Forward { low } else { high - passed };
         self.note_read(lowest, size_bytes);
         if passed > found {

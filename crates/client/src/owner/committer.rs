@@ -213,11 +213,12 @@ impl Committer {
         if ends.len() != batches.len() {
             return Err(Error::Corrupt("the log did not give each store's end offset".into()));
         }
+        let route = self.owner.router.route();
         for (store, (end, batches)) in ends.into_iter().zip(batches).enumerate() {
             let tail = &mut state.partitions[store].tail;
             let has_moved = end != tail.offsets().committed;
             tail.confirm(end, batches)?;
-            let is_primary = |node| self.owner.router.with_route(|route| route.is_primary(node));
+            let is_primary = |node| route.is_primary(node);
             let is_held = tail.may_hold() && state.held_for[store].as_ref().is_some_and(is_primary);
             if has_moved && !is_held {
                 self.owner.stores[store].work.notify_one();

@@ -33,9 +33,7 @@ use self::key_filter::KeyFilter;
 pub(crate) use self::key_filter::LoadStep;
 use self::overlay::Overlay;
 pub(crate) use self::pending_snapshots::PendingSnapshots;
-pub(crate) use self::staging::{
-    Staged, prefetch_heads, prefetch_partitions, prefetch_written_buckets, stage, stage_answers,
-};
+pub(crate) use self::staging::{Staged, stage, stage_answers};
 pub use self::tail::Offsets;
 use self::tail::Tail;
 pub(crate) use self::tail::{Action, Outgoing};

@@ -161,7 +161,9 @@ impl Overlay {
         let size_bytes = record.size_bytes() as u32;
         self.unindexed.push(Unindexed { handle, hashes, filter_hash, size_bytes });
         self.unindexed_bytes += record.size_bytes();
-        self.prefetch_end();
+        let ahead =
+            self.batches.growing.bytes().as_ptr().wrapping_add(position + WARMED_BATCH_BYTES);
+        prefetch_bytes(ahead, record.size_bytes().min(WARMED_BATCH_BYTES));
         Ok(self.batches.growing.len_bytes())
     }
 
@@ -199,8 +201,10 @@ impl Overlay {
 
     /// Prefetches where the next write will go.
     pub(super) fn prefetch_end(&self) {
-        prefetch_bytes(self.batches.growing.bytes().as_ptr_range().end, WARMED_BATCH_BYTES);
-        prefetch_bytes(self.unindexed.as_ptr_range().end.cast(), size_of::<Unindexed>());
+        if self.batches.growing.len_bytes() > 0 {
+            prefetch_bytes(self.batches.growing.bytes().as_ptr_range().end, WARMED_BATCH_BYTES);
+            prefetch_bytes(self.unindexed.as_ptr_range().end.cast(), size_of::<Unindexed>());
+        }
     }
 
     /// Adds a batch from the log, while no transaction is open. `written` sees each of its rows, and hashes its key.

@@ -14,7 +14,7 @@ use crate::constants::{STAGED_KEYS, STAGED_STORES, WARMED_ROW_BYTES};
 /// Each with its query as it is packed.
 pub(crate) type Staged<'a> = SmallVec<[(&'a [u8], Lookup<'a>); STAGED_KEYS]>;
 
-/// Replaces `staged` with the next of `queries`, prefetches for them, and indexes all writes.
+/// Replaces `staged` with the next of `queries`. If those are several, prefetches for them and indexes all writes.
 pub(crate) fn stage<'a>(
     partitions: &mut [Partition],
     queries: &mut impl Iterator<Item = (&'a [u8], QueryRef<'a>)>,
@@ -22,12 +22,19 @@ pub(crate) fn stage<'a>(
 ) {
     staged.clear();
     for (packed, query) in queries.take(STAGED_KEYS) {
+        if staged.len() == 1 {
+            prefetch(first_stores(partitions));
+        }
         staged.push((packed, partitions[query.store()].lookup(query)));
     }
     if staged.len() < 2 {
         return;
     }
-    prefetch_heads(partitions);
+    for Partition { overlay, filter, .. } in first_stores(partitions) {
+        prefetch(&overlay.unindexed[..]);
+        overlay.index.prefetch_end(overlay.unindexed.len());
+        filter.prefetch_table();
+    }
     for (_, lookup) in staged.iter() {
         prefetch_buckets(&partitions[lookup.query.store()], lookup);
     }
@@ -52,8 +59,8 @@ pub(crate) fn stage_answers<'a>(
     partitions: &[Partition],
     queries: impl Iterator<Item = QueryRef<'a>>,
 ) {
-    prefetch_partitions(partitions);
-    partitions.iter().take(STAGED_STORES).for_each(|partition| partition.overlay.prefetch_end());
+    prefetch(first_stores(partitions));
+    first_stores(partitions).iter().for_each(|partition| partition.overlay.prefetch_end());
     for query in queries.take(STAGED_KEYS) {
         let (partition, lookup) =
             (&partitions[query.store()], partitions[query.store()].lookup(query));
@@ -62,17 +69,8 @@ pub(crate) fn stage_answers<'a>(
     }
 }
 
-pub(crate) fn prefetch_partitions(partitions: &[Partition]) {
-    prefetch(&partitions[..partitions.len().min(STAGED_STORES)]);
-}
-
-/// Prefetches what any read goes on to from there.
-pub(crate) fn prefetch_heads(partitions: &[Partition]) {
-    for Partition { overlay, filter, .. } in partitions.iter().take(STAGED_STORES) {
-        prefetch(&overlay.unindexed[..]);
-        overlay.index.prefetch_end(overlay.unindexed.len());
-        filter.prefetch_table();
-    }
+fn first_stores(partitions: &[Partition]) -> &[Partition] {
+    &partitions[..partitions.len().min(STAGED_STORES)]
 }
 
 fn prefetch_buckets(Partition { overlay, cache, .. }: &Partition, lookup: &Lookup<'_>) {
@@ -81,7 +79,7 @@ fn prefetch_buckets(Partition { overlay, cache, .. }: &Partition, lookup: &Looku
 }
 
 /// Prefetches where the latest writes will be looked up.
-pub(crate) fn prefetch_written_buckets(Partition { overlay, cache, filter, .. }: &Partition) {
+pub(super) fn prefetch_written_buckets(Partition { overlay, cache, filter, .. }: &Partition) {
     filter.prefetch_files();
     for record in &overlay.unindexed {
         overlay.index.prefetch_bucket(record.hashes.chain());

@@ -2,7 +2,7 @@
 //!
 //! The partition answers what it knows. `round_trip` asks for the rest in one request, `hedge` picks the
 //! node, and `prefetch` asks for answers ahead of their reads.
-//! The `filter_loader` lets a partition answer for absent keys too. `staging` prefetches memory for several tasks at once.
+//! The `filter_loader` lets a partition answer for absent keys too.
 //!
 //! Nothing here changes what the task would read next, so a read may be dropped at any point. Once
 //! one has been, the next goes by way of prefetches, which outlive it: a caller that keeps dropping
@@ -13,7 +13,6 @@ mod filter_loader;
 mod hedge;
 mod prefetch;
 mod round_trip;
-mod staging;
 mod want;
 
 use std::sync::Arc;
@@ -24,12 +23,11 @@ use tidemark_protocol::QueryRef;
 pub(crate) use self::filter_loader::start_filter_loaders;
 pub(crate) use self::prefetch::{announce, has_first_page};
 use self::round_trip::Request;
-pub(crate) use self::staging::OWNER_PREFETCHES;
 use self::want::{ReadAhead, Want};
 use crate::cache::{Cause, InlineRange};
 use crate::constants::{LARGE_READ_QUERIES, STAGED_KEYS, USUAL_REQUEST_QUERIES};
 use crate::owner_state::{Fetched, Owner, Purpose, State};
-use crate::partition::{Partition, Staged, prefetch_partitions, stage, stage_answers};
+use crate::partition::{Partition, Staged, stage, stage_answers};
 use crate::query_types::packed_queries;
 use crate::read_batch::Answers;
 use crate::{Error, ReadBatch};
@@ -93,9 +91,6 @@ impl<'a> Read<'a> {
             (&mut *owner.lock()?, batch.parts());
         let (mut wants, mut done, mut ahead, mut count) = (Vec::new(), Vec::new(), Vec::new(), 0);
         let (mut queries, mut staged) = (packed_queries(queries), Staged::new());
-        if answers.len() > 1 {
-            prefetch_partitions(partitions);
-        }
         for index in 0..answers.len() {
             if index.is_multiple_of(STAGED_KEYS) {
                 stage(partitions, &mut queries, &mut staged);
@@ -316,10 +311,13 @@ impl<'a> Read<'a> {
         cause: Option<Cause>,
         mut source: impl FnMut(&Want<'a>) -> Option<Fetched<'f>>,
     ) {
-        let is_whole = |want: &mut Want<'a>| {
-            source(want)
-                .is_some_and(|it| want.take(self.owner, partitions, it, cause, self.answers))
-        };
-        self.done.extend(self.wants.extract_if(.., is_whole).filter(|_| self.prefetches));
+        self.wants.retain_mut(|want| {
+            let is_whole = source(want)
+                .is_some_and(|it| want.take(self.owner, partitions, it, cause, self.answers));
+            if is_whole && self.prefetches {
+                self.done.push(std::mem::take(want));
+            }
+            !is_whole
+        });
     }
 }

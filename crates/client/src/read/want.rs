@@ -13,6 +13,7 @@ use crate::partition::Partition;
 use crate::read_batch::Answers;
 
 /// A query that needs a node, or needs more from one.
+#[derive(Default)]
 pub(super) struct Want<'a> {
     /// Which answer it goes to.
     index: usize,

@@ -75,11 +75,6 @@ impl Router {
         self.route.lock().clone()
     }
 
-    /// Cheaper than [`Router::route`], for a short look.
-    pub(crate) fn with_route<T>(&self, look: impl FnOnce(&Route) -> T) -> T {
-        look(&self.route.lock())
-    }
-
     /// Believes `route` if it is newer, and says whether it was. Versions of two clusters cannot be
     /// compared: any route of the client's cluster is newer than one of another.
     pub(crate) fn learn(&self, route: &wire::Route) -> bool {

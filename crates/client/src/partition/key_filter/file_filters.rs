@@ -133,8 +133,9 @@ impl FileFilters {
     /// Prefetches what [`FileFilters::may_hold`] will read.
     pub(super) fn prefetch(&self, key: &[u8], hash: u64, expiry: Expiry) {
         self.for_each_candidate(key, expiry, |File { layout, fingerprints, .. }| {
-            let slots = layout.slots_of(layout.mix(hash));
-            slots.into_iter().filter_map(|slot| fingerprints.get(slot)).for_each(prefetch);
+            for slot in layout.slots_of(layout.mix(hash)) {
+                prefetch(fingerprints.get(slot).unwrap_or(&0));
+            }
         });
     }
 
@@ -158,9 +159,17 @@ impl FileFilters {
             |it: &File| it.leads[0].cmp(&lead).then_with(|| (*it.listed.first).cmp(key)).is_gt();
         for &length in &self.run_lengths {
             let run = rest.split_off(..length as usize).expect("the runs have all files");
+            let first = if length == 1 {
+                usize::from(is_below(&run[0]))
+            } else {
+                run.partition_point(is_below)
+            };
             // Neighbours share a bound if their keys differ only beyond what is kept of it.
-            let files = run[run.partition_point(is_below)..].iter().take_while(|it| !is_above(it));
-            files.filter(|it| !expiry.hides_for_good(it.newest)).for_each(&mut visit);
+            for file in run[first..].iter().take_while(|it| !is_above(it)) {
+                if !expiry.hides_for_good(file.newest) {
+                    visit(file);
+                }
+            }
         }
     }
 }
