@@ -11,6 +11,8 @@ import java.util.List;
  * @param hedgeAfter a read goes to the standby too once the primary has been silent for this long
  * @param timeout a read or an open gives up after this long
  * @param segmentDelay commits are sent together this often, unless there are external readers
+ * @param readZone reads go to a standby of this zone, rather than to a primary of another. May be
+ *     null.
  */
 public record ClientConfig(
     List<String> seeds,
@@ -18,7 +20,8 @@ public record ClientConfig(
     Duration hedgeAfter,
     Duration timeout,
     Credentials credentials,
-    Duration segmentDelay) {
+    Duration segmentDelay,
+    String readZone) {
   /** What a job's settings call the seeds. */
   public static final String NODES = "tidemark.nodes";
 
@@ -35,5 +38,21 @@ public record ClientConfig(
       Duration timeout,
       Credentials credentials) {
     this(seeds, memoryBytes, hedgeAfter, timeout, credentials, DEFAULT_SEGMENT_DELAY);
+  }
+
+  /** With no zone for its reads. */
+  public ClientConfig(
+      List<String> seeds,
+      long memoryBytes,
+      Duration hedgeAfter,
+      Duration timeout,
+      Credentials credentials,
+      Duration segmentDelay) {
+    this(seeds, memoryBytes, hedgeAfter, timeout, credentials, segmentDelay, null);
+  }
+
+  public ClientConfig withReadZone(String zone) {
+    return new ClientConfig(
+        seeds, memoryBytes, hedgeAfter, timeout, credentials, segmentDelay, zone);
   }
 }

@@ -1,5 +1,9 @@
 package dev.tidemark.flink;
 
+import java.util.Map;
+import java.util.HashMap;
+import org.apache.flink.metrics.Gauge;
+import org.apache.flink.metrics.MetricGroup;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -62,7 +66,28 @@ public final class TestJob implements AutoCloseable {
   final SharedStateRegistry sharedState = new SharedStateRegistryImpl();
   JobID id = new JobID();
   private final MockEnvironment environment = MockEnvironment.builder().build();
+final Configuration taskManagerConfig = environment.getTaskManagerInfo().getConfiguration();
   private final List<Disposable> backends = new ArrayList<>();
+
+  private final Map<String, Gauge<?>> gauges = new HashMap<>();
+
+  private final class Gauges extends UnregisteredMetricsGroup {
+    @Override
+    public MetricGroup addGroup(String name) {
+      return this;
+    }
+
+    @Override
+    public <T, G extends Gauge<T>> G gauge(String name, G gauge) {
+      gauges.put(name, gauge);
+      return gauge;
+    }
+  }
+
+  /** Of the subtask that was opened last. */
+  long gauge(String name) {
+    return (Long) gauges.get(name).getValue();
+  }
 
   TidemarkStateBackend backend() {
     return new TidemarkStateBackend(config, getClass().getClassLoader());
@@ -87,7 +112,7 @@ public final class TestJob implements AutoCloseable {
         keyGroups,
         null,
         clock::get,
-        new UnregisteredMetricsGroup(),
+        new Gauges(),
         own,
         new CloseableRegistry());
   }

@@ -6,6 +6,7 @@ import static dev.tidemark.client.route.Constants.SLOW_PRIMARY_PART;
 
 import dev.tidemark.client.ClientConfig;
 import dev.tidemark.client.Clock;
+import dev.tidemark.client.Wire;
 import dev.tidemark.client.Wire.Locate;
 import dev.tidemark.client.Wire.Refusal;
 import dev.tidemark.client.Wire.Refusal.Reason;
@@ -106,8 +107,12 @@ public final class NodeDirectory {
   }
 
   /** Of two nodes that have had no reads yet. */
-  ReadTimes newReadTimes() {
-    return new ReadTimes(clock.nanos(), config.hedgeAfter().toNanos() / SLOW_PRIMARY_PART);
+  ReadTimes newReadTimes(Wire.Route route) {
+    boolean prefersStandby =
+        route.getStandbyZone().equals(config.readZone())
+            && !route.getPrimaryZone().equals(config.readZone());
+    return new ReadTimes(
+        clock.nanos(), config.hedgeAfter().toNanos() / SLOW_PRIMARY_PART, prefersStandby);
   }
 
   void noteAnswer() {

@@ -16,6 +16,8 @@ import static dev.tidemark.client.route.Constants.SLOWER_PRIMARY_FACTOR;
  *
  * <p>The average of the node that is left is capped by the other's. Otherwise one stall of the
  * worker, or of both nodes, would keep reads away from it for a minute.
+ *
+ * <p>If the standby is preferred, for its zone, the two nodes swap their parts in all of this.
  */
 public final class ReadTimes {
   enum Side {
@@ -32,12 +34,14 @@ public final class ReadTimes {
   }
 
   private final long slow;
+  private final boolean prefersStandby;
   private final Average primary = new Average();
   private final Average standby = new Average();
   private Side chosen = Side.PRIMARY;
 
   /** A primary whose reads take less than {@code slow} is never left. */
-  ReadTimes(long now, long slow) {
+  ReadTimes(long now, long slow, boolean prefersStandby) {
+    this.prefersStandby = prefersStandby;
     this.slow = slow;
     standby.leave(now);
   }
@@ -50,24 +54,34 @@ public final class ReadTimes {
       of(side).tryAgain(now);
       chosen = side;
     }
-    return side;
+    return swap(side);
   }
 
-  /** Where a new read would go, if one that has {@code waited} for {@code side} ended now. */
-  synchronized Side chooseAfter(long now, Side side, long waited) {
+  private Side swap(Side side) {
+    return prefersStandby == (side == Side.PRIMARY) ? Side.STANDBY : Side.PRIMARY;
+  }
+
+  /** Where a new read would go, if one that has {@code waited} for {@code asked} ended now. */
+  synchronized Side chooseAfter(long now, Side asked, long waited) {
+    var side = swap(asked);
     double atLeast = Math.max(of(side).at(now), of(side).after(now, waited));
-    return side == Side.PRIMARY
-        ? compare(atLeast, standby.at(now))
-        : compare(primary.at(now), atLeast);
+    return swap(
+        side == Side.PRIMARY
+            ? compare(atLeast, standby.at(now))
+            : compare(primary.at(now), atLeast));
   }
 
-  synchronized void note(long now, Side side, long took, End end) {
+  synchronized void note(long now, Side asked, long took, End end) {
+    var side = swap(asked);
     double counted = took;
     if (side == Side.STANDBY && end == End.FAILED) {
       // The read then goes to the primary after all.
       counted += primary.at(now);
     } else if (side == Side.PRIMARY && end == End.DROPPED) {
       counted *= DROPPED_READ_FACTOR;
+    } else if (prefersStandby && end == End.FAILED) {
+      // A cold standby refuses at once, and would never seem slow.
+      counted += (double) READ_TIME_SAMPLES * slow;
     }
     var average = of(side);
     // A hedge is a trial too, or the next read would repeat it.

@@ -84,7 +84,7 @@ public final class Router {
       var readTimes =
           primary == route.primary && standby == route.standby
               ? route.readTimes
-              : Map.of(Lane.QUICK, nodes.newReadTimes(), Lane.BULK, nodes.newReadTimes());
+              : Map.of(Lane.QUICK, nodes.newReadTimes(told), Lane.BULK, nodes.newReadTimes(told));
       route = new Route(primary, standby, cluster, told.getVersion(), readTimes);
       primaryZone = told.getPrimaryZone();
     }

@@ -19,12 +19,17 @@ class ReadTimesTest {
   /** A monotonic clock may have any origin. */
   private static final long START = Long.MIN_VALUE / 2;
 
-  private final ReadTimes times = new ReadTimes(START, 5 * MS);
+  private final ReadTimes times = new ReadTimes(START, 5 * MS, false);
 
   /** Of 100 reads a second for a minute, how many go to the standby. */
   private static int standbyReads(
       IntUnaryOperator primaryMsOfRead, IntUnaryOperator standbyMsOfRead) {
-    var times = new ReadTimes(START, 5 * MS);
+    return standbyReads(false, primaryMsOfRead, standbyMsOfRead);
+  }
+
+  private static int standbyReads(
+      boolean prefersStandby, IntUnaryOperator primaryMsOfRead, IntUnaryOperator standbyMsOfRead) {
+    var times = new ReadTimes(START, 5 * MS, prefersStandby);
     int count = 0;
     for (int read = 0; read < 6000; read++) {
       long now = START + 10 * MS * read;
@@ -40,6 +45,14 @@ class ReadTimesTest {
   void aPrimaryThatIsMuchSlowerGetsUnderOneReadInAHundred() {
     int reads = standbyReads(read -> 20, read -> 1);
     assertTrue(reads > 5970, "" + reads);
+  }
+
+  @Test
+  void aPreferredStandbyGetsTheReadsUnlessItIsMuchSlowerOrRefusesThem() {
+    assertEquals(6000, standbyReads(true, read -> 1, read -> 3));
+    assertTrue(standbyReads(true, read -> 1, read -> 20) < 30);
+    assertTrue(standbyReads(true, read -> 1, read -> REFUSES) < 30);
+    assertTrue(standbyReads(true, read -> 1, read -> read < 1000 ? REFUSES : 1) > 3000);
   }
 
   @Test

@@ -32,6 +32,7 @@ public final class TidemarkOptions {
   public static final ConfigOption<List<String>> NODES =
       key(ClientConfig.NODES).stringType().asList().noDefaultValue();
   public static final ConfigOption<String> JOB = text("tidemark.job");
+  public static final ConfigOption<String> ZONE = text("tidemark.zone");
   public static final ConfigOption<Integer> SHARDS =
       key("tidemark.shards").intType().noDefaultValue();
   public static final ConfigOption<MemorySize> MEMORY =

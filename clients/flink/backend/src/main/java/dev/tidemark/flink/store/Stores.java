@@ -39,6 +39,11 @@ public final class Stores implements Closeable {
     return shared.client.config();
   }
 
+  /** Of all subtasks that share the client. */
+  public long crossZoneBytes() {
+    return shared.client.crossZoneBytes(config().readZone());
+  }
+
   public Snapshots snapshots() {
     return shared.client.snapshots();
   }
