@@ -80,7 +80,8 @@ final class SubtaskState<K> {
       // A job's own settings are the same on all TaskManagers.
       var zone = new Settings(parameters.getEnv().getTaskManagerInfo().getConfiguration()).zone();
       if (zone == null && settings.zone() != null) {
-        throw new IllegalConfigurationException("set tidemark.zone for each TaskManager, and not for the job");
+        throw new IllegalConfigurationException(
+            "set tidemark.zone for each TaskManager, and not for the job");
       }
       var config = settings.client(memoryBytes(settings, parameters.getEnv())).withReadZone(zone);
       var stores = new Stores(config, names, layout);
@@ -167,7 +168,7 @@ final class SubtaskState<K> {
   private void addMetrics(MetricGroup group) {
     var counters = stores.counters;
     group.gauge("crossZoneBytes", stores::crossZoneBytes);
-group.gauge("cacheHits", counters.hits::sum);
+    group.gauge("cacheHits", counters.hits::sum);
     group.gauge("nodeRequests", counters.misses::sum);
     group.gauge("readWaitMs", () -> TimeUnit.NANOSECONDS.toMillis(counters.waitNanos.sum()));
     group.gauge(

@@ -1,9 +1,5 @@
 package dev.tidemark.flink;
 
-import java.util.Map;
-import java.util.HashMap;
-import org.apache.flink.metrics.Gauge;
-import org.apache.flink.metrics.MetricGroup;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -17,8 +13,10 @@ import dev.tidemark.flink.store.StoreNames;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.RunnableFuture;
@@ -31,6 +29,8 @@ import org.apache.flink.api.common.typeutils.base.IntSerializer;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.core.execution.SavepointFormatType;
 import org.apache.flink.core.fs.CloseableRegistry;
+import org.apache.flink.metrics.Gauge;
+import org.apache.flink.metrics.MetricGroup;
 import org.apache.flink.metrics.groups.UnregisteredMetricsGroup;
 import org.apache.flink.runtime.checkpoint.CheckpointOptions;
 import org.apache.flink.runtime.checkpoint.CheckpointType;
@@ -66,7 +66,7 @@ public final class TestJob implements AutoCloseable {
   final SharedStateRegistry sharedState = new SharedStateRegistryImpl();
   JobID id = new JobID();
   private final MockEnvironment environment = MockEnvironment.builder().build();
-final Configuration taskManagerConfig = environment.getTaskManagerInfo().getConfiguration();
+  final Configuration taskManagerConfig = environment.getTaskManagerInfo().getConfiguration();
   private final List<Disposable> backends = new ArrayList<>();
 
   private final Map<String, Gauge<?>> gauges = new HashMap<>();

@@ -1,8 +1,8 @@
 package dev.tidemark.flink;
 
-import static org.junit.jupiter.api.Assertions.assertTrue;
 import static dev.tidemark.flink.TestJob.assertFails;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.DevCluster;
 import dev.tidemark.flink.config.TidemarkOptions;
@@ -19,14 +19,23 @@ class ZoneTest {
 
   @AutoClose private final TestJob job = new TestJob();
 
-  private static ValueState<byte[]> value(AbstractKeyedStateBackend<Integer> subtask, int key) throws Exception {
+  private static ValueState<byte[]> value(AbstractKeyedStateBackend<Integer> subtask, int key)
+      throws Exception {
     subtask.setCurrentKey(key);
-    return subtask.getPartitionedState("", StringSerializer.INSTANCE, new ValueStateDescriptor<>("value", byte[].class));
+    return subtask.getPartitionedState(
+        "", StringSerializer.INSTANCE, new ValueStateDescriptor<>("value", byte[].class));
   }
 
   @Test
   void withTwoZonesNoReadLeavesTheTaskManagersOwnOnceStandbysAreWarm() throws Exception {
-    try (var dev = new DevCluster("--nodes=2", "--", "--threads=1", "--zone=z{number}", "--cache-dir={dir}", "--cache-size=256MiB")) {
+    try (var dev =
+        new DevCluster(
+            "--nodes=2",
+            "--",
+            "--threads=1",
+            "--zone=z{number}",
+            "--cache-dir={dir}",
+            "--cache-size=256MiB")) {
       job.config.set(TidemarkOptions.NODES, dev.nodes());
       job.taskManagerConfig.set(TidemarkOptions.ZONE, " Z1");
       var first = job.sync();
@@ -34,15 +43,17 @@ class ZoneTest {
         value(first, key).update(new byte[VALUE_BYTES]);
       }
       var checkpoint = job.checkpoint(first, 1);
-      DevCluster.await("reads within the zone", () -> {
-        var subtask = job.sync(checkpoint);
-        long before = job.gauge("crossZoneBytes");
-        for (int key = 0; key < KEYS; key++) {
-          assertEquals(VALUE_BYTES, value(subtask, key).value().length);
-        }
-        subtask.dispose();
-        return job.gauge("crossZoneBytes") - before < VALUE_BYTES;
-      });
+      DevCluster.await(
+          "reads within the zone",
+          () -> {
+            var subtask = job.sync(checkpoint);
+            long before = job.gauge("crossZoneBytes");
+            for (int key = 0; key < KEYS; key++) {
+              assertEquals(VALUE_BYTES, value(subtask, key).value().length);
+            }
+            subtask.dispose();
+            return job.gauge("crossZoneBytes") - before < VALUE_BYTES;
+          });
       assertTrue(job.gauge("crossZoneBytes") > VALUE_BYTES, "no write has left the zone");
     }
   }

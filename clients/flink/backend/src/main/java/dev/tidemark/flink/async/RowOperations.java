@@ -244,11 +244,12 @@ final class RowOperations {
           range,
           limit,
           page -> {
-            var items =
-                page.rows().stream()
-                    .filter(row -> isVisible(row.value))
-                    .map(row -> item(type, row))
-                    .toList();
+            var items = new ArrayList<>(page.rows().size());
+            for (var row : page.rows()) {
+              if (isVisible(row.value)) {
+                items.add(item(type, row));
+              }
+            }
             var rest = page.rest() == null ? null : readMap(type, page.rest(), LATER_PAGE_ROWS);
             return items.isEmpty() && rest != null
                 ? rest

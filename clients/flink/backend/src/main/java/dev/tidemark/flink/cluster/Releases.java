@@ -102,9 +102,9 @@ public final class Releases {
     CompletableFuture<Void> confirm() {
       var shared = new SharedClient(config);
       var sent = shared.client.snapshots().release(path.partition(), path.id(), true);
-      // Not on the client's own thread, since it may close the client.
+
       return sent.handle((done, thrown) -> thrown)
-          .thenAcceptAsync(
+          .thenAccept(
               thrown -> {
                 shared.close();
                 settle(thrown);

@@ -1,6 +1,5 @@
 package dev.tidemark.flink.config;
 
-import java.util.Locale;
 import dev.tidemark.client.Client;
 import dev.tidemark.client.ClientConfig;
 import dev.tidemark.client.Credentials;
@@ -8,6 +7,7 @@ import dev.tidemark.client.Failure;
 import java.io.Serializable;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Stream;
 import org.apache.flink.configuration.CheckpointingOptions;
 import org.apache.flink.configuration.ConfigOption;
@@ -98,12 +98,15 @@ public final class Settings implements Serializable {
   /** The zone as nodes spell it, or null. */
   public String zone() {
     var zone = get(TidemarkOptions.ZONE);
-    require(zone == null || zone.matches("[\\w.-]{1,63}"), "tidemark.zone is \"%s\", but a zone has 1 to 63 of A-Za-z0-9._-", zone);
+    require(
+        zone == null || zone.matches("[\\w.-]{1,63}"),
+        "tidemark.zone is \"%s\", but a zone has 1 to 63 of A-Za-z0-9._-",
+        zone);
     return zone == null ? null : zone.toLowerCase(Locale.ROOT);
   }
 
   public ClientConfig client(long memoryBytes) {
-    
+
     var nodes =
         values.getOptional(TidemarkOptions.NODES).orElse(List.of()).stream()
             .flatMap(entry -> Stream.of(entry.split("[,\\s]+")))
@@ -121,7 +124,8 @@ public final class Settings implements Serializable {
         nodes,
         memoryBytes,
         get(TidemarkOptions.HEDGE_AFTER),
-        get(TidemarkOptions.REQUEST_TIMEOUT), credentials);
+        get(TidemarkOptions.REQUEST_TIMEOUT),
+        credentials);
   }
 
   private Path path(ConfigOption<String> option) {
