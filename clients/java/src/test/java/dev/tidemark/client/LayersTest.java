@@ -31,6 +31,7 @@ class LayersTest {
             ReadBatch.class,
             Lookahead.class,
             PageCursor.class,
+            JobLock.class,
             Snapshots.class,
             ExternalReader.class,
             StoredRows.class,
