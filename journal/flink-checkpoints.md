@@ -44,6 +44,38 @@ siblings with it, as it would take their shared files on RocksDB.
 Flink throws if an async operator is asked for a canonical savepoint. The plan was an offline export, which would need the job's classes and run on one machine.
 But Flink takes any handle as a *native* savepoint, and RocksDB restores by the handle's type. So one setting makes native savepoints canonical, in five lines.
 
-## Not built
+## Why the audit needed five checkpoints between faults
 
-Two running jobs with one name fence each other for ever. Their answers stay right. To refuse the second, the nodes would have to know the owner's job id.
+The second sweep waits until Flink has discarded a checkpoint of the new attempt. A job that stopped with a savepoint before then left the lost snapshots behind,
+and its successor, with another job id, could not recognize them. Now the subtasks sweep when they are told that the stop's savepoint is complete, and the job ends only after that.
+That releases older retained checkpoints moments before Flink would. If the stop still fails, the job has the savepoint and its latest checkpoint, but not those.
+
+The first version of this left the restored checkpoint to Flink, and the audit failed with all of that checkpoint's snapshots left. We had taken lost releases for a race of milliseconds. They are the rule:
+**after a JobManager's failover, Flink treats the checkpoints that it recovers as unclaimed, and never deletes their shared state.**
+
+| also considered | against it |
+| --- | --- |
+| The savepoint names what is lost, and the successor sweeps. | A canonical savepoint has no room for that, and there may be no successor. |
+| A snapshot is lost if its checkpoint's folder is gone. | A crash leaves the folder too, and users move folders. |
+| Private state in place of shared state, for shards that were written. | Idle shards would still need the sweep. |
+
+Snapshots still stay if a job is cancelled within a few checkpoints of a crash, is stopped before its first, or crashes while a native savepoint is taken or disposed.
+In those cases nothing shows that a user does not want them.
+
+## Two jobs with one name
+
+They fenced each other for ever. Now each subtask takes a lock on the name before it opens anything, and each operator's first subtask renews it every second.
+
+| option | against it |
+| --- | --- |
+| Each partition refuses another job id while its owner writes. | An idle job has no protection, and two jobs that start together each win some partitions, and both fail. |
+| A lock in the bucket | A PUT for each renewal, and one more on each restore's path. |
+| **A lock in the memory of one task's primary and standby** | Losing both nodes frees it for a second. That costs a restart, and never data: epochs still fence. |
+
+A job that is down holds no lock, so the refused job may be the older one. Flink discards the checkpoints of a job that fails for good. So only a job that owns nothing yet
+is stopped, and any other keeps restarting, without touching a partition.
+
+## Zones
+
+Flink gives a subtask a range of key groups, whose primaries are in all zones, so subtasks cannot follow their primaries as Kafka Streams' tasks do. A TaskManager prefers a standby of its own zone instead.
+By arithmetic, that keeps all reads local with two zones, and two thirds with three, against one third. A test shows the first. What it costs the nodes' caches, which then both hold a task's hot rows, is not measured.

@@ -32,9 +32,50 @@ With 512 MiB of memory and 1 GiB of state, RocksDB did 10,300 and 10,400 for eac
 
 **Not measured:** a quiet machine, state of eight times the memory, 10 GB of it, and what answering at the call gains by itself.
 
+## The filter never worked for the ids
+
+A third of the payments asked a node for their id, although the owner's filter was loaded. Nodes gave a file no filter of keys if most of its prefixes had one row, as in any small flush of a map,
+and one such file passes every key. Hot cards then got one payment through for each round trip, Flink's 6,000 records in flight filled up with theirs, and each barrier waited for that queue.
+
+| one change, one after the other, at a load of about 90 | ids that missed | records in flight | a barrier's wait | checkpoint: median, slowest | for each core |
+| --- | --- | --- | --- | --- | --- |
+| before | 25 to 45% | 2,000 to 5,400 | 0.7 to 2.1 s | 1.7 s, 2.7 s | 12,300 |
+| every file with escaped prefixes has both filters | 1% | 200 to 300 | 0.02 to 0.07 s | 0.8 s, 0.9 s | 19,100 |
+
+Such a file's filter of prefixes now has one byte for each, not two, so that the memory stays about the same. What that costs Kafka Streams' ranges is not measured.
+
+## The floors
+
+A request to storage takes 20 to 200 ms, and the slowest of many takes 200.
+
+| a checkpoint | requests in a row | measured |
+| --- | --- | --- |
+| Flink makes its folder | several with Hadoop's S3 client, none with Presto's | 0.4 to 0.7 s, or 0.02 |
+| the records in flight end | 0 | 0.05 s |
+| each shard writes a file and its manifest | 2, or 4 behind a flush that is under way | 0.4 to 0.8 s |
+| beside that, Flink saves the buffers of an unaligned checkpoint | its own | 0.4 to 0.8 s |
+
+So our floor is 0.4 s. Letting a snapshot's flush overlap the one before would reach it, but gain nothing while Flink's own part takes as long.
+The example gives Tidemark Presto's client. The peers keep Hadoop's, since RocksDB's checkpoints failed through Presto's on the stand-in, so theirs include those 0.5 s.
+
+| a rescale | requests in a row | measured |
+| --- | --- | --- |
+| Flink cancels and deploys | its own | 0.2 to 0.5 s |
+| all shards are opened | 2: the manifest, and a listing that checks the snapshot's files | 0.9 to 1.4 s, with the next row |
+| Flink reads the saved buffers | its own | |
+| the TaskManagers' caches and filters fill again | 0 | 0 to 2 s until 90% of the rate |
+
+Our floor is one request. The listing could run beside it, for 0.2 s at most. That is not built.
+A restart also made a new client, which got its direct memory only after `System.gc()`: a pause of 0.5 s. Clients now outlast their last task by a minute.
+
+**A record's cost** has no single large part left. Of a TaskManager's samples, the core's cache lookups take 27% and its writes 21%, mostly in loads from memory. Answers from nodes take 6%, the compiler 12%, and the backend's own code under 10%.
+A store that was opened empty pays 5% for the one tree of ranges that lets it answer for absent keys. We kept that, since it spares a new job all reads.
+
+A batch that is not full is sent after 20 ms, and not after Flink's second.
+
 ## What went wrong
 
 - **Some rescales took 33 s.** Flink ignores an interrupt while it waits for records in flight, and interrupts again after 30 s. A read that the cancel had failed was only reported to Flink, so the
-  task went on waiting. It is now thrown too, and ten rescales in a row reached their next checkpoint in 1.5 to 3.5 s. ForSt's 33.7 s may be the same wait, and not its restore.
+  task went on waiting. It is now thrown too, and ten rescales in a row reached their next checkpoint in 1.5 to 3.5 s. ForSt's 33.7 s may be the same wait, and not its restore, so the example now has Flink interrupt every 200 ms.
 - **A task that was cancelled while it opened also took 30 s.** The cancel closed the client under its opens, which retried until their timeout. Opens now hold the client.
 - **ForSt could not run the job at first.** It cannot read back what `asyncPutAll` has written. The job now puts each entry.
