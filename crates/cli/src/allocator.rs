@@ -29,10 +29,11 @@ thread_local! {
 
 /// One arena, so that any thread reuses the buffers that another has freed: two took four times the
 /// page faults. Small sizes have two locks each instead. No separate arena for huge allocations, and no
-/// extra page for the cache-line offset of large ones, such as filters.
+/// extra page for the cache-line offset of large ones, such as filters. A thread's cache is collected after
+/// each MiB and not each 64 KiB, which was every few reads.
 #[cfg(target_os = "linux")]
 const OPTIONS: &CStr =
-    c"narenas:1,bin_shards:1-16384:2,oversize_threshold:0,cache_oblivious:false,thp:always";
+    c"narenas:1,bin_shards:1-16384:2,oversize_threshold:0,cache_oblivious:false,tcache_gc_incr_bytes:1048576,thp:always";
 
 /// RocksDB has jemalloc built without a prefix to its names.
 #[cfg(target_os = "linux")]
@@ -114,7 +115,7 @@ pub struct Pages {
 /// Over all arenas, which jemalloc numbers 4096.
 pub fn pages() -> Pages {
     // This refreshes the counts.
-    write(c"epoch", 1);
+    write(c"epoch", 1_u64);
     let bytes = |pages| read(pages) * read(c"arenas.page");
     Pages {
         active_bytes: bytes(c"stats.arenas.4096.pactive"),
@@ -127,15 +128,21 @@ pub fn pages() -> Pages {
 pub fn keep_free_pages() {
     // The first is for an arena that is not in use yet.
     for name in [c"arenas.dirty_decay_ms", c"arena.0.dirty_decay_ms"] {
-        write(name, -1);
+        write(name, -1_isize);
     }
 }
 
-fn write(name: &CStr, mut value: i64) {
+/// Has the calling thread cache only a few small allocations. A node's dozens of background threads
+/// would keep a megabyte or more each, since a cache is collected only while its thread works.
+pub fn shrink_thread_cache() {
+    write(c"thread.tcache.ncached_max.write", c"1-512:16|513-32768:0".as_ptr());
+}
+
+fn write<T: Copy>(name: &CStr, mut value: T) {
     // SAFETY: the name ends in a zero, and jemalloc reads the value only if it has the right size.
     unsafe {
         let new = (&raw mut value).cast();
-        tikv_jemalloc_sys::mallctl(name.as_ptr(), null_mut(), null_mut(), new, size_of::<i64>());
+        tikv_jemalloc_sys::mallctl(name.as_ptr(), null_mut(), null_mut(), new, size_of::<T>());
     }
 }
 

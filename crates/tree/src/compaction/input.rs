@@ -2,13 +2,14 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt};
 use tidemark_env::Pool;
 use tidemark_protocol::{KeyRange, compare_keys};
 
 use crate::constants::{
     DISK_CHUNKS_AHEAD, MAX_DISK_CHUNK_BYTES, MAX_LEAN_ROW_BYTES, MIN_CHUNK_GET_BYTES,
-    STORAGE_CHUNKS_AHEAD,
+    SMALL_READ_BYTES, STORAGE_CHUNKS_AHEAD,
 };
 use crate::error::Error;
 use crate::format::{Block, BlockHandle, MAX_SHARED_BLOCK_BYTES, PackedBlock, abbreviated_key};
@@ -57,6 +58,8 @@ pub struct Input {
     pool: Pool,
     /// The block that was returned last.
     previous: Option<Block>,
+    /// The memory of the one before it, for the next.
+    spare: Bytes,
     /// The same, as it is in its file, unless it has to be [reloaded](Input::reload).
     pub packed: Option<PackedBlock>,
     /// The position of that block's SST, if it is the SST's first block.
@@ -88,6 +91,7 @@ impl Input {
             is_lean,
             pool,
             previous: None,
+            spare: Bytes::new(),
             packed: None,
             fresh: None,
         }
@@ -109,7 +113,9 @@ impl Input {
                 let block = match hot {
                     Some(block) => Ok(block),
                     None if is_large_row => packed.unpack_first_key(),
-                    None => packed.unpack(),
+                    None => packed.unpack_in(
+                        std::mem::take(&mut self.spare).try_into_mut().unwrap_or_default().into(),
+                    ),
                 };
                 let block = block.map_err(|problem| file.corrupt(problem))?;
                 let is_large_row = is_large_row && block.rows() == 1;
@@ -124,6 +130,10 @@ impl Input {
                 if !(is_within && starts_well && is_sorted) {
                     return Err(file.corrupt("its rows are out of order"));
                 }
+                self.spare = previous
+                    .map(|it| it.bytes().clone())
+                    .filter(|it| it.len() as u64 <= SMALL_READ_BYTES)
+                    .unwrap_or_default();
                 let rows = rows_within(&block, &self.keys);
                 if rows.is_empty() {
                     continue;

@@ -9,6 +9,7 @@
 //! Keys are whole, so rows are searched, read backwards and handed out without copying. What they
 //! have in common is left to lz4.
 
+use std::hint::select_unpredictable;
 use std::ops::Deref;
 
 use bytes::Bytes;
@@ -102,14 +103,16 @@ impl<B: Deref<Target = [u8]>> Block<B> {
 
     #[inline]
     pub fn key(&self, row: usize) -> &[u8] {
-        let start = self.start(row);
-        &self.bytes[start + HEADER_BYTES..][..self.key_bytes(start)]
+        let block = self.borrowed();
+        let start = block.start(row);
+        &block.bytes[start + HEADER_BYTES..][..block.key_bytes(start)]
     }
 
     #[inline]
     pub fn entry(&self, row: usize) -> Entry<'_> {
-        let end = if row + 1 < self.rows() { self.start(row + 1) } else { self.table };
-        let (header, rest) = self.bytes[self.start(row)..end]
+        let block = self.borrowed();
+        let end = if row + 1 < block.rows() { block.start(row + 1) } else { self.table };
+        let (header, rest) = block.bytes[block.start(row)..end]
             .split_first_chunk::<HEADER_BYTES>()
             .expect("the block was checked");
         let [written @ .., low, high] = *header;
@@ -121,15 +124,12 @@ impl<B: Deref<Target = [u8]>> Block<B> {
 
     /// How many rows have a lower key.
     pub fn rows_below(&self, key: &[u8]) -> usize {
-        let block = Block { bytes: &*self.bytes, table: self.table };
+        let block = self.borrowed();
         let (mut low, mut high) = (0, block.rows());
         while low < high {
             let middle = low.midpoint(high);
-            if compare_keys(block.key(middle), key).is_lt() {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
+            let is_below = compare_keys(block.key(middle), key).is_lt();
+            (low, high) = select_unpredictable(is_below, (middle + 1, high), (low, middle));
         }
         low
     }
@@ -137,6 +137,12 @@ impl<B: Deref<Target = [u8]>> Block<B> {
     pub fn find(&self, key: &[u8]) -> Option<Entry<'_>> {
         let row = self.rows_below(key);
         (row < self.rows()).then(|| self.entry(row)).filter(|entry| entry.key == key)
+    }
+
+    /// Spares each access the way through its kind of buffer.
+    #[inline]
+    fn borrowed(&self) -> Block<&[u8]> {
+        Block { bytes: &self.bytes, table: self.table }
     }
 
     #[inline]
@@ -219,8 +225,14 @@ impl PackedBlock {
 
     /// Always copies, so that a cached block never keeps a larger buffer alive.
     pub fn unpack(&self) -> Result<Block, Problem> {
+        self.unpack_in(vec![0; self.unpacked_bytes() as usize])
+    }
+
+    /// The same in the memory of `bytes`, whatever they are.
+    pub fn unpack_in(&self, mut bytes: Vec<u8>) -> Result<Block, Problem> {
         let payload = self.payload()?;
-        let mut bytes = vec![0; payload.unpacked_bytes()];
+        bytes.reserve_exact(payload.unpacked_bytes().saturating_sub(bytes.len()));
+        bytes.resize(payload.unpacked_bytes(), 0);
         payload.unpack_into(&mut bytes)?;
         Block::parse(bytes.into())
     }
@@ -291,8 +303,8 @@ impl BlockBuilder {
     pub fn push(&mut self, entry: Entry<'_>) {
         self.starts.push(u16::try_from(self.rows.len()).expect("a full block was not closed"));
         let length = entry.key.len() as u16 | if entry.value.is_none() { TOMBSTONE } else { 0 };
-        self.rows.extend_from_slice(&entry.written.0.to_le_bytes());
-        self.rows.extend_from_slice(&length.to_le_bytes());
+        let header = u128::from(length) << u64::BITS | u128::from(entry.written.0);
+        self.rows.extend_from_slice(&header.to_le_bytes()[..HEADER_BYTES]);
         self.rows.extend_from_slice(entry.key);
         let value = entry.value.unwrap_or_default();
         if value.len() > MAX_TARGET_BYTES {
