@@ -8,7 +8,7 @@ use std::io;
 use std::num::NonZeroUsize;
 use std::pin::Pin;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -18,12 +18,12 @@ use futures::channel::{mpsc, oneshot};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tidemark_env::{Env, Instant, Platform, Pool, Spawned};
+use tidemark_env::{AccountId, Env, Instant, Platform, Pool, Spawned};
 use tidemark_limits::FairQueue;
 use tokio::runtime::Builder;
 
-use crate::constants::{FALLING_WEIGHT, REBALANCE_INTERVAL, RISING_WEIGHT};
-use crate::thread_assignment::{Assignment, rebalance};
+use crate::constants::{FALLING_WEIGHT, FULL_UTILIZATION, REBALANCE_INTERVAL, RISING_WEIGHT};
+use crate::thread_assignment::{Assignment, rebalance, thread_loads};
 use crate::turns::{NextTurn, Seat, ServingThread, note_idle};
 
 type Job = BoxFuture<'static, ()>;
@@ -41,6 +41,7 @@ pub(crate) struct Threads {
 struct Registry {
     new_groups: Mutex<Vec<Weak<Group>>>,
     threads_in_use: AtomicU64,
+    must_queue: Arc<AtomicBool>,
 }
 
 /// A connection's tasks. It is also their [`Platform`], so that any task that they start joins them.
@@ -50,6 +51,7 @@ struct Group {
     /// The thread that it is assigned to.
     thread: AtomicUsize,
     busy_ns: AtomicU64,
+    seat: Arc<Seat>,
 }
 
 /// Runs a group until its last task ends, or it moves on.
@@ -59,7 +61,6 @@ struct GroupRunner {
     thread: usize,
     /// `None` once they have moved.
     jobs: Option<(mpsc::UnboundedReceiver<Job>, FuturesUnordered<Preemptible>)>,
-    seat: Arc<Seat>,
     next_turn: NextTurn,
 }
 
@@ -105,13 +106,14 @@ impl Threads {
     {
         let (new_jobs, inbox) = mpsc::unbounded();
         let (thread, busy_ns) = Default::default();
-        let group = Arc::new(Group { env: self.env.clone(), new_jobs, thread, busy_ns });
+        let seat = Arc::new(Seat::new(self.env.clone(), self.registry.must_queue.clone()));
+        let group = Arc::new(Group { env: self.env.clone(), new_jobs, thread, busy_ns, seat });
         self.registry.new_groups.lock().push(Arc::downgrade(&group));
         let env = Env::new(group.clone());
-        let (seat, next_turn) = (Arc::new(Seat::new(self.env.clone())), NextTurn::default());
-        let first = env.spawn(make(env.clone(), seat.clone()));
+        let first = env.spawn(make(env.clone(), group.seat.clone()));
         let (runtimes, jobs) = (self.runtimes.clone(), Some((inbox, FuturesUnordered::new())));
-        let runner = GroupRunner { group, runtimes, thread: 0, jobs, seat, next_turn };
+        let runner =
+            GroupRunner { group, runtimes, thread: 0, jobs, next_turn: NextTurn::default() };
         self.runtimes[0].runtime.spawn(runner);
         first
     }
@@ -134,6 +136,7 @@ async fn rebalance_loop(env: Env, registry: Arc<Registry>, threads: usize) {
             true
         });
         rebalance(&mut assignments, threads);
+        registry.must_queue.store(must_queue(&live, &assignments, threads), Relaxed);
         let in_use: BTreeSet<_> = assignments.iter().map(|assignment| assignment.thread).collect();
         registry.threads_in_use.store(in_use.len() as u64, Relaxed);
         live.iter()
@@ -142,11 +145,19 @@ async fn rebalance_loop(env: Env, registry: Arc<Registry>, threads: usize) {
     }
 }
 
+/// If there are two jobs, for fairness. If a thread is full, so that the wait for it is measured.
+fn must_queue(groups: &[Arc<Group>], assignments: &[Assignment], threads: usize) -> bool {
+    let accounts = groups.iter().map(|group| group.seat.account_id());
+    let mut jobs = accounts.filter(|&account| account != AccountId::default());
+    jobs.next().is_some_and(|first| jobs.any(|job| job != first))
+        || thread_loads(assignments, threads).iter().any(|&load| load > FULL_UTILIZATION)
+}
+
 impl Future for GroupRunner {
     type Output = ();
 
     fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<()> {
-        let Self { group, runtimes, thread, jobs, seat, next_turn } = &mut *self;
+        let Self { group, runtimes, thread, jobs, next_turn } = &mut *self;
         let wanted = group.thread.load(Relaxed);
         if wanted != *thread {
             runtimes[wanted].runtime.spawn(Self {
@@ -154,7 +165,6 @@ impl Future for GroupRunner {
                 runtimes: runtimes.clone(),
                 thread: wanted,
                 jobs: jobs.take(),
-                seat: seat.clone(),
                 next_turn: NextTurn::default(),
             });
             return Poll::Ready(());
@@ -178,7 +188,8 @@ impl Future for GroupRunner {
                 break Poll::Pending;
             }
         };
-        let (outcome, took) = ready!(next_turn.poll_run(cx, (&runtimes[*thread], seat), run));
+        let (outcome, took) =
+            ready!(next_turn.poll_run(cx, (&runtimes[*thread], &group.seat), run));
         group.busy_ns.fetch_add(took.as_nanos() as u64, Relaxed);
         outcome
     }

@@ -13,10 +13,15 @@ pub(crate) struct Assignment {
     pub load: f64,
 }
 
-/// Moves connections off overloaded threads, and from later threads to earlier ones that have room.
-pub(crate) fn rebalance(assignments: &mut [Assignment], threads: usize) {
+pub(crate) fn thread_loads(assignments: &[Assignment], threads: usize) -> Vec<f64> {
     let mut loads = vec![0.0; threads];
     assignments.iter().for_each(|assignment| loads[assignment.thread] += assignment.load);
+    loads
+}
+
+/// Moves connections off overloaded threads, and from later threads to earlier ones that have room.
+pub(crate) fn rebalance(assignments: &mut [Assignment], threads: usize) {
+    let mut loads = thread_loads(assignments, threads);
     let is_overloaded: Vec<_> = loads.iter().map(|&load| load > SHED_UTILIZATION).collect();
     let mut heaviest_first: Vec<_> = assignments.iter_mut().collect();
     heaviest_first.sort_by(|left, right| right.load.total_cmp(&left.load));

@@ -3,9 +3,11 @@
 //! A connection runs for a [`TURN`] at a time, and counts for the job of its last read or segment. Once the
 //! thread has been busy for that long it looks at its sockets and its disk reads, and then the job that has had least goes
 //! next. A connection that waits is not read from, so a flood piles up in its caller.
+//! While one job has the node to itself and no thread is full, its connections skip the queue.
 
 use std::cell::Cell;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -38,6 +40,8 @@ pub(crate) struct ServingThread {
 /// What a connection's streams and its thread tell each other.
 pub(crate) struct Seat {
     env: Env,
+    /// For all threads: whether connections must queue for their turns.
+    must_queue: Arc<AtomicBool>,
     state: Mutex<SeatState>,
 }
 
@@ -54,14 +58,16 @@ struct SeatState {
 pub(crate) struct NextTurn(Option<(BoxFuture<'static, Front>, Instant)>);
 
 impl Seat {
-    pub fn new(env: Env) -> Self {
-        Self { env, state: Mutex::default() }
+    pub fn new(env: Env, must_queue: Arc<AtomicBool>) -> Self {
+        Self { env, must_queue, state: Mutex::default() }
     }
 
     /// The connection now works for `job`. All those whose jobs have no account share one place.
     pub fn serve(&self, job: &str, session: &dyn Session) -> AccountId {
         let mut state = self.state.lock();
         if state.job != job {
+            // It may be a second job. If not, the next rebalancing says so.
+            self.must_queue.store(true, Relaxed);
             state.account = session.account(job);
             state.job = state.account.as_ref().map(|_| job.into()).unwrap_or_default();
             self.env.work_for(state.account.as_ref());
@@ -74,7 +80,7 @@ impl Seat {
         self.state.lock().ready_at
     }
 
-    fn account_id(&self) -> AccountId {
+    pub fn account_id(&self) -> AccountId {
         AccountId::of(self.state.lock().account.as_ref())
     }
 
@@ -94,6 +100,10 @@ impl NextTurn {
         work: impl FnOnce(&mut Context<'_>) -> T,
     ) -> Poll<(T, Duration)> {
         let began = seat.env.now();
+        if self.0.is_none() && !seat.must_queue.load(Relaxed) {
+            seat.begin_turn(began);
+            return Poll::Ready((run_turn(began + TURN, || work(cx)), seat.env.now() - began));
+        }
         let front = match self.0.is_none().then(|| thread.queue.try_enter(1)).flatten() {
             Some(front) => front,
             None => {
