@@ -1,8 +1,8 @@
 //! Parses and prints keys and values, as escaped text or hex. What is printed can be parsed again.
 
-use std::fmt::Write;
-
 use crate::exit_code::Exit;
+
+const DIGITS: &[u8; 16] = b"0123456789abcdef";
 
 #[derive(Clone, Copy, clap::Args)]
 pub struct KeyFormat {
@@ -17,7 +17,10 @@ impl KeyFormat {
     pub fn show(self, bytes: &[u8]) -> String {
         let mut text = String::with_capacity(bytes.len());
         let spell = |text: &mut String, before: &str, bytes: &[u8]| {
-            bytes.iter().for_each(|byte| _ = write!(text, "{before}{byte:02x}"));
+            for byte in bytes {
+                text.push_str(before);
+                text.extend([byte >> 4, byte & 15].map(|it| char::from(DIGITS[usize::from(it)])));
+            }
         };
         if self.hex {
             spell(&mut text, "", bytes);
