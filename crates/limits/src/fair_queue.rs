@@ -7,8 +7,8 @@ use tokio::sync::oneshot;
 
 use crate::FairShare;
 
-/// While users compete, each may hold twice what it leaves free.
-const HEADROOM: FairShare = FairShare::new(2);
+/// While users compete, each may hold as much as it leaves free. So a newcomer's request for half fits at once.
+const HEADROOM: FairShare = FairShare::new(1);
 
 /// A semaphore that is fair among users, however many waiters each has: start-time fair queueing.
 ///
@@ -256,7 +256,7 @@ mod tests {
 
     #[test]
     fn a_flood_leaves_permits_free_once_it_has_met_another_user_and_only_then() {
-        for (other, most) in [(None, 90), (Some('b'), 60)] {
+        for (other, most) in [(None, 90), (Some('b'), 45)] {
             let queue = FairQueue::new(90);
             let mut flood: FuturesUnordered<_> = (0..1000).map(|_| queue.enter(&'a')).collect();
             let mut take_all =
