@@ -1,0 +1,59 @@
+# How do jobs share a node?
+
+**The problem.** A connection kept its thread for as long as its socket had requests, and the disk served reads as they came. Beside a flood of gets or scans from a disk,
+another job kept 29% and 61% of its reads if the flood had one connection, and 0.1% if it had 64. No metric named the flood's job.
+
+**The decision.** One fair queue, `limits/fair_queue`, stands before each serving thread, the disk's reads and the memory of running lookups.
+**The target is not met yet:** with the cache on tmpfs the quiet job keeps its reads, but on a real disk it does not beside many gets.
+
+| question | chosen | why not the other |
+| --- | --- | --- |
+| What takes turns? | A connection, for 0.5 ms, charged to the job of its last request. | Parking requests leaves reading, decoding and refusing them unshared. |
+| A rate for each job? | No. | It needs a setting, and idles a node that has room. |
+| Threads for each job? | No. | There may be more jobs than threads, and [a thread that often sleeps costs more](serving-threads.md). |
+| How is CPU counted? | By the thread's CPU clock, read when the job changes and at one turn in 32. | The wall clock counts waits for a core, and misses the calls of io_uring between turns. |
+| When does a read's time begin? | When its bytes are known to have reached the kernel. | From its start, a backlog in the socket would not show. |
+
+None of those alternatives was built.
+
+## What each step gained
+
+[`noisy_job`](../crates/cli/examples/noisy_job/main.rs) with `--seconds 4`: three serving threads, no tokens, and a flood without any limit over 64 connections.
+**One run each, on 32 cores with a load average of 80 to 150,** so the p99 says little. Each cell is the quiet job's share of its reads, and their p50 and p99 in ms.
+
+| cache on tmpfs | gets | 4,096 gets a request | scans | writes |
+| --- | --- | --- | --- | --- |
+| turns and fair queues | 1.0, 31, 695 | 0.04, 4,674, 26,393 | 0.26, 4,144, 14,092 | |
+| and a quota of waiting requests for each job | 1.0, 2.0, 121 | 1.0, 9.1, 174 | 1.0, 162, 348 | 1.0, 4.0, 78 |
+| and permits kept free while jobs compete | 1.0, 2.0, 197 | 1.0, 4.9, 80 | 1.0, 3.0, 102 | 1.0, 1.9, 32 |
+
+The last step, one wave for each of two jobs while memory is short, was not measured by itself. With it, on a disk that other programs kept busy, where the p99 was 20 ms with no flood:
+
+| connections | gets | 4,096 gets a request | scans | writes |
+| --- | --- | --- | --- | --- |
+| 1 | 0.97, 492, 678 | 1.0, 6.6, 96 | 1.0, 3.7, 15 | 1.0, 7.3, 76 |
+| 64 | 0.12, 1,954, 3,719 | 0.60, 381, 1,678 | 1.0, 602, 1,126 | 1.0, 4.7, 20 |
+
+In the last cell only 59% of the quiet job's writes were applied in time.
+
+Beside 64 connections of gets, the disk did only 2,000 reads a second. The flood's permits lie idle until their connections have a turn, and it could hold 64 of the 96, so the quiet job's batches of 48 did not fit.
+A job that competes may now hold only half.
+
+## The cost for a job that is alone
+
+At first about 0.5 µs a payment: once a turn had run long, each later connection queued. Now they skip the queue. In a profile of `peak` at scale 0.03, the queue, the turns, the accounts
+and all readings of the clock have 1.25% of the nodes' samples, or 0.75% of the job's CPU. That includes older code, and leaves out what was inlined. No two builds were compared.
+
+## Wrong guesses
+
+- **That being next in line is enough.** Hundreds of half-done scans held all permits, and gave them back slowly.
+- **That jobs have their own tokens.** On one host without a keyring they shared a quota, so the quiet job was refused.
+- **That the first benchmark flooded.** Its reads were all refused. It now fails on that.
+
+## What is left
+
+- A flood may start 12,000 requests before its quota refuses it. They seem to take several times the 4 KiB that each is charged: the trees' budget fell by 250 MB, and memory ran short.
+  Its replies are then made and refused, so it gets almost nothing itself. Next, stop reading a job's connections while it competes and has many lookups waiting.
+- Memory for unflushed segments is shared among partitions, not jobs. Flushes take no turns.
+- A node cannot see a wait in the caller, in the network, or for a core before it first polls a socket. On the overloaded machine `status` showed a p99 of 2 ms while workers measured 42 ms.
+  Owners would have to report their own times, as they do [their lag](status.md).
