@@ -9,7 +9,7 @@ out. A key-value store's retention is a sweep in the client, which writes ordina
 
 | option | |
 | --- | --- |
-| A second row for each, ordered by time | It is the real cure, and doubles the writes. The import, `verify` and stores that exist would all have to change. Not built. |
+| A second row for each, ordered by time | It is the real cure, and doubles the writes. The import, `verify` and stores that exist would all have to change. [Built later](kafka-time-index.md). |
 | A filter by time in the node | The node still reads every row, and that was 88 of the 229 µs an event. Not built. |
 | **An index of the keys that close next (chosen)** | A scan is needed once for each index-full of keys, and not once a second. A key takes about 20 bytes. |
 

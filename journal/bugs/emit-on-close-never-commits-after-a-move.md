@@ -11,7 +11,7 @@ An emission can still outlast its transaction. It scans for itself if it closes 
 So the instance notes how far each emission has asked. If the task opens again and that was not committed, the scan keeps those rows whole (`DueRows`), sorted in runs in a temporary file if they outgrow the index's memory. The next attempt asks no node.
 Our first version kept only their keys, and only on the heap, which left both the largest emissions and the slow lookups without an end.
 
-**Test.** `EmissionAfterMoveTest`, and `TimeIndexTest.rowsThatAreKeptForAnotherAttempt`. By hand, one record closed 6,000 sessions of 20 KB, on a node with 128 MiB, no disk and storage at 20 to 200 ms. That now commits at the second attempt.
+**Test.** `EmissionAfterMoveTest`, and `RowsByTimeTest.rowsThatAreKeptForAnotherAttempt`. By hand, one record closed 6,000 sessions of 20 KB, on a node with 128 MiB, no disk and storage at 20 to 200 ms. That now commits at the second attempt.
 
 **Cost.** After each open such a task holds up its thread's input, and its own punctuators, for one scan of its store, which is minutes for tens of gigabytes. Scans come a third more often.
 An emission that is too large costs one transaction and one more scan, on each instance that tries it. Its rows then need room under `state.dir`, until they are emitted, and half of the index's memory. If the file cannot be written, every other attempt goes without it.

@@ -8,6 +8,6 @@ Found by a developer while trying to break `javastore-2`. Fixed.
 
 **Fix.** They are freed when the last iterator of their index is closed.
 
-**Test.** `TimeIndexTest.aScanWithinTheSecondAttemptTakesNoRowFromIt`.
+**Test.** `RowsByTimeTest.aScanWithinTheSecondAttemptTakesNoRowFromIt`.
 
 **Cost.** An iterator that is never closed keeps their file until it is garbage collected.

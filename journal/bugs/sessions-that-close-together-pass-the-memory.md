@@ -8,6 +8,6 @@ Found by a developer while trying to break `javastore-2`. Fixed.
 
 **Fix.** If that bucket alone does not fit, a second scan sorts its rows in a temporary file, as for [an emission's second attempt](emit-on-close-never-commits-after-a-move.md). Such rows now count within the index's quarter of the memory.
 
-**Test.** `TimeIndexTest.sessionsThatCloseTogetherKeepToTheMemory`.
+**Test.** `RowsByTimeTest.sessionsThatCloseTogetherKeepToTheMemory`.
 
 **Cost.** One more scan for each such bucket, and room for its rows under `state.dir`. If the file cannot be written, the next attempt keeps the keys on the heap, as before.

@@ -73,6 +73,11 @@ public final class TimeIndex {
     }
   }
 
+  /** Whether records get entries. */
+  public boolean isKept() {
+    return isKept;
+  }
+
   /** Every row of this time or later has an entry. */
   public long completeFrom() {
     return completeFrom;

@@ -56,6 +56,10 @@ public final class WriteLimiter implements ThreadListener {
     if (store != null) {
       var value = record.value();
       long bytes = WRITE_BYTES + 2L * (record.key().length + (value == null ? 0 : value.length));
+      var feeder = store.openFeeder();
+      if (feeder != null && feeder.index.isKept()) {
+        bytes += WRITE_BYTES + 2L * record.key().length;
+      }
       openBytes += bytes;
       excessBytes += bytes;
     }
