@@ -37,7 +37,12 @@ The last step, one wave for each of two jobs while memory is short, was not meas
 In the last cell only 59% of the quiet job's writes were applied in time.
 
 Beside 64 connections of gets, the disk did only 2,000 reads a second. The flood's permits lie idle until their connections have a turn, and it could hold 64 of the 96, so the quiet job's batches of 48 did not fit.
-A job that competes may now hold only half.
+A job that competes may now hold only half. With that, and a p99 of 7.4 ms without a flood:
+
+| connections | gets | 4,096 gets a request | scans |
+| --- | --- | --- | --- |
+| 1 | 1.0, 2.7, 12.5 | 1.0, 2.5, 9.4 | 1.0, 2.6, 12.2 |
+| 64 | 0.99, 46, 249 | 0.58, 1,401, 1,935 | 1.0, 7.6, 736 |
 
 ## The cost for a job that is alone
 
