@@ -59,7 +59,7 @@ The first version of this left the restored checkpoint to Flink, and the audit f
 | A snapshot is lost if its checkpoint's folder is gone. | A crash leaves the folder too, and users move folders. |
 | Private state in place of shared state, for shards that were written. | Idle shards would still need the sweep. |
 
-Snapshots still stay if a job is cancelled within a few checkpoints of a crash, is stopped before its first, or crashes while a native savepoint is taken or disposed.
+Snapshots still stay if a job is cancelled within a few checkpoints of a crash, is stopped before the first after a JobManager's failover, or crashes while a native savepoint is taken or disposed.
 In those cases nothing shows that a user does not want them.
 
 ## Two jobs with one name

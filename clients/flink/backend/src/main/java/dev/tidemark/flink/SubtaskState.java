@@ -132,7 +132,7 @@ final class SubtaskState<K> {
 
     long restoredCheckpoint = environment.getTaskStateManager().getRestoreCheckpointId().orElse(0L);
     var ids = SnapshotIds.of(parameters.getJobID(), settings.checkpointDirectory);
-    var sweeper = new SnapshotSweeper(stores, ids, Math.max(0, restoredCheckpoint));
+    var sweeper = new SnapshotSweeper(stores, ids, Math.max(0, restoredCheckpoint), settings);
     var handles = parameters.getStateHandles().stream().filter(Objects::nonNull).toList();
     var userCode = environment.getUserCodeClassLoader().asClassLoader();
     boolean isCanonical = handles.stream().anyMatch(SavepointKeyedStateHandle.class::isInstance);

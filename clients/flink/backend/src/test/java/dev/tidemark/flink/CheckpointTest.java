@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.RunnableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.flink.api.common.JobID;
+import org.apache.flink.configuration.StateRecoveryOptions;
 import org.apache.flink.core.execution.SavepointFormatType;
 import org.apache.flink.runtime.checkpoint.CheckpointType;
 import org.apache.flink.runtime.checkpoint.SavepointType;
@@ -234,6 +235,23 @@ class CheckpointTest {
     var kept = snapshotsOf(job.checkpoint(successor, 2), snapshot(successor, 3, NATIVE));
     successor.notifyCheckpointComplete(3);
     assertEquals(kept, job.storedSnapshots());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStopBeforeAnyCheckpointReleasesOlderOnesUnlessTheRestoreWasByHand(boolean isByHand)
+      throws Exception {
+    sample.write(1);
+    var older = job.checkpoint(subtask, 1);
+    sample.write(2);
+    var restored = job.checkpoint(subtask, 2);
+    job.config.set(
+        StateRecoveryOptions.SAVEPOINT_PATH, isByHand ? "/job/chk-2/_metadata" : "/other/chk-20");
+    var successor = job.sync(restored);
+    var savepoint = snapshot(successor, 3, NATIVE);
+    successor.notifyCheckpointComplete(3);
+    assertEquals(
+        snapshotsOf(isByHand ? older : restored, restored, savepoint), job.storedSnapshots());
   }
 
   @Test

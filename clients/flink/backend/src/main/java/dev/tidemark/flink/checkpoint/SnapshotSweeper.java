@@ -2,6 +2,7 @@ package dev.tidemark.flink.checkpoint;
 
 import dev.tidemark.client.Wire;
 import dev.tidemark.flink.cluster.SnapshotPath;
+import dev.tidemark.flink.config.Settings;
 import dev.tidemark.flink.store.Stores;
 import java.util.Collection;
 import java.util.HashSet;
@@ -38,6 +39,7 @@ public final class SnapshotSweeper {
   record Ownership(SnapshotIds ids, long after) {}
 
   private final Stores stores;
+  private final Settings settings;
   final SnapshotIds ids;
 
   /** The snapshots of the restored checkpoint, until a later one has completed. */
@@ -58,7 +60,8 @@ public final class SnapshotSweeper {
   private CompletableFuture<?> running = FutureUtils.completedVoidFuture();
 
   /** {@code restored} is the checkpoint's number, or 0 for none. */
-  public SnapshotSweeper(Stores stores, SnapshotIds ids, long restored) {
+  public SnapshotSweeper(Stores stores, SnapshotIds ids, long restored, Settings settings) {
+    this.settings = settings;
     this.stores = stores;
     this.restored = restored;
     this.ids = ids;
@@ -139,8 +142,9 @@ public final class SnapshotSweeper {
    * goes back to that if its JobManager dies now.
    */
   void onStop(long savepoint) {
-    // Only a checkpoint shows whether the job has claimed the one that it restored.
-    long after = first < 0 ? restored : ownedAfter;
+    // Only its first checkpoint shows whether a job has claimed the one that it was started from.
+    long after =
+        first < 0 && settings.startsFrom(restored) ? restored : Math.min(ownedAfter, restored);
     long before = first < 0 ? savepoint : first;
     if (after < (first < 0 ? savepoint - 1 : sweptAfter)) {
       sweep(id -> isBetween(id, after, before) && !restoredIds.contains(id))

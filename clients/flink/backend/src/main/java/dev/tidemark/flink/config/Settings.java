@@ -33,10 +33,13 @@ public final class Settings implements Serializable {
   /** Whether the job was started from a savepoint that Flink is to discard. */
   public final boolean claimsSavepoint;
 
+  private final String savepointPath;
+
   public Settings(ReadableConfig config) {
+    savepointPath = config.get(StateRecoveryOptions.SAVEPOINT_PATH);
     checkpointDirectory = config.get(CheckpointingOptions.CHECKPOINTS_DIRECTORY);
     claimsSavepoint =
-        config.get(StateRecoveryOptions.SAVEPOINT_PATH) != null
+        savepointPath != null
             && config.get(StateRecoveryOptions.RESTORE_MODE) == RecoveryClaimMode.CLAIM;
     config
         .toMap()
@@ -46,6 +49,11 @@ public final class Settings implements Serializable {
                 values.setString(name, value.strip());
               }
             });
+  }
+
+  /** Whether the job was started by hand from a checkpoint with this number. */
+  public boolean startsFrom(long checkpoint) {
+    return savepointPath != null && savepointPath.matches(".*chk-" + checkpoint + "(/.*)?");
   }
 
   public <T> T get(ConfigOption<T> option) {

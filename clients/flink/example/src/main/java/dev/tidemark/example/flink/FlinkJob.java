@@ -13,6 +13,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.apache.flink.api.common.JobExecutionResult;
 import org.apache.flink.api.common.JobID;
@@ -24,11 +26,13 @@ import org.apache.flink.configuration.CoreOptions;
 import org.apache.flink.configuration.PipelineOptions;
 import org.apache.flink.configuration.StateBackendOptions;
 import org.apache.flink.core.execution.SavepointFormatType;
+import org.apache.flink.runtime.checkpoint.CheckpointFailureReason;
 import org.apache.flink.runtime.execution.ExecutionState;
 import org.apache.flink.runtime.jobgraph.JobResourceRequirements;
 import org.apache.flink.runtime.rest.messages.EmptyRequestBody;
 import org.apache.flink.runtime.rest.messages.checkpoints.CheckpointingStatisticsHeaders;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+import org.apache.flink.util.ExceptionUtils;
 
 /** A job that has been submitted to the cluster. */
 record FlinkJob(FlinkCluster cluster, JobID id) {
@@ -172,11 +176,27 @@ record FlinkJob(FlinkCluster cluster, JobID id) {
         () -> progressSince(startMs).stream().anyMatch(it -> it.parallelism() == parallelism));
   }
 
-  /** Returns the savepoint's path. */
+  /**
+   * Returns the savepoint's path. Flink refuses to begin one while it restarts or rescales the job.
+   */
   String stop(SavepointFormatType format) throws Exception {
-    return cluster
-        .rest
-        .stopWithSavepoint(id, false, cluster.dir.resolve("savepoints").toUri().toString(), format)
-        .get();
+    var folder = cluster.dir.resolve("savepoints").toUri().toString();
+    var path = new AtomicReference<String>();
+    await(
+        "a savepoint",
+        () -> {
+          try {
+            path.set(cluster.rest.stopWithSavepoint(id, false, folder, format).get());
+            return true;
+          } catch (ExecutionException e) {
+            var why = ExceptionUtils.stringifyException(e);
+            if (why.contains("currently not executing")
+                || why.contains(CheckpointFailureReason.NOT_ALL_REQUIRED_TASKS_RUNNING.message())) {
+              return false;
+            }
+            throw e;
+          }
+        });
+    return path.get();
   }
 }
