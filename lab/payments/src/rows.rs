@@ -78,9 +78,9 @@ pub(crate) fn number(value: &[u8]) -> Option<u64> {
 fn value<const BYTES: usize>(input: &Input, purpose: Purpose, number: u64) -> [u8; BYTES] {
     let mut value = [b' '; BYTES];
     let seed = input.bits(purpose, number);
-    for (index, word) in (0..).zip(value[..BYTES / 2].chunks_mut(8)) {
-        word.copy_from_slice(&draw(seed, index).to_le_bytes()[..word.len()]);
-    }
+    let (words, rest) = value[..BYTES / 2].as_chunks_mut();
+    rest.copy_from_slice(&draw(seed, words.len() as u64).to_le_bytes()[..rest.len()]);
+    (0..).zip(words).for_each(|(index, word)| *word = draw(seed, index).to_le_bytes());
     value[BYTES - 8..].copy_from_slice(&number.to_be_bytes());
     value
 }
