@@ -421,6 +421,23 @@ fn scattered(number: u32) -> [u8; 4] {
 const PREFIXED: Settings = Settings { retention_ms: 0, prefix: Prefix::Bytes(1) };
 
 #[test]
+fn two_prefixes_with_one_hash_keep_their_own_rows_and_both_stay_known() {
+    let mut rig = Rig::new(Settings { retention_ms: 0, prefix: Prefix::Bytes(4) }, 1 << 20);
+    let (hasher, mut by_hash) = (rig.partition().cache.hasher(), BTreeMap::new());
+    let collide = |it: [u8; 4]| Some([by_hash.insert(hasher.of_key(&it).prefix, it)?, it]);
+    let prefixes = (0..).map(scattered).find_map(collide).unwrap();
+    for number in 0..20 {
+        for prefix in prefixes {
+            rig.check(&Query::Range(Store(0), Range::prefix(&prefix)), 1);
+            rig.write(&[&prefix[..], &[number]].concat(), true, 0);
+        }
+        rig.commit();
+        rig.flush(usize::from(number % 2));
+    }
+    assert_eq!(rig.node_reads, 2);
+}
+
+#[test]
 fn a_crowded_prefix_stays_in_order() {
     let mut rig = Rig::new(PREFIXED, 0);
     for number in (0..3000u32).rev() {

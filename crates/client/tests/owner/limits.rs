@@ -76,3 +76,25 @@ async fn after_a_page_that_was_cut_short_a_range_asks_for_no_more_than_it_lacks(
     };
     assert_eq!(Vec::from_iter(world.nodes.state.lock().requests.iter().filter_map(limit)), [10, 2]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_cache_stays_within_its_size_and_a_busy_task_takes_it_from_an_idle_one() {
+    let world = World::new(|config| config.cache_bytes = 100_000);
+    let (mut idle, key) = (world.open().await.unwrap(), |it: u32| it.reverse_bits().to_string());
+    for number in 0..300 {
+        save(&mut idle, &key(number), &"v".repeat(1000)).await;
+        get(&mut idle, &key(number)).await;
+        assert!(world.metric("cache_bytes") <= 100_000);
+    }
+    idle.flush().await.unwrap();
+    assert!(world.metric("cache_bytes") > 50_000);
+    let (mut busy, mut node_reads) = (world.open().await.unwrap(), 0);
+    for _ in 0..30 {
+        node_reads = busy.node_reads();
+        for number in 0..70 {
+            get(&mut busy, &key(number)).await;
+            assert!(world.metric("cache_bytes") <= 100_000);
+        }
+    }
+    assert!(busy.node_reads() - node_reads < 20, "{}", busy.node_reads() - node_reads);
+}
