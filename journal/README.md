@@ -131,6 +131,7 @@ either what was chosen or a target that was missed.
 | [reads-in-place](reads-in-place.md) | Should a serving thread wait briefly for the disk, and spare each read its task? | No. The tasks went, but the wake-ups and the CPU stayed. |
 | [worker-cpu](worker-cpu.md) | Where does a worker's time go? | Into transport, and probably waiting for memory. One change of many saved 9%. |
 | [deferred-indexing](deferred-indexing.md) | When is a write indexed? | With the next read's prefetches, which saves about 0.7 µs a payment. |
+| [shared-answers](shared-answers.md) | Can a new cache halve a worker's CPU? | No. Answers that point into the cache save about 10%, and most of the rest is outside the client. |
 
 ## The cluster, and failures
 

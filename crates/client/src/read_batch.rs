@@ -12,7 +12,8 @@ use crate::{Answer, Query, Rows, Store};
 /// Each is known by its number: they count from 0 in the order in which they were added.
 ///
 /// Keep one for each task, and [clear](ReadBatch::clear) it between reads. Then a read allocates
-/// nothing for a key or a row.
+/// nothing for a key or a row. Its answers share memory with the cache until then, and later writes do not
+/// change them.
 ///
 /// ```no_run
 /// # use tidemark_client::{Direction, Error, ReadBatch, Store, Task};

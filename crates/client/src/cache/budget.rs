@@ -2,7 +2,8 @@
 //!
 //! A hit earns an entry credit, and each pass of the hand costs it its size. So an entry stays by
 //! the round trips that it saves for each of its bytes, as in GreedyDual-Size. One hand goes through
-//! all stores in turn, so a busy task takes memory from an idle one.
+//! all stores in turn, so a busy task takes memory from an idle one. Caches are under their tasks' locks, so the hand
+//! moves when a task is unlocked.
 
 use std::collections::VecDeque;
 use std::sync::atomic::AtomicUsize;
