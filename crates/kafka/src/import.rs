@@ -13,7 +13,7 @@ use crate::constants::{
     FOLLOW_POLL_INTERVAL, IMPORT_RETRY_DELAY, LONGEST_RENEWAL, MAX_IMPORT_FAILURES,
     PROGRESS_POLL_INTERVAL, SAVES_PER_CHECKPOINT_LIFETIME,
 };
-use crate::store_format::settings_to_resume;
+use crate::store_format::{StoreFormat, settings_to_resume};
 use crate::zombie_records::Search;
 
 /// How an import ended.
@@ -226,6 +226,7 @@ impl Importer {
         let is_timed = self.log.uses_stream_time(partition, settings).await?;
         let ceiling = ceiling.filter(|_| is_timed);
         let max = ceiling.map(|ceiling| ceiling.max);
+        let is_of_streams = self.log.topic(partition).await?.format != StoreFormat::Plain;
         loop {
             let (now, written) = (SystemTime::now(), self.log.high_watermark(partition).await?);
             let extent = self.log.extent(partition).await?;
@@ -247,7 +248,7 @@ impl Importer {
                 let is_compacted = Some(delete_retention.is_some());
                 let import = self
                     .client
-                    .import_with(partition, settings, &extent, ceiling, is_compacted)
+                    .import_with(partition, settings, &extent, ceiling, is_compacted, is_of_streams)
                     .await?;
                 let (store, offset) = (import.store(), import.durable()?);
                 let may_lack_deletes =

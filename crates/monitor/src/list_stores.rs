@@ -31,6 +31,8 @@ pub struct StoreSummary {
     pub retention_ms: u64,
     /// Only its snapshots save its rows.
     pub without_log: bool,
+    /// Kafka Streams or its import has opened it, since the cluster has had format 2.
+    pub has_streams_rows: bool,
 }
 
 impl StoreSummary {
@@ -46,6 +48,7 @@ impl StoreSummary {
                 self.durable = self.durable.saturating_add(description.durable);
                 self.stored_bytes = self.stored_bytes.saturating_add(description.stored_bytes);
                 self.max_runs = self.max_runs.max(description.runs);
+                self.has_streams_rows |= description.has_streams_rows;
                 let settings = description.settings.unwrap_or_default();
                 (self.retention_ms, self.without_log) =
                     (settings.retention_ms, settings.without_log);

@@ -1,17 +1,30 @@
 //! `get` and `scan` of a whole store, whose rows are laid out as the Kafka Streams client does.
 
 use serde_json::json;
-use tidemark_client::{Client, Store, Timestamp};
+use tidemark_client::{Changelog, Client, PartitionId, Store, Timestamp};
+use tidemark_log::LogClient;
+use tidemark_protocol::Settings;
 
-use crate::World;
+use crate::{TIMEOUT, World};
 
 /// 2027-01-15T08:00:00Z.
 const NOW_MS: i64 = 1_800_000_000_000;
+/// No open says that this store is of Kafka Streams. So it may be a Rust job's, whose values begin with a date.
+const UNMARKED: &str = "unmarked";
 
 /// Each row is a partition's number, a key, and a value that gets the timestamp `time_ms`.
 async fn write(world: &World, store: &str, time_ms: i64, rows: &[(u32, &[u8], &[u8])]) {
     let client = Client::new(world.config());
+    let log = LogClient::new([world.cluster.logs[0].address().to_string()]).with_timeout(TIMEOUT);
     for index in 0..3 {
+        if store != UNMARKED {
+            let partition = PartitionId::new("app", store, index).unwrap();
+            let extent = log.extent(&partition).await.unwrap();
+            client
+                .import_with(&partition, Settings::default(), &extent, None, None, true)
+                .await
+                .unwrap();
+        }
         let mut task = world.open(&client, "app", index, &[store]).await;
         for (_, key, value) in rows.iter().filter(|row| row.0 == index) {
             let value = [&time_ms.to_be_bytes(), *value].concat();
@@ -40,6 +53,7 @@ async fn a_key_is_found_in_whichever_partitions_have_it_and_printed_without_its_
     write(&world, "cards", NOW_MS, &rows).await;
     write(&world, "odd.window.kv", NOW_MS, &rows).await;
     write(&world, "early", 5, &rows).await;
+    write(&world, UNMARKED, NOW_MS, &rows).await;
     check(
         &world,
         &[
@@ -53,8 +67,9 @@ async fn a_key_is_found_in_whichever_partitions_have_it_and_printed_without_its_
             ("get app/cards z", 3, "no such key in 3 partitions"),
             ("get app/card a", 3, "has no store card"),
             ("get app/odd.window a", 0, "one\n"),
-            ("get app/early a", 2, "cannot tell which client"),
-            ("get app/early a --layout key-value", 0, "one\n"),
+            ("get app/early a", 0, "one\n"),
+            ("get app/unmarked a", 2, "cannot tell which client"),
+            ("get app/unmarked a --layout key-value", 0, "one\n"),
             ("scan app/cards --to c", 0, "b\tx\nb\ty\na\tone\n"),
             ("scan app/cards --limit 2", 0, "b\tx\nb\ty\n"),
         ],

@@ -16,7 +16,7 @@ impl Client {
         ceiling: Option<Timestamp>,
     ) -> Result<Import, Error> {
         let ceiling = ceiling.map(|max| self.ceiling(max, extent));
-        self.import_with(partition, settings, extent, ceiling, None).await
+        self.import_with(partition, settings, extent, ceiling, None, false).await
     }
 
     /// A ceiling of `max`, which may be [`Ceiling::NOW`], for a log that has just had this `extent`.
@@ -25,7 +25,8 @@ impl Client {
     }
 
     /// As [`Client::import`], and tells the partition whether its log has a
-    /// [delete retention](crate::Changelog::delete_retention), for [`Import::compacted_until`].
+    /// [delete retention](crate::Changelog::delete_retention), for [`Import::compacted_until`],
+    /// and whether its rows are those of Kafka Streams.
     pub async fn import_with(
         &self,
         partition: &PartitionId,
@@ -33,6 +34,7 @@ impl Client {
         extent: &Extent,
         ceiling: Option<Ceiling>,
         is_compacted: Option<bool>,
+        has_streams_rows: bool,
     ) -> Result<Import, Error> {
         let target = Target {
             id: partition.clone(),
@@ -40,6 +42,7 @@ impl Client {
             extent: extent.clone(),
             ceiling,
             is_compacted,
+            has_streams_rows,
             must_exist: false,
             start: None,
         };

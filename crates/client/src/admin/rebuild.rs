@@ -30,7 +30,7 @@ impl Client {
         let after_drop = |error: Error| error.after_drop(partition);
         // Until the drop, the log was free to forget whatever the old partition had made durable.
         let extent = log.extent(partition).await?;
-        let import = self.import_with(partition, settings, &extent, ceiling, None).await;
+        let import = self.import_with(partition, settings, &extent, ceiling, None, false).await;
         if let Err(Error::Fenced(_)) = import {
             self.until_owned(partition).await;
         }

@@ -30,6 +30,7 @@ pub(crate) async fn open_without_log(
         },
         ceiling: None,
         is_compacted: None,
+        has_streams_rows: false,
         must_exist: false,
         start: Some(
             snapshot.map_or(Start::Empty(wire::Done {}), |id| Start::Snapshot(id.number())),

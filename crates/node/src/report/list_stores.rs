@@ -76,6 +76,7 @@ impl StoreLister {
             snapshots: if peek.snapshots { summary.snapshots } else { Vec::new() },
             is_put_back: meta.is_put_back,
             compacted_until: meta.compacted_until.0,
+            has_streams_rows: meta.has_streams_rows,
             expects_marker: meta.expects_marker == Some(true),
             expects_no_marker: meta.expects_marker == Some(false),
         })

@@ -53,6 +53,8 @@ pub struct PartitionMeta {
     pub opened_at_snapshot: Option<SnapshotId>,
     /// The last that was taken of this incarnation, even if it has been released.
     pub last_snapshot: Option<SnapshotId>,
+    /// An open has said that the rows are those of Kafka Streams. Only tools use that.
+    pub has_streams_rows: bool,
 }
 
 /// The records that must be replayed to give back the rows of a partition that was dropped, or restored
@@ -102,9 +104,14 @@ impl PartitionMeta {
             expired_before,
             opened_at_snapshot,
             last_snapshot,
+            has_streams_rows,
         } = *self;
         let knows_of_snapshots = opened_at_snapshot.or(last_snapshot).is_some();
-        match without_log || expired_before > Timestamp::ZERO || knows_of_snapshots {
+        match without_log
+            || expired_before > Timestamp::ZERO
+            || knows_of_snapshots
+            || has_streams_rows
+        {
             true => Format::V2,
             false => Format::V1,
         }

@@ -63,6 +63,8 @@ pub(super) struct StoredMeta {
     last_snapshot: u64,
     #[prost(bool, tag = 21)]
     expects_marker: bool,
+    #[prost(bool, tag = 28)]
+    has_streams_rows: bool,
 }
 
 impl StoredMeta {
@@ -91,6 +93,7 @@ impl StoredMeta {
             is_put_back: meta.is_put_back,
             compacted_until: meta.compacted_until.0,
             without_log: meta.without_log,
+            has_streams_rows: meta.has_streams_rows,
             expired_before: meta.expired_before.0,
             opened_at_snapshot: SnapshotId::number_or_zero(meta.opened_at_snapshot),
             last_snapshot: SnapshotId::number_or_zero(meta.last_snapshot),
@@ -122,6 +125,7 @@ impl StoredMeta {
             is_put_back: self.is_put_back,
             compacted_until: Offset(self.compacted_until),
             without_log: self.without_log,
+            has_streams_rows: self.has_streams_rows,
             expired_before: Timestamp(self.expired_before),
             opened_at_snapshot: SnapshotId::new(self.opened_at_snapshot),
             last_snapshot: SnapshotId::new(self.last_snapshot),

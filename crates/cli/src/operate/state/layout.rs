@@ -8,8 +8,8 @@ use tidemark_protocol::{JobRow, StreamsStore};
 
 use crate::exit_code::Exit;
 
-/// The years 2001 to 2286, in milliseconds. A lower number may be a timestamp, or a plain row's count.
-const DATES_MS: Range<i64> = 1_000_000_000_000..10_000_000_000_000;
+/// In milliseconds, up to the year 2286. Kafka has -1 for none.
+const TIMESTAMPS: Range<i64> = -1..10_000_000_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Layout {
@@ -39,11 +39,10 @@ impl Layout {
         [Self::Window, Self::Session].into_iter().find(|it| it.streams() == kind)
     }
 
-    /// Tells those two apart. No manifest names its client, but Streams' values begin with a timestamp.
+    /// For a store whose manifests do not name its client. Streams' values begin with a timestamp, but so may any.
     pub fn of_value(value: &[u8]) -> Result<Self> {
         match value.first_chunk().copied().map(i64::from_be_bytes) {
-            Some(ms) if DATES_MS.contains(&ms) => Ok(Self::KeyValue),
-            Some(ms) if (-1..DATES_MS.start).contains(&ms) => Err(Exit::Usage.because(
+            Some(ms) if TIMESTAMPS.contains(&ms) => Err(Exit::Usage.because(
                 "cannot tell which client wrote this store: give `--layout key-value` for Kafka \
                  Streams, or `--layout plain` for any other",
             )),

@@ -64,7 +64,9 @@ impl StoreArgs {
                 let store = self.summary(job, name.as_str()).await?;
                 let expires = (store.retention_ms > 0).then_some(Layout::Plain);
                 let unlogged = store.without_log.then_some(Layout::Plain);
-                (store.partitions()?, unlogged.or(Layout::of_store(&store.store)).or(expires))
+                let streams = store.has_streams_rows.then_some(Layout::KeyValue);
+                let layout = unlogged.or(Layout::of_store(&store.store)).or(streams).or(expires);
+                (store.partitions()?, layout)
             }
         };
         Ok(Store {

@@ -83,7 +83,7 @@ public record StoreOpener(
     boolean fits = found.getExists() && spec.accepts(found.getSettings());
     var open = Wire.Open.newBuilder().setPartition(id);
     open.setLogStart(extent.start()).setLogEnd(extent.end());
-    open.setIsCompacted(extent.forgetsDeletes());
+    open.setIsCompacted(extent.forgetsDeletes()).setHasStreamsRows(true);
     open.setChangelogId(changelogId).setAfterEpoch(found.getEpoch());
     open.setSettings(fits ? found.getSettings() : spec.settings());
     var partition = access.client.open(open.build(), counters);
