@@ -17,9 +17,11 @@ use crate::constants::ALLOWANCE_STEP_BYTES;
 #[global_allocator]
 static ALLOCATOR: Counting = Counting;
 
-/// How much may still be allocated before `RENEW` is called. Freeing adds nothing to it, since freed
+/// How much may still be allocated before it must be renewed. Freeing adds nothing to it, since freed
 /// pages stay resident.
 static ALLOWANCE_BYTES: AtomicI64 = AtomicI64::new(i64::MAX);
+/// Half of what it was last set to.
+static HALF_ALLOWANCE_BYTES: AtomicI64 = AtomicI64::new(0);
 static RENEW: OnceLock<Box<dyn Fn() + Send + Sync>> = OnceLock::new();
 
 thread_local! {
@@ -83,20 +85,23 @@ fn counted(allocation: *mut u8, size_bytes: usize) -> *mut u8 {
 #[cold]
 fn spend(bytes: i64) {
     UNCOUNTED_BYTES.set(0);
-    if ALLOWANCE_BYTES.fetch_sub(bytes, Relaxed) <= bytes
+    let before = ALLOWANCE_BYTES.fetch_sub(bytes, Relaxed);
+    let passes_half = (before - bytes..before).contains(&HALF_ALLOWANCE_BYTES.load(Relaxed));
+    if (passes_half || before <= bytes)
         && let Some(renew) = RENEW.get()
     {
         renew();
     }
 }
 
-/// Has each thread that finds the allowance spent call `renew`, before it gets its allocation. That
-/// must not allocate. Only the first call counts.
-pub fn on_spent_allowance(renew: impl Fn() + Send + Sync + 'static) {
+/// Has a thread call `renew` before it gets its allocation: the one that takes the allowance below half,
+/// and each that finds it spent. `renew` must not allocate. Only the first call counts.
+pub fn on_low_allowance(renew: impl Fn() + Send + Sync + 'static) {
     let _ = RENEW.set(Box::new(renew));
 }
 
 pub fn set_allowance(bytes: u64) {
+    HALF_ALLOWANCE_BYTES.store(bytes as i64 / 2, Relaxed);
     ALLOWANCE_BYTES.store(bytes as i64, Relaxed);
 }
 

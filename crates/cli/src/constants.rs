@@ -71,6 +71,8 @@ pub(crate) const ALLOWANCE_STEP_BYTES: usize = 32 << 10;
 pub(crate) const PROGRAM_DECAY_PART: u64 = 256;
 /// A thread that allocates waits for a purge only once no more than this part of the reserve is left.
 pub(crate) const URGENT_PURGE_PART: u64 = 8;
+/// It then looks this often whether the purge has made room.
+pub(crate) const PURGE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// Fewer free pages are not worth a purge, after which they must be faulted in again.
 pub(crate) const MIN_PURGE_BYTES: u64 = 4 << 20;
 
