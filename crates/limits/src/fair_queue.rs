@@ -1,6 +1,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{AcqRel, Relaxed};
 
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
@@ -9,6 +10,8 @@ use crate::FairShare;
 
 /// While users compete, each may hold as much as it leaves free. So a newcomer's request for half fits at once.
 const HEADROOM: FairShare = FairShare::new(1);
+/// The free permits are counted in the [`State`].
+const IN_STATE: u64 = u64::MAX;
 
 /// A semaphore that is fair among users, however many waiters each has: start-time fair queueing.
 ///
@@ -19,7 +22,15 @@ const HEADROOM: FairShare = FairShare::new(1);
 /// waits, none gets the last permits while it holds many. One that is alone may have all.
 pub struct FairQueue<K> {
     capacity: u64,
-    state: Arc<Mutex<State<K>>>,
+    shared: Arc<Shared<K>>,
+}
+
+/// While nobody waits, permits come and go without the lock. Every read takes some, and a thread that is
+/// preempted with the lock would hold up all others.
+struct Shared<K> {
+    /// The free permits while there are no users, or else [`IN_STATE`].
+    idle_permits: AtomicU64,
+    state: Mutex<State<K>>,
 }
 
 /// Permits of a [`FairQueue`], until this is dropped.
@@ -66,15 +77,16 @@ impl<K: Ord + Clone + Send + 'static> Default for FairQueue<K> {
 impl<K: Ord + Clone + Send + 'static> FairQueue<K> {
     /// With this many permits, or one at least. Whoever asks for more gets all.
     pub fn new(capacity: u64) -> Self {
-        let capacity = capacity.max(1);
+        let capacity = capacity.clamp(1, IN_STATE - 1);
         let state = State {
-            free: capacity,
+            free: 0,
             virtual_time: 0,
             arrivals: 0,
             users: BTreeMap::new(),
             is_contested: false,
         };
-        Self { capacity, state: Arc::new(Mutex::new(state)) }
+        let shared = Shared { idle_permits: capacity.into(), state: Mutex::new(state) };
+        Self { capacity, shared: Arc::new(shared) }
     }
 
     /// How many permits it has in all.
@@ -84,12 +96,15 @@ impl<K: Ord + Clone + Send + 'static> FairQueue<K> {
 
     /// How many nobody holds or waits for.
     pub fn available(&self) -> u64 {
-        self.state.lock().available()
+        match self.shared.idle_permits.load(Relaxed) {
+            IN_STATE => self.shared.lock().available(),
+            free => free,
+        }
     }
 
     /// Whether two users have met since nobody last waited.
     pub fn is_contested(&self) -> bool {
-        self.state.lock().is_contested
+        self.shared.state.lock().is_contested
     }
 
     /// Waits for `user`'s turn, and for one permit.
@@ -102,28 +117,46 @@ impl<K: Ord + Clone + Send + 'static> FairQueue<K> {
     pub async fn enter_many(&self, user: Option<K>, permits: u64) -> Front {
         let (wake, front) = oneshot::channel();
         {
-            let mut state = self.state.lock();
+            let mut state = self.shared.lock();
             state.arrivals += 1;
             let (arrival, permits) = (state.arrivals, permits.min(self.capacity));
             let is_rival = |other: &Option<K>| user.is_some() && other.is_some() && *other != user;
             state.is_contested |= state.users.keys().any(is_rival);
             state.user(user).waiters.push_back(Waiter { arrival, permits, wake });
-            let_in(&self.state, state);
+            let_in(&self.shared, state);
         }
         front.await.expect("the queue outlives its waiters")
     }
 
     /// The permits, if they are free and nobody waits. That is cheap, and charges no user.
     pub fn try_enter(&self, permits: u64) -> Option<Front> {
-        let (mut state, permits) = (self.state.lock(), permits.min(self.capacity));
-        state.available().checked_sub(permits)?;
-        state.free -= permits;
-        Some(Front { queue: Some(self.state.clone()), permits, held: None })
+        let permits = permits.min(self.capacity);
+        if self.shared.change_idle_permits(|free| free.checked_sub(permits)).is_none() {
+            let mut state = self.shared.lock();
+            state.available().checked_sub(permits)?;
+            state.free -= permits;
+        }
+        Some(Front { queue: Some(self.shared.clone()), permits, held: None })
     }
 
     /// Adds a cost that was not known on entering. Call it before the [`Front`] is dropped.
     pub fn charge(&self, user: &K, cost: u64) {
-        self.state.lock().user(Some(user.clone())).charged += cost;
+        self.shared.lock().user(Some(user.clone())).charged += cost;
+    }
+}
+
+impl<K> Shared<K> {
+    /// The state, with all free permits in it.
+    fn lock(&self) -> MutexGuard<'_, State<K>> {
+        let mut state = self.state.lock();
+        state.free += self.change_idle_permits(|_| Some(IN_STATE)).unwrap_or(0);
+        state
+    }
+
+    /// Gives their former number, unless they are in the state or `change` fails.
+    fn change_idle_permits(&self, change: impl Fn(u64) -> Option<u64>) -> Option<u64> {
+        let change = |free| if free == IN_STATE { None } else { change(free) };
+        self.idle_permits.fetch_update(AcqRel, Relaxed, change).ok()
     }
 }
 
@@ -165,7 +198,7 @@ impl<K: Ord + Clone> State<K> {
 }
 
 fn let_in<K: Ord + Clone + Send + 'static>(
-    queue: &Arc<Mutex<State<K>>>,
+    queue: &Arc<Shared<K>>,
     mut state: MutexGuard<'_, State<K>>,
 ) {
     while let Some((Waiter { permits, wake, .. }, held)) = state.next_waiter() {
@@ -175,8 +208,11 @@ fn let_in<K: Ord + Clone + Send + 'static>(
     }
 }
 
-impl<K: Ord + Clone + Send + 'static> Release for Mutex<State<K>> {
+impl<K: Ord + Clone + Send + 'static> Release for Shared<K> {
     fn release(self: Arc<Self>, permits: u64) {
+        if self.change_idle_permits(|free| Some(free + permits)).is_some() {
+            return;
+        }
         let mut state = self.lock();
         state.free += permits;
         if state.available() == 0 {
@@ -184,6 +220,7 @@ impl<K: Ord + Clone + Send + 'static> Release for Mutex<State<K>> {
         }
         state.is_contested = false;
         state.users.clear();
+        self.idle_permits.swap(std::mem::take(&mut state.free), AcqRel);
     }
 }
 
