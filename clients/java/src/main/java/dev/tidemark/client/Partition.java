@@ -12,6 +12,7 @@ import dev.tidemark.client.route.Router;
 import dev.tidemark.client.send.SegmentSender;
 import dev.tidemark.client.state.PartitionState;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -103,7 +104,7 @@ public final class Partition implements RowReader, AutoCloseable {
   }
 
   /** The rows of those {@code keys} that have one, in their order. They are not cached. */
-  public RowIterator getAll(List<byte[]> keys) {
+  public RowIterator getAll(Iterator<byte[]> keys) {
     return MultiGet.rows(reader, keys);
   }
 

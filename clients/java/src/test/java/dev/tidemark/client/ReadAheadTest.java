@@ -125,7 +125,7 @@ class ReadAheadTest {
   void manyKeysComeInTheirOrder() {
     var keys = random.ints(5000, 0, ROWS + 500).mapToObj(ReadAheadTest::key).toList();
     keys.stream().limit(100).forEach(this::delete);
-    var rows = owner.partition.getAll(keys.stream().map(key -> bytes(key)).toList());
+    var rows = owner.partition.getAll(keys.stream().map(key -> bytes(key)).iterator());
     assertEquals(
         keys.stream().filter(model::containsKey).map(key -> key + "=" + model.get(key)).toList(),
         rows.toList().stream().map(ReadAheadTest::show).toList());

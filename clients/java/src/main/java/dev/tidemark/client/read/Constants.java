@@ -61,6 +61,9 @@ public final class Constants {
   /** A long scan, or a read of many keys, has this many requests under way. */
   static final int READS_IN_FLIGHT = 4;
 
+  /** The latter has up to this many, if their rows take no more in all. */
+  static final int SMALL_READS_IN_FLIGHT = 16;
+
   /** For the keys at which a partition's long scans are split: those of about 1 GB of rows. */
   static final long MAX_PAGE_BOUNDS_BYTES = 128 << 10;
 

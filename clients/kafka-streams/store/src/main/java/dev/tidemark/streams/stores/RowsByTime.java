@@ -1,9 +1,9 @@
 package dev.tidemark.streams.stores;
 
-import static dev.tidemark.streams.stores.Constants.KEYS_PER_LOOKUP;
 import static dev.tidemark.streams.stores.Constants.KEYS_PER_STEP;
 
 import dev.tidemark.client.Partition;
+import dev.tidemark.client.Range;
 import dev.tidemark.client.RowIterator;
 import dev.tidemark.streams.changelog.SegmentFeeder;
 import dev.tidemark.streams.changelog.TimeIndex;
@@ -13,6 +13,7 @@ import dev.tidemark.streams.thread.WorkerContext;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -67,7 +68,9 @@ final class RowsByTime {
               hasFileFailed ? null : folder,
               () -> worker.emittedUntil.put(feeder.changelog, FILE_FAILED));
       TimeScan.Source source =
-          from < indexedFrom ? this::allPages : () -> indexed(from, until, KEYS_PER_STEP);
+          from < indexedFrom
+              ? () -> pages(spec.layout().loggedKeys())
+              : () -> inSteps(indexedKeys(from, until));
       var times = new TimeScan.Times(from, attemptedUntil, until);
       scan = new TimeScan(partition, spec, worker, times, source, disk);
     }
@@ -80,41 +83,46 @@ final class RowsByTime {
       worker.emittedUntil.merge(feeder.changelog, to, Math::max);
     }
     if (scan == null) {
-      return RowIterator.concat(indexed(from, to, KEYS_PER_LOOKUP));
+      return partition.getAll(indexedKeys(from, to));
     }
     var scanned = scan.rows(from, Math.min(to, scan.until));
     if (to <= scan.until) {
       return scanned;
     }
-    var rest = RowIterator.concat(indexed(scan.until + 1, to, KEYS_PER_LOOKUP));
+    var rest = partition.getAll(indexedKeys(scan.until + 1, to));
     return RowIterator.concat(new ArrayDeque<>(List.of(scanned, rest))::poll)
         .onClose(scanned::close);
   }
 
-  /** The rows that the index has for these times, in parts of up to {@code keysPerPart}. */
-  private Supplier<RowIterator> indexed(long from, long to, int keysPerPart) {
-    if (to < from) {
-      return () -> null;
-    }
-    var pages = partition.pages(IndexRows.between(from, to));
-    var keys = new ArrayList<byte[]>();
-    return () -> {
-      if (keys.isEmpty()) {
-        var page = pages.next();
-        if (page == null) {
-          return null;
-        }
-        page.forEach(entry -> keys.add(IndexRows.rowKey(spec.layout(), entry.key)));
+  /** The keys that the index has for these times. Its pages are read as they are needed. */
+  private Iterator<byte[]> indexedKeys(long from, long to) {
+    var entries = RowIterator.concat(to < from ? () -> null : pages(IndexRows.between(from, to)));
+    return new Iterator<>() {
+      @Override
+      public boolean hasNext() {
+        return entries.hasNext();
       }
-      var next = keys.subList(0, Math.min(keys.size(), keysPerPart));
-      var rows = partition.getAll(List.copyOf(next));
-      next.clear();
-      return rows;
+
+      @Override
+      public byte[] next() {
+        return IndexRows.rowKey(spec.layout(), entries.next().key);
+      }
     };
   }
 
-  private Supplier<RowIterator> allPages() {
-    var pages = partition.pages(spec.layout().loggedKeys());
+  /** No lookup is under way between two steps, since a write could outdate its answer. */
+  private Supplier<RowIterator> inSteps(Iterator<byte[]> keys) {
+    return () -> {
+      var next = new ArrayList<byte[]>();
+      while (next.size() < KEYS_PER_STEP && keys.hasNext()) {
+        next.add(keys.next());
+      }
+      return next.isEmpty() ? null : partition.getAll(next.iterator());
+    };
+  }
+
+  private Supplier<RowIterator> pages(Range range) {
+    var pages = partition.pages(range);
     return () -> {
       var page = pages.next();
       return page == null ? null : RowIterator.of(page);

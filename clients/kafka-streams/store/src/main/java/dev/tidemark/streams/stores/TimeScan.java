@@ -338,7 +338,7 @@ final class TimeScan {
       report();
       return null;
     } else if (bucket.hasKeys()) {
-      return partition.getAll(takeKeys(latest));
+      return partition.getAll(takeKeys(latest).iterator());
     } else if (bucket.isInKeyOrder()) {
       advance(bucket.latest + 1);
       return RowIterator.concat(pagesOf(bucket.latest));
