@@ -8,7 +8,8 @@
 | Which serde? | Text, or what `--key-serde` names. A text key is absent only if a sample of the store's keys is plain text too. | Trying each serde can find another key: the integer 1633837924 is `abcd`. |
 | Streams or Rust? | By the store's ending, and for a key-value store by whether a value begins with a date from 2001 on. A smaller number stops the command. | A field in the manifest would be exact. But format 1 may not have it, and no existing store does. |
 
-A Rust job whose values begin with such a date is taken for Streams. `get` then prints that part as the timestamp, and `--layout plain` corrects it.
+**That last guess was a wrong answer:** a Rust job whose values begin with a date lost 8 bytes of each. So the manifest does have a field now, from format 2 on, which Streams' opens and imports set.
+Without it, a value that may begin with a timestamp stops the command.
 A gap among the partitions stops `get` from saying "absent". A missing last partition cannot be seen, so it says how many it asked.
 
 Asking all costs a listing and a GET for each partition. It also counts as an external read of each, so their owners send every commit at once for 10 s.

@@ -2,15 +2,22 @@
 //!
 //! Without Tidemark, Streams fills a store from its changelog alone, and no record can stop that. So the rows go after
 //! the marks of `clone_topics`, and the last mark is trimmed once they are all there. Until then it keeps owners away.
+//!
+//! A command that was paused must not write old rows once the job runs. So rows are written in transactions, by a
+//! producer that has seen the mark after it fenced all others. And each command fences once more after the trim.
 
-use futures::future::try_join_all;
+use std::sync::Arc;
+
 use futures::{Stream, TryStreamExt};
+use rdkafka::producer::{FutureProducer, Producer};
 use tidemark_client::{Changelog, Error, LogError, Row};
 use tidemark_protocol::{ChangelogId, KeyRange, Offset, PartitionId, TaskId};
 
-use crate::blocking_calls::{invalid, retry_async};
-use crate::clone_topics::{AFTER_MARKS, CloneLogs, marked_record, send};
+use crate::blocking_calls::{Disposable, invalid, log_error, retry_async};
+use crate::clone_topics::{AFTER_MARKS, CloneLogs, marked_record};
 use crate::constants::{CLONE_BATCH_BYTES, CLONE_BATCH_ROWS};
+
+type RowProducer = Arc<Disposable<FutureProducer>>;
 
 impl CloneLogs {
     /// Whether the snapshot's rows belong in them.
@@ -18,28 +25,31 @@ impl CloneLogs {
         self.take_rows
     }
 
-    /// The changelog for the clone of `partition`, and the offset at which it has the snapshot's rows. `None` if
-    /// those must first be [written](Self::write_rows).
-    pub async fn start(
-        &self,
-        partition: &PartitionId,
-    ) -> Result<Option<(ChangelogId, Offset)>, LogError> {
+    /// Whether the changelog of `partition` has yet to get [its rows](Self::write_rows).
+    pub async fn lacks_rows(&self, partition: &PartitionId) -> Result<bool, LogError> {
+        let (topic, index) = (self.stores[&partition.store].1.clone(), partition.task.index);
+        let bounds = self.log.call(move |shared| shared.bounds(&topic, index));
+        Ok(self.take_rows && bounds.await?.0 < AFTER_MARKS)
+    }
+
+    /// The changelog for the clone of `partition`, and the offset at which that has the snapshot's rows. Once it
+    /// lacks none, this also stops every other command from writing any.
+    pub async fn seal(&self, partition: &PartitionId) -> Result<(ChangelogId, Offset), LogError> {
         let ((log, topic), index) = (&self.stores[&partition.store], partition.task.index);
         let id = ChangelogId::new(&topic.id).map_err(invalid)?;
         if !self.take_rows {
-            return Ok(Some((id, AFTER_MARKS)));
+            return Ok((id, AFTER_MARKS));
         }
+        self.fence(partition).await?;
         let (topic, mark) = (topic.clone(), Some(log.mark.clone().into_bytes()));
         self.log
             .call(move |shared| {
                 let (start, end) = shared.bounds(&topic, index)?;
-                if start < AFTER_MARKS {
-                    return Ok(None);
-                }
+                let before_marker = Offset(end.0.saturating_sub(2));
                 // Once the job has written, its replay may as well begin with the snapshot's rows.
-                let ends_with_rows =
-                    end > start && shared.mark_at(&topic, index, Offset(end.0 - 1), end)? == mark;
-                Ok(Some((id, if ends_with_rows { end } else { AFTER_MARKS })))
+                let ends_with_rows = before_marker >= start
+                    && shared.mark_at(&topic, index, before_marker, end)? == mark;
+                Ok((id, if ends_with_rows { end } else { AFTER_MARKS }))
             })
             .await
     }
@@ -54,29 +64,58 @@ impl CloneLogs {
         &self,
         partition: &PartitionId,
         mut rows: impl Stream<Item = Result<Row, Error>> + Unpin,
-    ) -> Result<(ChangelogId, Offset), Error> {
-        let ((log, topic), index) = (&self.stores[&partition.store], partition.task.index);
-        let (mut batch, mut batch_bytes, mut end) = (Vec::new(), 0, AFTER_MARKS);
-        let mut await_batch = async |batch: Vec<_>| {
-            end = try_join_all(batch).await?.into_iter().fold(end, Offset::max);
-            Ok::<_, LogError>(())
-        };
+    ) -> Result<(), Error> {
+        let producer = self.fence(partition).await?;
+        if !self.lacks_rows(partition).await? {
+            return Ok(());
+        }
+        let (mut batch, mut batch_bytes) = (Vec::new(), 0);
         while let Some(row) = rows.try_next().await? {
+            batch_bytes += row.key.len() + row.value.len();
+            batch.push(row);
+            if batch_bytes >= CLONE_BATCH_BYTES || batch.len() >= CLONE_BATCH_ROWS {
+                self.commit(&producer, partition, std::mem::take(&mut batch)).await?;
+                batch_bytes = 0;
+            }
+        }
+        self.commit(&producer, partition, batch).await?;
+        let (topic, index) = (&self.stores[&partition.store].1, partition.task.index);
+        let trim = || self.log.trim_marks(topic, vec![index], AFTER_MARKS);
+        Ok(retry_async(self.log.shared.config.timeout, trim).await?)
+    }
+
+    async fn fence(&self, partition: &PartitionId) -> Result<RowProducer, LogError> {
+        let id = format!("{}-{}-clone", self.stores[&partition.store].1.name, partition.task.index);
+        self.log
+            .call(move |shared| {
+                let producer = shared.config.bulk_producer(&id)?;
+                producer.init_transactions(shared.config.timeout).map_err(log_error)?;
+                Ok(Arc::new(producer))
+            })
+            .await
+    }
+
+    async fn commit(
+        &self,
+        producer: &RowProducer,
+        partition: &PartitionId,
+        rows: Vec<Row>,
+    ) -> Result<(), Error> {
+        let ((log, _), index) = (&self.stores[&partition.store], partition.task.index);
+        producer.begin_transaction().map_err(log_error)?;
+        for row in rows {
             let (key, value, time) = log.model.format.record(&row.key, &row.value)?;
             // librdkafka replaces a time of 0 with the present.
             let time = if time == 0 { 1 } else { time };
             let record = marked_record(log, index).key(&key[..]).payload(value).timestamp(time);
-            batch.push(send(&self.producer, record)?);
-            batch_bytes += key.len() + value.len();
-            if batch_bytes >= CLONE_BATCH_BYTES || batch.len() >= CLONE_BATCH_ROWS {
-                await_batch(std::mem::take(&mut batch)).await?;
-                batch_bytes = 0;
-            }
+            producer.send_result(record).map_err(|(error, _)| log_error(error))?;
         }
-        await_batch(batch).await?;
-        let trim = || self.log.trim_marks(topic, vec![index], AFTER_MARKS);
-        retry_async(self.log.shared.config.timeout, trim).await?;
-        Ok((ChangelogId::new(&topic.id)?, end))
+        let producer = producer.clone();
+        // It fails unless every record was written.
+        let commit = self
+            .log
+            .call(move |it| producer.commit_transaction(it.config.timeout).map_err(log_error));
+        Ok(commit.await?)
     }
 
     /// Turns log compaction on, once all rows are written.

@@ -13,11 +13,11 @@ use rdkafka::TopicPartitionList;
 use rdkafka::admin::{AlterConfig, ConfigSource, NewTopic, ResourceSpecifier, TopicReplication};
 use rdkafka::error::RDKafkaErrorCode;
 use rdkafka::message::{Header, OwnedHeaders};
-use rdkafka::producer::{FutureProducer, FutureRecord};
+use rdkafka::producer::FutureRecord;
 use tidemark_client::LogError;
 use tidemark_protocol::{Name, Offset, PartitionId, wire};
 
-use crate::blocking_calls::{Disposable, coded_error, invalid, log_error, retry_async, within};
+use crate::blocking_calls::{coded_error, invalid, log_error, retry_async, within};
 use crate::changelog::{Shared, Topic};
 use crate::constants::MAX_CONCURRENT_POSITION_READS;
 use crate::positions::replicas;
@@ -41,7 +41,6 @@ pub(crate) struct ClonedLog {
 /// The changelogs of a clone that is being made.
 pub struct CloneLogs {
     pub(crate) log: KafkaLog,
-    pub(crate) producer: Disposable<FutureProducer>,
     pub(crate) clone: Name,
     pub(crate) stores: BTreeMap<Name, (ClonedLog, Topic)>,
     pub(crate) take_rows: bool,
@@ -67,18 +66,6 @@ pub(crate) fn marked_record(log: &ClonedLog, index: u32) -> PlainRecord<'_> {
     let header = Header { key: MARK.to_str().unwrap_or_default(), value: Some(&log.mark) };
     let headers = OwnedHeaders::new().insert(header);
     FutureRecord::to(&log.name).partition(index.cast_signed()).headers(headers)
-}
-
-/// Queues a record. The future gives the offset after it.
-pub(crate) fn send(
-    producer: &FutureProducer,
-    record: PlainRecord<'_>,
-) -> Result<impl Future<Output = Result<Offset, LogError>> + use<>, LogError> {
-    let delivery = producer.send_result(record).map_err(|(error, _)| log_error(error))?;
-    Ok(async {
-        let delivered = delivery.await.map_err(invalid)?.map_err(|(error, _)| log_error(error))?;
-        Ok(Offset(delivered.offset.try_into().unwrap_or(0)).next())
-    })
 }
 
 impl KafkaLog {
@@ -129,8 +116,12 @@ impl KafkaLog {
         }
         let stores =
             logs.into_iter().zip(topics).map(|((store, log), topic)| (store, (log, topic)));
-        let (log, producer) = (self.clone(), self.shared.config.plain_producer()?);
-        Ok(CloneLogs { log, producer, clone: clone.clone(), stores: stores.collect(), take_rows })
+        Ok(CloneLogs {
+            log: self.clone(),
+            clone: clone.clone(),
+            stores: stores.collect(),
+            take_rows,
+        })
     }
 
     /// Whether the clone has written to any of its changelogs.
@@ -294,8 +285,11 @@ impl KafkaLog {
 
     pub(crate) async fn write(&self, records: Vec<PlainRecord<'_>>) -> Result<(), LogError> {
         let producer = self.shared.config.plain_producer()?;
-        let sent = records.into_iter().map(|record| send(&producer, record));
-        try_join_all(sent.collect::<Result<Vec<_>, _>>()?).await.map(drop)
+        let send = async |record: PlainRecord<'_>| {
+            let delivery = producer.send_result(record).map_err(|(error, _)| log_error(error))?;
+            delivery.await.map_err(invalid)?.map_err(|(error, _)| log_error(error))
+        };
+        try_join_all(records.into_iter().map(send)).await.map(drop)
     }
 }
 

@@ -145,6 +145,15 @@ impl KafkaConfig {
     pub(crate) fn plain_producer(&self) -> Result<Disposable<FutureProducer>, LogError> {
         let timeout_ms = self.timeout.as_millis().to_string();
         let fixed = [("enable.idempotence", "true"), ("message.timeout.ms", &timeout_ms)];
+        self.layered(&[], &fixed).create().map(Disposable::new).map_err(refusal)
+    }
+
+    /// For many rows at a time, in transactions.
+    pub(crate) fn bulk_producer(
+        &self,
+        transactional_id: &str,
+    ) -> Result<Disposable<FutureProducer>, LogError> {
+        let fixed = [("transactional.id", transactional_id)];
         let defaults = [LARGEST_RECORD, ("compression.type", "lz4")];
         self.layered(&defaults, &fixed).create().map(Disposable::new).map_err(refusal)
     }

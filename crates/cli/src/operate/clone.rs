@@ -84,11 +84,10 @@ async fn log_rows(
             let rows = reader.scan(logs.logged_keys(partition).into()).await?.value;
             logs.write_rows(partition, rows.inspect_ok(|_| bar.inc(1))).await
         });
-        let start = match logs.start(partition).await? {
-            Some(start) => start,
-            None => write.await?,
-        };
-        Ok::<_, Error>((partition.clone(), start))
+        if logs.lacks_rows(partition).await? {
+            write.await?;
+        }
+        Ok::<_, Error>((partition.clone(), logs.seal(partition).await?))
     };
     let partitions = stream::iter(copier.snapshot().parts.keys()).map(log_partition);
     let starts = partitions.buffer_unordered(CLONED_LOGS_AT_ONCE).try_collect().await?;

@@ -3,10 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use rdkafka::admin::AdminOptions;
 use rdkafka::consumer::{BaseConsumer, CommitMode, Consumer};
 use rdkafka::{ClientConfig, TopicPartitionList};
-use tidemark_client::{Changelog, Error, PartitionId, Store, StoreSpec, Task, TaskId, Timestamp};
+use tidemark_client::{
+    Changelog, Error, PartitionId, Row, Store, StoreSpec, Task, TaskId, Timestamp,
+};
 use tokio::task::block_in_place;
 
 use crate::fixture::{TIMEOUT, World, eventually};
@@ -142,7 +145,11 @@ pub async fn a_streams_clones_changelog_has_all_its_rows(world: &World) {
         world.succeed(&command, "is ready").await;
         world.succeed(&command, "copied 0 files").await;
         let extent = world.log.extent(&cloned).await.unwrap();
-        assert_eq!(extent.end.0 - extent.intact_from.0, writer.rows.len() as u64);
+        assert_eq!(
+            extent.end.0 - extent.intact_from.0,
+            writer.rows.len() as u64 + 1,
+            "the rows and a marker"
+        );
         assert_eq!(world.client.describe(&cloned).await.unwrap().applied, extent.end.0);
         assert_eq!(world.log.delete_retention(&cloned).await, Ok(Some(Duration::from_secs(7200))));
         assert_eq!(world.client.snapshots(&cloned).await.unwrap().len(), 1);
@@ -150,4 +157,25 @@ pub async fn a_streams_clones_changelog_has_all_its_rows(world: &World) {
         world.succeed(&format!("rebuild {cloned}"), "").await;
         assert_eq!(world.stored(&cloned).await, writer.rows);
     }
+    a_paused_clone_writes_nothing_after_another_has_finished(world, &counts).await;
+}
+
+async fn a_paused_clone_writes_nothing_after_another_has_finished(
+    world: &World,
+    counts: &PartitionId,
+) {
+    let parts = [(counts.clone(), world.client.snapshots(counts).await.unwrap().remove(0))].into();
+    let logs =
+        world.log.prepare_clone(&"relogged.twice".parse().unwrap(), &parts, false).await.unwrap();
+    let late_row =
+        || Ok(Row { key: "late".into(), value: [&1i64.to_be_bytes()[..], b"old"].concat().into() });
+    let after_a_pause = stream::once(async {
+        world.succeed("clone logged first relogged.twice", "is ready").await;
+        late_row()
+    });
+    assert!(logs.write_rows(counts, after_a_pause.boxed()).await.is_err());
+    logs.write_rows(counts, stream::iter([late_row()])).await.unwrap();
+    world.succeed("rebuild relogged.twice/counts/0", "").await;
+    let cloned = "relogged.twice/counts/0".parse().unwrap();
+    assert_eq!(world.stored(&cloned).await, world.stored(counts).await);
 }
