@@ -72,7 +72,7 @@ A real job with a key-value, a window and a session store in six tasks, on a bus
 That is 270,000 rows or 44 MB a second, on one core of the command. So a terabyte would take six hours, and large jobs need the flag or a parallel command.
 
 **Those rows were not fenced.** The check of the promises paused a `clone`, ran it again, started the job and woke the first. That appended old rows to the live changelog: 2,605 wrong reads in 20 s.
-Each partition's rows now go in transactions, whose producer looks for the mark after it has fenced the others. Every command fences again after the trim. The times above are from before that.
+Each partition's rows now go in transactions, whose producer looks for the mark after it has fenced the others. Every command fences again after the trim. With that the times were 6.2 and 13.4 s, against 2.0 and 3.1, at a load of 140.
 The two marks and the input offsets are still written without a fence, each just after a check.
 
 **The snapshot before it took 9 s,** since the job had just stopped. Its last calls were still open, so the nodes took it to be told, and the command waited 8 s for an answer.

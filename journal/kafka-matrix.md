@@ -127,7 +127,7 @@ On `a0262364`, 26 cells ran to their end at a load of 25 to 160, and all passed:
 
 ### A transaction that hung after it was aborted
 
-On `a74b3a74`, 3.9.2's `compare` on three brokers failed: one task never started after the faults, and our warning named an open transaction in its changelog. The brokers' files showed this:
+On `a74b3a74` all 66 cells ran, four at a time at a load of 50 to 170, and 65 passed. 3.9.2's `compare` on three brokers failed: one task never started after the faults, and our warning named an open transaction in its changelog. The brokers' files showed this:
 
 1. A zombie wrote offsets 19,898 to 19,902, and its transaction was aborted within half a second. The coordinator's log has `CompleteAbort`, and the job went on for three minutes.
 2. On all three brokers the log cleaner had removed the marker at 19,903, but kept the emptied batch, which was that producer's last.

@@ -59,7 +59,8 @@ impl JobSnapshot {
     }
 
     /// Fails unless it can be cloned as `job`: that must be new, or an unfinished clone of it, and the token an admin's.
-    pub async fn check_clone(&self, client: &Client, job: &Name) -> Result<(), Error> {
+    /// Returns true if only its changelogs can tell: a clone that was started early has replayed some stores from those.
+    pub async fn check_clone(&self, client: &Client, job: &Name) -> Result<bool, Error> {
         self.check_cut()?;
         let in_job = |job: &Name, it: &PartitionId| {
             TaskId { job: job.clone(), index: it.task.index }.partition(it.store.clone())
@@ -67,12 +68,13 @@ impl JobSnapshot {
         let check = async |partition: PartitionId| {
             let origin = self.parts.get(&in_job(&self.job, &partition)).map(|it| it.id);
             let found = client.describe(&partition).await?;
-            Ok(found.exists && found.applied > 0 && Some(found.opened_at_snapshot) != origin)
+            let is_other =
+                found.exists && found.applied > 0 && Some(found.opened_at_snapshot) != origin;
+            Ok(is_other.then_some(origin.is_some() && found.opened_at_snapshot == 0))
         };
         let listed = client.partitions(job).await?;
-        if *job == self.job
-            || for_all(listed.into_iter().map(check).collect()).await?.contains(&true)
-        {
+        let may_be_replayed = for_all(listed.into_iter().map(check).collect()).await?;
+        if *job == self.job || may_be_replayed.contains(&Some(false)) {
             return Err(Error::Invalid(format!("the job {job} exists: give the clone a new name")));
         }
         // A piece without an offer changes nothing, and shows a missing right before anything is made in the log.
@@ -85,7 +87,7 @@ impl JobSnapshot {
                 .add_snapshot(&in_job(job, partition), id, wire::add_snapshot::Step::Piece(piece))
                 .await?;
         }
-        Ok(())
+        Ok(may_be_replayed.contains(&Some(true)))
     }
 
     /// Fails, and says why, unless a new job can start from it.

@@ -71,11 +71,13 @@ pub(crate) fn marked_record(log: &ClonedLog, index: u32) -> PlainRecord<'_> {
 impl KafkaLog {
     /// Makes the changelogs of the new job `clone`, and gives it the input positions of a snapshot. It finishes
     /// what an earlier call has begun. Those of Kafka Streams are to get the snapshot's rows, unless it `skips_rows`.
+    /// If the job `has_stores` already, it fails unless an earlier call has begun.
     pub async fn prepare_clone(
         &self,
         clone: &Name,
         parts: &BTreeMap<PartitionId, wire::Snapshot>,
         skips_rows: bool,
+        has_stores: bool,
     ) -> Result<CloneLogs, LogError> {
         let takes_rows = |model: &Topic| !skips_rows && model.format != StoreFormat::Plain;
         let (mut logs, mut is_begun, mut trimmed) = (BTreeMap::new(), false, None);
@@ -104,7 +106,9 @@ impl KafkaLog {
             }
         }
         let is_of_rust = logs.values().any(|log| log.model.format == StoreFormat::Plain);
-        if !is_begun {
+        if has_stores && !is_begun {
+            return Err(invalid(format!("the job {clone} exists: give the clone a new name")));
+        } else if !is_begun {
             trimmed.map_or(Ok(()), Err)?;
             self.check_inputs(clone, is_of_rust, parts).await?;
         }

@@ -47,9 +47,11 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let Args { job, snapshot, clone, from, never_on_rocksdb, output, kafka, nodes } = args;
     let (client, log) = (nodes.client()?, kafka.connect()?.expect("the parser requires --kafka"));
     let source = open(&client, from.as_deref(), &job, &snapshot).await?;
-    source.snapshot().check_clone(&client, &clone).await.map_err(log_work_error)?;
+    let has_stores =
+        source.snapshot().check_clone(&client, &clone).await.map_err(log_work_error)?;
     let spinner = waiting("making the changelogs");
-    let logs = log.prepare_clone(&clone, &source.snapshot().parts, never_on_rocksdb).await;
+    let logs =
+        log.prepare_clone(&clone, &source.snapshot().parts, never_on_rocksdb, has_stores).await;
     let logs = logs.map_err(|error| log_work_error(error.into()))?;
     drop(spinner);
     let copier = Copier::new(&Env::system(), source);

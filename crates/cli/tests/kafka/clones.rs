@@ -155,8 +155,11 @@ pub async fn a_streams_clones_changelog_has_all_its_rows(world: &World) {
         assert_eq!(world.client.snapshots(&cloned).await.unwrap().len(), 1);
         world.succeed(&format!("verify {job}"), "").await;
         world.succeed(&format!("rebuild {cloned}"), "").await;
+        // So it is too if the job was started before the command had finished.
+        world.succeed(&command, "copied 0 files").await;
         assert_eq!(world.stored(&cloned).await, writer.rows);
     }
+    world.exit_with(1, "clone relogged origin logged", "exists").await;
     a_paused_clone_writes_nothing_after_another_has_finished(world, &counts).await;
 }
 
@@ -165,8 +168,11 @@ async fn a_paused_clone_writes_nothing_after_another_has_finished(
     counts: &PartitionId,
 ) {
     let parts = [(counts.clone(), world.client.snapshots(counts).await.unwrap().remove(0))].into();
-    let logs =
-        world.log.prepare_clone(&"relogged.twice".parse().unwrap(), &parts, false).await.unwrap();
+    let logs = world
+        .log
+        .prepare_clone(&"relogged.twice".parse().unwrap(), &parts, false, false)
+        .await
+        .unwrap();
     let late_row =
         || Ok(Row { key: "late".into(), value: [&1i64.to_be_bytes()[..], b"old"].concat().into() });
     let after_a_pause = stream::once(async {
