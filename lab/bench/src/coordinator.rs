@@ -124,6 +124,7 @@ impl<'a> Run<'a> {
             workers: scenario.workers.clone(),
             zones: scenario.zones,
             flush_age: scenario.nodes.preload_flush_age.unwrap_or(scenario.nodes.flush_age),
+            finishes_preload: deployment.finishes_preload,
             scans: deployment.scans,
             nodes: deployment.nodes.clone(),
             logs: deployment.logs.clone(),

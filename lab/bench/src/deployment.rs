@@ -64,6 +64,8 @@ pub struct Existing {
     pub checkers: bool,
     /// Goes on with the job that an earlier run with the same seed has left, and leaves it too.
     pub keeps_job: bool,
+    /// Otherwise a task that has its cards starts from where it is.
+    pub finishes_preload: bool,
     /// Ends with the check of every row.
     pub scans: bool,
 }
@@ -79,6 +81,7 @@ pub(crate) struct Deployment {
     /// How many remote checkers are to connect.
     pub checkers: usize,
     pub keeps_job: bool,
+    pub finishes_preload: bool,
     pub scans: bool,
     pub storage: Option<Control>,
     pub local: Option<Processes>,
@@ -136,6 +139,7 @@ impl Deployment {
                     echoes: text(vec![processes.echo.address()]),
                     checkers: 0,
                     keeps_job: false,
+                    finishes_preload: true,
                     scans: true,
                     storage: Some(cluster.control()),
                     local: Some(processes),
@@ -149,6 +153,7 @@ impl Deployment {
                 echoes,
                 checkers,
                 keeps_job,
+                finishes_preload,
                 scans,
             }) => {
                 let stops = |event: &Event| matches!(event.action, Action::StopStorage { .. });
@@ -166,6 +171,7 @@ impl Deployment {
                     echoes: echoes.clone(),
                     checkers: if *checkers { logs.len() } else { 0 },
                     keeps_job: *keeps_job,
+                    finishes_preload: *finishes_preload,
                     scans: *scans,
                     storage: (!s3.is_empty()).then(|| Control::new(s3.iter().copied())),
                     local: None,

@@ -52,6 +52,8 @@ pub(crate) struct RunConfig {
     pub zones: ZoneCount,
     /// Of the preload.
     pub flush_age: Duration,
+    /// Otherwise a task that has its cards starts from where it is.
+    pub finishes_preload: bool,
     /// The run ends with the check of every row.
     pub scans: bool,
     pub nodes: Vec<String>,

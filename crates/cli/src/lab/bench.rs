@@ -144,6 +144,9 @@ struct ExistingArgs {
     /// Leave the check of every row to a later run
     #[arg(long, requires = "keep_job")]
     no_scan: bool,
+    /// Start each task where an earlier run has left its preload, with less than its whole state
+    #[arg(long, requires = "keep_job")]
+    no_preload: bool,
 }
 
 impl LocalArgs {
@@ -202,7 +205,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         println!("{}", tidemark_bench::node_args(&scenario, &cache_dir).join(" "));
         return Ok(ExitCode::SUCCESS);
     }
-    let ExistingArgs { listen, nodes, logs, s3, echoes, checkers, keep_job, no_scan } =
+    let ExistingArgs { listen, nodes, logs, s3, echoes, checkers, keep_job, no_scan, no_preload } =
         args.existing;
     let launch = match listen {
         Some(listen) => Launch::Existing(Existing {
@@ -214,6 +217,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             checkers,
             keeps_job: keep_job,
             scans: !no_scan,
+            finishes_preload: !no_preload,
         }),
         None => args.local.launch()?,
     };

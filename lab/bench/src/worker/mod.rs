@@ -158,9 +158,9 @@ impl Worker {
         let client = if is_idle { &self.idle_client } else { &self.client };
         let opened = client.open(id, self.log.clone(), &specs).await?;
         self.shared.send(WorkerMessage::Opened(task)).await;
-        let position = opened.position().unwrap_or(0);
+        let mut position = opened.position().unwrap_or(0);
         let state = slot.insert(TidemarkState::new(opened));
-        if position < input.window() {
+        if position < input.window() && (run_config.finishes_preload || position == 0) {
             // Its cards would be in the log twice, which only a new run's checker allows for.
             if !self.preloading.borrow_mut().insert(task) && position == 0 {
                 return Err(Error::Invalid("its preload was cut short".into()));
@@ -171,8 +171,8 @@ impl Worker {
                 self.pace_preload(count).await
             })
             .await?;
+            position = input.window();
         }
-        let position = position.max(input.window());
         if !self.shared.has_started() {
             self.shared.send(WorkerMessage::Ready { task, position }).await;
         }
