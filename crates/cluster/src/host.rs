@@ -77,6 +77,11 @@ pub trait Host: Send + Sync + 'static {
         Room::default()
     }
 
+    /// How many segments it has refused so far, because its flushes or compactions were behind.
+    fn refused_segments(&self) -> u64 {
+        0
+    }
+
     /// Its backlog: how many files it has yet to load, to warm its replicas. A node that drains waits
     /// for as long as that shrinks on its targets.
     fn pending_loads(&self) -> u64;

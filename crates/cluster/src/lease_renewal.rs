@@ -161,6 +161,7 @@ impl Renewer<'_> {
             idle: self.tracker.idle(),
             pending_loads: self.host.pending_loads(),
             throttled,
+            stalls_writes: self.tracker.stalls_writes(env.now(), self.host.refused_segments()),
             warm: if drain_timed_out { self.tracker.moving() } else { self.tracker.warm() },
         }
     }

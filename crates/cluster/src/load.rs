@@ -9,7 +9,7 @@ use tidemark_protocol::TaskId;
 
 use crate::TaskReport;
 use crate::constants::{
-    SLOWEST_WARMING_BYTES_PER_S, TASK_LOAD, THROTTLED_AFTER, THROTTLED_FOR,
+    LOAD_WINDOW, SLOWEST_WARMING_BYTES_PER_S, TASK_LOAD, THROTTLED_AFTER, THROTTLED_FOR,
     TROUBLED_WARMING_TIMEOUT, UNLOADED_GRACE, WARMING_TIMEOUT,
 };
 use crate::placement::{Move, Placement, Slot};
@@ -23,6 +23,9 @@ pub(crate) struct LoadTracker {
     slots: BTreeMap<u32, SlotLoad>,
     last_without_queued_gets: Instant,
     throttled_until: Instant,
+    /// The node's count, once it has been read.
+    refused_segments: Option<u64>,
+    stalls_writes_until: Instant,
 }
 
 /// What is known of one slot.
@@ -108,6 +111,14 @@ impl LoadTracker {
 
     pub fn is_throttled(&self) -> bool {
         self.measured < self.throttled_until
+    }
+
+    /// Whether the node's count of refused segments has risen within the time that loads are averaged over.
+    pub fn stalls_writes(&mut self, now: Instant, refused_segments: u64) -> bool {
+        if self.refused_segments.replace(refused_segments).is_some_and(|it| it < refused_segments) {
+            self.stalls_writes_until = now + LOAD_WINDOW;
+        }
+        now < self.stalls_writes_until
     }
 
     pub fn idle(&self) -> Vec<u32> {

@@ -7,6 +7,7 @@ mod world;
 use std::time::Duration;
 
 use futures::FutureExt;
+use tidemark_protocol::TaskId;
 use tidemark_protocol::wire::Trouble;
 use tidemark_storage::Uploads;
 use world::{Ailments, Faults, World};
@@ -403,6 +404,27 @@ async fn a_node_whose_uploads_fail_loses_its_tasks_only_once_those_of_others_hav
     (1..3).for_each(|node| world.ail(node, uploading(0, 2)));
     assert_loses_its_tasks(&mut world, 0, 4, Trouble::UploadsFail).await;
     assert_comes_back(&mut world).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_writers_are_stalled_is_not_given_more_for_the_little_that_they_get_done() {
+    let mut world = World::new(1);
+    world.slots = 30;
+    world.start(3);
+    world.run(10).await;
+    let (member, stalled) = (world.nodes[0].member.clone(), world.nodes[0].address.clone());
+    let is_there = |task| member.route(&TaskId::new("job", task).unwrap()).primary == stalled;
+    let tasks_there = || (0..30).filter(|&task| is_there(task)).count();
+    let rates = Vec::from_iter((0..30).map(|task| if is_there(task) { 100 } else { 1000 }));
+    for refused_segments in 0..300 {
+        world.ail(0, Ailments { refused_segments, ..Ailments::default() });
+        world.run_unchecked(&rates).await;
+    }
+    assert_eq!(tasks_there(), 10);
+    for _ in 0..120 {
+        world.run_unchecked(&rates).await;
+    }
+    assert!(tasks_there() > 10);
 }
 
 #[tokio::test(start_paused = true)]

@@ -78,6 +78,10 @@ impl Host for TestHost {
         *self.reports.1.lock()
     }
 
+    fn refused_segments(&self) -> u64 {
+        self.network.ailments(&self.address).refused_segments
+    }
+
     fn uploads(&self) -> Uploads {
         self.network.ailments(&self.address).uploads
     }
