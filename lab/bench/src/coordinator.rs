@@ -112,7 +112,8 @@ impl<'a> Run<'a> {
         };
         let (client, log) = (Client::new(config), LogClient::new(&deployment.logs));
         let sampler = Sampler::new(client.clone());
-        await_nodes(deployment, &sampler).await?;
+        let is_new = log.position(&TaskId::new(&job, 0)?).await?.is_none();
+        await_nodes(deployment, &sampler, is_new).await?;
         let Connections { workers, checkers } =
             Connections::accept(deployment, scenario.workers.count, deployment.checkers).await?;
         let run_config = RunConfig {
@@ -399,13 +400,15 @@ impl<'a> Run<'a> {
     }
 }
 
-/// Waits until every node knows of all and has its slots, so that tasks are spread from the start.
-async fn await_nodes(deployment: &Deployment, sampler: &Sampler) -> Result<()> {
+/// Waits until every node knows of all. For a job that `is_new` each must have its slots too, so that
+/// tasks are spread from the start. The moves of a loaded one may take many minutes.
+async fn await_nodes(deployment: &Deployment, sampler: &Sampler, is_new: bool) -> Result<()> {
     let began = Instant::now();
     loop {
         let statuses = sampler.statuses(deployment).await;
         let joined = statuses.iter().flatten().filter(|node| node.members.len() >= statuses.len());
-        let placed = joined.filter(|node| node.metrics.get("awaiting_slots") != Some(&1));
+        let placed =
+            joined.filter(|node| !is_new || node.metrics.get("awaiting_slots") != Some(&1));
         if placed.count() == statuses.len() {
             return Ok(());
         }
