@@ -1,6 +1,6 @@
 # How many files should the disk cache have?
 
-**Decision.** 32 large sparse files, the *slabs*, in which each SST has one extent. Freed extents are overwritten. That saves a node 2 µs a payment on tmpfs and 2.3 on a disk.
+**Decision.** 32 large sparse files, the *slabs*, in which each SST has one extent. Freed extents are overwritten. That saves a node about 2 µs a payment, on tmpfs and on a disk.
 A read never opens a file, so the cache of descriptors is gone.
 
 ## The problem
