@@ -73,6 +73,22 @@ A store that was opened empty pays 5% for the one tree of ranges that lets it an
 
 A batch that is not full is sent after 20 ms, and not after Flink's second.
 
+## SQL
+
+A million events, 256 MiB of memory, 8 shards, one run each at a load of about 90. The state about fits the memory. All outputs equal RocksDB's. Events for each core, against RocksDB's:
+
+| | join | outer join | aggregate | distinct | top three | last bid | tumble | session | interval join |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| async where SQL has it | 0.62 | 0.94 | 0.97 | 0.92 | 1.22 | 1.19 | 0.89 | 1.61 | 4.12 |
+| sync | 1.00 | 1.27 | 0.93 | 1.02 | 1.34 | 1.11 | 1.12 | 1.74 | 4.55 |
+
+The join ran first, and paid for the compiler.
+
+## The smallest node is too small
+
+With 256 MiB in all, the node gets 128, of which its trees have only 20. That carries 1 GiB of state in 8 shards. It does not carry 2 GiB, where compactions fall behind and a checkpoint took 20 s,
+nor 128 shards, where one took over 45 s. So **state of eight times the memory is a miss at that size,** and the example's defaults are now 1 GiB and two shards a slot.
+
 ## What went wrong
 
 - **Some rescales took 33 s.** Flink ignores an interrupt while it waits for records in flight, and interrupts again after 30 s. A read that the cancel had failed was only reported to Flink, so the

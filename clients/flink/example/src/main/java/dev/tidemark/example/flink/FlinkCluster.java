@@ -15,6 +15,7 @@ import java.util.Map;
 import org.apache.flink.client.program.rest.RestClusterClient;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.configuration.DeploymentOptions;
+import org.apache.flink.configuration.PipelineOptions;
 import org.apache.flink.configuration.RestOptions;
 
 /** Object storage, Tidemark's nodes, ZooKeeper, a JobManager and TaskManagers, all on loopback. */
@@ -36,6 +37,13 @@ final class FlinkCluster extends ProcessGroup {
       int memoryMib,
       int peersMemoryMib,
       Duration heartbeatTimeout) {
+    /** A job's settings for two shards a slot. The smallest node has too little memory for 128. */
+    Configuration fewShards() {
+      var config = new Configuration().set(PipelineOptions.MAX_PARALLELISM, 32 * slots);
+      config.setString("tidemark.shards", String.valueOf(2 * slots));
+      return config;
+    }
+
     /** Starts fast and notices failures soon. */
     static Plan small() {
       return new Plan(

@@ -14,12 +14,13 @@ public final class Main {
       Each command starts a Flink cluster, Tidemark's nodes and object storage on this machine.
       A BACKEND is rocksdb, forst, tidemark or tidemark-sync. A SETTING is any of a Flink job's.
 
-      run [--on BACKEND,...] [--runs 1] [--seconds 60] [--state-mib 2048] [--memory-mib 256]
+      run [--on BACKEND,...] [--runs 1] [--seconds 60] [--state-mib 1024] [--memory-mib 256]
           [--parallelism 2] [--seed 1] [--dir DIR] [SETTING=VALUE...]
           Runs the payments job at full speed, on Tidemark unless told otherwise, and checks every
           read. It prints the rate, the checkpoints' times, and how long a rescale takes.
       compare [the same options]
-          The same on each backend in turn, three times.
+          The same on each backend in turn, three times. From 2048 MiB of state on, the memory is
+          an eighth of it.
       sql [--on BACKEND,...] [--queries QUERY,...] [--events 2000000] [--memory-mib 512]
           [--dir DIR] [SETTING=VALUE...]
           Runs stateful SQL queries on each backend, and compares their results and speed.

@@ -17,7 +17,6 @@ import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.function.ToDoubleFunction;
 import org.apache.flink.configuration.CheckpointingOptions;
-import org.apache.flink.configuration.Configuration;
 
 /** Runs the payments job at full speed on each backend in turn, each time on a new cluster. */
 final class PaymentsBenchmark {
@@ -92,14 +91,14 @@ final class PaymentsBenchmark {
   }
 
   private static Result run(Backend backend, Options options, int seed) throws Exception {
-    int stateMib = options.number("state-mib", 2048);
+    int stateMib = options.number("state-mib", 1024);
     int memoryMib = options.number("memory-mib", Math.max(256, stateMib / 8));
     int parallelism = options.number("parallelism", 2);
     var plan = FlinkCluster.Plan.timed(2 * parallelism, backend.needsNodes(), memoryMib, stateMib);
     try (var cluster = new FlinkCluster(ProcessGroup.folder(options), plan)) {
       var source = new PaymentSource(Workload.ofSize(seed, (long) stateMib << 20), 0, false);
       // At full speed the job is always backed up, and an aligned barrier would time the queues.
-      var unaligned = new Configuration().set(CheckpointingOptions.ENABLE_UNALIGNED, true);
+      var unaligned = plan.fewShards().set(CheckpointingOptions.ENABLE_UNALIGNED, true);
       var settings = FlinkJob.settings(unaligned, options, parallelism, Duration.ofSeconds(10));
       var job =
           FlinkJob.submit(

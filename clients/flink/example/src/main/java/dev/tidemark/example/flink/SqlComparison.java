@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.flink.configuration.Configuration;
 
 /** Runs each SQL query on each backend, and fails unless all give the result of the first. */
 final class SqlComparison {
@@ -78,7 +77,7 @@ final class SqlComparison {
             .toList();
     var before = FlinkCluster.cpu(processes);
     var settings =
-        FlinkJob.settings(new Configuration(), options, PARALLELISM, Duration.ofSeconds(10));
+        FlinkJob.settings(cluster.plan.fewShards(), options, PARALLELISM, Duration.ofSeconds(10));
     var result =
         FlinkJob.submit(
                 cluster,
