@@ -17,7 +17,7 @@ A node with 4 TB also needed half a million descriptors.
 | Where do an SST's chunks go? | One extent as long as the SST, with holes for what is not cached. | A slot for each chunk. That needs a table, reads that span two slots, and thousands of writes for one SST once the slots are scattered. Addresses cost nothing, and the file system already maps them. |
 | When is a freed extent given back? | After 30 s, beyond an eighth of what is cached, or when `--cache-size` needs the room. | At once, which keeps the cost of allocating. Or never, which keeps deleted rows on the disk. |
 | How does a restart find the SSTs? | A catalog of fixed records, overwritten in place and never synced. Holes show which chunks are there. | A log, which has to be compacted. Or an empty file for each SST, which keeps the cost of creating one. |
-| What of release 0.1's files? | They stay open and in use until they are evicted. | Deleting them would make each node of a rolling upgrade cold, and copying them would delay its start. |
+| What of release 0.1's files? | They stay open and in use until they are evicted, up to a quarter of the limit on open files. With a limit of 20,000, nodes kept 5,000 of 12,000. | Deleting them would make each node of a rolling upgrade cold, and copying them would delay its start. |
 
 After a power cut the catalog may name bytes that are another SST's. Each block's checksum depends on its SST and its position, so that is a miss.
 A read that overlaps the removal of its SST is a miss too, and counts as no corruption.
