@@ -125,11 +125,16 @@ impl MemoryLedger {
         self.promised_bytes.fetch_add(change_bytes, Relaxed);
     }
 
+    /// What was entered, and may not be allocated yet.
+    pub fn promised_bytes(&self) -> i64 {
+        self.promised_bytes.load(Relaxed).max(0)
+    }
+
     /// Sets what is in use to the promises and the bytes that `measure` finds. Entries made meanwhile
     /// still count. One caller at a time.
     pub fn reconcile(&self, measure: impl FnOnce() -> u64) {
         let before_bytes = self.free_bytes();
-        let used_bytes = self.promised_bytes.load(Relaxed).max(0) + measure() as i64;
+        let used_bytes = self.promised_bytes() + measure() as i64;
         self.free_bytes.fetch_add(self.limit_bytes - used_bytes - before_bytes, Relaxed);
     }
 }

@@ -26,9 +26,9 @@ const UNFLUSHED_EIGHTHS_WITH_DISK: (u64, u64) = (2, 4);
 /// Whatever else the process holds, the budget keeps this part of its size, so that work goes on.
 const MIN_BUDGET_PART: u64 = 8;
 /// Past the first share of the budget, standbys lose their filters and indexes; past the second,
-/// any tree may. Lower than with a disk cache, since an evicted row costs a GET just as a missing
-/// filter does.
-const INDEX_FILTER_SHARES: [f64; 2] = [0.4, 0.5];
+/// any tree may. The first is lower than with a disk cache, since an evicted row costs a GET. The second
+/// is not: without its filter, a file costs a GET for every absent key.
+const INDEX_FILTER_SHARES: [f64; 2] = [0.4, 0.75];
 /// The same beside a disk cache.
 const INDEX_FILTER_SHARES_WITH_DISK: [f64; 2] = [0.5, 0.75];
 /// The block cache is resized in steps of 1/32 of the budget, and never shrinks below one.
@@ -358,8 +358,10 @@ impl MemoryBudget {
     fn dear_row_bytes(&self) -> u64 {
         let probation_bytes = self.budget_bytes / DEAR_PROBATION_PART;
         let dear_bytes = self.used_bytes(Purpose::ProtectedRows) + probation_bytes;
-        // Work that cannot wait may have overdrawn the ledger.
-        let most_bytes = self.row_bytes().saturating_add_signed(self.ledger.free_bytes());
+        // Work that cannot wait may have overdrawn the ledger. Only what it has allocated counts: jobs that
+        // wait for GETs hold their grants for long, and never all fill them at once.
+        let unallocated_bytes = self.ledger.free_bytes() + self.ledger.promised_bytes();
+        let most_bytes = self.row_bytes().saturating_add_signed(unallocated_bytes);
         if self.has_disk { 0 } else { dear_bytes.min(most_bytes) }
     }
 
@@ -540,3 +542,6 @@ impl Drop for Grant {
         self.charge.memory.room_changed.notify_waiters();
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -86,6 +86,16 @@ async fn a_primary_without_room_for_its_filters_says_so_and_reads_blocks_instead
 }
 
 #[tokio::test(start_paused = true)]
+async fn without_a_disk_a_primary_keeps_filters_that_take_over_half_of_its_memory() {
+    let world = World::new(1);
+    let _old = primaries::<1>(&world).await;
+    let node = world.node(&config(METADATA_BYTES * 8 / 5), None);
+    let held = node.tree_of(0).claim(&|| true).await.unwrap();
+    world.settle().await;
+    assert!(blocks_in_vain(&node, &held.view().unwrap()).await <= 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_full_disk_keeps_the_primaries_and_the_standby_that_is_read() {
     let world = World::new(1);
     let [cool, hot, _third] = primaries(&world).await;
