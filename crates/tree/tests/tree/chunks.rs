@@ -80,7 +80,8 @@ async fn misses_fetch_only_their_chunks_and_those_serve_after_a_restart() {
 #[tokio::test(start_paused = true)]
 async fn hot_rows_stay_on_the_disks_of_the_primary_and_its_standby_through_compactions() {
     let world = World::new(1);
-    let (primary, writer) = warm_primary(&world, &Disk::new(DISK_BYTES)).await;
+    // The files grow to twice their size, and each young run has a hot chunk for each hot range.
+    let (primary, writer) = warm_primary(&world, &Disk::new(2 * DISK_BYTES)).await;
     let (standby, mut reporter) = (node(&world, &Disk::new(DISK_BYTES)), writer.heat_reporter());
     let first_file = writer.view().unwrap().files().next().unwrap().to_owned();
     let follow = async {
@@ -96,7 +97,7 @@ async fn hot_rows_stay_on_the_disks_of_the_primary_and_its_standby_through_compa
             world.env.sleep(Duration::from_secs(1)).await;
             // They are in the new files now.
             for round in [1, 2, 3] {
-                read_hot_rows(&primary, round).await;
+                assert_eq!(read_hot_rows(&primary, round).await, 0, "after flush {first}");
             }
         }
         world.settle().await;
