@@ -27,6 +27,7 @@ git -C ../tiering apply "$PWD/journal/alternatives/tiering.patch"
 | [one-cache-file](one-cache-file.patch) | `4fff414a` | Three switches: the disk cache in one large file (`X_ONE`), huge pages for good (`X_NOPURGE`), and no block cache (`X_NOBLOCKS`). Only for measuring. | [One file saves 2 to 4 µs a payment, but is unfinished](../lookup-misses.md#not-kept). |
 | [reads-in-place](reads-in-place.patch) | `8b4f1ecc` | Has a serving thread wait up to 1 ms for a message's disk reads, with no task or timer for each. | [It saved under half a microsecond a payment](../reads-in-place.md#what-it-gained). |
 | [node-beat](node-beat.patch) | `0d54ab9b` | Has a busy serving thread look at its sockets once a millisecond, if the binary's name ends in `-b1000`. | [It saved nothing](../packed-reads.md#not-kept-a-beat-in-the-node). |
+| [whole-trees](whole-trees.patch) | `f5cd79e3` | Has a node without a disk evict the hot rows of few trees, and not the oldest of all. | [The longest wait stayed](../cold-cache-memory.md#not-kept-evicting-whole-trees). |
 | [inline-key](inline-key.patch) | `d1daa74e` | Clones the short keys of a task's cache as whole words. | [It gained nothing](../deferred-indexing.md). |
 
 ## Programs
