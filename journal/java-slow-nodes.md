@@ -34,6 +34,8 @@ With no fault, all 6,681 reads of one run went to the primary.
 ## Where Java differs from Rust
 
 - **A read that waits is looked at every 5 ms,** on the ticks that it has anyway. So a trial of a primary that is still slow is hedged early.
+- **Eight refusals in a row do not count against the standby.** One refused trial used to send reads back to a slow primary for seconds, though a standby is often behind just after a flush.
+  With 5 refusals in 200, only 2,791 of 6,000 modelled reads went to it. Now over 5,970 do.
 - **The route after a new placement is asked for through the relay.** The Java sender waits for that answer, so a direct request would add 2 s to every segment.
 
 ## Options

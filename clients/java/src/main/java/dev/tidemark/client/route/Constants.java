@@ -58,6 +58,9 @@ public final class Constants {
    */
   static final int DROPPED_READ_FACTOR = 4;
 
+  /** This many failures in a row do not count against a standby: it may be behind for a moment. */
+  static final int MAX_EXCUSED_FAILURES = 8;
+
   /** The average of the node that reads have left halves in this time. */
   static final long READ_TIME_HALF_LIFE_NANOS = TimeUnit.SECONDS.toNanos(8);
 

@@ -1,6 +1,7 @@
 package dev.tidemark.client.route;
 
 import static dev.tidemark.client.route.Constants.DROPPED_READ_FACTOR;
+import static dev.tidemark.client.route.Constants.MAX_EXCUSED_FAILURES;
 import static dev.tidemark.client.route.Constants.MAX_LEFT_PRIMARY_FACTOR;
 import static dev.tidemark.client.route.Constants.READ_TIME_HALF_LIFE_NANOS;
 import static dev.tidemark.client.route.Constants.READ_TIME_SAMPLES;
@@ -8,7 +9,8 @@ import static dev.tidemark.client.route.Constants.SLOWER_PRIMARY_FACTOR;
 
 /**
  * Whether a task reads from its standby, since the primary is much slower. It does no I/O, and all
- * its times are in nanoseconds. The Rust client's {@code read_times.rs} has the same rule.
+ * its times are in nanoseconds. The Rust client's {@code read_times.rs} has the same rule, but
+ * excuses no failure.
  *
  * <p>Each node has a moving average of its reads' times, which fades once reads have left it. So
  * the node that was left is tried again sooner or later. The first read after a change counts in
@@ -38,6 +40,9 @@ public final class ReadTimes {
   private final Average primary = new Average();
   private final Average standby = new Average();
   private Side chosen = Side.PRIMARY;
+
+  /** Of the standby, since its last answer. */
+  private int excusedFailures;
 
   /** A primary whose reads take less than {@code slow} is never left. */
   ReadTimes(long now, long slow, boolean prefersStandby) {
@@ -74,7 +79,13 @@ public final class ReadTimes {
   synchronized void note(long now, Side asked, long took, End end) {
     var side = swap(asked);
     double counted = took;
-    if (side == Side.STANDBY && end == End.FAILED) {
+    if (side == Side.STANDBY && end == End.ANSWERED) {
+      excusedFailures = 0;
+    } else if (side == Side.STANDBY && end == End.FAILED) {
+      if (excusedFailures < MAX_EXCUSED_FAILURES) {
+        excusedFailures++;
+        return;
+      }
       // The read then goes to the primary after all.
       counted += primary.at(now);
     } else if (side == Side.PRIMARY && end == End.DROPPED) {

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.route.ReadTimes.End;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,6 +81,14 @@ class ReadTimesTest {
   void aStandbyThatIsAboutAsSlowOrRefusesGetsFewReads(int standbyMs) {
     int reads = standbyReads(read -> 20, read -> standbyMs);
     assertTrue(reads < 30, "" + reads);
+  }
+
+  /** As when it is behind for a moment after each flush. */
+  @Test
+  void aStandbyThatRefusesAFewReadsKeepsTheOthers() {
+    var asked = new AtomicInteger();
+    int reads = standbyReads(read -> 200, read -> asked.getAndIncrement() % 200 < 5 ? REFUSES : 1);
+    assertTrue(reads > 5970, "" + reads);
   }
 
   /** As when it is starved of CPU. The failure detector has each such read hedged after 12 ms. */
