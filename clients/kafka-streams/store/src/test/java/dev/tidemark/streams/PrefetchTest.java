@@ -218,7 +218,10 @@ class PrefetchTest {
           events.put(record.key(), "event", 0);
           context().forward(record);
         } else {
-          context().forward(record.withValue("was " + events.fetch(record.key(), time--)));
+          // A range, since the owner's filter may answer a get of an absent window.
+          try (var found = events.fetch(record.key(), time, time--)) {
+            context().forward(record.withValue("was " + (found.hasNext() ? found.next() : null)));
+          }
         }
       }
     }
