@@ -108,6 +108,8 @@ either what was chosen or a target that was missed.
 | [kafka-payments](kafka-payments.md) | Why did the main job run at a third of RocksDB's rate on Kafka Streams? | Prefetch took 1,024 rows where the job reads 10. It now learns how deep reads go. |
 | [kafka-expiry](kafka-expiry.md) | How are rows found by their times, to emit windows or to expire keys? | By a bounded index that a scan refills, and by a sweep that deletes through the changelog. |
 | [kafka-time-index](kafka-time-index.md) | How does a task that emits on close move in seconds? | Each record gets a second, empty row in the same segment, whose key begins with its time. |
+| [kafka-poll-ahead](kafka-poll-ahead.md) | Why did a stream thread still wait for its prefetches? | Streams began each poll at once. Tasks now stay one poll behind. Also: 30 minutes of payments, and operators with equal memory. |
+| [java-reader](java-reader.md) | How does another Java service read a Streams job's stores? | Through the nodes alone, with the job's serdes and its number of partitions. |
 | [kafka-versions](kafka-versions.md) | How does one jar hook into Kafka 3.9 to 4.4, both group protocols, Spring and the test driver? | It is compiled against the newest, and stands in for each hook that is missing. |
 | [streams-packages](streams-packages.md) | How does the Streams client get rooms, when a job names its classes? | Those stay on top. A thread's features are listeners, and the feeder has four parts. |
 | [weaker-modes-are-chosen](weaker-modes-are-chosen.md) | What does a Streams job get when Kafka leaves no evidence to guess from? | A stop at its start, until it chooses a guarantee and names the stores that it may lose. |

@@ -53,3 +53,11 @@ Four tasks move to a new JVM. The time is from their assignment until 1,000 even
 | `sessions-on-close`, 100 | 6.4, 6.2 | 3.7, 4.0 | 154, 145 | 19, 23 |
 | `sessions-on-close`, 1,000 | 13.0, 11.9 | 5.2, 4.4 | 1,320, 1,295 | 34, 17 |
 | `sliding-on-close`, 100 | 8.3, 8.5 | 7.1, 4.6 | 171, 150 | 48, 22 |
+
+**An emission's lookups** were two thirds of its time. They drained at each page of the index, with four requests under way. They now go on across pages, with up to 16 small requests.
+`windows-on-close` then did 8,200 events a second against 7,200, in one run of both builds at once, at a load of 80 to 150. What the entries cost a job that never moves was not timed.
+
+## Checked against 0.1.0
+
+By hand, the three jobs that emit on close each ran on six instances in turn: 0.1.0, this build, 0.1.0 again, and this build three times.
+Their 6,688, 2,974 and 10,932 results equalled those of RocksDB with the same restarts, in the same order.
