@@ -73,6 +73,16 @@ A store that was opened empty pays 5% for the one tree of ranges that lets it an
 
 A batch that is not full is sent after 20 ms, and not after Flink's second.
 
+## Against the peers, after those changes
+
+`scripts/flink-example run --seconds 30`: 1 GiB of state and 256 MiB of memory, one run each. The first two ran at the same time, at a load of about 100, and ForSt afterwards, at about 50.
+
+| | payments a second | for each core | checkpoint: median, slowest | rescale: first payment, 90% of the rate |
+| --- | --- | --- | --- | --- |
+| Tidemark, async | 37,700 | 17,800 | 0.9 s, 1.0 s | 2.5 s, 3.8 s |
+| RocksDB | 12,000 | 8,200 | 2.4 s, 3.5 s | 3.5 s, 3.5 s |
+| ForSt | 16,100 | 5,300 | 15.2 s, 15.6 s | 41.4 s, 44.4 s |
+
 ## SQL
 
 A million events, 256 MiB of memory, 8 shards, one run each at a load of about 90. The state about fits the memory. All outputs equal RocksDB's. Events for each core, against RocksDB's:
@@ -92,6 +102,6 @@ nor 128 shards, where one took over 45 s. So **state of eight times the memory i
 ## What went wrong
 
 - **Some rescales took 33 s.** Flink ignores an interrupt while it waits for records in flight, and interrupts again after 30 s. A read that the cancel had failed was only reported to Flink, so the
-  task went on waiting. It is now thrown too, and ten rescales in a row reached their next checkpoint in 1.5 to 3.5 s. ForSt's 33.7 s may be the same wait, and not its restore, so the example now has Flink interrupt every 200 ms.
+  task went on waiting. It is now thrown too, and ten rescales in a row reached their next checkpoint in 1.5 to 3.5 s. ForSt's 33.7 s may be the same wait, and not its restore, so the example now has Flink interrupt every 200 ms. It got no faster.
 - **A task that was cancelled while it opened also took 30 s.** The cancel closed the client under its opens, which retried until their timeout. Opens now hold the client.
 - **ForSt could not run the job at first.** It cannot read back what `asyncPutAll` has written. The job now puts each entry.
