@@ -34,6 +34,25 @@ this overstates its cost under load. But a whole payment takes 42 µs, with 1.3 
 
 So where the primaries' files just fill the disk, standbys have only their hot sets of rows, as before.
 
+## Measured
+
+`tidemark bench shapes --workload hot-blocks --disk-share X --warm-up 40 --seconds 60` has two nodes, each with a replica of everything. It reads 4,800 rows a second and writes
+40,000, and compactions write 7 to 12 MB a second. These are single runs of release builds, on a machine with a load of 50 to 150. The new ones have [slabs](slabs.md). No answer was wrong.
+
+| disk over files | scale | where | share of the rate | GETs for a read | read p99, ms | control's p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.25, with whole files as before | 1 | tmpfs | 0.975 | 0.27 | **8,290** | 10.9 |
+| 0.51 | 0.5 | tmpfs | 1.00 | 0.0000 | 7.0 | 3.6 |
+| 0.22 | 0.5 | tmpfs | 1.00 | 0.0000 | 7.2 | 3.9 |
+| 0.25, in a debug build without slabs | 1 | tmpfs | 1.00 | 0.0000 | **10.2** | 4.8 |
+| 0.11 | 0.5 | tmpfs | 1.00 | 0.034 | **221** | 4.4 |
+| 0.26 | 1 | ext4 | 1.00 | 0.0001 | **32** | 3.8 |
+| 0.24 | 0.5 | ext4 | 1.00 | 0.0005 | **45** | 2.2 |
+| 1.39, beside the last | 0.5 | ext4 | 1.00 | 0.0000 | **30** | 3.9 |
+
+At scale 0.5 the rate was kept by `--rate 4800`. A tenth is too little: each run of a tree has a hot chunk for each hot range, which comes to over a fifth of the files.
+Builds were using the same ext4 disk, so **what eviction costs reads on a quiet disk is not known.** Nor was `peak` timed with and without chunks.
+
 ## What failed
 
 **Heat by rows.** At first a new block was hot if a third of its rows came from hot chunks, and a flush was cold. On a quarter of the files, 1.3% of reads missed, and

@@ -40,6 +40,9 @@ One run each, with the freeze moved to 50 s and without the final check, on a ma
 
 These are single seconds, sampled every five. So neither change shortened the longest wait at this scale, and neither was measured by itself.
 
+`cold-cache-with-room`, shortened alike and at 30,000 payments a second, had a worst p99 of 0.34 s after the kill and 2.9 s in the freeze, and held its rate again within 13 s of that.
+Its p99 was 20 ms or more in most seconds, with no fault too, so that machine could not show a recovery to 10 ms.
+
 **At full scale** the fixed costs matter less. One run had both changes, on 32 cores of a slow host. In the freeze p99 reached 11.7 s, and it was 0.34 s just after the node's return.
 But the job needed 155 s to catch up with its own cold start, and p99 reached 101 s meanwhile, so the kill could not be judged. The run ended at second 190 of 280 with no message, perhaps for lack of memory.
 
