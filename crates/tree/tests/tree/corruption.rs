@@ -8,7 +8,7 @@ use tidemark_protocol::{Generation, Incarnation, PartitionId, Settings, Timestam
 use tidemark_storage::Bucket;
 use tidemark_tree::{Config, Error, PartitionMeta, Writer};
 
-use crate::world::{Disk, MANIFEST, World, all_rows, head, key, put, records, value};
+use crate::world::{Disk, LATENCY, MANIFEST, World, all_rows, head, key, put, records, value};
 
 fn names<T>(result: &Result<T, Error>, path: &str) -> bool {
     matches!(result, Err(Error::Corrupt { object, .. }) if object == path)
@@ -114,6 +114,29 @@ async fn a_file_that_a_compaction_replaced_is_outdated_and_not_corrupt() {
     world.settle().await;
     assert_eq!(old.get(&key(3)).await, Err(Error::Outdated));
     assert_eq!(all_rows(&reader.tree.view().unwrap()).await.unwrap().len(), 14);
+}
+
+/// Expected to fail: see docs/known-issues.md. The read misses the file, and then finds a manifest that names it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a sound file is called corrupt")]
+async fn a_file_that_is_put_back_with_its_manifest_during_a_read_is_not_corrupt() {
+    let (world, path) = one_file(6).await;
+    let (file, manifest) = (world.read(&path).await, world.read(MANIFEST).await);
+    let reader = world.node(&Config::default(), None);
+    let old = reader.refresh().await;
+    let writer = world.node(&Config::default(), None).claim().await;
+    for number in (0..9).cycle().take(27) {
+        put(&writer, number..number + 6).await.unwrap();
+    }
+    world.settle().await;
+    let put_back = async {
+        world.env.sleep(LATENCY * 3 / 2).await;
+        world.write(&path, file).await;
+        world.write(MANIFEST, manifest).await;
+    };
+    let (verified, ()) = tokio::join!(biased; old.verify(), put_back);
+    assert!(old.verify().await.is_ok());
+    assert!(!names(&verified, &path), "a sound file is called corrupt");
 }
 
 #[tokio::test(start_paused = true)]
