@@ -29,6 +29,7 @@ import org.apache.flink.util.ExceptionUtils;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CheckpointTest {
@@ -238,15 +239,19 @@ class CheckpointTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aStopBeforeAnyCheckpointReleasesOlderOnesUnlessTheRestoreWasByHand(boolean isByHand)
-      throws Exception {
+  @CsvSource({
+    "false,/other/chk-20",
+    "false,/savepoint-0a-1b/",
+    "true,/job/chk-2/_metadata",
+    "true,/renamed"
+  })
+  void aStopBeforeAnyCheckpointReleasesOlderOnesUnlessTheRestoreWasByHand(
+      boolean isByHand, String path) throws Exception {
     sample.write(1);
     var older = job.checkpoint(subtask, 1);
     sample.write(2);
     var restored = job.checkpoint(subtask, 2);
-    job.config.set(
-        StateRecoveryOptions.SAVEPOINT_PATH, isByHand ? "/job/chk-2/_metadata" : "/other/chk-20");
+    job.config.set(StateRecoveryOptions.SAVEPOINT_PATH, path);
     var successor = job.sync(restored);
     var savepoint = snapshot(successor, 3, NATIVE);
     successor.notifyCheckpointComplete(3);

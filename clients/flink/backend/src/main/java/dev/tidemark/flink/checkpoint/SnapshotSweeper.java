@@ -144,7 +144,7 @@ public final class SnapshotSweeper {
   void onStop(long savepoint) {
     // Only its first checkpoint shows whether a job has claimed the one that it was started from.
     long after =
-        first < 0 && settings.startsFrom(restored) ? restored : Math.min(ownedAfter, restored);
+        first < 0 && settings.mayStartFrom(restored) ? restored : Math.min(ownedAfter, restored);
     long before = first < 0 ? savepoint : first;
     if (after < (first < 0 ? savepoint - 1 : sweptAfter)) {
       sweep(id -> isBetween(id, after, before) && !restoredIds.contains(id))

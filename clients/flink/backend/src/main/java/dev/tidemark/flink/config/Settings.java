@@ -51,9 +51,10 @@ public final class Settings implements Serializable {
             });
   }
 
-  /** Whether the job was started by hand from a checkpoint with this number. */
-  public boolean startsFrom(long checkpoint) {
-    return savepointPath != null && savepointPath.matches(".*chk-" + checkpoint + "(/.*)?");
+  /** Whether the job may have been started by hand from that checkpoint. Users rename folders. */
+  public boolean mayStartFrom(long checkpoint) {
+    String other = ".*/(savepoint-\\p{XDigit}+-\\p{XDigit}+|chk-(?!%d\\b)\\d+)(/|/_metadata)?";
+    return savepointPath != null && !savepointPath.matches(other.formatted(checkpoint));
   }
 
   public <T> T get(ConfigOption<T> option) {
