@@ -3,12 +3,14 @@
 //! While they fail, the node neither renews its lease nor times the silence of others. So to lose
 //! one stripe is to lose all storage, whether for one node or for all. Safety does not depend on this.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, ready};
 use futures::{StreamExt, stream};
 use tidemark_env::Env;
+use tokio::sync::watch;
 
 use crate::cluster_state::Shared;
 use crate::constants::{
@@ -28,16 +30,34 @@ pub(crate) async fn run(shared: &Shared) {
     if storage.stripe_count() == 1 {
         return std::future::pending().await;
     }
-    let write = |stripe| async move {
+    let newest_round = &AtomicU64::new(0);
+    // Only the newest round tries again, for the older ones too. Otherwise a stripe that is overloaded
+    // would get eight times as many heartbeats, each on a new connection.
+    let write = |stripe, round| async move {
+        if newest_round.load(Relaxed) > round {
+            std::future::pending::<()>().await;
+        }
         storage.put(&storage.path_in_stripe(&any_name(env), stripe), Bytes::new()).await
     };
     let timeout = || shortest_lease(shared).max(config.lease.min(MIN_HEARTBEAT_TIMEOUT));
-    let until_written = |stripe| retry_until_available(env, timeout(), move || write(stripe));
+    let written_rounds =
+        &Vec::from_iter((0..storage.stripe_count()).map(|_| watch::Sender::new(0)));
+    let until_written = |stripe: usize, round| async move {
+        let mut written = written_rounds[stripe].subscribe();
+        tokio::select! {
+            biased;
+            _ = written.wait_for(|&written| written >= round) => {}
+            _ = retry_until_available(env, timeout(), move || write(stripe, round)) => {
+                written_rounds[stripe].send_replace(round);
+            }
+        }
+    };
     // Rounds overlap. One at a time, each slow one would be late for a moment, and hide a death.
     let ticks = stream::once(ready(()))
         .chain(stream::repeat(()).then(|()| env.sleep(shortest_lease(shared) / 4)));
     let round = |()| async {
-        let writes = join_all((0..storage.stripe_count()).map(until_written));
+        let round = newest_round.fetch_add(1, Relaxed) + 1;
+        let writes = join_all((0..storage.stripe_count()).map(|it| until_written(it, round)));
         shared.timed(|review| &mut review.heartbeats, writes).await;
         let was_late = is_late(shared);
         state.write().last_heartbeat = Some(env.now());

@@ -184,3 +184,17 @@ async fn a_node_loses_its_tasks_for_failing_uploads_only_if_more_than_one_bucket
     world.run(6).await;
     assert_eq!(world.primaries()[0], 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_bucket_that_stops_answering_gets_under_five_times_as_many_writes() {
+    let (mut world, links) = striped(1, 3).await;
+    let mut writes_with = async |faults| {
+        set_faults(&links, 1, faults);
+        links[0][1].store.lock().requests.clear();
+        world.run(30).await;
+        links[0][1].store.lock().requests["PUT"]
+    };
+    let usual = writes_with(Faults::default()).await;
+    let unanswered = writes_with(Faults { cut: true, ..Faults::default() }).await;
+    assert!(unanswered < 5 * usual, "{unanswered} against {usual}");
+}
