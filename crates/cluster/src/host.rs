@@ -77,6 +77,11 @@ pub trait Host: Send + Sync + 'static {
         Room::default()
     }
 
+    /// Whether it is still downloading the files of tasks that it serves.
+    fn is_filling_for_reads(&self) -> bool {
+        false
+    }
+
     /// How many segments it has refused so far, because its flushes or compactions were behind.
     fn refused_segments(&self) -> u64 {
         0

@@ -112,9 +112,10 @@ pub(crate) struct Lease {
     /// The slots whose move should be called off, since its target does not get warm. In order.
     #[prost(uint32, repeated, tag = "26")]
     pub overdue: Vec<u32>,
-    /// It has lately refused segments, so its loads say less than its tasks would do.
+    /// It has lately refused segments, or still downloads its tasks' files. So its loads say less than
+    /// those tasks would do.
     #[prost(bool, tag = "27")]
-    pub stalls_writes: bool,
+    pub holds_tasks_back: bool,
 }
 
 impl Lease {

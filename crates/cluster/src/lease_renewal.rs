@@ -161,7 +161,8 @@ impl Renewer<'_> {
             idle: self.tracker.idle(),
             pending_loads: self.host.pending_loads(),
             throttled,
-            stalls_writes: self.tracker.stalls_writes(env.now(), self.host.refused_segments()),
+            holds_tasks_back: self.tracker.stalls_writes(env.now(), self.host.refused_segments())
+                || self.host.is_filling_for_reads(),
             warm: if drain_timed_out { self.tracker.moving() } else { self.tracker.warm() },
         }
     }

@@ -408,6 +408,17 @@ async fn a_node_whose_uploads_fail_loses_its_tasks_only_once_those_of_others_hav
 
 #[tokio::test(start_paused = true)]
 async fn a_node_whose_writers_are_stalled_is_not_given_more_for_the_little_that_they_get_done() {
+    assert_given_no_more(|refused_segments| Ailments { refused_segments, ..Ailments::default() })
+        .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_tasks_wait_for_their_files_is_not_given_more() {
+    assert_given_no_more(|_| Ailments { is_filling_for_reads: true, ..Ailments::default() }).await;
+}
+
+/// Its tasks get a tenth as much done as the others, while it has the `ailments` of each second.
+async fn assert_given_no_more(ailments: fn(u64) -> Ailments) {
     let mut world = World::new(1);
     world.slots = 30;
     world.start(3);
@@ -416,11 +427,12 @@ async fn a_node_whose_writers_are_stalled_is_not_given_more_for_the_little_that_
     let is_there = |task| member.route(&TaskId::new("job", task).unwrap()).primary == stalled;
     let tasks_there = || (0..30).filter(|&task| is_there(task)).count();
     let rates = Vec::from_iter((0..30).map(|task| if is_there(task) { 100 } else { 1000 }));
-    for refused_segments in 0..300 {
-        world.ail(0, Ailments { refused_segments, ..Ailments::default() });
+    for second in 0..300 {
+        world.ail(0, ailments(second));
         world.run_unchecked(&rates).await;
     }
     assert_eq!(tasks_there(), 10);
+    world.ail(0, Ailments::default());
     for _ in 0..120 {
         world.run_unchecked(&rates).await;
     }

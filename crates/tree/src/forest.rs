@@ -152,6 +152,11 @@ impl Forest {
         self.resources.memory.unflushed_room_bytes()
     }
 
+    /// Whether the disk cache is being filled with files that reads miss.
+    pub fn is_filling_for_reads(&self) -> bool {
+        self.fill_budget.is_wanted_by_reads()
+    }
+
     /// How full the disk cache would be with the files of all trees. 0 if there is none.
     pub fn disk_percent(&self) -> u32 {
         self.resources.disk_percent()

@@ -82,6 +82,10 @@ impl Host for TestHost {
         self.network.ailments(&self.address).refused_segments
     }
 
+    fn is_filling_for_reads(&self) -> bool {
+        self.network.ailments(&self.address).is_filling_for_reads
+    }
+
     fn uploads(&self) -> Uploads {
         self.network.ailments(&self.address).uploads
     }

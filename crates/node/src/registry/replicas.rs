@@ -32,7 +32,7 @@ enum Asker {
 }
 
 pub(crate) struct Registry {
-    forest: Forest,
+    pub(super) forest: Forest,
     address: String,
     memory_bytes: u64,
     max_replicas: usize,

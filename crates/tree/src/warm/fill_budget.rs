@@ -117,6 +117,11 @@ impl FillBudget {
         }
     }
 
+    /// Whether downloads are waiting that reads miss.
+    pub fn is_wanted_by_reads(&self) -> bool {
+        self.state.lock().is_wanted[Urgency::Reads as usize]
+    }
+
     /// The bytes that the latest fill has downloaded so far, and how many in a second.
     pub fn progress(&self) -> (u64, u64) {
         let Some(Fill { began, done_bytes, .. }) = self.state.lock().fill else { return (0, 0) };

@@ -53,6 +53,23 @@ fn download_s(size_bytes: u64) -> f64 {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_node_fills_for_reads_only_until_its_primaries_have_their_files() {
+    let world = &World::new(1);
+    let (old, new) = (world.node(&config(), None), on_slow_link(world, &config()));
+    written(tree(&old, "a", 0), 8).await;
+    let (other, standby) = (written(tree(&old, "a", 1), 8).await, tree(&new, "a", 1));
+    let primary = tree(&new, "a", 0);
+    let _writer = primary.claim(&|| true).await;
+    let watch = async {
+        world.env.sleep(Duration::from_secs(1)).await;
+        assert!(new.forest.is_filling_for_reads());
+        filled(world, &[&primary]).await;
+        assert!(!new.forest.is_filling_for_reads() && new.metric("fill_left_bytes") > 0);
+    };
+    tokio::join!(biased; watch, async { while standby.follow(update(&other)).await.is_err() {} });
+}
+
+#[tokio::test(start_paused = true)]
 async fn primaries_fill_before_standbys_and_task_by_task_at_the_rate_of_the_link() {
     let world = &World::new(1);
     let (old, new) = (world.node(&config(), None), on_slow_link(world, &config()));
