@@ -1,7 +1,7 @@
 //! Samples of the slots' loads and sizes over the last two minutes, in the planner's memory.
 //!
 //! A move for the sake of balance must have been worth making at every sample, so a swing or a
-//! burst moves nothing. A change of the nodes that share the load, unlike a restart, empties the history: what it leaves uneven will last,
+//! burst moves nothing. A change of the nodes that share the load, unlike a restart or a node's trouble, empties the history: what it leaves uneven will last,
 //! and is evened out at once. Only then are idle slots spread: tasks that fall idle where they are have
 //! made nothing uneven.
 

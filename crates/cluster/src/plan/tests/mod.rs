@@ -1,6 +1,7 @@
 //! The plan alone, against members that do at once whatever it asks.
 
 mod restarts;
+mod slow_nodes;
 mod zones;
 
 use std::time::Duration;
