@@ -259,6 +259,20 @@ class CheckpointTest {
         snapshotsOf(isByHand ? older : restored, restored, savepoint), job.storedSnapshots());
   }
 
+  /** Expected to fail: see docs/known-issues.md. Flink retains it, since the job has not ended. */
+  @Test
+  void aStopThatFailsAfterItsSavepointLosesAnOlderCheckpoint() throws Exception {
+    sample.write(1);
+    var older = job.checkpoint(subtask, 1);
+    sample.write(2);
+    var successor = job.sync(job.checkpoint(subtask, 2));
+    snapshot(successor, 3, NATIVE);
+    successor.notifyCheckpointComplete(3);
+    var refusal =
+        ExceptionUtils.stringifyException(assertThrows(Exception.class, () -> job.sync(older)));
+    assertTrue(refusal.contains("has no snapshot"), refusal);
+  }
+
   @Test
   void aZombieCannotCheckpointOrChangeItsSuccessorsState() throws Exception {
     var expected = sample.write(1).read();
