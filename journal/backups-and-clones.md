@@ -73,7 +73,8 @@ That is 270,000 rows or 44 MB a second, on one core of the command. So a terabyt
 
 **Those rows were not fenced.** The check of the promises paused a `clone`, ran it again, started the job and woke the first. That appended old rows to the live changelog: 2,605 wrong reads in 20 s.
 Each partition's rows now go in transactions, whose producer looks for the mark after it has fenced the others. Every command fences again after the trim. With that the times were 6.2 and 13.4 s, against 2.0 and 3.1, at a load of 140.
-The two marks and the input offsets are still written without a fence, each just after a check.
+The two marks and the input offsets are still written without a fence, each just after a check. A pause there stopped the job for good, since a window store took a late mark's key for a time far ahead.
+The key now ends in the time 0, and marks that will be trimmed are deletes. One that must stay can still add a row. Marks in a transaction would end that, but an abort would use up their two offsets.
 
 **The snapshot before it took 9 s,** since the job had just stopped. Its last calls were still open, so the nodes took it to be told, and the command waited 8 s for an answer.
 Now it asks the log after 2.5 s whether the task is at rest.

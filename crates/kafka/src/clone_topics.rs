@@ -23,8 +23,10 @@ use crate::constants::MAX_CONCURRENT_POSITION_READS;
 use crate::positions::replicas;
 use crate::{KafkaLog, StoreFormat};
 
-/// A mark's key, and its header. That names the snapshot, and its place in the job that it is of.
+/// A mark's header. That names the snapshot, and its place in the job that it is of.
 const MARK: &std::ffi::CStr = c"tidemark-clone-origin";
+/// A mark's key. To a window or session store its end is the time 0, so a late mark moves no stream time.
+const MARK_KEY: &[u8] = b"tidemark-clone-origin\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0";
 /// Where a clone's changelog starts.
 const KEPT_MARK: Offset = Offset(1);
 /// Where the clone's own records start.
@@ -167,8 +169,10 @@ impl KafkaLog {
             };
             return is_whole.then_some(topic).ok_or_else(early);
         }
-        let mark =
-            |index| marked_record(log, index).key(MARK.to_bytes()).payload(log.mark.as_bytes());
+        // A command that was paused may write its marks into a running job's log. As deletes they change nothing.
+        // But log compaction would remove a delete, so a mark that is to stay needs a value.
+        let payload = (!takes_rows).then_some(log.mark.as_bytes());
+        let mark = |index| PlainRecord { payload, ..marked_record(log, index).key(MARK_KEY) };
         let untrimmed = (0..).zip(&bounds).filter(|(_, (start, _))| *start < KEPT_MARK);
         let untrimmed = Vec::from_iter(untrimmed.map(|(index, _)| index));
         let lacking = (0..)
