@@ -1,0 +1,67 @@
+# What the third set of speed changes gave together
+
+Unless noted, these runs had a virtual machine with 32 AMD EPYC cores and 128 GiB to themselves. They do not separate one change's gain from another's.
+[The second set](second-speed-levers.md) has the figures before, and [full-peak.md](full-peak.md) the runs that looked for the cause of the long waits. Figures in **bold** miss their targets.
+
+## Without a disk, at full scale
+
+`tidemark bench cold-cache`, once, with a release build from just after `45c1ca93`, plus `df4f58de`. The seed was not kept. It offers 379,000 payments a second.
+
+| second | 7 | 29 | 51 | 57, a node has died | 100 | 123 | 158 | 173, another is frozen | 190 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| thousands of payments | 88 | 233 | 416 | 241 | 527 | 426 | 363 | 401 | 371 |
+| read p99, s | 6.6 | 28 | 50 | 52 | 94 | **101** | 0.9 | 11.7 | 0.3 |
+
+So it is behind from its first second, before any fault. No answer was wrong up to second 190 of 280. **The run ended there, and we do not know why:** only its lines of progress were kept.
+
+## Kafka Streams
+
+At `bacd83cc`, with a release build, on 16 of the cores. The noisy job below ran on the others.
+
+```
+scripts/kafka-example payments --warm-up 15 --seconds 9 --paced-seconds 4 --depth 100
+```
+
+| run | store | records a second for each thread | CPU, µs a record: instance + nodes | GC, % | p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 100 events, seed 713478751 | RocksDB | 7,160, 5,355, 4,596 | 123.7, 166.5, 212.5 | 0.2 | 135, 126, 112 |
+| | Tidemark | 27,298, 25,069, 26,210 | 38.6 + 21.7, 42.8 + 21.4, 39.5 + 22.7 | 2.1, 1.9, 2.0 | 121, 133, 118 |
+| | in memory | 75,367, 61,993 | 20.9, 24.2 | 12.8, 11.6 | 135, 113 |
+| 1,000 events, seed 1151641053 | RocksDB | 8,443, 5,660, 8,472 | 125.9, 173.2, 130.5 | 0.2 to 0.3 | 138, 125, 142 |
+| | Tidemark | 23,967, 26,639 | 54.4 + 17.3, 48.0 + 11.4 | 2.0, 2.1 | 126, 129 |
+
+A time limit cut off each run's last turn. By the medians, Tidemark has 4.9 and **3.0** times RocksDB's rate for each thread, where the target is 4. For each core it has 2.7 and 2.0 times, where the target is 2.
+
+## Flink
+
+The same build. One run each of `scripts/flink-example run --seconds 40 --on BACKEND --state-mib N --parallelism P tidemark.shards=S`, with all files on tmpfs.
+Up to five ran at once, and the host kept the cores waiting for 443 s in all, so these are rough.
+
+| backend | MiB, parallelism, shards | loaded in, s | payments a second | for each core | cores: Flink + nodes | checkpoint, s: median, slowest | after a rescale, s: first payment, 90% of the rate |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Tidemark | 10,240, 4, 16 | 60 | 143,883 | 20,527 | 4.3 + 2.7 | 0.7, 1.0 | 1.6, 11.4 |
+| Tidemark | 10,240, 4, 128 | 32 | 137,468 | 18,523 | 5.0 + 2.4 | 0.6, 0.7 | 1.1, 3.3 |
+| RocksDB | 10,240, 4 | 62 | 29,928 | 5,924 | 5.1 | 2.5, 3.1 | 8.2, 8.7 |
+| ForSt | 10,240, 4 | not done in 455 s | | | | | |
+| Tidemark | 4,096, 2, 8 | 28 | 95,329 | 23,200 | 2.5 + 1.6 | 0.5, 0.6 | 1.3, 1.4 |
+| Tidemark, sync | 4,096, 2, 8 | 27 | 42,215 | 16,716 | 1.8 + 0.8 | 0.6, 0.6 | 0.9, 10.0 |
+| Tidemark | 1,024, 2, 8 | 15 | 51,412 | 16,990 | 1.9 + 1.1 | 0.6, 0.7 | 1.8, 1.8 |
+| RocksDB | 1,024, 2 | 10 | 15,726 | 6,318 | 2.5 | 2.0, 2.4 | 1.9, 1.9 |
+| ForSt | 1,024, 2 | 71 | 12,116 | 4,394 | 2.8 | 12.7, 16.7 | 38.9, 40.9 |
+
+## A noisy job
+
+The same build, twice: `noisy_job target/release/tidemark --cores 0-3 --cache-dir /dev/shm`. **Both runs missed [the target](noisy-job.md).** Alone, the quiet job's read p99 was 2.2 and 2.3 ms.
+
+| flood | connections | its MB a second | the quiet job's read p99, ms | the share of its writes that it got done |
+| --- | --- | --- | --- | --- |
+| gets | 1 | 55, 67 | 7.3, 2.4 | 1, 1 |
+| | 64 | 152, 178 | 19.4, 14.3 | 1, 1 |
+| batches | 1 | 65, 68 | 4.9, 5.4 | 1, 1 |
+| | 64 | 1, 1 | 16.3, 19.1 | 1, 1 |
+| scans | 1 | 553, 646 | 3.3, 2.3 | 1, 1 |
+| | 64 | 1, 1 | 225, 80 | 1, 1 |
+| writes | 1 | 327, 414 | 9.9, 10.3 | 0.85, 1 |
+| | 64 | 356, 404 | 31, 69 | 0.51, 0.62 |
+
+It always held its rate of reads. With 64 connections, the floods of batches and scans were hardly served at all, which we have not looked into.
