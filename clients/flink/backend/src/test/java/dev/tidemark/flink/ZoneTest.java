@@ -2,7 +2,6 @@ package dev.tidemark.flink;
 
 import static dev.tidemark.flink.TestJob.assertFails;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.DevCluster;
 import dev.tidemark.flink.config.TidemarkOptions;
@@ -36,6 +35,15 @@ class ZoneTest {
             "--zone=z{number}",
             "--cache-dir={dir}",
             "--cache-size=256MiB")) {
+      DevCluster.await("a job with a primary in the other zone", () -> checkANewJob(dev));
+    }
+  }
+
+  /**
+   * Returns false if no write has left the zone, since the job's primaries all happen to be in it.
+   */
+  private static boolean checkANewJob(DevCluster dev) throws Exception {
+    try (var job = new TestJob()) {
       job.config.set(TidemarkOptions.NODES, dev.nodes());
       job.taskManagerConfig.set(TidemarkOptions.ZONE, " Z1");
       var first = job.sync();
@@ -43,6 +51,9 @@ class ZoneTest {
         value(first, key).update(new byte[VALUE_BYTES]);
       }
       var checkpoint = job.checkpoint(first, 1);
+      if (job.gauge("crossZoneBytes") <= VALUE_BYTES) {
+        return false;
+      }
       DevCluster.await(
           "reads within the zone",
           () -> {
@@ -54,7 +65,7 @@ class ZoneTest {
             subtask.dispose();
             return job.gauge("crossZoneBytes") - before < VALUE_BYTES;
           });
-      assertTrue(job.gauge("crossZoneBytes") > VALUE_BYTES, "no write has left the zone");
+      return true;
     }
   }
 
