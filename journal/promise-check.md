@@ -5,7 +5,7 @@ stand-in was a process of its own. Each seed was drawn at random and run once, a
 landing, so the runs are on several commits. The machine's load was 150 to 260 on 32 cores, so the rates are low: chaos was limited to 30,000 operations a second.
 
 No run lost an update or gave a wrong answer. A second person [repeated the check](#the-check-again-after-the-last-fixes) after the last fixes, and a third [went where they had not](#the-third-check).
-[A fourth](#the-fourth-check) and [a fifth](#the-fifth-check-after-the-last-fixes) followed as more fixes landed. [The eighth](#the-eighth-check) is the latest.
+[A fourth](#the-fourth-check) and [a fifth](#the-fifth-check-after-the-last-fixes) followed as more fixes landed. [The latest](promises.md#the-tenth-check) is beside the list.
 
 ## The runs
 
@@ -637,3 +637,78 @@ The three that failed on `d47bcb9f`:
 - `3.9.2-compare-exactly_once_v2-classic`: the job did not catch up on Tidemark. The stretch on RocksDB before that had taken about five minutes too. At a load of 35 its half with three brokers passed on `e90e5e7e`, and the other half was stopped.
 
 The first guess was that RocksDB waited for a busy disk. That was wrong: it failed the same way with its folders in memory. So give the matrix a machine of its own.
+
+## The ninth check
+
+It covers packed reads, the new Java client, zones and restarts in place, filling, backups and clones, and Flink. The checker wrote none of that code. [Earlier checks](promise-check.md) have their own file.
+A first round ran while the work was landing, and a second on `a0262364`. The load was 35 to 400 on 32 cores. **No run on Tidemark lost an update or gave a wrong answer.** A clone that is moved to RocksDB gives wrong ones.
+
+The recorder now reads through `read_all` too. It loses zones, strikes a second node while one is away, and takes backups and restores them under other faults. Its checker caught its 12 planted violations.
+The job of sequences was not shown to fail on a planted mistake.
+
+| on `a0262364` | seeds | size | result |
+| --- | --- | --- | --- |
+| 12 histories | 9201 to 9209, 9234, and 7701 and 9111, which had failed before | 191 faults, 200,239 commits, 8.6 million reads of owners, 28,337 calls of `read_all` for several tasks, 3,326 snapshots, 8 backups, 15 restores | held. In 9234 the nodes and then the workers were upgraded from 0.1.0 |
+| chaos: zones and restarts, plain, `--streams --secure`, and half-working nodes | 9210, 9212, 9213, and 7641, which had failed before | 10.1 million operations, 123 faults | held |
+| the audit: `exactly_once_v2`, `--upgrade-from` 0.1.0, `at_least_once`, and with nodes that Java cannot reach | 9216, 9217, 9218, 9220 | 1.7 million calls | held |
+| the comparison, twice from RocksDB to Tidemark | 9219 | 52 faults | held |
+| `scripts/upgrade` from 0.1.0 | 9211 | 2.9 million operations, 72 faults | held |
+| sequences, with the operator's commands while nodes, the job or the command were killed or paused | 9106, 9221, 9233 | 56 snapshots, 14 backups, 12 restores, 26 clone commands. Each clone then ran | held, also for a clone of a clone, and after the loss of the whole bucket |
+| sequences, on two instances that leave, die and freeze | 9230, 9231, 9235 | 46 faults. Two jobs were always behind, and one had mostly absent keys and 3 MB of memory | held |
+| Flink's audit, and its variant with retained checkpoints | 9222, 9232 | 16 faults and moves, and 6 checks of every count | held |
+| the simulation | 15,300 plain, 1,500 of streams, 1,500 with trims, 600 with backups, 400 with snapshots, 400 with filters, 300 with slow nodes. Each range begins at 920000000 above its first seed | 20,000 seeds | 1 failed: find 6 |
+| `scripts/mutants` | | 54 of the 60 patches, with all 20 that break a rule | all caught. There was no time for `circuit-breaker-wakes-at-random`, `hot-set-revives-unreached-row`, `late-answer-becomes-floor`, `one-orphan-scan-after-claim`, `unsorted-rows-stop-node`, `verify-while-store-is-replaced` |
+| 16 cases | | | 14 held. `backups` met find 4, and `rejoin` find 5 |
+
+The first round ran on builds from `dbafacd5` to `403a5b4a`. It had six histories, three chaos runs, three audits, the comparison, an upgrade, Flink's audit, one run of sequences, seven cases and 600 seeds with backups. It met finds 1, 2 and 4.
+Two of the checker's new cases were changed after it. One had asked for an expiry just after all nodes were killed, against the stated limit. The other now lets a new cluster run for 130 s before it notes the roles.
+
+### What the ninth check found
+
+1. **A `restore --from` that was stopped timed out whenever it was run again,** also on a node of 128 MiB. The stopped command's requests still waited for buffers, and then held them for files that never came. Mended.
+2. **A snapshot that had been confirmed was listed as incomplete, to expire in an hour.** The job had been killed during `snapshot create`, and four partitions had a second snapshot of that name. The complete one was still there. Mended.
+3. **A clone that goes back to RocksDB counts from nothing, with no error.** This was known, and now has a test that is expected to fail: `aCloneThatGoesBackToRocksDbLacksItsFirstRows`. Open.
+4. **A backup succeeds although a file that it shares with an earlier one has been damaged since.** It cannot be restored. The manual now says that shared files are checked by size.
+   And after a restore over corrupt files, `verify` still fails for the cluster's own snapshot, which names those files.
+5. **A node without a `--cache-dir` gets back 7 to 32% of its replicas after a restart.** In the eighth check it got 57 to 70%. SIGTERM empties such a node's cache anyway. But no slots are reserved at format 1 either, so an upgrade from 0.1.0 probably copies more. That was not measured.
+6. **Seed 9000920000111 fails with "idle partitions make requests".** The last of those are the second deletes, six minutes after PUTs that were in doubt. The oracle waits only 150 s for silence. The seed still fails.
+7. **A drop with snapshots ended with `Fenced` if the partition moved meanwhile.** The CI's chaos found this, and not the check. It is mended in `9eef8069`, with no directed test. The fix was read, and looks right.
+
+### The tests that were changed before the ninth check
+
+| change | verdict |
+| --- | --- |
+| The seed of the false `Corrupt` became a directed test. | Stricter: the bug is mended, and the test must pass. |
+| The seed of the orphan became a directed test that waits 15 minutes. | **Weaker.** The simulation allowed 150 s, and the product has not changed. The test puts the file there itself. The oracle keeps its 150 s, so another seed can fail the same way. |
+| Two tests of a new standby's share of the GETs were removed. | The rule is gone. Their successor is as strict about `--fill-rate`, and about one GET a file. |
+| Two tests of a standby with a full disk were removed. | As strict together with `handovers.rs`: a drain now waits 45 s for such a node, and not 4. |
+| `a_standby_that_joins_during_a_compaction_…` sets a fill rate. | As strict. Its assertions are the same. |
+| `a_file_that_a_compaction_replaced_…` has 27 flushes for 9. | As strict. That is only its setup. |
+| `without_a_backlog_the_rate_follows_the_flushes` | Stricter: within 0.1 of the ratio, where it was 0.5. |
+| The disk tests' `insert` closes the file. | As strict for a file that is opened anew. They do not cut short a new file that is still open, but the histories do. |
+| The filter's model indexes all writes after each step. | **Weaker:** no read of it met a write that was not indexed. `a_filter_hides_no_write_before_it_is_indexed_or_after_it_is_flushed` now does. It fails if `get` does not index, or if indexing skips the filter. |
+| `no_verdict_gives_a_task_two_writers_…` bounds stalls at 2 s. | As strict overall. It allows 2 s at the one moment when it allowed none, but covers all the time after that too. |
+| `a_move_for_balance_never_goes_ahead_cold` | Stricter. |
+| `a_node_that_restarts_gets_back_the_slots_…` became two tests. | Stricter for nodes with a `--cache-dir`: 100% and 95%, for 90%. **Nothing is left for other nodes:** see find 5. |
+| New tests of restarts and lost zones allow copies after a kill. | Weaker than when they landed, since a dead node is now replaced at once. No earlier test is. |
+| The oracle of snapshots lets one with a lifetime go or come back, and waits 330 s more for orphans. | As strict on the earlier kinds of seed. With backups it would miss a snapshot that expires too early. |
+| The simulation has two more faults. It and chaos unpack reads. Hostile callers send one more kind of frame. | As strict or stricter. The test of the fallback to gRPC went with that code. |
+| Java: the setups of `aTaskThatStayedBehind…` and `aCancelledBatchIsNotSentAgain`, `ScriptedNode` on frames, and `DirectMemoryTest`. | As strict. |
+| Java's `TestOwner` repeats an open that is fenced, up to four times. | **A little weaker.** A needless `Fenced` at an open no longer fails those tests. |
+| Flink's audit waits five checkpoints after each fault. | It is new. No fault meets a job that has just recovered, or a sweep. |
+| The default disk cache's test waits for a file with bytes. | As strict. |
+| The benchmark's `is_steady` | The same conditions, in two functions. |
+| The benchmark's worker loop | It eases nothing. The tick, the arrivals and the batches are the same, and a read still counts from when its payment was due. `node_reads` now takes the reads that asked a node, and not all that waited. |
+| The benchmark drains a node by request, restarts it in place, and starts once all nodes have their slots. | No target is eased. But `rolling-restart` now copies far less, so its earlier figures are of other work. |
+
+**The manual's rewrite dropped no promise.** Every row of the earlier guarantees is in the new page or in [the lab's](../lab/README.md), though many limits are now only there. The other pages were compared only by their sentences with "never" and the like.
+Later changes narrowed P48, P75, P131 and P187, and a reader that names no offset may now miss a Java task's last second too.
+
+### What the ninth check did not reach
+
+- A Rust job on Kafka, and its clones. Three brokers, an import, and any Kafka but the default version.
+- Backups of over 550 MiB, or of Flink's stores. A clone with `at_least_once` under faults. A restore on a log that is compacted past its snapshot.
+- Flink's SQL, TTLs and serializers, a job with a fixed id, and network partitions between Flink and the nodes.
+- Handles with a wrong token, malformed frames, and the Java client's bound on direct memory.
+- Filling and staggered compactions at size. Chaos's long outages, overload, several machines, and real cloud storage.
+- The two changes to the product after `a0262364`: the gauge `awaiting_slots`, and the fix of find 7. No run of this check had them.

@@ -4,13 +4,13 @@ Everything that the brief and the documents promise, one line each. [guarantees.
 that guard them. Numbers are stable: a new promise goes at the end, and none leaves. A limit is removed once its bug is fixed. A limit
 does not make a promise of the brief hold.
 
-After [the latest check](#the-ninth-check), 206 of the 250 have held: 107 on `a0262364`, and the others on the earlier commit that their line names.
-20 are broken: P9, P23, P43, P47, P65, P78, P83, P91, P103, P115, P120, P126, P130, P131, P133, P134, P145, P155, P164, P243.
-24 were not checked: P11, P13, P108, P135, P144, P152, P160, P177, P190, P191, P192, P193, P195, P216, P217, P218, P222, P223, P225, P226, P229, P233, P249, P250.
+After [the latest check](#the-tenth-check), 217 of the 270 have held: 101 on `2531ec0b` or `8e418ef8`, and the others on the earlier commit that their line names.
+23 are broken: P9, P19, P23, P43, P47, P65, P66, P78, P83, P91, P103, P115, P120, P126, P130, P133, P134, P145, P155, P164, P246, P255, P264.
+30 were not checked: P11, P13, P86, P108, P135, P144, P152, P160, P177, P190, P191, P192, P193, P195, P216, P217, P218, P222, P223, P225, P226, P229, P233, P249, P250, P254, P259, P267, P269, P270.
 
 **Some promise less than in release 0.1.0.** P1, P121 and P140 are now for exactly-once, and P189 has what is left for `at_least_once`. P135, P160 and P177 no longer keep
 a store with logging off, and stop the job instead. P47, P65 and P138 have a further limit. P1, P121, P138 and P140 were broken, and hold only by the new words: what the product does in those cases has not changed.
-P48 has lost the fallback to gRPC, P187 its limit on a new standby, and P75 all nodes without a `--cache-dir`. P203 was broken, and holds only by its new limit.
+P48 has lost the fallback to gRPC, P187 its limit on a new standby, and P75 all nodes without a `--cache-dir`. P203 was broken, and holds only by its new limit. P86 allows more series, and P64 has a further limit.
 
 A promise is *broken* if a run or one of the [known issues](../docs/known-issues.md) breaks it, or if the documents admit an exception that it lacks. Its line says how.
 *Held* means that the runs below reached the promise and found no violation. They were small, and a note says if they reached only a part.
@@ -26,6 +26,7 @@ A promise is *broken* if a run or one of the [known issues](../docs/known-issues
 | Java tests | The project's tests on real nodes and a real broker. They are weaker evidence, since their job is no process of its own. |
 | the simulation | [The project's own](simulation.md), on fresh seeds. Its nodes are no processes. |
 | sequences | A Streams job that was written from the guide, on a real broker. Each input is its key's next number, and four stores must hold what came before. So it sees a lost row, and input that is skipped or repeated. |
+| emissions | A Streams job that emits hopping windows, sliding windows and sessions on close. Its output must equal, in order, that of an undisturbed job on RocksDB. A second process compares `TidemarkReader` with its changelogs. |
 | Flink's audit | `scripts/flink-example audit`, on real Flink processes and nodes. |
 | upgrades | An earlier version's chaos as the job, while its nodes are replaced one at a time, killed and paused. |
 
@@ -40,132 +41,132 @@ A disk cache may come back old, corrupt or full. Wall clocks may say anything. N
 
 | | promise | source | stated limit | verdict | checked by | commit |
 | --- | --- | --- | --- | --- | --- | --- |
-| P1 | An update is saved once its changelog transaction commits. It is never lost, even if every node crashes and loses its disk. A Streams job has transactions with `exactly_once_v2`. | brief; guarantees: 1 | After an error from `commit` it may or may not be in the log. | held | histories, chaos, the audit. For `at_least_once`, see P189 | `a0262364` |
-| P2 | The store always holds an exact prefix of the committed records, up to an offset that it reports: no gap. | brief; guarantees: 2 | The prefix may end inside a committed transaction while an owner replays. | held | histories, chaos, the audit. Where log compaction has removed records above the offset, see P133 and P140 | `a0262364` |
-| P3 | The store never holds an aborted record, and no read ever shows one to anybody but its own open transaction. | brief; guarantees: 2 | | held | histories, chaos, the audit | `a0262364` |
-| P4 | A segment that does not start at the reported offset is refused, and changes nothing. | brief; protocol: rule 4 | | held | histories, chaos | `a0262364` |
-| P5 | A task reads its own writes, committed or not, on top of all that was committed before its open. | brief; guarantees: 3 | | held | histories, chaos, the audit, cases | `a0262364` |
-| P6 | A reader that names an offset sees state at least that fresh, or it waits. | brief; guarantees: 3 | One that names none may see state go back to the durable offset. | held | histories, chaos, the audit, cases | `a0262364` |
-| P7 | A flush (segment) from a superseded owner is rejected, never applied. | brief; guarantees: 4 | Between the log's fence and the new open, committed records of the old owner may still be taken. No monotonic clock runs a sixth faster than another. | held | histories, chaos | `a0262364` |
-| P8 | When object storage is slow or down, writes are delayed or pushed back, never silently dropped. | brief; guarantees: 5 | | held | histories, chaos, the audit | `a0262364` |
-| P9 | Any task moves to any worker in seconds, whatever its size, with no state copied. The README says "about a second". | brief; README; guarantees: What is measured | guarantees.md calls it measured, not promised. | **broken** | histories, cases. No run failed, but a Streams task that emits on close [scans its store after each move](bugs/emit-on-close-never-commits-after-a-move.md), which takes minutes for tens of gigabytes | `e90e5e7e` |
+| P1 | An update is saved once its changelog transaction commits. It is never lost, even if every node crashes and loses its disk. A Streams job has transactions with `exactly_once_v2`. | brief; guarantees: 1 | After an error from `commit` it may or may not be in the log. | held | histories, chaos, the audit. For `at_least_once`, see P189 | `2531ec0b` |
+| P2 | The store always holds an exact prefix of the committed records, up to an offset that it reports: no gap. | brief; guarantees: 2 | The prefix may end inside a committed transaction while an owner replays. | held | histories, chaos, the audit. Where log compaction has removed records above the offset, see P133 and P140 | `2531ec0b` |
+| P3 | The store never holds an aborted record, and no read ever shows one to anybody but its own open transaction. | brief; guarantees: 2 | | held | histories, chaos, the audit | `2531ec0b` |
+| P4 | A segment that does not start at the reported offset is refused, and changes nothing. | brief; protocol: rule 4 | | held | histories, chaos | `2531ec0b` |
+| P5 | A task reads its own writes, committed or not, on top of all that was committed before its open. | brief; guarantees: 3 | | held | histories, chaos, the audit, cases | `2531ec0b` |
+| P6 | A reader that names an offset sees state at least that fresh, or it waits. | brief; guarantees: 3 | One that names none may see state go back to the durable offset. | held | histories, chaos, the audit, cases | `2531ec0b` |
+| P7 | A flush (segment) from a superseded owner is rejected, never applied. | brief; guarantees: 4 | Between the log's fence and the new open, committed records of the old owner may still be taken. No monotonic clock runs a sixth faster than another. | held | histories, chaos | `2531ec0b` |
+| P8 | When object storage is slow or down, writes are delayed or pushed back, never silently dropped. | brief; guarantees: 5 | | held | histories, chaos, the audit | `2531ec0b` |
+| P9 | Any task moves to any worker in seconds, whatever its size, with no state copied. The README says "about a second". | brief; README; guarantees: What is measured | guarantees.md calls it measured, not promised. | **broken** | histories, cases, emissions. No run failed, but a Streams task that emits on close still scans its store after each move, while it has windows from an import, a rebuild, a clone or 0.1.0 | `2531ec0b` |
 | P10 | Must not happen: in a rebalance of 600 tasks, a paused old owner wakes 30 s later and flushes a stale segment over the new owner's writes. | brief | | held | histories. One run, with 600 small tasks | `0691778f` |
 | P11 | Must not happen: compaction falls behind at 1.5 million updates a second, reads touch dozens of runs, and latency passes 10 ms. | brief | guarantees: "nodes that were short of CPU before get slow"; README: read p99 of 15 ms or more at the full rate. | not checked | It needs the full rate on machines of its own. The bound on runs held (P76). The latency was missed when [last measured](../docs/performance.md) | |
 | P12 | Must not happen: a node fails over with a cold cache, thousands of tasks miss on every read, and storage gets 50,000 GETs a second. | brief | guarantees: the GETs are bounded, but tasks have waited for minutes after a second fault. | held | cases. Only the budget, on one node. Not at full size | `0691778f` |
 | P13 | It carries 600 tasks on 150 workers, 20 TB, 1.5 million updates a second, with point and range reads on every record. | brief; sizing | Measured on 32 GB only. | not checked | One machine cannot carry it, and it has never run at 20 TB | |
-| P14 | Nodes are stateless: killing, pausing, cutting off, wiping or replacing anything costs time, never a right answer. | brief; guarantees: top; operations: top | | held | histories, chaos, the audit | `a0262364` |
+| P14 | Nodes are stateless: killing, pausing, cutting off, wiping or replacing anything costs time, never a right answer. | brief; guarantees: top; operations: top | | held | histories, chaos, the audit | `2531ec0b` |
 
 ## B. Saved and durable
 
 | | promise | source | stated limit | verdict | checked by | commit |
 | --- | --- | --- | --- | --- | --- | --- |
-| P15 | The log holds exactly the writes of each confirmed commit, at the offsets confirmed. | guarantees: 1 | | held | histories, chaos | `a0262364` |
-| P16 | An open finds every commit that was confirmed before it, and the last one's input position. | guarantees: 1; api: `Task::position` | | held | histories, chaos | `a0262364` |
-| P17 | A commit whose outcome nobody heard is there whole or not at all, and the next open's position tells which. | guarantees: 1, 2 | | held | histories, chaos | `a0262364` |
-| P18 | A durable offset never falls. | guarantees: 1; proto: `Description` | Unless the store is dropped, or an older manifest is restored. | held | histories, chaos, the audit | `a0262364` |
-| P19 | The log may be trimmed up to the durable offset, and nothing is lost. | guarantees: assumptions | It cannot then be rebuilt after a drop or corruption. | held | histories, chaos | `a0262364` |
+| P15 | The log holds exactly the writes of each confirmed commit, at the offsets confirmed. | guarantees: 1 | | held | histories, chaos | `2531ec0b` |
+| P16 | An open finds every commit that was confirmed before it, and the last one's input position. | guarantees: 1; api: `Task::position` | | held | histories, chaos | `2531ec0b` |
+| P17 | A commit whose outcome nobody heard is there whole or not at all, and the next open's position tells which. | guarantees: 1, 2 | | held | histories, chaos | `2531ec0b` |
+| P18 | A durable offset never falls. | guarantees: 1; proto: `Description` | Unless the store is dropped, or an older manifest is restored. | held | histories, chaos, the audit | `2531ec0b` |
+| P19 | The log may be trimmed up to the durable offset, and nothing is lost. | guarantees: assumptions | It cannot then be rebuilt after a drop or corruption. | **broken** | histories, chaos, the simulation. One seed lost rows after a manifest was copied back by hand: find 6 of [the finds](#what-it-found) | `2531ec0b` |
 | P20 | If the log has lost records that the store lacks, the open stops with `Corrupt`, and never skips. | guarantees: assumptions; protocol: Opening | | held | cases. The gap in [an earlier build's backup](bugs/earlier-builds-empty-backup-skips-a-trimmed-log.md) is mended by P218, which was not checked | `a0262364` |
-| P21 | An open is durable before it is answered: it flushes what is applied, and the epoch survives a crash. | protocol: rule 1 | | held | histories, chaos. As far as it shows: no epoch or durable offset fell | `a0262364` |
-| P22 | Once `Task::flush` returns, all that is committed is durable, and the next owner replays nothing. | api: `Task::flush` | | held | histories, cases | `a0262364` |
-| P23 | With owners idle and asking for nothing, each durable offset reaches the end of its log, also after all nodes were wiped. | guarantees: 5, Recovery 2 and 4 | Once faults stop. | **broken** | histories, chaos, cases. No run failed, but after a rebuild or a restore, an idle owner's last commit can wait for its next open, as in P155 | `a0262364` |
+| P21 | An open is durable before it is answered: it flushes what is applied, and the epoch survives a crash. | protocol: rule 1 | | held | histories, chaos. As far as it shows: no epoch or durable offset fell | `2531ec0b` |
+| P22 | Once `Task::flush` returns, all that is committed is durable, and the next owner replays nothing. | api: `Task::flush` | | held | histories, cases | `2531ec0b` |
+| P23 | With owners idle and asking for nothing, each durable offset reaches the end of its log, also after all nodes were wiped. | guarantees: 5, Recovery 2 and 4 | Once faults stop. | **broken** | histories, chaos, cases. No run failed, but after a rebuild or a restore, an idle owner's last commit can wait for its next open, as in P155 | `2531ec0b` |
 | P24 | A partition is flushed once `--flush-size` is unflushed, or at most `--flush-age` after a write. | configuration: settings; concepts: A write | While storage answers. | held | cases | `e90e5e7e` |
-| P25 | A task goes on until its tail is full, and then its commits block. They go on by themselves when storage is back. | guarantees: 5; operations: TidemarkFullTails | | held | cases | `a0262364` |
+| P25 | A task goes on until its tail is full, and then its commits block. They go on by themselves when storage is back. | guarantees: 5; operations: TidemarkFullTails | | held | cases | `2531ec0b` |
 | P26 | No data depends on a spill. If the disk loses one, the primary steps down and the owner sends its tail again. | caches: Spills; protocol: Writing | External reads of it fail as unavailable meanwhile. | held | histories | `e90e5e7e` |
-| P27 | Dropping a `Task`, or any call before it completes, loses nothing committed. A dropped commit has either not begun or goes on. | api: `Task` | | held | histories | `a0262364` |
+| P27 | Dropping a `Task`, or any call before it completes, loses nothing committed. A dropped commit has either not begun or goes on. | api: `Task` | | held | histories | `2531ec0b` |
 
 ## C. Right answers
 
 | | promise | source | stated limit | verdict | checked by | commit |
 | --- | --- | --- | --- | --- | --- | --- |
-| P28 | Ranges and scans have the right rows, order and length: forward and reverse, with any bounds and limit, within and across prefixes. | guarantees: 3; README: A job in Rust | | held | histories, chaos | `a0262364` |
-| P29 | `read`, `read_batch` and `read_some` give what single reads would. `read_some` answers at least one query, each as of the call that gave it. | api: `Task`, `ReadBatch` | | held | histories, chaos | `a0262364` |
-| P30 | Prefetch changes how fast answers come, never the answers. Later reads see writes made in between. | api: `Task::prefetch` | | held | histories, chaos | `a0262364` |
-| P31 | A prefix, whether declared, escaped or guessed, changes no answer. | api: `Prefix`; guarantees: What else | | held | histories, chaos | `a0262364` |
-| P32 | The task's cache (known ranges) and the file bounds change no answer, whatever `cache_bytes` and `tail_bytes` are. | caches: What a task knows; protocol: Writing | | held | histories, cases | `a0262364` |
-| P33 | A node's cached rows, hot sets and prefills change no answer. A corrupt, missing or old hot set costs only a cold start. | guarantees: What else; caches: The hot set | | held | histories, chaos. The histories are known to miss a mutant of the hot set | `a0262364` |
-| P34 | A cache disk that is old, corrupt, full or gone changes no answer. Its folder may be deleted at any time. | guarantees: What else; configuration: The disk cache | | held | histories, chaos | `a0262364` |
-| P35 | A row expires exactly when stream time says, the open transaction's included. Its age counts from the stream time of its writing. | guarantees: 2, 3; protocol: Reading | | held | histories, chaos. The [forgotten delete of an earlier build](bugs/forgotten-delete-takes-stream-time-back.md) is mended by P218, which was not checked | `a0262364` |
-| P36 | `abort` discards the open transaction, for every kind of read, and takes back its stream time. | api: `Task::abort`; guarantees: 2 | | held | histories, chaos | `a0262364` |
-| P37 | A superseded owner's read gives its own view or an error, never the new owner's rows. | guarantees: 3 | | held | histories, chaos | `a0262364` |
-| P38 | Each external read equals the log's state at the one offset that it reports, and the log reaches that offset. | guarantees: 2; api: `At` | | held | histories, chaos | `a0262364` |
-| P39 | An external reader's scan is at one offset, however many pages it has. | guarantees: What else | It ends with an error if the view is idle for 60 s, is over 20 s old while writers lack memory, or the primary is lost. | held | histories, chaos, cases | `a0262364` |
-| P40 | A reader that names the log's end gets an answer: markers and aborts are sent as empty segments. | protocol: Writing | While an owner runs. | held | histories | `a0262364` |
-| P41 | A store that is made anew answers no external reader until it has reached the end that the log had at the open. | guarantees: 3; protocol: Opening | | held | histories | `a0262364` |
-| P42 | A segment applies whole or not at all, also one in parts that is larger than memory. One that holds only each key's last record gives the same state. | protocol: rule 4, Writing | | held | histories, chaos, cases | `a0262364` |
+| P28 | Ranges and scans have the right rows, order and length: forward and reverse, with any bounds and limit, within and across prefixes. | guarantees: 3; README: A job in Rust | | held | histories, chaos | `2531ec0b` |
+| P29 | `read`, `read_batch` and `read_some` give what single reads would. `read_some` answers at least one query, each as of the call that gave it. | api: `Task`, `ReadBatch` | | held | histories, chaos | `2531ec0b` |
+| P30 | Prefetch changes how fast answers come, never the answers. Later reads see writes made in between. | api: `Task::prefetch` | | held | histories, chaos | `2531ec0b` |
+| P31 | A prefix, whether declared, escaped or guessed, changes no answer. | api: `Prefix`; guarantees: What else | | held | histories, chaos | `2531ec0b` |
+| P32 | The task's cache (known ranges) and the file bounds change no answer, whatever `cache_bytes` and `tail_bytes` are. | caches: What a task knows; protocol: Writing | | held | histories, cases | `2531ec0b` |
+| P33 | A node's cached rows, hot sets and prefills change no answer. A corrupt, missing or old hot set costs only a cold start. | guarantees: What else; caches: The hot set | | held | histories, chaos. The histories are known to miss a mutant of the hot set | `2531ec0b` |
+| P34 | A cache disk that is old, corrupt, full or gone changes no answer. Its folder may be deleted at any time. | guarantees: What else; configuration: The disk cache | | held | histories, chaos | `2531ec0b` |
+| P35 | A row expires exactly when stream time says, the open transaction's included. Its age counts from the stream time of its writing. | guarantees: 2, 3; protocol: Reading | | held | histories, chaos. The [forgotten delete of an earlier build](bugs/forgotten-delete-takes-stream-time-back.md) is mended by P218, which was not checked | `2531ec0b` |
+| P36 | `abort` discards the open transaction, for every kind of read, and takes back its stream time. | api: `Task::abort`; guarantees: 2 | | held | histories, chaos | `2531ec0b` |
+| P37 | A superseded owner's read gives its own view or an error, never the new owner's rows. | guarantees: 3 | | held | histories, chaos | `2531ec0b` |
+| P38 | Each external read equals the log's state at the one offset that it reports, and the log reaches that offset. | guarantees: 2; api: `At` | | held | histories, chaos | `2531ec0b` |
+| P39 | An external reader's scan is at one offset, however many pages it has. | guarantees: What else | It ends with an error if the view is idle for 60 s, is over 20 s old while writers lack memory, or the primary is lost. | held | histories, chaos, cases | `2531ec0b` |
+| P40 | A reader that names the log's end gets an answer: markers and aborts are sent as empty segments. | protocol: Writing | While an owner runs. | held | histories | `2531ec0b` |
+| P41 | A store that is made anew answers no external reader until it has reached the end that the log had at the open. | guarantees: 3; protocol: Opening | | held | histories | `2531ec0b` |
+| P42 | A segment applies whole or not at all, also one in parts that is larger than memory. One that holds only each key's last record gives the same state. | protocol: rule 4, Writing | | held | histories, chaos, cases | `2531ec0b` |
 | P43 | Keys of 16 KiB and values of 8 MiB work, by every kind of read. Larger ones are refused as `Invalid`. | guarantees: What else; protocol: Limits | | **broken** | histories, cases. No run failed, but on a small node that is full of partitions, [a row of 8 MiB can hardly be written](bugs/flood-stops-the-writes-of-large-partitions.md#what-is-left), and slow readers of such rows can keep evicting each other | `a0262364` |
 | P44 | A transaction may be larger than the tail and than a node's memory. | guarantees: What else | A write beyond `max_transaction_bytes` is refused, changes nothing, and the job can still commit. | held | cases | `a0262364` |
-| P45 | A replay of any length, streamed or not, gives the log's state, also if the primary changes on the way. | protocol: Writing | | held | histories, chaos | `a0262364` |
+| P45 | A replay of any length, streamed or not, gives the log's state, also if the primary changes on the way. | protocol: Writing | | held | histories, chaos | `2531ec0b` |
 | P46 | A replay into an empty store may use a compacted log, and brings back no deleted row. | guarantees: What else | If log compaction overtakes it, the open fails with `Corrupt`. Not for a store with retention. | held | Kafka chaos, cases | `0691778f` |
 | P47 | The errors `Retry`, `Invalid` and `Denied`, and any refusal, mean that nothing changed. After a failed commit, every later call fails. | api: `Error`, `start_commit`; proto: `Refusal` | An open or a drop whose refusal has `in_doubt` may still take effect. For such a drop the client says `Reopen`. | **broken** | histories, cases. No run failed, but the client says `Retry` for an open that is in doubt, which may have fenced the earlier owner | `e90e5e7e` |
-| P48 | gRPC and frames give the same answers. Listed and packed queries do too. | protocol: Frames, Reading | | held | histories. Clients no longer fall back to gRPC | `a0262364` |
+| P48 | gRPC and frames give the same answers. Listed and packed queries do too. | protocol: Frames, Reading | | held | histories. Clients no longer fall back to gRPC | `2531ec0b` |
 | P49 | A read of any number of keys and ranges is answered: the client splits it, and each reply has at least one result. | protocol: Reading, Limits | 4,096 for an external `multi_get`. | held | cases | `a0262364` |
 
 ## D. Fencing
 
 | | promise | source | stated limit | verdict | checked by | commit |
 | --- | --- | --- | --- | --- | --- | --- |
-| P50 | No node accepts a segment that was sent after a newer open, or a drop, was answered, even at the right offset. | guarantees: 4; protocol: rule 3 | | held | histories, chaos | `a0262364` |
-| P51 | Epochs rise in the order in which the log fenced the owners, and never start over, also after a drop. | guarantees: 4; protocol: Opening | | held | histories, chaos | `a0262364` |
-| P52 | A late open of an older owner, and an import after an owner, are refused. The same open again changes nothing. | guarantees: 4; protocol: Opening | | held | histories, chaos | `a0262364` |
-| P53 | A superseded owner cannot commit, and notices that it is fenced. | guarantees: Recovery 1 | An owner with no tail learns of a drop only when it next needs a node. | held | histories, chaos | `a0262364` |
-| P54 | No task ever has two primaries that accept segments, even if a node is frozen or cut off. | protocol: rule 5 | Monotonic clocks keep running. | held | histories, chaos. As far as it shows: no stale segment was taken | `a0262364` |
+| P50 | No node accepts a segment that was sent after a newer open, or a drop, was answered, even at the right offset. | guarantees: 4; protocol: rule 3 | | held | histories, chaos | `2531ec0b` |
+| P51 | Epochs rise in the order in which the log fenced the owners, and never start over, also after a drop. | guarantees: 4; protocol: Opening | | held | histories, chaos | `2531ec0b` |
+| P52 | A late open of an older owner, and an import after an owner, are refused. The same open again changes nothing. | guarantees: 4; protocol: Opening | | held | histories, chaos | `2531ec0b` |
+| P53 | A superseded owner cannot commit, and notices that it is fenced. | guarantees: Recovery 1 | An owner with no tail learns of a drop only when it next needs a node. | held | histories, chaos | `2531ec0b` |
+| P54 | No task ever has two primaries that accept segments, even if a node is frozen or cut off. | protocol: rule 5 | Monotonic clocks keep running. | held | histories, chaos. As far as it shows: no stale segment was taken | `2531ec0b` |
 | P55 | An open with another log or other settings is refused. | guarantees: What else | | held | cases | `a0262364` |
-| P56 | A drop deletes the rows and fences the owner. A delayed duplicate cannot drop a partition that was made since, even if its manifest is corrupt. That of an operator's drop spares one that was restored too. | guarantees: 4; proto: `DropStore` | | held | histories, chaos, cases. For a partition that is too large for its node, see P103 | `a0262364` |
+| P56 | A drop deletes the rows and fences the owner. A delayed duplicate cannot drop a partition that was made since, even if its manifest is corrupt. That of an operator's drop spares one that was restored too. | guarantees: 4; proto: `DropStore` | | held | histories, chaos, cases. For a partition that is too large for its node, see P103 | `2531ec0b` |
 
 ## E. Going on under faults
 
 | | promise | source | stated limit | verdict | checked by | commit |
 | --- | --- | --- | --- | --- | --- | --- |
-| P57 | A node's death does not reach a task as an error. | README; guarantees: What else | If no node answers within `timeout` (30 s), a read fails with `Retry`. | held | histories | `a0262364` |
+| P57 | A node's death does not reach a task as an error. | README; guarantees: What else | If no node answers within `timeout` (30 s), a read fails with `Retry`. | held | histories | `2531ec0b` |
 | P58 | While the primary is dead or slow, the owner reads from the standby, after about 10 ms. Commits go on. | guarantees: What else; concepts: When something fails | A cold or lagging standby sends it back if the primary is alive. | held | histories. The 10 ms were not timed | `e90e5e7e` |
 | P59 | A dead node's partitions are taken over after about one lease, even if it was the planner. | guarantees: What is measured; configuration: `lease` | Measured, not promised. | held | cases. One death | `e90e5e7e` |
-| P60 | A node that gets SIGTERM or `drain` hands its tasks over first, and exits with 0. | README; guarantees: What else; operations: Adding | It needs storage. After `--drain-timeout` without progress the rest go cold. A second signal stops it at once. | held | histories, chaos, cases | `a0262364` |
-| P61 | A rolling restart under load fails no request. | guarantees: What else; operations: Adding | An external scan gets 20 s more, or less if a file is compacted away. Reads have waited 3 s. | held | histories, cases | `a0262364` |
+| P60 | A node that gets SIGTERM or `drain` hands its tasks over first, and exits with 0. | README; guarantees: What else; operations: Adding | It needs storage. After `--drain-timeout` without progress the rest go cold. A second signal stops it at once. | held | histories, chaos, cases | `2531ec0b` |
+| P61 | A rolling restart under load fails no request. | guarantees: What else; operations: Adding | An external scan gets 20 s more, or less if a file is compacted away. Reads have waited 3 s. | held | histories, cases | `2531ec0b` |
 | P62 | A planned move's target is at or above the floor when it takes over, and the floor never waits for it. | guarantees: What else | Segments wait up to 2 s. Not a target that is silent for 3 s. | held | cases. The floor rose all through a slow warm-up, and no read found the target behind. Its offset does not show from outside | `0691778f` |
-| P63 | An outage of storage costs no node its membership, and moves no task. Tasks read from the caches meanwhile. | guarantees: What else; concepts | Segments and external readers wait. A node cannot start meanwhile. | held | cases | `a0262364` |
-| P64 | If one node loses its way to storage, or only its reads or its uploads of files fail, the others take over its tasks. | operations: TidemarkStorageFailing; slow-nodes | A node whose uploads fail keeps its tasks until another has uploaded something. | held | chaos, cases | `e90e5e7e` |
-| P65 | Once faults stop, every task commits again, and every row can be read, with nobody's help. | guarantees: Recovery 1 and 5 | The log, storage and nodes with room for the load are up. A Streams job stops for an operator if Kafka has removed records that its store lacks, as after a kill and over a day down. | **broken** | histories, chaos, the audit, cases. No run failed, but a Rust task with no other owner can get `Fenced`, after [requests that reach Kafka late](bugs/late-request-fences-the-only-owner.md#what-is-left) or [a large transaction on a slow link](bugs/burst-outlasts-the-transaction-timeout.md#what-is-left) | `a0262364` |
-| P66 | No process ends or panics by itself, and no `Corrupt` error comes unless an object is corrupt. | guarantees: Recovery | | held | histories, chaos, the audit, the simulation. The false `Corrupt` after two restored manifests is mended | `a0262364` |
+| P63 | An outage of storage costs no node its membership, and moves no task. Tasks read from the caches meanwhile. | guarantees: What else; concepts | Segments and external readers wait. A node cannot start meanwhile. | held | cases | `2531ec0b` |
+| P64 | If one node loses its way to storage, or only its reads or its uploads of files fail, the others take over its tasks. | operations: TidemarkStorageFailing; slow-nodes | A node whose uploads fail keeps its tasks until another has uploaded something, or if only one of several buckets fails them. | held | chaos, cases | `e90e5e7e` |
+| P65 | Once faults stop, every task commits again, and every row can be read, with nobody's help. | guarantees: Recovery 1 and 5 | The log, storage and nodes with room for the load are up. A Streams job stops for an operator if Kafka has removed records that its store lacks, as after a kill and over a day down. | **broken** | histories, chaos, the audit, cases. No run failed, but a Rust task with no other owner can get `Fenced`, after [requests that reach Kafka late](bugs/late-request-fences-the-only-owner.md#what-is-left) or [a large transaction on a slow link](bugs/burst-outlasts-the-transaction-timeout.md#what-is-left) | `2531ec0b` |
+| P66 | No process ends or panics by itself, and no `Corrupt` error comes unless an object is corrupt. | guarantees: Recovery | | **broken** | histories, chaos, the audit, the simulation. One seed had a false `Corrupt`: find 4 of [the finds](#what-it-found) | `2531ec0b` |
 | P67 | A node that refuses as busy blocks a task's reads, opens and commits, and fails none. | guarantees: What else | A read refused because too many wait for storage, and an external read, end in `Retry` after `timeout`. | held | cases. Opens only | `0691778f` |
-| P68 | A read, an open or an external call gives up with `Retry` after `timeout`. It does not hang. | api: `Config::timeout` | Unless the node says that it is busy. | held | cases | `a0262364` |
+| P68 | A read, an open or an external call gives up with `Retry` after `timeout`. It does not hang. | api: `Config::timeout` | Unless the node says that it is busy. | held | cases | `2531ec0b` |
 | P69 | A client needs the address of only one node. | README: A cluster | After a restart of all nodes, one of its addresses must be a node. | held | cases | `a0262364` |
 | P70 | Running tasks go on after all nodes are stopped and `cluster/` is deleted. | guarantees: What else; repair: The placement | One configured address must be a node again; otherwise they get an error. | held | histories, chaos | `0691778f` |
 | P71 | A node on a copy of the bucket never names or calls a node of the original, and serves none of its nodes or running clients. | guarantees: What else; operations: A copy | Unless it has one of those clients' configured addresses. Versions with cluster ids. | held | chaos | `0691778f` |
 | P72 | `reset-placement` gives no task two primaries, needs no node stopped, and changes nothing if the placement is sound. While that is lost, running nodes go on. | guarantees: What else; repair: The placement | A reset needs `--lease`, which must be the longest of any node. | held | histories, cases | `e90e5e7e` |
 | P73 | Nodes that start on an older placement, or on leases with none, recover by themselves, in about two leases. | guarantees: What else; repair: The placement | Only once no member of a later placement renews its lease. | held | histories. Not timed | `e90e5e7e` |
-| P74 | A new node warms up before tasks move to it. `/ready` is 200 from then until a drain, also while storage is down. `/live` is 200 from the start. | operations: Adding, The HTTP port | An idle task may be cold. | held | histories, cases | `a0262364` |
-| P75 | A node with a `--cache-dir` that comes back at the same address gets back its slots. A burst shorter than a minute moves nothing. | operations: Adding; concepts: Nodes | At format 2, within `--restart-timeout`, and not after `drain`. | held | cases, after SIGTERM. Bursts were not tried. It used to hold for every node: see [the finds](#what-it-found) | `a0262364` |
+| P74 | A new node warms up before tasks move to it. `/ready` is 200 from then until a drain, also while storage is down. `/live` is 200 from the start. | operations: Adding, The HTTP port | An idle task may be cold. | held | histories, cases | `2531ec0b` |
+| P75 | A node with a `--cache-dir` that comes back at the same address gets back its slots. A burst shorter than a minute moves nothing. | operations: Adding; concepts: Nodes | At format 2, within `--restart-timeout`, and not after `drain`. | held | cases, after SIGTERM. Bursts were not tried. It used to hold for every node: see [the finds](promise-check.md#what-the-ninth-check-found) | `a0262364` |
 
 ## F. Bounds
 
 | | promise | source | stated limit | verdict | checked by | commit |
 | --- | --- | --- | --- | --- | --- | --- |
-| P76 | A tree never has more than 12 runs. | concepts: In the bucket; guarantees: What is measured | At 12 its writer is slowed. | held | histories, chaos, cases | `a0262364` |
+| P76 | A tree never has more than 12 runs. | concepts: In the bucket; guarantees: What is measured | At 12 its writer is slowed. | held | histories, chaos, cases | `2531ec0b` |
 | P77 | A node keeps to `--storage-get-rate`, and jobs share it alike. Each kind of GET has one turn in eight. | guarantees: What else; caches: The GET budget | Leases and the placement are outside it. | held | cases. Not the turns of kinds | `0691778f` |
 | P78 | A node's resident size stays within `--memory`, whatever its callers do. | guarantees: What else; configuration: Memory | Kept by a ledger and by measuring. Socket buffers are outside it. | **broken** | histories, cases. No run failed, but rows of several MiB [take a small node past it](bugs/large-rows-and-a-flood-pass-memory.md#what-is-left) if it is full of partitions, and under a harder flood than these runs had | `e90e5e7e` |
 | P79 | Reads of large rows hold at most an eighth of `--memory`, and one lookup more. One read cannot kill a node. | guarantees: What else | Rows over 16 KiB then wait. | held | histories, cases. Only the resident size. The eighth was not measured | `0691778f` |
-| P80 | The disk cache holds at most `--cache-size`. The default one leaves a tenth of its disk free, and ignores names that it did not make. | configuration: settings, The disk cache | | held | histories, cases. Not the free tenth | `e90e5e7e` |
-| P81 | A task's committed and unflushed writes stay within `tail_bytes`, and its client's cache within `cache_bytes`. | sizing: Large transactions; caches | Beside twice what it writes between two commits. | held | cases. The tail only | `a0262364` |
+| P80 | The disk cache holds at most `--cache-size`. The default one leaves a tenth of its disk free, and ignores names that it did not make. | configuration: settings, The disk cache | | held | histories, cases. Not the free tenth. Under load, one sum of the files' blocks was 2% over, but they were not read at one moment | `49f3edf2` |
+| P81 | A task's committed and unflushed writes stay within `tail_bytes`, and its client's cache within `cache_bytes`. | sizing: Large transactions; caches | Beside twice what it writes between two commits. | held | cases. The tail only | `2531ec0b` |
 | P82 | Bad bytes cause no panic and no unbounded allocation. | guarantees: What else | A client trusts its nodes. A manifest with a good checksum may be of any size. | held | cases. Damaged requests to a node, and damaged objects to `inspect`. The fuzzer was not run | `0691778f` |
-| P83 | Once faults stop, storage holds exactly the files that the manifests name, and each passes its checksums. | guarantees: Recovery 3 | | **broken** | histories, chaos, the simulation. No run failed, but a former primary's last upload can stay for 15 minutes, which is longer than the recovery allows | `a0262364` |
+| P83 | Once faults stop, storage holds exactly the files that the manifests name, and each passes its checksums. | guarantees: Recovery 3 | | **broken** | histories, chaos, the simulation. No run failed, but a former primary's last upload can stay for 15 minutes, which is longer than the recovery allows | `2531ec0b` |
 | P84 | A dropped store's files and hot set are deleted, even if every node restarts first. Overwritten, deleted and expired rows give their space back. | guarantees: What else | No time is promised. Not while a manifest is corrupt or missing. | held | chaos, cases | `e90e5e7e` |
 | P85 | A delete that the bucket refuses is reported and retried, holds up no other, and affects no job. | guarantees: What else; operations: TidemarkDeletesFailing | 262,144 files are remembered. | held | cases | `e90e5e7e` |
-| P86 | A node's metrics do not grow with its stores, nor past 50 jobs: about 1,000 series. | guarantees: What else; operations: The HTTP port | | held | cases | `0691778f` |
-| P87 | The counts of round trips in "What a task knows" hold, such as none for keys above all that were flushed. | caches: What a task knows | | held | cases. Some of the counts | `a0262364` |
+| P86 | A node's metrics do not grow with its stores, nor past 50 jobs: about 1,800 series. | guarantees: What else; operations: The HTTP port | | not checked | It was 1,000 series, which held on `0691778f` | |
+| P87 | The counts of round trips in "What a task knows" hold, such as none for keys above all that were flushed. | caches: What a task knows | | held | cases. Some of the counts | `2531ec0b` |
 
 ## G. Corruption, repair and time
 
 | | promise | source | stated limit | verdict | checked by | commit |
 | --- | --- | --- | --- | --- | --- | --- |
-| P88 | A corrupt or missing file or manifest is an error that names it, in its partition only, and never "absent" or a wrong answer. | guarantees: What else; repair | With the manifest and all files gone, it looks dropped. | held | histories, cases | `a0262364` |
-| P89 | `verify` finds what differs from the log, in files or cached rows, while the job runs, and passes a sound store. | guarantees: What else; repair: Is the store right | Where a Rust job's log is trimmed, only checksums. | held | histories, cases. A wrong value, a missing row and an extra row were planted | `a0262364` |
-| P90 | `rebuild` fences the owner and makes the partition anew from the log. It changes nothing unless the log covers the state. | guarantees: What else; repair | A corrupt manifest needs the settings given. | held | histories, cases | `a0262364` |
-| P91 | A restored manifest changes no answer. Its owner replays, earlier owners stay fenced, and no generation or epoch is used twice. The durable offset falls once, no lower than the backup's. | guarantees: 1, What else; repair: Restoring | It needs its files, and the log from its offset. An idle owner with no tail must be opened again. | **broken** | histories, chaos, the simulation. No answer changes. But an idle owner with a tail may not replay until its next open, as in P155 | `a0262364` |
-| P92 | While a manifest is corrupt or missing, none of its partition's files is deleted. A file's backup can be put back under its name. | repair: Restoring | | held | histories, cases | `a0262364` |
+| P88 | A corrupt or missing file or manifest is an error that names it, in its partition only, and never "absent" or a wrong answer. | guarantees: What else; repair | With the manifest and all files gone, it looks dropped. | held | histories, cases | `2531ec0b` |
+| P89 | `verify` finds what differs from the log, in files or cached rows, while the job runs, and passes a sound store. | guarantees: What else; repair: Is the store right | Where a Rust job's log is trimmed, only checksums. | held | histories, cases. A wrong value, a missing row and an extra row were planted | `2531ec0b` |
+| P90 | `rebuild` fences the owner and makes the partition anew from the log. It changes nothing unless the log covers the state. | guarantees: What else; repair | A corrupt manifest needs the settings given. | held | histories, cases | `2531ec0b` |
+| P91 | A restored manifest changes no answer. Its owner replays, earlier owners stay fenced, and no generation or epoch is used twice. The durable offset falls once, no lower than the backup's. | guarantees: 1, What else; repair: Restoring | It needs its files, and the log from its offset. An idle owner with no tail must be opened again. | **broken** | histories, chaos, the simulation. No answer changes. But an idle owner with a tail may not replay until its next open, as in P155 | `2531ec0b` |
+| P92 | While a manifest is corrupt or missing, none of its partition's files is deleted. A file's backup can be put back under its name. | repair: Restoring | | held | histories, cases | `2531ec0b` |
 | P93 | A timestamp far in the future empties no store. A write is refused before the log, and the transaction goes on. A replay, `import` and `rebuild` stop, and name the offset. | guarantees: What else; repair: Stream time | For a Rust job, `import` and `rebuild`: a tenth of the retention ahead of the clock, and at most an hour. | held | cases | `e90e5e7e` |
 | P94 | A timestamp ceiling brings back the rows that such a record expired, and outlives opens, restarts, rebuilds and drops. | guarantees: What else; repair: Stream time | The log must have them. A corrupt manifest loses it. | held | cases. A Rust store on a compacted topic [is refused a ceiling](bugs/ceiling-misdates-a-compacted-topic.md) once the bad timestamp is under an hour ahead | `e90e5e7e` |
 | P95 | An import holds an exact prefix, goes on after an interruption, brings back no deleted row, and yields to the first owner. | guarantees: What else; kafka-streams: The import | Clocks differ by well under half of `delete.retention.ms`. | held | the audit | `0691778f` |
-| P96 | What an earlier version stored stays readable. An unknown format is refused and left alone. | guarantees: What else; configuration: Formats | Nodes are upgraded first. | held | histories, upgrades, cases. From 0.1.0 under load, and a node of 0.1.0 on format 2 | `e90e5e7e` |
+| P96 | What an earlier version stored stays readable. An unknown format is refused and left alone. | guarantees: What else; configuration: Formats | Nodes are upgraded first. | held | histories, upgrades, cases. From 0.1.0 under load, and a node of 0.1.0 on format 2 | `2531ec0b` |
 
 ## H. Operating
 
@@ -191,10 +192,10 @@ A disk cache may come back old, corrupt or full. Wall clocks may say anything. N
 | P109 | A token reaches only its own job, with only the rights in the table. No job's or administrator's token can speak as a node. | guarantees: What else; security: What a token allows | Health checks, `/live` and `/ready` need none. | held | cases | `0691778f` |
 | P110 | A revoked token stops working within a second, also on open streams and scans. | security: Rotation | Tokens do not expire. | held | chaos, cases | `0691778f` |
 | P111 | Tokens and certificates are replaced under load with no restart, and no task notices. A broken file changes nothing. | guarantees: What else; security: Rotation | In the documented order. Open connections stay open. | held | chaos, cases | `0691778f` |
-| P112 | TLS and tokens change no answer, and no fault gets a good token denied. | guarantees: What else | Tested for the Rust client only. | held | chaos, cases | `a0262364` |
-| P113 | Keys, values and tokens appear in no log, metric or error, at any level. `inspect` prints no key. | guarantees: What else; security: The threat model | Names do appear. The Java client's logs are untested. | held | chaos, cases. Not the Java client's logs | `0691778f` |
+| P112 | TLS and tokens change no answer, and no fault gets a good token denied. | guarantees: What else | Tested for the Rust client only. | held | chaos, cases | `2531ec0b` |
+| P113 | Keys, values and tokens appear in no log, metric or error, at any level. `inspect` prints no key. | guarantees: What else; security: The threat model | Names do appear. The Java client's logs are untested. | held | chaos, cases. Not the Java client's logs | `2531ec0b` |
 | P114 | A job's token sees no other job on the page or in the status. No HTTP request changes anything. | guarantees: What else; operations: The HTTP port | It sees the nodes' addresses, states and read times. | held | cases | `0691778f` |
-| P115 | A greedy or hostile caller cannot lock the others out: at each limit, the token that holds most loses. | security: Limits | No quotas on CPU, bandwidth, unflushed segments or stored bytes. | **broken** | cases. No run failed, but on a small node that is full of partitions, [a flood holds up another job's writes](bugs/flood-stops-the-writes-of-large-partitions.md#what-is-left) to a large partition. And reads of huge rows make [another job's scans wait](bugs/small-scans-wait-behind-huge-reads.md) for up to 30 s | `0691778f` |
+| P115 | A greedy or hostile caller cannot lock the others out: at each limit, the token that holds most loses. | security: Limits | No limits on bandwidth or stored bytes. | **broken** | cases. No run failed, but on a small node that is full of partitions, [a flood holds up another job's writes](bugs/flood-stops-the-writes-of-large-partitions.md#what-is-left) to a large partition. And reads of huge rows make [another job's scans wait](bugs/small-scans-wait-behind-huge-reads.md) for up to 30 s | `0691778f` |
 | P116 | No name can leave its place in the bucket. | security: What a token allows | | held | cases | `0691778f` |
 | P117 | With `--tls-client-ca` nobody connects to either port without a certificate. Nobody on the network can listen or pose as a node. | security: Setting it up, The threat model | | held | cases. No attempt to listen | `0691778f` |
 | P118 | Cached files are readable by the node's user only. A node keeps only tokens' digests. A connection with no good token is closed after 10 s. | security; protocol: Tokens | Cached files are not encrypted. | held | cases | `0691778f` |
@@ -206,18 +207,18 @@ P1 to P8 hold for such a job too. With `at_least_once`, *committed* means acknow
 | | promise | source | stated limit | verdict | checked by | commit |
 | --- | --- | --- | --- | --- | --- | --- |
 | P119 | A stock job of 3.9 to 4.4 switches with one dependency and one call, or one property with Spring Boot. Its tests need no change. | README; kafka-streams: Switching | `group.protocol=streams` needs 4.3. | held | the comparison. On 4.4, in an earlier check on 3.9.2, and not with Spring Boot. Some stock jobs are refused at their start ([journal](promise-check.md#sentences-that-were-made-weaker-since-c677d2f)) | `0691778f` |
-| P120 | With `exactly_once_v2`, each input's writes are committed exactly once. | guarantees: Kafka Streams | | **broken** | the audit. No run failed, but [a broker that tears a transaction](bugs/broker-tears-a-transaction.md) counts input twice, on RocksDB too. That breaks the first assumption | `a0262364` |
-| P121 | With `exactly_once_v2`, each input's writes are in the changelogs, and a task begins with all that they had. | guarantees: Kafka Streams | | held | the audit. For `at_least_once`, see P189 | `a0262364` |
-| P122 | A task reads what was committed before it, and its own writes. A superseded one does too, or gets an error. Cache, prefetch and rehearsal change no answer. | guarantees: Kafka Streams; kafka-streams: Speed | A rehearsal repeats the job's other side effects. | held | the audit. With no rehearsal | `a0262364` |
-| P123 | Only what the producer was seen to commit ever leaves for the store. | guarantees: Kafka Streams | | held | the audit | `a0262364` |
-| P124 | The stores hold an exact prefix of the changelogs, in the form of kafka-rows.md. | guarantees: Kafka Streams | | held | the audit, cases. Where log compaction has removed records above the offset, see P133 and P140 | `a0262364` |
+| P120 | With `exactly_once_v2`, each input's writes are committed exactly once. | guarantees: Kafka Streams | | **broken** | the audit. No run failed, but [a broker that tears a transaction](bugs/broker-tears-a-transaction.md) counts input twice, on RocksDB too. That breaks the first assumption | `2531ec0b` |
+| P121 | With `exactly_once_v2`, each input's writes are in the changelogs, and a task begins with all that they had. | guarantees: Kafka Streams | | held | the audit. For `at_least_once`, see P189 | `2531ec0b` |
+| P122 | A task reads what was committed before it, and its own writes. A superseded one does too, or gets an error. Cache, prefetch and rehearsal change no answer. | guarantees: Kafka Streams; kafka-streams: Speed | A rehearsal repeats the job's other side effects. | held | the audit. With no rehearsal | `2531ec0b` |
+| P123 | Only what the producer was seen to commit ever leaves for the store. | guarantees: Kafka Streams | | held | the audit | `2531ec0b` |
+| P124 | The stores hold an exact prefix of the changelogs, in the form of kafka-rows.md. | guarantees: Kafka Streams | | held | the audit, cases. Where log compaction has removed records above the offset, see P133 and P140 | `2531ec0b` |
 | P125 | A superseded owner is refused, and one that opens late loses. A standby fences nobody, and is right once it is active. | guarantees: Kafka Streams | | held | the audit. Refusals only by their effect | `e90e5e7e` |
 | P126 | A window or a session expires just when it does in Kafka's own stores, and stays hidden after a restart. | guarantees: Kafka Streams | | **broken** | the audit. No run failed, but after two restarts, a late record [can find a window that RocksDB has dropped](bugs/late-record-joins-a-window-that-rocksdb-has-dropped.md) | `e90e5e7e` |
-| P127 | A task's iterator does not show later writes. | guarantees: Kafka Streams | But for scans of all keys by time, and interactive queries. | held | the audit. Key-value stores | `a0262364` |
+| P127 | A task's iterator does not show later writes. | guarantees: Kafka Streams | But for scans of all keys by time, and interactive queries. | held | the audit. Key-value stores | `2531ec0b` |
 | P128 | Reading or deleting the rows of a scan waits for a node by the page, not by the row. | guarantees: Kafka Streams | | held | cases, Java tests | `0691778f` |
 | P129 | Full tails, and reads that no node answers, cost time but no thread. The instance stays in its group while storage is away. | guarantees: Kafka Streams; kafka-streams: When things fail | | held | the audit, cases, Java tests | `0691778f` |
 | P130 | The DSL's operators, duplicates, timestamped stores and Streams' cache work as on RocksDB. | guarantees: Kafka Streams | The list in "Where answers differ". | **broken** | the comparison, Java tests. No run failed, but after a restart, a late record can [reset a window of an older store](bugs/late-record-resets-a-window-of-an-older-store.md), or [be added to one that RocksDB has dropped](bugs/late-record-joins-a-window-that-rocksdb-has-dropped.md). RocksDB's own answer depends on restarts there | `e90e5e7e` |
-| P131 | A job moves to Tidemark, and back to RocksDB, by rolling restarts. | guarantees: Kafka Streams; kafka-streams: Moving | Delete the old local files first. | **broken** | the comparison. No run failed, but a clone that goes back to RocksDB lacks its first rows, and gives wrong answers with no error | `a0262364` |
+| P131 | A job moves to Tidemark, and back to RocksDB, by rolling restarts. | guarantees: Kafka Streams; kafka-streams: Moving | Delete the old local files first. Not a clone that was made with `--never-on-rocksdb`. | held | the comparison, sequences, emissions | `2531ec0b` |
 | P132 | An interactive query sees the open transaction. | guarantees: Kafka Streams | Not at `READ_COMMITTED`, nor on a standby. | held | cases, Java tests | `91aaf029` |
 | P133 | A changelog that is new, has lost records or may have forgotten a delete is never taken for whole. | guarantees: Kafka Streams | | **broken** | cases, Java tests. No run failed, but a forgotten delete is missed if the topic's settings are [changed and changed back](bugs/settings-changed-back-hide-a-forgotten-delete.md) while the store is behind, as on RocksDB | `91aaf029` |
 | P134 | What is not supported, and any setting with which Kafka could lose a committed record, stops the job at its start. | guarantees: Kafka Streams; kafka-streams: What is not supported | | **broken** | cases, Java tests. No run failed, but [one kind of query at `READ_COMMITTED`](bugs/read-committed-query-misses-the-store.md) is not refused | `91aaf029` |
@@ -273,7 +274,7 @@ P1 to P8 hold for such a job too. With `at_least_once`, *committed* means acknow
 | P179 | With transactions, a record that writes more than the heap can hold stops the job, and nothing is lost. | kafka-streams: When things fail | | held | Java tests | `91aaf029` |
 | P180 | Each kind of read of a Streams job costs what the guide's table says. | kafka-streams: Speed | | held | cases. Key-value stores, and neither prefix scans nor writes ahead of an iterator | `0691778f` |
 | P181 | A Java job's token and TLS files are read again for each connection. | kafka-streams: Settings | | held | cases | `0691778f` |
-| P182 | Windows and sessions are emitted on close in RocksDB's order. | kafka-streams: Where answers differ | | held | the comparison | `0691778f` |
+| P182 | Windows and sessions are emitted on close in RocksDB's order. | kafka-streams: Where answers differ | | held | the comparison, emissions | `2531ec0b` |
 | P183 | A node keeps to its bounds on manifests on their way in, on a list of stores, on absent partitions and on open scans. | security: Limits | | held | cases. Not the limit for the node's own checks | `0691778f` |
 | P184 | A default node has room for 4,096 idle connections. | security: Limits | | held | cases. Only 3,000 of them | `0691778f` |
 | P185 | Within about a minute, the nodes that took a stopped node's slots look for the files that it had left to delete. | operations: Adding | | held | cases | `0691778f` |
@@ -285,7 +286,7 @@ P1 to P8 hold for such a job too. With `at_least_once`, *committed* means acknow
 
 | | promise | source | stated limit | verdict | checked by | commit |
 | --- | --- | --- | --- | --- | --- | --- |
-| P189 | With `at_least_once`, each input's writes are in the changelogs, and a task begins with all that they had. A zombie's records replace none of a later owner's rows. | guarantees: Kafka Streams; kafka-streams: At least once | A key that was written by a zombie which the broker could not refuse [may be stale or absent](bugs/zombie-overwrites-the-new-owners-rows.md). | held | the audit. It had no late write of a zombie | `a0262364` |
+| P189 | With `at_least_once`, each input's writes are in the changelogs, and a task begins with all that they had. A zombie's records replace none of a later owner's rows. | guarantees: Kafka Streams; kafka-streams: At least once | A key that was written by a zombie which the broker could not refuse [may be stale or absent](bugs/zombie-overwrites-the-new-owners-rows.md). | held | the audit. It had no late write of a zombie | `2531ec0b` |
 | P190 | A Streams job that sets no `processing.guarantee` stops at its start. So does one with `exactly_once_v2` whose wrapper hides Kafka's producer. | kafka-streams: Choosing a guarantee; the changelog | | not checked | | |
 | P191 | With `at_least_once`, an outage that is shorter than `max.poll.interval.ms` repeats no input. | kafka-streams: Choosing a guarantee | | not checked | | |
 | P192 | With `exactly_once_v2`, a clean stop commits what a processor writes in `close`. | the changelog | A record cache that forwards logs only the first row, as on RocksDB. | not checked | | |
@@ -298,8 +299,8 @@ P1 to P8 hold for such a job too. With `at_least_once`, *committed* means acknow
 
 | | promise | source | stated limit | verdict | checked by | commit |
 | --- | --- | --- | --- | --- | --- | --- |
-| P197 | An upgrade never raises the format, and until it is raised nodes of 0.1.0 can come back. | configuration: Formats | | held | cases, upgrades | `a0262364` |
-| P198 | The format is not raised while an older node has a lease, and the refusal names it. A raise moves no task. No older node joins afterwards. | guarantees: What else; configuration: Formats | | held | cases, histories. Moves were not counted | `a0262364` |
+| P197 | An upgrade never raises the format, and until it is raised nodes of 0.1.0 can come back. | configuration: Formats | | held | cases, upgrades | `2531ec0b` |
+| P198 | The format is not raised while an older node has a lease, and the refusal names it. A raise moves no task. No older node joins afterwards. | guarantees: What else; configuration: Formats | | held | cases, histories. Moves were not counted | `2531ec0b` |
 | P199 | The format never falls. An older node refuses each manifest that it would misread. | guarantees: What else | If `cluster/` and `formats/` are both lost, it must be raised again. | held | cases | `e90e5e7e` |
 | P200 | A feature that needs a higher format is refused, by an error that names `raise-format`. It works once that command has ended. | configuration: Formats | | held | cases, histories. It was broken on `e90e5e7e`, for about a second after the command | `a0262364` |
 
@@ -307,12 +308,12 @@ P1 to P8 hold for such a job too. With `at_least_once`, *committed* means acknow
 
 | | promise | source | stated limit | verdict | checked by | commit |
 | --- | --- | --- | --- | --- | --- | --- |
-| P201 | A snapshot holds exactly the writes up to its commit, in every store of the task, and never changes. | guarantees: Snapshots | | held | histories, the simulation | `a0262364` |
-| P202 | A confirmed snapshot stays until it is released, through any crash, move, rebuild, drop or open. | guarantees: Snapshots | A corrupt manifest loses it, and one that is put back has only its own. | held | histories, cases, the simulation | `a0262364` |
-| P203 | No file that a manifest or a snapshot needs is ever deleted, and none stays once nothing needs it. | guarantees: Snapshots | A snapshot that was never confirmed may exist until it is released. A file that no manifest ever named may stay for 15 minutes. | held | histories, cases, the simulation | `a0262364` |
-| P204 | A confirmed release or mark is durable, and may be repeated. A released snapshot never comes back. | guarantees: Snapshots | Release a snapshot only once it is confirmed, or its owner is fenced. | held | histories, the simulation | `a0262364` |
-| P205 | An open at a snapshot gives exactly its rows, keeps all snapshots, and fences the last owner. An unknown one is refused, and never taken for empty. | guarantees: Snapshots | Only without a log. | held | histories, cases, the simulation | `a0262364` |
-| P206 | A longer retention brings back no row that has expired in the snapshot. | guarantees: Snapshots | | held | histories, the simulation | `a0262364` |
+| P201 | A snapshot holds exactly the writes up to its commit, in every store of the task, and never changes. | guarantees: Snapshots | | held | histories, the simulation | `2531ec0b` |
+| P202 | A confirmed snapshot stays until it is released, through any crash, move, rebuild, drop or open. | guarantees: Snapshots | A corrupt manifest loses it, and one that is put back has only its own. | held | histories, cases, the simulation | `2531ec0b` |
+| P203 | No file that a manifest or a snapshot needs is ever deleted, and none stays once nothing needs it. | guarantees: Snapshots | A snapshot that was never confirmed may exist until it is released. A file that no manifest ever named may stay for 15 minutes. | held | histories, cases, the simulation | `2531ec0b` |
+| P204 | A confirmed release or mark is durable, and may be repeated. A released snapshot never comes back. | guarantees: Snapshots | Release a snapshot only once it is confirmed, or its owner is fenced. | held | histories, the simulation | `2531ec0b` |
+| P205 | An open at a snapshot gives exactly its rows, keeps all snapshots, and fences the last owner. An unknown one is refused, and never taken for empty. | guarantees: Snapshots | Only without a log. | held | histories, cases, the simulation | `2531ec0b` |
+| P206 | A longer retention brings back no row that has expired in the snapshot. | guarantees: Snapshots | | held | histories, the simulation | `2531ec0b` |
 | P207 | Without a log, a task reads its own writes, and external readers get the last snapshot that is marked complete. `rebuild` and `import` refuse the store. | guarantees: Snapshots; snapshots | | held | histories, cases. Not `import` | `a0262364` |
 | P208 | `snapshot list`, `snapshot delete`, `--snapshot` and `verify` do as the table says. `drop --yes` deletes no snapshot. A partition takes 1,024, and refuses more. | snapshots | | held | cases. Not the rights | `a0262364` |
 
@@ -321,17 +322,17 @@ P1 to P8 hold for such a job too. With `at_least_once`, *committed* means acknow
 | | promise | source | stated limit | verdict | checked by | commit |
 | --- | --- | --- | --- | --- | --- | --- |
 | P209 | A node that is unreachable, or whose storage fails, gives up its lease within seconds. An unreachable one is not ready. | slow-nodes | Not if every node still reaches some neighbour, or none does. | held | chaos, cases | `a0262364` |
-| P210 | A node whose answers, disk or storage are slow swaps roles with its standbys, and gets tasks again once it has recovered. `status` and `tidemark_trouble` name it. | slow-nodes | At most a third of the nodes. Not one that is busier than its neighbours. | held | chaos, histories, cases. The two seeds that failed in the eighth check pass. A slow disk ran only in the simulation | `a0262364` |
+| P210 | A node whose answers, disk or storage are slow swaps roles with its standbys, and gets tasks again once it has recovered. `status` and `tidemark_trouble` name it. | slow-nodes | At most a third of the nodes. Not one that is busier than its neighbours. | held | chaos, histories, cases. The two seeds that failed in the eighth check pass. A slow disk ran only in the simulation | `2531ec0b` |
 | P211 | A fault that hits all nodes alike moves nothing. | slow-nodes | | held | cases. Slow storage only | `a0262364` |
-| P212 | A client that cannot reach its primary opens and writes through the standby, under the same rules. One whose primary is much slower reads from the standby. | slow-nodes; protocol: Relays | Not external readers, a Streams open that must drop or check its store, or a standby of 0.1.0. | held | histories, chaos, the audit. The turn from a slow primary was not timed | `a0262364` |
-| P213 | No verdict, swap or relay changes an answer, or gives a task two primaries. | slow-nodes | | held | histories, chaos, the audit, the simulation | `a0262364` |
+| P212 | A client that cannot reach its primary opens and writes through the standby, under the same rules. One whose primary is much slower reads from the standby. | slow-nodes; protocol: Relays | Not external readers, a Streams open that must drop or check its store, or a standby of 0.1.0. | held | histories, chaos, the audit. The turn from a slow primary was not timed | `2531ec0b` |
+| P213 | No verdict, swap or relay changes an answer, or gives a task two primaries. | slow-nodes | | held | histories, chaos, the audit, the simulation | `2531ec0b` |
 
 ## P. Held commits and the owner's filter
 
 | | promise | source | stated limit | verdict | checked by | commit |
 | --- | --- | --- | --- | --- | --- | --- |
-| P214 | A Rust task's commits reach the node within a second. A reader that names an offset waits one round trip for them, and then gets each at once. | concepts: A read; guarantees: 3 | The first reader in 10 s that names none may miss the last second. | held | histories, cases | `a0262364` |
-| P215 | The owner's filter never hides a row. | owner-filter | | held | histories, the simulation | `a0262364` |
+| P214 | A Rust task's commits reach the node within a second. A reader that names an offset waits one round trip for them, and then gets each at once. | concepts: A read; guarantees: 3 | The first reader in 10 s that names none may miss the last second. | held | histories, cases | `2531ec0b` |
+| P215 | The owner's filter never hides a row. | owner-filter | | held | histories, the simulation | `2531ec0b` |
 | P216 | A client's filters take at most half of `cache_bytes`, and no open or read waits for one. | owner-filter | | not checked | | |
 
 ## Q. Positions, earlier data and storage
@@ -350,14 +351,14 @@ P1 to P8 hold for such a job too. With `at_least_once`, *committed* means acknow
 
 | | promise | source | stated limit | verdict | checked by | commit |
 | --- | --- | --- | --- | --- | --- | --- |
-| P224 | Packed reads and `read_all` give what single reads would. A slow or failed task holds up no other. | frames; rust-client | The stream must be polled. | held | histories, chaos. The delay to other tasks was not timed | `a0262364` |
+| P224 | Packed reads and `read_all` give what single reads would. A slow or failed task holds up no other. | frames; rust-client | The stream must be polled. | held | histories, chaos. The delay to other tasks was not timed | `2531ec0b` |
 | P225 | A handle reads only with a token that may write its job, and only until that is revoked. Handles count toward their connection's memory. | frames | | not checked | Its two tests were read. Chaos used handles with good tokens, which were replaced under faults | |
 | P226 | A malformed entry closes its connection, and nothing in its frame is carried out. An unbound handle only has its read refused. | frames | | not checked | | |
-| P227 | The Java client's frames, cache, tail and filter change no answer, and it reads and writes through the standby if it cannot reach its primary. | guarantees: Kafka Streams; owner-filter | | held | the audit, the comparison, sequences. In one of those, 12 of 13 gets were of absent keys | `a0262364` |
+| P227 | The Java client's frames, cache, tail and filter change no answer, and it reads and writes through the standby if it cannot reach its primary. | guarantees: Kafka Streams; owner-filter | | held | the audit, the comparison, sequences. In one of those, 12 of 13 gets were of absent keys | `2531ec0b` |
 | P228 | A Java task's commits reach the node within a second, and a reader that names an offset gets them. | the changelog; guarantees: 3 | As in P214. | held | the audit. The second was not timed | `a0262364` |
 | P229 | A Streams job whose JVM does not allow `tidemark.memory.bytes` of direct memory stops at its start. | the changelog | | not checked | | |
-| P230 | A stream thread that polls early skips and repeats no input. | the changelog; guarantees: Kafka Streams | With `exactly_once_v2`. | held | sequences, with both group protocols; the audit | `a0262364` |
-| P231 | Jobs of 0.1.0 keep running while their nodes are upgraded, and can then be upgraded one worker at a time. | the changelog | Nodes first. | held | upgrades, histories, the audit. The earlier Java library ran on new nodes, but not while they were replaced | `a0262364` |
+| P230 | A stream thread that polls early skips and repeats no input. | the changelog; guarantees: Kafka Streams | With `exactly_once_v2`. | held | sequences, with both group protocols; the audit | `2531ec0b` |
+| P231 | Jobs of 0.1.0 keep running while their nodes are upgraded, and can then be upgraded one worker at a time. | the changelog | Nodes first. | held | upgrades, histories, the audit. The earlier Java library ran on new nodes, but not while they were replaced | `2531ec0b` |
 
 ## S. Zones, restarts and filling
 
@@ -373,97 +374,133 @@ P1 to P8 hold for such a job too. With `at_least_once`, *committed* means acknow
 
 | | promise | source | stated limit | verdict | checked by | commit |
 | --- | --- | --- | --- | --- | --- | --- |
-| P237 | `snapshot create` takes each task at a commit, with its input position, while the job runs or not. Once it has succeeded, the snapshot is complete and stays. | snapshots; guarantees: Snapshots | A crashed task fails it, unless it is told `--allow-behind`. | held | sequences, cases, histories, the simulation. It was broken on `dbafacd5`: see [the finds](#what-it-found) | `a0262364` |
+| P237 | `snapshot create` takes each task at a commit, with its input position, while the job runs or not. Once it has succeeded, the snapshot is complete and stays. | snapshots; guarantees: Snapshots | A crashed task fails it, unless it is told `--allow-behind`. | held | sequences, emissions, histories, the simulation | `2531ec0b` |
 | P238 | A snapshot expires after `--expire-after`. | snapshots | Up to 15 minutes late after a node has left. | held | cases | `a0262364` |
 | P239 | A backup exists only once each new file has been read back and checked. A corrupt backup is refused, and costs the store no row. | guarantees: Snapshots | Files of earlier backups are checked by size. | held | cases, sequences, histories | `a0262364` |
-| P240 | A backup, a restore or a clone that has stopped goes on when it is run again. | snapshots | | held | cases, sequences, histories. It was broken on `00af7e6e`: see [the finds](#what-it-found) | `a0262364` |
+| P240 | A backup, a restore or a clone that has stopped goes on when it is run again. | snapshots | | held | sequences, emissions, histories. For a clone that is paused, see P264 | `2531ec0b` |
 | P241 | A restore loses no row and fences earlier owners, on a running cluster or an empty one. It mends lost and corrupt files. | guarantees: Snapshots; snapshots | If the log has lost records that the store lacks too, the open stops. A corrupt manifest must be dropped first. | held | histories, sequences, cases, the simulation. Not on a log that is compacted past the snapshot | `a0262364` |
-| P242 | A clone starts with its snapshot's rows and input positions, or is refused. | guarantees: Snapshots | It cannot see a topic that the job both writes and reads. | held | sequences, the simulation. Of the refusals: a repartition topic, a store that was behind, and a name that is taken | `a0262364` |
-| P243 | A clone is never filled from its changelog alone. | guarantees: Snapshots | | **broken** | Java tests. On Tidemark it holds, but RocksDB does just that, as in P131 | `a0262364` |
+| P242 | A clone starts with its snapshot's rows and input positions, or is refused. | guarantees: Snapshots | It cannot see a topic that the job both writes and reads. | held | sequences, the simulation. Of the refusals: a repartition topic, a store that was behind, and a name that is taken | `2531ec0b` |
+| P243 | A clone is never filled from a changelog that lacks its first rows. | guarantees: Snapshots | RocksDB does so after `--never-on-rocksdb`. | held | sequences. A job that was started too early stopped. Only on Tidemark: nothing would stop such a job on RocksDB | `8e418ef8` |
 | P244 | Each of these commands needs the right that its table names. | snapshots | | held | cases, with six tokens. Not `clone` | `a0262364` |
 
 ## U. Flink
 
 | | promise | source | stated limit | verdict | checked by | commit |
 | --- | --- | --- | --- | --- | --- | --- |
-| P245 | State is saved once its checkpoint completes. Reads and counts stay exact when TaskManagers, the JobManager and nodes die or freeze. | flink | | held | Flink's audit | `a0262364` |
-| P246 | Any retained checkpoint or native savepoint can be restored, at any parallelism, claimed or not. | flink: Checkpoints | | held | Flink's audit, and a variant that runs from an older checkpoint and then restores the newer. Each job had a new id | `a0262364` |
-| P247 | The snapshots of discarded checkpoints are released, and so are those that a crash has left. | flink: Checkpoints | Not if the job never recovers. | held | Flink's audit | `a0262364` |
-| P248 | A job moves to RocksDB and back by canonical savepoints, and changes its state API by a native one. | flink: Savepoints | | held | Flink's audit | `a0262364` |
+| P245 | State is saved once its checkpoint completes. Reads and counts stay exact when TaskManagers, the JobManager and nodes die or freeze. | flink | | held | Flink's audit | `2531ec0b` |
+| P246 | Any retained checkpoint or native savepoint can be restored, at any parallelism, claimed or not. | flink: Checkpoints | | **broken** | Flink's audit. No run failed, but a stop that fails loses older checkpoints: find 5 of [the finds](#what-it-found) | `2531ec0b` |
+| P247 | The snapshots of discarded checkpoints are released, and so are those that a crash has left. | flink: Checkpoints | Not if the job ends just after a crash, or crashes while a native savepoint is taken or disposed. | held | Flink's audit | `2531ec0b` |
+| P248 | A job moves to RocksDB and back by canonical savepoints, and changes its state API by a native one. | flink: Savepoints | | held | Flink's audit | `2531ec0b` |
 | P249 | SQL gives the results of other backends. A restore may change a TTL, a serializer, the shards or the job's name. | flink | | not checked | | |
 | P250 | A bad setting, a row that is too large and another backend's checkpoint are refused, with the cause. | flink: Settings, Limits | | not checked | | |
 
-## The ninth check
+## V. The disk cache in chunks, and sharing a node
 
-It covers packed reads, the new Java client, zones and restarts in place, filling, backups and clones, and Flink. The checker wrote none of that code. [Earlier checks](promise-check.md) have their own file.
-A first round ran while the work was landing, and a second on `a0262364`. The load was 35 to 400 on 32 cores. **No run on Tidemark lost an update or gave a wrong answer.** A clone that is moved to RocksDB gives wrong ones.
+| | promise | source | stated limit | verdict | checked by | commit |
+| --- | --- | --- | --- | --- | --- | --- |
+| P251 | Chunks and reused extents never give another file's bytes, whatever the disk's size, and after any kill. | guarantees: assumptions; caches | | held | histories, chaos, the simulation. Disks of 20 KiB to 60 MiB, full ones, old catalogs, and swapped, truncated and scribbled slabs | `2531ec0b` |
+| P252 | An upgrade keeps the disk cache of 0.1.0, and a rollback empties the new one. | the changelog | Up to a quarter of the limit on open files. | held | cases, upgrades. Not that limit | `2531ec0b` |
+| P253 | A dropped store's rows leave the disk cache, 30 s after their files. | [slabs](slabs.md) | Only on Linux. The manual names no time. | held | cases, by the blocks in use: 31 to 39 s after the drop, also for a node that was killed or down | `2531ec0b` |
+| P254 | A disk that is too small keeps the chunks that are read, through compactions and on standbys. | caches: When not everything fits | | not checked | These runs had such disks, but judged only the answers | |
+| P255 | Jobs that compete get equal shares of a node's threads, disk reads and GETs. | operations: A noisy job | | **broken** | cases. Nobody starved or hung, also while two flooding clients were frozen. The shares were not measured, and a known issue says that a flood still slows others | `2531ec0b` |
+| P256 | `status` and the metrics show each job's CPU, bytes read and read latency, and warn of slow reads. | operations: A noisy job | | held | cases. Only that `status` shows figures and warns | `2531ec0b` |
+| P257 | Rust answers that share the cache's rows or a read buffer are right. | api: `Task`, `ReadBatch` | | held | histories, chaos, the simulation. The recorder reads each answer at once | `2531ec0b` |
 
-The recorder now reads through `read_all` too. It loses zones, strikes a second node while one is away, and takes backups and restores them under other faults. Its checker caught its 12 planted violations.
-The job of sequences was not shown to fail on a planted mistake.
+## W. Emitting on close, readers and clones
 
-| on `a0262364` | seeds | size | result |
+| | promise | source | stated limit | verdict | checked by | commit |
+| --- | --- | --- | --- | --- | --- | --- |
+| P258 | Windows that are emitted on close equal RocksDB's, through moves, aborts, imports, rebuilds, restores, clones and a mixed upgrade. | kafka-rows: The index by time | | held | emissions, the comparison | `2531ec0b` |
+| P259 | A task whose windows all have an index does not scan its store after a move. | the changelog | | not checked | Its Java test was read | |
+| P260 | `TidemarkReader` gives only committed rows, at least as fresh as the offset that it names, also while the job is stopped. | kafka-streams: Reading from another service | It may show expired windows: after an import, for up to a day. | held | emissions. Not with tokens | `2531ec0b` |
+| P261 | `get` and `scan` of a whole store show keys, windows and values as the job wrote them, or exit with 2. | operations: Looking at state | Each partition has its own offset. | held | emissions. A key-value store was compared whole, and windows only for one key. The job was stopped | `2531ec0b` |
+| P262 | A Streams clone's changelogs have its rows, so it can go back to RocksDB, and be rebuilt and verified. | snapshots: Rolling back | Not with `--never-on-rocksdb`. | held | sequences, emissions | `8e418ef8` |
+| P263 | A clone can be finished after its job was started too early. | snapshots; the job's error | | held | sequences. It was broken on `49f3edf2`: find 2 | `8e418ef8` |
+| P264 | A `clone` that was paused changes no row when it wakes. | guarantees: top | | **broken** | sequences. It holds by default since finds 1 and 3. A Rust job, or a clone with `--never-on-rocksdb`, can still gain one row | `8e418ef8` |
+
+## X. Flink's names, the audit log and installing
+
+| | promise | source | stated limit | verdict | checked by | commit |
+| --- | --- | --- | --- | --- | --- | --- |
+| P265 | A second Flink job with a running job's name fails at its start, and the first goes on. | flink: Settings | One that owns a checkpoint keeps trying instead. | held | Flink's audit. By the code, a job that waits gets the name if the first restarts meanwhile, or its primary does | `2531ec0b` |
+| P266 | The prefetch for a sync operator changes no answer. | flink | It calls the key selector twice. | held | Flink's audit. In the first round also a job whose key selector reuses its key | `2531ec0b` |
+| P267 | A TaskManager reads from a warm standby in its own zone. | flink: Settings | | not checked | | |
+| P268 | The audit log has each administrative act, failed login and denied request, at any level, and no key, value or token. Warnings are bounded. | security: The audit log | Not `reset-placement` or `position`. | held | cases, at the levels `error` and `trace`. Keys and tokens were searched for, and not values. Not an import, an upgrade, a format or a compaction limit | `2531ec0b` |
+| P269 | The planner gives no more tasks to a node that stalls its writers, or still downloads its files. | the changelog | | not checked | | |
+| P270 | The Helm chart, the dashboard and `scripts/release` work as the manual says. | installing | No container has run, and no Grafana. | not checked | | |
+
+## The tenth check
+
+It covers the disk cache in chunks, the faster reads of clients and nodes, fair queues, the index by time, the rows of clones, Flink's lock and prefetch, and the audit log. The checker wrote none of that code.
+[Earlier checks](promise-check.md) have their own file. A first round ran on `49f3edf2` while the work was landing, and a second on `2531ec0b`. The load was 17 to 180 on 32 cores.
+
+**A paused `clone` gave wrong answers in the first round, which is mended. In the second, no run of real processes lost an update or gave a wrong answer. One seed of the simulation lost rows.**
+
+The recorder's checker caught its 12 planted violations. The job of sequences has now failed on a real bug. The job of emissions was not shown to fail on a planted one.
+
+| on `2531ec0b` | seeds | size | result |
 | --- | --- | --- | --- |
-| 12 histories | 9201 to 9209, 9234, and 7701 and 9111, which had failed before | 191 faults, 200,239 commits, 8.6 million reads of owners, 28,337 calls of `read_all` for several tasks, 3,326 snapshots, 8 backups, 15 restores | held. In 9234 the nodes and then the workers were upgraded from 0.1.0 |
-| chaos: zones and restarts, plain, `--streams --secure`, and half-working nodes | 9210, 9212, 9213, and 7641, which had failed before | 10.1 million operations, 123 faults | held |
-| the audit: `exactly_once_v2`, `--upgrade-from` 0.1.0, `at_least_once`, and with nodes that Java cannot reach | 9216, 9217, 9218, 9220 | 1.7 million calls | held |
-| the comparison, twice from RocksDB to Tidemark | 9219 | 52 faults | held |
-| `scripts/upgrade` from 0.1.0 | 9211 | 2.9 million operations, 72 faults | held |
-| sequences, with the operator's commands while nodes, the job or the command were killed or paused | 9106, 9221, 9233 | 56 snapshots, 14 backups, 12 restores, 26 clone commands. Each clone then ran | held, also for a clone of a clone, and after the loss of the whole bucket |
-| sequences, on two instances that leave, die and freeze | 9230, 9231, 9235 | 46 faults. Two jobs were always behind, and one had mostly absent keys and 3 MB of memory | held |
-| Flink's audit, and its variant with retained checkpoints | 9222, 9232 | 16 faults and moves, and 6 checks of every count | held |
-| the simulation | 15,300 plain, 1,500 of streams, 1,500 with trims, 600 with backups, 400 with snapshots, 400 with filters, 300 with slow nodes. Each range begins at 920000000 above its first seed | 20,000 seeds | 1 failed: find 6 |
-| `scripts/mutants` | | 54 of the 60 patches, with all 20 that break a rule | all caught. There was no time for `circuit-breaker-wakes-at-random`, `hot-set-revives-unreached-row`, `late-answer-becomes-floor`, `one-orphan-scan-after-claim`, `unsorted-rows-stop-node`, `verify-while-store-is-replaced` |
-| 16 cases | | | 14 held. `backups` met find 4, and `rejoin` find 5 |
+| 11 histories | 10201 to 10211 | 168 faults, 6.0 million reads of owners, 3,559 snapshots | held |
+| chaos: plain, `--streams --secure`, and zones with half-working nodes | 10212, 10214, 10215 | 8.2 million operations, 81 faults | held |
+| `scripts/upgrade` from 0.1.0 | 10213 | | held |
+| the audit: `exactly_once_v2`, `--upgrade-from` 0.1.0, and `at_least_once` | 10216 to 10218 | 1.2 million calls | held |
+| the comparison, twice from RocksDB to Tidemark | 10219 | | held |
+| emissions: an import, the old and the new library side by side, three clones, a restore, restarted nodes and a rebuild | 10220 | 25 faults and moves, 222,349 windows, 18,522 reads of `TidemarkReader` | held |
+| Flink's audit | 10222 | 13 faults alone, and each with a kill after it | held |
+| sequences, always behind, with the streams protocol | 10223 | 9 faults | held |
+| sequences on clones that were killed, paused or started too early, on `8e418ef8` | 10102, which had failed before | 8 clones | held |
+| the simulation | 13,000 plain, 2,000 of streams, 1,500 with trims, 1,000 each with backups, snapshots and filters, 500 with slow nodes. Each range begins at 1020000000 above its first seed | 20,000 seeds | 1 failed: find 6 |
+| `scripts/mutants` | | all 59 patches | all caught. One no longer applied, so it and three others ran on `789e4e37` |
+| 8 cases | | | held |
 
-The first round ran on builds from `dbafacd5` to `403a5b4a`. It had six histories, three chaos runs, three audits, the comparison, an upgrade, Flink's audit, one run of sequences, seven cases and 600 seeds with backups. It met finds 1, 2 and 4.
-Two of the checker's new cases were changed after it. One had asked for an expiry just after all nodes were killed, against the stated limit. The other now lets a new cluster run for 130 s before it notes the roles.
+The first round had seven histories, an upgrade, the audit with an upgrade, Flink's audit, emissions, three runs of sequences, three cases and 1,050 seeds. One of its histories had cache disks of 3 MB that were really full.
+Two of the checker's own scripts were mended in it: they had called `rebuild` and `drain` wrongly, and had read stderr with stdout.
 
 ### What it found
 
-1. **A `restore --from` that was stopped timed out whenever it was run again,** also on a node of 128 MiB. The stopped command's requests still waited for buffers, and then held them for files that never came. Mended.
-2. **A snapshot that had been confirmed was listed as incomplete, to expire in an hour.** The job had been killed during `snapshot create`, and four partitions had a second snapshot of that name. The complete one was still there. Mended.
-3. **A clone that goes back to RocksDB counts from nothing, with no error.** This was known, and now has a test that is expected to fail: `aCloneThatGoesBackToRocksDbLacksItsFirstRows`. Open.
-4. **A backup succeeds although a file that it shares with an earlier one has been damaged since.** It cannot be restored. The manual now says that shared files are checked by size.
-   And after a restore over corrupt files, `verify` still fails for the cluster's own snapshot, which names those files.
-5. **A node without a `--cache-dir` gets back 7 to 32% of its replicas after a restart.** In the eighth check it got 57 to 70%. SIGTERM empties such a node's cache anyway. But no slots are reserved at format 1 either, so an upgrade from 0.1.0 probably copies more. That was not measured.
-6. **Seed 9000920000111 fails with "idle partitions make requests".** The last of those are the second deletes, six minutes after PUTs that were in doubt. The oracle waits only 150 s for silence. The seed still fails.
-7. **A drop with snapshots ended with `Fenced` if the partition moved meanwhile.** The CI's chaos found this, and not the check. It is mended in `9eef8069`, with no directed test. The fix was read, and looks right.
+1. **A `clone` that was paused wrote the snapshot's old rows over the running clone's.** The command had been run again meanwhile, and the job started. It gave 2,605 wrong reads in 20 s, and `verify` passed. Mended: rows are written in fenced transactions.
+2. **A clone could never be finished once its job had been started too early.** The job's error said to run `clone` again, and that refused the name. Mended.
+3. **A `clone` that was paused before it wrote its marks stopped the job for good.** A window store took the late mark's key for a time far ahead. Marks are now deletes with the time 0. They are still not fenced, so P264 stays broken.
+4. **Seed 3001010000111 has a false `Corrupt`.** `verify` misses a deleted file, and then finds it named by a manifest that was copied back meanwhile. Open: `a_file_that_is_put_back_with_its_manifest_during_a_read_is_not_corrupt`.
+5. **A `flink stop` that fails after its savepoint has already released older retained checkpoints.** Its author had named this, and it is new. Open: `aStopThatFailsAfterItsSavepointLosesAnOlderCheckpoint`.
+6. **Seed 1020012196 loses rows.** A manifest is copied back by hand, and a paused primary's write of offset 51 lands on it. The log is compacted below 51. Then another paused node deletes that write's files, and the backup no longer has its log.
+   The simulation took 51 from the bucket: no node had reported it. Claims and restores have not changed since the ninth check. Open.
+
+**A wrong guess:** that Flink's prefetch would overwrite the current key if a key selector reuses its result. It has a selector of its own.
 
 ### The tests that were changed
 
 | change | verdict |
 | --- | --- |
-| The seed of the false `Corrupt` became a directed test. | Stricter: the bug is mended, and the test must pass. |
-| The seed of the orphan became a directed test that waits 15 minutes. | **Weaker.** The simulation allowed 150 s, and the product has not changed. The test puts the file there itself. The oracle keeps its 150 s, so another seed can fail the same way. |
-| Two tests of a new standby's share of the GETs were removed. | The rule is gone. Their successor is as strict about `--fill-rate`, and about one GET a file. |
-| Two tests of a standby with a full disk were removed. | As strict together with `handovers.rs`: a drain now waits 45 s for such a node, and not 4. |
-| `a_standby_that_joins_during_a_compaction_…` sets a fill rate. | As strict. Its assertions are the same. |
-| `a_file_that_a_compaction_replaced_…` has 27 flushes for 9. | As strict. That is only its setup. |
-| `without_a_backlog_the_rate_follows_the_flushes` | Stricter: within 0.1 of the ratio, where it was 0.5. |
-| The disk tests' `insert` closes the file. | As strict for a file that is opened anew. They do not cut short a new file that is still open, but the histories do. |
-| The filter's model indexes all writes after each step. | **Weaker:** no read of it met a write that was not indexed. `a_filter_hides_no_write_before_it_is_indexed_or_after_it_is_flushed` now does. It fails if `get` does not index, or if indexing skips the filter. |
-| `no_verdict_gives_a_task_two_writers_…` bounds stalls at 2 s. | As strict overall. It allows 2 s at the one moment when it allowed none, but covers all the time after that too. |
-| `a_move_for_balance_never_goes_ahead_cold` | Stricter. |
-| `a_node_that_restarts_gets_back_the_slots_…` became two tests. | Stricter for nodes with a `--cache-dir`: 100% and 95%, for 90%. **Nothing is left for other nodes:** see find 5. |
-| New tests of restarts and lost zones allow copies after a kill. | Weaker than when they landed, since a dead node is now replaced at once. No earlier test is. |
-| The oracle of snapshots lets one with a lifetime go or come back, and waits 330 s more for orphans. | As strict on the earlier kinds of seed. With backups it would miss a snapshot that expires too early. |
-| The simulation has two more faults. It and chaos unpack reads. Hostile callers send one more kind of frame. | As strict or stricter. The test of the fallback to gRPC went with that code. |
-| Java: the setups of `aTaskThatStayedBehind…` and `aCancelledBatchIsNotSentAgain`, `ScriptedNode` on frames, and `DirectMemoryTest`. | As strict. |
-| Java's `TestOwner` repeats an open that is fenced, up to four times. | **A little weaker.** A needless `Fenced` at an open no longer fails those tests. |
-| Flink's audit waits five checkpoints after each fault. | It is new. No fault meets a job that has just recovered, or a sweep. |
-| The default disk cache's test waits for a file with bytes. | As strict. |
-| The benchmark's `is_steady` | The same conditions, in two functions. |
-| The benchmark's worker loop | It eases nothing. The tick, the arrivals and the batches are the same, and a read still counts from when its payment was due. `node_reads` now takes the reads that asked a node, and not all that waited. |
-| The benchmark drains a node by request, restarts it in place, and starts once all nodes have their slots. | No target is eased. But `rolling-restart` now copies far less, so its earlier figures are of other work. |
+| The bound on series went from 1,200 to 2,000. | **Looser,** as the manual is. It still allows no growth with stores or further jobs. |
+| `the_disk_cache_fills_by_itself_…` allows a GET for each chunk, where it allowed six, and waits before it looks at the disk. | **Looser.** It would now pass if no download began until all chunks had been missed. |
+| The disk tests lost the empty file, the file that is gone, and the small unread file that goes first. A gate makes reads hang, where a named pipe did. | **A little looser.** Slabs stay open, and the histories delete them. The other removed disk tests have successors that are as strict. |
+| Three tests of disk admission and the mutant `review-before-file-is-counted` were removed. | The mechanism is gone. No successor asks that a standby keeps its room unless another gains clearly more. |
+| `a_full_disk_keeps_the_primaries_…` hands the standby its primary's heat. | **A little looser:** it no longer claims that the standby which is read *most* wins. |
+| `hot_rows_stay_on_the_disks_…` is new, and later got twice the disk. | Looser in its setup than when it landed, but it now allows no miss after any flush. |
+| `a_turn_for_one_miss_does_not_admit_more` leaves an eighth of the permits free from the start. | The same assertions. Its first turn no longer begins with none free. |
+| `PollingTest` wants one to two polls buffered, for a quarter to one and a half. | Stricter below, and **looser above.** That is the new design. |
+| `theLogDoesNotBlameKeysThatWereFound` reads a range in place of a get. | As strict for ranges. **Gets are no longer covered.** |
+| Flink's audit repeats a stop that Flink refuses during a restart, and a move ends once its restore has begun. | Stricter overall. Any other failure of a stop still fails it. Faults come back to back, with no wait for five checkpoints. |
+| `RollbackTest`, and `--never-on-rocksdb` in `kafka/clones.rs` | Stricter. The old stories run with that flag, new ones without, and the expected failure must now pass. |
+| `old_formats.rs`, and the remade fixture `format-2` | As strict, with one more fixture. Those of releases are unchanged. No fixture has format 2 from before the packed placement, which was never released. |
+| `EmissionAfterMoveTest`, and `TimeIndexTest` as `RowsByTimeTest` | As strict. The old cases run on a store without an index, and new ones with it. |
+| The client's model evicts between calls, and keeps its last answer. | Stricter: no write may change an answer that is held. |
+| The simulation's disk uses the real index, with chunks of 256 bytes. | As strict. It no longer evicts at random. Its oracles are unchanged. |
+| `commands.rs`, `default_disk_cache.rs`, `CheckpointTest`, `SqlComparisonTest`, `SuiteBackend`, and three mutants that were made to apply again | As strict. |
 
-**The manual's rewrite dropped no promise.** Every row of the earlier guarantees is in the new page or in [the lab's](../lab/README.md), though many limits are now only there. The other pages were compared only by their sentences with "never" and the like.
-Later changes narrowed P48, P75, P131 and P187, and a reader that names no offset may now miss a Java task's last second too.
+The benchmark's new checker on several machines was not reviewed.
+
+### The matrix's hung transaction
+
+[Its account](kafka-matrix.md#a-transaction-that-hung-after-it-was-aborted) is plausible: a broker that rebuilds its producers from a log with a transactional batch and no marker would take that transaction for open.
+The checker read Kafka's `LogCleaner.scala`, but not the brokers' files. That cleaner keeps a producer's last batch on purpose, but it is also meant to keep the abort's marker for as long as that batch stays.
+So step 2 is itself a fault of the broker, which a short `delete.retention.ms` does not explain. Its cause is not known.
 
 ### What it did not reach
 
-- A Rust job on Kafka, and its clones. Three brokers, an import, and any Kafka but the default version.
-- Backups of over 550 MiB, or of Flink's stores. A clone with `at_least_once` under faults. A restore on a log that is compacted past its snapshot.
-- Flink's SQL, TTLs and serializers, a job with a fixed id, and network partitions between Flink and the nodes.
-- Handles with a wrong token, malformed frames, and the Java client's bound on direct memory.
-- Filling and staggered compactions at size. Chaos's long outages, overload, several machines, and real cloud storage.
-- The two changes to the product after `a0262364`: the gauge `awaiting_slots`, and the fix of find 7. No run of this check had them.
+- A Rust job on Kafka, and its clones. Three brokers, and any Kafka or Flink but the default versions.
+- Emissions with late records, with `at_least_once`, or on a store of gigabytes. A clone that is started too early on RocksDB.
+- Flink's lock while nodes fail, its zones and its SQL.
+- A real power cut, a hung disk, the hit rates of small disks, and the shares of competing jobs.
+- Chaos's long outages, overload, several machines, the Helm chart, and real cloud storage.
