@@ -423,7 +423,7 @@ P1 to P8 hold for such a job too. With `at_least_once`, *committed* means acknow
 | | promise | source | stated limit | verdict | checked by | commit |
 | --- | --- | --- | --- | --- | --- | --- |
 | P265 | A second Flink job with a running job's name fails at its start, and the first goes on. | flink: Settings | One that owns a checkpoint keeps trying instead. | held | Flink's audit. By the code, a job that waits gets the name if the first restarts meanwhile, or its primary does | `2531ec0b` |
-| P266 | The prefetch for a sync operator changes no answer. | flink | It calls the key selector twice. | held | Flink's audit. In the first round also a job whose key selector reuses its key | `2531ec0b` |
+| P266 | The prefetch for a sync operator changes no answer. | flink | It calls the key selector twice. | held | Flink's audit, whose prefetches were not counted. In the first round also a job with far more state than memory | `2531ec0b` |
 | P267 | A TaskManager reads from a warm standby in its own zone. | flink: Settings | | not checked | | |
 | P268 | The audit log has each administrative act, failed login and denied request, at any level, and no key, value or token. Warnings are bounded. | security: The audit log | Not `reset-placement` or `position`. | held | cases, at the levels `error` and `trace`. Keys and tokens were searched for, and not values. Not an import, an upgrade, a format or a compaction limit | `2531ec0b` |
 | P269 | The planner gives no more tasks to a node that stalls its writers, or still downloads its files. | the changelog | | not checked | | |
@@ -464,7 +464,7 @@ Two of the checker's own scripts were mended in it: they had called `rebuild` an
 4. **Seed 3001010000111 has a false `Corrupt`.** `verify` misses a deleted file, and then finds it named by a manifest that was copied back meanwhile. Open: `a_file_that_is_put_back_with_its_manifest_during_a_read_is_not_corrupt`.
 5. **A `flink stop` that fails after its savepoint has already released older retained checkpoints.** Its author had named this, and it is new. Open: `aStopThatFailsAfterItsSavepointLosesAnOlderCheckpoint`.
 6. **Seed 1020012196 loses rows.** A manifest is copied back by hand, and a paused primary's write of offset 51 lands on it. The log is compacted below 51. Then another paused node deletes that write's files, and the backup no longer has its log.
-   The simulation took 51 from the bucket: no node had reported it. Claims and restores have not changed since the ninth check. Open.
+   The simulation took 51 from the bucket: no node had reported it. Claims and restores have not changed since the ninth check. Open: `no_row_is_lost_if_the_log_is_compacted_up_to_a_late_write`, which only runs that seed.
 
 **A wrong guess:** that Flink's prefetch would overwrite the current key if a key selector reuses its result. It has a selector of its own.
 
@@ -487,6 +487,7 @@ Two of the checker's own scripts were mended in it: they had called `rebuild` an
 | `EmissionAfterMoveTest`, and `TimeIndexTest` as `RowsByTimeTest` | As strict. The old cases run on a store without an index, and new ones with it. |
 | The client's model evicts between calls, and keeps its last answer. | Stricter: no write may change an answer that is held. |
 | The simulation's disk uses the real index, with chunks of 256 bytes. | As strict. It no longer evicts at random. Its oracles are unchanged. |
+| `ZoneTest` draws jobs until one has a primary in the other zone. | As strict. A wrong read, or a count that stays at 0, still fails it. |
 | `commands.rs`, `default_disk_cache.rs`, `CheckpointTest`, `SqlComparisonTest`, `SuiteBackend`, and three mutants that were made to apply again | As strict. |
 
 The benchmark's new checker on several machines was not reviewed.
