@@ -24,7 +24,7 @@ cargo run --release --example large_node target/release/tidemark 2 1000 /dev/shm
 
 When both restart, the last read that waited is answered 1.5 s before the filters are loaded. Listing a cache of 81,000 sparse files took 0.34 s, with their names in the kernel's cache.
 
-No read on the restarted nodes needed a GET. The rows never change, so nothing here waits for flushes. [Sizing](../docs/sizing.md#restarts-and-drains) extrapolates.
+No read on the restarted nodes needed a GET. The rows never change, so nothing here waits for flushes. [Sizing](../docs/sizing.md#recoveries) extrapolates.
 
 ## What it found
 
