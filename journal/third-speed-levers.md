@@ -3,6 +3,21 @@
 Unless noted, these runs had a virtual machine with 32 AMD EPYC cores and 128 GiB to themselves. They do not separate one change's gain from another's.
 [The second set](second-speed-levers.md) has the figures before, and [full-peak.md](full-peak.md) the runs that looked for the cause of the long waits. Figures in **bold** miss their targets.
 
+## Against RocksDB, on a real disk
+
+These ran on a machine whose cores and disk other work shared, at a load of 17 to 70. So the tails say little. The build is `bacd83cc`, from
+`RUSTFLAGS=-Ctarget-cpu=native scripts/build-optimized --no-default-features --features peers`. The profile does not reach RocksDB's C++. No answer was wrong.
+
+| `--scale 0.05 --against rocksdb --seconds 20 --warm-up 10` | first seed | payments a core-second | RocksDB's | ratio | read p99, ms | RocksDB's |
+| --- | --- | --- | --- | --- | --- | --- |
+| `peak` (target 2) | 2358765868 | 18,183, 19,212, 18,824 | 10,902, 11,063, 10,809 | **1.67, 1.74, 1.74** | 8.6, 7.5, 7.8 | 12, 18, 91 |
+| `spread --node-count 6` (1.2) | 4186912584 | 15,100, 13,849, 14,186 | 18,356, 14,727, 16,363 | **0.82, 0.94, 0.87** | 60, 729, 47 | 8, 14, 1,114 |
+
+RocksDB does nearly the same work in both rows, yet was far slower in the first, while the machine was busier. So that row's ratio may be too high.
+
+`bench shapes --draws 12 --parallel 3 --scale 0.5 --seconds 10 --against rocksdb` drew the seed 1247111477. The ratios were 0.44, 0.45, 0.56, 0.99, 1.01, 1.05, 1.10, 1.12, 1.54, 3.77, 6.39 and 8.78.
+That is a median of **1.05** and a worst of **0.44**, where the targets are 1.5 and 0.8. The worst reads values of 40 KB. Nine draws had a p99 over 10 ms.
+
 ## Without a disk, at full scale
 
 `tidemark bench cold-cache`, once, with a release build from just after `45c1ca93`, plus `df4f58de`. The seed was not kept. It offers 379,000 payments a second.

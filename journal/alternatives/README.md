@@ -18,6 +18,7 @@ git -C ../tiering apply "$PWD/journal/alternatives/tiering.patch"
 | [hot-blocks](hot-blocks.patch) | `42bc3a0` | Caches and saves hot blocks, in place of hot rows. | [The working set no longer fitted](../cold-cache.md) in three times the memory. |
 | [thread-per-connection](thread-per-connection.patch) | `47ed2eb` | Gives each connection a thread and an io_uring. | [No clear gain](../node-cpu.md#not-kept-at-first-a-thread-for-each-connection). With fewer threads the idea [later won](../serving-threads.md). |
 | [squeezed-spans](squeezed-spans.patch) | `ae7a584` | Compresses the seldom read ranges in a task's cache. | [It saved 2%](../client-cache.md#compressed-spans). |
+| [background-arena](background-arena.patch) | `2531ec0b` | Gives background threads an arena of their own. | [Reads waited for the allocator nearly as long](../full-peak.md#tried-and-not-kept). |
 | [read-ahead](read-ahead.patch) | `b49c2e0` | Has the benchmark's job send its next batch's reads before it processes the one at hand. | [A better median, the same p99, and a third more of the worker's CPU](../stalls.md#reading-ahead). |
 | [bounded-line](bounded-line.patch) | `7b6e20f` | Turns large reads away sooner on a cold node. | [It saved no memory](../memory.md#the-line-for-a-turn). |
 | [proven-heir](proven-heir.patch) | `f57151d` | Has the floor wait only for an heir that has just answered quickly. | [No slot moved to a slow node](../move-target.md#the-options). |
