@@ -35,8 +35,29 @@ fn name(zone: Option<u32>) -> String {
 }
 
 /// Of the bytes between tasks and nodes, from the end of the first of `seconds` to that of the last.
+/// Only seconds that all workers have reported count: one that is killed as a second ends takes its totals with it.
 pub(crate) fn cross_zone_share(seconds: &[Second]) -> Option<f64> {
-    let (first, last) = (&seconds.first()?.work.client, &seconds.last()?.work.client);
+    let workers = seconds.iter().map(|it| it.workers).max()?;
+    let mut whole = seconds.iter().filter(|it| it.workers == workers).map(|it| &it.work.client);
+    let (first, last) = (whole.next()?, whole.next_back()?);
     let rise = |name| Some(last.get(name).checked_sub(first.get(name))? as f64);
     Some(rise("cross_zone_bytes")? / rise("node_bytes")?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_second_that_a_killed_worker_has_not_reported_is_left_out() {
+        let second = |(workers, cross_zone_bytes, node_bytes): (_, u64, u64)| {
+            let mut second = Second { workers, ..Second::default() };
+            let totals =
+                serde_json::json!({"cross_zone_bytes": cross_zone_bytes, "node_bytes": node_bytes});
+            second.work.client = serde_json::from_value(totals).unwrap();
+            second
+        };
+        let seconds = [(3, 30, 300), (3, 105, 600), (2, 20, 600)].map(second);
+        assert_eq!(cross_zone_share(&seconds), Some(0.25));
+    }
 }
