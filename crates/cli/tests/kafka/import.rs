@@ -93,6 +93,12 @@ pub async fn verify_names_partitions_that_only_the_log_or_only_the_store_has(wor
     let mut config = ClientConfig::new();
     config.set("bootstrap.servers", world.broker.address().to_string());
     let producer: ThreadedProducer<DefaultProducerContext> = config.create().unwrap();
+    // A record for a partition that the producer does not know yet is dropped.
+    let is_grown = || {
+        let found = producer.client().fetch_metadata(Some(topic), TIMEOUT);
+        found.is_ok_and(|it| it.topics()[0].partitions().len() == 3)
+    };
+    eventually(|| async { block_in_place(is_grown) }).await;
     producer.send(BaseRecord::to(topic).partition(1).key("b").payload("1")).unwrap();
     let has_record = || producer.client().fetch_watermarks(topic, 1, TIMEOUT) == Ok((0, 1));
     eventually(|| async { block_in_place(has_record) }).await;
