@@ -116,9 +116,11 @@ public final class BatchExecutor implements StateExecutor {
   }
 
   private void sendAfterLinger(Round round) {
+    // The mailbox of Flink's test harnesses runs mail on its sender's thread.
+    var taskThread = Thread.currentThread();
     ThrowingRunnable<RuntimeException> handOver =
         () -> {
-          if (open == round) {
+          if (Thread.currentThread() == taskThread && open == round) {
             controller.triggerIfNeeded(true);
           }
         };
@@ -200,7 +202,8 @@ public final class BatchExecutor implements StateExecutor {
     }
   }
 
-  private void failTaskOnError(InternalAsyncFuture<?> any, Runnable work) {
+  /** Only a test harness's mailbox needs the lock: it runs an answer on a network thread. */
+  private synchronized void failTaskOnError(InternalAsyncFuture<?> any, Runnable work) {
     try {
       work.run();
     } catch (RuntimeException e) {
