@@ -3,6 +3,43 @@
 Unless noted, these runs had a virtual machine with 32 AMD EPYC cores and 128 GiB to themselves. They do not separate one change's gain from another's.
 [The second set](second-speed-levers.md) has the figures before, and [full-peak.md](full-peak.md) the runs that looked for the cause of the long waits. Figures in **bold** miss their targets.
 
+## The payments job in Rust
+
+Old is `5876ec2e` with `--profile optimized`, and new is `2531ec0b` from `scripts/build-optimized`. Both had `--locked --no-default-features --features lab`.
+Every run had `--cache-on-tmpfs`, held its rate, and had no wrong answer or lost update. Each pair ran in turn, the old build first. Times are in ms.
+
+| | seed | payments a core-second: old, new | ratio (target 2) | cores of nodes + workers: old, new | read p99 in the worst 5 s: old, new | control's p99: old, new |
+| --- | --- | --- | --- | --- | --- | --- |
+| `peak --scale 0.5 --seconds 20 --warm-up 20` | 68903331 | 15,051, 26,534 | **1.76** | 8.84 + 7.94, 4.94 + 4.58 | 64.5, 5.3 | 4.5, 0.9 |
+| | 1235226780 | 17,306, 20,988 | **1.21** | 7.54 + 7.05, 6.15 + 5.88 | 7.4, 5.7 | 1.9, 1.4 |
+| | 225964947 | 16,688, 24,350 | **1.46** | 7.88 + 7.25, 5.39 + 4.98 | 7.4, 5.3 | 2.4, 1.1 |
+| `spread --scale 0.25 --seconds 20 --warm-up 15` | 1007813303 | 13,411, 20,068 | **1.50** | 5.26 + 4.16, 3.65 + 2.64 | 5.5, 5.2 | 0.9, 0.7 |
+| | 1547327577 | 12,817, 19,338 | **1.51** | 5.52 + 4.33, 3.75 + 2.78 | 5.7, 5.3 | 0.9, 0.7 |
+| | 2862232434 | 13,482, 18,429 | **1.37** | 5.30 + 4.07, 3.91 + 2.94 | 5.4, 5.2 | 0.8, 0.7 |
+
+The host was busy at first, which probably inflates the 1.76. The old build did 20,433 on the last such machine, and the build of that time 23,875. So the new figure is hardly higher by itself.
+
+### The full peak
+
+One run of 5 minutes, with the seed 3801621767. Its read p99 was 9.3 ms over the whole run, and **799 ms in the worst 5 s**, where the target is 10.
+
+- Seconds 21 to 32, just after the warm-up, were all over 10 ms, and one read waited 1.8 s. Compactions then wrote 325 MB/s against a usual 200, and nodes took up to 16 cores. So [the wave](waves.md) is still there.
+- Of the other 288 seconds, 17 were over 10 ms, and none over 20.
+- Nodes took 11.8 cores, workers 10.1, the stand-ins 3.7 and the checker 1.4. That is 23,017 payments a core-second. Steal time was 0.04%, and the control's p99 3.0 ms.
+- Misses made 86 GETs.
+- It also missed: p99.9 (193 ms), the p99 of reads that reach a node (just over 10 ms), the commits' worst 5 s (922 ms), the growth of debt (12 MB), and state over memory (7.6).
+
+### A lost zone and a rebalance
+
+One run each, with a release build on 26 cores. The compiler was running, and steal time was 15 and 6%, so the times are probably too high.
+
+| | seed | |
+| --- | --- | --- |
+| `zone-loss --scale 0.5 --seconds 120` | 1921826213 | Surviving tasks paused for **341 ms** (250). No read waited for a GET, and 0.034 of the bytes crossed zones (0.05). |
+| `rebalance --scale 0.5 --seconds 60` | 19826688 | The moves' p99 was **1.16 s** (1), and the longer recovery took **8 s** (5). |
+
+Not run: those two and `failover` at full scale, `compaction-debt`, `deep`, `cold-cache-with-room`, and a tick of 8 ms.
+
 ## Against RocksDB, on a real disk
 
 These ran on a machine whose cores and disk other work shared, at a load of 17 to 70. So the tails say little. The build is `bacd83cc`, from
