@@ -6,17 +6,17 @@ import java.nio.file.Path;
 
 /**
  * Gives RocksDB and Tidemark the same memory in all. RocksDB has it in one cache. Tidemark has a
- * quarter in the client, and the rest in its two nodes.
+ * quarter in the client, and the rest in its nodes.
  */
-record EqualMemory(long totalBytes) {
+record EqualMemory(long totalBytes, int nodeCount) {
   /** How many times the memory a benchmark's state is. */
   static final int STATE_PER_MEMORY = 8;
 
   /** What Streams and the job get on either side, beside the stores' memory. */
   static final long JOB_HEAP_BYTES = 1L << 30;
 
-  static EqualMemory ofMegabytes(int megabytes) {
-    return new EqualMemory((long) megabytes << 20);
+  static EqualMemory ofMegabytes(int megabytes, int nodeCount) {
+    return new EqualMemory((long) megabytes << 20, nodeCount);
   }
 
   /** On a file system in memory, a direct read would be no read of a disk. */
@@ -33,7 +33,7 @@ record EqualMemory(long totalBytes) {
   /** The disk cache has room for all of the state, as RocksDB's disk has. */
   String nodeFlags() {
     return "--memory %d --cache-dir {dir} --cache-size 1TiB"
-        .formatted((totalBytes - clientBytes()) / 2);
+        .formatted((totalBytes - clientBytes()) / nodeCount);
   }
 
   String properties(StoreEngine engine) {

@@ -39,8 +39,14 @@ final class LocalCluster extends ProcessGroup {
     /** Object storage is as slow as in lab/bench/README.md. */
     static Plan timed(Options options, String node) {
       String java = options.find("java").orElse(TIMED_JVM);
+      String flags = options.find("node").orElse(node);
       return new Plan(
-          java, "-Xmx1g", 1, "", "--latency 20ms..200ms", 2, options.find("node").orElse(node));
+          java, "-Xmx1g", 1, "", "--latency 20ms..200ms", timedNodeCount(options), flags);
+    }
+
+    /** With two nodes, each partition has a standby. */
+    static int timedNodeCount(Options options) {
+      return options.number("node-count", 2);
     }
 
     Plan withBroker(String properties) {

@@ -79,6 +79,7 @@ final class OperatorBenchmark {
             "stores",
             "only",
             "java",
+            "node-count",
             "node");
     var jobs =
         options.find("jobs").map(names -> Stream.of(names.split(",")).map(Job::named).toList());
@@ -132,7 +133,10 @@ final class OperatorBenchmark {
   }
 
   private static Optional<EqualMemory> equalMemory(Options options) {
-    return options.find("equal-megabytes").map(Integer::parseInt).map(EqualMemory::ofMegabytes);
+    int nodeCount = LocalCluster.Plan.timedNodeCount(options);
+    return options
+        .find("equal-megabytes")
+        .map(it -> EqualMemory.ofMegabytes(Integer.parseInt(it), nodeCount));
   }
 
   private long memoryBytes() {

@@ -78,7 +78,7 @@ final class PaymentsBenchmark {
   private PaymentsBenchmark(Options options) {
     this.options = options;
     int megabytes = options.number("megabytes", 512);
-    memory = EqualMemory.ofMegabytes(megabytes);
+    memory = EqualMemory.ofMegabytes(megabytes, LocalCluster.Plan.timedNodeCount(options));
     stateBytes =
         (long) options.number("state-megabytes", EqualMemory.STATE_PER_MEMORY * megabytes) << 20;
     threads = options.number("threads", 2);
