@@ -74,6 +74,7 @@ fn need(request: &request::Body) -> Need<'_> {
         Body::List(list) => about(&list.job),
         Body::Open(open) => over(Write, &open.partition),
         Body::LockJob(lock) => Need::Job(Write, &lock.job),
+        Body::ReportReads(report) => Need::Job(Write, &report.job),
         Body::Append(append) => over(Write, &append.partition),
         Body::Watch(watch) => over(Write, &watch.partition),
         Body::Relay(relay) if relay.is_passed_on => Need::Cluster(Node),

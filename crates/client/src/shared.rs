@@ -52,7 +52,9 @@ impl Shared {
         if routers.len() >= MAX_ROUTES {
             routers.retain(|_, router| Arc::strong_count(router) > 1);
         }
-        let router = Arc::new(Router::new(self.nodes.clone(), task.clone()));
+        let of_job = routers.values().find(|router| router.task.job == task.job);
+        let read_reporter = of_job.map(|router| router.read_reporter.clone()).unwrap_or_default();
+        let router = Arc::new(Router::new(self.nodes.clone(), task.clone(), read_reporter));
         routers.insert(task.clone(), router.clone());
         router
     }

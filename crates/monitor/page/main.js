@@ -18,6 +18,7 @@ const COLUMNS = [
   ["Reads/s", "Keys and ranges that reach a node", (job) => count(job.reads_per_s)],
   ["Bytes read/s", "The size of their results", (job) => bytes(job.read_bytes_per_s)],
   ["p99", "A read request's time inside its node", (job) => millis(job.read_p99_ms), (job) => job.read_p99_ms > 10 && "warning"],
+  ["Workers' p99", "A read's round trip, as the job's workers report it", (job) => millis(job.worker_read_p99_ms), (job) => job.worker_read_p99_ms > 10 && "warning"],
   ["Cores", "CPU for its connections, flushes and compactions", (job) => job.cores.toFixed(2)],
   ["Updates/s", "Records applied", (job) => count(job.updates_per_s)],
   ["Memory", "The share of reads served from memory", (job) => share(job.memory_hit_rate)],

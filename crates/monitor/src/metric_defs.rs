@@ -1,7 +1,7 @@
 //! Each metric's name, type and help text.
 
 use prometheus_client::metrics::MetricType::{self, Counter, Gauge, Unknown};
-use tidemark_protocol::wire::{Activity, Health, NodeReport};
+use tidemark_protocol::wire::{Activity, Health, NodeReport, ReadTimes};
 
 use crate::NodeState;
 
@@ -50,10 +50,12 @@ pub(crate) const JOB_GAUGES: [JobValue<Health, f64>; 11] = [
 ];
 
 #[rustfmt::skip]
-pub(crate) const JOB_COUNTERS: [JobValue<Activity, u64>; 10] = [
+pub(crate) const JOB_COUNTERS: [JobValue<Activity, u64>; 12] = [
     ("job_reads", "Keys and ranges read.", |it| it.reads),
     ("job_read_bytes", "The size of the reads' results.", |it| it.read_bytes),
     ("job_slow_reads", "Read requests that took over 10 ms in the node.", |it| it.slow_reads),
+    ("job_worker_reads", "Owners' round trips to any node, as their workers have reported them to this one.", |it| it.worker_reads.as_ref().map_or(0, ReadTimes::count)),
+    ("job_slow_worker_reads", "The part of job_worker_reads that took over 10 ms.", |it| it.worker_reads.as_ref().map_or(0, |times| times.slow)),
     ("job_cpu_us", "CPU time for the job's connections, flushes and compactions.", |it| it.cpu_us),
     ("job_records", "Records applied.", |it| it.records),
     ("job_memory_hits", "Rows and blocks that reads found in memory.", |it| it.memory_hits),

@@ -185,7 +185,11 @@ fn node(report: &NodeReport) -> NodeSummary {
         memory_bytes: report.memory_bytes,
         figures: Figures {
             health: report.jobs.iter().filter_map(|job| job.health.as_ref()).sum(),
-            rates: Rates::of(report.usage.iter().map(|usage| (report, usage))),
+            // The reads that workers report to it may have gone to any node.
+            rates: Rates {
+                worker_read_p99_ms: None,
+                ..Rates::of(report.usage.iter().map(|usage| (report, usage)))
+            },
         },
     }
 }

@@ -33,6 +33,9 @@ pub struct Rates {
     pub read_p50_ms: Option<f64>,
     /// The 99th percentile of that time.
     pub read_p99_ms: Option<f64>,
+    /// The 99th percentile of the owners' round trips, as their workers report them. It is a job's or the
+    /// cluster's, and never a node's.
+    pub worker_read_p99_ms: Option<f64>,
     /// What requests to object storage cost at S3's prices, if the last few minutes went on.
     pub request_usd_per_month: f64,
 }
@@ -76,7 +79,17 @@ impl Rates {
             found.map(|count| (all > 0.0).then(|| count / all));
         let [read_p50_ms, read_p99_ms] =
             [0.5, 0.99].map(|it| quantile_ms(&activity.timed_reads, it));
-        Self { memory_hit_rate, disk_hit_rate, miss_rate, read_p50_ms, read_p99_ms, ..self }
+        let worker_read_p99_ms =
+            activity.worker_reads.as_ref().and_then(|it| quantile_ms(&it.buckets, 0.99));
+        Self {
+            memory_hit_rate,
+            disk_hit_rate,
+            miss_rate,
+            read_p50_ms,
+            read_p99_ms,
+            worker_read_p99_ms,
+            ..self
+        }
     }
 }
 

@@ -5,29 +5,42 @@ use tidemark_protocol::wire::{Activity, JobReport, NodeReport};
 use crate::constants::{MIN_SLOW_READS, NOISY_CORES, SLOW_READ_SHARE};
 use crate::humanize::percent;
 
-/// Each node is judged by itself, so that the fast reads of the others hide nothing. Names the worst.
+/// Names a node if the reads are slow inside it. Otherwise only the workers can tell.
 pub(crate) fn sentence(job: &str, parts: &[(&NodeReport, &JobReport)]) -> Option<String> {
-    let shares = parts.iter().filter_map(|(node, job)| Some((*node, slow_share(recent(job)?)?)));
+    let (share, place) = slow_in_a_node(parts).or_else(|| slow_in_workers(parts))?;
+    let (share, limit_ms) = (percent(share), Activity::SLOW_READ.as_millis());
+    Some(format!("reads of job {job} are slow: {share} take over {limit_ms} ms {place}"))
+}
+
+/// Each node is judged by itself, so that the fast reads of the others hide nothing. Names the worst.
+fn slow_in_a_node(parts: &[(&NodeReport, &JobReport)]) -> Option<(f64, String)> {
+    let share = |activity: &Activity| {
+        let timed: f64 = activity.timed_reads.iter().map(|&count| count as f64).sum();
+        high_share(activity.slow_reads, timed * Activity::READS_PER_TIMED as f64)
+    };
+    let shares = parts.iter().filter_map(|(node, job)| Some((*node, share(recent(job)?)?)));
     let (node, share) = shares.max_by(|a, b| a.1.total_cmp(&b.1))?;
-    let (address, share, limit_ms) =
-        (&node.address, percent(share), Activity::SLOW_READ.as_millis());
     let cause =
         busiest(node).map(|(job, cores)| format!(", where job {job} takes {cores:.1} cores"));
-    let cause = cause.unwrap_or_default();
-    Some(format!(
-        "reads of job {job} are slow: {share} take over {limit_ms} ms on node {address}{cause}"
-    ))
+    Some((share, format!("on node {}{}", node.address, cause.unwrap_or_default())))
+}
+
+/// A worker reports all its reads to one node, so only the sum over the nodes has a meaning.
+fn slow_in_workers(parts: &[(&NodeReport, &JobReport)]) -> Option<(f64, String)> {
+    let all: Activity = parts.iter().filter_map(|(_, job)| recent(job)).sum();
+    let share = all.worker_reads.and_then(|times| high_share(times.slow, times.count() as f64))?;
+    let place = "in its workers, though not inside a node: check the network, and both sides' CPU";
+    Some((share, place.into()))
 }
 
 fn recent(job: &JobReport) -> Option<&Activity> {
     job.usage.as_ref()?.recent.as_ref()
 }
 
-/// `None` unless it is too high.
-fn slow_share(activity: &Activity) -> Option<f64> {
-    let timed: f64 = activity.timed_reads.iter().map(|&count| count as f64).sum();
-    let share = activity.slow_reads as f64 / (timed * Activity::READS_PER_TIMED as f64);
-    (activity.slow_reads >= MIN_SLOW_READS && share > SLOW_READ_SHARE).then_some(share)
+/// The share of `slow` reads in `all`, if it is too high.
+fn high_share(slow: u64, all: f64) -> Option<f64> {
+    let share = (slow as f64 / all).min(1.0);
+    (slow >= MIN_SLOW_READS && share > SLOW_READ_SHARE).then_some(share)
 }
 
 /// The job that takes most of the node's CPU, and its cores. A report about one job cannot tell.
@@ -42,7 +55,7 @@ fn busiest(node: &NodeReport) -> Option<(&str, f64)> {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_protocol::wire::Usage;
+    use tidemark_protocol::wire::{ReadTimes, Usage};
 
     use super::*;
 
@@ -67,5 +80,27 @@ mod tests {
         assert_eq!(said(&[("a", 64, 1000), ("b", 0, 9000)]).unwrap(), slow);
         let blamed = said(&[("a", 64, 900_000), ("b", 0, 3_000_000)]).unwrap();
         assert_eq!(blamed, format!("{slow}, where job b takes 3.0 cores"));
+    }
+
+    #[test]
+    fn the_workers_reports_are_added_up_over_all_nodes() {
+        let said = |slow: [u64; 2]| {
+            let jobs = slow.map(|slow| {
+                let worker_reads = Some(ReadTimes { buckets: vec![400, 600], total_us: 0, slow });
+                let recent = Some(Activity { worker_reads, ..Activity::default() });
+                JobReport {
+                    usage: Some(Usage { recent, ..Usage::default() }),
+                    ..JobReport::default()
+                }
+            });
+            let node = NodeReport::default();
+            sentence("a", &jobs.each_ref().map(|job| (&node, job)))
+        };
+        assert_eq!(said([20, 0]), None);
+        let slow = said([20, 20]).unwrap();
+        assert!(
+            slow.starts_with("reads of job a are slow: 2% take over 10 ms in its workers"),
+            "{slow}"
+        );
     }
 }

@@ -192,6 +192,7 @@ impl tidemark_rpc::Session for Session {
                 |it: wire::NodeReport| Reply::Report(it.into()),
                 node.reporter.clone().answer(it),
             ),
+            Request::ReportReads(it) => done(node.history.read_times.note_report(it)),
             Request::Status(_) => reply(Reply::Status, status(&node.env, node.metrics.clone())),
             Request::Relay(it) if it.is_passed_on => self.answer_relayed(&node, *it),
             Request::Relay(it) => async move { pass_on(&node.member, *it).await }.boxed(),
@@ -199,19 +200,16 @@ impl tidemark_rpc::Session for Session {
             Request::Locate(it) => reply(Reply::Route, ready(locate(&node.member, &it))),
             Request::Unpin(it) => {
                 self.views.unpin(it.view);
-                ready(Ok(DONE)).boxed()
+                done(Ok(()))
             }
             Request::Drain(_) => {
                 node.lifecycle.enter(Phase::Draining);
-                ready(Ok(DONE)).boxed()
+                done(Ok(()))
             }
-            Request::RaiseFormat(it) => reply(|()| DONE, async move {
-                let raise = node.member.raise_format(Format::new(it.format));
-                with_storage_timeout(&node.env, RAISE_FORMAT_TIMEOUT, raise).await
-            }),
+            Request::RaiseFormat(it) => reply(|()| DONE, raise_format(node, it)),
             Request::LimitCompactions(it) => {
                 node.forest.limit_compactions(it.bytes_per_s);
-                ready(Ok(DONE)).boxed()
+                done(Ok(()))
             }
         }
     }
@@ -246,6 +244,15 @@ fn reply<T>(
     work: impl Future<Output = Result<T, Refusal>> + Send + 'static,
 ) -> PendingReply {
     work.map_ok(wrap).boxed()
+}
+
+fn done(outcome: Result<(), Refusal>) -> PendingReply {
+    reply(|()| DONE, ready(outcome))
+}
+
+async fn raise_format(node: Arc<Handlers>, request: wire::RaiseFormat) -> Result<(), Refusal> {
+    let raise = node.member.raise_format(Format::new(request.format));
+    with_storage_timeout(&node.env, RAISE_FORMAT_TIMEOUT, raise).await
 }
 
 /// Runs on the flush pool: it visits every replica, and reads on this thread would wait.

@@ -23,7 +23,8 @@ impl Activity {
 
     /// Where a read that took this long is counted.
     pub fn bucket(time: Duration) -> usize {
-        (0..Self::BUCKETS - 1).take_while(|&bucket| Self::bound(bucket) < time).count()
+        let nanos = time.min(Self::bound(Self::BUCKETS - 1)).as_nanos() as u64;
+        nanos.div_ceil(FIRST_BOUND_US * 1000).next_power_of_two().ilog2() as usize
     }
 }
 
@@ -49,6 +50,9 @@ impl AddAssign<&Self> for Activity {
             counts.into_iter().chain(self.timed_reads.iter_mut().zip(&other.timed_reads))
         {
             *sum = sum.saturating_add(*count);
+        }
+        if let Some(times) = &other.worker_reads {
+            *self.worker_reads.get_or_insert_default() += times;
         }
         self.max_runs = self.max_runs.max(other.max_runs);
     }

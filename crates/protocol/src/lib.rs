@@ -12,6 +12,7 @@ mod names;
 mod packed_frame;
 mod packed_read;
 mod range_page;
+mod read_times;
 mod records;
 mod refusal;
 mod relay;
@@ -33,6 +34,7 @@ pub use crate::packed_frame::{
 };
 pub use crate::packed_read::{QueryRef, RangeRef, ResultRef};
 pub use crate::range_page::{Page, lay_over};
+pub use crate::read_times::ReadTimeCounter;
 pub use crate::records::{Record, Records, RecordsBuilder, Segment, check_bound, check_key};
 pub use crate::refusal::{Invalid, Reason, Refusal};
 pub use crate::snapshot_id::SnapshotId;

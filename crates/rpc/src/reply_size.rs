@@ -79,7 +79,10 @@ fn status(status: &NodeStatus) -> usize {
 }
 
 fn report(report: &NodeReport) -> usize {
-    let activity = |activity: &Activity| list(&activity.timed_reads, 0);
+    let activity = |activity: &Activity| {
+        let of_workers = activity.worker_reads.as_ref().map_or(0, |it| list(&it.buckets, 0));
+        list(&activity.timed_reads, 0) + of_workers
+    };
     let usage = |usage: &Usage| -> usize {
         [&usage.total, &usage.recent, &usage.kept].into_iter().flatten().map(activity).sum()
     };

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use tidemark_monitor::{
-    Detail, Figures, JobSummary, NodeState, NodeSummary, Overview, PartitionSummary, Rates,
+    Detail, Figures, JobSummary, NodeState, NodeSummary, Overview, PartitionSummary,
 };
 use tidemark_protocol::Name;
 
@@ -86,7 +86,7 @@ fn nodes(nodes: &[NodeSummary]) -> String {
             health.partitions.to_string(),
             format!("{:.0}", rates.reads_per_s),
             format!("{:.0}", rates.updates_per_s),
-            p99(rates),
+            millis(rates.read_p99_ms),
         ];
         if node.state == NodeState::Silent {
             row[2..].fill(or_dash(None));
@@ -105,10 +105,12 @@ fn loads(jobs: &[JobSummary]) -> String {
             size(rates.read_bytes_per_s as u64),
             format!("{:.0}", rates.reads_per_s),
             format!("{:.0}", rates.updates_per_s),
-            p99(rates),
+            millis(rates.read_p99_ms),
+            millis(rates.worker_read_p99_ms),
         ]
     };
-    table(["job", "cores", "bytes read/s", "reads/s", "updates/s", "p99"], 1, jobs.iter().map(row))
+    let heads = ["job", "cores", "bytes read/s", "reads/s", "updates/s", "p99", "in workers"];
+    table(heads, 1, jobs.iter().map(row))
 }
 
 fn jobs(jobs: &[JobSummary]) -> String {
@@ -173,8 +175,8 @@ fn or_dash(text: Option<String>) -> String {
     text.unwrap_or_else(|| "-".into())
 }
 
-fn p99(rates: &Rates) -> String {
-    or_dash(rates.read_p99_ms.map(|ms| format!("{ms:.2} ms")))
+fn millis(ms: Option<f64>) -> String {
+    or_dash(ms.map(|ms| format!("{ms:.2} ms")))
 }
 
 fn dollars(figures: &Figures) -> String {

@@ -1,6 +1,14 @@
 //! What `tidemark status` says of each fault.
 
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt};
 use tidemark_client::{Client, Config, Offset, PartitionId, Store, Timestamp};
+use tidemark_env::Env;
+use tidemark_protocol::wire::{Replies, Requests};
+use tidemark_rpc::{Broken, Frames, Network};
 use tidemark_s3::{Faults, Outage};
 
 use crate::background_job::{JOB, Load, key};
@@ -230,4 +238,48 @@ async fn a_corrupt_placement_is_named_and_reset_under_load() {
     world.until_status("fraud * * * * 0 * * * * 4/4 *").await;
     world.until_status(WELL).await;
     load.stop().await;
+}
+
+/// Each message of replies takes 20 ms.
+struct SlowNetwork(Frames);
+
+impl Network for SlowNetwork {
+    fn connect(
+        &self,
+        address: &str,
+        requests: BoxStream<'static, Requests>,
+    ) -> BoxStream<'static, Result<Replies, Broken>> {
+        let late = |replies| tokio::time::sleep(Duration::from_millis(20)).map(|()| replies);
+        self.0.connect(address, requests).then(late).boxed()
+    }
+}
+
+#[tokio::test]
+async fn reads_that_are_slow_only_on_their_way_to_the_worker_are_reported() {
+    let world = World::start(1, "").await;
+    let config = Config { cache_bytes: 0, ..world.config() };
+    let network = Arc::new(SlowNetwork(Frames::new(config.credentials.clone())));
+    let client = Client::on(Env::system(), network, config);
+    let mut task = world.open(&client, JOB, 0, &["cards"]).await;
+    task.put(Store(0), &key(0), b"value", Timestamp::ZERO).unwrap();
+    task.commit(0).await.unwrap();
+    task.flush().await.unwrap();
+    let read = async {
+        loop {
+            task.get(Store(0), &key(0)).await.unwrap();
+            tokio::task::yield_now().await;
+        }
+    };
+    let told = async {
+        let warning = "warning: reads of job fraud are slow: 100% take over 10 ms in its workers, \
+             though not inside a node: check the network, and both sides' CPU";
+        assert_eq!(world.until_status(warning).await.code, 7);
+        assert!(world.json("status").await["jobs"][0]["worker_read_p99_ms"].as_f64() > Some(16.0));
+        world.metrics("tidemark_job_slow_worker_reads_total{stream_job=\"fraud\"}").await;
+    };
+    tokio::select! {
+        () = told => {}
+        () = read => {}
+    }
+    world.until_status(WELL).await;
 }

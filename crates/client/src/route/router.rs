@@ -13,7 +13,7 @@ use tidemark_protocol::{Reason, TaskId};
 use tidemark_rpc::{CallError, Lane};
 
 use super::nodes::{Node, Nodes};
-use super::{AdaptiveTimeout, ReadTimes, Side};
+use super::{AdaptiveTimeout, ReadReporter, ReadTimes, Side};
 use crate::constants::{READ_ATTEMPT_TIMEOUT, RELOCATE_AFTER, RETRIES};
 use crate::error::{is_final, reason};
 
@@ -50,17 +50,19 @@ pub(crate) struct Router {
     pub(crate) nodes: Arc<Nodes>,
     /// For an attempt at a read, by lane. They outlast an owner that a slow read has failed.
     pub(crate) read_timeouts: [AdaptiveTimeout; 2],
+    pub(crate) read_reporter: Arc<ReadReporter>,
     route: Mutex<Arc<Route>>,
     locating: SingleFlight<Result<(), CallError>>,
     next_background_refresh: Mutex<Instant>,
 }
 
 impl Router {
-    pub(crate) fn new(nodes: Arc<Nodes>, task: TaskId) -> Self {
+    pub(crate) fn new(nodes: Arc<Nodes>, task: TaskId, read_reporter: Arc<ReadReporter>) -> Self {
         Self {
             task,
             nodes,
             read_timeouts: [READ_ATTEMPT_TIMEOUT; 2].map(AdaptiveTimeout::new),
+            read_reporter,
             route: Mutex::default(),
             locating: SingleFlight::default(),
             next_background_refresh: Mutex::default(),

@@ -7,6 +7,7 @@ mod limits;
 mod log;
 mod nodes;
 mod read_all;
+mod read_reports;
 mod waits;
 
 use std::sync::Arc;

@@ -108,6 +108,7 @@ impl State {
         match body {
             request::Body::Locate(_) => Ok(reply::Body::Route(self.route())),
             request::Body::Read(read) => Ok(self.read(&read)),
+            request::Body::ReportReads(_) => Ok(reply::Body::Done(wire::Done {})),
             request::Body::Relay(relay) if self.relays => {
                 self.serve(&self.route().primary, relay.into_request().unwrap())
             }

@@ -1,12 +1,11 @@
-//! The latency of each job's reads since the last sample.
+//! The latency of each job's reads since the last sample: in this node, and as workers report it.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use parking_lot::RwLock;
-use tidemark_protocol::Name;
-use tidemark_protocol::wire::Activity;
+use parking_lot::{Mutex, RwLock};
+use tidemark_protocol::wire::{self, Activity};
+use tidemark_protocol::{Invalid, Name, ReadTimeCounter, Refusal};
 
 use crate::constants::MAX_REPORTED_JOBS;
 
@@ -14,31 +13,20 @@ use crate::constants::MAX_REPORTED_JOBS;
 #[derive(Default)]
 pub(crate) struct ReadTimes(RwLock<BTreeMap<Name, Counts>>);
 
+#[derive(Default)]
 struct Counts {
-    slow_reads: AtomicU64,
-    timed_reads: [AtomicU64; Activity::BUCKETS],
-    timed_us: AtomicU64,
+    in_node: ReadTimeCounter,
+    in_workers: Mutex<Option<wire::ReadTimes>>,
 }
 
 impl Counts {
-    fn new() -> Self {
-        let timed_reads = std::array::from_fn(|_| 0.into());
-        Self { slow_reads: 0.into(), timed_reads, timed_us: 0.into() }
-    }
-
-    fn add(&self, took: Duration, is_sample: bool) {
-        self.slow_reads.fetch_add((took > Activity::SLOW_READ).into(), Relaxed);
-        if is_sample {
-            self.timed_reads[Activity::bucket(took)].fetch_add(1, Relaxed);
-            self.timed_us.fetch_add(took.as_micros() as u64, Relaxed);
-        }
-    }
-
     fn into_activity(self) -> Activity {
+        let wire::ReadTimes { buckets, total_us, slow } = self.in_node.take();
         Activity {
-            slow_reads: self.slow_reads.into_inner(),
-            timed_reads: self.timed_reads.map(AtomicU64::into_inner).into(),
-            timed_us: self.timed_us.into_inner(),
+            slow_reads: slow,
+            timed_reads: buckets,
+            timed_us: total_us,
+            worker_reads: self.in_workers.into_inner(),
             ..Activity::default()
         }
     }
@@ -47,12 +35,28 @@ impl Counts {
 impl ReadTimes {
     /// Counts a read that is slow, or is in the histogram's sample.
     pub fn note(&self, job: &str, took: Duration, is_sample: bool) {
+        self.count(job, |counts| counts.in_node.add(took, is_sample));
+    }
+
+    pub fn note_report(&self, report: wire::ReportReads) -> Result<(), Refusal> {
+        let (job, times) = (Name::new(&report.job)?, report.times.unwrap_or_default());
+        if times.buckets.len() > Activity::BUCKETS {
+            let most = Activity::BUCKETS;
+            return Err(Invalid::new(format!("read times have at most {most} buckets")).into());
+        }
+        self.count(job.as_str(), |counts| {
+            *counts.in_workers.lock().get_or_insert_default() += &times;
+        });
+        Ok(())
+    }
+
+    fn count(&self, job: &str, add: impl Fn(&Counts)) {
         if let Some(counts) = self.0.read().get(job) {
-            return counts.add(took, is_sample);
+            return add(counts);
         }
         let mut jobs = self.0.write();
         if let Some(job) = Name::new(job).ok().filter(|_| jobs.len() < MAX_REPORTED_JOBS) {
-            jobs.entry(job).or_insert_with(Counts::new).add(took, is_sample);
+            add(jobs.entry(job).or_default());
         }
     }
 

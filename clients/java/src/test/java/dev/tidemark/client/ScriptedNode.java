@@ -34,6 +34,7 @@ public final class ScriptedNode implements AutoCloseable {
   public volatile long storeId = 7;
   public volatile Wire.Route route;
   final List<Request> heard = new CopyOnWriteArrayList<>();
+  final List<Wire.ReportReads> readReports = new CopyOnWriteArrayList<>();
 
   /** It drops every request, as a node that is paused seems to. */
   volatile boolean isSilent;
@@ -87,6 +88,10 @@ public final class ScriptedNode implements AutoCloseable {
     switch (request.getBodyCase()) {
       case LOCATE -> reply.setRoute(route);
       case DESCRIBE, OPEN -> reply.getDescriptionBuilder().setIncarnation(1).setStoreId(storeId);
+      case REPORT_READS -> {
+        readReports.add(request.getReportReads());
+        reply.getDoneBuilder();
+      }
       case WATCH, WATCH_READERS -> {
         return new CompletableFuture<>();
       }

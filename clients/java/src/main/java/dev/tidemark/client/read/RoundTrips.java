@@ -54,14 +54,17 @@ public final class RoundTrips {
   CompletableFuture<PackedAnswer> send(Lane lane, QueryList read, Outbox outbox) {
     owner.counters.misses.increment();
     long started = clock.nanos();
-    return Retry.start(
-        router,
-        config.timeout(),
-        leftNanos -> {
-          // It gets at least as long as the read has waited, or one that needs more never ends.
-          long limitNanos = Math.max(router.readTimeout(lane).nanos(), clock.nanos() - started);
-          return attempt(lane, read, Math.min(leftNanos, limitNanos), outbox).reply;
-        });
+    CompletableFuture<PackedAnswer> answer =
+        Retry.start(
+            router,
+            config.timeout(),
+            leftNanos -> {
+              // It gets at least as long as the read has waited, or one that needs more never ends.
+              long limitNanos = Math.max(router.readTimeout(lane).nanos(), clock.nanos() - started);
+              return attempt(lane, read, Math.min(leftNanos, limitNanos), outbox).reply;
+            });
+    router.reportTime(answer, started);
+    return answer;
   }
 
   /** The same as {@link #ask}, for a read that was {@code sent} earlier. */
@@ -103,7 +106,10 @@ public final class RoundTrips {
 
   /** Sends one attempt, with no retries. */
   HedgedRead hedge(Lane lane, QueryList read) throws CallError {
-    return attempt(lane, read, router.readTimeout(lane).nanos(), Outbox.NONE);
+    long started = clock.nanos();
+    var sent = attempt(lane, read, router.readTimeout(lane).nanos(), Outbox.NONE);
+    router.reportTime(sent.reply, started);
+    return sent;
   }
 
   private HedgedRead attempt(Lane lane, QueryList read, long limitNanos, Outbox outbox)

@@ -64,5 +64,8 @@ public final class Constants {
   /** The average of the node that reads have left halves in this time. */
   static final long READ_TIME_HALF_LIFE_NANOS = TimeUnit.SECONDS.toNanos(8);
 
+  /** How often a worker tells a node how long a job's reads have taken. */
+  public static final long READ_REPORT_EVERY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private Constants() {}
 }

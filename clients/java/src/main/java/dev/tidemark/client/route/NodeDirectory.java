@@ -61,6 +61,9 @@ public final class NodeDirectory {
 
   private final Map<String, LongAdder> bytesByZone = new ConcurrentHashMap<>();
 
+  /** By job. */
+  private final Map<String, ReadReporter> readReporters = new ConcurrentHashMap<>();
+
   /** 0 until the first route has come. */
   private final AtomicLong cluster = new AtomicLong();
 
@@ -80,6 +83,10 @@ public final class NodeDirectory {
 
   public long cluster() {
     return cluster.get();
+  }
+
+  ReadReporter readReporter(String job) {
+    return readReporters.computeIfAbsent(job, ReadReporter::new);
   }
 
   Node node(String address) {

@@ -39,6 +39,7 @@ public final class Router {
 
   private final NodeDirectory nodes;
   private final Locate task;
+  private final ReadReporter readReporter;
   private final AdaptiveTimeout quickReads = new AdaptiveTimeout(READ_ATTEMPT_NANOS);
   private final AdaptiveTimeout bulkReads = new AdaptiveTimeout(READ_ATTEMPT_NANOS);
   private volatile Route route = new Route(null, null, 0, 0, Map.of());
@@ -51,6 +52,7 @@ public final class Router {
     this.task = task;
     clock = nodes.clock;
     ticker = nodes.ticker;
+    readReporter = nodes.readReporter(task.getJob());
     nextBackgroundRefresh = clock.nanos();
   }
 
@@ -133,6 +135,12 @@ public final class Router {
           .exceptionallyCompose(thrown -> clock.after(PROBE_PAUSE_NANOS))
           .thenRun(() -> node.probed.set(false));
     }
+  }
+
+  /** Reports a round trip's time for operators, once it has ended in any way. */
+  public void reportTime(CompletableFuture<?> roundTrip, long startedNanos) {
+    roundTrip.whenComplete(
+        (answer, thrown) -> readReporter.note(this, clock.nanos() - startedNanos));
   }
 
   /** Sends one attempt at a read, to the primary or the standby. */
