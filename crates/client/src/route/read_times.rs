@@ -13,8 +13,8 @@ use parking_lot::Mutex;
 use tidemark_env::Instant;
 
 use crate::constants::{
-    DROPPED_READ_FACTOR, MAX_LEFT_PRIMARY_FACTOR, READ_TIME_HALF_LIFE, READ_TIME_SAMPLES,
-    SLOWER_PRIMARY_FACTOR,
+    DROPPED_READ_FACTOR, MAX_EXCUSED_FAILURES, MAX_LEFT_PRIMARY_FACTOR, READ_TIME_HALF_LIFE,
+    READ_TIME_SAMPLES, SLOWER_PRIMARY_FACTOR,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,12 +38,14 @@ pub(crate) struct ReadTimes(Mutex<State>);
 struct State {
     averages: [Average; 2],
     chosen: Side,
+    /// Of the standby, since its last answer.
+    excused_failures: u32,
 }
 
 impl Default for State {
     fn default() -> Self {
         let left = Average { fades_from: Some(Instant::default()), ..Average::default() };
-        Self { averages: [Average::default(), left], chosen: Side::Primary }
+        Self { averages: [Average::default(), left], chosen: Side::Primary, excused_failures: 0 }
     }
 }
 
@@ -112,9 +114,14 @@ impl ReadTimes {
     }
 
     pub(crate) fn note(&self, now: Instant, slow: Duration, side: Side, took: Duration, end: End) {
-        let averages = &mut self.0.lock().averages;
+        let State { averages, excused_failures, .. } = &mut *self.0.lock();
         let mut took = took.as_secs_f32();
         match (side, end) {
+            (Side::Standby, End::Answered) => *excused_failures = 0,
+            (Side::Standby, End::Failed) if *excused_failures < MAX_EXCUSED_FAILURES => {
+                *excused_failures += 1;
+                return;
+            }
             // The read then goes to the primary after all.
             (Side::Standby, End::Failed) => took += averages[Side::Primary as usize].at(now),
             (Side::Primary, End::Dropped) => took *= DROPPED_READ_FACTOR,
@@ -189,6 +196,17 @@ mod tests {
         };
         let reads = [Side::Primary, Side::Standby].map(reads_with_a_slow);
         assert!(reads[0] > 4900 && reads[1] < 1100, "{reads:?}");
+    }
+
+    /// As when it is behind for a moment after each flush.
+    #[test]
+    fn a_standby_that_refuses_a_few_reads_keeps_the_others() {
+        let asked = std::cell::Cell::new(0);
+        let reads = standby_reads(|side, _| match side {
+            Side::Primary => Some(200),
+            Side::Standby => (asked.replace(asked.get() + 1) % 200 >= 5).then_some(1),
+        });
+        assert!(reads > 5970, "{reads}");
     }
 
     /// As when it is starved of CPU. The failure detector has each such read hedged after 12 ms.

@@ -9,8 +9,7 @@ import static dev.tidemark.client.route.Constants.SLOWER_PRIMARY_FACTOR;
 
 /**
  * Whether a task reads from its standby, since the primary is much slower. It does no I/O, and all
- * its times are in nanoseconds. The Rust client's {@code read_times.rs} has the same rule, but
- * excuses no failure.
+ * its times are in nanoseconds. The Rust client's {@code read_times.rs} has the same rule.
  *
  * <p>Each node has a moving average of its reads' times, which fades once reads have left it. So
  * the node that was left is tried again sooner or later. The first read after a change counts in
