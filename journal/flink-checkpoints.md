@@ -13,10 +13,7 @@ knows when a checkpoint is no longer needed, which it says by deleting files.
 
 Flink's metadata holds only its own kinds of handle, so each snapshot poses as a file of the scheme `tidemark`, whose delete is a release.
 
-An idle shard shares a snapshot with later checkpoints, but only its *latest*, and only once that is confirmed. "The last confirmed one" is not enough: a later
-full checkpoint may have completed without a notice, and Flink has then released the earlier. Nothing is shared across a restore.
-
-## Snapshots that Flink never deletes
+## Snapshots that Flink never deletes: the first design
 
 A lost SST of RocksDB wastes its own size. A lost snapshot ends up holding a whole copy of its shard. The first design released only when Flink said so, and let
 each release ride on the next flush, to be confirmed a minute later. The first audit, of 11 faults, had exact counts and left 16 ids in the bucket. All were of
@@ -44,7 +41,7 @@ siblings with it, as it would take their shared files on RocksDB.
 Flink throws if an async operator is asked for a canonical savepoint. The plan was an offline export, which would need the job's classes and run on one machine.
 But Flink takes any handle as a *native* savepoint, and RocksDB restores by the handle's type. So one setting makes native savepoints canonical, in five lines.
 
-## Why the audit needed five checkpoints between faults
+## The second design: a sweep at the stop
 
 The second sweep waits until Flink has discarded a checkpoint of the new attempt. A job that stopped with a savepoint before then left the lost snapshots behind,
 and its successor, with another job id, could not recognize them. Now the subtasks sweep when they are told that the stop's savepoint is complete, and the job ends only after that.
@@ -62,9 +59,37 @@ The first version of this left the restored checkpoint to Flink, and the audit f
 Snapshots still stay if a job is cancelled within a few checkpoints of a crash, is stopped before the first after a JobManager's failover, or crashes while a native savepoint is taken or disposed.
 In those cases nothing shows that a user does not want them.
 
+## What is built: a snapshot lives as long as its checkpoint's metadata
+
+The sweep at the stop guessed that Flink was about to discard everything. If the stop then failed, Flink still retained checkpoints whose snapshots were gone. That was a loss.
+All three sweeps inferred from numbers what Flink had done. They are replaced by two things.
+
+**Each checkpoint has its own snapshots, as private state.** Flink deletes that even after a JobManager's failover, so lost releases are rare again.
+Idle shards used to share a snapshot behind a placeholder. Now an idle shard costs a checkpoint two PUTs, where it cost none, and a written one still three. Keys are hashed, so a shard is idle only if its whole store nearly is.
+
+**A sweep asks Flink's own record.** It releases a snapshot if its checkpoint can no longer complete, and `chk-N/_metadata` is not there.
+
+| who sweeps | when | why the checkpoint cannot complete |
+| --- | --- | --- |
+| a subtask | at its attempt's first completed checkpoint | A later one has. |
+| the JobManager | a second and a minute after its deletes, and at its exit | The folder had a checkpoint and has none, so the job has ended. And no job with its tag renews the name. |
+
+A missing file proves nothing if one looks in the wrong place, such as a `file://` folder that is not shared. So the folder is taken from Flink's streams, and counts only once a TaskManager has seen a completed checkpoint in it.
+From then on it is part of each snapshot's file name, which is all that the JobManager's delete is told. A running job pays two listings of its folder for each checkpoint.
+
+| also considered | against it |
+| --- | --- |
+| A delete of a completed checkpoint releases all earlier ones. | `flink savepoint --dispose` of one retained checkpoint looks the same, and would take its siblings. |
+| A listener for the job's status | It is one more setting, and it follows execution graphs, which the adaptive scheduler cancels at each restart. |
+| A checkpoint lists the lost snapshots as its own files. | An abort deletes those too, and a job that ends first never lists them. |
+| The JobManager waits for a dead job's lock to end. | That takes 10 s, and Flink halts an exiting JVM after 5. The audit's new last step, a cancel after a crash, left 18 ids. So the sweep unlocks the name, and sees whether it is taken again. |
+
+Snapshots still stay in three cases, since nothing shows that they are unwanted: a crash while a native savepoint is taken or disposed; a job that crashes and ends before its second checkpoint;
+and a checkpoint whose `_metadata` a dying JobManager has left, which can be restored or disposed. The price of the rule is that a moved checkpoint counts as deleted. Flink does not support moving one either.
+
 ## Two jobs with one name
 
-They fenced each other for ever. Now each subtask takes a lock on the name before it opens anything, and each operator's first subtask renews it every second.
+They fenced each other for ever. Now each subtask takes a lock on the name before it opens anything, and its TaskManager renews it every second.
 
 | option | against it |
 | --- | --- |
@@ -72,7 +97,10 @@ They fenced each other for ever. Now each subtask takes a lock on the name befor
 | A lock in the bucket | A PUT for each renewal, and one more on each restore's path. |
 | **A lock in the memory of one task's primary and standby** | Losing both nodes frees it for a second. That costs a restart, and never data: epochs still fence. |
 
-A job that is down holds no lock, so the refused job may be the older one. Flink discards the checkpoints of a job that fails for good. So only a job that owns nothing yet
+At first a task unlocked the name when it closed, so a waiting job took it at any restart. Now a TaskManager keeps it until Flink unloads the job's code there, which is when the job has no slot left.
+One that leaves a running job unlocks it too, until another's next renewal. So a job that has had to wait needs the name to stay free for 2 s.
+
+A job without TaskManagers holds no lock, so the refused job may be the older one. Flink discards the checkpoints of a job that fails for good. So only a job that owns nothing yet
 is stopped, and any other keeps restarting, without touching a partition.
 
 ## Zones

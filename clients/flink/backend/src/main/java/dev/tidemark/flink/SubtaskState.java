@@ -3,9 +3,8 @@ package dev.tidemark.flink;
 import dev.tidemark.client.Failure;
 import dev.tidemark.flink.checkpoint.CheckpointRestore;
 import dev.tidemark.flink.checkpoint.Checkpointer;
-import dev.tidemark.flink.checkpoint.SnapshotIds;
-import dev.tidemark.flink.checkpoint.SnapshotSweeper;
 import dev.tidemark.flink.cluster.NameLock;
+import dev.tidemark.flink.cluster.SnapshotIds;
 import dev.tidemark.flink.config.Settings;
 import dev.tidemark.flink.config.Shards;
 import dev.tidemark.flink.config.TidemarkOptions;
@@ -20,7 +19,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.RunnableFuture;
 import java.util.concurrent.TimeUnit;
-import org.apache.flink.api.common.JobID;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.configuration.IllegalConfigurationException;
 import org.apache.flink.configuration.TaskManagerOptions;
@@ -130,38 +128,40 @@ final class SubtaskState<K> {
             == TidemarkOptions.NativeSavepoints.CANONICAL;
     catalog = new Catalog(stores, parameters.getTtlTimeProvider());
 
-    long restoredCheckpoint = environment.getTaskStateManager().getRestoreCheckpointId().orElse(0L);
-    var ids = SnapshotIds.of(parameters.getJobID(), settings.checkpointDirectory);
-    var sweeper = new SnapshotSweeper(stores, ids, Math.max(0, restoredCheckpoint), settings);
+    long restored =
+        Math.max(0, environment.getTaskStateManager().getRestoreCheckpointId().orElse(0L));
+    var ids = SnapshotIds.of(parameters.getJobID(), settings);
     var handles = parameters.getStateHandles().stream().filter(Objects::nonNull).toList();
     var userCode = environment.getUserCodeClassLoader().asClassLoader();
     boolean isCanonical = handles.stream().anyMatch(SavepointKeyedStateHandle.class::isInstance);
     var checkpoint = new CheckpointRestore<K>(isCanonical ? List.of() : handles, userCode);
+    var lock = new NameLock(stores.config(), stores.names.job(), parameters.getJobID(), ids);
     // Flink may discard what a job owns if it fails for good, so such a job keeps trying.
-    lockName(parameters.getJobID(), ids, settings.claimsSavepoint || checkpoint.wasTakenBy(ids));
+    acquire(
+        lock,
+        environment.getTaskInfo().getAttemptNumber() > 0,
+        settings.claimsSavepoint || checkpoint.wasTakenBy(ids));
+    lock.keep(environment.getUserCodeClassLoader());
     keys =
         isCanonical
             ? new CanonicalRestore<>(catalog, parameters.getKeySerializer(), maxParallelism)
                 .restore(handles, keyGroups, userCode)
-            : checkpoint.restore(parameters.getKeySerializer(), stores, catalog, sweeper);
-    checkpointer = new Checkpointer<>(stores, catalog, keys, sweeper, resources);
+            : checkpoint.restore(parameters.getKeySerializer(), stores, catalog);
+    checkpointer =
+        new Checkpointer<>(
+            stores, catalog, keys, ids, restored, checkpoint.seenFolder(ids), resources);
     addMetrics(parameters.getMetricGroup().addGroup(TidemarkStateBackend.NAME));
   }
 
-  private void lockName(JobID job, SnapshotIds ids, boolean ownsState) throws IOException {
-    // Jobs of two Flink clusters may have one id, but then not one folder for their checkpoints.
-    var holder = "the Flink job %s (tag %05x)".formatted(job, ids.jobTag());
-    var lock = new NameLock(stores.config(), stores.names.job(), holder);
+  private static void acquire(NameLock lock, boolean isRetry, boolean ownsState)
+      throws IOException {
     try {
-      lock.acquire();
+      lock.acquire(isRetry);
     } catch (NameLock.InUseException e) {
       if (ownsState) {
         throw e;
       }
       throw new IllegalConfigurationException(e.getMessage(), e);
-    }
-    if (keyGroups.contains(0)) {
-      resources.registerCloseable(lock.keep());
     }
   }
 

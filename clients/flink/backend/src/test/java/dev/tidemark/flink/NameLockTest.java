@@ -5,7 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.tidemark.client.Client;
 import dev.tidemark.client.DevCluster;
+import dev.tidemark.client.JobLock;
 import dev.tidemark.flink.cluster.NameLock;
 import dev.tidemark.flink.config.Settings;
 import dev.tidemark.flink.config.TidemarkOptions;
@@ -16,8 +18,10 @@ import org.apache.flink.runtime.state.KeyedStateHandle;
 import org.apache.flink.util.ExceptionUtils;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/** Two Flink jobs with one {@code tidemark.job}. */
+/** Two Flink jobs with one {@code tidemark.job}. The tests mostly wait, so they run at once. */
 class NameLockTest {
   @AutoClose private final TestJob job = new TestJob();
 
@@ -30,6 +34,7 @@ class NameLockTest {
   }
 
   @Test
+  @Execution(ExecutionMode.CONCURRENT)
   void aSecondJobStopsAtItsStartAndLeavesAnIdleFirstAlone() throws Exception {
     var first = job.sync();
     var sample = new Sample(first).write(1);
@@ -40,11 +45,13 @@ class NameLockTest {
 
     var expected = sample.write(2).read();
     var later = job.checkpoint(first, 2);
-    first.dispose();
+    job.end();
     assertEquals(expected, new Sample(job.sync(later)).read());
   }
 
+  /** That it can be taken from a job without TaskManagers is in docs/known-issues.md. */
   @Test
+  @Execution(ExecutionMode.CONCURRENT)
   void aJobWhoseNameWasTakenWhileItWasDownKeepsItsCheckpointAndTriesAgain() throws Exception {
     var first = job.sync();
     var expected = new Sample(first).write(1).read();
@@ -58,14 +65,44 @@ class NameLockTest {
     job.id = own;
     assertFalse(isRefusedForGood(intruder, checkpoint));
     job.checkpoint(second, 3);
-    second.dispose();
+    job.end();
     assertEquals(expected, new Sample(job.sync(checkpoint)).read());
   }
 
   @Test
+  @Execution(ExecutionMode.CONCURRENT)
+  void aJobKeepsItsNameWhileItsTasksRestart() throws Exception {
+    var first = job.sync();
+    var expected = new Sample(first).write(1).read();
+    var checkpoint = job.checkpoint(first, 1);
+    first.dispose();
+    var own = job.id;
+    job.id = new JobID();
+    assertTrue(isRefusedForGood(own, checkpoint));
+    job.id = own;
+    assertEquals(expected, new Sample(job.sync(checkpoint)).read());
+  }
+
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
+  void aWaitingJobDoesNotGetTheNameWhenOneTaskManagerLeavesTheFirst() {
+    job.sync();
+    var config = DevCluster.shared().config(Settings.MIN_MEMORY_BYTES);
+    var name = job.config.get(TidemarkOptions.JOB);
+    try (var client = new Client(config)) {
+      var first = new JobLock(client, name, "a waiting job").tryLock().join();
+      new JobLock(client, name, first).unlock().join();
+    }
+    assertThrows(
+        NameLock.InUseException.class,
+        () -> new NameLock(config, name, "a waiting job").acquire(true));
+  }
+
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
   void aNewJobOutwaitsTheLockOfOneThatHasCrashed() throws Exception {
     var config = DevCluster.shared().config(Settings.MIN_MEMORY_BYTES);
-    new NameLock(config, job.config.get(TidemarkOptions.JOB), "a dead job").acquire();
+    new NameLock(config, job.config.get(TidemarkOptions.JOB), "a dead job").acquire(false);
     var subtask = job.sync();
     var expected = new Sample(subtask).write(1).read();
     assertEquals(expected, new Sample(job.sync(job.checkpoint(subtask, 1))).read());

@@ -57,7 +57,7 @@ class SecureClusterTest {
     var checkpoint = job.checkpoint(subtask, 1);
     assertEquals(expected, new Sample(job.sync(checkpoint)).read());
     assertEquals(TestJob.snapshotsOf(checkpoint), job.storedSnapshots());
-    job.sharedState.unregisterUnusedState(2);
+    checkpoint.discardState();
     assertEquals(Set.of(), job.storedSnapshots());
   }
 

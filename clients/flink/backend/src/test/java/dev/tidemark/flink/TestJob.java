@@ -51,11 +51,13 @@ import org.apache.flink.runtime.state.SnapshotResult;
 import org.apache.flink.runtime.state.Snapshotable;
 import org.apache.flink.runtime.state.StateBackend;
 import org.apache.flink.runtime.state.memory.MemCheckpointStreamFactory;
+import org.apache.flink.runtime.util.TestingUserCodeClassLoader;
 import org.apache.flink.streaming.api.operators.StreamOperatorStateHandler;
 import org.apache.flink.util.Disposable;
 import org.apache.flink.util.ExceptionUtils;
 import org.apache.flink.util.concurrent.FutureUtils;
 import org.junit.jupiter.api.function.Executable;
+import org.mockito.Mockito;
 
 /** Opens one operator's subtasks, with keys of type Integer, and plays the JobManager for them. */
 public final class TestJob implements AutoCloseable {
@@ -63,13 +65,25 @@ public final class TestJob implements AutoCloseable {
 
   final Configuration config = SuiteBackend.newJob();
   final AtomicLong clock = new AtomicLong(1_000_000);
-  final SharedStateRegistry sharedState = new SharedStateRegistryImpl();
+  private final SharedStateRegistry sharedState = new SharedStateRegistryImpl();
   JobID id = new JobID();
-  private final MockEnvironment environment = MockEnvironment.builder().build();
+  private final MockEnvironment environment = Mockito.spy(MockEnvironment.builder().build());
   final Configuration taskManagerConfig = environment.getTaskManagerInfo().getConfiguration();
   private final List<Disposable> backends = new ArrayList<>();
 
   private final Map<String, Gauge<?>> gauges = new HashMap<>();
+
+  /** What a TaskManager runs once the job has no slot there. */
+  private final Map<String, Runnable> releaseHooks = new HashMap<>();
+
+  public TestJob() {
+    var userCode =
+        TestingUserCodeClassLoader.newBuilder()
+            .setClassLoader(getClass().getClassLoader())
+            .setRegisterReleaseHookConsumer(releaseHooks::putIfAbsent)
+            .build();
+    Mockito.doReturn(userCode).when(environment).getUserCodeClassLoader();
+  }
 
   private final class Gauges extends UnregisteredMetricsGroup {
     @Override
@@ -139,16 +153,19 @@ public final class TestJob implements AutoCloseable {
 
   /** Ends all subtasks so far. Later ones are of the Flink job {@code next}, which it returns. */
   JobID replaceWith(JobID next) throws Exception {
-    disposeAll();
+    end();
     id = next;
     return next;
   }
 
-  private void disposeAll() throws Exception {
+  /** Ends all subtasks, and frees their slots. */
+  void end() throws Exception {
     for (var backend : backends) {
       backend.dispose();
     }
     backends.clear();
+    releaseHooks.values().forEach(Runnable::run);
+    releaseHooks.clear();
   }
 
   private <T extends Disposable> T disposedAtEnd(T backend) {
@@ -180,9 +197,13 @@ public final class TestJob implements AutoCloseable {
   <B extends Snapshotable<SnapshotResult<KeyedStateHandle>> & CheckpointListener>
       KeyedStateHandle checkpoint(B subtask, long number) throws Exception {
     var handle = snapshot(subtask, number, CheckpointType.CHECKPOINT);
+    complete(subtask, number, handle);
+    return handle;
+  }
+
+  void complete(CheckpointListener subtask, long number, KeyedStateHandle handle) throws Exception {
     handle.registerSharedStates(sharedState, number);
     subtask.notifyCheckpointComplete(number);
-    return handle;
   }
 
   static KeyedStateHandle canonicalSavepoint(CheckpointableKeyedStateBackend<?> subtask)
@@ -237,7 +258,7 @@ public final class TestJob implements AutoCloseable {
 
   @Override
   public void close() throws Exception {
-    disposeAll();
+    end();
     environment.close();
     FlushesReleases.flushReleases();
   }

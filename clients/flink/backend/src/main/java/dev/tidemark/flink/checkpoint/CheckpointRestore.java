@@ -2,7 +2,9 @@ package dev.tidemark.flink.checkpoint;
 
 import dev.tidemark.client.Snapshots;
 import dev.tidemark.client.Wire;
-import dev.tidemark.flink.cluster.SnapshotPath;
+import dev.tidemark.flink.cluster.CheckpointFolder;
+import dev.tidemark.flink.cluster.SnapshotFile;
+import dev.tidemark.flink.cluster.SnapshotIds;
 import dev.tidemark.flink.rows.RowKeys;
 import dev.tidemark.flink.store.StoreNames;
 import dev.tidemark.flink.store.Stores;
@@ -20,13 +22,14 @@ import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.core.memory.DataInputViewStreamWrapper;
 import org.apache.flink.runtime.state.IncrementalRemoteKeyedStateHandle;
 import org.apache.flink.runtime.state.KeyedStateHandle;
+import org.apache.flink.runtime.state.filesystem.FileStateHandle;
 import org.apache.flink.util.StateMigrationException;
 
 /** Restores a subtask from the handles of a checkpoint or a native savepoint. */
 public final class CheckpointRestore<K> {
   /** What one earlier subtask has left. */
   private record Source<K>(
-      long checkpoint, Metadata<K> metadata, Map<Wire.Partition, Long> snapshots) {}
+      Metadata<K> metadata, Map<Wire.Partition, Long> snapshots, CheckpointFolder folder) {}
 
   private final List<Source<K>> sources = new ArrayList<>();
 
@@ -42,31 +45,31 @@ public final class CheckpointRestore<K> {
         metadata = Metadata.read(new DataInputViewStreamWrapper(in), userCode);
       }
       var snapshots = new HashMap<Wire.Partition, Long>();
-      for (var files : List.of(handle.getSharedState(), handle.getPrivateState())) {
-        for (var file : files) {
-          var path = SnapshotPath.parse(file.getLocalPath());
-          snapshots.put(path.partition(), path.id());
-        }
+      CheckpointFolder folder = null;
+      for (var entry : handle.getPrivateState()) {
+        var file = SnapshotFile.parse(((FileStateHandle) entry.getHandle()).getFilePath());
+        snapshots.put(file.snapshot().partition(), file.snapshot().id());
+        folder = file.folder();
       }
-      sources.add(new Source<>(handle.getCheckpointId(), metadata, snapshots));
+      sources.add(new Source<>(metadata, snapshots, folder));
     }
   }
 
   /** Whether it is a checkpoint of the job with these ids, and not a savepoint. */
   public boolean wasTakenBy(SnapshotIds ids) {
-    return sources.stream()
-        .anyMatch(
-            it ->
-                it.metadata.ownership().ids().equals(ids)
-                    && it.metadata.ownership().after() < it.checkpoint);
+    return sources.stream().anyMatch(it -> it.metadata.owner().equals(ids));
+  }
+
+  /** Where an earlier attempt of the job with these ids has seen its checkpoints, or null. */
+  public CheckpointFolder seenFolder(SnapshotIds ids) {
+    return wasTakenBy(ids) ? sources.get(0).folder : null;
   }
 
   /**
    * Opens the stores at their snapshots. Rows are copied only if the job's name, the operator's id
    * or the number of shards has changed. Returns the serializer of keys to go on with.
    */
-  public TypeSerializer<K> restore(
-      TypeSerializer<K> newKeys, Stores stores, Catalog catalog, SnapshotSweeper sweeper)
+  public TypeSerializer<K> restore(TypeSerializer<K> newKeys, Stores stores, Catalog catalog)
       throws StateMigrationException {
     var keys =
         MigrationPlan.keySerializer(
@@ -85,7 +88,6 @@ public final class CheckpointRestore<K> {
       if (isInPlace(source, stores)) {
         snapshots.putAll(source.snapshots);
       }
-      sweeper.inherit(source.checkpoint, source.metadata.ownership(), source.snapshots.values());
     }
     stores.open(retentionsMs, snapshots);
     for (var source : sources) {

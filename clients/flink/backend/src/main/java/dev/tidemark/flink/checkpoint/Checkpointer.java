@@ -1,17 +1,21 @@
 package dev.tidemark.flink.checkpoint;
 
-import dev.tidemark.client.Snapshots;
+import dev.tidemark.flink.cluster.CheckpointFolder;
+import dev.tidemark.flink.cluster.Releases;
+import dev.tidemark.flink.cluster.SnapshotIds;
+import dev.tidemark.flink.cluster.SnapshotPath;
+import dev.tidemark.flink.cluster.SnapshotSweeper;
 import dev.tidemark.flink.store.Shard;
 import dev.tidemark.flink.store.SnapshotSet;
 import dev.tidemark.flink.store.Stores;
 import dev.tidemark.flink.table.Catalog;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RunnableFuture;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.core.fs.CloseableRegistry;
@@ -26,90 +30,103 @@ public final class Checkpointer<K> {
   private final Stores stores;
   private final Catalog catalog;
   private final TypeSerializer<K> keys;
-  private final SnapshotSweeper sweeper;
+  private final SnapshotIds ids;
   private final CloseableRegistry onClose;
 
-  /**
-   * Each shard's snapshot in the latest checkpoint. An earlier one is never reused: the latest may
-   * have completed without our being told, and Flink has then released the earlier.
-   */
-  private Map<Shard, ShardSnapshot> latest = Map.of();
+  private record Taken(CheckpointFolder folder, List<SnapshotPath> snapshots) {}
 
-  /** The new snapshots of each checkpoint whose outcome is unknown. */
-  private final NavigableMap<Long, List<ShardSnapshot>> unconfirmed = new TreeMap<>();
+  /** The checkpoints whose outcome is unknown. */
+  private final NavigableMap<Long, Taken> unconfirmed = new TreeMap<>();
+
+  /** The ids that this attempt's canonical savepoints read from, and release themselves. */
+  private final Set<Long> ofSavepoints = ConcurrentHashMap.newKeySet();
 
   /** The number of the last checkpoint that it has begun or restored. Savepoints do not count. */
   private long lastCheckpoint;
 
-  private boolean hasBegunSavepoint;
+  private long checkpointedBytes;
 
+  /** Where a completed checkpoint of the job has been seen, or null. */
+  private volatile CheckpointFolder seenFolder;
+
+  /** Whether the snapshots that earlier attempts have lost were found. */
+  private volatile boolean hasSwept;
+
+  /** {@code restored} is the checkpoint's number, or 0 for none. */
   public Checkpointer(
       Stores stores,
       Catalog catalog,
       TypeSerializer<K> keys,
-      SnapshotSweeper sweeper,
+      SnapshotIds ids,
+      long restored,
+      CheckpointFolder seenFolder,
       CloseableRegistry onClose) {
     this.stores = stores;
     this.catalog = catalog;
     this.keys = keys;
-    this.sweeper = sweeper;
+    this.ids = ids;
+    this.seenFolder = seenFolder;
     this.onClose = onClose;
-    lastCheckpoint = sweeper.restored();
+    lastCheckpoint = restored;
   }
 
   /**
    * Returns the id for its snapshots. If a crash leaves them behind, the next attempt sweeps them.
    */
   public long beginCanonicalSavepoint() {
-    hasBegunSavepoint = true;
-    return sweeper.ids.next(lastCheckpoint + 1);
+    long id = ids.next(lastCheckpoint + 1);
+    ofSavepoints.add(id);
+    return id;
   }
 
   /** Only starts the snapshots. The result waits until they are durable. */
   public RunnableFuture<SnapshotResult<KeyedStateHandle>> snapshot(
       long checkpoint, SnapshotType type, CheckpointStreamFactory streams) throws IOException {
-    hasBegunSavepoint |= type.isSavepoint();
-    lastCheckpoint = type.isSavepoint() ? lastCheckpoint : checkpoint;
+    boolean isSavepoint = type.isSavepoint();
+    lastCheckpoint = isSavepoint ? lastCheckpoint : checkpoint;
     if (catalog.names().isEmpty()) {
       return DoneFuture.of(SnapshotResult.empty());
     }
-    boolean mayReuse =
-        type.getSharingFilesStrategy() == SnapshotType.SharingFilesStrategy.FORWARD_BACKWARD;
-    long id =
-        type.isSavepoint() ? Snapshots.newId() : sweeper.beginCheckpoint(checkpoint, !mayReuse);
-    var metadata =
-        Metadata.of(stores, catalog, keys, sweeper.ownership(checkpoint, type.isSavepoint()));
-    var all = new LinkedHashMap<Shard, ShardSnapshot>();
-    var changed = new ArrayList<Shard>();
-    for (var shard : stores.shards()) {
-      shard.check();
-      var last = latest.get(shard);
-      if (mayReuse && last != null && last.standsFor(shard) && !sweeper.isWitness(last.path)) {
-        all.put(shard, last);
-      } else if (!shard.isUntouched()) {
-        all.put(shard, new ShardSnapshot(shard, id, last));
-        changed.add(shard);
-      }
-    }
-    if (!type.isSavepoint()) {
-      latest = all;
-      unconfirmed.put(checkpoint, changed.stream().map(all::get).toList());
+    var metadata = Metadata.of(stores, catalog, keys, isSavepoint ? SnapshotIds.NONE : ids);
+    var shards = stores.shards();
+    shards.forEach(Shard::check);
+    var snapshots =
+        new SnapshotSet(shards, isSavepoint ? SnapshotIds.forSavepoint() : ids.next(checkpoint));
+    long newBytes = shards.stream().mapToLong(Shard::writtenBytes).sum() - checkpointedBytes;
+    if (!isSavepoint) {
+      checkpointedBytes += newBytes;
+      unconfirmed.put(checkpoint, new Taken(CheckpointFolder.of(streams), snapshots.paths()));
     }
     var handle =
-        new HandleWriter(stores, checkpoint, type, metadata, List.copyOf(all.values()), id);
-    return PendingSnapshot.start(new SnapshotSet(changed, id), handle, streams, onClose);
+        new HandleWriter(stores, checkpoint, metadata, isSavepoint ? null : seenFolder, newBytes);
+    return PendingSnapshot.start(snapshots, handle, streams, onClose);
   }
 
   public void onComplete(long checkpoint) {
-    var snapshots = unconfirmed.get(checkpoint);
-    if (snapshots != null) {
-      unconfirmed.headMap(checkpoint, true).clear();
-      snapshots.forEach(snapshot -> snapshot.confirm(stores.snapshots()));
-      sweeper.onCheckpointComplete(snapshots);
-    } else if (hasBegunSavepoint && checkpoint > lastCheckpoint) {
-      // Flink reports a savepoint's completion only if the job stops with it.
-      sweeper.onStop(checkpoint);
+    var taken = unconfirmed.get(checkpoint);
+    unconfirmed.headMap(checkpoint, true).clear();
+    if (taken == null || taken.snapshots.isEmpty()) {
+      return;
     }
+    // The mark is for external readers: no restore depends on it.
+    taken.snapshots.forEach(it -> stores.snapshots().markComplete(it.partition(), it.id(), false));
+    if (!hasSwept && taken.folder != null) {
+      sweepBefore(checkpoint, taken.folder);
+    }
+  }
+
+  private void sweepBefore(long completed, CheckpointFolder folder) {
+    var partitions = stores.shards().stream().map(shard -> shard.id).toList();
+    var sweeper = new SnapshotSweeper(folder, ids, stores.names.job(), partitions);
+    Releases.sweep(
+        sweeper.job(),
+        Duration.ZERO,
+        client -> {
+          if (!hasSwept && sweeper.sweepBefore(client, completed, ofSavepoints)) {
+            seenFolder = folder;
+            hasSwept = true;
+          }
+        });
   }
 
   public void onAbort(long checkpoint) {

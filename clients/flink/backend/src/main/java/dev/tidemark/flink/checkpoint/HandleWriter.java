@@ -1,43 +1,39 @@
 package dev.tidemark.flink.checkpoint;
 
+import dev.tidemark.flink.cluster.CheckpointFolder;
+import dev.tidemark.flink.cluster.SnapshotFile;
+import dev.tidemark.flink.cluster.SnapshotPath;
 import dev.tidemark.flink.store.Stores;
 import java.util.ArrayList;
-import java.util.List;
+import java.util.Collection;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import org.apache.flink.core.fs.CloseableRegistry;
-import org.apache.flink.core.fs.Path;
 import org.apache.flink.core.memory.DataOutputViewStreamWrapper;
-import org.apache.flink.runtime.checkpoint.SnapshotType;
 import org.apache.flink.runtime.state.CheckpointStreamFactory;
 import org.apache.flink.runtime.state.CheckpointedStateScope;
 import org.apache.flink.runtime.state.IncrementalKeyedStateHandle.HandleAndLocalPath;
 import org.apache.flink.runtime.state.IncrementalRemoteKeyedStateHandle;
 import org.apache.flink.runtime.state.KeyedStateHandle;
-import org.apache.flink.runtime.state.PlaceholderStreamStateHandle;
 import org.apache.flink.runtime.state.filesystem.FileStateHandle;
 import org.apache.flink.util.concurrent.FutureUtils;
 
 /**
- * Describes durable snapshots to Flink, each as a file.
+ * Describes durable snapshots to Flink, each as a private file. A JobManager that has taken over
+ * would never delete the shared files of the checkpoints that it recovers.
  *
- * @param newId the id of those that this checkpoint took. Flink has the others already.
+ * @param folder as in {@link SnapshotFile}
+ * @param newBytes what was written since the last checkpoint, for Flink's statistics
  */
 record HandleWriter(
-    Stores stores,
-    long checkpoint,
-    SnapshotType type,
-    Metadata<?> metadata,
-    List<ShardSnapshot> snapshots,
-    long newId) {
-  KeyedStateHandle write(CheckpointStreamFactory streams, CloseableRegistry onCancel)
+    Stores stores, long checkpoint, Metadata<?> metadata, CheckpointFolder folder, long newBytes) {
+  KeyedStateHandle write(
+      Collection<SnapshotPath> snapshots,
+      CheckpointStreamFactory streams,
+      CloseableRegistry onCancel)
       throws Exception {
-    var taken = snapshots.stream().filter(this::isNew).toList();
-    FutureUtils.waitForAll(taken.stream().map(this::measure).toList()).get();
-    var files = snapshots.stream().map(this::file).collect(Collectors.toList());
-    List<HandleAndLocalPath> none = new ArrayList<>();
+    var files = FutureUtils.combineAll(snapshots.stream().map(this::file).toList()).get();
 
     var out = streams.createCheckpointStateOutputStream(CheckpointedStateScope.EXCLUSIVE);
     onCancel.registerCloseable(out);
@@ -47,38 +43,22 @@ record HandleWriter(
     }
     var meta = out.closeAndGetHandle();
 
-    long newBytes = meta.getStateSize() + taken.stream().mapToLong(it -> it.newBytes).sum();
-    boolean isPrivate = type.isSavepoint();
     return new IncrementalRemoteKeyedStateHandle(
         UUID.randomUUID(),
         stores.layout.keyGroups(),
         checkpoint,
-        isPrivate ? none : files,
-        isPrivate ? files : none,
+        new ArrayList<>(),
+        new ArrayList<>(files),
         meta,
-        newBytes);
+        meta.getStateSize() + newBytes);
   }
 
-  private boolean isNew(ShardSnapshot snapshot) {
-    return snapshot.path.id() == newId;
-  }
-
-  private CompletableFuture<Void> measure(ShardSnapshot snapshot) {
+  private CompletableFuture<HandleAndLocalPath> file(SnapshotPath snapshot) {
+    var path = new SnapshotFile(snapshot, folder).path();
     return stores
         .snapshots()
-        .storedBytes(snapshot.path.partition())
-        .thenAccept(bytes -> snapshot.storedBytes = bytes);
-  }
-
-  private HandleAndLocalPath file(ShardSnapshot snapshot) {
-    var path = snapshot.path.toString();
-    var file = new FileStateHandle(new Path(path), snapshot.storedBytes);
-    // If this checkpoint is aborted, Flink may delete its files, but not what a placeholder names.
-    return HandleAndLocalPath.of(
-        isNew(snapshot)
-            ? file
-            : new PlaceholderStreamStateHandle(
-                file.getStreamStateHandleID(), file.getStateSize(), false),
-        path);
+        .storedBytes(snapshot.partition())
+        .thenApply(
+            bytes -> HandleAndLocalPath.of(new FileStateHandle(path, bytes), snapshot.toString()));
   }
 }

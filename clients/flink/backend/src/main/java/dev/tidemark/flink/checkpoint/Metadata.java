@@ -1,5 +1,6 @@
 package dev.tidemark.flink.checkpoint;
 
+import dev.tidemark.flink.cluster.SnapshotIds;
 import dev.tidemark.flink.store.StoreNames;
 import dev.tidemark.flink.store.Stores;
 import dev.tidemark.flink.table.Catalog;
@@ -15,12 +16,16 @@ import org.apache.flink.core.memory.DataOutputView;
 import org.apache.flink.runtime.state.KeyGroupRange;
 import org.apache.flink.runtime.state.KeyedBackendSerializationProxy;
 
-/** A handle's meta stream: all that a restore needs beside the snapshots. It is stored data. */
+/**
+ * A handle's meta stream: all that a restore needs beside the snapshots. It is stored data.
+ *
+ * @param owner those of the job whose checkpoint it is. None for a savepoint.
+ */
 record Metadata<K>(
     StoreNames names,
     int groupsPerShard,
     Map<Integer, Long> retentionsMs,
-    SnapshotSweeper.Ownership ownership,
+    SnapshotIds owner,
     List<Schema> schemas,
     KeyedBackendSerializationProxy<K> serializers) {
   /** "TDMK". */
@@ -31,7 +36,7 @@ record Metadata<K>(
 
   /** Call it on the task's thread. */
   static <K> Metadata<K> of(
-      Stores stores, Catalog catalog, TypeSerializer<K> keys, SnapshotSweeper.Ownership ownership) {
+      Stores stores, Catalog catalog, TypeSerializer<K> keys, SnapshotIds owner) {
     var schemas = catalog.schemas();
     var serializers =
         new KeyedBackendSerializationProxy<>(
@@ -40,7 +45,7 @@ record Metadata<K>(
         stores.names,
         stores.layout.groupsPerShard(),
         stores.retentionsMs(),
-        ownership,
+        owner,
         schemas,
         serializers);
   }
@@ -56,8 +61,7 @@ record Metadata<K>(
       out.writeInt(store.getKey());
       out.writeLong(store.getValue());
     }
-    out.writeInt(ownership.ids().jobTag());
-    out.writeLong(ownership.after());
+    out.writeInt(owner.jobTag());
     serializers.write(out);
     for (var schema : schemas) {
       out.writeInt(schema.keyGroups().getStartKeyGroup());
@@ -81,14 +85,14 @@ record Metadata<K>(
     for (int left = in.readInt(); left > 0; left--) {
       retentionsMs.put(in.readInt(), in.readLong());
     }
-    var ownership = new SnapshotSweeper.Ownership(new SnapshotIds(in.readInt()), in.readLong());
+    var owner = new SnapshotIds(in.readInt());
     var serializers = new KeyedBackendSerializationProxy<K>(userCode);
     serializers.read(in);
     var schemas = new ArrayList<Schema>();
     for (var meta : serializers.getStateMetaInfoSnapshots()) {
       schemas.add(new Schema(KeyGroupRange.of(in.readInt(), in.readInt()), meta, in.readBoolean()));
     }
-    return new Metadata<>(names, groupsPerShard, retentionsMs, ownership, schemas, serializers);
+    return new Metadata<>(names, groupsPerShard, retentionsMs, owner, schemas, serializers);
   }
 
   static IOException foreign() {

@@ -42,7 +42,7 @@ final class PendingSnapshot extends FutureTask<SnapshotResult<KeyedStateHandle>>
     Callable<KeyedStateHandle> work =
         () -> {
           snapshots.await();
-          return handle.write(streams, openStreams);
+          return handle.write(snapshots.paths(), streams, openStreams);
         };
     var pending = new PendingSnapshot(work, snapshots, openStreams, backend);
     backend.registerCloseable(pending);

@@ -1,18 +1,25 @@
 package dev.tidemark.flink.cluster;
 
+import dev.tidemark.client.Client;
 import dev.tidemark.client.ClientConfig;
 import dev.tidemark.client.Clock;
 import dev.tidemark.client.JobLock;
 import dev.tidemark.client.route.Futures;
-import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.apache.flink.api.common.JobID;
+import org.apache.flink.util.UserCodeClassLoader;
 
 /**
  * Keeps a second Flink job from using a {@code tidemark.job}. Every subtask takes the lock before
- * it opens a partition, and the first subtask of each operator keeps renewing it.
+ * it opens a partition, and its TaskManager renews it for as long as the job has a slot there. So
+ * the job keeps its name while its tasks restart.
  */
 public record NameLock(ClientConfig config, String name, String flinkJob) {
   private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(1);
@@ -20,6 +27,17 @@ public record NameLock(ClientConfig config, String name, String flinkJob) {
 
   /** Long enough for the lock of a job that has crashed to end. */
   private static final Duration MAX_WAIT = JobLock.LIFETIME.plusSeconds(2);
+
+  /** A TaskManager that leaves a running job unlocks its name, until another one's next renewal. */
+  private static final Duration MIN_FREE_TIME = RENEWAL_INTERVAL.multipliedBy(2);
+
+  /** The locks that this process renews, each with the signal to stop. */
+  private static final Map<NameLock, CountDownLatch> KEPT = new ConcurrentHashMap<>();
+
+  /** Jobs of two Flink clusters may have one id, but then not one tag. */
+  public NameLock(ClientConfig config, String name, JobID job, SnapshotIds ids) {
+    this(config, name, "the Flink job " + job + " " + ids);
+  }
 
   /** Another job has the name, and is running. */
   public static final class InUseException extends IOException {
@@ -32,27 +50,72 @@ public record NameLock(ClientConfig config, String name, String flinkJob) {
     }
   }
 
-  /** Waits for a job that is ending or has crashed, and throws if it goes on running. */
-  public void acquire() throws InUseException {
+  /**
+   * Waits for a job that is ending or has crashed, and throws if it goes on running.
+   *
+   * @param isRetry an earlier attempt may have been refused
+   */
+  public void acquire(boolean isRetry) throws InUseException {
     try (var shared = new SharedClient(config)) {
       var lock = new JobLock(shared.client, name, flinkJob);
-      var holder = Futures.await(lock.tryLock());
-      long deadline = System.nanoTime() + MAX_WAIT.toNanos();
-      while (!holder.equals(flinkJob)) {
-        boolean isLast = System.nanoTime() - deadline > 0;
-        Futures.await(Clock.SYSTEM.after(POLL_INTERVAL.toNanos()));
+      var holder = isRetry ? holder(shared.client, name) : Futures.await(lock.tryLock());
+      if (!holder.equals(flinkJob)) {
+        holder = lastingHolder(shared.client, name, flinkJob::equals);
+      }
+      if (holder.isEmpty() || holder.equals(flinkJob)) {
         holder = Futures.await(lock.tryLock());
-        if (isLast && !holder.equals(flinkJob)) {
-          throw new InUseException(name, holder);
-        }
+      }
+      if (!holder.equals(flinkJob)) {
+        throw new InUseException(name, holder);
       }
     }
   }
 
-  /** Renews the lock in the background. Closing the result unlocks it. */
-  public Closeable keep() {
-    var shared = new SharedClient(config);
+  /** Whether the job with these ids has the name, and goes on renewing it. A JobManager that exits has no time to wait for a dead job's lock to end, so this unlocks it. A live job takes it again. */
+  static boolean staysWith(Client client, String name, SnapshotIds ids) {
+    var holder = holder(client, name);
+    if (holder.endsWith(ids.toString())) {
+      Futures.await(new JobLock(client, name, holder).unlock());
+    }
+    return lastingHolder(client, name, any -> true).endsWith(ids.toString());
+  }
+
+  /**
+   * Waits until the name has stayed free, and then returns "". Otherwise returns the first holder
+   * that is welcome, or one that still has it when the time is up.
+   */
+  private static String lastingHolder(Client client, String name, Predicate<String> isWelcome) {
+    long start = System.nanoTime();
+    long lastHeld = start;
+    while (true) {
+      long now = System.nanoTime();
+      var holder = holder(client, name);
+      if (holder.isEmpty()
+          ? now - lastHeld > MIN_FREE_TIME.toNanos()
+          : isWelcome.test(holder) || now - start > MAX_WAIT.toNanos()) {
+        return holder;
+      }
+      lastHeld = holder.isEmpty() ? lastHeld : now;
+      Futures.await(Clock.SYSTEM.after(POLL_INTERVAL.toNanos()));
+    }
+  }
+
+  /** An unlock by one that is not the holder only tells who is. */
+  private static String holder(Client client, String name) {
+    return (String) Futures.await(new JobLock(client, name, "an onlooker").unlock());
+  }
+
+  /** Renews the lock in the background, and unlocks it when Flink unloads the job's code. */
+  public void keep(UserCodeClassLoader job) {
     var closed = new CountDownLatch(1);
+    var earlier = KEPT.put(this, closed);
+    if (earlier != null) {
+      earlier.countDown();
+    }
+    job.registerReleaseHookIfAbsent(
+        "tidemark-lock-" + name + flinkJob,
+        () -> Optional.ofNullable(KEPT.remove(this)).ifPresent(CountDownLatch::countDown));
+    var shared = new SharedClient(config);
     Runnable renewals =
         () -> {
           try (shared) {
@@ -63,7 +126,9 @@ public record NameLock(ClientConfig config, String name, String flinkJob) {
                     && !closed.await(RENEWAL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS); ) {
               holder = lock.tryLock().exceptionally(unanswered -> flinkJob).join();
             }
-            lock.unlock().exceptionally(unanswered -> null).join();
+            if (!KEPT.containsKey(this)) {
+              lock.unlock().exceptionally(unanswered -> null).join();
+            }
           } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
           }
@@ -71,6 +136,5 @@ public record NameLock(ClientConfig config, String name, String flinkJob) {
     var thread = new Thread(renewals, "tidemark-lock-" + name);
     thread.setDaemon(true);
     thread.start();
-    return closed::countDown;
   }
 }

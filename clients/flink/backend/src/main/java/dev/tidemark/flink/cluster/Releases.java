@@ -1,23 +1,32 @@
 package dev.tidemark.flink.cluster;
 
+import dev.tidemark.client.Client;
 import dev.tidemark.client.ClientConfig;
 import dev.tidemark.client.Failure;
 import dev.tidemark.flink.config.Settings;
 import dev.tidemark.flink.config.TidemarkOptions;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.flink.configuration.IllegalConfigurationException;
 import org.apache.flink.util.ExceptionUtils;
 import org.apache.flink.util.ShutdownHookUtil;
+import org.apache.flink.util.concurrent.ExecutorThreadFactory;
+import org.apache.flink.util.concurrent.FutureUtils;
+import org.apache.flink.util.function.ThrowingConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Releases snapshots in the background, for the whole process.
+ * Releases and sweeps snapshots in the background, for the whole process.
  *
  * <p>A release is repeated until a node confirms that it is durable, and once more when the process
  * exits. It costs a PUT. Letting it wait for the next flush would save that, but a crash within the
@@ -28,8 +37,11 @@ public final class Releases {
 
   private static final Executor LATER = CompletableFuture.delayedExecutor(1, TimeUnit.MINUTES);
 
+  private static final Executor SWEEPS =
+      Executors.newCachedThreadPool(new ExecutorThreadFactory("tidemark-sweep"));
+
   private static final Map<String, ClientConfig> CONFIGS_BY_JOB = new ConcurrentHashMap<>();
-  private static final Set<Release> UNCONFIRMED = ConcurrentHashMap.newKeySet();
+  private static final Set<Task> UNCONFIRMED = ConcurrentHashMap.newKeySet();
 
   /**
    * For the snapshots of a job that has not run here: a savepoint's, or those of an earlier name.
@@ -68,29 +80,51 @@ public final class Releases {
     LATER.execute(enqueue(path)::repeat);
   }
 
-  private static Release enqueue(SnapshotPath path) {
-    var config = CONFIGS_BY_JOB.getOrDefault(path.partition().getJob(), defaultConfig);
-    if (config == null) {
-      throw new IllegalConfigurationException(
-          "to release %s, set tidemark.nodes in this process's config.yaml", path);
-    }
-    var release = new Release(path, config);
-    UNCONFIRMED.add(release);
-    return release;
+  private static Task enqueue(SnapshotPath path) {
+    return new Task(
+        path.partition().getJob(),
+        path.toString(),
+        client -> client.snapshots().release(path.partition(), path.id(), true));
   }
 
-  /** Tries once to make all releases so far durable, and waits for that. */
+  /** Runs it on another thread after {@code delay}. If it throws, it is repeated like a release. */
+  public static void sweep(
+      String job, Duration delay, ThrowingConsumer<Client, IOException> sweep) {
+    var task =
+        new Task(
+            job,
+            "the lost snapshots of " + job,
+            client -> FutureUtils.runAsync(() -> sweep.accept(client), SWEEPS));
+    CompletableFuture.delayedExecutor(delay.toMillis(), TimeUnit.MILLISECONDS)
+        .execute(task::repeat);
+  }
+
+  /** Tries to make all releases so far durable, and waits for that. */
   public static void flush() {
-    UNCONFIRMED.stream().map(Release::confirm).toList().forEach(CompletableFuture::join);
+    var first = Set.copyOf(UNCONFIRMED);
+    confirmAll(first.stream());
+    // Those that the sweeps have added.
+    confirmAll(UNCONFIRMED.stream().filter(task -> !first.contains(task)));
   }
 
-  private static final class Release {
-    private final SnapshotPath path;
-    private final ClientConfig config;
+  private static void confirmAll(Stream<Task> tasks) {
+    tasks.map(Task::confirm).toList().forEach(CompletableFuture::join);
+  }
 
-    Release(SnapshotPath path, ClientConfig config) {
-      this.path = path;
-      this.config = config;
+  private static final class Task {
+    private final String subject;
+    private final ClientConfig config;
+    private final Function<Client, CompletableFuture<Void>> attempt;
+
+    Task(String job, String subject, Function<Client, CompletableFuture<Void>> attempt) {
+      this.subject = subject;
+      this.attempt = attempt;
+      config = CONFIGS_BY_JOB.getOrDefault(job, defaultConfig);
+      if (config == null) {
+        throw new IllegalConfigurationException(
+            "to release %s, set tidemark.nodes in this process's config.yaml", subject);
+      }
+      UNCONFIRMED.add(this);
     }
 
     void repeat() {
@@ -101,8 +135,7 @@ public final class Releases {
 
     CompletableFuture<Void> confirm() {
       var shared = new SharedClient(config);
-      var sent = shared.client.snapshots().release(path.partition(), path.id(), true);
-
+      var sent = attempt.apply(shared.client);
       return sent.handle((done, thrown) -> thrown)
           .thenAccept(
               thrown -> {
@@ -114,7 +147,7 @@ public final class Releases {
     private void settle(Throwable thrown) {
       var cause = thrown == null ? null : ExceptionUtils.stripCompletionException(thrown);
       if (cause != null && UNCONFIRMED.contains(this)) {
-        LOG.warn("Could not release {}: {}", path, cause.getMessage());
+        LOG.warn("Could not release {}: {}", subject, cause.getMessage());
       }
       if (cause == null || (cause instanceof Failure failure && failure.isFatal())) {
         UNCONFIRMED.remove(this);

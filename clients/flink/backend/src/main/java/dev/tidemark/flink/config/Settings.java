@@ -33,7 +33,8 @@ public final class Settings implements Serializable {
   /** Whether the job was started from a savepoint that Flink is to discard. */
   public final boolean claimsSavepoint;
 
-  private final String savepointPath;
+  /** What the job was started from by hand, or null. */
+  public final String savepointPath;
 
   public Settings(ReadableConfig config) {
     savepointPath = config.get(StateRecoveryOptions.SAVEPOINT_PATH);
@@ -49,12 +50,6 @@ public final class Settings implements Serializable {
                 values.setString(name, value.strip());
               }
             });
-  }
-
-  /** Whether the job may have been started by hand from that checkpoint. Users rename folders. */
-  public boolean mayStartFrom(long checkpoint) {
-    String other = ".*/(savepoint-\\p{XDigit}+-\\p{XDigit}+|chk-(?!%d\\b)\\d+)(/|/_metadata)?";
-    return savepointPath != null && !savepointPath.matches(other.formatted(checkpoint));
   }
 
   public <T> T get(ConfigOption<T> option) {

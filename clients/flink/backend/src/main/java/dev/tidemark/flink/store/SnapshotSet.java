@@ -26,6 +26,10 @@ public final class SnapshotSet {
     }
   }
 
+  public List<SnapshotPath> paths() {
+    return List.copyOf(durable.keySet());
+  }
+
   public Map<Wire.Partition, Long> ids() {
     return durable.keySet().stream()
         .collect(Collectors.toMap(SnapshotPath::partition, SnapshotPath::id));

@@ -119,15 +119,28 @@ final class Audit {
     System.out.printf(
         "All %,d cards have their exact counts, of %,d payments.%n",
         cards, result.<Long>getAccumulatorResult(PaymentsJob.COUNTED_PAYMENTS));
+    cancelAfterCrash();
 
-    // Their exit makes all releases durable, which would otherwise take a minute.
-    for (var taskManager : cluster.taskManagers) {
-      taskManager.stop();
-    }
+    // Its exit waits for all releases.
     cluster.jobManager.stop();
     var left = cluster.snapshots();
     check(left.isEmpty(), "snapshots are left:\n" + String.join("\n", left));
     System.out.println("No snapshot is left in the bucket.");
+  }
+
+  /** A new job loses its TaskManagers in a checkpoint, and is cancelled before it recovers. */
+  private void cancelAfterCrash() throws Exception {
+    long startMs = System.currentTimeMillis();
+    submit(new Configuration(), false);
+    job.await("three checkpoints", () -> job.checkpointsMsSince(startMs).size() >= 3);
+    freeze(
+        cluster.storage,
+        () -> {
+          Wait.pause(Duration.ofMillis(MAX_PAUSE_MS));
+          cluster.taskManagers.forEach(ChildProcess::kill);
+        });
+    cluster.rest.cancel(job.id()).get();
+    Wait.until("the job's end", job::hasEnded);
   }
 
   /** Inflicts them back to back. */

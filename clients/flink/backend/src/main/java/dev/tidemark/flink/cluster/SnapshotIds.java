@@ -1,0 +1,58 @@
+package dev.tidemark.flink.cluster;
+
+import dev.tidemark.client.Snapshots;
+import dev.tidemark.flink.config.Settings;
+import java.nio.charset.StandardCharsets;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+import org.apache.flink.api.common.JobID;
+
+/**
+ * The ids of one Flink job's checkpoints' snapshots. Each has the job's tag in its top 24 bits, and
+ * the checkpoint's number in the next 26, so that a sweep can find its checkpoint. The rest is
+ * random, since numbers repeat after a restore by hand.
+ */
+public record SnapshotIds(int jobTag) {
+  /** Equals no job's. */
+  public static final SnapshotIds NONE = new SnapshotIds(-1);
+
+  private static final int TAG_BITS = 24;
+  private static final int NUMBER_BITS = 26;
+  private static final int RANDOM_BITS = Long.SIZE - TAG_BITS - NUMBER_BITS;
+  private static final long MAX_NUMBER = (1L << NUMBER_BITS) - 1;
+
+  /** A job's id is not enough: Flink's application mode gives every submission the same one. */
+  public static SnapshotIds of(JobID job, Settings settings) {
+    var identity = job + " " + settings.checkpointDirectory + " " + settings.savepointPath;
+    long hash =
+        UUID.nameUUIDFromBytes(identity.getBytes(StandardCharsets.UTF_8)).getMostSignificantBits();
+    return new SnapshotIds((int) (hash >>> (Long.SIZE - TAG_BITS)));
+  }
+
+  /** A random id with the number 0, which no sweep releases. */
+  public static long forSavepoint() {
+    return Snapshots.newId() & ~(MAX_NUMBER << RANDOM_BITS) | 1;
+  }
+
+  /** A number that does not fit is written as 0. */
+  public long next(long checkpoint) {
+    long number = checkpoint < 0 || checkpoint > MAX_NUMBER ? 0 : checkpoint;
+    long random = ThreadLocalRandom.current().nextLong(1, 1L << RANDOM_BITS);
+    return ((long) jobTag << NUMBER_BITS | number) << RANDOM_BITS | random;
+  }
+
+  /** Those of the job that took this checkpoint's snapshot. */
+  static SnapshotIds containing(long id) {
+    return new SnapshotIds((int) (id >>> (Long.SIZE - TAG_BITS)));
+  }
+
+  /** The number of the checkpoint that took the snapshot. 0 if it is not one of this job's. */
+  long checkpoint(long id) {
+    return equals(containing(id)) ? id >>> RANDOM_BITS & MAX_NUMBER : 0;
+  }
+
+  @Override
+  public String toString() {
+    return "(tag %06x)".formatted(jobTag);
+  }
+}
