@@ -83,6 +83,7 @@ From then on it is part of each snapshot's file name, which is all that the JobM
 | A listener for the job's status | It is one more setting, and it follows execution graphs, which the adaptive scheduler cancels at each restart. |
 | A checkpoint lists the lost snapshots as its own files. | An abort deletes those too, and a job that ends first never lists them. |
 | The JobManager waits for a dead job's lock to end. | That takes 10 s, and Flink halts an exiting JVM after 5. The audit's new last step, a cancel after a crash, left 18 ids. So the sweep unlocks the name, and sees whether it is taken again. |
+| The sweep at the exit begins at once. | The same step left 9 ids: Flink was still deleting. It now waits a second. |
 
 Snapshots still stay in three cases, since nothing shows that they are unwanted: a crash while a native savepoint is taken or disposed; a job that crashes and ends before its second checkpoint;
 and a checkpoint whose `_metadata` a dying JobManager has left, which can be restored or disposed. The price of the rule is that a moved checkpoint counts as deleted. Flink does not support moving one either.

@@ -71,7 +71,11 @@ public record NameLock(ClientConfig config, String name, String flinkJob) {
     }
   }
 
-  /** Whether the job with these ids has the name, and goes on renewing it. A JobManager that exits has no time to wait for a dead job's lock to end, so this unlocks it. A live job takes it again. */
+  /**
+   * Whether the job with these ids has the name, and goes on renewing it. A JobManager that exits
+   * has no time to wait for a dead job's lock to end, so this unlocks it. A live job takes it
+   * again.
+   */
   static boolean staysWith(Client client, String name, SnapshotIds ids) {
     var holder = holder(client, name);
     if (holder.endsWith(ids.toString())) {

@@ -35,6 +35,9 @@ import org.slf4j.LoggerFactory;
 public final class Releases {
   private static final Logger LOG = LoggerFactory.getLogger(Releases.class);
 
+  /** Flink deletes a checkpoint's files in any order, and usually all within this time. */
+  static final Duration DISCARD_TIME = Duration.ofSeconds(1);
+
   private static final Executor LATER = CompletableFuture.delayedExecutor(1, TimeUnit.MINUTES);
 
   private static final Executor SWEEPS =
@@ -48,8 +51,10 @@ public final class Releases {
    */
   private static volatile ClientConfig defaultConfig;
 
+  private static volatile boolean hasReleased;
+
   static {
-    ShutdownHookUtil.addShutdownHook(Releases::flush, "Tidemark's releases", LOG);
+    ShutdownHookUtil.addShutdownHook(Releases::flushAtExit, "Tidemark's releases", LOG);
   }
 
   private Releases() {}
@@ -99,6 +104,14 @@ public final class Releases {
         .execute(task::repeat);
   }
 
+  /** A job may just have ended, and Flink may not even have begun to discard its checkpoints. */
+  private static void flushAtExit() throws InterruptedException {
+    if (hasReleased) {
+      Thread.sleep(DISCARD_TIME.toMillis());
+      flush();
+    }
+  }
+
   /** Tries to make all releases so far durable, and waits for that. */
   public static void flush() {
     var first = Set.copyOf(UNCONFIRMED);
@@ -125,6 +138,7 @@ public final class Releases {
             "to release %s, set tidemark.nodes in this process's config.yaml", subject);
       }
       UNCONFIRMED.add(this);
+      hasReleased = true;
     }
 
     void repeat() {

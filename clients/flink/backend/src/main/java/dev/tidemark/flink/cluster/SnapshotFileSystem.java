@@ -21,9 +21,9 @@ import org.apache.flink.core.fs.Path;
  * hold only its own kinds of handle, so each snapshot poses as a file. It has no bytes to read.
  */
 final class SnapshotFileSystem extends FileSystem {
-  /** Flink deletes a checkpoint's files in any order, and its metadata usually within a second. */
+  /** The second is for a discard that was slow. */
   private static final List<Duration> SWEEP_DELAYS =
-      List.of(Duration.ofSeconds(1), Duration.ofMinutes(1));
+      List.of(Releases.DISCARD_TIME, Duration.ofMinutes(1));
 
   private record Job(CheckpointFolder folder, SnapshotIds ids, String name) {}
 
