@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidemark_env::{CpuAccount, Env, Pool};
-use tidemark_protocol::{Name, PartitionId};
+use tidemark_protocol::{Name, Offset, PartitionId};
 use tidemark_storage::Storage;
 
 use crate::config::Config;
@@ -99,6 +99,17 @@ impl Forest {
     /// The manifest that is in storage, unless the partition never had one.
     pub async fn inspect(&self, partition: PartitionId) -> Result<Option<ManifestSummary>, Error> {
         inspect::summarize_manifest(&self.resources, &Paths::new(partition)).await
+    }
+
+    /// That manifest, or an empty one, and the offset up to which the log may be trimmed.
+    ///
+    /// After a restore by hand, the manifest may be a late write whose files are about to be deleted. Until a
+    /// claim has copied those, the log must keep their records.
+    pub async fn inspect_durable(
+        &self,
+        partition: PartitionId,
+    ) -> Result<(ManifestSummary, Offset), Error> {
+        inspect::summarize_durable(&self.resources, &Paths::new(partition)).await
     }
 
     /// Lists the partition's files, and reads its manifest.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidemark_protocol::{Generation, Name, PartitionId, TaskId, Timestamp, wire};
+use tidemark_protocol::{Generation, Name, Offset, PartitionId, TaskId, Timestamp, wire};
 
 use crate::constants::{LISTED_BYTES, PARTITION_LIST_BYTES};
 use crate::error::Error;
@@ -12,7 +12,7 @@ use crate::format::{
     Manifest, NamesFiles, PartitionMeta, Paths, Snapshot, SstMeta, live_files, partition_of,
     verify_file,
 };
-use crate::manifest::{fetch_manifest, list_files, read_manifest};
+use crate::manifest::{FenceWriter, fetch_manifest, list_files, read_manifest};
 use crate::resources::{Priority, Resources};
 
 /// A manifest.
@@ -134,18 +134,46 @@ pub async fn summarize_manifest(
     resources: &Resources,
     paths: &Paths,
 ) -> Result<Option<ManifestSummary>, Error> {
+    with_manifest(resources, paths, |manifest| summary_of(paths, manifest)).await
+}
+
+/// See [`Forest::inspect_durable`](crate::Forest::inspect_durable).
+pub async fn summarize_durable(
+    resources: &Resources,
+    paths: &Paths,
+) -> Result<(ManifestSummary, Offset), Error> {
+    // A fence that is newer than the manifest would look like a restore.
+    let fence = FenceWriter::fetch_from(resources, paths).await?.stored;
+    let summarize = |manifest: Manifest| {
+        let durable = match fence.shows_restore(&manifest) {
+            true => manifest.offset_if_undone(),
+            false => manifest.offset(),
+        };
+        (summary_of(paths, manifest), durable)
+    };
+    Ok(with_manifest(resources, paths, summarize).await?.unwrap_or_default())
+}
+
+async fn with_manifest<T>(
+    resources: &Resources,
+    paths: &Paths,
+    look: impl FnOnce(Manifest) -> T,
+) -> Result<Option<T>, Error> {
     let limit = (&resources.manifests.summaries, 0);
     let (object, _charge) = fetch_manifest(resources, paths, Priority::Read, limit).await?.unzip();
-    let manifest = object.map(|object| paths.parse_manifest(&object.bytes)).transpose()?;
+    Ok(object.map(|object| paths.parse_manifest(&object.bytes)).transpose()?.map(look))
+}
+
+fn summary_of(paths: &Paths, manifest: Manifest) -> ManifestSummary {
     let summaries = |files: &[SstMeta]| files.iter().map(|it| summarize(paths, it)).collect();
-    Ok(manifest.map(|manifest| ManifestSummary {
+    ManifestSummary {
         generation: manifest.generation,
         version: manifest.version,
         snapshots: summarize_snapshots(&manifest),
         runs: manifest.runs.iter().map(|run| summaries(&run.files)).collect(),
         hot_set: manifest.hot_set.map(|set| summaries(&set.parts)).unwrap_or_default(),
         meta: manifest.meta,
-    }))
+    }
 }
 
 fn summarize_snapshots(manifest: &Manifest) -> Vec<wire::Snapshot> {

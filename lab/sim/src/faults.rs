@@ -319,7 +319,7 @@ async fn forget(world: &World, partition: Partition, fault: Fault) -> Option<()>
     while world.executor.now() < end {
         let (durable, may_forget) = {
             let facts = world.facts.of(partition);
-            (facts.durable(), facts.log_may_forget())
+            (facts.reported(), facts.log_may_forget())
         };
         if may_forget && std::mem::replace(&mut forgotten, durable) < durable {
             world.note(format_args!("{fault:?} of {} below {durable}", partition.id()));

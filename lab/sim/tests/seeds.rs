@@ -33,6 +33,7 @@ const REGRESSIONS: &[u64] = &[
     8_102_195,
     8_102_622,
     8_103_719,
+    1_020_012_196,
     1_000_001_062_253,
     1_000_001_072_029,
     1_000_001_072_429,
@@ -235,11 +236,4 @@ fn seeds_that_once_failed_pass() {
     for &seed in REGRESSIONS {
         assert_eq!(run(seed).violation, None, "seed {seed}");
     }
-}
-
-/// Expected to fail: see docs/known-issues.md. If a change of timing makes this seed pass, the bug is still there.
-#[test]
-#[should_panic(expected = "rows lost to a late write")]
-fn no_row_is_lost_if_the_log_is_compacted_up_to_a_late_write() {
-    assert_eq!(run(1_020_012_196).violation, None);
 }

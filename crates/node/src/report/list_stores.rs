@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::TryFutureExt;
 use tidemark_env::Env;
-use tidemark_protocol::{Invalid, Name, PartitionId, Refusal, SnapshotId, wire};
+use tidemark_protocol::{Invalid, Name, Offset, PartitionId, Refusal, SnapshotId, wire};
 use tidemark_tree::Forest;
 use tokio::sync::Mutex;
 
@@ -46,9 +46,16 @@ impl StoreLister {
 
     pub async fn peek(&self, peek: wire::Peek) -> Result<wire::Description, Refusal> {
         let partition = PartitionId::from_wire(peek.partition.as_ref())?;
-        let reading = self.forest.inspect(partition).map_err(|error| self.corruption.refuse(error));
-        let summary =
-            with_storage_timeout(&self.env, LIST_TIMEOUT, reading).await?.unwrap_or_default();
+        let reading = async {
+            match peek.snapshots {
+                true => {
+                    Ok((self.forest.inspect(partition).await?.unwrap_or_default(), Offset::ZERO))
+                }
+                false => self.forest.inspect_durable(partition).await,
+            }
+        };
+        let reading = reading.map_err(|error| self.corruption.refuse(error));
+        let (summary, durable) = with_storage_timeout(&self.env, LIST_TIMEOUT, reading).await?;
         let meta = summary.meta.clone().unwrap_or_default();
         Ok(wire::Description {
             format: 0,
@@ -57,7 +64,7 @@ impl StoreLister {
             incarnation: meta.incarnation.0,
             store_id: meta.store_id,
             applied: meta.offset.0,
-            durable: meta.offset.0,
+            durable: durable.0,
             stream_time_ms: meta.stream_time.0,
             settings: Some(meta.wire_settings()),
             changelog_id: meta.changelog.bytes().clone(),

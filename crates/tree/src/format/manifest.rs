@@ -217,6 +217,12 @@ impl Manifest {
         Self { undo: Some(Undo { meta, runs: base.runs, flush_id, purged, predecessor }), ..self }
     }
 
+    /// The offset that is left if its write is [undone](Self::undone).
+    pub fn offset_if_undone(&self) -> Offset {
+        let before = |undo: &Undo| Offset(undo.meta.as_ref().map_or(0, |meta| meta.offset));
+        self.undo.as_ref().map_or(self.offset(), before).min(self.offset())
+    }
+
     /// The manifest before it, with no hot set, and without what this one has released. `None` if it does not say, or that is malformed. It tells only once.
     pub fn undone(&mut self) -> Option<Self> {
         let Undo { meta, mut runs, flush_id, purged, predecessor } = self.undo.take()?;

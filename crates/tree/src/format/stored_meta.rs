@@ -30,7 +30,7 @@ pub(super) struct StoredMeta {
     #[prost(uint32, tag = 8)]
     prefix_bytes: u32,
     #[prost(uint64, tag = 9)]
-    offset: u64,
+    pub(super) offset: u64,
     #[prost(uint64, tag = 10)]
     stream_time: u64,
     #[prost(uint64, tag = 11)]

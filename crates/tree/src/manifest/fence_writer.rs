@@ -4,8 +4,8 @@ use tidemark_protocol::Generation;
 use tidemark_storage::{Error as StorageError, Object, Swap, Tag};
 
 use crate::error::Error;
-use crate::format::Fence;
-use crate::resources::Priority;
+use crate::format::{Fence, Paths};
+use crate::resources::{Priority, Resources};
 use crate::sst::PartitionIo;
 use crate::version::Version;
 
@@ -20,10 +20,15 @@ pub struct FenceWriter {
 
 impl FenceWriter {
     pub async fn fetch(io: &PartitionIo) -> Result<Self, Error> {
-        let acquire = || io.resources.gets.acquire(&io.paths.partition.task.job, Priority::Read);
+        Self::fetch_from(&io.resources, &io.paths).await
+    }
+
+    /// For a partition that is not loaded.
+    pub async fn fetch_from(resources: &Resources, paths: &Paths) -> Result<Self, Error> {
+        let acquire = || resources.gets.acquire(&paths.partition.task.job, Priority::Read);
         acquire().await?;
         let permit = || async { acquire().await.is_ok() };
-        Self::fetched(io.resources.storage.get_with_permit(&io.paths.fence(), permit).await)
+        Self::fetched(resources.storage.get_with_permit(&paths.fence(), permit).await)
     }
 
     /// For a commit, which must not wait behind reads. Such GETs are about as few as the commits' PUTs.

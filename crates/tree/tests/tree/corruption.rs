@@ -116,9 +116,8 @@ async fn a_file_that_a_compaction_replaced_is_outdated_and_not_corrupt() {
     assert_eq!(all_rows(&reader.tree.view().unwrap()).await.unwrap().len(), 14);
 }
 
-/// Expected to fail: see docs/known-issues.md. The read misses the file, and then finds a manifest that names it.
+/// The read misses the file, and then finds a manifest that names it.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a sound file is called corrupt")]
 async fn a_file_that_is_put_back_with_its_manifest_during_a_read_is_not_corrupt() {
     let (world, path) = one_file(6).await;
     let (file, manifest) = (world.read(&path).await, world.read(MANIFEST).await);

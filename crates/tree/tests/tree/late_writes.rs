@@ -8,7 +8,7 @@ use tidemark_storage::Bucket;
 use tidemark_tree::{Config, Error, PartitionMeta, Writer};
 
 use crate::restore::{FENCE, at, back_up, flush, node, open, put_back};
-use crate::world::{MANIFEST, World, all_rows, numbered};
+use crate::world::{MANIFEST, World, all_rows, numbered, partition};
 
 type Objects = [(String, Bytes)];
 
@@ -43,6 +43,22 @@ async fn land_a_flush(world: &World, claims: u64) -> Vec<String> {
     }
     put_back(world, &late).await;
     new_files(&late, &backup)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_write_is_reported_durable_only_once_a_claim_has_copied_its_files() {
+    for claims in [1, 9] {
+        let world = World::new(1);
+        land_a_flush(&world, claims).await;
+        let node = node(&world);
+        let offsets = async || {
+            let (summary, durable) = node.forest.inspect_durable(partition()).await.unwrap();
+            (summary.meta.unwrap().offset, durable)
+        };
+        assert_eq!(offsets().await, (Offset(2), Offset(1)));
+        node.claim().await;
+        assert_eq!(offsets().await, (Offset(2), Offset(2)));
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -107,6 +107,19 @@ impl PartitionFacts {
         offset <= self.durable() || self.restores.took_back(epoch, offset)
     }
 
+    /// `node` has told a caller that `offset` is durable.
+    pub(super) fn note_reported(&mut self, node: &Process, offset: Offset) {
+        let is_writer = self.primary.as_ref().is_some_and(|it| it.id == node.id);
+        if let Some(manifest) = self.manifest.as_mut().filter(|_| is_writer) {
+            manifest.reported = offset.clamp(manifest.reported, manifest.head.offset);
+        }
+    }
+
+    /// The durable offset, as far as an operator can know it.
+    pub(crate) fn reported(&self) -> Offset {
+        self.manifest.as_ref().map_or(Offset::ZERO, |manifest| manifest.reported)
+    }
+
     pub(crate) fn durable(&self) -> Offset {
         self.manifest.as_ref().map_or(Offset::ZERO, |manifest| manifest.head.offset)
     }

@@ -218,6 +218,13 @@ impl CheckedSession {
         }
         let Some((partition, arrival)) = arrival else { return };
         let mut facts = world.facts.of(partition);
+        if let Ok(
+            reply::Body::Progress(wire::Progress { durable, .. })
+            | reply::Body::Description(wire::Description { durable, .. }),
+        ) = answer
+        {
+            facts.note_reported(node, Offset(*durable));
+        }
         let verdict = match (request, answer) {
             (request::Body::Append(append), _) => {
                 self.appended(&mut facts, partition, arrival, append, answer)
