@@ -90,6 +90,18 @@ Now it asks the log after 2.5 s whether the task is at rest.
 - A request that was repeated just after its answer asked again, and the next owner left a second, incomplete snapshot of that name.
 - A restore that was killed left requests queued for memory. Each got a buffer that nobody filled, and held it for a minute, so every later copy timed out. Now none waits for more than a second, and the command asks again.
 
+## A `clone` that is paused
+
+We had listed this as one stray row. A test that pauses the command at each of its 192 steps, while a second one finishes and the job runs, showed worse: a late mark stopped a Rust task's opens.
+The code showed two more ways. A late position or offset would take the job's input back. And two commands' marks together looked like a job that had run, so neither set its offsets.
+
+| what comes late | now | why not otherwise |
+| --- | --- | --- |
+| positions and offsets | They are written in a transaction, after a fence, as the rows are. | |
+| marks | Both clients skip one past offset 1, and it does not count as the job's. | In a transaction, an aborted attempt would take the offsets that marks must have. |
+
+On RocksDB a late mark is a delete of no row. Only a clone with `--never-on-rocksdb` has marks with a value. The test of all steps takes three minutes, so `scripts/test` skips it, and has a directed one.
+
 ## Times
 
 By the example `backup_time`: a Rust job on Kafka, two stores a task, three nodes, and storage that takes 20 to 200 ms. Each is one run of a debug build, on a machine with two to six busy threads a core.

@@ -2,21 +2,23 @@
 
 use std::collections::BTreeMap;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use rdkafka::TopicPartitionList;
-use rdkafka::consumer::{CommitMode, Consumer};
 use rdkafka::message::{Header, OwnedHeaders};
 use tidemark_client::LogError;
 use tidemark_protocol::wire::{self, InputOffset};
 use tidemark_protocol::{Name, Offset, PartitionId};
 
 use crate::KafkaLog;
-use crate::blocking_calls::{invalid, log_error, retry_for};
+use crate::blocking_calls::{invalid, log_error};
 use crate::changelog::Topic;
+use crate::clone_producer::CloneProducer;
 use crate::clone_topics::PlainRecord;
+use crate::constants::MAX_CONCURRENT_POSITION_READS;
 use crate::group_offsets::add_offset;
 use crate::job_inputs::is_internal;
 use crate::last_deletes::LAST_DELETES_HEADER;
-use crate::positions::{POSITION_KEY, SavedPosition, positions_name};
+use crate::positions::{Found, POSITION_KEY, SavedPosition, positions_name};
 
 type Parts = BTreeMap<PartitionId, wire::Snapshot>;
 
@@ -64,6 +66,7 @@ impl KafkaLog {
         changelogs: &[Topic],
         parts: &Parts,
     ) -> Result<(), LogError> {
+        let producer = CloneProducer::fence(self, &format!("{clone}-inputs")).await?;
         let (known, mut list) =
             (self.group_offsets(clone.as_str()).await?, TopicPartitionList::new());
         for InputOffset { topic, partition, offset, metadata } in inputs(parts) {
@@ -78,11 +81,9 @@ impl KafkaLog {
         if list.count() == 0 || self.has_run(changelogs).await? {
             return Ok(());
         }
-        let group = self.shared.group(clone.as_str())?;
-        self.call(move |shared| {
-            retry_for(shared.config.timeout, || group.commit(&list, CommitMode::Sync))
-        })
-        .await
+        producer.begin()?;
+        producer.send_offsets(clone, list).await?;
+        producer.commit().await
     }
 
     /// For the Rust client.
@@ -99,24 +100,32 @@ impl KafkaLog {
             return Ok(());
         };
         let topic = self.positions_topic(clone, largest.partitions - 1, largest).await?;
-        let bounds = self.all_bounds(&topic).await?;
-        let encode = |(index, position): (u32, _)| {
-            let own =
-                Vec::from_iter(changelogs.iter().filter(|topic| index < topic.partitions).cloned());
-            let saved = SavedPosition { position, ..SavedPosition::default() }.tied_to(&own);
-            (index.cast_signed(), saved.encode().into_bytes())
+        let producer = CloneProducer::fence(self, &format!("{clone}-inputs")).await?;
+        let load = |index| {
+            let topic = topic.clone();
+            self.call(move |shared| SavedPosition::load(shared, &topic, index))
         };
-        let lacking =
-            positions.into_iter().filter(|(index, _)| bounds[*index as usize].1 == Offset::ZERO);
-        let values = Vec::from_iter(lacking.map(encode));
+        let loads = stream::iter(Vec::from_iter(positions.keys().copied())).map(load);
+        let found: Vec<_> = loads.buffered(MAX_CONCURRENT_POSITION_READS).try_collect().await?;
+        if self.has_run(changelogs).await? {
+            return Ok(());
+        }
+        producer.begin()?;
         let key = LAST_DELETES_HEADER.to_str().unwrap_or_default();
-        let records = values.iter().map(|(index, value)| {
-            let no_deletes = OwnedHeaders::new().insert(Header { key, value: Some("") });
-            let record = PlainRecord::to(&topic.name).partition(*index).headers(no_deletes);
-            record.key(POSITION_KEY).payload(value)
-        });
-        let records = records.collect();
-        if self.has_run(changelogs).await? { Ok(()) } else { self.write(records).await }
+        for ((index, position), found) in positions.into_iter().zip(found) {
+            // A task that was started too early has saved that it has none.
+            if matches!(found, Found::Nothing | Found::Saved(SavedPosition { position: None, .. }))
+            {
+                let own = changelogs.iter().filter(|topic| index < topic.partitions).cloned();
+                let saved = SavedPosition { position, ..SavedPosition::default() };
+                let value = saved.tied_to(&Vec::from_iter(own)).encode();
+                let no_deletes = OwnedHeaders::new().insert(Header { key, value: Some("") });
+                let record = PlainRecord::to(&topic.name).partition(index.cast_signed());
+                producer
+                    .send(record.headers(no_deletes).key(POSITION_KEY).payload(value.as_bytes()))?;
+            }
+        }
+        producer.commit().await
     }
 }
 

@@ -6,18 +6,14 @@
 //! A command that was paused must not write old rows once the job runs. So rows are written in transactions, by a
 //! producer that has seen the mark after it fenced all others. And each command fences once more after the trim.
 
-use std::sync::Arc;
-
 use futures::{Stream, TryStreamExt};
-use rdkafka::producer::{FutureProducer, Producer};
 use tidemark_client::{Changelog, Error, LogError, Row};
 use tidemark_protocol::{ChangelogId, KeyRange, Offset, PartitionId, TaskId};
 
-use crate::blocking_calls::{Disposable, invalid, log_error, retry_async};
+use crate::blocking_calls::{invalid, retry_async};
+use crate::clone_producer::CloneProducer;
 use crate::clone_topics::{AFTER_MARKS, CloneLogs, marked_record};
 use crate::constants::{CLONE_BATCH_BYTES, CLONE_BATCH_ROWS};
-
-type RowProducer = Arc<Disposable<FutureProducer>>;
 
 impl CloneLogs {
     /// Whether the snapshot's rows belong in them.
@@ -84,38 +80,27 @@ impl CloneLogs {
         Ok(retry_async(self.log.shared.config.timeout, trim).await?)
     }
 
-    async fn fence(&self, partition: &PartitionId) -> Result<RowProducer, LogError> {
-        let id = format!("{}-{}-clone", self.stores[&partition.store].1.name, partition.task.index);
-        self.log
-            .call(move |shared| {
-                let producer = shared.config.bulk_producer(&id)?;
-                producer.init_transactions(shared.config.timeout).map_err(log_error)?;
-                Ok(Arc::new(producer))
-            })
-            .await
+    async fn fence(&self, partition: &PartitionId) -> Result<CloneProducer, LogError> {
+        let (topic, index) = (&self.stores[&partition.store].1.name, partition.task.index);
+        CloneProducer::fence(&self.log, &format!("{topic}-{index}")).await
     }
 
     async fn commit(
         &self,
-        producer: &RowProducer,
+        producer: &CloneProducer,
         partition: &PartitionId,
         rows: Vec<Row>,
     ) -> Result<(), Error> {
         let ((log, _), index) = (&self.stores[&partition.store], partition.task.index);
-        producer.begin_transaction().map_err(log_error)?;
+        producer.begin()?;
         for row in rows {
             let (key, value, time) = log.model.format.record(&row.key, &row.value)?;
             // librdkafka replaces a time of 0 with the present.
             let time = if time == 0 { 1 } else { time };
             let record = marked_record(log, index).key(&key[..]).payload(value).timestamp(time);
-            producer.send_result(record).map_err(|(error, _)| log_error(error))?;
+            producer.send(record)?;
         }
-        let producer = producer.clone();
-        // It fails unless every record was written.
-        let commit = self
-            .log
-            .call(move |it| producer.commit_transaction(it.config.timeout).map_err(log_error));
-        Ok(commit.await?)
+        Ok(producer.commit().await?)
     }
 
     /// Turns log compaction on, once all rows are written.

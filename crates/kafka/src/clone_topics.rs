@@ -20,6 +20,7 @@ use tidemark_protocol::{Name, Offset, PartitionId, wire};
 use crate::blocking_calls::{coded_error, invalid, log_error, retry_async, within};
 use crate::changelog::{Shared, Topic};
 use crate::constants::MAX_CONCURRENT_POSITION_READS;
+use crate::librdkafka_ffi::Polled;
 use crate::positions::replicas;
 use crate::{KafkaLog, StoreFormat};
 
@@ -60,7 +61,14 @@ fn not_of_this_clone(log: &ClonedLog) -> LogError {
     invalid(format!("{} exists, and is not of a clone of this snapshot with these flags", log.name))
 }
 
-/// A record that is written outside any transaction.
+/// Whether a second command has written it, perhaps after a pause and into a running job's log. Marks need
+/// fixed offsets, so they are in no transaction, and nothing fences them.
+pub(crate) fn is_late_mark(record: &Polled<'_>) -> bool {
+    record.key() == Some(MARK_KEY)
+        && record.offset().cast_unsigned() >= AFTER_MARKS.0
+        && record.header(MARK).is_some()
+}
+
 pub(crate) type PlainRecord<'a> = FutureRecord<'a, [u8], [u8]>;
 
 /// One that tells whose clone it is. It still needs a key and a value.
@@ -99,7 +107,7 @@ impl KafkaLog {
                 let rows = if takes_rows(&model) { " rows" } else { "" };
                 let mark = format!("{partition} {:016x}{rows}", part.id);
                 let log = ClonedLog { model, name, mark };
-                match self.check_unused(&log).await? {
+                match retry_async(self.shared.config.timeout, || self.check_unused(&log)).await? {
                     Found::Nothing => {}
                     Found::OwnMarks => is_begun = true,
                     Found::Trimmed => trimmed = Some(not_of_this_clone(&log)),
@@ -130,10 +138,24 @@ impl KafkaLog {
         })
     }
 
-    /// Whether the clone has written to any of its changelogs.
+    /// Whether the clone has written to any of its changelogs. Late marks do not count.
     pub(crate) async fn has_run(&self, topics: &[Topic]) -> Result<bool, LogError> {
-        let bounds = try_join_all(topics.iter().map(|topic| self.all_bounds(topic))).await?;
-        Ok(bounds.iter().flatten().any(|&(_, end)| end > AFTER_MARKS))
+        for topic in topics {
+            let ends = (0..).zip(self.all_bounds(topic).await?).map(|(index, it)| (index, it.1));
+            for (index, end) in ends.filter(|&(_, end)| end > AFTER_MARKS) {
+                let topic = topic.clone();
+                let ends_with_mark = self.call(move |shared| {
+                    let (start, decided) = shared.bounds(&topic, index)?;
+                    Ok(start < end
+                        && decided == end
+                        && shared.mark_at(&topic, index, Offset(end.0 - 1), end)?.is_some())
+                });
+                if !ends_with_mark.await? {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// Fails if the topic is another job's, or another clone's.
@@ -147,8 +169,12 @@ impl KafkaLog {
         match written.min_by_key(|(_, (start, _))| *start) {
             None => Ok(Found::Nothing),
             Some((index, (start, end))) => {
-                let mark =
-                    self.call(move |shared| shared.mark_at(&topic, index, start, end)).await?;
+                let mark = self.call(move |shared| shared.mark_at(&topic, index, start, end));
+                let mark = mark.await.map_err(|error| match error {
+                    // Another command has just trimmed its first mark.
+                    LogError::Lost(why) => LogError::Unavailable(why),
+                    other => other,
+                })?;
                 match mark.as_deref() == Some(log.mark.as_bytes()) {
                     true => Ok(Found::OwnMarks),
                     false if start > KEPT_MARK => Ok(Found::Trimmed),
@@ -169,8 +195,8 @@ impl KafkaLog {
             };
             return is_whole.then_some(topic).ok_or_else(early);
         }
-        // A command that was paused may write its marks into a running job's log. As deletes they change nothing.
-        // But log compaction would remove a delete, so a mark that is to stay needs a value.
+        // To RocksDB a late mark is a record like any other, so it had better be a delete. But log compaction
+        // would remove a delete, so a mark that is to stay needs a value.
         let payload = (!takes_rows).then_some(log.mark.as_bytes());
         let mark = |index| PlainRecord { payload, ..marked_record(log, index).key(MARK_KEY) };
         let untrimmed = (0..).zip(&bounds).filter(|(_, (start, _))| *start < KEPT_MARK);
@@ -291,7 +317,7 @@ impl KafkaLog {
             .await
     }
 
-    pub(crate) async fn write(&self, records: Vec<PlainRecord<'_>>) -> Result<(), LogError> {
+    async fn write(&self, records: Vec<PlainRecord<'_>>) -> Result<(), LogError> {
         let producer = self.shared.config.plain_producer()?;
         let send = async |record: PlainRecord<'_>| {
             let delivery = producer.send_result(record).map_err(|(error, _)| log_error(error))?;

@@ -11,6 +11,7 @@ mod blocking_calls;
 mod changelog;
 mod checkpoints;
 mod clone_inputs;
+mod clone_producer;
 mod clone_rows;
 mod clone_topics;
 mod config;

@@ -1,18 +1,25 @@
 //! `tidemark clone`. `RollbackTest` does the same with a real Kafka Streams job.
 
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use rdkafka::admin::AdminOptions;
 use rdkafka::consumer::{BaseConsumer, CommitMode, Consumer};
+use rdkafka::message::{Header, OwnedHeaders};
+use rdkafka::producer::{BaseRecord, FutureProducer, FutureRecord, Producer};
 use rdkafka::{ClientConfig, TopicPartitionList};
 use tidemark_client::{
-    Changelog, Error, PartitionId, Row, Store, StoreSpec, Task, TaskId, Timestamp,
+    Changelog, Error, PartitionId, Range, Row, Store, StoreSpec, Task, TaskId, Timestamp,
 };
 use tokio::task::block_in_place;
 
-use crate::fixture::{TIMEOUT, World, eventually};
+use crate::fixture::{TIMEOUT, World, Writer, eventually};
 
 const COMPACTED: [(&str, &str); 2] =
     [("cleanup.policy", "compact"), ("delete.retention.ms", "7200000")];
@@ -57,6 +64,7 @@ pub async fn a_rust_job_goes_on_from_its_clones_rows_and_position(world: &World)
     let url = world.cluster.storage_url();
     world.succeed(&format!("backup cloned before --to {url}"), "backed up").await;
     world.exit_with(1, "clone cloned before cloned", "exists").await;
+    let paused = world.writer("copy-inputs-clone");
     world.succeed(&format!("clone cloned before copy --from {url}"), "copy is ready").await;
     world.exit_with(1, "clone cloned after copy", "exists").await;
 
@@ -64,6 +72,7 @@ pub async fn a_rust_job_goes_on_from_its_clones_rows_and_position(world: &World)
     assert_eq!(world.log.delete_retention(&cards).await, Ok(Some(Duration::from_secs(7200))));
     assert_has(&mut clone, 7, "good").await;
     write(&mut clone, "mended", 9).await;
+    wake(world, &paused).await;
     world.succeed("clone cloned before copy", "copied 0 files").await;
     assert_has(&mut task, 8, "good bad").await;
     drop(clone);
@@ -73,6 +82,22 @@ pub async fn a_rust_job_goes_on_from_its_clones_rows_and_position(world: &World)
     assert!(matches!(open(world, "copy").await, Err(Error::Corrupt(_))));
     world.succeed("restore copy/cards origin --yes", "restored 1 partition").await;
     assert_has(&mut open(world, "copy").await.unwrap(), 9, "good mended").await;
+}
+
+/// Writes what a command for the job `copy` was about to: its position is refused, and its mark is not.
+async fn wake(world: &World, paused: &Writer) {
+    paused.producer.begin_transaction().unwrap();
+    let position = BaseRecord::to("copy-tidemark-positions").key("position").payload("7");
+    paused.producer.send(position).unwrap();
+    assert!(block_in_place(|| paused.producer.commit_transaction(TIMEOUT)).is_err());
+
+    let mut config = ClientConfig::new();
+    config.set("bootstrap.servers", world.broker.address().to_string());
+    let (name, producer) = ("tidemark-clone-origin", config.create::<FutureProducer>().unwrap());
+    let key = format!("{name}{}", "\0".repeat(16));
+    let headers = OwnedHeaders::new().insert(Header { key: name, value: Some("") });
+    let mark = FutureRecord::to("copy-cards-tidemark").key(&key).payload("").headers(headers);
+    producer.send(mark, TIMEOUT).await.unwrap();
 }
 
 fn commit(world: &World, group: &str, topic: &str, offset: i64) {
@@ -184,4 +209,59 @@ async fn a_paused_clone_writes_nothing_after_another_has_finished(
     world.succeed("rebuild relogged.twice/counts/0", "").await;
     let cloned = "relogged.twice/counts/0".parse().unwrap();
     assert_eq!(world.stored(&cloned).await, world.stored(counts).await);
+}
+
+/// Polls `work` until it has been woken so often, or has ended. Returns whether it has.
+async fn pause_after<T>(mut wakes: usize, mut work: Pin<&mut impl Future<Output = T>>) -> bool {
+    poll_fn(|context| match wakes.checked_sub(1) {
+        None => Poll::Ready(false),
+        Some(left) => {
+            wakes = left;
+            work.as_mut().poll(context).map(|_| true)
+        }
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 8)]
+#[ignore = "it makes about 200 clones, which takes minutes"]
+async fn a_clone_that_is_paused_at_any_step_changes_no_row_and_no_position() {
+    let world = &World::start().await;
+    for store in ["cards", "seen"] {
+        world.create(&format!("paused-{store}-tidemark"), &[]).await;
+    }
+    let mut task = open(world, "paused").await.unwrap();
+    write(&mut task, "good", 7).await;
+    world.succeed("snapshot create paused first", "in 2 partitions").await;
+    let mut parts = BTreeMap::new();
+    for partition in ["paused/cards/0", "paused/seen/0"].map(|it| it.parse().unwrap()) {
+        let snapshot = world.client.snapshots(&partition).await.unwrap().remove(0);
+        parts.insert(partition, snapshot);
+    }
+
+    let has_ended_within = async |wakes| {
+        let job = format!("woken{wakes}");
+        let name = job.parse().unwrap();
+        let mut paused = pin!(world.log.prepare_clone(&name, &parts, false, false));
+        if pause_after(wakes, paused.as_mut()).await {
+            return true;
+        }
+        // Its last request goes on, and must not fence the next command.
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        world.succeed(&format!("clone paused first {job}"), "is ready").await;
+        let mut clone = open(world, &job).await.unwrap();
+        assert_has(&mut clone, 7, "good").await;
+        write(&mut clone, "mended", 9).await;
+        _ = paused.await;
+        drop(clone);
+        let mut clone = open(world, &job).await.unwrap();
+        assert_has(&mut clone, 9, "good mended").await;
+        assert_eq!(clone.range(Store(0), Range::all()).await.unwrap().len(), 2);
+        false
+    };
+    for first in (1..).step_by(16) {
+        if join_all((first..first + 16).map(&has_ended_within)).await.contains(&true) {
+            break;
+        }
+    }
 }

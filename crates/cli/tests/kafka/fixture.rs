@@ -232,7 +232,7 @@ pub async fn should_panic(expected: &str, case: impl Future<Output = ()>) {
 
 /// Writes transactions to one topic.
 pub struct Writer {
-    producer: ThreadedProducer<DefaultProducerContext>,
+    pub producer: ThreadedProducer<DefaultProducerContext>,
     topic: String,
     /// What [`Writer::commit`] has written.
     pub rows: Rows,

@@ -1,6 +1,7 @@
 package dev.tidemark.example;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.streams.Tidemark;
@@ -42,6 +43,7 @@ class RollbackTest {
   private static final int OUTPUTS_PER_PAYMENT = 2;
 
   private static final String NO_ROWS = " --never-on-rocksdb";
+  private static final String MARK = "tidemark-clone-origin";
   private static final int SOUND = 1;
   private static final int BROKEN = 100;
 
@@ -126,7 +128,10 @@ class RollbackTest {
           payAndAwait(clone);
         }
         assertTrue(deaths.isEmpty(), deaths::toString);
+        writeTheMarkOfAPausedCommand();
         loseAPartitionAndRebuildIt(command);
+        var rows = cluster.operateOnNodes("scan " + clone + "/counts/1 --prefix tidemark").result();
+        assertFalse(rows.toString().contains(MARK), rows::toString);
         cluster.await(neverBroken, payments);
         for (int task = 0; task < TASKS; task++) {
           assertSameOutput(task, from.get(task));
@@ -160,6 +165,12 @@ class RollbackTest {
       }
       Map<String, Object> brokers = Map.of("bootstrap.servers", cluster.kafka);
       return new KafkaProducer<>(brokers, new StringSerializer(), new StringSerializer());
+    }
+
+    private void writeTheMarkOfAPausedCommand() throws Exception {
+      var mark = new ProducerRecord<>(clone + "-counts-changelog", 1, MARK + "\0".repeat(16), job);
+      mark.headers().add(MARK, new byte[1]);
+      producer.send(mark).get();
     }
 
     /** It never comes back from a changelog alone that lacks the snapshot's rows. */

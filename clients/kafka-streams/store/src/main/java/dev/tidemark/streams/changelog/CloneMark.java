@@ -1,5 +1,7 @@
 package dev.tidemark.streams.changelog;
 
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 
@@ -10,11 +12,19 @@ import org.apache.kafka.common.TopicPartition;
 final class CloneMark {
   private static final long OFFSET = 1;
   private static final String HEADER = "tidemark-clone-origin";
+  private static final byte[] KEY = (HEADER + "\0".repeat(16)).getBytes(StandardCharsets.UTF_8);
 
   private CloneMark() {}
 
   static boolean is(ConsumerRecord<byte[], byte[]> record) {
     return record.offset() <= OFFSET && record.headers().lastHeader(HEADER) != null;
+  }
+
+  /** Whether a second command has written it, perhaps after a pause. It is no row. */
+  static boolean isLate(ConsumerRecord<byte[], byte[]> record) {
+    return Arrays.equals(record.key(), KEY)
+        && record.offset() > OFFSET
+        && record.headers().lastHeader(HEADER) != null;
   }
 
   static boolean begins(Changelogs log, TopicPartition changelog) {

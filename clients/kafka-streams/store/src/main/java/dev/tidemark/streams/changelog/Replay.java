@@ -177,7 +177,7 @@ public final class Replay {
       boolean isWhole = true;
       var records = new RecordPacker();
       for (var record : batch) {
-        if (record.offset() < start || record.key() == null) {
+        if (record.offset() < start || record.key() == null || CloneMark.isLate(record)) {
           continue;
         }
         checkNotCloneMark(record);
