@@ -3,10 +3,16 @@ package dev.tidemark.flink;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.tidemark.client.DevCluster;
 import dev.tidemark.flink.config.Settings;
 import dev.tidemark.flink.config.TidemarkOptions;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.apache.flink.api.common.JobID;
 import org.apache.flink.api.common.functions.MapFunction;
 import org.apache.flink.api.common.functions.OpenContext;
 import org.apache.flink.api.common.state.MapState;
@@ -14,24 +20,36 @@ import org.apache.flink.api.common.state.MapStateDescriptor;
 import org.apache.flink.api.common.state.ValueState;
 import org.apache.flink.api.common.state.ValueStateDescriptor;
 import org.apache.flink.api.common.typeinfo.Types;
+import org.apache.flink.configuration.CheckpointingOptions;
 import org.apache.flink.configuration.Configuration;
+import org.apache.flink.configuration.ExternalizedCheckpointRetention;
 import org.apache.flink.configuration.JobManagerOptions;
 import org.apache.flink.configuration.MemorySize;
 import org.apache.flink.configuration.RestOptions;
 import org.apache.flink.configuration.StateBackendOptions;
+import org.apache.flink.configuration.StateRecoveryOptions;
 import org.apache.flink.metrics.Gauge;
+import org.apache.flink.runtime.jobgraph.JobGraph;
 import org.apache.flink.runtime.minicluster.MiniCluster;
 import org.apache.flink.runtime.minicluster.MiniClusterConfiguration;
 import org.apache.flink.runtime.testutils.InMemoryReporter;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.functions.co.RichCoMapFunction;
 import org.apache.flink.streaming.api.functions.sink.v2.DiscardingSink;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A real job, whose state is several times its memory. Each key comes twice. */
 class SyncPrefetchTest {
   private static final long KEYS = 30_000;
+  private static final CountDownLatch BACKED_UP = new CountDownLatch(1);
+
+  private final InMemoryReporter metrics = InMemoryReporter.createWithRetainedMetrics();
+  @AutoClose private MiniCluster flink;
 
   /** Counts the keys of which it finds all state again. */
   private static final class Rereader extends RichCoMapFunction<Long, Long, Long>
@@ -79,15 +97,34 @@ class SyncPrefetchTest {
     return new SplittableRandom(number % KEYS).nextLong();
   }
 
+  private static Configuration newJob() {
+    return SuiteBackend.newJob()
+        .set(StateBackendOptions.STATE_BACKEND, TidemarkStateBackendFactory.class.getName())
+        .set(TidemarkOptions.MEMORY, new MemorySize(Settings.MIN_MEMORY_BYTES))
+        .set(TidemarkOptions.SHARDS, 4);
+  }
+
+  @BeforeEach
+  void startFlink() throws Exception {
+    var config =
+        new Configuration()
+            .set(RestOptions.BIND_ADDRESS, "127.0.0.1")
+            .set(JobManagerOptions.BIND_HOST, "127.0.0.1");
+    var plan =
+        new MiniClusterConfiguration.Builder().setConfiguration(metrics.addToConfiguration(config));
+    flink = new MiniCluster(plan.setNumSlotsPerTaskManager(2).withRandomPorts().build());
+    flink.start();
+  }
+
+  private void assertFewReadsHaveWaited(JobID job) {
+    var gauge = (Gauge<?>) metrics.findMetric(job, "nodeRequests").orElseThrow();
+    assertTrue((long) gauge.getValue() < KEYS / 2, gauge.getValue() + " reads have waited");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void mostRecordsWaitForNoReadOfTheirOwn(boolean hasTwoInputs) throws Exception {
-    var env =
-        new StreamExecutionEnvironment(
-            SuiteBackend.newJob()
-                .set(StateBackendOptions.STATE_BACKEND, TidemarkStateBackendFactory.class.getName())
-                .set(TidemarkOptions.MEMORY, new MemorySize(Settings.MIN_MEMORY_BYTES))
-                .set(TidemarkOptions.SHARDS, 4));
+    var env = new StreamExecutionEnvironment(newJob());
     var first = env.fromSequence(0, (hasTwoInputs ? KEYS / 2 : KEYS) * 2 - 1);
     if (hasTwoInputs) {
       first
@@ -102,20 +139,44 @@ class SyncPrefetchTest {
           .map(new Rereader(), Types.LONG)
           .sinkTo(new DiscardingSink<>());
     }
+    var result = flink.executeJobBlocking(env.getStreamGraph().getJobGraph());
+    assertEquals(KEYS, result.<Long>getAccumulatorResult("found"));
+    assertFewReadsHaveWaited(result.getJobID());
+  }
 
-    var metrics = InMemoryReporter.createWithRetainedMetrics();
+  @Test
+  void theRecordsOfAnUnalignedCheckpointArePrefetchedAfterARescale(@TempDir Path folder)
+      throws Exception {
     var config =
-        new Configuration()
-            .set(RestOptions.BIND_ADDRESS, "127.0.0.1")
-            .set(JobManagerOptions.BIND_HOST, "127.0.0.1");
-    var plan =
-        new MiniClusterConfiguration.Builder().setConfiguration(metrics.addToConfiguration(config));
-    try (var flink = new MiniCluster(plan.withRandomPorts().build())) {
-      flink.start();
-      var result = flink.executeJobBlocking(env.getStreamGraph().getJobGraph());
-      assertEquals(KEYS, result.<Long>getAccumulatorResult("found"));
-      var gauge = (Gauge<?>) metrics.findMetric(result.getJobID(), "nodeRequests").orElseThrow();
-      assertTrue((long) gauge.getValue() < KEYS / 2, gauge.getValue() + " reads have waited");
-    }
+        newJob()
+            .set(CheckpointingOptions.CHECKPOINTS_DIRECTORY, folder.toUri().toString())
+            .set(CheckpointingOptions.CHECKPOINTING_INTERVAL, Duration.ofDays(1000))
+            .set(CheckpointingOptions.ENABLE_UNALIGNED, true)
+            .set(
+                CheckpointingOptions.EXTERNALIZED_CHECKPOINT_RETENTION,
+                ExternalizedCheckpointRetention.RETAIN_ON_CANCELLATION);
+    var first = flink.submitJob(threePasses(config, 1)).get().getJobID();
+    assertTrue(BACKED_UP.await(DevCluster.LIMIT.toSeconds(), TimeUnit.SECONDS));
+    config.set(StateRecoveryOptions.SAVEPOINT_PATH, flink.triggerCheckpoint(first).get());
+    flink.cancelJob(first).get();
+    assertFewReadsHaveWaited(flink.executeJobBlocking(threePasses(config, 2)).getJobID());
+  }
+
+  /** With one subtask it slows down after the first pass, so that its network buffers are full. */
+  private static JobGraph threePasses(Configuration config, int parallelism) {
+    var env = new StreamExecutionEnvironment(config).setParallelism(parallelism);
+    env.fromSequence(0, 3 * KEYS)
+        .keyBy(SyncPrefetchTest::key)
+        .map(new Rereader(), Types.LONG)
+        .map(
+            number -> {
+              if (parallelism == 1 && number > KEYS) {
+                BACKED_UP.countDown();
+                Thread.sleep(10);
+              }
+              return number;
+            })
+        .sinkTo(new DiscardingSink<>());
+    return env.getStreamGraph().getJobGraph();
   }
 }

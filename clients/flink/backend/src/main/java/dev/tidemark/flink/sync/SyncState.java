@@ -113,6 +113,10 @@ public abstract class SyncState<K, N, V> implements InternalKvState<K, N, V> {
     var prefixes = new HashMap<Shard, List<byte[]>>();
     for (K key : upcoming) {
       int keyGroup = KeyGroupRangeAssignment.assignToKeyGroup(key, backend.getNumberOfKeyGroups());
+      // A buffer from before a rescale has other subtasks' records too.
+      if (!backend.getKeyGroupRange().contains(keyGroup)) {
+        continue;
+      }
       prefixes
           .computeIfAbsent(table.shard(keyGroup), shard -> new ArrayList<>())
           .add(keys.prefix(keyGroup, key, readNamespace));

@@ -16,7 +16,7 @@ import org.apache.flink.streaming.api.graph.StreamConfig;
 import org.apache.flink.streaming.runtime.io.AbstractStreamTaskNetworkInput;
 import org.apache.flink.streaming.runtime.io.StreamMultipleInputProcessor;
 import org.apache.flink.streaming.runtime.io.StreamOneInputProcessor;
-import org.apache.flink.streaming.runtime.io.StreamTaskNetworkInput;
+import org.apache.flink.streaming.runtime.io.recovery.RescalingStreamTaskNetworkInput;
 import org.apache.flink.streaming.runtime.streamrecord.StreamElementSerializer;
 import org.apache.flink.streaming.runtime.tasks.StreamTask;
 import org.apache.flink.util.FlinkRuntimeException;
@@ -37,6 +37,9 @@ final class UpcomingRecords<K> {
       field(AbstractStreamTaskNetworkInput.class, "inputSerializer");
   private static final Field READER =
       field(AbstractStreamTaskNetworkInput.class, "currentRecordDeserializer");
+  private static final Field OLD_CHANNEL =
+      field(recoveryClass("DemultiplexingRecordDeserializer"), "currentVirtualChannel");
+  private static final Field OLD_CHANNELS_READER = field(OLD_CHANNEL.getType(), "deserializer");
   private static final Field BUFFER =
       field(SpillingAdaptiveSpanningRecordDeserializer.class, "nonSpanningWrapper");
   private static final Field SEGMENT = field(BUFFER.getType(), "segment");
@@ -87,11 +90,7 @@ final class UpcomingRecords<K> {
 
   /** Whether the next record is in the buffer, and has not been taken. */
   boolean hasUnseen() {
-    // Other inputs are a chained source, and the records that an unaligned checkpoint has saved.
-    var reader =
-        read(INPUT, processor) instanceof StreamTaskNetworkInput<?> input
-            ? read(READER, input)
-            : null;
+    var reader = reader();
     if (reader == null) {
       return false;
     }
@@ -104,6 +103,17 @@ final class UpcomingRecords<K> {
     }
     position = at;
     return seenUntil <= at && at < limit;
+  }
+
+  /** What deserializes the present buffer. Null between buffers, and for a chained source. */
+  private Object reader() {
+    var input = read(INPUT, processor);
+    var reader = input instanceof AbstractStreamTaskNetworkInput ? read(READER, input) : null;
+    // After a rescale, the records that an unaligned checkpoint has saved come by their old
+    // channels.
+    return reader != null && input instanceof RescalingStreamTaskNetworkInput
+        ? read(OLD_CHANNELS_READER, read(OLD_CHANNEL, reader))
+        : reader;
   }
 
   /** Gives the keys of the next records, {@code most} at most. Each starts with its length. */
@@ -131,6 +141,11 @@ final class UpcomingRecords<K> {
       throw new FlinkRuntimeException("could not find the key of a record", e);
     }
     seenUntil = position + in.getPosition();
+  }
+
+  private static Class<?> recoveryClass(String name) {
+    var sibling = RescalingStreamTaskNetworkInput.class;
+    return Class.forName(sibling.getModule(), sibling.getPackageName() + "." + name);
   }
 
   private static Field field(Class<?> owner, String name) {
