@@ -137,6 +137,12 @@ pub(crate) const SLOWEST_WARMING_BYTES_PER_S: u64 = 4 << 20;
 pub(crate) const MAX_MOVES_TO_A_MEMBER: usize = 16;
 /// How many of the lightest or emptiest members are tried as a move's target.
 pub(crate) const TARGETS_TRIED: usize = 4;
+/// A standby may take a slot whose primary has yet to download this much of it.
+pub(crate) const UNBEGUN_PERCENT: u32 = 90;
+/// It must then have less to download than the primary has now, by this part of the slot,
+pub(crate) const FILL_GAIN_PART: u64 = 4;
+/// and by this size, so that a few late files move nothing.
+pub(crate) const LEAST_FILL_GAIN: u64 = crate::NODE_CAPACITY / 200;
 
 // Drains and rollouts.
 
@@ -151,6 +157,11 @@ pub(crate) const INTRODUCTION_SHARE: f64 = 0.5;
 
 /// How often the planner writes down how much longer a node is waited for.
 pub(crate) const ABSENCE_COUNTDOWN_STEP: Duration = Duration::from_secs(30);
+/// A slot that needs a restart to end waits this long for its drain, and as long for the node's return,
+/// before it is copied instead. That is enough to start a container from a new image.
+pub(crate) const PROMPT_RESTART: Duration = Duration::from_secs(60);
+/// Nothing is balanced until this long after a restart, since the next node's may follow.
+pub(crate) const CALM_AFTER_RESTART: Duration = Duration::from_secs(120);
 /// A lost zone's replicas are rebuilt only while that leaves the other members this full on average.
 pub(crate) const REBUILD_LIMIT: u64 = crate::NODE_CAPACITY / 10 * 8;
 
@@ -159,8 +170,15 @@ pub(crate) const REBUILD_LIMIT: u64 = crate::NODE_CAPACITY / 10 * 8;
 
 /// The time between two samples of all slots' loads and sizes.
 pub(crate) const HISTORY_INTERVAL: Duration = Duration::from_secs(10);
-/// How many samples the planner keeps.
+/// How many of the latest samples the planner keeps.
 pub(crate) const HISTORY_SAMPLES: usize = 13;
+/// Of older samples it keeps one in this time.
+pub(crate) const OLD_HISTORY_INTERVAL: Duration = Duration::from_secs(60);
+/// On nodes that are full, a copy for the sake of load must have been worth making for this long.
+pub(crate) const LONGEST_PAYBACK: Duration = Duration::from_secs(20 * 60);
+/// A member that joined with nothing is given its share without that wait, until nothing has moved to it
+/// for this long.
+pub(crate) const NEWCOMER_FOR: Duration = Duration::from_secs(120);
 
 // Balancing load.
 

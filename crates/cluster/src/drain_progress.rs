@@ -68,6 +68,9 @@ pub(crate) async fn until_stalled(shared: &Shared) {
         let next = env.now() + period;
         let (warming, targets) = {
             let state = state.read();
+            if state.index.is_some_and(|member| waits_for_its_turn(&state.placement, member)) {
+                progress.last = env.now();
+            }
             state.index.map(|member| warming_moves(&state.placement, member)).unwrap_or_default()
         };
         let backlogs = join_all(targets.into_iter().map(|target| backlog(shared, target)));
@@ -77,6 +80,14 @@ pub(crate) async fn until_stalled(shared: &Shared) {
         progress.observe(env.now(), warming, loads);
         env.sleep_until(next.min(progress.deadline())).await;
     }
+}
+
+/// Whether the planner has `member` keep a slot until the standby can take it. The planner limits that time.
+fn waits_for_its_turn(placement: &Placement, member: u32) -> bool {
+    let is_restart = |id| placement.absences.iter().any(|it| it.id == id && it.is_restart());
+    placement.primary_slots(member).any(|(_, slot)| {
+        slot.moving.is_none() && slot.awaited().is_some_and(|it| is_restart(it.absence))
+    })
 }
 
 /// The slots of `member` that wait for a target to warm up, and those targets.

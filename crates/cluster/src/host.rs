@@ -36,6 +36,8 @@ pub struct TaskReport {
     pub size: u64,
     /// What a node must download to be warm for it.
     pub stored_bytes: u64,
+    /// How much of that this node has yet to download into its disk cache.
+    pub unfilled_bytes: u64,
     /// Whether its node's storage GETs are queued at this moment, and have been for more than a burst.
     /// Or that node has no disk, and refuses reads since too many wait for GETs.
     pub storage_gets_queued: bool,

@@ -116,6 +116,9 @@ pub(crate) struct Lease {
     /// those tasks would do.
     #[prost(bool, tag = "27")]
     pub holds_tasks_back: bool,
+    /// While it fills its disk for reads: how much each of its slots still lacks, in percent. Empty at format 1.
+    #[prost(btree_map = "uint32, uint32", tag = "28")]
+    pub unfilled: BTreeMap<u32, u32>,
 }
 
 impl Lease {

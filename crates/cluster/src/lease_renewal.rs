@@ -15,7 +15,6 @@ use crate::format::encode;
 use crate::lease::{Lease, MemberId, whole_ms};
 use crate::load::LoadTracker;
 use crate::overlapping_retry::retry_until_available;
-use crate::placement::{MemberEntry, Slot};
 use crate::review::{Limits, RequestTimer, is_failure};
 use crate::{Host, Role, stripe_heartbeat};
 
@@ -95,17 +94,7 @@ impl Renewer<'_> {
     /// no slot needs it any more.
     fn is_over(&self, state: &ClusterState) -> bool {
         let placement = &state.placement;
-        let is_needed = |member: u32| {
-            let stays = |(other, entry): (u32, &MemberEntry)| other != member && !entry.draining;
-            // Other primaries decide when its standbys are replaced, so it can only stop waiting.
-            let is_reserved =
-                |slot: &Slot| slot.reserved.is_some_and(|it| it.absence == self.id.random);
-            let needs = |slot: &Slot| match state.drain_timed_out || is_reserved(slot) {
-                true => slot.primary == member,
-                false => slot.role(member) != Role::None,
-            };
-            placement.slots.iter().any(needs) && (0..).zip(&placement.members).any(stays)
-        };
+        let is_needed = |member| placement.needs(member, state.drain_timed_out);
         let has_slots = |member| placement.slots.iter().any(|slot| slot.role(member) != Role::None);
         let is_failing = is_failure(self.shared.review.lock().verdict);
         placement.is_barred(self.id)
@@ -158,6 +147,11 @@ impl Renewer<'_> {
             newest_format_number: Format::NEWEST.number(),
             loads,
             sizes: self.tracker.sizes(),
+            unfilled: if placement.format() > Format::V1 {
+                self.tracker.unfilled()
+            } else {
+                [].into()
+            },
             idle: self.tracker.idle(),
             pending_loads: self.host.pending_loads(),
             throttled,

@@ -10,7 +10,7 @@ use tidemark_protocol::TaskId;
 use crate::TaskReport;
 use crate::constants::{
     LOAD_WINDOW, SLOWEST_WARMING_BYTES_PER_S, TASK_LOAD, THROTTLED_AFTER, THROTTLED_FOR,
-    TROUBLED_WARMING_TIMEOUT, UNLOADED_GRACE, WARMING_TIMEOUT,
+    TROUBLED_WARMING_TIMEOUT, UNBEGUN_PERCENT, UNLOADED_GRACE, WARMING_TIMEOUT,
 };
 use crate::placement::{Move, Placement, Slot};
 use crate::windowed_mean::WindowedMean;
@@ -35,6 +35,7 @@ struct SlotLoad {
     load: f64,
     work: WindowedMean,
     size: u64,
+    unfilled_percent: u32,
     /// Most of `load` is [`TASK_LOAD`], and not work.
     idle: bool,
 
@@ -74,6 +75,7 @@ impl LoadTracker {
             let work = tasks.iter().map(|report| self.new_work(report) as f64).sum();
             slot_load.weigh(now, elapsed, tasks.len(), work);
             slot_load.measure_size(elapsed, tasks.iter().map(|report| report.size).sum());
+            slot_load.unfilled_percent = unfilled_percent(tasks);
             // A drain has a limit of its own, which counts only the time without progress.
             let is_draining = |member: u32| placement.members[member as usize].draining;
             let is_drained = is_draining(slot.primary) || slot.standby.is_some_and(is_draining);
@@ -83,6 +85,11 @@ impl LoadTracker {
                 let address = placement.address(target);
                 tasks.iter().all(|report| report.warm_on.iter().any(|warm| warm == address))
             });
+            // The standby is no colder than this, and the fill must pass the slot on before it gets to it.
+            let is_swap = slot.moving.is_some() && slot.target() == slot.standby;
+            if is_swap && slot_load.unfilled_percent >= UNBEGUN_PERCENT {
+                (slot_load.warm, slot_load.overdue) = (true, false);
+            }
             // A release cannot be called off, and a member in trouble must be rid of its tasks.
             if slot_load.overdue && (is_in_trouble || slot.release().is_some()) {
                 (slot_load.warm, slot_load.overdue) = (true, false);
@@ -107,6 +114,12 @@ impl LoadTracker {
         let in_use =
             self.slots.iter().filter(|(_, slot_load)| slot_load.load > 0.0 && slot_load.size > 0);
         in_use.map(|(&number, slot_load)| (number, slot_load.size)).collect()
+    }
+
+    pub fn unfilled(&self) -> BTreeMap<u32, u32> {
+        let all =
+            self.slots.iter().map(|(&number, slot_load)| (number, slot_load.unfilled_percent));
+        all.filter(|&(_, percent)| percent > 0).collect()
     }
 
     pub fn is_throttled(&self) -> bool {
@@ -146,6 +159,12 @@ impl LoadTracker {
     }
 }
 
+fn unfilled_percent(tasks: &[&TaskReport]) -> u32 {
+    let unfilled: u64 = tasks.iter().map(|report| report.unfilled_bytes).sum();
+    let stored: u64 = tasks.iter().map(|report| report.stored_bytes).sum();
+    (100 * unfilled / stored.max(1)).min(100) as u32
+}
+
 /// How long a move of these tasks waits for its target, but for a drain's.
 fn warming_timeout(tasks: &[&TaskReport], is_in_trouble: bool) -> Duration {
     let seconds = tasks.iter().map(|report| report.stored_bytes / SLOWEST_WARMING_BYTES_PER_S);
@@ -164,6 +183,7 @@ impl SlotLoad {
             load: slot.load as f64,
             work,
             size: slot.size,
+            unfilled_percent: 0,
             idle: false,
             last_loaded: now,
             moving: None,

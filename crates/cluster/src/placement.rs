@@ -151,6 +151,13 @@ impl Move {
     }
 }
 
+impl Absence {
+    /// Whether its node has said that it restarts, and is not overdue.
+    pub fn is_restart(&self) -> bool {
+        self.is_planned && self.left_ms > 0
+    }
+}
+
 impl MemberEntry {
     pub fn lease(&self) -> Duration {
         Duration::from_millis(self.lease_ms)
@@ -289,6 +296,19 @@ impl Placement {
             awaited_ms: absence.left_ms,
         };
         self.absences.iter().filter(|it| !it.is_replaced).filter(is_away).map(describe).collect()
+    }
+
+    /// Whether a member that drains must stay. Other primaries decide when its standbys are replaced, so
+    /// once it `has_timed_out` it can only stop waiting for that.
+    pub fn needs(&self, member: u32, has_timed_out: bool) -> bool {
+        let id = self.members[member as usize].id.random;
+        let stays = |(other, entry): (u32, &MemberEntry)| other != member && !entry.draining;
+        let is_reserved = |slot: &Slot| slot.reserved.is_some_and(|it| it.absence == id);
+        let needs = |slot: &Slot| match has_timed_out || is_reserved(slot) {
+            true => slot.primary == member,
+            false => slot.role(member) != Role::None,
+        };
+        self.slots.iter().any(needs) && (0..).zip(&self.members).any(stays)
     }
 
     /// Whether `id` is not in the placement and can never be admitted.

@@ -56,6 +56,29 @@ async fn a_rolling_restart_hands_every_task_over_warm_and_back_and_copies_nothin
     world.assert_settled();
 }
 
+/// Each restart takes 50 s, which is longer than a drain waits without progress.
+#[tokio::test(start_paused = true)]
+async fn nodes_that_share_tasks_and_restart_together_take_turns_and_copy_nothing() {
+    let mut world = three_zones(1).await;
+    let before = routes(&world);
+    let has_left = |node: &world::Node| node.member.drain().now_or_never().is_some();
+    for node in &world.nodes[3..] {
+        node.member.expect_restart();
+        assert!(!has_left(node));
+    }
+    for waiting in (1..=3).rev() {
+        run_without_copies(&mut world, 15, &before).await;
+        let left = Vec::from_iter((3..3 + waiting).filter(|&at| has_left(&world.nodes[at])));
+        assert_eq!(left.len(), 1);
+        let address = world.nodes.remove(left[0]).address;
+        run_without_copies(&mut world, 35, &before).await;
+        world.start_at(address);
+    }
+    run_without_copies(&mut world, 15, &before).await;
+    assert_eq!((routes(&world), world.cold_starts()), (before, 0));
+    world.assert_settled();
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_second_death_soon_after_the_first_finds_warm_standbys() {
     let mut world = three_zones(1).await;

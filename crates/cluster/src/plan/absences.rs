@@ -3,8 +3,10 @@
 //! A node that stops to restart, or dies, leaves an [`Absence`], and a [`Reservation`] in each of its slots.
 //! When it is back it takes the same roles again. After a planned stop its slots wait without a standby, so
 //! nothing is copied. A dead node may never return, so its slots get other standbys meanwhile.
+//!
+//! If both of a slot's nodes restart, they take turns: the second leaves once the first is back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidemark_env::Instant;
@@ -12,20 +14,41 @@ use tidemark_protocol::Format;
 
 use super::balance::Side;
 use super::round_robin::RoundRobin;
+use super::standing::Standing;
 use super::{Reports, Step};
-use crate::constants::{ABSENCE_COUNTDOWN_STEP, REBUILD_LIMIT};
+use crate::constants::{ABSENCE_COUNTDOWN_STEP, PROMPT_RESTART, REBUILD_LIMIT};
 use crate::placement::{Absence, MemberEntry, Move, Phase, Placement, Reservation, Slot};
 
-/// For each absence, when this planner last counted its time down.
+/// This planner's timers of the absences.
 #[derive(Default)]
-pub(super) struct Countdown(BTreeMap<u64, Instant>);
+pub(super) struct Countdown {
+    /// When each one's time was last counted down.
+    counted: BTreeMap<u64, Instant>,
+    /// For each planned one, whether its node has left, and since when that has been so.
+    restarts: BTreeMap<u64, (bool, Instant)>,
+}
 
 impl Countdown {
+    /// The restarts whose drain, or else whose time away, has not yet lasted [`PROMPT_RESTART`].
+    pub fn prompt_restarts(&self, now: Instant) -> BTreeSet<u64> {
+        let prompt = self.restarts.iter().filter(|(_, (_, since))| now - *since < PROMPT_RESTART);
+        prompt.map(|(&id, _)| id).collect()
+    }
+
+    fn time_restarts(&mut self, now: Instant, all: &[Absence], is_member: impl Fn(u64) -> bool) {
+        let time = |&Absence { id, .. }: &Absence| {
+            let has_left = !is_member(id);
+            let known = self.restarts.get(&id).copied().filter(|known| known.0 == has_left);
+            (id, known.unwrap_or((has_left, now)))
+        };
+        self.restarts = all.iter().filter(|it| it.is_restart()).map(time).collect();
+    }
+
     /// What is left is written to the placement in steps, so that the next planner goes on from there.
     fn count(&mut self, now: Instant, absences: &mut [Absence]) {
-        self.0.retain(|&id, _| absences.iter().any(|absence| absence.id == id));
+        self.counted.retain(|&id, _| absences.iter().any(|absence| absence.id == id));
         for absence in absences {
-            let counted = self.0.entry(absence.id).or_insert(now);
+            let counted = self.counted.entry(absence.id).or_insert(now);
             let (elapsed, left) = (now - *counted, Duration::from_millis(absence.left_ms));
             if elapsed >= left.min(ABSENCE_COUNTDOWN_STEP) {
                 (absence.left_ms, *counted) =
@@ -66,8 +89,9 @@ pub(super) fn next_absences(
         }
     }
     absences.sort_by_key(|absence| absence.id);
-    countdown.0.retain(|&id, _| !is_member(id));
+    countdown.counted.retain(|&id, _| !is_member(id));
     countdown.count(now, &mut absences);
+    countdown.time_restarts(now, &absences, is_member);
     for absence in &mut absences {
         absence.lost_with_its_zone |= round_robin.is_zone_lost(&absence.zone);
     }
@@ -156,39 +180,79 @@ impl Step<'_> {
 
     /// Makes, takes up or ends the reservation of a slot in use, which was `present` before this step.
     pub(super) fn update_reservation(&self, present: &Slot, slot: &mut Slot) {
-        let is_for_another = |it: &Reservation| self.returned(*it) != Some(slot.primary);
+        let primary = slot.primary;
+        let is_for_another = |it: &Reservation| {
+            self.returned(*it) != Some(primary) && it.absence != self.id(primary)
+        };
         let lost = self.reservations(present).find(is_for_another);
         slot.reserved = match slot.standby {
-            None => lost.and_then(|lost| self.await_node(lost, slot)),
-            Some(standby) => self
-                .reserve_for_restart(present, slot, standby)
-                .or_else(|| self.move_back(lost?, slot)),
+            None => (lost.and_then(|lost| self.await_node(lost, slot)))
+                .or_else(|| self.reserve_for_restart(present, slot)),
+            Some(_) => {
+                self.reserve_for_restart(present, slot).or_else(|| self.move_back(lost?, slot))
+            }
         };
     }
 
-    /// If one of the slot's two members is about to restart, and the other can do without it.
-    fn reserve_for_restart(
-        &self,
-        present: &Slot,
-        slot: &Slot,
-        standby: u32,
-    ) -> Option<Reservation> {
-        if self.round_robin.is_open(standby) {
-            let goes_elsewhere = slot.release().is_some_and(|release| release.to != standby);
-            return self
-                .reservation(&self.members[slot.primary as usize], true)
-                .filter(|_| !goes_elsewhere);
+    fn id(&self, member: u32) -> u64 {
+        self.members[member as usize].id.random
+    }
+
+    pub(super) fn is_restarting(&self, member: u32) -> bool {
+        self.absence(self.id(member)).is_some()
+    }
+
+    /// Whether the slot is reserved for its primary, which is to swap roles with the standby and leave.
+    pub(super) fn is_primarys_turn(&self, slot: &Slot) -> bool {
+        slot.awaited().is_some_and(|it| it.absence == self.id(slot.primary))
+    }
+
+    /// Whether `member` restarts, and may leave a slot to its `other` member meanwhile.
+    fn may_leave_to(&self, member: u32, other: u32) -> bool {
+        // One order for all slots, so that no two nodes wait for each other. A whole zone has one turn.
+        let turn = |member: u32| (&self.members[member as usize].zone, member);
+        self.is_restarting(member)
+            && match self.standings[other as usize] {
+                Standing::Failing => false,
+                _ if self.is_draining(other) => {
+                    self.is_restarting(other) && turn(member) < turn(other)
+                }
+                Standing::Slow => self.prompt_restarts.contains(&self.id(member)),
+                Standing::Fit | Standing::Unproven => true,
+            }
+    }
+
+    /// If one of the slot's two members is about to restart, and the other can do without it. That calls
+    /// off any move that is still warming up, since the restart would wait for the copy.
+    fn reserve_for_restart(&self, present: &Slot, slot: &mut Slot) -> Option<Reservation> {
+        let (primary, standby) = (slot.primary, slot.standby?);
+        let pairs = [(primary, standby), (standby, primary)];
+        let (leaving, staying) = pairs.into_iter().find(|it| self.may_leave_to(it.0, it.1))?;
+        if slot.release().is_some_and(|release| release.to != staying) {
+            return present.awaited().filter(|it| self.absence(it.absence).is_some());
         }
-        let as_primary = present.awaited().is_some_and(|it| it.as_primary);
-        let stays = !self.is_giving_up(slot.primary) && slot.moving.is_none();
-        self.reservation(&self.members[standby as usize], as_primary).filter(|_| stays)
+        slot.moving = slot.moving.filter(|moving| moving.to == staying);
+        let as_primary = match present.awaited() {
+            Some(earlier) => earlier.as_primary == (earlier.absence == self.id(leaving)),
+            None => {
+                let was_swapping = present.moving.is_some() && present.target() == present.standby;
+                (self.renumbered[present.primary as usize] == Some(leaving)) != was_swapping
+            }
+        };
+        self.reservation(&self.members[leaving as usize], as_primary)
     }
 
     /// For a slot without a standby. Gives what is left of the reservation.
     fn await_node(&self, reservation: Reservation, slot: &mut Slot) -> Option<Reservation> {
         let Some(member) = self.returned(reservation) else {
-            // A primary that is to give its tasks up needs a standby now.
-            let is_urgent = self.is_giving_up(slot.primary) && !self.round_robin.open.is_empty();
+            // A primary that is to give its tasks up needs a standby. One that restarts is mostly back
+            // before another could have copied them.
+            let is_worth_waiting = self.prompt_restarts.contains(&reservation.absence)
+                && self.standings[slot.primary as usize] != Standing::Failing
+                && (self.is_restarting(slot.primary) || !self.is_draining(slot.primary));
+            let is_urgent = self.is_giving_up(slot.primary)
+                && !self.round_robin.open.is_empty()
+                && !is_worth_waiting;
             return Some(Reservation {
                 is_replaced: reservation.is_replaced || is_urgent,
                 ..reservation

@@ -12,7 +12,7 @@ use crate::placement::Slot;
 pub(super) struct Capacity {
     /// As they will be once all moves are over.
     sizes: Vec<u64>,
-    mean: u64,
+    pub mean: u64,
     /// It would take too many moves to free capacity with slots that are smaller than this.
     pub least_step: u64,
 }

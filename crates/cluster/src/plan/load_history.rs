@@ -1,19 +1,26 @@
-//! Samples of the slots' loads and sizes over the last two minutes, in the planner's memory.
+//! Samples of the slots' loads and sizes, in the planner's memory.
 //!
-//! A move for the sake of balance must have been worth making at every sample, so a swing or a
-//! burst moves nothing. A change of the nodes that share the load, unlike a restart or a node's trouble, empties the history: what it leaves uneven will last,
-//! and is evened out at once. Only then are idle slots spread: tasks that fall idle where they are have
-//! made nothing uneven.
+//! A move for the sake of balance must have been worth making at every recent sample, so a swing or a
+//! burst moves nothing. The recent samples span two minutes. A change of the nodes that share the load,
+//! unlike a restart or a node's trouble, starts them anew, since what it leaves uneven will last. Only then
+//! are idle slots spread: tasks that fall idle where they are have made nothing uneven.
+//!
+//! Nodes that hold much data judge a move by older samples too: see `payback`.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use tidemark_env::Instant;
 
 use super::Step;
 use super::absences::Countdown;
 use super::balance::{Side, Usage};
-use crate::constants::{HISTORY_INTERVAL, HISTORY_SAMPLES, RELIEF_LASTS};
+use crate::constants::{
+    CALM_AFTER_RESTART, HISTORY_INTERVAL, HISTORY_SAMPLES, LONGEST_PAYBACK, NEWCOMER_FOR,
+    OLD_HISTORY_INTERVAL, RELIEF_LASTS,
+};
 use crate::lease::MemberId;
+use crate::placement::{Absence, Slot};
 
 #[derive(Default)]
 pub(crate) struct History {
@@ -21,14 +28,19 @@ pub(crate) struct History {
     /// The addresses of the nodes that share the load, or are expected back to.
     nodes: BTreeSet<String>,
     members: Vec<MemberId>,
-    /// Oldest first. Each has an entry for every slot.
-    samples: VecDeque<Vec<Usage>>,
-    /// Which members were throttled at each of those.
+    /// Newest first, with the time of each. Each has an entry for every slot.
+    samples: VecDeque<(Instant, Vec<Usage>)>,
+    /// Which members were throttled at each of the recent samples.
     throttled: VecDeque<Vec<bool>>,
     /// How many busy slots each member was left with when it was last relieved, and until when that counts.
     reliefs: BTreeMap<(Side, u32), (usize, Instant)>,
     next_due: Instant,
     is_settled: bool,
+    /// The members that have lately had no slot in use, and until when they count as new.
+    newcomers: BTreeMap<MemberId, Instant>,
+    /// Until then, a rolling restart may be under way.
+    calm_from: Instant,
+    now: Instant,
 }
 
 impl History {
@@ -38,6 +50,7 @@ impl History {
         now: Instant,
         step @ Step { members, absences, throttled, .. }: &Step,
         usage: &[Usage],
+        slots: &[Slot],
         is_any_moving: bool,
     ) {
         // The number of slots can change with a reset.
@@ -51,9 +64,11 @@ impl History {
         let are_same =
             nodes.len() == self.nodes.len() && nodes.difference(&self.nodes).all(is_awaited);
         if !are_same || is_reset {
-            *self = Self { countdown: std::mem::take(&mut self.countdown), ..Self::default() };
+            (self.throttled, self.reliefs) = Default::default();
+            (self.next_due, self.is_settled) = (now, false);
+            self.samples.retain(|_| !is_reset);
         }
-        self.nodes = nodes;
+        (self.nodes, self.now) = (nodes, now);
         // These name members by their index.
         let ids: Vec<_> = members.iter().map(|member| member.id).collect();
         if self.members != ids {
@@ -61,16 +76,49 @@ impl History {
             (self.members, self.reliefs) = (ids, BTreeMap::new());
         }
         if now >= self.next_due {
-            if self.samples.len() == HISTORY_SAMPLES {
-                self.samples.pop_front();
+            if self.recent() == HISTORY_SAMPLES {
                 self.throttled.pop_front();
                 self.is_settled |= !is_any_moving;
             }
-            self.samples.push_back(usage.to_vec());
-            self.throttled.push_back(throttled.clone());
+            self.samples.push_front((now, usage.to_vec()));
+            // A fill takes all the GETs there are, and ends by itself.
+            let throttled = throttled.iter().zip(&step.filling);
+            self.throttled
+                .push_back(throttled.map(|(&is, &is_filling)| is && !is_filling).collect());
+            self.thin_out();
             self.reliefs.retain(|_, &mut (_, until)| now < until);
             self.next_due = now + HISTORY_INTERVAL;
         }
+        if absences.iter().any(Absence::is_restart) {
+            self.calm_from = now + CALM_AFTER_RESTART;
+        }
+        self.note_newcomers(step, usage, slots);
+    }
+
+    fn note_newcomers(&mut self, step: &Step, usage: &[Usage], slots: &[Slot]) {
+        let [mut has_replica, mut is_target] = [(); 2].map(|()| vec![false; self.members.len()]);
+        for (slot, _) in slots.iter().zip(usage).filter(|(_, usage)| usage.load > 0) {
+            slot.replicas().for_each(|member| has_replica[member as usize] = true);
+            slot.target().inspect(|&member| is_target[member as usize] = true);
+        }
+        self.newcomers.retain(|_, until| self.now < *until);
+        for at in step.round_robin.open.iter().map(|&member| member as usize) {
+            // One that has only moves to it, and is not known to be new, is taking up its reservations.
+            let is_new = if is_target[at] { self.is_newcomer(at as u32) } else { !has_replica[at] };
+            if is_new {
+                self.newcomers.insert(self.members[at], self.now + NEWCOMER_FOR);
+            }
+        }
+    }
+
+    /// Whether it has joined with nothing, and is still being given its share.
+    pub(super) fn is_newcomer(&self, member: u32) -> bool {
+        self.newcomers.contains_key(&self.members[member as usize])
+    }
+
+    /// Whether no node has restarted lately.
+    pub(super) fn is_calm(&self) -> bool {
+        self.now >= self.calm_from
     }
 
     /// Whether the last change of members is older than the samples, and its moves have ended.
@@ -96,7 +144,47 @@ impl History {
         self.reliefs.get(&(side, member)).map(|&(busy, _)| busy)
     }
 
+    /// Newest first.
     pub(super) fn samples(&self) -> impl Iterator<Item = &[Usage]> {
-        self.samples.iter().map(Vec::as_slice)
+        self.samples.iter().map(|(_, usage)| usage.as_slice())
+    }
+
+    pub(super) fn has_just_sampled(&self) -> bool {
+        self.next_due == self.now + HISTORY_INTERVAL
+    }
+
+    /// Whether the slot was at any recent sample.
+    pub(super) fn was_busy(&self, number: usize) -> bool {
+        self.samples().take(self.recent()).any(|it| it[number].measured && it[number].is_busy())
+    }
+
+    /// How many of the samples are recent.
+    pub(super) fn recent(&self) -> usize {
+        self.throttled.len()
+    }
+
+    /// How many of the samples are recent or within `span`. `None` if they do not reach back so far.
+    pub(super) fn covering(&self, span: Duration) -> Option<usize> {
+        let is_last = |(taken, _): &(Instant, _)| self.now - *taken + HISTORY_INTERVAL > span;
+        Some(self.recent().max(self.samples.iter().position(is_last)? + 1))
+    }
+
+    /// Keeps one old sample for each [`OLD_HISTORY_INTERVAL`], back to [`LONGEST_PAYBACK`].
+    fn thin_out(&mut self) {
+        let taken = |at: usize| Some(self.samples.get(at)?.0);
+        if let Some((newer, older)) = taken(HISTORY_SAMPLES).zip(taken(HISTORY_SAMPLES + 1))
+            && newer - older < OLD_HISTORY_INTERVAL
+        {
+            self.samples.remove(HISTORY_SAMPLES);
+        }
+        self.samples.truncate(self.covering(LONGEST_PAYBACK).unwrap_or(usize::MAX));
+    }
+}
+
+#[cfg(test)]
+impl History {
+    /// As if its samples had been taken when time began.
+    pub(super) fn backdate(&mut self) {
+        self.samples.iter_mut().for_each(|(taken, _)| *taken = Instant::default());
     }
 }

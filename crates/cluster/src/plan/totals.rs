@@ -77,6 +77,11 @@ impl<'a> Totals<'a> {
         self.busy(to) + margin + 1 < self.busy(from)
     }
 
+    /// Whether it has more load than a member at rest may.
+    pub fn is_heavy(&self, member: u32) -> bool {
+        self.load(member) * 100 >= self.mean_load * AT_REST_PERCENT.end
+    }
+
     /// Whether `from` has so much more load than `to` that they should be evened out.
     pub fn are_uneven(&self, from: u32, to: u32) -> bool {
         let (heavy, light, mean) = (self.load(from), self.load(to), self.mean_load);

@@ -285,6 +285,7 @@ impl World {
                 work,
                 size: 0,
                 stored_bytes: 0,
+                unfilled_bytes: 0,
                 storage_gets_queued: false,
                 warm_on,
             });
@@ -374,6 +375,7 @@ impl Task {
             work: self.work,
             size: 0,
             stored_bytes: self.stored_bytes,
+            unfilled_bytes: 0,
             storage_gets_queued: node.storage_gets_queued,
             warm_on,
         });

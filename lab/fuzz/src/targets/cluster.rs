@@ -32,6 +32,7 @@ impl Host for Busy {
             work: elapsed_ms << task.index,
             size: elapsed_ms << task.index,
             stored_bytes: 0,
+            unfilled_bytes: 0,
             storage_gets_queued: false,
             warm_on: ADDRESSES.map(String::from).into(),
             task,

@@ -2,13 +2,15 @@
 
 mod restarts;
 mod slow_nodes;
+mod terabyte;
+mod timed_cluster;
 mod zones;
 
 use std::time::Duration;
 
 use super::*;
 use crate::NODE_CAPACITY;
-use crate::constants::{HISTORY_INTERVAL, TASK_LOAD};
+use crate::constants::{HISTORY_INTERVAL, LONGEST_PAYBACK, TASK_LOAD};
 use crate::format::encode;
 
 struct Model {
@@ -126,16 +128,24 @@ impl Model {
         }
     }
 
-    /// With no history, as after a change of members, every imbalance is acted on at once.
+    /// As a planner that has seen these very loads for long, so that it acts on every imbalance.
     fn plan(&mut self) -> bool {
-        self.plan_at(&mut History::default(), Instant::default())
+        let (mut history, now) = (History::default(), Instant::at(LONGEST_PAYBACK));
+        if self.sizes.iter().any(|&size| size > 0) {
+            self.next_placement(&mut history, now);
+            history.backdate();
+        }
+        self.plan_at(&mut history, now)
+    }
+
+    fn next_placement(&self, history: &mut History, now: Instant) -> Option<Placement> {
+        let report = |id, lease| Report { lease, late: self.late.contains(id), verified: true };
+        let reports = self.leases.iter().map(|(id, lease)| (*id, report(id, lease)));
+        plan(&self.placement, &reports.collect(), self.loads.len() as u32, history, now)
     }
 
     fn plan_at(&mut self, history: &mut History, now: Instant) -> bool {
-        let report = |id, lease| Report { lease, late: self.late.contains(id), verified: true };
-        let reports = self.leases.iter().map(|(id, lease)| (*id, report(id, lease)));
-        let next = plan(&self.placement, &reports.collect(), self.loads.len() as u32, history, now);
-        let Some(next) = next else { return false };
+        let Some(next) = self.next_placement(history, now) else { return false };
         assert_eq!(next.check(), Ok(()));
         let moved = |&(slot, &load): &(&Slot, &u64)| slot.since == next.version && load > 0;
         self.moves += next.slots.iter().zip(&self.loads).filter(moved).count();

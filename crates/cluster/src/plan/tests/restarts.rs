@@ -112,7 +112,16 @@ fn a_node_with_a_new_address_takes_the_place_of_one_that_is_away() {
 #[test]
 fn a_second_node_can_stop_while_the_first_is_away() {
     let mut model = Model::with_disks(6, &[""], 50);
-    let stopped = [model.stop(0, false), model.stop(0, false)];
+    let (before, first) = (model.routes(), model.stop(0, false));
+    let lease = model.lease(0);
+    (lease.draining, lease.is_restarting) = (true, true);
+    let mut history = History::default();
+    for second in 0..70 {
+        assert!(second > 60 || model.copies_since(&before) == 0, "it did not wait for the first");
+        model.report();
+        model.plan_at(&mut history, Instant::at(Duration::from_secs(second)));
+    }
+    let stopped = [first, model.stop(0, false)];
     stopped.iter().for_each(|old| model.start_like(old));
     model.settle();
     assert_eq!((model.without_standby(), model.placement.absences.len()), (0, 0));
@@ -167,5 +176,21 @@ fn nodes_that_all_restart_at_once_keep_their_replicas() {
             before.iter().zip(nodes(&model)).map(|(old, new)| old.intersection(&new).count());
         let percent = kept.sum::<usize>() * 100 / 1200;
         assert!(percent >= 90, "{percent}% if {revoked_at_once} are revoked at once");
+    }
+}
+
+#[test]
+fn tasks_that_fall_idle_soon_after_a_node_has_joined_stay_where_they_are() {
+    let (mut model, mut history) = (Model::new(2, 64), History::default());
+    let slots_of =
+        |member| Vec::from_iter(model.placement.primary_slots(member).map(|it| it.0 as usize));
+    let (many, one) = (slots_of(0), slots_of(1)[0]);
+    for sample in 0..30 {
+        let load = if sample < 6 { 3 * TASK_LOAD } else { TASK_LOAD };
+        // The other node cannot take any while they are busy.
+        model.lease(1).holds_tasks_back = sample < 6;
+        many[..6].iter().chain([&one]).for_each(|&number| model.loads[number] = load);
+        model.report();
+        assert!(!model.plan_at(&mut history, Instant::at(HISTORY_INTERVAL * sample)));
     }
 }
