@@ -49,6 +49,9 @@ pub(crate) const WRITE_BYTES: usize = 1 << 20;
 
 /// A request's timeout is extended by its size at this rate.
 pub(crate) const SLOWEST_BYTES_PER_S: f64 = 20e6;
+/// A timeout passes in this many steps, and a step counts once however late its thread wakes. So time in
+/// which the process was stopped or waited for a core is not held against the disk.
+pub(crate) const TIMEOUT_STEPS: u32 = 8;
 /// A hung disk is bypassed for this many timeouts, or until it finishes a request.
 pub(crate) const HUNG_BACKOFF_TIMEOUTS: u32 = 10;
 /// A disk that finishes this many requests within a timeout is busy, not hung, and object storage

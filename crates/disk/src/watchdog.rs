@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 use crate::constants::{
-    BUSY_REQUESTS, HUNG_BACKOFF_TIMEOUTS, MAX_BUSY_TIMEOUTS, SLOWEST_BYTES_PER_S,
+    BUSY_REQUESTS, HUNG_BACKOFF_TIMEOUTS, MAX_BUSY_TIMEOUTS, SLOWEST_BYTES_PER_S, TIMEOUT_STEPS,
 };
 
 pub(crate) struct Watchdog {
@@ -36,17 +36,16 @@ impl Watchdog {
 
     /// The answer to a request for `size_bytes`, if one comes in time.
     pub async fn wait<F: Future>(&self, size_bytes: u64, answer: F) -> Option<F::Output> {
-        let limit = self.limit(size_bytes);
+        let step = self.limit(size_bytes) / TIMEOUT_STEPS;
         let (mut answer, mut before) = (pin!(answer), 0);
         for _ in 0..MAX_BUSY_TIMEOUTS {
             before = self.finished.load(Relaxed);
-            let began = tokio::time::Instant::now();
-            if let Ok(answer) = tokio::time::timeout(limit, &mut answer).await {
-                return Some(answer);
+            for _ in 0..TIMEOUT_STEPS {
+                if let Ok(answer) = tokio::time::timeout(step, &mut answer).await {
+                    return Some(answer);
+                }
             }
-            // If the whole process was stopped, the disk has not had its time.
-            let was_stopped = began.elapsed() > limit * 2;
-            if !was_stopped && self.finished.load(Relaxed) - before < BUSY_REQUESTS {
+            if self.finished.load(Relaxed) - before < BUSY_REQUESTS {
                 break;
             }
         }
@@ -122,6 +121,21 @@ mod tests {
             };
             assert_eq!(watchdog.wait_in_queue(queued_bytes, disk).await.is_some(), is_answered);
         }
+    }
+
+    /// The request takes three turns on a saturated core: to be submitted, reaped and answered.
+    #[tokio::test(start_paused = true)]
+    async fn long_waits_for_the_cpu_are_not_taken_for_a_hung_disk() {
+        let (watchdog, (sender, answer)) = (Watchdog::new(DEADLINE), oneshot::channel());
+        let disk = async {
+            for _ in 0..3 {
+                tokio::time::advance(DEADLINE * 3 / 4).await;
+                tokio::task::yield_now().await;
+            }
+            _ = sender.send(());
+        };
+        assert!(tokio::join!(biased; watchdog.wait(0, answer), disk).0.is_some());
+        assert!(!watchdog.is_hung());
     }
 
     #[tokio::test(start_paused = true)]
