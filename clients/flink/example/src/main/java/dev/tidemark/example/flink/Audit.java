@@ -97,7 +97,7 @@ final class Audit {
 
   private void run(List<Fault> faults, List<Fault> backToBack, int rounds) throws Exception {
     submit(new Configuration(), false);
-    job.awaitLoaded();
+    check(job.awaitLoaded(Duration.ofHours(1)), "the job has not loaded its state");
     job.awaitHealthy();
     for (int round = 0; round < rounds; round++) {
       Collections.shuffle(faults, random);
@@ -133,6 +133,7 @@ final class Audit {
     long startMs = System.currentTimeMillis();
     submit(new Configuration(), false);
     job.await("three checkpoints", () -> job.checkpointsMsSince(startMs).size() >= 3);
+    disposeOfForgottenCheckpoints();
     freeze(
         cluster.storage,
         () -> {
@@ -141,6 +142,19 @@ final class Audit {
         });
     cluster.rest.cancel(job.id()).get();
     Wait.until("the job's end", job::hasEnded);
+  }
+
+  /**
+   * On any backend, a JobManager that is killed at the wrong moment never discards a checkpoint.
+   * That can still be restored, so its snapshots must stay until a user disposes of it.
+   */
+  private void disposeOfForgottenCheckpoints() throws Exception {
+    for (var checkpoint : cluster.checkpoints()) {
+      if (!checkpoint.contains(job.id().toString())) {
+        System.out.println("Flink has not discarded " + checkpoint + ". Disposing of it.");
+        cluster.rest.disposeSavepoint(checkpoint).get();
+      }
+    }
   }
 
   /** Inflicts them back to back. */

@@ -5,6 +5,7 @@ import dev.tidemark.example.PortReservations;
 import dev.tidemark.example.ProcessGroup;
 import dev.tidemark.example.Wait;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Scanner;
 import org.apache.flink.client.program.rest.RestClusterClient;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.configuration.DeploymentOptions;
@@ -208,6 +210,16 @@ final class FlinkCluster extends ProcessGroup {
 
   static Duration cpu(List<ChildProcess> processes) {
     return processes.stream().map(ChildProcess::cpu).reduce(Duration.ZERO, Duration::plus);
+  }
+
+  /** The folders of all jobs' checkpoints that can be restored. */
+  List<String> checkpoints() throws Exception {
+    var listing = URI.create("http://" + storage.await(LISTENING) + "/flink?list-type=2");
+    try (var keys = new Scanner(listing.toURL().openStream(), StandardCharsets.UTF_8)) {
+      return keys.findAll("<Key>([^<]+)/_metadata<")
+          .map(it -> "s3p://flink/" + it.group(1))
+          .toList();
+    }
   }
 
   /** The lines of {@code tidemark snapshot list} that name a snapshot. */

@@ -7,6 +7,7 @@ import dev.tidemark.example.flink.payments.Progress;
 import dev.tidemark.example.flink.payments.Workload;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -124,11 +125,17 @@ record FlinkJob(FlinkCluster cluster, JobID id) {
         .toJobExecutionResult(getClass().getClassLoader());
   }
 
-  void awaitLoaded() throws Exception {
+  /** Returns false if the job has not written all its state within {@code limit}. */
+  boolean awaitLoaded(Duration limit) throws Exception {
+    var deadline = Instant.now().plus(limit);
     while (Set.copyOf(cluster.said(PaymentsJob.LANE_LOADED)).size() < Workload.LANES) {
       checkRunning();
+      if (Instant.now().isAfter(deadline)) {
+        return false;
+      }
       Wait.pause(Duration.ofMillis(500));
     }
+    return true;
   }
 
   List<Progress> progressSince(long timeMs) throws IOException {

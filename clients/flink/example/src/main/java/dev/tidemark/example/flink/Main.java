@@ -15,7 +15,7 @@ public final class Main {
       A BACKEND is rocksdb, forst, tidemark or tidemark-sync. A SETTING is any of a Flink job's.
 
       run [--on BACKEND,...] [--runs 1] [--seconds 60] [--state-mib 1024] [--memory-mib 256]
-          [--parallelism 2] [--seed 1] [--dir DIR] [SETTING=VALUE...]
+          [--parallelism 2] [--load-seconds 600] [--seed 1] [--dir DIR] [SETTING=VALUE...]
           Runs the payments job at full speed, on Tidemark unless told otherwise, and checks every
           read. It prints the rate, the checkpoints' times, and how long a rescale takes.
       compare [the same options]

@@ -13,10 +13,12 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.function.ToDoubleFunction;
 import org.apache.flink.configuration.CheckpointingOptions;
+import org.apache.flink.configuration.Configuration;
 
 /** Runs the payments job at full speed on each backend in turn, each time on a new cluster. */
 final class PaymentsBenchmark {
@@ -24,6 +26,9 @@ final class PaymentsBenchmark {
 
   /** A job that is not back at its rate by then is reported with this time. */
   private static final long MAX_RESCALE_MS = 120_000;
+
+  /** From here on, the node's half has 2 MiB for each partition of two stores with 128 shards. */
+  private static final int DEFAULT_SHARDS_MEMORY_MIB = 1024;
 
   private static final String ROW = "%-14s %8s %9s %9s %13s %16s %18s%n";
 
@@ -46,6 +51,7 @@ final class PaymentsBenchmark {
             "state-mib",
             "memory-mib",
             "parallelism",
+            "load-seconds",
             "seed",
             "dir");
     var backends = Names.list(options, "on", Backend.class, usual);
@@ -63,9 +69,8 @@ final class PaymentsBenchmark {
     var results = new LinkedHashMap<Backend, List<Result>>();
     for (int run = 0; run < options.number("runs", usualRuns); run++) {
       for (var backend : backends) {
-        results
-            .computeIfAbsent(backend, unused -> new ArrayList<>())
-            .add(run(backend, options, options.number("seed", 1) + run));
+        run(backend, options, options.number("seed", 1) + run)
+            .ifPresent(it -> results.computeIfAbsent(backend, unused -> new ArrayList<>()).add(it));
       }
     }
     printRatios(results);
@@ -90,15 +95,16 @@ final class PaymentsBenchmark {
     return results.stream().mapToDouble(figure).sorted().toArray()[results.size() / 2];
   }
 
-  private static Result run(Backend backend, Options options, int seed) throws Exception {
+  private static Optional<Result> run(Backend backend, Options options, int seed) throws Exception {
     int stateMib = options.number("state-mib", 1024);
     int memoryMib = options.number("memory-mib", Math.max(256, stateMib / 8));
     int parallelism = options.number("parallelism", 2);
     var plan = FlinkCluster.Plan.timed(2 * parallelism, backend.needsNodes(), memoryMib, stateMib);
     try (var cluster = new FlinkCluster(ProcessGroup.folder(options), plan)) {
       var source = new PaymentSource(Workload.ofSize(seed, (long) stateMib << 20), 0, false);
+      var shards = memoryMib < DEFAULT_SHARDS_MEMORY_MIB ? plan.fewShards() : new Configuration();
       // At full speed the job is always backed up, and an aligned barrier would time the queues.
-      var unaligned = plan.fewShards().set(CheckpointingOptions.ENABLE_UNALIGNED, true);
+      var unaligned = shards.set(CheckpointingOptions.ENABLE_UNALIGNED, true);
       var settings = FlinkJob.settings(unaligned, options, parallelism, Duration.ofSeconds(10));
       var job =
           FlinkJob.submit(
@@ -106,15 +112,21 @@ final class PaymentsBenchmark {
               backend,
               settings,
               env -> PaymentsJob.define(env, source, backend.isAsync, false));
-      return measure(backend, job, Duration.ofSeconds(options.number("seconds", 60)));
+      long submittedMs = System.currentTimeMillis();
+      int limit = options.number("load-seconds", 600);
+      if (!job.awaitLoaded(Duration.ofSeconds(limit))) {
+        System.out.printf("%-14s has not loaded the state in %d s%n", backend, limit);
+        return Optional.empty();
+      }
+      long loadMs = System.currentTimeMillis() - submittedMs;
+      return Optional.of(
+          measure(backend, job, loadMs, Duration.ofSeconds(options.number("seconds", 60))));
     }
   }
 
-  private static Result measure(Backend backend, FlinkJob job, Duration length) throws Exception {
+  private static Result measure(Backend backend, FlinkJob job, long loadMs, Duration length)
+      throws Exception {
     var cluster = job.cluster();
-    long submittedMs = System.currentTimeMillis();
-    job.awaitLoaded();
-    long loadMs = System.currentTimeMillis() - submittedMs;
     job.awaitHealthy();
     Wait.pause(length.dividedBy(2));
 
