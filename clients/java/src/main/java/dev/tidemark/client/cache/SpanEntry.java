@@ -160,6 +160,16 @@ final class SpanEntry {
     return new Row(key, value, writtenAt(position));
   }
 
+  /**
+   * See {@link PagedBytes#preload}. For the rows at the positions {@code from} up to {@code to}.
+   */
+  void preload(int from, int to) {
+    for (int at = from; at < to; at++) {
+      long place = placeAt(at);
+      bytes.preload(keyAddress(place), keyBytes(place) + valueBytes(place));
+    }
+  }
+
   /** The position of the first row at or above {@code bound}, which is null for no end. */
   int position(byte[] bound) {
     int at = bound == null ? count : search(bound);

@@ -65,6 +65,10 @@ public final class SpanIndex {
       Span span, Range range, boolean reverse, int limit, long dead, List<Row> found) {
     int from = span.rows.position(range.start());
     int to = span.rows.position(range.end());
+    int wanted = Math.min(to - from, limit - found.size());
+    if (wanted > 1) {
+      span.rows.preload(reverse ? to - wanted : from, reverse ? to : from + wanted);
+    }
     long returnedBytes = 0;
     boolean hasDeadRows = false;
     while (from < to && found.size() < limit) {

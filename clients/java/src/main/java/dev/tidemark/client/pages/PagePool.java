@@ -27,10 +27,13 @@ import org.slf4j.LoggerFactory;
 public final class PagePool {
   private static final Logger LOG = LoggerFactory.getLogger(PagePool.class);
 
+  /** The bytes of {@code buffer} from {@code start} on. */
+  record Page(ByteBuffer buffer, int start) {}
+
   /** A power of two. */
   final int pageBytes;
 
-  private final Deque<ByteBuffer> free = new ArrayDeque<>();
+  private final Deque<Page> free = new ArrayDeque<>();
 
   /** How many more direct pages it may take from the JVM. */
   private long pagesLeft;
@@ -64,19 +67,20 @@ public final class PagePool {
   }
 
   /** A page with any contents. */
-  synchronized ByteBuffer take() {
+  synchronized Page take() {
     if (free.isEmpty() && pagesLeft > 0) {
       addSlab();
     }
-    var page = free.isEmpty() ? ByteBuffer.allocate(pageBytes) : free.pop();
-    return page.order(ByteOrder.LITTLE_ENDIAN);
+    return free.isEmpty()
+        ? new Page(ByteBuffer.allocate(pageBytes).order(ByteOrder.LITTLE_ENDIAN), 0)
+        : free.pop();
   }
 
   private void addSlab() {
     int pages = (int) Math.min(pagesLeft, SLAB_BYTES / pageBytes);
     ByteBuffer slab;
     try {
-      slab = ByteBuffer.allocateDirect(pages * pageBytes);
+      slab = ByteBuffer.allocateDirect(pages * pageBytes).order(ByteOrder.LITTLE_ENDIAN);
     } catch (OutOfMemoryError e) {
       // The caller is in the middle of a write, which must not be left half done.
       LOG.warn(
@@ -88,12 +92,12 @@ public final class PagePool {
     }
     pagesLeft -= pages;
     for (int page = 0; page < pages; page++) {
-      free.add(slab.slice(page * pageBytes, pageBytes));
+      free.add(new Page(slab, page * pageBytes));
     }
   }
 
-  synchronized void give(ByteBuffer page) {
-    if (page.isDirect() && !isClosed) {
+  synchronized void give(Page page) {
+    if (page.buffer.isDirect() && !isClosed) {
       free.push(page);
     }
   }

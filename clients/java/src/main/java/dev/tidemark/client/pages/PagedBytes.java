@@ -15,19 +15,30 @@ public final class PagedBytes {
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+  private static final int CACHE_LINE_BYTES = 64;
   private static final byte[] ZEROS = new byte[Constants.MAX_PAGE_BYTES];
 
   private final PagePool pool;
   private final int pageBytes;
   private final int pageShift;
 
-  /** A ring of the pages from {@link #firstPage} up to {@link #endPage}. */
-  private ByteBuffer[] pages = new ByteBuffer[1];
+  /**
+   * A ring of the pages from {@link #firstPage} up to {@link #endPage}, by their buffers. Many
+   * pages share one, since an object for each would cost an access one more miss of the processor's
+   * cache.
+   */
+  private ByteBuffer[] buffers = new ByteBuffer[1];
+
+  /** Where in its buffer each of those pages starts. */
+  private int[] starts = new int[1];
 
   private long firstPage;
   private long endPage;
   private long first;
   private long end;
+
+  /** What {@link #preload} has read, so that the compiler keeps those loads. */
+  private int preloaded;
 
   public PagedBytes(PagePool pool) {
     this.pool = pool;
@@ -61,29 +72,35 @@ public final class PagedBytes {
   public long append(long length) {
     long address = end;
     for (end += length; endPage << pageShift < end; endPage++) {
-      if (endPage - firstPage == pages.length) {
+      if (endPage - firstPage == buffers.length) {
         growRing();
       }
-      pages[(int) endPage & (pages.length - 1)] = pool.take();
+      var page = pool.take();
+      buffers[slot(endPage)] = page.buffer();
+      starts[slot(endPage)] = page.start();
     }
     return address;
   }
 
   private void growRing() {
-    var grown = new ByteBuffer[2 * pages.length];
+    var grownBuffers = new ByteBuffer[2 * buffers.length];
+    var grownStarts = new int[grownBuffers.length];
     for (long page = firstPage; page < endPage; page++) {
-      grown[(int) page & (grown.length - 1)] = pages[(int) page & (pages.length - 1)];
+      int slot = (int) page & (grownBuffers.length - 1);
+      grownBuffers[slot] = buffers[slot(page)];
+      grownStarts[slot] = starts[slot(page)];
     }
-    pages = grown;
+    buffers = grownBuffers;
+    starts = grownStarts;
   }
 
   /** Gives up the bytes before {@code address}. */
   public void release(long address) {
     first = address;
     for (long kept = first == end ? endPage : first >>> pageShift; firstPage < kept; firstPage++) {
-      int slot = (int) firstPage & (pages.length - 1);
-      pool.give(pages[slot]);
-      pages[slot] = null;
+      int slot = slot(firstPage);
+      pool.give(new PagePool.Page(buffers[slot], starts[slot]));
+      buffers[slot] = null;
     }
     if (first == end) {
       firstPage = endPage = end >>> pageShift;
@@ -94,8 +111,17 @@ public final class PagedBytes {
     release(end);
   }
 
-  private ByteBuffer page(long address) {
-    return pages[(int) (address >>> pageShift) & (pages.length - 1)];
+  private int slot(long page) {
+    return (int) page & (buffers.length - 1);
+  }
+
+  private ByteBuffer buffer(long address) {
+    return buffers[slot(address >>> pageShift)];
+  }
+
+  /** Where {@code address} is in its buffer. */
+  private int index(long address) {
+    return starts[slot(address >>> pageShift)] + offset(address);
   }
 
   private int offset(long address) {
@@ -108,23 +134,35 @@ public final class PagedBytes {
   }
 
   public byte getByte(long address) {
-    return page(address).get(offset(address));
+    return buffer(address).get(index(address));
   }
 
   public int getInt(long address) {
-    return page(address).getInt(offset(address));
+    return buffer(address).getInt(index(address));
   }
 
   public void putInt(long address, int value) {
-    page(address).putInt(offset(address), value);
+    buffer(address).putInt(index(address), value);
   }
 
   public long getLong(long address) {
-    return page(address).getLong(offset(address));
+    return buffer(address).getLong(index(address));
   }
 
   public void putLong(long address, long value) {
-    page(address).putLong(offset(address), value);
+    buffer(address).putLong(index(address), value);
+  }
+
+  /**
+   * Loads a byte of each cache line of a stretch that is about to be read. Java has no prefetch
+   * instruction, but the processor overlaps these misses, and not those of separate short copies.
+   */
+  public void preload(long address, int length) {
+    int sum = 0;
+    for (long at = address; at < address + length; at = (at | CACHE_LINE_BYTES - 1) + 1) {
+      sum += getByte(at);
+    }
+    preloaded = sum;
   }
 
   public byte[] read(long address, int length) {
@@ -136,7 +174,7 @@ public final class PagedBytes {
   public void read(long address, byte[] target, int from, int length) {
     for (int part; length > 0; address += part, from += part, length -= part) {
       part = Math.min(length, room(address));
-      page(address).get(offset(address), target, from, part);
+      buffer(address).get(index(address), target, from, part);
     }
   }
 
@@ -147,7 +185,7 @@ public final class PagedBytes {
   public void write(long address, byte[] source, int from, int length) {
     for (int part; length > 0; address += part, from += part, length -= part) {
       part = Math.min(length, room(address));
-      page(address).put(offset(address), source, from, part);
+      buffer(address).put(index(address), source, from, part);
     }
   }
 
@@ -162,7 +200,7 @@ public final class PagedBytes {
         part = Math.min(left, 1 + Math.min(offset(from + left - 1), offset(to + left - 1)));
         at = left - part;
       }
-      page(to + at).put(offset(to + at), page(from + at), offset(from + at), part);
+      buffer(to + at).put(index(to + at), buffer(from + at), index(from + at), part);
     }
   }
 
@@ -175,18 +213,18 @@ public final class PagedBytes {
   /** The same for {@code length} bytes of each, which in {@code other} are at {@code from}. */
   public int compareStart(long address, byte[] other, int from, int length) {
     for (int at = 0; at < length; ) {
-      var page = page(address + at);
-      int shift = offset(address + at) - at;
-      int stop = Math.min(length, pageBytes - shift);
+      var buffer = buffer(address + at);
+      int shift = index(address + at) - at;
+      int stop = Math.min(length, at + room(address + at));
       for (; at + Long.BYTES <= stop; at += Long.BYTES) {
-        long word = page.getLong(at + shift);
+        long word = buffer.getLong(at + shift);
         long otherWord = (long) WORDS.get(other, from + at);
         if (word != otherWord) {
           return Long.compareUnsigned(Long.reverseBytes(word), Long.reverseBytes(otherWord));
         }
       }
       for (; at < stop; at++) {
-        int order = Byte.compareUnsigned(page.get(at + shift), other[from + at]);
+        int order = Byte.compareUnsigned(buffer.get(at + shift), other[from + at]);
         if (order != 0) {
           return order;
         }
