@@ -84,6 +84,18 @@ class PrefixReadCostTest {
     }
   }
 
+  @Test
+  void prefetchReachesFurtherWhileMostKeysAreCached() {
+    fill(CARDS, 20);
+    for (int card = 0; card < CARDS; card++) {
+      prefetch(card);
+      read(card, history, true, 10);
+    }
+    long whileNoneWas = owner.partition.prefetchRoom();
+    IntStream.range(0, 10 * CARDS).forEach(payment -> prefetch(payment % CARDS));
+    assertEquals(4, owner.partition.prefetchRoom() / whileNoneWas);
+  }
+
   private record Cost(int mostRows, long waits, long unusedPrefetches) {}
 
   /** Of each card that {@code job} is given, once the first have been. */

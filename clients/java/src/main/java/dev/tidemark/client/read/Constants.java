@@ -22,6 +22,12 @@ public final class Constants {
   /** And what its rows are expected to take at most. A node cuts an answer at about twice this. */
   static final int MAX_PREFETCH_BYTES = 512 << 10;
 
+  /**
+   * Prefetch reaches further while most keys are cached, since those need no more memory. It counts
+   * on at least this share being absent, so that a change of keys does not flood the cache.
+   */
+  static final double MIN_UNCACHED_SHARE = 0.25;
+
   /** The most rows of a prefix that are prefetched. A job that reads whole ranges gets that. */
   public static final int PREFIX_PAGE_ROWS = 1024;
 

@@ -4,6 +4,7 @@ import static dev.tidemark.client.read.Constants.FIRST_PREFETCH_KEYS;
 import static dev.tidemark.client.read.Constants.FIRST_SCAN_ROWS;
 import static dev.tidemark.client.read.Constants.MAX_PREFETCH_BYTES;
 import static dev.tidemark.client.read.Constants.MAX_PREFETCH_KEYS;
+import static dev.tidemark.client.read.Constants.MIN_UNCACHED_SHARE;
 import static dev.tidemark.client.read.Constants.PAGE_BYTES_PER_ROW;
 
 import dev.tidemark.client.Failure;
@@ -62,6 +63,9 @@ public final class PartitionReader {
 
   /** A moving average of what a prefetched key or prefix adds to the cache. */
   private volatile double prefetchedBytes = 1;
+
+  /** A moving average of the share of the keys to prefetch that the cache lacks. */
+  private volatile double uncachedShare = 1;
 
   public PartitionReader(
       PartitionState owner, RoundTrips trips, Function<KeyFilter, FilterKeeper> keeper) {
@@ -285,7 +289,8 @@ public final class PartitionReader {
   }
 
   public long prefetchRoom() {
-    return (long) (owner.memory.prefetchBytes() / prefetchedBytes);
+    double bytesPerKey = prefetchedBytes * Math.max(uncachedShare, MIN_UNCACHED_SHARE);
+    return (long) (owner.memory.prefetchBytes() / bytesPerKey);
   }
 
   /** How many fit one answer, at their recent size. */
@@ -302,6 +307,7 @@ public final class PartitionReader {
   /** Each of {@code starts} is a key, or if they {@code areShared}, a prefix. */
   public void prefetch(List<byte[]> starts, boolean areShared) {
     int most = keysPerRequest();
+    int cached = 0;
     for (int next = 0, piece = Math.min(FIRST_PREFETCH_KEYS, most); next < starts.size(); ) {
       var prefetch = new Prefetch(this);
       synchronized (owner) {
@@ -314,6 +320,8 @@ public final class PartitionReader {
           if (isNew && (isKey ? addKey(prefetch, start) : addPrefix(prefetch, start, prefix))) {
             coming.put(prefix, prefetch);
             prefetch.prefixes.add(prefix);
+          } else if (isNew) {
+            cached++;
           }
         }
       }
@@ -322,6 +330,10 @@ public final class PartitionReader {
         send(prefetch);
       }
       piece = Math.min(2 * piece, most);
+    }
+    synchronized (owner) {
+      double uncached = uncachedShare * MAX_PREFETCH_KEYS + starts.size() - cached;
+      uncachedShare = uncached / (MAX_PREFETCH_KEYS + starts.size());
     }
   }
 
