@@ -17,17 +17,20 @@ public final class Constants {
   /** The longest of those pages. */
   public static final int MAX_PAGE_ROWS = 4096;
 
-  /** The most keys and values that are read ahead of a page that its limit cut. */
+  /**
+   * The most keys and values that are read ahead of a page that its limit cut, unless it is a
+   * queue's.
+   */
   public static final long MAX_READ_AHEAD_BYTES = 128 << 10;
+
+  /** A queue is read ahead by up to this much, which is about what one answer of a node holds. */
+  static final long MAX_QUEUE_AHEAD_BYTES = 1 << 20;
 
   /** No page takes more than 1/4 of the worker's memory. */
   static final int LARGEST_PAGE_SHARE = 4;
 
-  /** A full cache takes no more than this of one page, so that a long scan does not empty it. */
-  static final long MAX_ADMITTED_PAGE_BYTES = 2 * MAX_READ_AHEAD_BYTES;
-
-  /** Full tails leave room for a few such pages, unless that is over half of the memory. */
-  static final long MIN_CACHE_BYTES = 4 * MAX_ADMITTED_PAGE_BYTES;
+  /** Full tails leave room for a few pages of a scan, unless that is over half of the memory. */
+  static final long MIN_CACHE_BYTES = 8 * MAX_READ_AHEAD_BYTES;
 
   /** Whatever is written, caches keep 1/8 of what full tails leave. */
   static final int LEAST_CACHE_SHARE = 8;

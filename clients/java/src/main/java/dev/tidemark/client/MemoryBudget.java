@@ -4,7 +4,8 @@ import static dev.tidemark.client.Constants.EVICTION_STEPS;
 import static dev.tidemark.client.Constants.HEADROOM_SHARE;
 import static dev.tidemark.client.Constants.LARGEST_PAGE_SHARE;
 import static dev.tidemark.client.Constants.LEAST_CACHE_SHARE;
-import static dev.tidemark.client.Constants.MAX_ADMITTED_PAGE_BYTES;
+import static dev.tidemark.client.Constants.MAX_QUEUE_AHEAD_BYTES;
+import static dev.tidemark.client.Constants.MAX_READ_AHEAD_BYTES;
 import static dev.tidemark.client.Constants.MAX_SEGMENT_BYTES;
 import static dev.tidemark.client.Constants.MIN_CACHE_BYTES;
 import static dev.tidemark.client.Constants.PREFETCH_SHARE;
@@ -165,9 +166,12 @@ public final class MemoryBudget {
     return !hasLimitedWriters || openBytes.get() >= budgetBytes / 2 || pinnedBytes() >= budgetBytes;
   }
 
-  /** How much of one page to cache. */
-  public long pageRoomBytes() {
-    return Math.min(Math.max(freeBytes(), MAX_ADMITTED_PAGE_BYTES), largestPageBytes());
+  /**
+   * How much to cache of a page whose scan reads up to {@code aheadBytes} ahead. A full cache takes
+   * twice that, so that a long scan does not empty it.
+   */
+  public long pageRoomBytes(long aheadBytes) {
+    return Math.min(Math.max(freeBytes(), 2 * aheadBytes), largestPageBytes());
   }
 
   public long largestPageBytes() {
@@ -182,6 +186,11 @@ public final class MemoryBudget {
   /** How much one reader may prefetch ahead. */
   public long prefetchBytes() {
     return reserveBytes / PREFETCH_SHARE;
+  }
+
+  /** How much of a queue to read ahead. A punctuator takes many rows at once. */
+  public long queueAheadBytes() {
+    return Math.max(MAX_READ_AHEAD_BYTES, Math.min(prefetchBytes(), MAX_QUEUE_AHEAD_BYTES));
   }
 
   /** What filters may still take. In all they get half of what caches are sure to have. */

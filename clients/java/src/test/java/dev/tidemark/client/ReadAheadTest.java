@@ -27,11 +27,15 @@ class ReadAheadTest {
 
   @BeforeEach
   void fill() {
+    fill(4 << 20);
+  }
+
+  private void fill(long memoryBytes) {
     // A request that a slow machine is late with must not count as a miss.
     var config =
         new ClientConfig(
             DevCluster.shared().nodes(),
-            4 << 20,
+            memoryBytes,
             Duration.ofMinutes(1),
             DevCluster.LIMIT,
             Credentials.NONE);
@@ -104,6 +108,22 @@ class ReadAheadTest {
       IntStream.range(0, 4000).forEach(at -> put(dense + key(at)));
       owner.commit();
     }
+  }
+
+  @Test
+  void moreMemoryReadsAQueueAheadInLargerPages() {
+    owner.close();
+    fill(64 << 20);
+    var counters = owner.partition.counters();
+    for (int at = 0; at < ROWS; at += 40) {
+      try (var due = owner.partition.range(new Range(bytes(key(at)), null), false)) {
+        for (int row = at; row < at + 40; row++) {
+          assertEquals(key(row) + "=" + model.get(key(row)), show(due.next()));
+        }
+      }
+    }
+    long requests = counters.misses.sum() + counters.prefetches.sum();
+    assertTrue(requests < 30, requests + " requests, where pages of 128 KiB take 75");
   }
 
   @Test

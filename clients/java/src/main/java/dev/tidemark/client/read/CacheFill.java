@@ -138,11 +138,13 @@ public final class CacheFill {
     if (owner.overlay.declaredPrefix(scan.range) != null) {
       reader.prefixFilter.noteAnswer(present.rows().isEmpty());
     }
-    var kept = shorten(present, owner.memory.pageRoomBytes());
+    boolean isQueue = scan.continues && scan.prefix == null;
+    long aheadBytes = isQueue ? owner.memory.queueAheadBytes() : MAX_READ_AHEAD_BYTES;
+    var kept = shorten(present, owner.memory.pageRoomBytes(aheadBytes));
     var spans = cache.learn(kept, scan.prefix, isPrefetch);
     if (scan.range.rest(kept.range(), scan.reverse) != null) {
-      int rows = noteCut(spans, kept, stored.rows());
-      if (rows > 0 && scan.continues && scan.prefix == null) {
+      int rows = noteCut(spans, kept, stored.rows(), aheadBytes);
+      if (rows > 0 && isQueue) {
         reader.ahead.mark(kept, rows);
       }
     }
@@ -164,9 +166,9 @@ public final class CacheFill {
    * A read that runs off {@code kept} will ask for twice as many more rows as the node sent.
    * Returns that number.
    */
-  private static int noteCut(SpanIndex spans, Slice kept, List<Row> sent) {
+  private static int noteCut(SpanIndex spans, Slice kept, List<Row> sent, long aheadBytes) {
     long sentBytes = 1 + sent.stream().mapToLong(row -> row.key.length + row.value.length).sum();
-    long fitting = Math.max(1, MAX_READ_AHEAD_BYTES * sent.size() / sentBytes);
+    long fitting = Math.max(1, aheadBytes * sent.size() / sentBytes);
     int rows = (int) Math.min(Math.min(2 * sent.size(), MAX_READ_AHEAD_ROWS), fitting);
     var range = kept.range();
     var span = kept.reverse() ? spans.startingAt(range.start()) : spans.endingAt(range.end());
