@@ -1,6 +1,9 @@
 package dev.tidemark.streams;
 
+import static dev.tidemark.client.Constants.MAX_PAGE_ROWS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.DevCluster;
 import dev.tidemark.client.Range;
@@ -10,7 +13,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.streams.state.Stores;
 import org.apache.kafka.streams.state.WindowBytesStoreSupplier;
@@ -21,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each owner trusts the index by time as far as the owners before it have kept it. */
 class TimeIndexTest {
+  private static final int PAGES_OF_WINDOWS = 4;
   private static final Duration HOUR = Duration.ofHours(1);
   private static final WindowBytesStoreSupplier STOCK =
       Stores.persistentWindowStore("s", HOUR, HOUR, false);
@@ -92,6 +98,50 @@ class TimeIndexTest {
     assertNextOwnerHasAllWindows(31);
     writeAndFlush(ON_CLOSE, 25, 31, 40);
     assertNextOwnerHasAllWindows(31);
+  }
+
+  /** Expected to fail: see docs/known-issues.md. No owner adds entries for earlier rows. */
+  @Test
+  void windowsWithoutAnIndexAreScannedAgainAfterEachMove() {
+    long requests = requestsAfterSecondMove(ON_UPDATE);
+    assertThrows(AssertionError.class, () -> assertFew(requests));
+  }
+
+  @Test
+  void windowsWithAnIndexAreNotScannedAfterAMove() {
+    assertFew(requestsAfterSecondMove(ON_CLOSE));
+  }
+
+  private static void assertFew(long requests) {
+    assertTrue(requests < PAGES_OF_WINDOWS, requests + " requests are as many as a scan takes");
+  }
+
+  /** To read the earliest of many windows, which a store of {@code first} has written. */
+  private long requestsAfterSecondMove(WindowBytesStoreSupplier first) {
+    own(
+        first,
+        thread -> {
+          IntStream.range(0, PAGES_OF_WINDOWS * MAX_PAGE_ROWS)
+              .forEach(key -> store.put("open" + key, "v", 500));
+          write(thread, 10);
+          DevCluster.flushAndEvict(thread.partition());
+        });
+    var requests = new AtomicLong();
+    for (long time : List.of(600L, 700L)) {
+      own(
+          ON_CLOSE,
+          thread -> {
+            var misses = thread.partition().counters().misses;
+            misses.reset();
+            try (var windows = store.fetchAll(0, 10)) {
+              assertEquals(10, windows.next().key.window().start());
+            }
+            requests.set(misses.sum());
+            write(thread, time);
+            DevCluster.flushAndEvict(thread.partition());
+          });
+    }
+    return requests.get();
   }
 
   @Test
