@@ -218,12 +218,16 @@ final class SpanEntry {
       count--;
       bytes.copy(slot(count), slot(count - 1), (count - at) * SLOT_BYTES);
     }
-    boolean fits = row.value == null || dataEnd + sizeOf(row) <= size - count * SLOT_BYTES;
+    boolean fits = hasRoomFor(row);
     if (fits && row.value != null) {
       insert(at < 0 ? -at - 1 : at, row);
     }
     saveCounts();
     return fits;
+  }
+
+  boolean hasRoomFor(Row row) {
+    return row.value == null || dataEnd + sizeOf(row) <= size - count * SLOT_BYTES;
   }
 
   private void insert(int at, Row row) {

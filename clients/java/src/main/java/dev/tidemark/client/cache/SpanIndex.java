@@ -138,17 +138,30 @@ public final class SpanIndex {
     if (span.rows.count > 0 && span.rows.writtenAt(0) <= dead) {
       span.removeDeadRows(dead);
     }
+    if (row.value != null) {
+      dropOldRows(span, row);
+    }
     span.write(row);
     if (row.value != null) {
-      dropOldRows(span);
       splitIfLarge(span);
     }
   }
 
-  /** See {@link KnownRanges#keepLast}. It waits for a few to be over, since it moves the others. */
-  private void dropOldRows(Span span) {
-    int overRows = span.rows.count - cache.keptRows;
-    if (prefix != null && overRows >= Math.max(MIN_DROPPED_ROWS, cache.keptRows / 2)) {
+  /**
+   * See {@link KnownRanges#keepLast}. This moves the other rows, so it waits until a few are over,
+   * or until the span would have to grow for {@code put}.
+   */
+  private void dropOldRows(Span span, Row put) {
+    var rows = span.rows;
+    if (prefix == null || rows.count <= cache.keptRows) {
+      return;
+    }
+    int at = rows.search(put.key);
+    // The span must keep a row, and the put's key.
+    int overRows = rows.count - cache.keptRows + (at < 0 ? 1 : 0);
+    overRows = Math.min(overRows, at < 0 ? -at - 2 : at);
+    int leastRows = rows.hasRoomFor(put) ? Math.max(MIN_DROPPED_ROWS, cache.keptRows / 2) : 1;
+    if (overRows >= leastRows) {
       span.dropFirst(overRows);
     }
   }
