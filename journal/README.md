@@ -191,7 +191,7 @@ either what was chosen or a target that was missed.
 | --- | --- | --- |
 | [baseline](baseline.md) | What did the first complete version do? | 7,500 payments a core-second on a real disk. Later versions are measured against it. |
 | [benchmark-checks](benchmark-checks.md) | How is every answer checked without spoiling the measurement? | Workers send hashes to a model in another process. |
-| [a-terabyte](a-terabyte.md) | Do loading, recovery and the planner keep their proportions at 1 TB in three zones? | Every answer was right, and a death or a lost zone kept the rate. The planner moves too much: a wipe took 1.58 times its download, and no rolling restart was finished. |
+| [a-terabyte](a-terabyte.md) | Do loading, recovery and the planner keep their proportions at 1 TB in three zones? | Every answer was right, and a death or a lost zone kept the rate. The planner moved too much: a wipe took 1.58 times its download, and no rolling restart was finished. Both are mended in a model of that cluster. |
 | [peers](peers.md) | How fast can RocksDB and SlateDB be made to go? | No compression, and fewer hand-overs between threads. A row cache in the job gains 30% more. |
 | [shapes](shapes.md) | How is the next cliff found before a user finds it? | By random workloads that are data, checked against a model and run on RocksDB too. |
 | [kafka-matrix](kafka-matrix.md) | Does the Streams client hold on every version, guarantee and protocol, while brokers fail? | One command runs every cell. The results are there. |

@@ -71,15 +71,36 @@ It took 33 minutes for 1.9 TB of log: 32 core-seconds of a node for each GB of s
 
 None of them has met another preload of this size.
 
-## What is left
+## What the run left, and a model of it
 
-- **A rolling restart starts moves, and then waits for them.** A node that no move involved drained in 3 to 5 s, was ready 10 s later, and fetched about 1 MB. The others waited minutes for a move, or for a cold standby.
-  We did not wait for those, and once both replicas of a task were draining, it was copied. We suspect the first moves of coming from the restart of the planner itself, whose successor has no history of loads.
-  To try: a new planner balances only once it has all its samples, and a restart calls off the moves for balance that involve its node.
-- **A wipe is as slow as the node with the most primaries.** The planner evens out load, and not those bytes. A standby whose node has finished could take a task from one that has not.
-- **Balancing still copies too much** after each death, and during a backfill.
-- **Under a saturated core, a node takes its disk for hung,** and bypasses it for a few seconds. That was logged 49 times.
-- **Heartbeats grow with nodes times stripes:** 3,500 PUTs a second here. One bucket needs none.
+- **A rolling restart started moves, and then waited for them.** A node that no move involved drained in 3 to 5 s, was ready 10 s later, and fetched about 1 MB. The others waited minutes for a move, or for a cold standby.
+  We did not wait for those, and once both replicas of a task were draining, it was copied. We suspected the restart of the planner itself, whose successor has no history of loads.
+- **A wipe was as slow as the node with the most primaries.** The planner evens out load, and not those bytes.
+- **Balancing copied too much** after each death, and during a backfill.
+- **Under a saturated core, a node took its disk for hung,** and bypassed it for a few seconds. That was logged 49 times.
+
+The first three are questions about the planner alone, so we asked a model and borrowed no machines. `TimedCluster` runs the real planner and load tracker on 84 nodes, second by second, with links of 25 MB/s.
+A node holds 16.7 GB. Each column has all changes but the one that it names.
+
+| in the model | all changes | without the payback | without turns | without the standbys' fill |
+| --- | --- | --- | --- | --- |
+| GB copied while 12 nodes restart, one at a time | 0 | 19 | 0 | 0 |
+| the same for all nodes, seven at a time | 0 | 19 | 20 | 0 |
+| their longest wait, s | 44 | 44 | 245 | 44 |
+| GB copied after a death: of the planner; of another node | 23; 19 | 76; 70 | 23; 19 | 23; 19 |
+| GB copied in 23 minutes after one node got three times the load | 18 | 169 | 18 | 18 |
+| that node's load afterwards, from 45,000, where the mean is 14,300 | 24,000 | 18,600 | 24,000 | 24,000 |
+| a wipe's recovery over its download | 1.11 | 1.14 | 1.11 | 1.42 |
+
+- **The payback.** A copy for balance must have been worth making for a time that grows with the nodes' data, up to 20 minutes. A new planner has not watched for that long, so it waits. The price is in the table: loads even out later.
+- **Turns.** Two restarting nodes that share a slot serve it one after the other, for up to a minute each, where it used to be copied.
+- **The standbys' fill.** A standby whose node has finished takes a slot that its primary has hardly begun to download.
+- **A restart calls off the moves of its slots,** and balancing rests until two minutes after it. Those two minutes gain nothing in the model, whose restarts follow each other at once. They are for rollouts that pause between nodes.
+- **The disk's timeout passes in eight steps,** each of which counts once however late its thread wakes. That replaced the test for a stopped process. Only a unit test shows it.
+
+None of this has run on a terabyte. The model without the standbys' fill gives 1.42 where the machines took 1.58, so it is kinder than they are.
+
+**Still left: heartbeats grow with nodes times stripes,** 3,500 PUTs a second here. One bucket needs none.
 
 ## Dense nodes
 

@@ -62,3 +62,5 @@ A lease leaves 86,400 old versions a day on a bucket that keeps them.
 - **Rename the lease from time to time.** That spreads the versions and removes none, and a takeover would have to revoke a moving name.
 - **Delete the last version after each renewal.** It needs one more right and one more request a second, and `object_store` cannot.
 - **A lifecycle rule, and a warning at the start.** Chosen. On MinIO with `cluster/` excluded from versioning, a lease had one version, against one for each renewal.
+- **No start on such a bucket, until a flag says that the rule exists.** [Built](alternatives/refuse-versioned.patch), tried on a mock, and not kept. A node cannot see the rule, so the flag proves nothing.
+  Whoever turns versioning on is often not who runs the nodes, and the next node to restart would then stay down, although old versions lose nothing. GCS would escape the check anyway.
