@@ -23,6 +23,7 @@ import org.apache.flink.configuration.Configuration;
 /** Runs the payments job at full speed on each backend in turn, each time on a new cluster. */
 final class PaymentsBenchmark {
   private static final long RATE_WINDOW_MS = 1000;
+  private static final int RAMP_WINDOWS = 10;
 
   /** A job that is not back at its rate by then is reported with this time. */
   private static final long MAX_RESCALE_MS = 120_000;
@@ -37,7 +38,7 @@ final class PaymentsBenchmark {
   /**
    * From the request, until the first payment and until the start of a second at 90% of the rate.
    */
-  private record Rescale(long firstMs, long recoveredMs) {}
+  private record Rescale(long startMs, long firstMs, long recoveredMs) {}
 
   private PaymentsBenchmark() {}
 
@@ -156,7 +157,20 @@ final class PaymentsBenchmark {
         "%.1f + %.1f".formatted(flinkCores, nodeCores),
         seconds(checkpointsMs.get(checkpointsMs.size() / 2), result.slowestCheckpointMs),
         seconds(rescale.firstMs, rescale.recoveredMs));
+    printRamp(job, rescale.startMs, rate);
     return result;
+  }
+
+  /** One good second does not show that the rate lasts. */
+  private static void printRamp(FlinkJob job, long startMs, double before) throws Exception {
+    long endMs = startMs + RAMP_WINDOWS * RATE_WINDOW_MS;
+    job.await("more payments", () -> !job.progressSince(endMs).isEmpty());
+    var progress = job.progressSince(startMs);
+    var line = new StringBuilder("  % of that rate in each second of the rescale:");
+    for (long ms = startMs; ms < endMs; ms += RATE_WINDOW_MS) {
+      line.append(" %.0f".formatted(100 * rate(progress, ms, ms + RATE_WINDOW_MS) / before));
+    }
+    System.out.println(line);
   }
 
   /** Doubles the parallelism, which then takes all slots. */
@@ -182,7 +196,7 @@ final class PaymentsBenchmark {
     job.await(
         "the earlier rate",
         () -> recoveredMs.call().isPresent() || System.currentTimeMillis() > lastMs);
-    return new Rescale(firstMs - startMs, recoveredMs.call().orElse(lastMs) - startMs);
+    return new Rescale(startMs, firstMs - startMs, recoveredMs.call().orElse(lastMs) - startMs);
   }
 
   private static double rate(List<Progress> progress, long fromMs, long toMs) {
