@@ -162,6 +162,18 @@ class OwnerFilterTest {
   }
 
   @Test
+  void batchedLookupsOfAMapsAbsentEntriesTakeNoRoomForAFilterOfPrefixes() {
+    open(Shape.WITHIN_A_PREFIX, 64 << 20, 0);
+    var batch = new ReadBatch();
+    for (int count = 0; count < 200; count++) {
+      batch.get(owner.partition, bytes(shape.key.formatted(newId())));
+    }
+    batch.send().join();
+    awaitFilter();
+    assertEquals(0, owner.partition.state.prefixFilter.sizeBytes());
+  }
+
+  @Test
   void aFilterThatIsNoLongerUsedGivesItsMemoryBack() {
     open(Shape.KEY, 64 << 20, 0);
     long roomBytes = owner.client.memory().filterRoomBytes();

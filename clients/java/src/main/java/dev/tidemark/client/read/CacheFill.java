@@ -124,9 +124,6 @@ public final class CacheFill {
     var row = owner.overlay.layOver(stored);
     cache.learn(row, isPrefetch);
     reader.keyFilter.noteAnswer(row.value == null);
-    if (!owner.overlay.isSingle(owner.overlay.prefix(row.key))) {
-      reader.prefixFilter.noteAnswer(row.value == null);
-    }
     return row;
   }
 
