@@ -34,6 +34,19 @@ class AssignorTest {
     return new Instance(builder.build(), props);
   }
 
+  /** Waits for even shares. The node that founds a cluster may at first have all of it. */
+  private Client clientOfSettled(DevCluster dev) {
+    var client = new Client(dev.config(1 << 20));
+    var numbers = IntStream.range(0, TASKS).boxed().toList();
+    int share = TASKS / dev.nodes().size();
+    for (var node : dev.nodes()) {
+      DevCluster.await(
+          "even shares",
+          () -> Collections.frequency(client.primaries(job, numbers).values(), node) == share);
+    }
+    return client;
+  }
+
   private static List<Integer> tasks(Instance instance) {
     return instance.streams.metadataForLocalThreads().stream()
         .flatMap(thread -> thread.activeTasks().stream())
@@ -45,14 +58,8 @@ class AssignorTest {
   void eachInstanceGetsTheTasksWhosePrimariesAreInItsZone() {
     Broker.create(TASKS, job);
     try (var dev = new DevCluster("--nodes=4", "--", "--threads=1", "--zone=z{number}");
-        var client = new Client(dev.config(1 << 20))) {
+        var client = clientOfSettled(dev)) {
       var numbers = IntStream.range(0, TASKS).boxed().toList();
-      for (var node : dev.nodes()) {
-        DevCluster.await(
-            "even shares",
-            () ->
-                Collections.frequency(client.primaries(job, numbers).values(), node) == TASKS / 4);
-      }
       try (var first = start(dev, Map.of("tidemark.zone", " Z1"));
           var second = start(dev, Map.of("tidemark.zone", "z2"));
           var third = start(dev, Map.of("client.rack", "z3"))) {
@@ -83,7 +90,7 @@ class AssignorTest {
   void ofTwoInstancesOneReadsFromASingleNode() {
     Broker.create(TASKS, job);
     try (var dev = new DevCluster("--nodes=2", "--", "--threads=1");
-        var client = new Client(dev.config(1 << 20));
+        var client = clientOfSettled(dev);
         var first = start(dev)) {
       first.await("the start", () -> first.streams.state() == State.RUNNING);
       var primaries = client.primaries(job, IntStream.range(0, TASKS).boxed().toList());
