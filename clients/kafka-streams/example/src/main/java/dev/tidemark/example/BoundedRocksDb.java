@@ -24,6 +24,9 @@ public final class BoundedRocksDb implements RocksDBConfigSetter {
   /** The property with the length of all keys, if they have one. Scans then use filters too. */
   static final String KEY_BYTES = "example.rocksdb.key.bytes";
 
+  /** With this property, reads go through the page cache. No timed instance has it. */
+  static final String USES_PAGE_CACHE = "example.rocksdb.uses.page.cache";
+
   /** Payments run a fifth faster than with 4 KiB, and no faster with more. */
   private static final int BLOCK_BYTES = 16 << 10;
 
@@ -60,7 +63,8 @@ public final class BoundedRocksDb implements RocksDBConfigSetter {
     options.setTableFormatConfig(table);
     options.setWriteBufferManager(memtables).setWriteBufferSize(memoryBytes / MEMORY_PER_MEMTABLE);
     options.setCompressionType(CompressionType.LZ4_COMPRESSION);
-    options.setUseDirectReads(true).setUseDirectIoForFlushAndCompaction(true);
+    boolean isDirect = !configs.containsKey(USES_PAGE_CACHE);
+    options.setUseDirectReads(isDirect).setUseDirectIoForFlushAndCompaction(isDirect);
     options.setOptimizeFiltersForHits(false);
     options.setMemtablePrefixBloomSizeRatio(0.02).setMemtableWholeKeyFiltering(true);
     if (configs.containsKey(KEY_BYTES)) {

@@ -32,6 +32,12 @@ final class OperatorBenchmark {
   /** Unless memory is equal. RocksDB then has far more than the state needs. */
   private static final int STATE_PER_CLIENT_MEMORY = 4;
 
+  /**
+   * With equal memory, RocksDB builds this much of its state with the page cache's help, or a join
+   * would take most of an hour. It then restarts with direct reads, and the rest warms it up.
+   */
+  private static final int PRELOADED_PERCENT = 96;
+
   private final LocalCluster cluster;
   private final Options options;
   private final Job job;
@@ -178,10 +184,16 @@ final class OperatorBenchmark {
     String more =
         "--operator %s num.stream.threads=2 topic.retention.ms=-1 %s %s"
             .formatted(job.name(), store, options.propertyWords());
+    long topics = job.topics().size();
+    if (equal.isPresent() && engine == StoreEngine.ROCKSDB) {
+      String cached = "%s %s=true".formatted(more, BoundedRocksDb.USES_PAGE_CACHE);
+      ChildProcess loader = cluster.instance(name, name, false, java, cached);
+      await(name, loader, topics * input.cards() * PRELOADED_PERCENT / 100);
+      loader.stop();
+    }
     ChildProcess instance =
         cluster.instance(name, name, engine == StoreEngine.TIDEMARK, java, more);
     long startedNanos = System.nanoTime();
-    long topics = job.topics().size();
     await(name, instance, topics * input.cards());
     Reading from = read(name, instance);
     await(name, instance, topics * input.events());
