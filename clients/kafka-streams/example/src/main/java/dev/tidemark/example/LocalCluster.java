@@ -63,6 +63,9 @@ final class LocalCluster extends ProcessGroup {
   private final List<DelayProxy> proxies = new ArrayList<>();
   private final Plan plan;
 
+  /** Has the brokers and object storage, which stand for other machines. It may be this group. */
+  private final ProcessGroup remote;
+
   /** Of the instances that are started from now on. */
   String instanceClassPath = CLASS_PATH;
 
@@ -73,10 +76,17 @@ final class LocalCluster extends ProcessGroup {
 
   /** The same, with nodes that are a {@code roundTrip} away. */
   LocalCluster(Path parent, Plan plan, Duration roundTrip) throws Exception {
+    this(parent, Optional.empty(), plan, roundTrip);
+  }
+
+  /** The same, with the files of the brokers and of object storage within {@code remoteParent}. */
+  LocalCluster(Path parent, Optional<Path> remoteParent, Plan plan, Duration roundTrip)
+      throws Exception {
     super(parent);
     this.plan = plan;
+    remote = remoteParent.isPresent() ? new ProcessGroup(remoteParent.get()) : this;
     kafka = startBrokers();
-    storage = tidemark("s3", "s3 --dir {dir} --listen 127.0.0.1:0 " + plan.s3);
+    storage = remote.tidemark("s3", "s3 --dir {dir} --listen 127.0.0.1:0 " + plan.s3);
     URI bucket = createBucket(storage, "tidemark");
     for (int i = 0; i < plan.nodeCount; i++) {
       nodeAddresses.add(PortReservations.reserve());
@@ -103,6 +113,7 @@ final class LocalCluster extends ProcessGroup {
     super(parent);
     this.plan = plan;
     this.kafka = kafka;
+    remote = this;
     storage = null;
     nodeAddresses.addAll(List.of(nodes.split(",")));
     admin = Admin.create(Map.of("bootstrap.servers", kafka));
@@ -120,7 +131,8 @@ final class LocalCluster extends ProcessGroup {
       String words =
           "broker --dir {dir} --listen %s --id %d --controllers %s %s"
               .formatted(addresses.get(id - 1), id, String.join(",", controllers), plan.broker);
-      brokers.add(example("broker-" + id, plan.brokerJava, words));
+      brokers.add(
+          remote.java("broker-" + id, plan.brokerJava, CLASS_PATH, Main.class.getName(), words));
     }
     return String.join(",", addresses);
   }
@@ -221,16 +233,15 @@ final class LocalCluster extends ProcessGroup {
         job + " to commit " + events + " events; see " + dir, () -> committed(job) >= events);
   }
 
-  private ChildProcess example(String name, String java, String words) throws Exception {
-    return java(name, java, CLASS_PATH, Main.class.getName(), words);
-  }
-
   @Override
   public synchronized void close() {
     if (admin != null) {
       admin.close(Duration.ofSeconds(1));
     }
     super.close();
+    if (remote != null && remote != this) {
+      remote.close();
+    }
     proxies.forEach(DelayProxy::close);
   }
 }

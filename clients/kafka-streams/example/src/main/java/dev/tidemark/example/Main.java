@@ -22,12 +22,13 @@ public final class Main {
           Times the job on RocksDB and on Tidemark.
       operators [--jobs NAME,...] [--megabytes 32] [--round-trip-us 1000] [--seed N]
                 [--stores yes|no] [--equal-megabytes N] [--state-megabytes N] [--timed-percent 150]
-                [--node-count 2]
+                [--node-count 2] [--remote-dir DIR]
           Times each kind of stateful job on tuned RocksDB and on Tidemark, with state of four
           times the client's --megabytes or more, and compares their output. --stores prints
           how much each store waited. With --equal-megabytes, both have that much memory in all
           and read a disk directly, and the state is 8 times that. Give 171 or more for each node.
-          Each card gets one event, and then --timed-percent as many are timed.
+          Each card gets one event, and then --timed-percent as many are timed. With
+          --remote-dir, the broker and object storage keep their files there, off that disk.
       move [--runs 3] [--megabytes 5000] [--by stop|kill] [--job NAME]
           Times a large task's move to a new instance, on Tidemark and on RocksDB. With
           --job it stops and moves that job of `operators`, on Tidemark alone.

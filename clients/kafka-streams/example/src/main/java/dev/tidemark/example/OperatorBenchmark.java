@@ -3,6 +3,7 @@ package dev.tidemark.example;
 import dev.tidemark.example.operators.Input;
 import dev.tidemark.example.operators.Job;
 import dev.tidemark.example.operators.TunedRocksDb;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -36,7 +37,7 @@ final class OperatorBenchmark {
    * With equal memory, RocksDB builds this much of its state with the page cache's help, or a join
    * would take most of an hour. It then restarts with direct reads, and the rest warms it up.
    */
-  private static final int PRELOADED_PERCENT = 96;
+  private static final int PRELOADED_PERCENT = 90;
 
   private final LocalCluster cluster;
   private final Options options;
@@ -75,6 +76,7 @@ final class OperatorBenchmark {
         new Options(
             words,
             "dir",
+            "remote-dir",
             "jobs",
             "megabytes",
             "equal-megabytes",
@@ -94,6 +96,7 @@ final class OperatorBenchmark {
     var node = equal.map(EqualMemory::nodeFlags).orElse("--cache-dir {dir} --cache-size 4GiB");
     var plan = LocalCluster.Plan.timed(options, node);
     var folder = LocalCluster.folder(options);
+    var remoteFolder = options.find("remote-dir").map(Path::of);
     if (equal.isPresent()) {
       EqualMemory.requireDisk(folder);
     }
@@ -102,7 +105,7 @@ final class OperatorBenchmark {
     var ratios = new ArrayList<Double>();
     boolean isSame = true;
     for (Job job : jobs.orElse(Job.ALL)) {
-      try (var cluster = new LocalCluster(folder, plan, roundTrip)) {
+      try (var cluster = new LocalCluster(folder, remoteFolder, plan, roundTrip)) {
         var runs = new OperatorBenchmark(cluster, options, job, seed).timeBoth();
         Run local = runs.getOrDefault(StoreEngine.ROCKSDB, Run.NONE);
         Run remote = runs.getOrDefault(StoreEngine.TIDEMARK, Run.NONE);
