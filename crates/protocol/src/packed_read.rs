@@ -173,11 +173,17 @@ impl<'a> ResultRef<'a> {
     /// Appends the result of a get that has found `row`, whose key is left out.
     #[inline]
     pub fn pack_row(query: usize, row: Record<'_>, results: &mut Vec<u8>) {
-        let start = results.len();
-        results.reserve(HEADER_BYTES + row.size_bytes());
+        Self::pack_up_to_value(query, row, results);
+        results.extend_from_slice(row.value.unwrap_or_default());
+    }
+
+    /// The same, but it is left to the caller to append the value.
+    #[inline]
+    pub fn pack_up_to_value(query: usize, row: Record<'_>, results: &mut Vec<u8>) {
+        let (start, value_bytes) = (results.len(), row.value.map_or(0, <[u8]>::len));
         results.extend_from_slice(&[0; HEADER_BYTES]);
-        Record { key: &[], ..row }.pack(results);
-        let header = header(query, false, results.len() - start - HEADER_BYTES);
+        Record { key: &[], ..row }.pack_up_to_value(results);
+        let header = header(query, false, results.len() - start - HEADER_BYTES + value_bytes);
         results[start..][..HEADER_BYTES].copy_from_slice(&header);
     }
 

@@ -29,6 +29,12 @@ impl<'a> Record<'a> {
     /// Appends its packed form to `bytes`.
     #[inline]
     pub fn pack(&self, bytes: &mut Vec<u8>) {
+        self.pack_up_to_value(bytes);
+        bytes.extend_from_slice(self.value.unwrap_or_default());
+    }
+
+    #[inline]
+    pub(crate) fn pack_up_to_value(&self, bytes: &mut Vec<u8>) {
         let value_len = self.value.map_or(0, |value| value.len() as u64 + 1);
         let (mut header, mut len) = ([0; 32], 0);
         for mut number in [self.key.len() as u64, value_len, self.timestamp.0] {
@@ -39,7 +45,6 @@ impl<'a> Record<'a> {
         }
         bytes.extend_from_slice(&header[..len]);
         bytes.extend_from_slice(self.key);
-        bytes.extend_from_slice(self.value.unwrap_or_default());
     }
 
     /// Takes one record off the front of `bytes`.

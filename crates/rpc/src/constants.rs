@@ -17,10 +17,8 @@ pub(crate) const MAX_LINGERING_READS: usize = 32;
 pub(crate) const USUAL_PACKED_BYTES: usize = 2 << 10;
 /// The state of this many stores is prefetched together, for the reads that come next in a message.
 pub const PREFETCHED_STORES: usize = 12;
-/// A buffer of packed answers starts this large: room for a tick's.
-pub(crate) const ANSWER_BUFFER_BYTES: usize = 32 << 10;
-/// A thread keeps this many: one for the message that it is making, and one for the next answer.
-pub(crate) const SPARE_ANSWER_BUFFERS: usize = 2;
+/// Room for what precedes the results in a usual packed answer.
+pub(crate) const ANSWER_HEADER_BYTES: usize = 256;
 
 // The client's connections
 

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 
+use bytes::Buf;
 use futures::FutureExt;
 use prost::Message;
 use tidemark_access::{Buffer, Socket};
 use tidemark_env::Spawned;
 use tidemark_protocol::Entry;
-use tidemark_protocol::wire::Requests;
+use tidemark_protocol::wire::{Replies, Requests};
 use tokio::io::AsyncReadExt;
 use tonic::Status;
 
@@ -20,6 +21,7 @@ use crate::constants::{
 use crate::frame::{FrameError, FrameKind, PREFACE};
 use crate::frame_socket::FrameSocket;
 use crate::principal::{Admission, PrincipalStream, no_memory, revoked};
+use crate::reply_batcher::ReplyBatch;
 use crate::server_stream::Exchange;
 use crate::{Service, Session};
 
@@ -111,20 +113,21 @@ impl OpenStream {
                 return Poll::Ready(broken);
             }
             // The error for a malformed frame follows the replies to those before it.
-            let Some((mut replies, _charge)) = ready!(replies) else {
+            let Some((ReplyBatch { replies, packed }, _charge)) = ready!(replies) else {
                 return Poll::Ready(inbound.failure.take().expect("only a failure ends requests"));
             };
-            // Encoding copies them. If that evicts the connection, it is not even begun.
-            let packed = std::mem::take(&mut replies.packed);
-            let encoded_bytes = (packed.len() + replies.encoded_len()) as u64;
+            // The socket is going to hold them. If that evicts the connection, it is not even begun.
+            let replies = Replies { replies, ..Default::default() };
+            let encoded_bytes = (packed.remaining() + replies.encoded_len()) as u64;
             if encoded_bytes > SMALL_MESSAGE_BYTES {
                 self.charge(encoded_bytes);
                 if self.inbound.caller.connection.is_closed() {
                     return Poll::Ready(Ok(no_memory()));
                 }
             }
-            self.inbound.socket.send_message(&packed, &replies);
-            drop((packed, replies));
+            self.inbound.socket.send_answers(packed);
+            self.inbound.socket.send_message(&[], &replies);
+            drop(replies);
             // A caller that takes a long run of replies slowly is alive, though nothing is read.
             self.inbound.socket.note_life();
         }

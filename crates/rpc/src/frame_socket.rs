@@ -5,14 +5,15 @@ use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
-use bytes::{BufMut, Bytes};
+use bytes::{Buf, BufMut, Bytes};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use prost::Message;
 use tidemark_access::{Socket, SpareBuffer};
 use tidemark_env::Env;
-use tidemark_protocol::MAX_MESSAGE_BYTES;
+use tidemark_protocol::{MAX_MESSAGE_BYTES, Rope};
 use tokio::io::AsyncWrite;
+use tokio_util::io::poll_write_buf;
 
 use crate::constants::{
     HEARTBEAT_INTERVAL, KEPT_WRITE_BUFFER_BYTES, LONG_READ_BYTES, MAX_HELLO_BYTES,
@@ -28,8 +29,10 @@ pub(crate) struct FrameSocket {
     env: Env,
     socket: Socket,
     reader: FrameReader,
-    /// Empty once all has been written and flushed.
+    /// Long answers, which are written from where they are. They go before `output`.
+    pieces: Rope,
     output: Vec<u8>,
+    has_output: bool,
     written_bytes: usize,
     interval: BoxFuture<'static, ()>,
     /// The most that `output` has held in the present interval.
@@ -53,7 +56,9 @@ impl FrameSocket {
             env,
             socket,
             reader: FrameReader::default(),
+            pieces: Rope::default(),
             output: preface.into(),
+            has_output: !preface.is_empty(),
             written_bytes: 0,
             most_output_bytes: 0,
             silent_intervals: 0,
@@ -71,12 +76,12 @@ impl FrameSocket {
     /// The memory that it holds.
     pub fn held_bytes(&self) -> u64 {
         let input_bytes = self.reader.buffer_bytes() + self.reader.partial_bytes();
-        (input_bytes + self.output.capacity()) as u64 + self.unread_bytes
+        (input_bytes + self.pieces.capacity_bytes() + self.output.capacity()) as u64 + self.unread_bytes
     }
 
     /// Whether something has yet to be written or flushed.
     pub fn has_output(&self) -> bool {
-        !self.output.is_empty()
+        self.has_output
     }
 
     /// Queues a frame, for [`FrameSocket::poll_flush`] to write.
@@ -94,6 +99,22 @@ impl FrameSocket {
         }
     }
 
+    /// Queues a frame of packed `answers`, if there are any. Long ones are not copied.
+    pub fn send_answers(&mut self, answers: Rope) {
+        match answers.as_small() {
+            Some([]) => {}
+            Some(small) => self.send(FrameKind::Packed, small),
+            None => {
+                let header = header(FrameKind::Packed, answers.remaining());
+                let earlier = &self.output[std::mem::take(&mut self.written_bytes)..];
+                self.pieces.share([earlier, &header].concat().into());
+                self.pieces.append(answers);
+                self.output.clear();
+                (self.has_output, self.most_output_bytes) = (true, self.most_output_bytes.max(HEADER_BYTES));
+            }
+        }
+    }
+
     /// Gives the buffer to put the payload in. It grows once and exactly: doubling would copy a
     /// large message, and take twice its size.
     fn start_frame(&mut self, kind: FrameKind, len: usize) -> &mut Vec<u8> {
@@ -101,15 +122,20 @@ impl FrameSocket {
             self.output = SPARE.with(SpareBuffer::take);
         }
         self.output.reserve_exact(HEADER_BYTES + len);
-        self.output.put_u8(kind as u8);
-        self.output.put_u32(len.try_into().expect("a message is far below 4 GiB"));
+        self.output.put_slice(&header(kind, len));
+        self.has_output = true;
         self.most_output_bytes = self.most_output_bytes.max(self.output.len() + len);
         &mut self.output
     }
 
     pub fn poll_flush(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        if self.output.is_empty() {
+        if !self.has_output {
             return Poll::Ready(Ok(()));
+        }
+        while self.pieces.has_remaining() {
+            if ready!(poll_write_buf(Pin::new(&mut self.socket), cx, &mut self.pieces))? == 0 {
+                return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
+            }
         }
         while let rest @ [_, ..] = &self.output[self.written_bytes..] {
             match ready!(Pin::new(&mut self.socket).poll_write(cx, rest))? {
@@ -118,7 +144,7 @@ impl FrameSocket {
             }
         }
         ready!(Pin::new(&mut self.socket).poll_flush(cx))?;
-        self.written_bytes = 0;
+        (self.written_bytes, self.has_output) = (0, false);
         self.output.clear();
         Poll::Ready(Ok(()))
     }
@@ -189,7 +215,7 @@ impl FrameSocket {
             if self.most_output_bytes < self.output.capacity() / 2 {
                 self.shrink();
             }
-            if self.most_output_bytes == 0 && self.output.is_empty() {
+            if self.most_output_bytes == 0 && !self.has_output {
                 self.send(FrameKind::Heartbeat, &[]);
             }
             self.unread_bytes = if self.was_drained { 0 } else { self.socket.unread_bytes() };
@@ -198,6 +224,13 @@ impl FrameSocket {
         }
         Poll::Ready(())
     }
+}
+
+fn header(kind: FrameKind, len: usize) -> [u8; HEADER_BYTES] {
+    let len = u32::try_from(len).expect("a message is far below 4 GiB");
+    let mut header = [kind as u8; HEADER_BYTES];
+    header[1..].copy_from_slice(&len.to_be_bytes());
+    header
 }
 
 #[cfg(test)]

@@ -24,7 +24,7 @@ impl Outgoing {
     pub fn size_in_memory(&self) -> u64 {
         match self {
             Self::Reply(reply) => size_in_memory(reply),
-            Self::Packed(_, answer) => size_of::<Self>() as u64 + answer.capacity_bytes(),
+            Self::Packed(_, answer) => (size_of::<Self>() + answer.0.capacity_bytes()) as u64,
         }
     }
 }

@@ -56,6 +56,13 @@ pub enum BlockBytes {
 
 pub type HeldBlock = Block<BlockBytes>;
 
+impl BlockBytes {
+    pub fn shared(&self) -> Option<&Bytes> {
+        let Self::Shared(bytes) = self else { return None };
+        Some(bytes)
+    }
+}
+
 impl Deref for BlockBytes {
     type Target = [u8];
 

@@ -1,5 +1,6 @@
 //! Looks a key up: in the unflushed batches, the row cache, and then the runs that may have it.
 
+use bytes::Bytes;
 use tidemark_protocol::Record;
 
 use super::buffer::{HeldBlock, hold};
@@ -11,6 +12,9 @@ use crate::constants::SMALL_READ_BYTES;
 use crate::format::{Entry, IndexGroup, abbreviated_key};
 use crate::resources::{Allowance, Loan};
 use crate::sst::{LedKey, TableFile, TableRun};
+
+/// A value that is not copied keeps its block in memory. At most this part of that may be other rows.
+const UNSHARED_BLOCK_PART: usize = 8;
 
 #[derive(Clone, Copy)]
 pub struct GetQuery<'a> {
@@ -92,7 +96,7 @@ impl<'a> Get<'a> {
             }
             self.runs.next();
         }
-        sink.put(source, None);
+        sink.put(source, None, None);
         Ok(())
     }
 
@@ -104,7 +108,7 @@ impl<'a> Get<'a> {
         if size_bytes > self.room.bytes() {
             self.room = sink.allowance.try_borrow(size_bytes).ok_or(Load::Room(size_bytes))?;
         }
-        sink.put(self.query.source, entry);
+        sink.put(self.query.source, entry, None);
         sink.output.keep(std::mem::take(&mut self.room));
         Ok(())
     }
@@ -123,7 +127,7 @@ impl<'a> Get<'a> {
                 && let Some(entry) = block.find(self.query.key)
             {
                 offer(entry);
-                sink.put(self.query.source, Some(entry));
+                sink.put(self.query.source, Some(entry), block.bytes().shared());
                 sink.output.keep(loan);
                 return Ok(true);
             }
@@ -169,11 +173,18 @@ impl<'a> Get<'a> {
 }
 
 impl RowSink<'_> {
-    fn put(&mut self, source: &Source<'_>, entry: Option<Entry<'_>>) {
+    /// A large value that is most of its `block` is not copied.
+    fn put(&mut self, source: &Source<'_>, entry: Option<Entry<'_>>, block: Option<&Bytes>) {
         let row = entry.and_then(|entry| {
             let value = source.live_value(entry)?;
             Some(Record { key: &[], value: Some(value), timestamp: entry.written })
         });
-        self.output.put_row(self.query, row);
+        let block = block.filter(|block| block.len() as u64 > SMALL_READ_BYTES);
+        match row.zip(block) {
+            Some((row, block)) if row.size_bytes() >= block.len() - block.len() / UNSHARED_BLOCK_PART => {
+                self.output.share_row(self.query, row, block);
+            }
+            _ => self.output.put_row(self.query, row),
+        }
     }
 }

@@ -1,16 +1,14 @@
 //! Runs a request's lookups to their end: the engine, the loads that it asks for, and the engine again.
 
-use std::borrow::Cow;
 use std::future::poll_fn;
 use std::task::Poll;
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use smallvec::SmallVec;
 use tidemark_env::{Env, yield_now};
-use tidemark_protocol::{QueryRef, RangeRef, Record, ResultRef};
+use tidemark_protocol::{QueryRef, RangeRef, Record, ResultRef, Rope};
 
-use super::buffer::Buffer;
 use super::engine::Engine;
 use super::loader::{Failure, Loader};
 use super::source::Source;
@@ -18,6 +16,9 @@ use super::view::View;
 use crate::constants::{OVERDUE_PAGE, SLOW_PAGE, SPARE_BUFFER_BYTES};
 use crate::error::Error;
 use crate::resources::{Loan, ReadMemory};
+
+/// Room for the header of a result, and that of its row.
+const RESULT_HEADERS_BYTES: usize = 32;
 
 /// What bounds the lookups of one request.
 #[derive(Clone, Copy)]
@@ -54,7 +55,7 @@ pub enum DeadRows {
 /// so every request has a result.
 #[derive(Default)]
 pub struct ReadOutput {
-    results: Buffer,
+    results: Rope,
     max_bytes: usize,
     queries: usize,
     loans: Vec<Loan>,
@@ -77,30 +78,27 @@ impl ReadOutput {
 
     /// The size of the results so far.
     pub fn len_bytes(&self) -> usize {
-        self.results.0.len()
+        self.results.remaining()
     }
 
     /// The memory that they take.
     pub fn capacity_bytes(&self) -> usize {
-        self.results.0.capacity()
+        self.results.capacity_bytes()
     }
 
     /// Whether no more queries should be given.
     pub fn is_full(&self) -> bool {
-        self.results.0.len() >= self.max_bytes || self.is_short_of_memory || self.passed.is_some()
+        self.len_bytes() >= self.max_bytes || self.is_short_of_memory || self.passed.is_some()
     }
 
     /// The results, in the form of [`ResultRef`].
-    pub fn finish(mut self) -> Vec<u8> {
-        self.take_results().into_owned()
+    pub fn finish(self) -> Vec<u8> {
+        self.results.into()
     }
 
-    /// The same, but small ones are only lent, since their buffer is used again.
-    pub fn take_results(&mut self) -> Cow<'_, [u8]> {
-        match &mut self.results.0 {
-            large if large.len() > SPARE_BUFFER_BYTES => std::mem::take(large).into(),
-            small => small[..].into(),
-        }
+    /// The same, without a copy.
+    pub fn take_results(&mut self) -> Rope {
+        std::mem::take(&mut self.results)
     }
 
     pub(super) fn next_query(&mut self) -> usize {
@@ -109,33 +107,38 @@ impl ReadOutput {
     }
 
     pub(super) fn has_room_for(&self, query: usize) -> bool {
-        query == 0 || self.results.0.len() < self.max_bytes
+        query == 0 || self.len_bytes() < self.max_bytes
     }
 
     pub(super) fn put_row(&mut self, query: usize, row: Option<Record<'_>>) {
         let Some(row) = row else { return self.put_page(query, &[], false) };
         self.make_room(row.size_bytes());
-        ResultRef::pack_row(query, row, &mut self.results.0);
+        let end = self.results.end_with_room(RESULT_HEADERS_BYTES + row.size_bytes());
+        ResultRef::pack_row(query, row, end);
+    }
+
+    /// The same without a copy of the value, which lies in `block`.
+    pub(super) fn share_row(&mut self, query: usize, row: Record<'_>, block: &Bytes) {
+        self.make_room(row.size_bytes());
+        ResultRef::pack_up_to_value(query, row, self.results.end_with_room(RESULT_HEADERS_BYTES));
+        self.results.share(block.slice_ref(row.value.unwrap_or_default()));
     }
 
     pub(super) fn put_page(&mut self, query: usize, rows: &[u8], more: bool) {
         self.make_room(rows.len());
-        ResultRef { query, rows, more }.pack(&mut self.results.0);
+        let end = self.results.end_with_room(RESULT_HEADERS_BYTES + rows.len());
+        ResultRef { query, rows, more }.pack(end);
     }
 
     /// Only the first query's result comes after it is full. If that is large too, it replaces the
     /// others, since two of the largest rows do not fit one message.
     fn make_room(&mut self, size_bytes: usize) {
-        // Not before, since very many requests may wait for their first lookup.
-        if self.results.0.capacity() == 0 {
-            self.results = Buffer::take_empty();
-        }
-        if size_bytes >= self.max_bytes && self.results.0.len() >= self.max_bytes {
-            self.results.0.clear();
+        if size_bytes >= self.max_bytes && self.len_bytes() >= self.max_bytes {
+            self.results = Rope::default();
         }
     }
 
-    /// Keeps the loan of what a result was copied from, to count the copy.
+    /// Keeps the loan of what a result came from, to count the result.
     pub(super) fn keep(&mut self, loan: Loan) {
         if loan.is_counted() {
             self.loans.push(loan);

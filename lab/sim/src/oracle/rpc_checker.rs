@@ -83,7 +83,7 @@ impl Session for CheckedSession {
         let mut unchecked = PendingAnswer::new(std::future::pending());
         self.session.clone().read(read, &mut unchecked);
         answer.set(unchecked.inspect(move |answer| {
-            let reply = answer.as_ref().map(|packed| reply_to_read(packed.as_ref()));
+            let reply = answer.as_ref().map(|packed| reply_to_read(&packed.to_vec()));
             self.depart(&request, None, &reply.map_err(Refusal::clone));
         }));
     }
