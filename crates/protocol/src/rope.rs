@@ -243,7 +243,8 @@ mod tests {
 
     #[test]
     fn a_shared_piece_is_not_copied_when_ropes_are_joined() {
-        let (value, mut first, mut second) = (Bytes::from(vec![7; 50_000]), Rope::default(), Rope::default());
+        let (value, mut first, mut second) =
+            (Bytes::from(vec![7; 50_000]), Rope::default(), Rope::default());
         first.end_with_room(1).push(1);
         second.end_with_room(1).push(2);
         second.share(value.clone());

@@ -76,7 +76,8 @@ impl FrameSocket {
     /// The memory that it holds.
     pub fn held_bytes(&self) -> u64 {
         let input_bytes = self.reader.buffer_bytes() + self.reader.partial_bytes();
-        (input_bytes + self.pieces.capacity_bytes() + self.output.capacity()) as u64 + self.unread_bytes
+        (input_bytes + self.pieces.capacity_bytes() + self.output.capacity()) as u64
+            + self.unread_bytes
     }
 
     /// Whether something has yet to be written or flushed.
@@ -110,7 +111,8 @@ impl FrameSocket {
                 self.pieces.share([earlier, &header].concat().into());
                 self.pieces.append(answers);
                 self.output.clear();
-                (self.has_output, self.most_output_bytes) = (true, self.most_output_bytes.max(HEADER_BYTES));
+                (self.has_output, self.most_output_bytes) =
+                    (true, self.most_output_bytes.max(HEADER_BYTES));
             }
         }
     }

@@ -237,7 +237,9 @@ impl<'a> Engine<'a> {
             (State::Get(get), _) => {
                 let mut sink =
                     RowSink { output, allowance, query: *number, has_missed: *has_missed };
-                if let Err(load) = get.advance(&mut sink) {
+                if let Err(load) = get.advance(&mut sink)
+                    && load.large_row_bytes().is_none_or(|bytes| output.reserve(*number, bytes))
+                {
                     park(0, load);
                     return false;
                 }

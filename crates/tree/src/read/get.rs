@@ -181,7 +181,9 @@ impl RowSink<'_> {
         });
         let block = block.filter(|block| block.len() as u64 > SMALL_READ_BYTES);
         match row.zip(block) {
-            Some((row, block)) if row.size_bytes() >= block.len() - block.len() / UNSHARED_BLOCK_PART => {
+            Some((row, block))
+                if row.size_bytes() >= block.len() - block.len() / UNSHARED_BLOCK_PART =>
+            {
                 self.output.share_row(self.query, row, block);
             }
             _ => self.output.put_row(self.query, row),

@@ -1,7 +1,7 @@
 //! What a parked lookup waits for, and what it is then given.
 
 use super::buffer::HeldBlock;
-use crate::constants::MAX_READ_AHEAD_BYTES;
+use crate::constants::{MAX_READ_AHEAD_BYTES, SMALL_READ_BYTES};
 use crate::format::{Block, BlockHandle, PackedBlock};
 use crate::resources::Loan;
 use crate::sst::TableFile;
@@ -44,4 +44,15 @@ pub enum Delivery {
 pub struct Waiter {
     pub lookup: u32,
     pub iter: u32,
+}
+
+impl Load<'_> {
+    /// For a large block in the disk cache, a guess at its unpacked size. One from object storage is not
+    /// read in vain even if its reply is full, since it enters the block cache.
+    pub fn large_row_bytes(&self) -> Option<usize> {
+        let Self::Block(file, handle) = self else { return None };
+        let size_bytes = 2 * u64::from(handle.end - handle.start);
+        (size_bytes > SMALL_READ_BYTES && file.sst.has_on_disk(handle.range()))
+            .then_some(size_bytes as usize)
+    }
 }

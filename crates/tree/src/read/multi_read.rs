@@ -57,6 +57,8 @@ pub enum DeadRows {
 pub struct ReadOutput {
     results: Rope,
     max_bytes: usize,
+    /// About the size of the results once the large rows that are being read have come.
+    reserved_bytes: usize,
     queries: usize,
     loans: Vec<Loan>,
     /// A lookup has ended without a result, for lack of memory.
@@ -88,7 +90,9 @@ impl ReadOutput {
 
     /// Whether no more queries should be given.
     pub fn is_full(&self) -> bool {
-        self.len_bytes() >= self.max_bytes || self.is_short_of_memory || self.passed.is_some()
+        self.len_bytes().max(self.reserved_bytes) >= self.max_bytes
+            || self.is_short_of_memory
+            || self.passed.is_some()
     }
 
     /// The results, in the form of [`ResultRef`].
@@ -108,6 +112,13 @@ impl ReadOutput {
 
     pub(super) fn has_room_for(&self, query: usize) -> bool {
         query == 0 || self.len_bytes() < self.max_bytes
+    }
+
+    /// Says whether a large row is worth reading, which it is not if those before it will fill the reply.
+    pub(super) fn reserve(&mut self, query: usize, size_bytes: usize) -> bool {
+        let before = self.reserved_bytes.max(self.len_bytes());
+        self.reserved_bytes = before + size_bytes;
+        query == 0 || before < self.max_bytes
     }
 
     pub(super) fn put_row(&mut self, query: usize, row: Option<Record<'_>>) {

@@ -320,3 +320,29 @@ async fn a_huge_row_that_compresses_is_lent_memory_for_both_of_its_copies() {
         assert!(node.metric("read_buffer_bytes") > 2 * ROW_BYTES as u64);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn gets_read_no_more_large_rows_from_the_disk_than_their_reply_has_room_for() {
+    let (world, disk) = (World::new(1), Disk::new(1 << 30));
+    let half_random = |number| {
+        let mut value = vec![0; 100_000];
+        Rng::with_seed(number).fill(&mut value[..50_000]);
+        value
+    };
+    let writer = world.node(&Config::default(), Some(disk.clone())).claim().await;
+    let rows = records((0..30).map(|number| (key(number).to_vec(), Some(half_random(number)), 0)));
+    writer
+        .publish(vec![writer.batch(rows, Timestamp::ZERO)], head(Settings::default()))
+        .await
+        .unwrap();
+    let node = world.node(&Config::default(), Some(disk));
+    node.refresh().await;
+    read(&node, &[QueryRef::Get(0, &key(29))], usize::MAX, false).await;
+    world.settle().await;
+
+    let (keys, before) = (Vec::from_iter((0..29).map(key)), node.metric("disk_hits"));
+    let queries = Vec::from_iter(keys.iter().map(|key| QueryRef::Get(0, key)));
+    let found = read(&node, &queries, 1 << 20, false).await;
+    assert!(found.iter().all(|(&number, rows)| rows[0].1 == half_random(number as u64)));
+    assert_eq!((found.len(), node.metric("disk_hits") - before), (11, 11));
+}
