@@ -147,9 +147,7 @@ final class SubtaskState<K> {
             ? new CanonicalRestore<>(catalog, parameters.getKeySerializer(), maxParallelism)
                 .restore(handles, keyGroups, userCode)
             : checkpoint.restore(parameters.getKeySerializer(), stores, catalog);
-    checkpointer =
-        new Checkpointer<>(
-            stores, catalog, keys, ids, restored, checkpoint.seenFolder(ids), resources);
+    checkpointer = new Checkpointer<>(stores, catalog, keys, ids, restored, resources);
     addMetrics(parameters.getMetricGroup().addGroup(TidemarkStateBackend.NAME));
   }
 

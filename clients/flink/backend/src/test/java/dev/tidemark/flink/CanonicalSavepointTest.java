@@ -50,7 +50,6 @@ class CanonicalSavepointTest {
   void anAsyncOperatorTakesSyncStateFromRocksDbAndGivesItBack() throws Exception {
     var origin = rocksDb.sync();
     var expected = new Sample(origin).write(1).read();
-    job.config.set(TidemarkOptions.NATIVE_SAVEPOINTS, TidemarkOptions.NativeSavepoints.CANONICAL);
     var subtask = job.async(TestJob.canonicalSavepoint(origin));
     var descriptor = new ListStateDescriptor<>("expiring list", String.class);
     descriptor.enableTimeToLive(StateTtlConfig.newBuilder(Sample.TTL).build());

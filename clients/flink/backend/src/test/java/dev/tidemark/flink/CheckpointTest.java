@@ -90,9 +90,11 @@ class CheckpointTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aRestoreUnderANewNameOrWithOtherShardsCopiesTheRows(boolean renames) throws Exception {
-    sample.write(1).write(2);
-    var savepoint = snapshot(subtask, 1, NATIVE);
-    var expected = sample.write(3).read();
+    job.config.set(TidemarkOptions.NATIVE_SAVEPOINTS, TidemarkOptions.NativeSavepoints.SNAPSHOT);
+    var origin = job.sync();
+    var rows = new Sample(origin).write(1).write(2);
+    var savepoint = snapshot(origin, 1, NATIVE);
+    var expected = rows.write(3).read();
     if (renames) {
       job.config.set(TidemarkOptions.JOB, DevCluster.newJob());
     } else {

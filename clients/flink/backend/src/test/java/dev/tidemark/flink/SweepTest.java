@@ -2,20 +2,30 @@ package dev.tidemark.flink;
 
 import static dev.tidemark.flink.TestJob.snapshotsOf;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.tidemark.client.Client;
+import dev.tidemark.client.DevCluster;
+import dev.tidemark.flink.cluster.CheckpointFolder;
 import dev.tidemark.flink.cluster.Releases;
+import dev.tidemark.flink.cluster.SnapshotIds;
+import dev.tidemark.flink.cluster.SnapshotPath;
+import dev.tidemark.flink.cluster.SnapshotSweeper;
+import dev.tidemark.flink.config.Settings;
+import dev.tidemark.flink.config.TidemarkOptions;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Set;
+import java.util.ArrayList;
 import org.apache.flink.api.common.JobID;
-import org.apache.flink.configuration.StateRecoveryOptions;
 import org.apache.flink.core.execution.SavepointFormatType;
 import org.apache.flink.runtime.checkpoint.CheckpointType;
 import org.apache.flink.runtime.checkpoint.SavepointType;
 import org.apache.flink.runtime.state.AbstractKeyedStateBackend;
 import org.apache.flink.runtime.state.KeyedStateHandle;
 import org.apache.flink.runtime.state.filesystem.FsCheckpointStorageAccess;
+import org.apache.flink.util.InstantiationUtil;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,7 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 class SweepTest {
   @TempDir private Path folder;
   @AutoClose private final TestJob job = new TestJob();
-  private AbstractKeyedStateBackend<Integer> subtask = job.sync();
+  private AbstractKeyedStateBackend<Integer> subtask;
   private int number;
 
   /** A checkpoint that the JobManager has completed. */
@@ -37,6 +47,12 @@ class SweepTest {
       forget();
       handle.discardState();
     }
+  }
+
+  @BeforeEach
+  void start() {
+    job.config.set(TidemarkOptions.NATIVE_SAVEPOINTS, TidemarkOptions.NativeSavepoints.SNAPSHOT);
+    subtask = job.sync();
   }
 
   private KeyedStateHandle unreported() throws Exception {
@@ -99,32 +115,6 @@ class SweepTest {
   }
 
   @Test
-  void aJobThatEndsRightAfterACrashLeavesOnlyItsSavepoint() throws Exception {
-    var forgotten = checkpoint();
-    var last = checkpoint();
-    forgotten.forget();
-    var savepoint = nativeSavepoint();
-    unreported();
-    job.end();
-    last.discard();
-    assertEquals(snapshotsOf(savepoint), job.storedSnapshots());
-  }
-
-  @Test
-  void aJobThatEndsAfterTwoCrashesInARowLeavesNothing() throws Exception {
-    var first = checkpoint();
-    var second = checkpoint();
-    first.discard();
-    restore(second);
-    var third = checkpoint();
-    second.forget();
-    unreported();
-    job.end();
-    third.discard();
-    assertEquals(Set.of(), job.storedSnapshots());
-  }
-
-  @Test
   void disposingOfOneRetainedCheckpointLeavesTheOthers() throws Exception {
     var older = checkpoint();
     var newer = checkpoint();
@@ -159,12 +149,78 @@ class SweepTest {
     assertEquals(snapshotsOf(pending), job.storedSnapshots());
   }
 
+  /** Flink's local file system takes a folder that it cannot read for one that is not there. */
+  @Test
+  void aMountThatIsAwayWhileTheTaskManagersAreDownCostsNoCheckpoint() throws Exception {
+    var first = checkpoint();
+    var older = checkpoint();
+    var latest = checkpoint();
+    first.discard();
+    older.discard();
+    job.end();
+    var mount = folder.resolve("my checkpoints");
+    var away = Files.move(mount, folder.resolve("away"));
+    Releases.flush();
+    Files.move(away, mount);
+    assertEquals(snapshotsOf(latest.handle), job.storedSnapshots());
+    restore(latest);
+  }
+
+  @Test
+  void theEndOfAJobSparesAFirstCheckpointThatCompletesAfterItsTaskManagerHasDied()
+      throws Exception {
+    var first = checkpoint();
+    var last = checkpoint();
+    first.discard();
+    job.end();
+    subtask = job.sync();
+    var acknowledged = unreported();
+    job.end();
+    last.discard();
+    assertEquals(snapshotsOf(acknowledged), job.storedSnapshots());
+  }
+
+  @Test
+  void aLateSweepSparesThePendingCheckpointOfTheNextSubmission() throws Exception {
+    number = 10;
+    var retained = checkpoint();
+    job.end();
+    subtask = job.sync();
+    number = 0;
+    var pending = unreported();
+
+    var settings = new Settings(job.config);
+    var path = new org.apache.flink.core.fs.Path(retained.metadata.getParent().getParent().toUri());
+    var sweeper =
+        new SnapshotSweeper(new CheckpointFolder(path), SnapshotIds.of(job.id, settings), 0);
+    var snapshots = new ArrayList<SnapshotPath>();
+    for (var snapshot : snapshotsOf(retained.handle)) {
+      snapshots.add(SnapshotPath.parse(snapshot));
+    }
+    try (var client = new Client(settings.client(Settings.MIN_MEMORY_BYTES))) {
+      assertTrue(sweeper.sweepBefore(client, 11, snapshots));
+    }
+    assertEquals(snapshotsOf(retained.handle, pending), job.storedSnapshots());
+  }
+
+  @Test
+  void byDefaultACopyOfANativeSavepointOutlivesItAndHoldsNoSnapshot() throws Exception {
+    job.config.removeConfig(TidemarkOptions.NATIVE_SAVEPOINTS);
+    subtask = job.sync();
+    var expected = new Sample(subtask).write(1).read();
+    var savepoint = nativeSavepoint();
+    var copy = InstantiationUtil.clone(savepoint);
+    DevCluster.await("the releases", () -> job.storedSnapshots().isEmpty());
+    savepoint.discardState();
+    assertEquals(expected, new Sample(job.sync(copy)).read());
+  }
+
   @Test
   void aJobThatStartsFromAMovedCheckpointOfItsOwnIdLeavesIt() throws Exception {
     var moved = checkpoint();
     job.end();
-    var copy = Files.move(moved.metadata, folder.resolve("_metadata"));
-    job.config.set(StateRecoveryOptions.SAVEPOINT_PATH, copy.toString());
+    Files.move(moved.metadata, folder.resolve("_metadata"));
+    job.setRestoredCheckpoint(number);
     restore(moved);
     assertEquals(snapshotsOf(moved.handle, checkpoint().handle), job.storedSnapshots());
   }
@@ -180,11 +236,11 @@ class SweepTest {
 
   /** Expected to fail: see docs/known-issues.md. No delete of Flink's shows that the job ended. */
   @Test
-  void aJobThatCrashesAndEndsBeforeItsSecondCheckpointLeavesSnapshots() throws Exception {
-    var only = checkpoint();
+  void aJobThatCrashesAndEndsBeforeItsNextCheckpointLeavesSnapshots() throws Exception {
+    var last = checkpoint();
     var lost = unreported();
     job.end();
-    only.discard();
+    last.discard();
     assertEquals(snapshotsOf(lost), job.storedSnapshots());
   }
 

@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.RunnableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -129,6 +130,13 @@ public final class TestJob implements AutoCloseable {
         new Gauges(),
         own,
         new CloseableRegistry());
+  }
+
+  /** Later subtasks are told that their handles are of this checkpoint. */
+  void setRestoredCheckpoint(long number) {
+    var states = Mockito.spy(environment.getTaskStateManager());
+    Mockito.doReturn(Optional.of(number)).when(states).getRestoreCheckpointId();
+    Mockito.doReturn(states).when(environment).getTaskStateManager();
   }
 
   /** The only subtask. */

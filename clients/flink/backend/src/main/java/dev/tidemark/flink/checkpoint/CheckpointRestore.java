@@ -2,9 +2,8 @@ package dev.tidemark.flink.checkpoint;
 
 import dev.tidemark.client.Snapshots;
 import dev.tidemark.client.Wire;
-import dev.tidemark.flink.cluster.CheckpointFolder;
-import dev.tidemark.flink.cluster.SnapshotFile;
 import dev.tidemark.flink.cluster.SnapshotIds;
+import dev.tidemark.flink.cluster.SnapshotPath;
 import dev.tidemark.flink.rows.RowKeys;
 import dev.tidemark.flink.store.StoreNames;
 import dev.tidemark.flink.store.Stores;
@@ -22,14 +21,12 @@ import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.core.memory.DataInputViewStreamWrapper;
 import org.apache.flink.runtime.state.IncrementalRemoteKeyedStateHandle;
 import org.apache.flink.runtime.state.KeyedStateHandle;
-import org.apache.flink.runtime.state.filesystem.FileStateHandle;
 import org.apache.flink.util.StateMigrationException;
 
 /** Restores a subtask from the handles of a checkpoint or a native savepoint. */
 public final class CheckpointRestore<K> {
   /** What one earlier subtask has left. */
-  private record Source<K>(
-      Metadata<K> metadata, Map<Wire.Partition, Long> snapshots, CheckpointFolder folder) {}
+  private record Source<K>(Metadata<K> metadata, Map<Wire.Partition, Long> snapshots) {}
 
   private final List<Source<K>> sources = new ArrayList<>();
 
@@ -45,24 +42,17 @@ public final class CheckpointRestore<K> {
         metadata = Metadata.read(new DataInputViewStreamWrapper(in), userCode);
       }
       var snapshots = new HashMap<Wire.Partition, Long>();
-      CheckpointFolder folder = null;
       for (var entry : handle.getPrivateState()) {
-        var file = SnapshotFile.parse(((FileStateHandle) entry.getHandle()).getFilePath());
-        snapshots.put(file.snapshot().partition(), file.snapshot().id());
-        folder = file.folder();
+        var snapshot = SnapshotPath.parse(entry.getLocalPath());
+        snapshots.put(snapshot.partition(), snapshot.id());
       }
-      sources.add(new Source<>(metadata, snapshots, folder));
+      sources.add(new Source<>(metadata, snapshots));
     }
   }
 
   /** Whether it is a checkpoint of the job with these ids, and not a savepoint. */
   public boolean wasTakenBy(SnapshotIds ids) {
     return sources.stream().anyMatch(it -> it.metadata.owner().equals(ids));
-  }
-
-  /** Where an earlier attempt of the job with these ids has seen its checkpoints, or null. */
-  public CheckpointFolder seenFolder(SnapshotIds ids) {
-    return wasTakenBy(ids) ? sources.get(0).folder : null;
   }
 
   /**

@@ -10,12 +10,9 @@ import dev.tidemark.flink.store.SnapshotSet;
 import dev.tidemark.flink.store.Stores;
 import dev.tidemark.flink.table.Catalog;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RunnableFuture;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.core.fs.CloseableRegistry;
@@ -31,6 +28,7 @@ public final class Checkpointer<K> {
   private final Catalog catalog;
   private final TypeSerializer<K> keys;
   private final SnapshotIds ids;
+  private final long restored;
   private final CloseableRegistry onClose;
 
   private record Taken(CheckpointFolder folder, List<SnapshotPath> snapshots) {}
@@ -38,16 +36,10 @@ public final class Checkpointer<K> {
   /** The checkpoints whose outcome is unknown. */
   private final NavigableMap<Long, Taken> unconfirmed = new TreeMap<>();
 
-  /** The ids that this attempt's canonical savepoints read from, and release themselves. */
-  private final Set<Long> ofSavepoints = ConcurrentHashMap.newKeySet();
-
   /** The number of the last checkpoint that it has begun or restored. Savepoints do not count. */
   private long lastCheckpoint;
 
   private long checkpointedBytes;
-
-  /** Where a completed checkpoint of the job has been seen, or null. */
-  private volatile CheckpointFolder seenFolder;
 
   /** Whether the snapshots that earlier attempts have lost were found. */
   private volatile boolean hasSwept;
@@ -59,13 +51,12 @@ public final class Checkpointer<K> {
       TypeSerializer<K> keys,
       SnapshotIds ids,
       long restored,
-      CheckpointFolder seenFolder,
       CloseableRegistry onClose) {
     this.stores = stores;
     this.catalog = catalog;
     this.keys = keys;
     this.ids = ids;
-    this.seenFolder = seenFolder;
+    this.restored = restored;
     this.onClose = onClose;
     lastCheckpoint = restored;
   }
@@ -74,9 +65,7 @@ public final class Checkpointer<K> {
    * Returns the id for its snapshots. If a crash leaves them behind, the next attempt sweeps them.
    */
   public long beginCanonicalSavepoint() {
-    long id = ids.next(lastCheckpoint + 1);
-    ofSavepoints.add(id);
-    return id;
+    return ids.next(lastCheckpoint + 1);
   }
 
   /** Only starts the snapshots. The result waits until they are durable. */
@@ -97,8 +86,7 @@ public final class Checkpointer<K> {
       checkpointedBytes += newBytes;
       unconfirmed.put(checkpoint, new Taken(CheckpointFolder.of(streams), snapshots.paths()));
     }
-    var handle =
-        new HandleWriter(stores, checkpoint, metadata, isSavepoint ? null : seenFolder, newBytes);
+    var handle = new HandleWriter(stores, checkpoint, metadata, newBytes);
     return PendingSnapshot.start(snapshots, handle, streams, onClose);
   }
 
@@ -111,19 +99,16 @@ public final class Checkpointer<K> {
     // The mark is for external readers: no restore depends on it.
     taken.snapshots.forEach(it -> stores.snapshots().markComplete(it.partition(), it.id(), false));
     if (!hasSwept && taken.folder != null) {
-      sweepBefore(checkpoint, taken.folder);
+      sweepBefore(checkpoint, taken);
     }
   }
 
-  private void sweepBefore(long completed, CheckpointFolder folder) {
-    var partitions = stores.shards().stream().map(shard -> shard.id).toList();
-    var sweeper = new SnapshotSweeper(folder, ids, stores.names.job(), partitions);
+  private void sweepBefore(long completed, Taken taken) {
+    var sweeper = new SnapshotSweeper(taken.folder, ids, restored);
     Releases.sweep(
-        sweeper.job(),
-        Duration.ZERO,
+        stores.names.job(),
         client -> {
-          if (!hasSwept && sweeper.sweepBefore(client, completed, ofSavepoints)) {
-            seenFolder = folder;
+          if (!hasSwept && sweeper.sweepBefore(client, completed, taken.snapshots)) {
             hasSwept = true;
           }
         });

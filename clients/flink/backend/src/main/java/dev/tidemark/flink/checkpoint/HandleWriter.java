@@ -1,7 +1,5 @@
 package dev.tidemark.flink.checkpoint;
 
-import dev.tidemark.flink.cluster.CheckpointFolder;
-import dev.tidemark.flink.cluster.SnapshotFile;
 import dev.tidemark.flink.cluster.SnapshotPath;
 import dev.tidemark.flink.store.Stores;
 import java.util.ArrayList;
@@ -10,6 +8,7 @@ import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import org.apache.flink.core.fs.CloseableRegistry;
+import org.apache.flink.core.fs.Path;
 import org.apache.flink.core.memory.DataOutputViewStreamWrapper;
 import org.apache.flink.runtime.state.CheckpointStreamFactory;
 import org.apache.flink.runtime.state.CheckpointedStateScope;
@@ -23,11 +22,9 @@ import org.apache.flink.util.concurrent.FutureUtils;
  * Describes durable snapshots to Flink, each as a private file. A JobManager that has taken over
  * would never delete the shared files of the checkpoints that it recovers.
  *
- * @param folder as in {@link SnapshotFile}
  * @param newBytes what was written since the last checkpoint, for Flink's statistics
  */
-record HandleWriter(
-    Stores stores, long checkpoint, Metadata<?> metadata, CheckpointFolder folder, long newBytes) {
+record HandleWriter(Stores stores, long checkpoint, Metadata<?> metadata, long newBytes) {
   KeyedStateHandle write(
       Collection<SnapshotPath> snapshots,
       CheckpointStreamFactory streams,
@@ -54,7 +51,7 @@ record HandleWriter(
   }
 
   private CompletableFuture<HandleAndLocalPath> file(SnapshotPath snapshot) {
-    var path = new SnapshotFile(snapshot, folder).path();
+    var path = new Path(snapshot.toString());
     return stores
         .snapshots()
         .storedBytes(snapshot.partition())

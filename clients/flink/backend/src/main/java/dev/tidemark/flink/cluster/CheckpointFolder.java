@@ -3,10 +3,10 @@ package dev.tidemark.flink.cluster;
 import static org.apache.flink.runtime.state.filesystem.AbstractFsCheckpointStorageAccess.CHECKPOINT_DIR_PREFIX;
 import static org.apache.flink.runtime.state.filesystem.AbstractFsCheckpointStorageAccess.METADATA_FILE_NAME;
 
-import java.io.FileNotFoundException;
 import java.io.IOException;
-import org.apache.flink.core.fs.FileStatus;
+import java.nio.file.Files;
 import org.apache.flink.core.fs.Path;
+import org.apache.flink.core.fs.local.LocalFileSystem;
 import org.apache.flink.runtime.state.CheckpointStreamFactory;
 import org.apache.flink.runtime.state.filesystem.FsCheckpointStorageLocation;
 
@@ -23,26 +23,17 @@ public record CheckpointFolder(Path path) {
   }
 
   boolean has(long checkpoint) throws IOException {
-    return hasMetadata(new Path(path, CHECKPOINT_DIR_PREFIX + checkpoint));
+    return path.getFileSystem().exists(metadata(checkpoint));
   }
 
-  boolean hasAny() throws IOException {
-    FileStatus[] entries;
-    try {
-      entries = path.getFileSystem().listStatus(path);
-    } catch (FileNotFoundException e) {
-      return false;
-    }
-    for (var entry : entries == null ? new FileStatus[0] : entries) {
-      if (entry.getPath().getName().startsWith(CHECKPOINT_DIR_PREFIX)
-          && hasMetadata(entry.getPath())) {
-        return true;
-      }
-    }
-    return false;
+  /** Flink's local file system would take a file that it fails to look up for absent. */
+  boolean lacks(long checkpoint) throws IOException {
+    return path.getFileSystem() instanceof LocalFileSystem local
+        ? Files.notExists(local.pathToFile(metadata(checkpoint)).toPath())
+        : !has(checkpoint);
   }
 
-  private boolean hasMetadata(Path checkpoint) throws IOException {
-    return path.getFileSystem().exists(new Path(checkpoint, METADATA_FILE_NAME));
+  private Path metadata(long checkpoint) {
+    return new Path(new Path(path, CHECKPOINT_DIR_PREFIX + checkpoint), METADATA_FILE_NAME);
   }
 }

@@ -12,7 +12,6 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import org.apache.flink.api.common.JobID;
 import org.apache.flink.util.UserCodeClassLoader;
 
@@ -58,9 +57,9 @@ public record NameLock(ClientConfig config, String name, String flinkJob) {
   public void acquire(boolean isRetry) throws InUseException {
     try (var shared = new SharedClient(config)) {
       var lock = new JobLock(shared.client, name, flinkJob);
-      var holder = isRetry ? holder(shared.client, name) : Futures.await(lock.tryLock());
+      var holder = isRetry ? holder(shared.client) : Futures.await(lock.tryLock());
       if (!holder.equals(flinkJob)) {
-        holder = lastingHolder(shared.client, name, flinkJob::equals);
+        holder = lastingHolder(shared.client);
       }
       if (holder.isEmpty() || holder.equals(flinkJob)) {
         holder = Futures.await(lock.tryLock());
@@ -72,31 +71,18 @@ public record NameLock(ClientConfig config, String name, String flinkJob) {
   }
 
   /**
-   * Whether the job with these ids has the name, and goes on renewing it. A JobManager that exits
-   * has no time to wait for a dead job's lock to end, so this unlocks it. A live job takes it
-   * again.
+   * Waits until the name has stayed free, and then returns "". Otherwise returns this job if it has
+   * the name, or another that still has it when the time is up.
    */
-  static boolean staysWith(Client client, String name, SnapshotIds ids) {
-    var holder = holder(client, name);
-    if (holder.endsWith(ids.toString())) {
-      Futures.await(new JobLock(client, name, holder).unlock());
-    }
-    return lastingHolder(client, name, any -> true).endsWith(ids.toString());
-  }
-
-  /**
-   * Waits until the name has stayed free, and then returns "". Otherwise returns the first holder
-   * that is welcome, or one that still has it when the time is up.
-   */
-  private static String lastingHolder(Client client, String name, Predicate<String> isWelcome) {
+  private String lastingHolder(Client client) {
     long start = System.nanoTime();
     long lastHeld = start;
     while (true) {
       long now = System.nanoTime();
-      var holder = holder(client, name);
+      var holder = holder(client);
       if (holder.isEmpty()
           ? now - lastHeld > MIN_FREE_TIME.toNanos()
-          : isWelcome.test(holder) || now - start > MAX_WAIT.toNanos()) {
+          : holder.equals(flinkJob) || now - start > MAX_WAIT.toNanos()) {
         return holder;
       }
       lastHeld = holder.isEmpty() ? lastHeld : now;
@@ -105,7 +91,7 @@ public record NameLock(ClientConfig config, String name, String flinkJob) {
   }
 
   /** An unlock by one that is not the holder only tells who is. */
-  private static String holder(Client client, String name) {
+  private String holder(Client client) {
     return (String) Futures.await(new JobLock(client, name, "an onlooker").unlock());
   }
 

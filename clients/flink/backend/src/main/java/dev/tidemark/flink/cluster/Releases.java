@@ -35,8 +35,8 @@ import org.slf4j.LoggerFactory;
 public final class Releases {
   private static final Logger LOG = LoggerFactory.getLogger(Releases.class);
 
-  /** Flink deletes a checkpoint's files in any order, and usually all within this time. */
-  static final Duration DISCARD_TIME = Duration.ofSeconds(1);
+  /** Flink usually discards a job's checkpoints within this time of its end. */
+  private static final Duration DISCARD_TIME = Duration.ofSeconds(1);
 
   private static final Executor LATER = CompletableFuture.delayedExecutor(1, TimeUnit.MINUTES);
 
@@ -92,16 +92,13 @@ public final class Releases {
         client -> client.snapshots().release(path.partition(), path.id(), true));
   }
 
-  /** Runs it on another thread after {@code delay}. If it throws, it is repeated like a release. */
-  public static void sweep(
-      String job, Duration delay, ThrowingConsumer<Client, IOException> sweep) {
-    var task =
-        new Task(
+  /** Runs it on another thread. If it throws, it is repeated like a release. */
+  public static void sweep(String job, ThrowingConsumer<Client, IOException> sweep) {
+    new Task(
             job,
             "the lost snapshots of " + job,
-            client -> FutureUtils.runAsync(() -> sweep.accept(client), SWEEPS));
-    CompletableFuture.delayedExecutor(delay.toMillis(), TimeUnit.MILLISECONDS)
-        .execute(task::repeat);
+            client -> FutureUtils.runAsync(() -> sweep.accept(client), SWEEPS))
+        .repeat();
   }
 
   /** A job may just have ended, and Flink may not even have begun to discard its checkpoints. */

@@ -1,14 +1,7 @@
 package dev.tidemark.flink.cluster;
 
-import dev.tidemark.client.Wire;
 import java.io.IOException;
 import java.net.URI;
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import org.apache.flink.core.fs.BlockLocation;
 import org.apache.flink.core.fs.FSDataInputStream;
 import org.apache.flink.core.fs.FSDataOutputStream;
@@ -21,15 +14,6 @@ import org.apache.flink.core.fs.Path;
  * hold only its own kinds of handle, so each snapshot poses as a file. It has no bytes to read.
  */
 final class SnapshotFileSystem extends FileSystem {
-  /** The second is for a discard that was slow. */
-  private static final List<Duration> SWEEP_DELAYS =
-      List.of(Releases.DISCARD_TIME, Duration.ofMinutes(1));
-
-  private record Job(CheckpointFolder folder, SnapshotIds ids, String name) {}
-
-  /** The partitions of each job's next sweep, until that begins. */
-  private static final Map<Job, Set<Wire.Partition>> UNSWEPT = new HashMap<>();
-
   private final URI root;
 
   SnapshotFileSystem(URI root) {
@@ -38,35 +22,8 @@ final class SnapshotFileSystem extends FileSystem {
 
   @Override
   public boolean delete(Path path, boolean recursive) throws IOException {
-    var file = SnapshotFile.parse(path);
-    Releases.release(file.snapshot());
-    if (file.folder() != null) {
-      var partition = file.snapshot().partition();
-      var job =
-          new Job(file.folder(), SnapshotIds.containing(file.snapshot().id()), partition.getJob());
-      synchronized (UNSWEPT) {
-        UNSWEPT.computeIfAbsent(job, SnapshotFileSystem::planSweep).add(partition);
-      }
-    }
+    Releases.release(SnapshotPath.parse(path.toString()));
     return true;
-  }
-
-  /** Any delete may be a job's last, and Flink gives a state backend no other sign of its end. */
-  private static Set<Wire.Partition> planSweep(Job job) {
-    var partitions = new HashSet<Wire.Partition>();
-    var sweeper = new SnapshotSweeper(job.folder, job.ids, job.name, partitions);
-    for (var delay : SWEEP_DELAYS) {
-      Releases.sweep(
-          job.name,
-          delay,
-          client -> {
-            synchronized (UNSWEPT) {
-              UNSWEPT.remove(job, partitions);
-            }
-            sweeper.sweepIfEnded(client);
-          });
-    }
-    return partitions;
   }
 
   @Override

@@ -23,7 +23,7 @@ public record SnapshotIds(int jobTag) {
 
   /** A job's id is not enough: Flink's application mode gives every submission the same one. */
   public static SnapshotIds of(JobID job, Settings settings) {
-    var identity = job + " " + settings.checkpointDirectory + " " + settings.savepointPath;
+    var identity = job + " " + settings.checkpointFolder(job) + " " + settings.savepointPath;
     long hash =
         UUID.nameUUIDFromBytes(identity.getBytes(StandardCharsets.UTF_8)).getMostSignificantBits();
     return new SnapshotIds((int) (hash >>> (Long.SIZE - TAG_BITS)));
@@ -41,14 +41,9 @@ public record SnapshotIds(int jobTag) {
     return ((long) jobTag << NUMBER_BITS | number) << RANDOM_BITS | random;
   }
 
-  /** Those of the job that took this checkpoint's snapshot. */
-  static SnapshotIds containing(long id) {
-    return new SnapshotIds((int) (id >>> (Long.SIZE - TAG_BITS)));
-  }
-
   /** The number of the checkpoint that took the snapshot. 0 if it is not one of this job's. */
-  long checkpoint(long id) {
-    return equals(containing(id)) ? id >>> RANDOM_BITS & MAX_NUMBER : 0;
+  public long checkpoint(long id) {
+    return id >>> (Long.SIZE - TAG_BITS) == jobTag ? id >>> RANDOM_BITS & MAX_NUMBER : 0;
   }
 
   @Override

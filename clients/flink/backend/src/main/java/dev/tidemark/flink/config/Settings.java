@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
+import org.apache.flink.api.common.JobID;
 import org.apache.flink.configuration.CheckpointingOptions;
 import org.apache.flink.configuration.ConfigOption;
 import org.apache.flink.configuration.Configuration;
@@ -27,8 +28,8 @@ public final class Settings implements Serializable {
 
   private final Configuration values = new Configuration();
 
-  /** Flink's folder for checkpoints, or null. */
-  public final String checkpointDirectory;
+  private final String checkpointDirectory;
+  private final boolean hasFolderForEachJob;
 
   /** Whether the job was started from a savepoint that Flink is to discard. */
   public final boolean claimsSavepoint;
@@ -39,6 +40,7 @@ public final class Settings implements Serializable {
   public Settings(ReadableConfig config) {
     savepointPath = config.get(StateRecoveryOptions.SAVEPOINT_PATH);
     checkpointDirectory = config.get(CheckpointingOptions.CHECKPOINTS_DIRECTORY);
+    hasFolderForEachJob = config.get(CheckpointingOptions.CREATE_CHECKPOINT_SUB_DIR);
     claimsSavepoint =
         savepointPath != null
             && config.get(StateRecoveryOptions.RESTORE_MODE) == RecoveryClaimMode.CLAIM;
@@ -54,6 +56,11 @@ public final class Settings implements Serializable {
 
   public <T> T get(ConfigOption<T> option) {
     return values.get(option);
+  }
+
+  /** Where the settings put the job's checkpoints. Only for comparing: it need not be a path. */
+  public String checkpointFolder(JobID job) {
+    return checkpointDirectory + (hasFolderForEachJob ? "/" + job : "");
   }
 
   /** Throws unless a job can run with them, as far as that shows without a node. */

@@ -20,6 +20,11 @@ public final class TidemarkOptions {
 
   /** What a savepoint of Flink's type "native" is. */
   public enum NativeSavepoints {
+    /**
+     * Taken and restored as fast as a checkpoint, so use it for large state. It is not the default
+     * since Flink lets users copy a savepoint, and disposing of one copy would end all: see
+     * journal/flink-checkpoints.md.
+     */
     SNAPSHOT,
     CANONICAL
   }
@@ -42,7 +47,7 @@ public final class TidemarkOptions {
   public static final ConfigOption<NativeSavepoints> NATIVE_SAVEPOINTS =
       key("tidemark.native-savepoints")
           .enumType(NativeSavepoints.class)
-          .defaultValue(NativeSavepoints.SNAPSHOT);
+          .defaultValue(NativeSavepoints.CANONICAL);
   public static final ConfigOption<Duration> HEDGE_AFTER =
       key("tidemark.hedge.after").durationType().defaultValue(Duration.ofMillis(10));
   public static final ConfigOption<Duration> REQUEST_TIMEOUT =

@@ -7,11 +7,16 @@ import dev.tidemark.example.Wait;
 import dev.tidemark.example.flink.payments.PaymentSource;
 import dev.tidemark.example.flink.payments.PaymentsJob;
 import dev.tidemark.example.flink.payments.Workload;
+import dev.tidemark.flink.cluster.SnapshotIds;
+import dev.tidemark.flink.config.Settings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.flink.configuration.CheckpointingOptions;
@@ -57,6 +62,7 @@ final class Audit {
     ROCKSDB
   }
 
+  private static final String NATIVE_SAVEPOINTS = "tidemark.native-savepoints";
   private static final int MAX_PAUSE_MS = 2000;
 
   private static final List<Fault> KILLS =
@@ -119,29 +125,48 @@ final class Audit {
     System.out.printf(
         "All %,d cards have their exact counts, of %,d payments.%n",
         cards, result.<Long>getAccumulatorResult(PaymentsJob.COUNTED_PAYMENTS));
-    cancelAfterCrash();
+    var wasPending = cancelAfterCrash();
 
     // Its exit waits for all releases.
     cluster.jobManager.stop();
+    // See docs/known-issues.md. Any other snapshot that is left fails the audit.
+    for (var line : cluster.snapshots()) {
+      var id = line.split(" ")[0];
+      if (wasPending.test(HexFormat.fromHexDigitsToLong(id))) {
+        System.out.println(
+            "The last job never completed the checkpoint of " + id + ". Deleting it.");
+        cluster.deleteSnapshot(id);
+      }
+    }
     var left = cluster.snapshots();
     check(left.isEmpty(), "snapshots are left:\n" + String.join("\n", left));
     System.out.println("No snapshot is left in the bucket.");
   }
 
-  /** A new job loses its TaskManagers in a checkpoint, and is cancelled before it recovers. */
-  private void cancelAfterCrash() throws Exception {
+  /**
+   * A new job loses its TaskManagers in a checkpoint, and is cancelled before it recovers. Returns
+   * which snapshots are of the checkpoints that were pending then.
+   */
+  private LongPredicate cancelAfterCrash() throws Exception {
     long startMs = System.currentTimeMillis();
     submit(new Configuration(), false);
     job.await("three checkpoints", () -> job.checkpointsMsSince(startMs).size() >= 3);
     disposeOfForgottenCheckpoints();
+    var completed = new AtomicLong();
     freeze(
         cluster.storage,
         () -> {
           Wait.pause(Duration.ofMillis(MAX_PAUSE_MS));
+          completed.set(job.lastCheckpoint());
           cluster.taskManagers.forEach(ChildProcess::kill);
         });
     cluster.rest.cancel(job.id()).get();
     Wait.until("the job's end", job::hasEnded);
+    var config =
+        new Configuration()
+            .set(CheckpointingOptions.CHECKPOINTS_DIRECTORY, backend.checkpointDirectory());
+    var ids = SnapshotIds.of(job.id(), new Settings(config));
+    return id -> ids.checkpoint(id) > completed.get();
   }
 
   /**
@@ -194,6 +219,8 @@ final class Audit {
 
   private FlinkJob start(Configuration config, int parallelism, boolean closes) throws Exception {
     config.set(CheckpointingOptions.TOLERABLE_FAILURE_NUMBER, Integer.MAX_VALUE);
+    // These are the ones that can be lost or left. The way to RocksDB takes the other kind.
+    config.setString(NATIVE_SAVEPOINTS, config.getString(NATIVE_SAVEPOINTS, "snapshot"));
     // Flink runs unaligned checkpoints only one at a time.
     boolean isUnaligned = random.nextBoolean();
     config
@@ -277,7 +304,7 @@ final class Audit {
     var home = backend;
     if (home.isAsync) {
       var config = from(job.stop(SavepointFormatType.NATIVE));
-      config.setString("tidemark.native-savepoints", "canonical");
+      config.setString(NATIVE_SAVEPOINTS, "canonical");
       move(home, config);
       job.awaitHealthy();
     }
