@@ -80,6 +80,7 @@ scripts/mutants lab/mutants/regressions/late-answer-becomes-floor.patch
 | found by | bug | fix | test |
 | --- | --- | --- | --- |
 | the default flush age | [The planner kept moving tasks between healthy nodes under even load.](../lab/mutants/regressions/planner-chases-swings.patch) | A move must have been worth making for two minutes. | `equal_tasks_never_move_though_their_reads_swing_with_each_flush` |
+| seed 1020012196 | [After a restore by hand, a late write was called durable.](../lab/mutants/regressions/late-write-is-reported-durable.patch) | Its offset is held back until a claim. | `a_late_write_is_reported_durable_only_once_a_claim_has_copied_its_files` |
 
 ## Found by a review
 
