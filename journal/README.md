@@ -61,6 +61,7 @@ either what was chosen or a target that was missed.
 | [chunks](chunks.md) | What does a disk keep that is too small for all files? | The chunks that are read. Heat passes to new files by key range, and to standbys. |
 | [slabs](slabs.md) | How many files should the disk cache have? | 32 large ones, whose freed extents are overwritten. That saves 2 µs a payment. |
 | [node-floor](node-floor.md) | Can a node take half the CPU for a payment? | No. The kernel and lz4 are nearly half, and no other part is large. |
+| [large-answers](large-answers.md) | What does a large value cost to read, and what is left of a payment's cost? | Fewer copies and no reads in vain give 1.1 to 1.5 times under load. A payment's profile is flat. |
 | [disk-cache](disk-cache.md) | What is the cheapest way to read 3 KB from a local disk? | io_uring, or a plain `pread` on tmpfs. |
 | [pacing](pacing.md) | How does background work keep out of the way of reads? | Compactions run at a rate that follows flushes and their backlog, and yield the core between slices. |
 | [waves](waves.md) | Why did compactions still come in waves? | Trees were in step, and merging flushes were not paced. Thresholds are now staggered. |
