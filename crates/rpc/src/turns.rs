@@ -104,11 +104,14 @@ impl NextTurn {
             seat.begin_turn(began);
             return Poll::Ready((run_turn(began + TURN, || work(cx)), seat.env.now() - began));
         }
+        // The turn is charged to the place that it is taken from, though it may change the connection's job.
+        // Otherwise that of new connections would never be, and each of them would go before all jobs.
+        let job = seat.account_id();
         let front = match self.0.is_none().then(|| thread.queue.try_enter(1)).flatten() {
             Some(front) => front,
             None => {
                 let (entered, _) = self.0.get_or_insert_with(|| {
-                    let (thread, job) = (thread.clone(), seat.account_id());
+                    let thread = thread.clone();
                     (async move { thread.queue.enter(&job).await }.boxed(), began)
                 });
                 ready!(entered.poll_unpin(cx))
@@ -121,7 +124,7 @@ impl NextTurn {
         let busy = BUSY.get() + took;
         BUSY.set(if busy < TURN { busy } else { Duration::ZERO });
         if waited_since.is_some() || busy >= TURN {
-            thread.queue.charge(&seat.account_id(), took.as_micros() as u64);
+            thread.queue.charge(&job, took.as_micros() as u64);
             // Not at once, so that a connection with more to do is in the queue again by then.
             thread.runtime.spawn(async move {
                 match busy < TURN {
@@ -203,8 +206,9 @@ mod tests {
     }
 
     /// Job `n` floods a thread, on which job `q` has one connection with short reads. Gives the steps from
-    /// the first of `q` until one of the jobs is done.
-    async fn steps_of_both(connections: usize, steps_per_read: u32) -> String {
+    /// the first of `q` until one of the jobs is done. Connections that `are_new` name their job only
+    /// with their first read.
+    async fn steps_of_both(connections: usize, steps_per_read: u32, are_new: bool) -> String {
         let (done, accounts) = Default::default();
         let steps = Arc::new(Steps { env: Env::system(), done, accounts });
         let threads = Threads::start(&Env::new(steps.clone()), 1.try_into().unwrap()).unwrap();
@@ -217,8 +221,11 @@ mod tests {
             let messages = stream::iter([Requests { requests, ..Default::default() }]).boxed();
             let (steps, all_here) = (steps.clone(), all_here.clone());
             threads.run(|env, seat| async move {
-                seat.serve(job, &*steps);
+                if job == "q" || !are_new {
+                    seat.serve(job, &*steps);
+                }
                 all_here.wait().await;
+                seat.serve(job, &*steps);
                 exchange(env, steps, messages).count().await;
             })
         };
@@ -229,14 +236,24 @@ mod tests {
         done.get(done.find('q').unwrap()..end).unwrap_or_default().into()
     }
 
+    fn longest_wait(steps: &str) -> Duration {
+        STEP * steps.split('q').map(str::len).max().unwrap() as u32
+    }
+
     #[tokio::test]
     async fn a_job_gets_half_a_thread_in_short_turns_however_another_floods_it() {
         for flood in [(1, 1), (20, 1), (1, 50), (20, 50)] {
-            let steps = steps_of_both(flood.0, flood.1).await;
+            let steps = steps_of_both(flood.0, flood.1, false).await;
             let share = steps.matches('q').count() as f64 / steps.len() as f64;
-            let longest_wait = STEP * steps.split('q').map(str::len).max().unwrap() as u32;
+            let longest_wait = longest_wait(&steps);
             assert!((0.45..0.55).contains(&share), "{share} beside {flood:?}");
             assert!(longest_wait <= 2 * TURN, "{longest_wait:?} beside {flood:?}");
         }
+    }
+
+    #[tokio::test]
+    async fn a_job_does_not_wait_for_the_first_turn_of_each_new_connection() {
+        let steps = steps_of_both(20, 1, true).await;
+        assert!(steps.contains('n') && longest_wait(&steps) <= 4 * TURN, "{steps}");
     }
 }
