@@ -66,8 +66,19 @@ impl Writer {
     /// Wraps records that follow stream time `before`, and charges them to the memory budget.
     pub fn batch(&self, records: Records, before: Timestamp) -> UnflushedBatch {
         let size_bytes = MemoryBatch::most_bytes(&records);
-        let charge = self.manifest.io.resources.memory.charge(Purpose::Unflushed, size_bytes);
-        UnflushedBatch(Arc::new(Contents::InMemory(MemoryBatch::new(records, before, charge))))
+        let io = &self.manifest.io;
+        let of_job = io.stats.counters.unflushed_bytes().add(size_bytes);
+        let charges = (io.resources.memory.charge(Purpose::Unflushed, size_bytes), of_job);
+        UnflushedBatch(Arc::new(Contents::InMemory(MemoryBatch::new(records, before, charges))))
+    }
+
+    /// The memory of such batches: those of this tree's job, and all.
+    pub fn unflushed_bytes_of_job_and_node(&self) -> (u64, u64) {
+        let io = &self.manifest.io;
+        (
+            io.stats.counters.unflushed_bytes().value(),
+            io.resources.memory.used_bytes(Purpose::Unflushed),
+        )
     }
 
     /// As [`Writer::batch`], cut into batches that each take little memory to sort.

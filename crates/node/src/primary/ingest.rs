@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use parking_lot::MutexGuard;
-use tidemark_env::Env;
+use parking_lot::{Mutex, MutexGuard};
+use tidemark_env::{Env, Instant};
 use tidemark_protocol::{Epoch, Invalid, Offset, Reason, Records, Refusal, wire};
 use tidemark_tree::{Forest, UnflushedBatch};
 use tokio::sync::{Notify, Semaphore};
@@ -17,7 +17,8 @@ use super::{PrimaryPartition, State};
 use crate::constants::{
     BLOCKED_SEGMENT_POLL, BLOCKED_SEGMENT_WAIT, DISK_SPILL_TIMEOUT, MAX_BLOCKED_SEGMENTS,
     MAX_REPLAY_FLUSHES, MAX_WRITE_STALL, MEMORY_PRESSURE_FRACTION, MIN_DISK_SPILL, MIN_SPILL_BYTES,
-    REPLAY_FLUSH_PART, UNFLUSHED_FAIR_SHARE, UPLOAD_TIMEOUT, USUAL_SEGMENT_RECORDS,
+    REPLAY_FLUSH_PART, UNFLUSHED_CONTEST_TTL, UNFLUSHED_FAIR_SHARE, UNFLUSHED_LEFT_PART,
+    UPLOAD_TIMEOUT, USUAL_SEGMENT_RECORDS,
 };
 use crate::counters::Counters;
 use crate::refusals::with_storage_timeout;
@@ -30,12 +31,19 @@ pub(crate) struct MemoryPressure {
     pub exhausted: Notify,
     /// A permit for each segment that waits for room.
     waiting: Semaphore,
+    /// Until when more than one job is known to write.
+    contested_until: Mutex<Instant>,
 }
 
 impl Default for MemoryPressure {
     fn default() -> Self {
         let waiting = Semaphore::new(MAX_BLOCKED_SEGMENTS);
-        Self { high: Notify::new(), exhausted: Notify::new(), waiting }
+        Self {
+            high: Notify::new(),
+            exhausted: Notify::new(),
+            waiting,
+            contested_until: Mutex::default(),
+        }
     }
 }
 
@@ -168,9 +176,20 @@ impl Ingest {
     }
 
     /// How much a partition may have in memory before it gets no more.
-    fn fair_share_bytes(&self) -> u64 {
+    fn fair_share_bytes(&self, primary: &PrimaryPartition) -> u64 {
         let free_share = 1.0 - self.forest.unflushed_share();
-        UNFLUSHED_FAIR_SHARE.limit((free_share * self.forest.unflushed_room_bytes() as f64) as u64)
+        let free_bytes = (free_share * self.forest.unflushed_room_bytes() as f64) as u64;
+        UNFLUSHED_FAIR_SHARE.limit(free_bytes.saturating_sub(self.bytes_for_other_jobs(primary)))
+    }
+
+    /// What the partition's job must leave free. It is nothing for a job that is alone.
+    fn bytes_for_other_jobs(&self, primary: &PrimaryPartition) -> u64 {
+        let (job_bytes, all_bytes) = primary.writer.unflushed_bytes_of_job_and_node();
+        let (now, mut contested_until) = (self.env.now(), self.pressure.contested_until.lock());
+        if job_bytes < all_bytes / 2 {
+            *contested_until = now + UNFLUSHED_CONTEST_TTL;
+        }
+        if now < *contested_until { job_bytes / UNFLUSHED_LEFT_PART } else { 0 }
     }
 
     /// Back-pressure: a write stall for the partition's compaction debt, and a fair share of memory.
@@ -190,7 +209,7 @@ impl Ingest {
         if self.forest.unflushed_share() >= MEMORY_PRESSURE_FRACTION {
             self.pressure.high.notify_one();
         }
-        if own_bytes >= self.fair_share_bytes() {
+        if own_bytes >= self.fair_share_bytes(primary) {
             self.forest.note_refused_segment();
             self.pressure.exhausted.notify_waiters();
             if !(append.is_blocked && self.wait_for_room(primary).await) {
@@ -215,7 +234,7 @@ impl Ingest {
         while place.is_some() && self.env.now() < give_up {
             self.env.sleep(BLOCKED_SEGMENT_POLL).await;
             let own_bytes = primary.state().schedule.memory_bytes();
-            if own_bytes < self.fair_share_bytes() {
+            if own_bytes < self.fair_share_bytes(primary) {
                 return true;
             }
         }
@@ -275,7 +294,7 @@ impl Ingest {
                 || (is_pressed && size_bytes >= MIN_SPILL_BYTES)
                 || self.should_spill_to_disk(primary, size_bytes)
         };
-        size_bytes > self.fair_share_bytes() || !is_whole && is_large()
+        size_bytes > self.fair_share_bytes(primary) || !is_whole && is_large()
     }
 
     fn spill_if_due(

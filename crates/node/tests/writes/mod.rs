@@ -2,6 +2,7 @@
 
 mod ceiling;
 mod early_flushes;
+mod floods;
 mod handovers;
 mod large_segments;
 mod late_uploads;

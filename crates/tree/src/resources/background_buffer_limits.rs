@@ -3,26 +3,27 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use tokio::sync::Semaphore;
+use tidemark_env::AccountId;
+use tidemark_limits::FairQueue;
 
 use super::memory_budget::{Class, Grant, MemoryBudget};
 use super::metrics::Gauge;
 use crate::constants::BUFFER_UNIT_BYTES;
 
-/// A first-come, first-served queue for one kind of work. [`MemoryBudget::grant`] decides when the
+/// A queue for one kind of work, in which jobs take turns. [`MemoryBudget::grant`] decides when the
 /// first may start.
 pub struct BufferLimit {
     memory: Arc<MemoryBudget>,
     class: Class,
     held_bytes: Arc<AtomicU64>,
     /// Held by the first in the queue.
-    front: Semaphore,
+    front: FairQueue<AccountId>,
     urgent: Option<Gauge>,
 }
 
 impl BufferLimit {
     pub fn new(memory: &Arc<MemoryBudget>, class: Class) -> Self {
-        let (memory, front) = (memory.clone(), Semaphore::new(1));
+        let (memory, front) = (memory.clone(), FairQueue::default());
         Self { memory, class, held_bytes: Arc::default(), front, urgent: None }
     }
 
@@ -35,7 +36,7 @@ impl BufferLimit {
         if let Some(grant) = self.try_acquire(bytes) {
             return grant;
         }
-        let _front = self.front.acquire().await;
+        let _front = self.front.enter_many(AccountId::current(), 1).await;
         loop {
             let changed = self.memory.room_changed.notified();
             match self.grant(bytes) {
@@ -47,7 +48,7 @@ impl BufferLimit {
 
     /// `None` if [`BufferLimit::acquire`] would wait.
     pub fn try_acquire(&self, bytes: u64) -> Option<Grant> {
-        if self.front.available_permits() == 0 { None } else { self.grant(bytes) }
+        if self.front.available() == 0 { None } else { self.grant(bytes) }
     }
 
     fn grant(&self, bytes: u64) -> Option<Grant> {

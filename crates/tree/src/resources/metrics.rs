@@ -71,9 +71,10 @@ thread_local! {
     };
 }
 
-/// Striped by thread, so that a count's cache line stays with one core. With the CPU time of their job.
+/// Striped by thread, so that a count's cache line stays with one core. With the CPU time of their job,
+/// and the memory of its unflushed batches.
 #[derive(Default)]
-pub struct Counters([Stripe; STRIPES], CpuAccount);
+pub struct Counters([Stripe; STRIPES], CpuAccount, Gauge);
 
 #[derive(Default)]
 #[repr(align(128))]
@@ -90,6 +91,10 @@ impl Counters {
 
     pub fn cpu(&self) -> &CpuAccount {
         &self.1
+    }
+
+    pub fn unflushed_bytes(&self) -> &Gauge {
+        &self.2
     }
 
     pub fn job_totals(&self) -> JobTotals {

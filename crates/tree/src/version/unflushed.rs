@@ -10,7 +10,7 @@ use tidemark_protocol::{Generation, Records, TARGET_MESSAGE_BYTES, Timestamp};
 
 use super::run::Run;
 use crate::format::{Entry, abbreviated_key};
-use crate::resources::{Charge, FileListCharge};
+use crate::resources::{Charge, FileListCharge, GaugeGuard};
 
 /// A segment's records, applied but not yet in a manifest. Cheap to make and to clone.
 #[derive(Clone)]
@@ -86,7 +86,8 @@ pub(crate) struct MemoryBatch {
     records: Records,
     before: Timestamp,
     /// For [`MemoryBatch::most_bytes`].
-    _charge: Charge,
+    /// To the node, and to its job.
+    _charges: (Charge, GaugeGuard),
     sorted: OnceLock<Box<[RecordRef]>>,
 }
 
@@ -98,8 +99,8 @@ pub(crate) struct RecordRef {
 }
 
 impl MemoryBatch {
-    pub fn new(records: Records, before: Timestamp, charge: Charge) -> Self {
-        Self { records, before, _charge: charge, sorted: OnceLock::new() }
+    pub fn new(records: Records, before: Timestamp, charges: (Charge, GaugeGuard)) -> Self {
+        Self { records, before, _charges: charges, sorted: OnceLock::new() }
     }
 
     /// The memory of a batch of `records` once it has been sorted. Nothing can refuse that by then.
