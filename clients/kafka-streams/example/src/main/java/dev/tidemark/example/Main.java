@@ -12,7 +12,7 @@ public final class Main {
                [--warm-up 30] [--seconds 30] [--paced-seconds 15] [--tasks 4] [--threads 2]
                [--newest 10] [--event-bytes 300] [--round-trip-us 1000] [--seed N]
                [--on rocksdb,tidemark,memory] [--dir DIR] [--java 'FLAGS'] [--node 'FLAGS']
-               [PROPERTY=VALUE...]
+               [--node-count 2] [--remote-dir DIR] [PROPERTY=VALUE...]
           Times the payments job on tuned RocksDB and on Tidemark, with the same --megabytes in
           all and state of 8 times that, and in memory as the floor. Each card starts with
           --depth events. Every score is checked. It needs Linux, and over 4 times the state on disk.

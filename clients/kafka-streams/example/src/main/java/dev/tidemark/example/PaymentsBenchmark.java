@@ -3,6 +3,7 @@ package dev.tidemark.example;
 import dev.tidemark.example.payments.PaymentsJob;
 import dev.tidemark.example.payments.PaymentsJob.Engine;
 import dev.tidemark.example.payments.Workload;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -96,7 +97,7 @@ final class PaymentsBenchmark {
   static Map<Engine, Result> run(List<String> words) throws Exception {
     String known =
         "dir on megabytes state-megabytes depth newest event-bytes tasks threads turns warm-up"
-            + " seconds paced-seconds round-trip-us seed java node";
+            + " seconds paced-seconds round-trip-us seed java node node-count remote-dir";
     return new PaymentsBenchmark(new Options(words, known.split(" "))).run();
   }
 
@@ -118,7 +119,8 @@ final class PaymentsBenchmark {
     var roundTrip = Duration.ofNanos(1000L * options.number("round-trip-us", 1000));
     var folder = LocalCluster.folder(options);
     EqualMemory.requireDisk(folder);
-    try (var cluster = new LocalCluster(folder, plan, roundTrip)) {
+    var remoteFolder = options.find("remote-dir").map(Path::of);
+    try (var cluster = new LocalCluster(folder, remoteFolder, plan, roundTrip)) {
       for (Engine engine : engines) {
         sides.add(start(cluster, engine));
       }
