@@ -415,6 +415,17 @@ class FailureModesTest {
   }
 
   @Test
+  void theOldEndOfADeposedLeaderIsNotTakenForLostRecords() {
+    save("a", "1");
+    store.close();
+    logElsewhere("b", "2", true);
+    log.staleAnswers = 4;
+    var reopened = another().start(newStore());
+    assertEquals("1", reopened.get("a"));
+    assertEquals("2", reopened.get("b"));
+  }
+
+  @Test
   void aChangelogThatExpiredWholeWhileTheJobWasStoppedLosesNothing() {
     save("a", "1");
     store.close();

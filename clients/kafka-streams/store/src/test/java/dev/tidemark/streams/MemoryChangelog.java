@@ -39,6 +39,9 @@ public final class MemoryChangelog implements Changelogs {
   /** The leader takes a transaction for open from here on, whatever earlier leaders have done. */
   volatile long hangsAt = Long.MAX_VALUE;
 
+  /** How many more requests for the log's end go to a deposed leader that has no record. */
+  volatile int staleAnswers;
+
   volatile RetentionCheckpoint checkpoint;
 
   /** What the last save has kept. It counts only until a test replaces {@link #checkpoint}. */
@@ -230,11 +233,16 @@ public final class MemoryChangelog implements Changelogs {
 
   @Override
   public synchronized long decidedEnd(TopicPartition changelog) {
-    return entries.stream().limit(hangsAt).takeWhile(entry -> entry.transaction.decided).count();
+    long end = Math.min(writtenEnd(changelog), hangsAt);
+    return entries.stream().limit(end).takeWhile(entry -> entry.transaction.decided).count();
   }
 
   @Override
   public synchronized long writtenEnd(TopicPartition changelog) {
+    if (staleAnswers > 0) {
+      staleAnswers--;
+      return 0;
+    }
     return entries.size();
   }
 

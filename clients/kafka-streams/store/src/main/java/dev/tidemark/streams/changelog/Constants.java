@@ -11,6 +11,9 @@ public final class Constants {
   /** How often an idle owner looks for a zombie's records. */
   static final long IDLE_CHECK_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** How long a changelog must end below its store before an open says that it has lost records. */
+  static final long DEPOSED_LEADER_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   /** How many offsets below the store's are searched for the latest owner that has written. */
   static final int LOOK_BACK_OFFSETS = 100;
 

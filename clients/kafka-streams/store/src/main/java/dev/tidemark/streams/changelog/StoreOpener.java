@@ -288,7 +288,8 @@ public record StoreOpener(
     if (applied > 0 && applied < extent.start()) {
       problem = "starts at " + extent.start();
     } else if (applied > extent.end() && applied > access.log.writtenEnd(changelog)) {
-      problem = "ends before that";
+      retryIfTheLogReaches(applied);
+      problem = "ends before that, unless its leader is cut off from Kafka's controller";
     } else {
       return;
     }
@@ -296,6 +297,19 @@ public record StoreOpener(
         Kind.CORRUPT,
         "it is at offset %d, but %s %s: the changelog has lost records. If they cannot be brought back, drop the store to replay what is left. That loses every row that the changelog no longer has"
             .formatted(applied, changelog, problem));
+  }
+
+  /**
+   * A leader that was deposed while it was paused answers with its old end, until it hears of that.
+   * The open must then start again, since its extent is as old.
+   */
+  private void retryIfTheLogReaches(long applied) {
+    long deadline = System.nanoTime() + Constants.DEPOSED_LEADER_NANOS;
+    for (var backoff = new Backoff(); System.nanoTime() - deadline < 0; backoff.pause()) {
+      if (access.log.writtenEnd(changelog) >= applied) {
+        throw new Failure(Kind.RETRY, "a broker gave an old end of " + changelog);
+      }
+    }
   }
 
   /**
