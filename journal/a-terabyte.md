@@ -93,6 +93,8 @@ A node holds 16.7 GB. Each column has all changes but the one that it names.
 | a wipe's recovery over its download | 1.11 | 1.14 | 1.11 | 1.42 |
 
 - **The payback.** A copy for balance must have been worth making for a time that grows with the nodes' data, up to 20 minutes. A new planner has not watched for that long, so it waits. The price is in the table: loads even out later.
+  At first idle slots waited for it too, and so moved up to two minutes after a change of members: 6 of 7,800 fresh seeds did not fall silent in time. We suspected the rest after a restart, and the count of idle slots, both wrongly.
+  Letting all their moves start at once brought back copies in restarts. So they swap roles at once, and are copied only to a newcomer.
 - **Turns.** Two restarting nodes that share a slot serve it one after the other, for up to a minute each, where it used to be copied.
 - **The standbys' fill.** A standby whose node has finished takes a slot that its primary has hardly begun to download.
 - **A restart calls off the moves of its slots,** and balancing rests until two minutes after it. Those two minutes gain nothing in the model, whose restarts follow each other at once. They are for rollouts that pause between nodes.

@@ -16,6 +16,8 @@ const HALF_WORKING_SEEDS: u64 = 80;
 /// Seeds that once failed; `journal/simulation.md` says how.
 const REGRESSIONS: &[u64] = &[
     9120,
+    1_110_001_619,
+    1_110_004_538,
     187,
     436,
     4241,
