@@ -217,7 +217,7 @@ public final class BatchExecutor implements StateExecutor {
   }
 
   @SuppressWarnings("unchecked")
-  private Operation accept(StateRequest<?, ?, ?, ?> request) {
+  private void accept(StateRequest<?, ?, ?, ?> request) {
     var operation = (Operation) request.getPayload();
     operation.future = (InternalAsyncFuture<Object>) request.getFuture();
     if (!operation.isSubmitted) {
@@ -227,7 +227,6 @@ public final class BatchExecutor implements StateExecutor {
     } else {
       watch(operation);
     }
-    return operation;
   }
 
   /** The result completes once no request is under way. */
@@ -245,9 +244,14 @@ public final class BatchExecutor implements StateExecutor {
     return idle;
   }
 
+  /** The operation gets no future, since this thread waits for it and needs no waking. */
   @Override
+  @SuppressWarnings("unchecked")
   public void executeRequestSync(StateRequest<?, ?, ?, ?> request) {
-    await(accept(request));
+    var operation = (Operation) request.getPayload();
+    submit(operation);
+    await(operation);
+    ((InternalAsyncFuture<Object>) request.getFuture()).complete(operation.result());
   }
 
   @Override
