@@ -136,7 +136,17 @@ On `a74b3a74` all 66 cells ran, four at a time at a load of 50 to 170, and 65 pa
 So we infer that broker 2 rebuilt its producers' state from the cleaned log, and then became the leader. No client can end such a transaction, and the guide's cure is `kafka-transactions abort`.
 The test invites it: it keeps deletes for seconds, and trims the topic. We made no control on RocksDB, whose restore must wait for the same offset. The test is unchanged.
 
+**Later:** `ReopenedTransactionTest` shows this on one broker with no Tidemark, and that a restore on RocksDB waits for the same offset.
+
 An earlier start of the matrix failed six cells because it was given a node binary from before frames.
+
+### All cells again
+
+With the client of `ac44d731` and the nodes of `5d0e5947`, **all 66 cells passed** in one run, four at a time, at a load of 30 to 190. The results of any run between this and the one above were lost.
+
+One change followed, from reading the code. A broker that was deposed during a pause may answer with its old end. An open took that for lost records, stopped the job, and advised a drop.
+It now asks again for 10 s. `theOldEndOfADeposedLeaderIsNotTakenForLostRecords` failed without that. It scripts the answers: no real broker was made to give them.
+A leader that stays cut off from its controller for longer can still stop the job, and the message says so.
 
 ## As a new user
 

@@ -51,4 +51,6 @@ State of 8 times the least memory, 342 MiB, needs an estimated 17 GB of disk for
 | `sessions-on-close` | 5.7, 19.4 | 3.38 | 208, 60 + 61 |
 | `deduplicate` | 3.9, 37.2 | 9.55 | 226, 24 + 14 |
 
+**Later:** [state of 8 times the memory](kafka-misses.md) was measured for some jobs.
+
 The worst waited for [its emissions' lookups](kafka-time-index.md#measured), which have been deepened since.
