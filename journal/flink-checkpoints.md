@@ -59,7 +59,7 @@ The first version of this left the restored checkpoint to Flink, and the audit f
 Snapshots still stay if a job is cancelled within a few checkpoints of a crash, is stopped before the first after a JobManager's failover, or crashes while a native savepoint is taken or disposed.
 In those cases nothing shows that a user does not want them.
 
-## What is built: a snapshot lives as long as its checkpoint's metadata
+## The third design: a snapshot lives as long as its checkpoint's metadata
 
 The sweep at the stop guessed that Flink was about to discard everything. If the stop then failed, Flink still retained checkpoints whose snapshots were gone. That was a loss.
 All three sweeps inferred from numbers what Flink had done. They are replaced by two things.
@@ -87,6 +87,39 @@ From then on it is part of each snapshot's file name, which is all that the JobM
 
 Snapshots still stay in three cases, since nothing shows that they are unwanted: a crash while a native savepoint is taken or disposed; a job that crashes and ends before its second checkpoint;
 and a checkpoint whose `_metadata` a dying JobManager has left, which can be restored or disposed. The price of the rule is that a moved checkpoint counts as deleted. Flink does not support moving one either.
+
+## What is built: no sweep at a job's end
+
+An independent check showed two losses in the JobManager's sweep. Both took an absence for proof.
+
+- Flink's local file system reports a folder that it cannot read as absent. If the mount was away while the TaskManagers were down for 2 s, the job counted as ended, and **all its state was released.**
+- A job that was submitted again with the same id lost a first checkpoint that could still complete, if its TaskManager died after reporting it.
+
+A marker file would show that the mount is there, but would not mend the second. So that sweep is gone, with the folder in each file's name and the listings.
+The subtasks' sweep stays, since a completed checkpoint is its proof. Reading it again gave four more guards:
+
+| what could go wrong | now |
+| --- | --- |
+| A late sweep meets the next submission, which counts from 1 again. | Only snapshots of an earlier epoch go. |
+| The job was started from a moved checkpoint with its own tag. | The restored checkpoint is left to Flink. |
+| The mount fails between two looks. | A local file must be known to be absent, and the completed checkpoint must still be there afterwards. No test covers this. |
+| `execution.checkpointing.create-subdir` changes, and so the folder. | It is part of the tag. No test covers this. |
+
+The price is a leak: a job that crashes and ends before its next checkpoint leaves snapshots. The audit's last step had demanded none, and is weaker now. It lets those of the last job's
+pending checkpoints stay, deletes them by command, and fails on any other. It found 3 and 6 such ids in two runs. The second had all 13 faults, alone and each followed by a kill, and exact counts of 1,264,119 payments.
+
+## Native savepoints hold their rows by default
+
+Flink's documents call a savepoint self-contained: one may copy it and dispose of the original, or delete its folder. With snapshots, the first lost the state and the second leaked it. So did a crash while one was taken.
+
+| option | against it |
+| --- | --- |
+| Snapshots, and a warning in the guide | A documented use of Flink loses state under the defaults. |
+| Flink's delete never releases a savepoint. | Each claimed savepoint leaks. |
+| **The canonical format, and snapshots on request** | Taking one reads every row, and a restore writes them. That is not timed at size. Checkpoints and rescales are as before. |
+
+The guide was then followed on Flink 2.2.0's own distribution, with its default memory. A job that checks each read went from RocksDB to Tidemark, then from a copy of a disposed native savepoint to
+async state, and back to RocksDB. No read was wrong, and no snapshot was left.
 
 ## Two jobs with one name
 

@@ -30,7 +30,7 @@ and 128 did 7,400. With two stores and a checkpoint every 10 s, their requests c
 
 With 512 MiB of memory and 1 GiB of state, RocksDB did 10,300 and 10,400 for each core. With the node's cache on a busy disk and before the core had the owner's filter, the sync job did only 1,800.
 
-**Not measured:** a quiet machine, state of eight times the memory, 10 GB of it, and what answering at the call gains by itself.
+**Not measured:** what answering at the call gains by itself.
 
 ## The filter never worked for the ids
 
@@ -83,6 +83,24 @@ A batch that is not full is sent after 20 ms, and not after Flink's second.
 | RocksDB | 12,000 | 8,200 | 2.4 s, 3.5 s | 3.5 s, 3.5 s |
 | ForSt | 16,100 | 5,300 | 15.2 s, 15.6 s | 41.4 s, 44.4 s |
 
+## At 10 GiB, and the slow rescales
+
+Rescales took 3.3 s (128 shards) and 11.4 s (16) at 10 GiB on the shared machine, and 14.5, 1.0 and 1.3 s at 1 GiB on a quiet one. One cause was found: after a rescale, an unaligned checkpoint's records come through
+another input class, so a sync operator had no prefetch for them. That cannot explain the async job's 11.4 s, and which API the 14.5 s had was not kept. The mend's gain was not timed by itself.
+
+The example now prints the rate in each second of a rescale. None was slow in the six runs since.
+
+| `run` | payments a second | for each core | slowest checkpoint, s | rescale to 90%, s |
+| --- | --- | --- | --- | --- |
+| 10 GiB, an eighth of that in memory, 16 cores of a quiet machine, tmpfs: Tidemark | 126,600; 124,600 | 27,100; 27,500 | 0.9; 0.7 | 1.5; 1.0 |
+| RocksDB | 21,300 | 6,400 | 3.2 | 4.1 |
+| ForSt | not loaded in 240 s | | | |
+| 1 GiB, 256 MiB of memory, at a load of 25 to 95: async | 57,800; 88,300 | 22,400; 22,000 | 0.7; 0.8 | 1.5; 1.9 |
+| sync | 52,800; 52,400 | 19,700; 18,500 | 0.7; 0.6 | 1.7; 1.3 |
+
+These runs measure for 20 or 30 s, so "slowest" is of three or four checkpoints, and is no p99. While the state was loaded and the job warmed up, one run's checkpoints took 1.4 to 2.3 s.
+After the second async rescale at 1 GiB, the rate fell back to 79 to 87% for five seconds.
+
 ## SQL
 
 A million events, 256 MiB of memory, 8 shards, one run each at a load of about 90. The state about fits the memory. All outputs equal RocksDB's. Events for each core, against RocksDB's:
@@ -94,10 +112,30 @@ A million events, 256 MiB of memory, 8 shards, one run each at a load of about 9
 
 The join ran first, and paid for the compiler.
 
+Later, on a quiet machine, with two million events and 512 MiB, once each. The interval join is from the shared machine.
+
+| | join | outer join | aggregate | distinct | top three | last bid | tumble | session | interval join |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| async where SQL has it | **0.77** | 1.14 | 1.09 | 1.48 | 1.57 | 1.30 | 1.29 | 2.06 | 3.79 |
+| sync | **0.84** | 1.59 | 1.06 | 1.59 | 1.77 | 1.43 | 1.37 | 2.54 | 6.25 |
+
 ## The smallest node is too small
 
 With 256 MiB in all, the node gets 128, of which its trees have only 20. That carries 1 GiB of state in 8 shards. It does not carry 2 GiB, where compactions fall behind and a checkpoint took 20 s,
 nor 128 shards, where one took over 45 s. So **state of eight times the memory is a miss at that size,** and the example's defaults are now 1 GiB and two shards a slot.
+
+## One null that is not explained
+
+Flink's `testAsyncStateBackendScaleUp` once read null for a restored value, at a load of about 90. Looking for the cause showed a race: a blocking call also asked to be woken, and the mailbox of Flink's
+test harnesses runs that on a network thread. So two threads finished one round. A real task's mailbox does not do that. A blocking call now asks for no wake-up.
+
+| side by side | before | after |
+| --- | --- | --- |
+| blocking reads under that mailbox | 6 exceptions in 171,000 | none in 176,000 |
+| that test | 1 exception in 537 runs | none in 646 |
+
+But the race gave only exceptions, never a null, and we found no path from it to one. Nor did the null come back in 28,800 writes, snapshots, opens and reads of a partition through the core alone, some with the same key.
+So a fault in the core or the node is not ruled out.
 
 ## What went wrong
 
