@@ -1,7 +1,7 @@
 # Do flatter compactions and slower fills help a full machine?
 
-**The decision.** Three changes were built, and none is kept, since no run showed that they help. Nor did any show that they hurt: all three were in each run below,
-and none of those had a run without them on the same machine. They are [patches](alternatives/README.md#patches).
+**The decision.** Three changes were built, and none is kept, for lack of evidence. [One pair of runs](#with-and-without) strongly favours the three together,
+but the host was quieter in their run, and they have had no independent check. They are [patches](alternatives/README.md#patches).
 
 ## The problem
 
@@ -53,10 +53,21 @@ A virtual machine with 32 cores ran nothing else. One run each, with `--cache-on
 
 **Wrong guess:** that without the wave every 5 s would be under 10 ms.
 
+## With and without
+
+The full `peak` for 45 s, with release builds, on one machine and with one seed. One run each. **Repeat this first.**
+
+| | read p99; worst 5 s, ms | longest pause, s | growth of debt, MB | steal time |
+| --- | --- | --- | --- | --- |
+| `5d0e5947` | **250; 430** | 17.7 | 937 | 0.5% |
+| with the three patches | **12.5; 27** | 0.2 | -87 | 0.1% |
+
+The second build is the one that had 207 ms above, so the host decides much. And debt grows without the patches too.
+
 ## What stops us
 
-- **`peak`: CPU.** Nodes and workers take 22 to 26 cores, and the stand-ins and the checker about 5. We infer that the flatter schedule needs more than the pace of 2.25 times the flushes, and
-  that its debt then costs runs and early flushes. Try it with a higher pace, and fading over 32 flushes, in turn with a build without it.
+- **`peak`: CPU.** Nodes and workers take 22 to 26 cores, and the stand-ins and the checker about 5. Compactions may also need more than the pace of 2.25 times the flushes.
+  Try the stagger with a higher pace, and fading over 32 flushes, in turn with a build without it.
 - **`failover`:** the slower fill needs the scenario's whole four minutes, with and without it.
 - **`rebalance`** saturates the machine at full scale. It, `zone-loss` and `compaction-debt` did not run at scale with these patches, and nothing was tried for the last two in particular.
 

@@ -33,8 +33,8 @@ git -C ../tiering apply "$PWD/journal/alternatives/tiering.patch"
 | [inline-key](inline-key.patch) | `d1daa74e` | Clones the short keys of a task's cache as whole words. | [It gained nothing](../deferred-indexing.md). |
 | [unzeroed-disk-buffers](unzeroed-disk-buffers.patch) | `034b349e` | Does not zero a buffer that io_uring is about to fill. Untested. | [Under 1% to gain, with `unsafe`](../large-answers.md#not-kept). |
 | [fewer-threads](fewer-threads.patch) | `034b349e` | Two switches: the number of threads for storage (`X_ST`), and in each other background pool (`X_PO`). | [It freed 8 MB, and saved no CPU](../large-answers.md#not-kept). |
-| [stagger-each-run](stagger-each-run.patch) | `9f79eec5` | Staggers each run's compaction, and not each tree's. | [A lower wave in the model for 18% more compaction, and no gain shown for reads](../cpu-shortage.md#the-stagger-in-the-model). |
-| [cpu-shortage](cpu-shortage.patch) | `9f79eec5` | Slows fills and reclaiming while reads wait for cores. | [No gain was shown, and standbys stay cold for longer](../cpu-shortage.md#at-full-scale). |
+| [stagger-each-run](stagger-each-run.patch) | `9f79eec5` | Staggers each run's compaction, and not each tree's. | [A lower wave in the model for 18% more compaction, and only one pair of runs](../cpu-shortage.md#the-stagger-in-the-model). |
+| [cpu-shortage](cpu-shortage.patch) | `9f79eec5` | Slows fills and reclaiming while reads wait for cores. | [Its own gain is unknown, and standbys stay cold for longer](../cpu-shortage.md#at-full-scale). |
 | [open-without-merge](open-without-merge.patch) | `9f79eec5` | Merges no runs in the flush that an open waits for. | [Its gain was not measured](../cpu-shortage.md#the-problem). |
 
 ## Programs
