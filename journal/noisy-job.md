@@ -62,3 +62,7 @@ and all readings of the clock have 1.25% of the nodes' samples, or 0.75% of the 
 - Memory for unflushed segments is shared among partitions, not jobs. Flushes take no turns.
 - A node cannot see a wait in the caller, in the network, or for a core before it first polls a socket. On the overloaded machine `status` showed a p99 of 2 ms while workers measured 42 ms.
   Owners would have to report their own times, as they do [their lag](status.md).
+
+## Taken out again
+
+[Not reading the streams of a job whose reads pile up](alternatives/stop-reading.patch) is reverted. With it, `a_token_that_is_over_its_quota_still_gets_the_nodes_status` failed once over gRPC. That it was the cause is a guess. Figures of builds that had it no longer hold for floods of reads.
