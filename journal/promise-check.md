@@ -5,7 +5,7 @@ stand-in was a process of its own. Each seed was drawn at random and run once, a
 landing, so the runs are on several commits. The machine's load was 150 to 260 on 32 cores, so the rates are low: chaos was limited to 30,000 operations a second.
 
 No run lost an update or gave a wrong answer. A second person [repeated the check](#the-check-again-after-the-last-fixes) after the last fixes, and a third [went where they had not](#the-third-check).
-[A fourth](#the-fourth-check) and [a fifth](#the-fifth-check-after-the-last-fixes) followed as more fixes landed. [The latest](promises.md#the-tenth-check) is beside the list.
+[A fourth](#the-fourth-check) and [a fifth](#the-fifth-check-after-the-last-fixes) followed as more fixes landed. [The latest](promises.md#the-eleventh-check) is beside the list.
 
 ## The runs
 
@@ -712,3 +712,80 @@ Later changes narrowed P48, P75, P131 and P187, and a reader that names no offse
 - Handles with a wrong token, malformed frames, and the Java client's bound on direct memory.
 - Filling and staggered compactions at size. Chaos's long outages, overload, several machines, and real cloud storage.
 - The two changes to the product after `a0262364`: the gauge `awaiting_slots`, and the fix of find 7. No run of this check had them.
+
+## The tenth check
+
+It covers the disk cache in chunks, the faster reads of clients and nodes, fair queues, the index by time, the rows of clones, Flink's lock and prefetch, and the audit log. The checker wrote none of that code.
+A first round ran on `49f3edf2` while the work was landing, and a second on `2531ec0b`. The load was 17 to 180 on 32 cores.
+
+**A paused `clone` gave wrong answers in the first round, which is mended. In the second, no run of real processes lost an update or gave a wrong answer. One seed of the simulation lost rows.**
+
+The recorder's checker caught its 12 planted violations. The job of sequences has now failed on a real bug. The job of emissions was not shown to fail on a planted one.
+
+| on `2531ec0b` | seeds | size | result |
+| --- | --- | --- | --- |
+| 11 histories | 10201 to 10211 | 168 faults, 6.0 million reads of owners, 3,559 snapshots | held |
+| chaos: plain, `--streams --secure`, and zones with half-working nodes | 10212, 10214, 10215 | 8.2 million operations, 81 faults | held |
+| `scripts/upgrade` from 0.1.0 | 10213 | | held |
+| the audit: `exactly_once_v2`, `--upgrade-from` 0.1.0, and `at_least_once` | 10216 to 10218 | 1.2 million calls | held |
+| the comparison, twice from RocksDB to Tidemark | 10219 | | held |
+| emissions: an import, the old and the new library side by side, three clones, a restore, restarted nodes and a rebuild | 10220 | 25 faults and moves, 222,349 windows, 18,522 reads of `TidemarkReader` | held |
+| Flink's audit | 10222 | 13 faults alone, and each with a kill after it | held |
+| sequences, always behind, with the streams protocol | 10223 | 9 faults | held |
+| sequences on clones that were killed, paused or started too early, on `8e418ef8` | 10102, which had failed before | 8 clones | held |
+| the simulation | 13,000 plain, 2,000 of streams, 1,500 with trims, 1,000 each with backups, snapshots and filters, 500 with slow nodes. Each range begins at 1020000000 above its first seed | 20,000 seeds | 1 failed: find 6 |
+| `scripts/mutants` | | all 59 patches | all caught. One no longer applied, so it and three others ran on `789e4e37` |
+| 8 cases | | | held |
+
+The first round had seven histories, an upgrade, the audit with an upgrade, Flink's audit, emissions, three runs of sequences, three cases and 1,050 seeds. One of its histories had cache disks of 3 MB that were really full.
+Two of the checker's own scripts were mended in it: they had called `rebuild` and `drain` wrongly, and had read stderr with stdout.
+
+### What the tenth check found
+
+1. **A `clone` that was paused wrote the snapshot's old rows over the running clone's.** The command had been run again meanwhile, and the job started. It gave 2,605 wrong reads in 20 s, and `verify` passed. Mended: rows are written in fenced transactions.
+2. **A clone could never be finished once its job had been started too early.** The job's error said to run `clone` again, and that refused the name. Mended.
+3. **A `clone` that was paused before it wrote its marks stopped the job for good.** A window store took the late mark's key for a time far ahead. Marks are now deletes with the time 0. They are still not fenced, so P264 stays broken.
+4. **Seed 3001010000111 has a false `Corrupt`.** `verify` misses a deleted file, and then finds it named by a manifest that was copied back meanwhile. Open: `a_file_that_is_put_back_with_its_manifest_during_a_read_is_not_corrupt`.
+5. **A `flink stop` that fails after its savepoint has already released older retained checkpoints.** Its author had named this, and it is new. Open: `aStopThatFailsAfterItsSavepointLosesAnOlderCheckpoint`.
+6. **Seed 1020012196 loses rows.** A manifest is copied back by hand, and a paused primary's write of offset 51 lands on it. The log is compacted below 51. Then another paused node deletes that write's files, and the backup no longer has its log.
+   The simulation took 51 from the bucket: no node had reported it. Claims and restores have not changed since the ninth check. Open: `no_row_is_lost_if_the_log_is_compacted_up_to_a_late_write`, which only runs that seed.
+
+**A wrong guess:** that Flink's prefetch would overwrite the current key if a key selector reuses its result. It has a selector of its own.
+
+### The tests that were changed before the tenth check
+
+| change | verdict |
+| --- | --- |
+| The bound on series went from 1,200 to 2,000. | **Looser,** as the manual is. It still allows no growth with stores or further jobs. |
+| `the_disk_cache_fills_by_itself_…` allows a GET for each chunk, where it allowed six, and waits before it looks at the disk. | **Looser.** It would now pass if no download began until all chunks had been missed. |
+| The disk tests lost the empty file, the file that is gone, and the small unread file that goes first. A gate makes reads hang, where a named pipe did. | **A little looser.** Slabs stay open, and the histories delete them. The other removed disk tests have successors that are as strict. |
+| Three tests of disk admission and the mutant `review-before-file-is-counted` were removed. | The mechanism is gone. No successor asks that a standby keeps its room unless another gains clearly more. |
+| `a_full_disk_keeps_the_primaries_…` hands the standby its primary's heat. | **A little looser:** it no longer claims that the standby which is read *most* wins. |
+| `hot_rows_stay_on_the_disks_…` is new, and later got twice the disk. | Looser in its setup than when it landed, but it now allows no miss after any flush. |
+| `a_turn_for_one_miss_does_not_admit_more` leaves an eighth of the permits free from the start. | The same assertions. Its first turn no longer begins with none free. |
+| `PollingTest` wants one to two polls buffered, for a quarter to one and a half. | Stricter below, and **looser above.** That is the new design. |
+| `theLogDoesNotBlameKeysThatWereFound` reads a range in place of a get. | As strict for ranges. **Gets are no longer covered.** |
+| Flink's audit repeats a stop that Flink refuses during a restart, and a move ends once its restore has begun. | Stricter overall. Any other failure of a stop still fails it. Faults come back to back, with no wait for five checkpoints. |
+| `RollbackTest`, and `--never-on-rocksdb` in `kafka/clones.rs` | Stricter. The old stories run with that flag, new ones without, and the expected failure must now pass. |
+| `old_formats.rs`, and the remade fixture `format-2` | As strict, with one more fixture. Those of releases are unchanged. No fixture has format 2 from before the packed placement, which was never released. |
+| `EmissionAfterMoveTest`, and `TimeIndexTest` as `RowsByTimeTest` | As strict. The old cases run on a store without an index, and new ones with it. |
+| The client's model evicts between calls, and keeps its last answer. | Stricter: no write may change an answer that is held. |
+| The simulation's disk uses the real index, with chunks of 256 bytes. | As strict. It no longer evicts at random. Its oracles are unchanged. |
+| `ZoneTest` draws jobs until one has a primary in the other zone. | As strict. A wrong read, or a count that stays at 0, still fails it. |
+| `commands.rs`, `default_disk_cache.rs`, `CheckpointTest`, `SqlComparisonTest`, `SuiteBackend`, and three mutants that were made to apply again | As strict. |
+
+The benchmark's new checker on several machines was not reviewed.
+
+### The matrix's hung transaction
+
+[Its account](kafka-matrix.md#a-transaction-that-hung-after-it-was-aborted) is plausible: a broker that rebuilds its producers from a log with a transactional batch and no marker would take that transaction for open.
+The checker read Kafka's `LogCleaner.scala`, but not the brokers' files. That cleaner keeps a producer's last batch on purpose, but it is also meant to keep the abort's marker for as long as that batch stays.
+So step 2 is itself a fault of the broker, which a short `delete.retention.ms` does not explain. Its cause is not known.
+
+### What the tenth check did not reach
+
+- A Rust job on Kafka, and its clones. Three brokers, and any Kafka or Flink but the default versions.
+- Emissions with late records, with `at_least_once`, or on a store of gigabytes. A clone that is started too early on RocksDB.
+- Flink's lock while nodes fail, its zones and its SQL.
+- A real power cut, a hung disk, the hit rates of small disks, and the shares of competing jobs.
+- Chaos's long outages, overload, several machines, the Helm chart, and real cloud storage.

@@ -4,9 +4,9 @@ Everything that the brief and the documents promise, one line each. [guarantees.
 that guard them. Numbers are stable: a new promise goes at the end, and none leaves. A limit is removed once its bug is fixed. A limit
 does not make a promise of the brief hold.
 
-After [the latest check](#the-tenth-check), 217 of the 270 have held: 101 on `2531ec0b` or `8e418ef8`, and the others on the earlier commit that their line names.
-23 are broken: P9, P19, P23, P43, P47, P65, P66, P78, P83, P91, P103, P115, P120, P126, P130, P133, P134, P145, P155, P164, P246, P255, P264.
-30 were not checked: P11, P13, P86, P108, P135, P144, P152, P160, P177, P190, P191, P192, P193, P195, P216, P217, P218, P222, P223, P225, P226, P229, P233, P249, P250, P254, P259, P267, P269, P270.
+After [the latest check](#the-eleventh-check), 220 of the 277 have held: 86 on `9f79eec5`, and the others on the earlier commit that their line names.
+22 are broken: P9, P19, P23, P43, P47, P63, P65, P78, P83, P91, P103, P115, P120, P126, P130, P133, P134, P145, P155, P164, P247, P255.
+35 were not checked: P11, P13, P86, P108, P135, P144, P152, P160, P177, P190, P191, P192, P193, P195, P216, P217, P218, P222, P223, P225, P226, P229, P233, P249, P250, P254, P259, P264, P267, P269, P270, P272, P274, P276, P277.
 
 **Some promise less than in release 0.1.0.** P1, P121 and P140 are now for exactly-once, and P189 has what is left for `at_least_once`. P135, P160 and P177 no longer keep
 a store with logging off, and stop the job instead. P47, P65 and P138 have a further limit. P1, P121, P138 and P140 were broken, and hold only by the new words: what the product does in those cases has not changed.
@@ -41,112 +41,112 @@ A disk cache may come back old, corrupt or full. Wall clocks may say anything. N
 
 | | promise | source | stated limit | verdict | checked by | commit |
 | --- | --- | --- | --- | --- | --- | --- |
-| P1 | An update is saved once its changelog transaction commits. It is never lost, even if every node crashes and loses its disk. A Streams job has transactions with `exactly_once_v2`. | brief; guarantees: 1 | After an error from `commit` it may or may not be in the log. | held | histories, chaos, the audit. For `at_least_once`, see P189 | `2531ec0b` |
-| P2 | The store always holds an exact prefix of the committed records, up to an offset that it reports: no gap. | brief; guarantees: 2 | The prefix may end inside a committed transaction while an owner replays. | held | histories, chaos, the audit. Where log compaction has removed records above the offset, see P133 and P140 | `2531ec0b` |
-| P3 | The store never holds an aborted record, and no read ever shows one to anybody but its own open transaction. | brief; guarantees: 2 | | held | histories, chaos, the audit | `2531ec0b` |
-| P4 | A segment that does not start at the reported offset is refused, and changes nothing. | brief; protocol: rule 4 | | held | histories, chaos | `2531ec0b` |
-| P5 | A task reads its own writes, committed or not, on top of all that was committed before its open. | brief; guarantees: 3 | | held | histories, chaos, the audit, cases | `2531ec0b` |
-| P6 | A reader that names an offset sees state at least that fresh, or it waits. | brief; guarantees: 3 | One that names none may see state go back to the durable offset. | held | histories, chaos, the audit, cases | `2531ec0b` |
-| P7 | A flush (segment) from a superseded owner is rejected, never applied. | brief; guarantees: 4 | Between the log's fence and the new open, committed records of the old owner may still be taken. No monotonic clock runs a sixth faster than another. | held | histories, chaos | `2531ec0b` |
-| P8 | When object storage is slow or down, writes are delayed or pushed back, never silently dropped. | brief; guarantees: 5 | | held | histories, chaos, the audit | `2531ec0b` |
+| P1 | An update is saved once its changelog transaction commits. It is never lost, even if every node crashes and loses its disk. A Streams job has transactions with `exactly_once_v2`. | brief; guarantees: 1 | After an error from `commit` it may or may not be in the log. | held | histories, chaos, the audit. For `at_least_once`, see P189 | `9f79eec5` |
+| P2 | The store always holds an exact prefix of the committed records, up to an offset that it reports: no gap. | brief; guarantees: 2 | The prefix may end inside a committed transaction while an owner replays. | held | histories, chaos, the audit. Where log compaction has removed records above the offset, see P133 and P140 | `9f79eec5` |
+| P3 | The store never holds an aborted record, and no read ever shows one to anybody but its own open transaction. | brief; guarantees: 2 | | held | histories, chaos, the audit | `9f79eec5` |
+| P4 | A segment that does not start at the reported offset is refused, and changes nothing. | brief; protocol: rule 4 | | held | histories, chaos | `9f79eec5` |
+| P5 | A task reads its own writes, committed or not, on top of all that was committed before its open. | brief; guarantees: 3 | | held | histories, chaos, the audit, cases | `9f79eec5` |
+| P6 | A reader that names an offset sees state at least that fresh, or it waits. | brief; guarantees: 3 | One that names none may see state go back to the durable offset. | held | histories, chaos, the audit, cases | `9f79eec5` |
+| P7 | A flush (segment) from a superseded owner is rejected, never applied. | brief; guarantees: 4 | Between the log's fence and the new open, committed records of the old owner may still be taken. No monotonic clock runs a sixth faster than another. | held | histories, chaos | `9f79eec5` |
+| P8 | When object storage is slow or down, writes are delayed or pushed back, never silently dropped. | brief; guarantees: 5 | | held | histories, chaos, the audit | `9f79eec5` |
 | P9 | Any task moves to any worker in seconds, whatever its size, with no state copied. The README says "about a second". | brief; README; guarantees: What is measured | guarantees.md calls it measured, not promised. | **broken** | histories, cases, emissions. No run failed, but a Streams task that emits on close still scans its store after each move, while it has windows from an import, a rebuild, a clone or 0.1.0 | `2531ec0b` |
 | P10 | Must not happen: in a rebalance of 600 tasks, a paused old owner wakes 30 s later and flushes a stale segment over the new owner's writes. | brief | | held | histories. One run, with 600 small tasks | `0691778f` |
 | P11 | Must not happen: compaction falls behind at 1.5 million updates a second, reads touch dozens of runs, and latency passes 10 ms. | brief | guarantees: "nodes that were short of CPU before get slow"; README: read p99 of 15 ms or more at the full rate. | not checked | It needs the full rate on machines of its own. The bound on runs held (P76). The latency was missed when [last measured](../docs/performance.md) | |
 | P12 | Must not happen: a node fails over with a cold cache, thousands of tasks miss on every read, and storage gets 50,000 GETs a second. | brief | guarantees: the GETs are bounded, but tasks have waited for minutes after a second fault. | held | cases. Only the budget, on one node. Not at full size | `0691778f` |
 | P13 | It carries 600 tasks on 150 workers, 20 TB, 1.5 million updates a second, with point and range reads on every record. | brief; sizing | Measured on 32 GB only. | not checked | One machine cannot carry it, and it has never run at 20 TB | |
-| P14 | Nodes are stateless: killing, pausing, cutting off, wiping or replacing anything costs time, never a right answer. | brief; guarantees: top; operations: top | | held | histories, chaos, the audit | `2531ec0b` |
+| P14 | Nodes are stateless: killing, pausing, cutting off, wiping or replacing anything costs time, never a right answer. | brief; guarantees: top; operations: top | | held | histories, chaos, the audit | `9f79eec5` |
 
 ## B. Saved and durable
 
 | | promise | source | stated limit | verdict | checked by | commit |
 | --- | --- | --- | --- | --- | --- | --- |
-| P15 | The log holds exactly the writes of each confirmed commit, at the offsets confirmed. | guarantees: 1 | | held | histories, chaos | `2531ec0b` |
-| P16 | An open finds every commit that was confirmed before it, and the last one's input position. | guarantees: 1; api: `Task::position` | | held | histories, chaos | `2531ec0b` |
-| P17 | A commit whose outcome nobody heard is there whole or not at all, and the next open's position tells which. | guarantees: 1, 2 | | held | histories, chaos | `2531ec0b` |
-| P18 | A durable offset never falls. | guarantees: 1; proto: `Description` | Unless the store is dropped, or an older manifest is restored. | held | histories, chaos, the audit | `2531ec0b` |
-| P19 | The log may be trimmed up to the durable offset, and nothing is lost. | guarantees: assumptions | It cannot then be rebuilt after a drop or corruption. | **broken** | histories, chaos, the simulation. One seed lost rows after a manifest was copied back by hand: find 6 of [the finds](#what-it-found) | `2531ec0b` |
-| P20 | If the log has lost records that the store lacks, the open stops with `Corrupt`, and never skips. | guarantees: assumptions; protocol: Opening | | held | cases. The gap in [an earlier build's backup](bugs/earlier-builds-empty-backup-skips-a-trimmed-log.md) is mended by P218, which was not checked | `a0262364` |
-| P21 | An open is durable before it is answered: it flushes what is applied, and the epoch survives a crash. | protocol: rule 1 | | held | histories, chaos. As far as it shows: no epoch or durable offset fell | `2531ec0b` |
-| P22 | Once `Task::flush` returns, all that is committed is durable, and the next owner replays nothing. | api: `Task::flush` | | held | histories, cases | `2531ec0b` |
+| P15 | The log holds exactly the writes of each confirmed commit, at the offsets confirmed. | guarantees: 1 | | held | histories, chaos | `9f79eec5` |
+| P16 | An open finds every commit that was confirmed before it, and the last one's input position. | guarantees: 1; api: `Task::position` | | held | histories, chaos | `9f79eec5` |
+| P17 | A commit whose outcome nobody heard is there whole or not at all, and the next open's position tells which. | guarantees: 1, 2 | | held | histories, chaos | `9f79eec5` |
+| P18 | A durable offset never falls. | guarantees: 1; proto: `Description` | Unless the store is dropped, or an older manifest is restored. | held | histories, chaos, the audit | `9f79eec5` |
+| P19 | The log may be trimmed up to the durable offset, and nothing is lost. | guarantees: assumptions | It cannot then be rebuilt after a drop or corruption. | **broken** | histories, chaos, the simulation, cases. After a restore by hand, a trim up to what a node reports loses rows: find 3 of [the finds](#what-it-found). The manual now forbids it | `9f79eec5` |
+| P20 | If the log has lost records that the store lacks, the open stops with `Corrupt`, and never skips. | guarantees: assumptions; protocol: Opening | | held | cases. The gap in [an earlier build's backup](bugs/earlier-builds-empty-backup-skips-a-trimmed-log.md) is mended by P218, which was not checked | `9f79eec5` |
+| P21 | An open is durable before it is answered: it flushes what is applied, and the epoch survives a crash. | protocol: rule 1 | | held | histories, chaos. As far as it shows: no epoch or durable offset fell | `9f79eec5` |
+| P22 | Once `Task::flush` returns, all that is committed is durable, and the next owner replays nothing. | api: `Task::flush` | | held | histories, cases | `9f79eec5` |
 | P23 | With owners idle and asking for nothing, each durable offset reaches the end of its log, also after all nodes were wiped. | guarantees: 5, Recovery 2 and 4 | Once faults stop. | **broken** | histories, chaos, cases. No run failed, but after a rebuild or a restore, an idle owner's last commit can wait for its next open, as in P155 | `2531ec0b` |
 | P24 | A partition is flushed once `--flush-size` is unflushed, or at most `--flush-age` after a write. | configuration: settings; concepts: A write | While storage answers. | held | cases | `e90e5e7e` |
-| P25 | A task goes on until its tail is full, and then its commits block. They go on by themselves when storage is back. | guarantees: 5; operations: TidemarkFullTails | | held | cases | `2531ec0b` |
+| P25 | A task goes on until its tail is full, and then its commits block. They go on by themselves when storage is back. | guarantees: 5; operations: TidemarkFullTails | | held | cases | `9f79eec5` |
 | P26 | No data depends on a spill. If the disk loses one, the primary steps down and the owner sends its tail again. | caches: Spills; protocol: Writing | External reads of it fail as unavailable meanwhile. | held | histories | `e90e5e7e` |
-| P27 | Dropping a `Task`, or any call before it completes, loses nothing committed. A dropped commit has either not begun or goes on. | api: `Task` | | held | histories | `2531ec0b` |
+| P27 | Dropping a `Task`, or any call before it completes, loses nothing committed. A dropped commit has either not begun or goes on. | api: `Task` | | held | histories | `9f79eec5` |
 
 ## C. Right answers
 
 | | promise | source | stated limit | verdict | checked by | commit |
 | --- | --- | --- | --- | --- | --- | --- |
-| P28 | Ranges and scans have the right rows, order and length: forward and reverse, with any bounds and limit, within and across prefixes. | guarantees: 3; README: A job in Rust | | held | histories, chaos | `2531ec0b` |
-| P29 | `read`, `read_batch` and `read_some` give what single reads would. `read_some` answers at least one query, each as of the call that gave it. | api: `Task`, `ReadBatch` | | held | histories, chaos | `2531ec0b` |
-| P30 | Prefetch changes how fast answers come, never the answers. Later reads see writes made in between. | api: `Task::prefetch` | | held | histories, chaos | `2531ec0b` |
-| P31 | A prefix, whether declared, escaped or guessed, changes no answer. | api: `Prefix`; guarantees: What else | | held | histories, chaos | `2531ec0b` |
-| P32 | The task's cache (known ranges) and the file bounds change no answer, whatever `cache_bytes` and `tail_bytes` are. | caches: What a task knows; protocol: Writing | | held | histories, cases | `2531ec0b` |
-| P33 | A node's cached rows, hot sets and prefills change no answer. A corrupt, missing or old hot set costs only a cold start. | guarantees: What else; caches: The hot set | | held | histories, chaos. The histories are known to miss a mutant of the hot set | `2531ec0b` |
-| P34 | A cache disk that is old, corrupt, full or gone changes no answer. Its folder may be deleted at any time. | guarantees: What else; configuration: The disk cache | | held | histories, chaos | `2531ec0b` |
-| P35 | A row expires exactly when stream time says, the open transaction's included. Its age counts from the stream time of its writing. | guarantees: 2, 3; protocol: Reading | | held | histories, chaos. The [forgotten delete of an earlier build](bugs/forgotten-delete-takes-stream-time-back.md) is mended by P218, which was not checked | `2531ec0b` |
-| P36 | `abort` discards the open transaction, for every kind of read, and takes back its stream time. | api: `Task::abort`; guarantees: 2 | | held | histories, chaos | `2531ec0b` |
-| P37 | A superseded owner's read gives its own view or an error, never the new owner's rows. | guarantees: 3 | | held | histories, chaos | `2531ec0b` |
-| P38 | Each external read equals the log's state at the one offset that it reports, and the log reaches that offset. | guarantees: 2; api: `At` | | held | histories, chaos | `2531ec0b` |
-| P39 | An external reader's scan is at one offset, however many pages it has. | guarantees: What else | It ends with an error if the view is idle for 60 s, is over 20 s old while writers lack memory, or the primary is lost. | held | histories, chaos, cases | `2531ec0b` |
-| P40 | A reader that names the log's end gets an answer: markers and aborts are sent as empty segments. | protocol: Writing | While an owner runs. | held | histories | `2531ec0b` |
-| P41 | A store that is made anew answers no external reader until it has reached the end that the log had at the open. | guarantees: 3; protocol: Opening | | held | histories | `2531ec0b` |
-| P42 | A segment applies whole or not at all, also one in parts that is larger than memory. One that holds only each key's last record gives the same state. | protocol: rule 4, Writing | | held | histories, chaos, cases | `2531ec0b` |
+| P28 | Ranges and scans have the right rows, order and length: forward and reverse, with any bounds and limit, within and across prefixes. | guarantees: 3; README: A job in Rust | | held | histories, chaos | `9f79eec5` |
+| P29 | `read`, `read_batch` and `read_some` give what single reads would. `read_some` answers at least one query, each as of the call that gave it. | api: `Task`, `ReadBatch` | | held | histories, chaos | `9f79eec5` |
+| P30 | Prefetch changes how fast answers come, never the answers. Later reads see writes made in between. | api: `Task::prefetch` | | held | histories, chaos | `9f79eec5` |
+| P31 | A prefix, whether declared, escaped or guessed, changes no answer. | api: `Prefix`; guarantees: What else | | held | histories, chaos | `9f79eec5` |
+| P32 | The task's cache (known ranges) and the file bounds change no answer, whatever `cache_bytes` and `tail_bytes` are. | caches: What a task knows; protocol: Writing | | held | histories, cases | `9f79eec5` |
+| P33 | A node's cached rows, hot sets and prefills change no answer. A corrupt, missing or old hot set costs only a cold start. | guarantees: What else; caches: The hot set | | held | histories, chaos. The histories are known to miss a mutant of the hot set | `9f79eec5` |
+| P34 | A cache disk that is old, corrupt, full or gone changes no answer. Its folder may be deleted at any time. | guarantees: What else; configuration: The disk cache | | held | histories, chaos | `9f79eec5` |
+| P35 | A row expires exactly when stream time says, the open transaction's included. Its age counts from the stream time of its writing. | guarantees: 2, 3; protocol: Reading | | held | histories, chaos. The [forgotten delete of an earlier build](bugs/forgotten-delete-takes-stream-time-back.md) is mended by P218, which was not checked | `9f79eec5` |
+| P36 | `abort` discards the open transaction, for every kind of read, and takes back its stream time. | api: `Task::abort`; guarantees: 2 | | held | histories, chaos | `9f79eec5` |
+| P37 | A superseded owner's read gives its own view or an error, never the new owner's rows. | guarantees: 3 | | held | histories, chaos | `9f79eec5` |
+| P38 | Each external read equals the log's state at the one offset that it reports, and the log reaches that offset. | guarantees: 2; api: `At` | | held | histories, chaos | `9f79eec5` |
+| P39 | An external reader's scan is at one offset, however many pages it has. | guarantees: What else | It ends with an error if the view is idle for 60 s, is over 20 s old while writers lack memory, or the primary is lost. | held | histories, chaos, cases | `9f79eec5` |
+| P40 | A reader that names the log's end gets an answer: markers and aborts are sent as empty segments. | protocol: Writing | While an owner runs. | held | histories | `9f79eec5` |
+| P41 | A store that is made anew answers no external reader until it has reached the end that the log had at the open. | guarantees: 3; protocol: Opening | | held | histories | `9f79eec5` |
+| P42 | A segment applies whole or not at all, also one in parts that is larger than memory. One that holds only each key's last record gives the same state. | protocol: rule 4, Writing | | held | histories, chaos, cases | `9f79eec5` |
 | P43 | Keys of 16 KiB and values of 8 MiB work, by every kind of read. Larger ones are refused as `Invalid`. | guarantees: What else; protocol: Limits | | **broken** | histories, cases. No run failed, but on a small node that is full of partitions, [a row of 8 MiB can hardly be written](bugs/flood-stops-the-writes-of-large-partitions.md#what-is-left), and slow readers of such rows can keep evicting each other | `a0262364` |
-| P44 | A transaction may be larger than the tail and than a node's memory. | guarantees: What else | A write beyond `max_transaction_bytes` is refused, changes nothing, and the job can still commit. | held | cases | `a0262364` |
-| P45 | A replay of any length, streamed or not, gives the log's state, also if the primary changes on the way. | protocol: Writing | | held | histories, chaos | `2531ec0b` |
+| P44 | A transaction may be larger than the tail and than a node's memory. | guarantees: What else | A write beyond `max_transaction_bytes` is refused, changes nothing, and the job can still commit. | held | cases | `9f79eec5` |
+| P45 | A replay of any length, streamed or not, gives the log's state, also if the primary changes on the way. | protocol: Writing | | held | histories, chaos | `9f79eec5` |
 | P46 | A replay into an empty store may use a compacted log, and brings back no deleted row. | guarantees: What else | If log compaction overtakes it, the open fails with `Corrupt`. Not for a store with retention. | held | Kafka chaos, cases | `0691778f` |
 | P47 | The errors `Retry`, `Invalid` and `Denied`, and any refusal, mean that nothing changed. After a failed commit, every later call fails. | api: `Error`, `start_commit`; proto: `Refusal` | An open or a drop whose refusal has `in_doubt` may still take effect. For such a drop the client says `Reopen`. | **broken** | histories, cases. No run failed, but the client says `Retry` for an open that is in doubt, which may have fenced the earlier owner | `e90e5e7e` |
-| P48 | gRPC and frames give the same answers. Listed and packed queries do too. | protocol: Frames, Reading | | held | histories. Clients no longer fall back to gRPC | `2531ec0b` |
-| P49 | A read of any number of keys and ranges is answered: the client splits it, and each reply has at least one result. | protocol: Reading, Limits | 4,096 for an external `multi_get`. | held | cases | `a0262364` |
+| P48 | gRPC and frames give the same answers. Listed and packed queries do too. | protocol: Frames, Reading | | held | histories. Clients no longer fall back to gRPC | `9f79eec5` |
+| P49 | A read of any number of keys and ranges is answered: the client splits it, and each reply has at least one result. | protocol: Reading, Limits | 4,096 for an external `multi_get`. | held | cases | `9f79eec5` |
 
 ## D. Fencing
 
 | | promise | source | stated limit | verdict | checked by | commit |
 | --- | --- | --- | --- | --- | --- | --- |
-| P50 | No node accepts a segment that was sent after a newer open, or a drop, was answered, even at the right offset. | guarantees: 4; protocol: rule 3 | | held | histories, chaos | `2531ec0b` |
-| P51 | Epochs rise in the order in which the log fenced the owners, and never start over, also after a drop. | guarantees: 4; protocol: Opening | | held | histories, chaos | `2531ec0b` |
-| P52 | A late open of an older owner, and an import after an owner, are refused. The same open again changes nothing. | guarantees: 4; protocol: Opening | | held | histories, chaos | `2531ec0b` |
-| P53 | A superseded owner cannot commit, and notices that it is fenced. | guarantees: Recovery 1 | An owner with no tail learns of a drop only when it next needs a node. | held | histories, chaos | `2531ec0b` |
-| P54 | No task ever has two primaries that accept segments, even if a node is frozen or cut off. | protocol: rule 5 | Monotonic clocks keep running. | held | histories, chaos. As far as it shows: no stale segment was taken | `2531ec0b` |
-| P55 | An open with another log or other settings is refused. | guarantees: What else | | held | cases | `a0262364` |
-| P56 | A drop deletes the rows and fences the owner. A delayed duplicate cannot drop a partition that was made since, even if its manifest is corrupt. That of an operator's drop spares one that was restored too. | guarantees: 4; proto: `DropStore` | | held | histories, chaos, cases. For a partition that is too large for its node, see P103 | `2531ec0b` |
+| P50 | No node accepts a segment that was sent after a newer open, or a drop, was answered, even at the right offset. | guarantees: 4; protocol: rule 3 | | held | histories, chaos | `9f79eec5` |
+| P51 | Epochs rise in the order in which the log fenced the owners, and never start over, also after a drop. | guarantees: 4; protocol: Opening | | held | histories, chaos | `9f79eec5` |
+| P52 | A late open of an older owner, and an import after an owner, are refused. The same open again changes nothing. | guarantees: 4; protocol: Opening | | held | histories, chaos | `9f79eec5` |
+| P53 | A superseded owner cannot commit, and notices that it is fenced. | guarantees: Recovery 1 | An owner with no tail learns of a drop only when it next needs a node. | held | histories, chaos | `9f79eec5` |
+| P54 | No task ever has two primaries that accept segments, even if a node is frozen or cut off. | protocol: rule 5 | Monotonic clocks keep running. | held | histories, chaos. As far as it shows: no stale segment was taken | `9f79eec5` |
+| P55 | An open with another log or other settings is refused. | guarantees: What else | | held | cases | `9f79eec5` |
+| P56 | A drop deletes the rows and fences the owner. A delayed duplicate cannot drop a partition that was made since, even if its manifest is corrupt. That of an operator's drop spares one that was restored too. | guarantees: 4; proto: `DropStore` | | held | histories, chaos, cases. For a partition that is too large for its node, see P103 | `9f79eec5` |
 
 ## E. Going on under faults
 
 | | promise | source | stated limit | verdict | checked by | commit |
 | --- | --- | --- | --- | --- | --- | --- |
-| P57 | A node's death does not reach a task as an error. | README; guarantees: What else | If no node answers within `timeout` (30 s), a read fails with `Retry`. | held | histories | `2531ec0b` |
+| P57 | A node's death does not reach a task as an error. | README; guarantees: What else | If no node answers within `timeout` (30 s), a read fails with `Retry`. | held | histories | `9f79eec5` |
 | P58 | While the primary is dead or slow, the owner reads from the standby, after about 10 ms. Commits go on. | guarantees: What else; concepts: When something fails | A cold or lagging standby sends it back if the primary is alive. | held | histories. The 10 ms were not timed | `e90e5e7e` |
 | P59 | A dead node's partitions are taken over after about one lease, even if it was the planner. | guarantees: What is measured; configuration: `lease` | Measured, not promised. | held | cases. One death | `e90e5e7e` |
-| P60 | A node that gets SIGTERM or `drain` hands its tasks over first, and exits with 0. | README; guarantees: What else; operations: Adding | It needs storage. After `--drain-timeout` without progress the rest go cold. A second signal stops it at once. | held | histories, chaos, cases | `2531ec0b` |
-| P61 | A rolling restart under load fails no request. | guarantees: What else; operations: Adding | An external scan gets 20 s more, or less if a file is compacted away. Reads have waited 3 s. | held | histories, cases | `2531ec0b` |
+| P60 | A node that gets SIGTERM or `drain` hands its tasks over first, and exits with 0. | README; guarantees: What else; operations: Adding | It needs storage. After `--drain-timeout` without progress the rest go cold. A second signal stops it at once. | held | histories, chaos, cases | `9f79eec5` |
+| P61 | A rolling restart under load fails no request. | guarantees: What else; operations: Adding | An external scan gets 20 s more, or less if a file is compacted away. Reads have waited 3 s. | held | histories, cases | `9f79eec5` |
 | P62 | A planned move's target is at or above the floor when it takes over, and the floor never waits for it. | guarantees: What else | Segments wait up to 2 s. Not a target that is silent for 3 s. | held | cases. The floor rose all through a slow warm-up, and no read found the target behind. Its offset does not show from outside | `0691778f` |
-| P63 | An outage of storage costs no node its membership, and moves no task. Tasks read from the caches meanwhile. | guarantees: What else; concepts | Segments and external readers wait. A node cannot start meanwhile. | held | cases | `2531ec0b` |
+| P63 | An outage of storage costs no node its membership, and moves no task. Tasks read from the caches meanwhile. | guarantees: What else; concepts | Segments and external readers wait. A node cannot start meanwhile. | **broken** | cases. Reads went on, but after an outage tasks moved: find 4 of [the finds](#what-it-found) | `9f79eec5` |
 | P64 | If one node loses its way to storage, or only its reads or its uploads of files fail, the others take over its tasks. | operations: TidemarkStorageFailing; slow-nodes | A node whose uploads fail keeps its tasks until another has uploaded something, or if only one of several buckets fails them. | held | chaos, cases | `e90e5e7e` |
 | P65 | Once faults stop, every task commits again, and every row can be read, with nobody's help. | guarantees: Recovery 1 and 5 | The log, storage and nodes with room for the load are up. A Streams job stops for an operator if Kafka has removed records that its store lacks, as after a kill and over a day down. | **broken** | histories, chaos, the audit, cases. No run failed, but a Rust task with no other owner can get `Fenced`, after [requests that reach Kafka late](bugs/late-request-fences-the-only-owner.md#what-is-left) or [a large transaction on a slow link](bugs/burst-outlasts-the-transaction-timeout.md#what-is-left) | `2531ec0b` |
-| P66 | No process ends or panics by itself, and no `Corrupt` error comes unless an object is corrupt. | guarantees: Recovery | | **broken** | histories, chaos, the audit, the simulation. One seed had a false `Corrupt`: find 4 of [the finds](#what-it-found) | `2531ec0b` |
+| P66 | No process ends or panics by itself, and no `Corrupt` error comes unless an object is corrupt. | guarantees: Recovery | | held | histories, chaos, the audit, the simulation | `9f79eec5` |
 | P67 | A node that refuses as busy blocks a task's reads, opens and commits, and fails none. | guarantees: What else | A read refused because too many wait for storage, and an external read, end in `Retry` after `timeout`. | held | cases. Opens only | `0691778f` |
-| P68 | A read, an open or an external call gives up with `Retry` after `timeout`. It does not hang. | api: `Config::timeout` | Unless the node says that it is busy. | held | cases | `2531ec0b` |
-| P69 | A client needs the address of only one node. | README: A cluster | After a restart of all nodes, one of its addresses must be a node. | held | cases | `a0262364` |
+| P68 | A read, an open or an external call gives up with `Retry` after `timeout`. It does not hang. | api: `Config::timeout` | Unless the node says that it is busy. | held | cases | `9f79eec5` |
+| P69 | A client needs the address of only one node. | README: A cluster | After a restart of all nodes, one of its addresses must be a node. | held | cases | `9f79eec5` |
 | P70 | Running tasks go on after all nodes are stopped and `cluster/` is deleted. | guarantees: What else; repair: The placement | One configured address must be a node again; otherwise they get an error. | held | histories, chaos | `0691778f` |
 | P71 | A node on a copy of the bucket never names or calls a node of the original, and serves none of its nodes or running clients. | guarantees: What else; operations: A copy | Unless it has one of those clients' configured addresses. Versions with cluster ids. | held | chaos | `0691778f` |
 | P72 | `reset-placement` gives no task two primaries, needs no node stopped, and changes nothing if the placement is sound. While that is lost, running nodes go on. | guarantees: What else; repair: The placement | A reset needs `--lease`, which must be the longest of any node. | held | histories, cases | `e90e5e7e` |
 | P73 | Nodes that start on an older placement, or on leases with none, recover by themselves, in about two leases. | guarantees: What else; repair: The placement | Only once no member of a later placement renews its lease. | held | histories. Not timed | `e90e5e7e` |
-| P74 | A new node warms up before tasks move to it. `/ready` is 200 from then until a drain, also while storage is down. `/live` is 200 from the start. | operations: Adding, The HTTP port | An idle task may be cold. | held | histories, cases | `2531ec0b` |
+| P74 | A new node warms up before tasks move to it. `/ready` is 200 from then until a drain, also while storage is down. `/live` is 200 from the start. | operations: Adding, The HTTP port | An idle task may be cold. | held | histories, cases | `9f79eec5` |
 | P75 | A node with a `--cache-dir` that comes back at the same address gets back its slots. A burst shorter than a minute moves nothing. | operations: Adding; concepts: Nodes | At format 2, within `--restart-timeout`, and not after `drain`. | held | cases, after SIGTERM. Bursts were not tried. It used to hold for every node: see [the finds](promise-check.md#what-the-ninth-check-found) | `a0262364` |
 
 ## F. Bounds
 
 | | promise | source | stated limit | verdict | checked by | commit |
 | --- | --- | --- | --- | --- | --- | --- |
-| P76 | A tree never has more than 12 runs. | concepts: In the bucket; guarantees: What is measured | At 12 its writer is slowed. | held | histories, chaos, cases | `2531ec0b` |
+| P76 | A tree never has more than 12 runs. | concepts: In the bucket; guarantees: What is measured | At 12 its writer is slowed. | held | histories, chaos, cases | `9f79eec5` |
 | P77 | A node keeps to `--storage-get-rate`, and jobs share it alike. Each kind of GET has one turn in eight. | guarantees: What else; caches: The GET budget | Leases and the placement are outside it. | held | cases. Not the turns of kinds | `0691778f` |
 | P78 | A node's resident size stays within `--memory`, whatever its callers do. | guarantees: What else; configuration: Memory | Kept by a ledger and by measuring. Socket buffers are outside it. | **broken** | histories, cases. No run failed, but rows of several MiB [take a small node past it](bugs/large-rows-and-a-flood-pass-memory.md#what-is-left) if it is full of partitions, and under a harder flood than these runs had | `e90e5e7e` |
 | P79 | Reads of large rows hold at most an eighth of `--memory`, and one lookup more. One read cannot kill a node. | guarantees: What else | Rows over 16 KiB then wait. | held | histories, cases. Only the resident size. The eighth was not measured | `0691778f` |
 | P80 | The disk cache holds at most `--cache-size`. The default one leaves a tenth of its disk free, and ignores names that it did not make. | configuration: settings, The disk cache | | held | histories, cases. Not the free tenth. Under load, one sum of the files' blocks was 2% over, but they were not read at one moment | `49f3edf2` |
-| P81 | A task's committed and unflushed writes stay within `tail_bytes`, and its client's cache within `cache_bytes`. | sizing: Large transactions; caches | Beside twice what it writes between two commits. | held | cases. The tail only | `2531ec0b` |
+| P81 | A task's committed and unflushed writes stay within `tail_bytes`, and its client's cache within `cache_bytes`. | sizing: Large transactions; caches | Beside twice what it writes between two commits. | held | cases. The tail only | `9f79eec5` |
 | P82 | Bad bytes cause no panic and no unbounded allocation. | guarantees: What else | A client trusts its nodes. A manifest with a good checksum may be of any size. | held | cases. Damaged requests to a node, and damaged objects to `inspect`. The fuzzer was not run | `0691778f` |
 | P83 | Once faults stop, storage holds exactly the files that the manifests name, and each passes its checksums. | guarantees: Recovery 3 | | **broken** | histories, chaos, the simulation. No run failed, but a former primary's last upload can stay for 15 minutes, which is longer than the recovery allows | `2531ec0b` |
 | P84 | A dropped store's files and hot set are deleted, even if every node restarts first. Overwritten, deleted and expired rows give their space back. | guarantees: What else | No time is promised. Not while a manifest is corrupt or missing. | held | chaos, cases | `e90e5e7e` |
@@ -158,15 +158,15 @@ A disk cache may come back old, corrupt or full. Wall clocks may say anything. N
 
 | | promise | source | stated limit | verdict | checked by | commit |
 | --- | --- | --- | --- | --- | --- | --- |
-| P88 | A corrupt or missing file or manifest is an error that names it, in its partition only, and never "absent" or a wrong answer. | guarantees: What else; repair | With the manifest and all files gone, it looks dropped. | held | histories, cases | `2531ec0b` |
-| P89 | `verify` finds what differs from the log, in files or cached rows, while the job runs, and passes a sound store. | guarantees: What else; repair: Is the store right | Where a Rust job's log is trimmed, only checksums. | held | histories, cases. A wrong value, a missing row and an extra row were planted | `2531ec0b` |
-| P90 | `rebuild` fences the owner and makes the partition anew from the log. It changes nothing unless the log covers the state. | guarantees: What else; repair | A corrupt manifest needs the settings given. | held | histories, cases | `2531ec0b` |
+| P88 | A corrupt or missing file or manifest is an error that names it, in its partition only, and never "absent" or a wrong answer. | guarantees: What else; repair | With the manifest and all files gone, it looks dropped. | held | histories, cases | `9f79eec5` |
+| P89 | `verify` finds what differs from the log, in files or cached rows, while the job runs, and passes a sound store. | guarantees: What else; repair: Is the store right | Where a Rust job's log is trimmed, only checksums. | held | histories, cases. A wrong value, a missing row and an extra row were planted | `9f79eec5` |
+| P90 | `rebuild` fences the owner and makes the partition anew from the log. It changes nothing unless the log covers the state. | guarantees: What else; repair | A corrupt manifest needs the settings given. | held | histories, cases | `9f79eec5` |
 | P91 | A restored manifest changes no answer. Its owner replays, earlier owners stay fenced, and no generation or epoch is used twice. The durable offset falls once, no lower than the backup's. | guarantees: 1, What else; repair: Restoring | It needs its files, and the log from its offset. An idle owner with no tail must be opened again. | **broken** | histories, chaos, the simulation. No answer changes. But an idle owner with a tail may not replay until its next open, as in P155 | `2531ec0b` |
-| P92 | While a manifest is corrupt or missing, none of its partition's files is deleted. A file's backup can be put back under its name. | repair: Restoring | | held | histories, cases | `2531ec0b` |
+| P92 | While a manifest is corrupt or missing, none of its partition's files is deleted. A file's backup can be put back under its name. | repair: Restoring | | held | histories, cases | `9f79eec5` |
 | P93 | A timestamp far in the future empties no store. A write is refused before the log, and the transaction goes on. A replay, `import` and `rebuild` stop, and name the offset. | guarantees: What else; repair: Stream time | For a Rust job, `import` and `rebuild`: a tenth of the retention ahead of the clock, and at most an hour. | held | cases | `e90e5e7e` |
 | P94 | A timestamp ceiling brings back the rows that such a record expired, and outlives opens, restarts, rebuilds and drops. | guarantees: What else; repair: Stream time | The log must have them. A corrupt manifest loses it. | held | cases. A Rust store on a compacted topic [is refused a ceiling](bugs/ceiling-misdates-a-compacted-topic.md) once the bad timestamp is under an hour ahead | `e90e5e7e` |
 | P95 | An import holds an exact prefix, goes on after an interruption, brings back no deleted row, and yields to the first owner. | guarantees: What else; kafka-streams: The import | Clocks differ by well under half of `delete.retention.ms`. | held | the audit | `0691778f` |
-| P96 | What an earlier version stored stays readable. An unknown format is refused and left alone. | guarantees: What else; configuration: Formats | Nodes are upgraded first. | held | histories, upgrades, cases. From 0.1.0 under load, and a node of 0.1.0 on format 2 | `2531ec0b` |
+| P96 | What an earlier version stored stays readable. An unknown format is refused and left alone. | guarantees: What else; configuration: Formats | Nodes are upgraded first. | held | histories, upgrades, cases. From 0.1.0 under load, and a node of 0.1.0 on format 2 | `9f79eec5` |
 
 ## H. Operating
 
@@ -176,12 +176,12 @@ A disk cache may come back old, corrupt or full. Wall clocks may say anything. N
 | P98 | Storage goes on while the source of credentials fails or hangs. | guarantees: What else | Until the keys expire. | held | cases. A `credential_process` that fails, and one that hangs | `0691778f` |
 | P99 | A list of buckets with one missing, added, emptied or out of order is refused. | configuration: `storage`; S3 stand-in's README | | held | cases | `e90e5e7e` |
 | P100 | A flag wins over a variable, and that over the file. An unknown key stops the node. A named cache folder that another node uses stops it too. | configuration | | held | cases | `e90e5e7e` |
-| P101 | Commands exit with the documented codes, 0 to 8. With `--json` each result is one line. `drop` asks first. | operations: Commands | | held | cases | `e90e5e7e` |
+| P101 | Commands exit with the documented codes, 0 to 8. With `--json` each result is one line. `drop` asks first. | operations: Commands | | held | cases | `9f79eec5` |
 | P102 | `get --at-least` waits for state that fresh, and `scan` prints rows of one offset. | operations: Commands | | held | cases | `e90e5e7e` |
 | P103 | `status`, the page and the alerts name what is wrong: storage failing, a silent node, a corrupt object, a lost placement, future time. `stores` lists all that are in the bucket. | operations: Status, Runbooks | `status` shows only loaded partitions. | **broken** | cases. Not the page or the alerts. No run failed, but on a node of 128 MiB, `stores` fails if a partition has [over 70,000 files](bugs/huge-partition-cannot-be-dropped-on-a-small-node.md), and so does its drop | `e90e5e7e` |
 | P104 | `drain` says that a node has left only once it has, and exits with 4 if it cannot tell. | operations: Adding | | held | cases | `e90e5e7e` |
 | P105 | `demo`, `dev`, the example and `scripts/test` run as the README says. | README | The Dockerfile and the Kubernetes manifests are untested. | held | cases. `demo` only | `0691778f` |
-| P106 | `assign_by_primary` gives no worker over a tenth more than the mean, and moves no task without need. | sizing: Assigning | Unless tasks are too large. | held | cases | `a0262364` |
+| P106 | `assign_by_primary` gives no worker over a tenth more than the mean, and moves no task without need. | sizing: Assigning | Unless tasks are too large. | held | cases | `9f79eec5` |
 | P107 | The S3 stand-in has atomic conditional puts, injected latency of 20 to 200 ms, and keeps what it answered through kill -9. The log stand-in is transactional, and keeps what it confirmed. | brief; the stand-ins' READMEs | | held | cases | `e90e5e7e` |
 
 ## I. Security
@@ -192,7 +192,7 @@ A disk cache may come back old, corrupt or full. Wall clocks may say anything. N
 | P109 | A token reaches only its own job, with only the rights in the table. No job's or administrator's token can speak as a node. | guarantees: What else; security: What a token allows | Health checks, `/live` and `/ready` need none. | held | cases | `0691778f` |
 | P110 | A revoked token stops working within a second, also on open streams and scans. | security: Rotation | Tokens do not expire. | held | chaos, cases | `0691778f` |
 | P111 | Tokens and certificates are replaced under load with no restart, and no task notices. A broken file changes nothing. | guarantees: What else; security: Rotation | In the documented order. Open connections stay open. | held | chaos, cases | `0691778f` |
-| P112 | TLS and tokens change no answer, and no fault gets a good token denied. | guarantees: What else | Tested for the Rust client only. | held | chaos, cases | `2531ec0b` |
+| P112 | TLS and tokens change no answer, and no fault gets a good token denied. | guarantees: What else | Tested for the Rust client only. | held | chaos, cases | `9f79eec5` |
 | P113 | Keys, values and tokens appear in no log, metric or error, at any level. `inspect` prints no key. | guarantees: What else; security: The threat model | Names do appear. The Java client's logs are untested. | held | chaos, cases. Not the Java client's logs | `2531ec0b` |
 | P114 | A job's token sees no other job on the page or in the status. No HTTP request changes anything. | guarantees: What else; operations: The HTTP port | It sees the nodes' addresses, states and read times. | held | cases | `0691778f` |
 | P115 | A greedy or hostile caller cannot lock the others out: at each limit, the token that holds most loses. | security: Limits | No limits on bandwidth or stored bytes. | **broken** | cases. No run failed, but on a small node that is full of partitions, [a flood holds up another job's writes](bugs/flood-stops-the-writes-of-large-partitions.md#what-is-left) to a large partition. And reads of huge rows make [another job's scans wait](bugs/small-scans-wait-behind-huge-reads.md) for up to 30 s | `0691778f` |
@@ -208,13 +208,13 @@ P1 to P8 hold for such a job too. With `at_least_once`, *committed* means acknow
 | --- | --- | --- | --- | --- | --- | --- |
 | P119 | A stock job of 3.9 to 4.4 switches with one dependency and one call, or one property with Spring Boot. Its tests need no change. | README; kafka-streams: Switching | `group.protocol=streams` needs 4.3. | held | the comparison. On 4.4, in an earlier check on 3.9.2, and not with Spring Boot. Some stock jobs are refused at their start ([journal](promise-check.md#sentences-that-were-made-weaker-since-c677d2f)) | `0691778f` |
 | P120 | With `exactly_once_v2`, each input's writes are committed exactly once. | guarantees: Kafka Streams | | **broken** | the audit. No run failed, but [a broker that tears a transaction](bugs/broker-tears-a-transaction.md) counts input twice, on RocksDB too. That breaks the first assumption | `2531ec0b` |
-| P121 | With `exactly_once_v2`, each input's writes are in the changelogs, and a task begins with all that they had. | guarantees: Kafka Streams | | held | the audit. For `at_least_once`, see P189 | `2531ec0b` |
-| P122 | A task reads what was committed before it, and its own writes. A superseded one does too, or gets an error. Cache, prefetch and rehearsal change no answer. | guarantees: Kafka Streams; kafka-streams: Speed | A rehearsal repeats the job's other side effects. | held | the audit. With no rehearsal | `2531ec0b` |
-| P123 | Only what the producer was seen to commit ever leaves for the store. | guarantees: Kafka Streams | | held | the audit | `2531ec0b` |
-| P124 | The stores hold an exact prefix of the changelogs, in the form of kafka-rows.md. | guarantees: Kafka Streams | | held | the audit, cases. Where log compaction has removed records above the offset, see P133 and P140 | `2531ec0b` |
+| P121 | With `exactly_once_v2`, each input's writes are in the changelogs, and a task begins with all that they had. | guarantees: Kafka Streams | | held | the audit. For `at_least_once`, see P189 | `9f79eec5` |
+| P122 | A task reads what was committed before it, and its own writes. A superseded one does too, or gets an error. Cache, prefetch and rehearsal change no answer. | guarantees: Kafka Streams; kafka-streams: Speed | A rehearsal repeats the job's other side effects. | held | the audit. With no rehearsal | `9f79eec5` |
+| P123 | Only what the producer was seen to commit ever leaves for the store. | guarantees: Kafka Streams | | held | the audit | `9f79eec5` |
+| P124 | The stores hold an exact prefix of the changelogs, in the form of kafka-rows.md. | guarantees: Kafka Streams | | held | the audit, cases. Where log compaction has removed records above the offset, see P133 and P140 | `9f79eec5` |
 | P125 | A superseded owner is refused, and one that opens late loses. A standby fences nobody, and is right once it is active. | guarantees: Kafka Streams | | held | the audit. Refusals only by their effect | `e90e5e7e` |
 | P126 | A window or a session expires just when it does in Kafka's own stores, and stays hidden after a restart. | guarantees: Kafka Streams | | **broken** | the audit. No run failed, but after two restarts, a late record [can find a window that RocksDB has dropped](bugs/late-record-joins-a-window-that-rocksdb-has-dropped.md) | `e90e5e7e` |
-| P127 | A task's iterator does not show later writes. | guarantees: Kafka Streams | But for scans of all keys by time, and interactive queries. | held | the audit. Key-value stores | `2531ec0b` |
+| P127 | A task's iterator does not show later writes. | guarantees: Kafka Streams | But for scans of all keys by time, and interactive queries. | held | the audit. Key-value stores | `9f79eec5` |
 | P128 | Reading or deleting the rows of a scan waits for a node by the page, not by the row. | guarantees: Kafka Streams | | held | cases, Java tests | `0691778f` |
 | P129 | Full tails, and reads that no node answers, cost time but no thread. The instance stays in its group while storage is away. | guarantees: Kafka Streams; kafka-streams: When things fail | | held | the audit, cases, Java tests | `0691778f` |
 | P130 | The DSL's operators, duplicates, timestamped stores and Streams' cache work as on RocksDB. | guarantees: Kafka Streams | The list in "Where answers differ". | **broken** | the comparison, Java tests. No run failed, but after a restart, a late record can [reset a window of an older store](bugs/late-record-resets-a-window-of-an-older-store.md), or [be added to one that RocksDB has dropped](bugs/late-record-joins-a-window-that-rocksdb-has-dropped.md). RocksDB's own answer depends on restarts there | `e90e5e7e` |
@@ -274,7 +274,7 @@ P1 to P8 hold for such a job too. With `at_least_once`, *committed* means acknow
 | P179 | With transactions, a record that writes more than the heap can hold stops the job, and nothing is lost. | kafka-streams: When things fail | | held | Java tests | `91aaf029` |
 | P180 | Each kind of read of a Streams job costs what the guide's table says. | kafka-streams: Speed | | held | cases. Key-value stores, and neither prefix scans nor writes ahead of an iterator | `0691778f` |
 | P181 | A Java job's token and TLS files are read again for each connection. | kafka-streams: Settings | | held | cases | `0691778f` |
-| P182 | Windows and sessions are emitted on close in RocksDB's order. | kafka-streams: Where answers differ | | held | the comparison, emissions | `2531ec0b` |
+| P182 | Windows and sessions are emitted on close in RocksDB's order. | kafka-streams: Where answers differ | | held | the comparison, emissions | `9f79eec5` |
 | P183 | A node keeps to its bounds on manifests on their way in, on a list of stores, on absent partitions and on open scans. | security: Limits | | held | cases. Not the limit for the node's own checks | `0691778f` |
 | P184 | A default node has room for 4,096 idle connections. | security: Limits | | held | cases. Only 3,000 of them | `0691778f` |
 | P185 | Within about a minute, the nodes that took a stopped node's slots look for the files that it had left to delete. | operations: Adding | | held | cases | `0691778f` |
@@ -286,7 +286,7 @@ P1 to P8 hold for such a job too. With `at_least_once`, *committed* means acknow
 
 | | promise | source | stated limit | verdict | checked by | commit |
 | --- | --- | --- | --- | --- | --- | --- |
-| P189 | With `at_least_once`, each input's writes are in the changelogs, and a task begins with all that they had. A zombie's records replace none of a later owner's rows. | guarantees: Kafka Streams; kafka-streams: At least once | A key that was written by a zombie which the broker could not refuse [may be stale or absent](bugs/zombie-overwrites-the-new-owners-rows.md). | held | the audit. It had no late write of a zombie | `2531ec0b` |
+| P189 | With `at_least_once`, each input's writes are in the changelogs, and a task begins with all that they had. A zombie's records replace none of a later owner's rows. | guarantees: Kafka Streams; kafka-streams: At least once | A key that was written by a zombie which the broker could not refuse [may be stale or absent](bugs/zombie-overwrites-the-new-owners-rows.md). | held | the audit. It had no late write of a zombie | `9f79eec5` |
 | P190 | A Streams job that sets no `processing.guarantee` stops at its start. So does one with `exactly_once_v2` whose wrapper hides Kafka's producer. | kafka-streams: Choosing a guarantee; the changelog | | not checked | | |
 | P191 | With `at_least_once`, an outage that is shorter than `max.poll.interval.ms` repeats no input. | kafka-streams: Choosing a guarantee | | not checked | | |
 | P192 | With `exactly_once_v2`, a clean stop commits what a processor writes in `close`. | the changelog | A record cache that forwards logs only the first row, as on RocksDB. | not checked | | |
@@ -299,8 +299,8 @@ P1 to P8 hold for such a job too. With `at_least_once`, *committed* means acknow
 
 | | promise | source | stated limit | verdict | checked by | commit |
 | --- | --- | --- | --- | --- | --- | --- |
-| P197 | An upgrade never raises the format, and until it is raised nodes of 0.1.0 can come back. | configuration: Formats | | held | cases, upgrades | `2531ec0b` |
-| P198 | The format is not raised while an older node has a lease, and the refusal names it. A raise moves no task. No older node joins afterwards. | guarantees: What else; configuration: Formats | | held | cases, histories. Moves were not counted | `2531ec0b` |
+| P197 | An upgrade never raises the format, and until it is raised nodes of 0.1.0 can come back. | configuration: Formats | | held | cases, upgrades | `9f79eec5` |
+| P198 | The format is not raised while an older node has a lease, and the refusal names it. A raise moves no task. No older node joins afterwards. | guarantees: What else; configuration: Formats | | held | cases, histories. Moves were not counted | `9f79eec5` |
 | P199 | The format never falls. An older node refuses each manifest that it would misread. | guarantees: What else | If `cluster/` and `formats/` are both lost, it must be raised again. | held | cases | `e90e5e7e` |
 | P200 | A feature that needs a higher format is refused, by an error that names `raise-format`. It works once that command has ended. | configuration: Formats | | held | cases, histories. It was broken on `e90e5e7e`, for about a second after the command | `a0262364` |
 
@@ -308,12 +308,12 @@ P1 to P8 hold for such a job too. With `at_least_once`, *committed* means acknow
 
 | | promise | source | stated limit | verdict | checked by | commit |
 | --- | --- | --- | --- | --- | --- | --- |
-| P201 | A snapshot holds exactly the writes up to its commit, in every store of the task, and never changes. | guarantees: Snapshots | | held | histories, the simulation | `2531ec0b` |
-| P202 | A confirmed snapshot stays until it is released, through any crash, move, rebuild, drop or open. | guarantees: Snapshots | A corrupt manifest loses it, and one that is put back has only its own. | held | histories, cases, the simulation | `2531ec0b` |
-| P203 | No file that a manifest or a snapshot needs is ever deleted, and none stays once nothing needs it. | guarantees: Snapshots | A snapshot that was never confirmed may exist until it is released. A file that no manifest ever named may stay for 15 minutes. | held | histories, cases, the simulation | `2531ec0b` |
-| P204 | A confirmed release or mark is durable, and may be repeated. A released snapshot never comes back. | guarantees: Snapshots | Release a snapshot only once it is confirmed, or its owner is fenced. | held | histories, the simulation | `2531ec0b` |
-| P205 | An open at a snapshot gives exactly its rows, keeps all snapshots, and fences the last owner. An unknown one is refused, and never taken for empty. | guarantees: Snapshots | Only without a log. | held | histories, cases, the simulation | `2531ec0b` |
-| P206 | A longer retention brings back no row that has expired in the snapshot. | guarantees: Snapshots | | held | histories, the simulation | `2531ec0b` |
+| P201 | A snapshot holds exactly the writes up to its commit, in every store of the task, and never changes. | guarantees: Snapshots | | held | histories, the simulation | `9f79eec5` |
+| P202 | A confirmed snapshot stays until it is released, through any crash, move, rebuild, drop or open. | guarantees: Snapshots | A corrupt manifest loses it, and one that is put back has only its own. | held | histories, cases, the simulation | `9f79eec5` |
+| P203 | No file that a manifest or a snapshot needs is ever deleted, and none stays once nothing needs it. | guarantees: Snapshots | A snapshot that was never confirmed may exist until it is released. A file that no manifest ever named may stay for 15 minutes. | held | histories, cases, the simulation | `9f79eec5` |
+| P204 | A confirmed release or mark is durable, and may be repeated. A released snapshot never comes back. | guarantees: Snapshots | Release a snapshot only once it is confirmed, or its owner is fenced. | held | histories, the simulation | `9f79eec5` |
+| P205 | An open at a snapshot gives exactly its rows, keeps all snapshots, and fences the last owner. An unknown one is refused, and never taken for empty. | guarantees: Snapshots | Only without a log. | held | histories, cases, the simulation | `9f79eec5` |
+| P206 | A longer retention brings back no row that has expired in the snapshot. | guarantees: Snapshots | | held | histories, the simulation | `9f79eec5` |
 | P207 | Without a log, a task reads its own writes, and external readers get the last snapshot that is marked complete. `rebuild` and `import` refuse the store. | guarantees: Snapshots; snapshots | | held | histories, cases. Not `import` | `a0262364` |
 | P208 | `snapshot list`, `snapshot delete`, `--snapshot` and `verify` do as the table says. `drop --yes` deletes no snapshot. A partition takes 1,024, and refuses more. | snapshots | | held | cases. Not the rights | `a0262364` |
 
@@ -325,7 +325,7 @@ P1 to P8 hold for such a job too. With `at_least_once`, *committed* means acknow
 | P210 | A node whose answers, disk or storage are slow swaps roles with its standbys, and gets tasks again once it has recovered. `status` and `tidemark_trouble` name it. | slow-nodes | At most a third of the nodes. Not one that is busier than its neighbours. | held | chaos, histories, cases. The two seeds that failed in the eighth check pass. A slow disk ran only in the simulation | `2531ec0b` |
 | P211 | A fault that hits all nodes alike moves nothing. | slow-nodes | | held | cases. Slow storage only | `a0262364` |
 | P212 | A client that cannot reach its primary opens and writes through the standby, under the same rules. One whose primary is much slower reads from the standby. | slow-nodes; protocol: Relays | Not external readers, a Streams open that must drop or check its store, or a standby of 0.1.0. | held | histories, chaos, the audit. The turn from a slow primary was not timed | `2531ec0b` |
-| P213 | No verdict, swap or relay changes an answer, or gives a task two primaries. | slow-nodes | | held | histories, chaos, the audit, the simulation | `2531ec0b` |
+| P213 | No verdict, swap or relay changes an answer, or gives a task two primaries. | slow-nodes | | held | histories, chaos, the audit, the simulation | `9f79eec5` |
 
 ## P. Held commits and the owner's filter
 
@@ -354,11 +354,11 @@ P1 to P8 hold for such a job too. With `at_least_once`, *committed* means acknow
 | P224 | Packed reads and `read_all` give what single reads would. A slow or failed task holds up no other. | frames; rust-client | The stream must be polled. | held | histories, chaos. The delay to other tasks was not timed | `2531ec0b` |
 | P225 | A handle reads only with a token that may write its job, and only until that is revoked. Handles count toward their connection's memory. | frames | | not checked | Its two tests were read. Chaos used handles with good tokens, which were replaced under faults | |
 | P226 | A malformed entry closes its connection, and nothing in its frame is carried out. An unbound handle only has its read refused. | frames | | not checked | | |
-| P227 | The Java client's frames, cache, tail and filter change no answer, and it reads and writes through the standby if it cannot reach its primary. | guarantees: Kafka Streams; owner-filter | | held | the audit, the comparison, sequences. In one of those, 12 of 13 gets were of absent keys | `2531ec0b` |
+| P227 | The Java client's frames, cache, tail and filter change no answer, and it reads and writes through the standby if it cannot reach its primary. | guarantees: Kafka Streams; owner-filter | | held | the audit, the comparison, sequences. In one of those, 12 of 13 gets were of absent keys | `9f79eec5` |
 | P228 | A Java task's commits reach the node within a second, and a reader that names an offset gets them. | the changelog; guarantees: 3 | As in P214. | held | the audit. The second was not timed | `a0262364` |
 | P229 | A Streams job whose JVM does not allow `tidemark.memory.bytes` of direct memory stops at its start. | the changelog | | not checked | | |
 | P230 | A stream thread that polls early skips and repeats no input. | the changelog; guarantees: Kafka Streams | With `exactly_once_v2`. | held | sequences, with both group protocols; the audit | `2531ec0b` |
-| P231 | Jobs of 0.1.0 keep running while their nodes are upgraded, and can then be upgraded one worker at a time. | the changelog | Nodes first. | held | upgrades, histories, the audit. The earlier Java library ran on new nodes, but not while they were replaced | `2531ec0b` |
+| P231 | Jobs of 0.1.0 keep running while their nodes are upgraded, and can then be upgraded one worker at a time. | the changelog | Nodes first. | held | upgrades, histories, the audit. Both kinds of job ran while their nodes were replaced | `9f79eec5` |
 
 ## S. Zones, restarts and filling
 
@@ -387,10 +387,10 @@ P1 to P8 hold for such a job too. With `at_least_once`, *committed* means acknow
 
 | | promise | source | stated limit | verdict | checked by | commit |
 | --- | --- | --- | --- | --- | --- | --- |
-| P245 | State is saved once its checkpoint completes. Reads and counts stay exact when TaskManagers, the JobManager and nodes die or freeze. | flink | | held | Flink's audit | `2531ec0b` |
-| P246 | Any retained checkpoint or native savepoint can be restored, at any parallelism, claimed or not. | flink: Checkpoints | | **broken** | Flink's audit. No run failed, but a stop that fails loses older checkpoints: find 5 of [the finds](#what-it-found) | `2531ec0b` |
-| P247 | The snapshots of discarded checkpoints are released, and so are those that a crash has left. | flink: Checkpoints | Not if the job ends just after a crash, or crashes while a native savepoint is taken or disposed. | held | Flink's audit | `2531ec0b` |
-| P248 | A job moves to RocksDB and back by canonical savepoints, and changes its state API by a native one. | flink: Savepoints | | held | Flink's audit | `2531ec0b` |
+| P245 | State is saved once its checkpoint completes. Reads and counts stay exact when TaskManagers, the JobManager and nodes die or freeze. | flink | | held | Flink's audit | `9f79eec5` |
+| P246 | Any retained checkpoint or native savepoint can be restored, at any parallelism, claimed or not. | flink: Checkpoints | | held | Flink's audit. The stop that fails is mended, and has only its Java test | `9f79eec5` |
+| P247 | The snapshots of discarded checkpoints are released, and so are those that a crash has left. | flink: Checkpoints | Not if the job ends just after a crash, or crashes while a native savepoint is taken or disposed. | **broken** | Flink's audit. A job that crashes and ends before its next checkpoint leaves snapshots, as the limit says. A known issue adds a crash during a change of TTL | `9f79eec5` |
+| P248 | A job moves to RocksDB and back by canonical savepoints, and changes its state API by a native one. | flink: Savepoints | | held | Flink's audit | `9f79eec5` |
 | P249 | SQL gives the results of other backends. A restore may change a TTL, a serializer, the shards or the job's name. | flink | | not checked | | |
 | P250 | A bad setting, a row that is too large and another backend's checkpoint are refused, with the cause. | flink: Settings, Limits | | not checked | | |
 
@@ -404,7 +404,7 @@ P1 to P8 hold for such a job too. With `at_least_once`, *committed* means acknow
 | P254 | A disk that is too small keeps the chunks that are read, through compactions and on standbys. | caches: When not everything fits | | not checked | These runs had such disks, but judged only the answers | |
 | P255 | Jobs that compete get equal shares of a node's threads, disk reads and GETs. | operations: A noisy job | | **broken** | cases. Nobody starved or hung, also while two flooding clients were frozen. The shares were not measured, and a known issue says that a flood still slows others | `2531ec0b` |
 | P256 | `status` and the metrics show each job's CPU, bytes read and read latency, and warn of slow reads. | operations: A noisy job | | held | cases. Only that `status` shows figures and warns | `2531ec0b` |
-| P257 | Rust answers that share the cache's rows or a read buffer are right. | api: `Task`, `ReadBatch` | | held | histories, chaos, the simulation. The recorder reads each answer at once | `2531ec0b` |
+| P257 | Rust answers that share the cache's rows or a read buffer are right. | api: `Task`, `ReadBatch` | | held | histories, chaos, the simulation. The recorder reads each answer at once | `9f79eec5` |
 
 ## W. Emitting on close, readers and clones
 
@@ -416,7 +416,7 @@ P1 to P8 hold for such a job too. With `at_least_once`, *committed* means acknow
 | P261 | `get` and `scan` of a whole store show keys, windows and values as the job wrote them, or exit with 2. | operations: Looking at state | Each partition has its own offset. | held | emissions. A key-value store was compared whole, and windows only for one key. The job was stopped | `2531ec0b` |
 | P262 | A Streams clone's changelogs have its rows, so it can go back to RocksDB, and be rebuilt and verified. | snapshots: Rolling back | Not with `--never-on-rocksdb`. | held | sequences, emissions | `8e418ef8` |
 | P263 | A clone can be finished after its job was started too early. | snapshots; the job's error | | held | sequences. It was broken on `49f3edf2`: find 2 | `8e418ef8` |
-| P264 | A `clone` that was paused changes no row when it wakes. | guarantees: top | | **broken** | sequences. It holds by default since finds 1 and 3. A Rust job, or a clone with `--never-on-rocksdb`, can still gain one row | `8e418ef8` |
+| P264 | A `clone` that was paused changes no row when it wakes. | guarantees: top | | not checked | Mended. Its Java test fails without the fix, but no real `clone` was paused here | |
 
 ## X. Flink's names, the audit log and installing
 
@@ -429,79 +429,71 @@ P1 to P8 hold for such a job too. With `at_least_once`, *committed* means acknow
 | P269 | The planner gives no more tasks to a node that stalls its writers, or still downloads its files. | the changelog | | not checked | | |
 | P270 | The Helm chart, the dashboard and `scripts/release` work as the manual says. | installing | No container has run, and no Grafana. | not checked | | |
 
-## The tenth check
+## Y. Restarts in turn, Flink's sweep and large answers
 
-It covers the disk cache in chunks, the faster reads of clients and nodes, fair queues, the index by time, the rows of clones, Flink's lock and prefetch, and the audit log. The checker wrote none of that code.
-[Earlier checks](promise-check.md) have their own file. A first round ran on `49f3edf2` while the work was landing, and a second on `2531ec0b`. The load was 17 to 180 on 32 cores.
+| | promise | source | stated limit | verdict | checked by | commit |
+| --- | --- | --- | --- | --- | --- | --- |
+| P271 | A whole zone, or two nodes that share a task, can restart together, and no request fails. | operations: Adding | They keep their addresses. An external scan may fail, as in P61. | held | histories, on six nodes. Each restart took under 14 s in the first round | `9f79eec5` |
+| P272 | A rolling restart copies nothing. After disks are lost, standbys take tasks from the nodes that have most to download. | the changelog | | not checked | Only the planner's model has it | |
+| P273 | No sweep releases a snapshot of a Flink checkpoint that is retained or can still complete. | flink: Checkpoints | Its folder is not moved. | held | Flink's audit. It was broken on `5d0e5947`: find 1 | `9f79eec5` |
+| P274 | A Flink savepoint can be moved and copied, and each copy stands alone. | flink: Savepoints | Not with `tidemark.native-savepoints: snapshot`. | not checked | Its Java test was read | |
+| P275 | Large answers that are sent without a copy are right. | guarantees: 3 | | held | histories, cases, with values of up to 8 MiB | `9f79eec5` |
+| P276 | A wait for the CPU is not taken for a hung disk. | the watchdog's source | | not checked | The mutant of a pause was caught | |
+| P277 | A broker that wakes from a pause does not make a Streams open say that records are lost. | the changelog | By the code, it must learn within 10 s that it was deposed. | not checked | An audit on three brokers held, but was not shown to reach this | |
 
-**A paused `clone` gave wrong answers in the first round, which is mended. In the second, no run of real processes lost an update or gave a wrong answer. One seed of the simulation lost rows.**
+## The eleventh check
 
-The recorder's checker caught its 12 planted violations. The job of sequences has now failed on a real bug. The job of emissions was not shown to fail on a planted one.
+It covers the restore by hand, the paused clone, Flink's sweeps, the planner's restarts and balancing, the Java cache, large answers and shares among jobs. The checker wrote none of that code.
+[Earlier checks](promise-check.md) have their own file. A first round ran on `5d0e5947`, a second on `9f79eec5`, and a short third on `6188805b`, which adds two small fixes. The load was 6 to 200 on 32 cores.
 
-| on `2531ec0b` | seeds | size | result |
+**Flink's sweep could lose a job's whole state, which is mended. A trim during a restore by hand still loses rows. No run under random faults lost an update or gave a wrong answer.**
+
+The recorder was its first version again, with restarts of zones and pairs and an upgrade added. So it had no snapshots, `read_all`, sequences or emissions, and only the simulation checked P201 to P206. Its checker caught its 12 planted violations.
+
+| on `9f79eec5` | seeds | size | result |
 | --- | --- | --- | --- |
-| 11 histories | 10201 to 10211 | 168 faults, 6.0 million reads of owners, 3,559 snapshots | held |
-| chaos: plain, `--streams --secure`, and zones with half-working nodes | 10212, 10214, 10215 | 8.2 million operations, 81 faults | held |
-| `scripts/upgrade` from 0.1.0 | 10213 | | held |
-| the audit: `exactly_once_v2`, `--upgrade-from` 0.1.0, and `at_least_once` | 10216 to 10218 | 1.2 million calls | held |
-| the comparison, twice from RocksDB to Tidemark | 10219 | | held |
-| emissions: an import, the old and the new library side by side, three clones, a restore, restarted nodes and a rebuild | 10220 | 25 faults and moves, 222,349 windows, 18,522 reads of `TidemarkReader` | held |
-| Flink's audit | 10222 | 13 faults alone, and each with a kill after it | held |
-| sequences, always behind, with the streams protocol | 10223 | 9 faults | held |
-| sequences on clones that were killed, paused or started too early, on `8e418ef8` | 10102, which had failed before | 8 clones | held |
-| the simulation | 13,000 plain, 2,000 of streams, 1,500 with trims, 1,000 each with backups, snapshots and filters, 500 with slow nodes. Each range begins at 1020000000 above its first seed | 20,000 seeds | 1 failed: find 6 |
-| `scripts/mutants` | | all 59 patches | all caught. One no longer applied, so it and three others ran on `789e4e37` |
-| 8 cases | | | held |
+| 11 histories. In one, nodes, format and workers were upgraded from 0.1.0 | 11301 to 11311 | 138 faults, 130,860 commits, 5.2 million reads of owners | held |
+| chaos: plain, `--streams --secure`, and zones with half-working nodes | 11312, 11314, 11315 | 7.4 million operations, 76 faults | held |
+| `scripts/upgrade` from 0.1.0 | 11313 | 3.0 million operations | held |
+| the audit: `exactly_once_v2`, nodes and library upgraded from 0.1.0, `at_least_once`, and three brokers | 11316 to 11318, 11321 | | held |
+| the comparison, from RocksDB to Tidemark | 11320 | | held |
+| Flink's audit | 11319 | 498,756 payments | held. Its last step left 4 snapshots, as the known issue says |
+| the simulation | 13,000 plain, 2,000 of streams, 1,500 with trims, 1,000 each with snapshots, backups and filters, 500 with slow nodes. Each range begins at 1130000000 above its first seed | 20,000 seeds | 17 failed: find 2 |
+| `scripts/mutants` | | 60 patches | all caught |
+| 6 cases | | | 5 held, and `outage` met find 4 |
 
-The first round had seven histories, an upgrade, the audit with an upgrade, Flink's audit, emissions, three runs of sequences, three cases and 1,050 seeds. One of its histories had cache disks of 3 MB that were really full.
-Two of the checker's own scripts were mended in it: they had called `rebuild` and `drain` wrongly, and had read stderr with stdout.
+On `6188805b`, chaos 11401 held with 1.1 million operations and 13 faults, and so did history 11402. All 3,000 fresh seeds passed, from 1140000000 above each first seed.
+
+The first round had seven histories, three chaos runs, an upgrade, two audits, Flink's audit, two cases and 7,800 seeds. One history and one case of it ran on `034b349e`.
 
 ### What it found
 
-1. **A `clone` that was paused wrote the snapshot's old rows over the running clone's.** The command had been run again meanwhile, and the job started. It gave 2,605 wrong reads in 20 s, and `verify` passed. Mended: rows are written in fenced transactions.
-2. **A clone could never be finished once its job had been started too early.** The job's error said to run `clone` again, and that refused the name. Mended.
-3. **A `clone` that was paused before it wrote its marks stopped the job for good.** A window store took the late mark's key for a time far ahead. Marks are now deletes with the time 0. They are still not fenced, so P264 stays broken.
-4. **Seed 3001010000111 has a false `Corrupt`.** `verify` misses a deleted file, and then finds it named by a manifest that was copied back meanwhile. Open: `a_file_that_is_put_back_with_its_manifest_during_a_read_is_not_corrupt`.
-5. **A `flink stop` that fails after its savepoint has already released older retained checkpoints.** Its author had named this, and it is new. Open: `aStopThatFailsAfterItsSavepointLosesAnOlderCheckpoint`.
-6. **Seed 1020012196 loses rows.** A manifest is copied back by hand, and a paused primary's write of offset 51 lands on it. The log is compacted below 51. Then another paused node deletes that write's files, and the backup no longer has its log.
-   The simulation took 51 from the bucket: no node had reported it. Claims and restores have not changed since the ninth check. Open: `no_row_is_lost_if_the_log_is_compacted_up_to_a_late_write`, which only runs that seed.
-
-**A wrong guess:** that Flink's prefetch would overwrite the current key if a key selector reuses its result. It has a selector of its own.
+1. **Flink's last sweep could release every checkpoint of a job that had not ended.** It ran after each discard. If the checkpoints' mount was away then, and no TaskManager renewed the name for 2 s, it took the job for ended.
+   It could also release a resubmitted job's pending checkpoint. Both were found by reading, and shown by two tests of `SweepTest`. Mended: that sweep is gone. Copies of a native savepoint shared its snapshots, so such savepoints now hold their rows by default.
+2. **The planner moved idle tasks up to two minutes after a join,** so an idle cluster did not fall silent in time. That failed 6 seeds in the first round and 17 in the second, and costs only requests.
+   After the fix 22 of those pass. **Seed 1130010546 still fails.** Open, with no test.
+3. **After a manifest is copied back by hand, an idle primary still reports the earlier durable offset.** On real processes it said 202 while the bucket had 101. A trim up to 202 lost 100 rows, and the open stopped with `Corrupt`.
+   With `verify` first, it said 101 and nothing was lost. No node can know of the copy at once, so the manual now forbids trims until `verify` has passed.
+4. **After an outage of storage of 25 s, the routes or the members were not as before.** On `6188805b` the case ran three more times, to see which. In two, 3 of 8 tasks had moved 6 s after the writes that followed an outage with refusals.
+   No member changed, and no answer was wrong. The cause is not known. The case gave no verdict on 0.1.0, so nor is its age: it held in the tenth check. Open, with no test.
 
 ### The tests that were changed
 
 | change | verdict |
 | --- | --- |
-| The bound on series went from 1,200 to 2,000. | **Looser,** as the manual is. It still allows no growth with stores or further jobs. |
-| `the_disk_cache_fills_by_itself_…` allows a GET for each chunk, where it allowed six, and waits before it looks at the disk. | **Looser.** It would now pass if no download began until all chunks had been missed. |
-| The disk tests lost the empty file, the file that is gone, and the small unread file that goes first. A gate makes reads hang, where a named pipe did. | **A little looser.** Slabs stay open, and the histories delete them. The other removed disk tests have successors that are as strict. |
-| Three tests of disk admission and the mutant `review-before-file-is-counted` were removed. | The mechanism is gone. No successor asks that a standby keeps its room unless another gains clearly more. |
-| `a_full_disk_keeps_the_primaries_…` hands the standby its primary's heat. | **A little looser:** it no longer claims that the standby which is read *most* wins. |
-| `hot_rows_stay_on_the_disks_…` is new, and later got twice the disk. | Looser in its setup than when it landed, but it now allows no miss after any flush. |
-| `a_turn_for_one_miss_does_not_admit_more` leaves an eighth of the permits free from the start. | The same assertions. Its first turn no longer begins with none free. |
-| `PollingTest` wants one to two polls buffered, for a quarter to one and a half. | Stricter below, and **looser above.** That is the new design. |
-| `theLogDoesNotBlameKeysThatWereFound` reads a range in place of a get. | As strict for ranges. **Gets are no longer covered.** |
-| Flink's audit repeats a stop that Flink refuses during a restart, and a move ends once its restore has begun. | Stricter overall. Any other failure of a stop still fails it. Faults come back to back, with no wait for five checkpoints. |
-| `RollbackTest`, and `--never-on-rocksdb` in `kafka/clones.rs` | Stricter. The old stories run with that flag, new ones without, and the expected failure must now pass. |
-| `old_formats.rs`, and the remade fixture `format-2` | As strict, with one more fixture. Those of releases are unchanged. No fixture has format 2 from before the packed placement, which was never released. |
-| `EmissionAfterMoveTest`, and `TimeIndexTest` as `RowsByTimeTest` | As strict. The old cases run on a store without an index, and new ones with it. |
-| The client's model evicts between calls, and keeps its last answer. | Stricter: no write may change an answer that is held. |
-| The simulation's disk uses the real index, with chunks of 256 bytes. | As strict. It no longer evicts at random. Its oracles are unchanged. |
-| `ZoneTest` draws jobs until one has a primary in the other zone. | As strict. A wrong read, or a count that stays at 0, still fails it. |
-| `commands.rs`, `default_disk_cache.rs`, `CheckpointTest`, `SqlComparisonTest`, `SuiteBackend`, and three mutants that were made to apply again | As strict. |
-
-The benchmark's new checker on several machines was not reviewed.
-
-### The matrix's hung transaction
-
-[Its account](kafka-matrix.md#a-transaction-that-hung-after-it-was-aborted) is plausible: a broker that rebuilds its producers from a log with a transactional batch and no marker would take that transaction for open.
-The checker read Kafka's `LogCleaner.scala`, but not the brokers' files. That cleaner keeps a producer's last batch on purpose, but it is also meant to keep the abort's marker for as long as that batch stays.
-So step 2 is itself a fault of the broker, which a short `delete.retention.ms` does not explain. Its cause is not known.
+| The simulation trims up to the offset that a node reports, and not the manifest's. | As strict where nothing was restored, which it asserts. After a restore it trims one write less, as the product now tells an operator. **The fix is real:** with that change alone on `4023c083`, seed 1020012196 passes, and loses rows again if only the product's line is reverted. |
+| Seed 1020012196 joined the regressions. | **It guards nothing.** Already where it landed, it passes without the fix. So did 1,500 seeds with little but restores, stale primaries and trims, in which 1,211 writes landed late. A new mutant holds the directed test to the fix. Neither of those goes through `tidemark stores`. |
+| `RollbackTest` writes a paused command's mark. | Stricter. It fails if the replay does not skip the mark. |
+| The mutants `idle-tasks-move-late`, `planner-chases-swings` and `pause-taken-for-hung-disk` | As strict, and caught. |
+| The planner's model backdates its history. A second restart waits for the first. | The same assertions, and one more. Those tests no longer show how soon a full cluster is balanced. |
+| Flink's audit lets its last job's pending checkpoints leave snapshots. Two tests of that are gone. | **Weaker,** as the promise is since find 1. It asks the same of reads, counts and all other snapshots. It takes the default kind of native savepoint only on its way to RocksDB. |
+| The sweeps' tests of `CheckpointTest` became `SweepTest`. | The tests of shared snapshots and of the sweep at a stop went with that code. The expected failure must now pass. |
+| `AssignorTest` waits for even shares, `MemoryChangelog` can give an old end, and the oracle reads answers in pieces. | As strict. |
 
 ### What it did not reach
 
-- A Rust job on Kafka, and its clones. Three brokers, and any Kafka or Flink but the default versions.
-- Emissions with late records, with `at_least_once`, or on a store of gigabytes. A clone that is started too early on RocksDB.
-- Flink's lock while nodes fail, its zones and its SQL.
-- A real power cut, a hung disk, the hit rates of small disks, and the shares of competing jobs.
-- Chaos's long outages, overload, several machines, the Helm chart, and real cloud storage.
+- On `6188805b`: all Java, the upgrades and the mutants. Its change to Flink's async reads ran in no check.
+- A Rust job on Kafka, a real `clone` that is paused, emissions, and any Kafka or Flink but the default versions.
+- Named snapshots, backups and restores on real processes. Flink on a real mount that fails, and its SQL.
+- Competing jobs and floods, so neither the new shares of memory nor the pause of a job's streams was aimed at.
+- A hung disk, a power cut, long outages, full nodes, several machines, and real cloud storage.
