@@ -4,7 +4,8 @@
 another job kept 29% and 61% of its reads if the flood had one connection, and 0.1% if it had 64. No metric named the flood's job.
 
 **The decision.** One fair queue, `limits/fair_queue`, stands before each serving thread, the disk's reads and the memory of running lookups.
-**The target is not met yet:** with the cache on tmpfs the quiet job keeps its reads, but on a real disk it does not beside many gets.
+A job's window stops its connections while its reads pile up, and jobs share unflushed memory.
+**The target is not met yet:** the quiet job keeps its writes, but its p99 passes 10 ms beside scans, large batches and writes.
 
 | question | chosen | why not the other |
 | --- | --- | --- |
@@ -55,11 +56,33 @@ and all readings of the clock have 1.25% of the nodes' samples, or 0.75% of the 
 - **That jobs have their own tokens.** On one host without a keyring they shared a quota, so the quiet job was refused.
 - **That the first benchmark flooded.** Its reads were all refused. It now fails on that.
 
+## Back-pressure, and shares for writes
+
+Three causes were left:
+
+- A flood started 12,000 reads before its quota refused it. Memory ran short, and replies were made and then refused. Now `node/read/window` stops reading a job's connections.
+- A new connection's first turn was charged to the job that it then named, so new connections went before all jobs.
+- Unflushed memory and the buffers of flushes were shared among partitions. Now they are shared among jobs.
+
+**They were measured only together.** The node and the callers had 16 cores, beside a Flink job on the other 16 and a compiler at low priority. The quiet job's p99 in ms, with 1 and 64 connections:
+
+| | no flood | gets | 4,096 gets a request | scans | writes | its writes done, beside writes |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 3.8 | 7.7, 81 | 5.9, 32 | 15.4, 92 | 12, 61 | 0.58, 0.47 |
+| after | 4.4 | 9.3, 7.7 | 4.9, 8.5 | 9.1, 19.0 | 10.8, **110** | 1.0, 1.0 |
+| after, again | 3.4 | 5.5, 9.1 | 6.7, 46.5 | 10.6, 13.3 | 11.0, **140** | 1.0, 1.0 |
+| the flood's MB/s before | | 7, 0 | 11, 0 | 68, 1 | 417, 354 | |
+| and after | | 14, 36 | 28, 18 | 478, 843 | 360, 357 | |
+
+**Beside writes over 64 connections the p99 got worse,** and the cause is not known. That flood sends a refused segment again at once. In a profile, the serving threads
+mostly copy, parse and checksum segments, which they do before they refuse one. On 4 cores, they and the flushes and compactions then take all four.
+
+`peak` at scale 0.04, both builds at once on a busy machine, in payments a core-second: 21,857, 19,622 and 24,354 before; 20,962, 20,127 and 23,918 after. The p99s were within 0.1 ms.
+So a loss of 1 or 2% cannot be ruled out.
+
 ## What is left
 
-- A flood may start 12,000 requests before its quota refuses it. They seem to take several times the 4 KiB that each is charged: the trees' budget fell by 250 MB, and memory ran short.
-  Its replies are then made and refused, so it gets almost nothing itself. Next, stop reading a job's connections while it competes and has many lookups waiting.
-- Memory for unflushed segments is shared among partitions, not jobs. Flushes take no turns.
+- Refuse a segment before it is parsed, or stop reading a connection whose segments are refused. Neither was tried.
 - A node cannot see a wait in the caller, in the network, or for a core before it first polls a socket. On the overloaded machine `status` showed a p99 of 2 ms while workers measured 42 ms.
   Owners would have to report their own times, as they do [their lag](status.md).
 
