@@ -148,6 +148,9 @@ One change followed, from reading the code. A broker that was deposed during a p
 It now asks again for 10 s. `theOldEndOfADeposedLeaderIsNotTakenForLostRecords` failed without that. It scripts the answers: no real broker was made to give them.
 A leader that stays cut off from its controller for longer can still stop the job, and the message says so.
 
+On `6188805b`, 12 of the 23 cells of 3.9.2 and 4.4.0 passed, **one failed,** and 10 were stopped or not started for lack of time. It was 3.9.2's `compare` again: a task never started,
+since its changelog had a transaction open for minutes. That looks like [the reopened one](#a-transaction-that-hung-after-it-was-aborted), but the brokers' files were not read.
+
 ## As a new user
 
 Two fresh projects followed the guide. One was a fat jar with protobuf 3.21, gRPC 1.53, a global table, a versioned store and `suppress()`: on 3.9.2 with
