@@ -7,16 +7,11 @@ import dev.tidemark.example.Wait;
 import dev.tidemark.example.flink.payments.PaymentSource;
 import dev.tidemark.example.flink.payments.PaymentsJob;
 import dev.tidemark.example.flink.payments.Workload;
-import dev.tidemark.flink.cluster.SnapshotIds;
-import dev.tidemark.flink.config.Settings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.flink.configuration.CheckpointingOptions;
@@ -125,48 +120,29 @@ final class Audit {
     System.out.printf(
         "All %,d cards have their exact counts, of %,d payments.%n",
         cards, result.<Long>getAccumulatorResult(PaymentsJob.COUNTED_PAYMENTS));
-    var wasPending = cancelAfterCrash();
+    cancelAfterCrash();
 
     // Its exit waits for all releases.
     cluster.jobManager.stop();
-    // See docs/known-issues.md. Any other snapshot that is left fails the audit.
-    for (var line : cluster.snapshots()) {
-      var id = line.split(" ")[0];
-      if (wasPending.test(HexFormat.fromHexDigitsToLong(id))) {
-        System.out.println(
-            "The last job never completed the checkpoint of " + id + ". Deleting it.");
-        cluster.deleteSnapshot(id);
-      }
-    }
     var left = cluster.snapshots();
     check(left.isEmpty(), "snapshots are left:\n" + String.join("\n", left));
     System.out.println("No snapshot is left in the bucket.");
   }
 
-  /**
-   * A new job loses its TaskManagers in a checkpoint, and is cancelled before it recovers. Returns
-   * which snapshots are of the checkpoints that were pending then.
-   */
-  private LongPredicate cancelAfterCrash() throws Exception {
+  /** A new job loses its TaskManagers in a checkpoint, and is cancelled before it recovers. */
+  private void cancelAfterCrash() throws Exception {
     long startMs = System.currentTimeMillis();
     submit(new Configuration(), false);
     job.await("three checkpoints", () -> job.checkpointsMsSince(startMs).size() >= 3);
     disposeOfForgottenCheckpoints();
-    var completed = new AtomicLong();
     freeze(
         cluster.storage,
         () -> {
           Wait.pause(Duration.ofMillis(MAX_PAUSE_MS));
-          completed.set(job.lastCheckpoint());
           cluster.taskManagers.forEach(ChildProcess::kill);
         });
     cluster.rest.cancel(job.id()).get();
     Wait.until("the job's end", job::hasEnded);
-    var config =
-        new Configuration()
-            .set(CheckpointingOptions.CHECKPOINTS_DIRECTORY, backend.checkpointDirectory());
-    var ids = SnapshotIds.of(job.id(), new Settings(config));
-    return id -> ids.checkpoint(id) > completed.get();
   }
 
   /**

@@ -224,16 +224,10 @@ final class FlinkCluster extends ProcessGroup {
 
   /** The lines of {@code tidemark snapshot list} that name a snapshot. */
   List<String> snapshots() throws Exception {
-    return snapshot("list").lines().filter(line -> line.matches("\\p{XDigit}{16} .*")).toList();
-  }
-
-  void deleteSnapshot(String id) throws Exception {
-    snapshot("delete --yes example " + id);
-  }
-
-  private String snapshot(String words) throws Exception {
-    var command = "snapshot %s --nodes %s".formatted(words, String.join(",", nodeAddresses));
-    return tidemark("snapshot-" + children.size(), command).result();
+    var list =
+        tidemark(
+            "list-" + children.size(), "snapshot list --nodes " + String.join(",", nodeAddresses));
+    return list.result().lines().filter(line -> line.matches("\\p{XDigit}{16} .*")).toList();
   }
 
   @Override

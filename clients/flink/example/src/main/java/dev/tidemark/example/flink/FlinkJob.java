@@ -17,7 +17,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.apache.flink.api.common.JobExecutionResult;
 import org.apache.flink.api.common.JobID;
 import org.apache.flink.api.common.JobStatus;
@@ -32,7 +31,6 @@ import org.apache.flink.runtime.checkpoint.CheckpointFailureReason;
 import org.apache.flink.runtime.execution.ExecutionState;
 import org.apache.flink.runtime.jobgraph.JobResourceRequirements;
 import org.apache.flink.runtime.rest.messages.EmptyRequestBody;
-import org.apache.flink.runtime.rest.messages.checkpoints.CheckpointStatistics;
 import org.apache.flink.runtime.rest.messages.checkpoints.CheckpointingStatisticsHeaders;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.util.ExceptionUtils;
@@ -150,26 +148,16 @@ record FlinkJob(FlinkCluster cluster, JobID id) {
 
   /** How long each checkpoint took that began after {@code timeMs} and has completed. Sorted. */
   List<Long> checkpointsMsSince(long timeMs) {
-    return completedCheckpoints()
-        .filter(it -> it.getTriggerTimestamp() >= timeMs)
-        .map(CheckpointStatistics::getDuration)
-        .sorted()
-        .toList();
-  }
-
-  /** The number of the last that has completed. */
-  long lastCheckpoint() {
-    return completedCheckpoints().mapToLong(CheckpointStatistics::getId).max().orElseThrow();
-  }
-
-  private Stream<CheckpointStatistics> completedCheckpoints() {
     var headers = CheckpointingStatisticsHeaders.getInstance();
     var parameters = headers.getUnresolvedMessageParameters();
     parameters.jobPathParameter.resolve(id);
     return ask(cluster.rest.sendRequest(headers, parameters, EmptyRequestBody.getInstance()))
         .stream()
         .flatMap(all -> all.getHistory().stream())
-        .filter(it -> it.getStatus().isCompleted());
+        .filter(it -> it.getStatus().isCompleted() && it.getTriggerTimestamp() >= timeMs)
+        .map(it -> it.getDuration())
+        .sorted()
+        .toList();
   }
 
   /** Waits until it has scored more payments, and has then completed a checkpoint. */
