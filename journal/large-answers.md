@@ -94,4 +94,8 @@ Twice the work of `5876ec2e` needs about a quarter less CPU than now, which is 1
 ## A test that can hang
 
 `unread_reports_keep_a_node_within_its_memory::grpc` failed once on the busy machine. It never saw 1 MiB of requests wait, so it did not come to its check of memory.
-With eight copies on one core, three had not ended after 40 s, both with these changes and without. The others passed in 16 s. We have not found the cause.
+With eight copies on one core, three had not ended after 40 s, both with these changes and without. The others passed in 16 s.
+
+The node was right, and the test's wait was wrong. On one core the thread that makes a report may run before the serving thread first polls for it. A few such replies fill the window of HTTP/2,
+and the node starts no further request: it showed 0 bytes waiting, and 1.7 MB of buffers for the unread ones. The test now adds streams until 1 MiB waits.
+Our first guess, that `h2` had closed the connection for too many small frames, was wrong.

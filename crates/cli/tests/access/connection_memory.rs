@@ -272,10 +272,14 @@ async fn unread_reports_keep_a_node_within_its_memory(transport: Transport) {
     }
     let token = world.token("hostile", "hostile", "monitor").await;
     let report = wire::Report { job: "hostile".into(), partitions: true, history: true };
-    let (report, mut stream) =
-        (request::Body::Report(report), Stream::open(transport, &address, &token).await);
-    stream.send_all(repeat_n(report.clone(), 2000));
-    let have_come = async || world.metric("waiting_request_bytes").await > 1 << 20;
+    let (report, mut streams) = (request::Body::Report(report), Vec::new());
+    // On a busy core the first reports may be ready at once. Their replies then stop the stream before
+    // any request waits, so it takes another stream.
+    let have_come = async || {
+        let stream = streams.push_mut(Stream::open(transport, &address, &token).await);
+        stream.send_all(repeat_n(report.clone(), 2000));
+        world.metric("waiting_request_bytes").await > 1 << 20
+    };
     eventually("the requests have come", have_come).await;
     // Reports are made in turn.
     admin.call(&address, Lane::Quick, report, TIMEOUT).await.unwrap();
