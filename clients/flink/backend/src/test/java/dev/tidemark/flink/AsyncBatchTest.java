@@ -1,9 +1,11 @@
 package dev.tidemark.flink;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import dev.tidemark.client.DevCluster;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.apache.flink.api.common.state.v2.ValueState;
 import org.apache.flink.api.common.state.v2.ValueStateDescriptor;
 import org.junit.jupiter.api.AutoClose;
@@ -23,5 +25,29 @@ class AsyncBatchTest {
     subtask.record(5, () -> value.asyncValue().thenAccept(any -> isRead.set(true)));
     assertFalse(isRead.get(), "it was cached");
     DevCluster.await("the read", () -> !subtask.runMail() && isRead.get());
+  }
+
+  /**
+   * A wake-up makes its record the current one, and Flink's test harnesses run mail at any moment.
+   * So a late one would have the next record read under the last one's key.
+   */
+  @Test
+  void aBlockingReadLeavesNoMailThatCouldChangeTheNextRecordsKey() throws Exception {
+    var descriptor = new ValueStateDescriptor<>("value", Integer.class);
+    var first = job.async();
+    ValueState<Integer> written = first.state(descriptor);
+    var keys = IntStream.range(0, 100).boxed().toList();
+    keys.forEach(key -> first.withKey(key, () -> written.update(key)));
+
+    var restored = job.async(job.checkpoint(first.backend, 1));
+    ValueState<Integer> value = restored.state(descriptor);
+    for (int key : keys) {
+      restored.withKey(
+          key,
+          () -> {
+            restored.runMail();
+            assertEquals(key, value.value());
+          });
+    }
   }
 }

@@ -50,10 +50,15 @@ final class AsyncSubtask {
 
   /** Runs {@code work} once the key's earlier records have ended, as an operator does. */
   void record(int key, ThrowingRunnable<Exception> work) {
+    withKey(key, () -> controller.syncPointRequestWithCallback(work, false));
+  }
+
+  /** Runs {@code work} at once, for a record that does not hold its key yet. */
+  void withKey(int key, Runnable work) {
     var context = controller.buildContext(new Object(), key);
     context.retain();
     controller.setCurrentContext(context);
-    controller.syncPointRequestWithCallback(work, false);
+    work.run();
     context.release();
   }
 
