@@ -5,6 +5,7 @@ import dev.tidemark.client.Wire.Request;
 import dev.tidemark.client.Wire.StoreRead;
 import dev.tidemark.client.Wire.UpdateSnapshots;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -56,6 +57,25 @@ public final class Snapshots {
     if (!reply.hasDone()) {
       throw Failure.malformed("it does not answer what was asked");
     }
+  }
+
+  /** All that can have a snapshot of the job. It lists object storage. */
+  public CompletableFuture<List<Wire.Partition>> partitions(String job) {
+    var first = Wire.Partition.newBuilder().setJob(job).build();
+    var list = Request.newBuilder().setList(Wire.List.newBuilder().setJob(job));
+    return client.send(first, list).thenApply(Snapshots::listed);
+  }
+
+  private static List<Wire.Partition> listed(Reply reply) {
+    if (!reply.hasListing()) {
+      throw Failure.malformed("it is not a listing");
+    }
+    var partitions = new ArrayList<Wire.Partition>();
+    for (var store : reply.getListing().getStoresList()) {
+      var id = Wire.Partition.newBuilder().setJob(store.getJob()).setStore(store.getStore());
+      store.getTasksList().forEach(task -> partitions.add(id.setTask(task).build()));
+    }
+    return partitions;
   }
 
   /** The partition's durable snapshots, oldest first. It costs a GET. */

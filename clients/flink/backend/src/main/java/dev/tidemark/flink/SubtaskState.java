@@ -3,6 +3,7 @@ package dev.tidemark.flink;
 import dev.tidemark.client.Failure;
 import dev.tidemark.flink.checkpoint.CheckpointRestore;
 import dev.tidemark.flink.checkpoint.Checkpointer;
+import dev.tidemark.flink.cluster.ChosenId;
 import dev.tidemark.flink.cluster.NameLock;
 import dev.tidemark.flink.cluster.SnapshotIds;
 import dev.tidemark.flink.config.Settings;
@@ -123,9 +124,7 @@ final class SubtaskState<K> {
     keyGroups = parameters.getKeyGroupRange();
     maxParallelism = parameters.getNumberOfKeyGroups();
     compression = AbstractStateBackend.getCompressionDecorator(environment.getExecutionConfig());
-    savepointsAreCanonical =
-        settings.get(TidemarkOptions.NATIVE_SAVEPOINTS)
-            == TidemarkOptions.NativeSavepoints.CANONICAL;
+    savepointsAreCanonical = settings.savepointsAreCanonical();
     catalog = new Catalog(stores, parameters.getTtlTimeProvider());
 
     long restored =
@@ -187,12 +186,12 @@ final class SubtaskState<K> {
   RunnableFuture<SnapshotResult<KeyedStateHandle>> snapshot(
       long checkpoint, long timestamp, CheckpointStreamFactory streams, CheckpointOptions options)
       throws Exception {
-    var type = options.getCheckpointType();
-    if (!type.isSavepoint() || !savepointsAreCanonical) {
-      return checkpointer.snapshot(checkpoint, type, streams);
+    if (!options.getCheckpointType().isSavepoint() || !savepointsAreCanonical) {
+      return checkpointer.snapshot(checkpoint, options, streams);
     }
     // Flink never asks an async operator for a canonical savepoint, but takes one for a native one.
-    var strategy = new SavepointSnapshotStrategy<>(canonicalSavepoint());
+    long id = ChosenId.orElse(options, SnapshotIds.temporary());
+    var strategy = new SavepointSnapshotStrategy<>(canonicalSavepoint(id));
     return new SnapshotStrategyRunner<>(
             "Tidemark's canonical savepoint",
             strategy,
@@ -201,8 +200,7 @@ final class SubtaskState<K> {
         .snapshot(checkpoint, timestamp, streams, options);
   }
 
-  CanonicalSavepoint<K> canonicalSavepoint() {
-    return new CanonicalSavepoint<>(
-        stores, catalog, keys, maxParallelism, compression, checkpointer.beginCanonicalSavepoint());
+  CanonicalSavepoint<K> canonicalSavepoint(long snapshotId) {
+    return new CanonicalSavepoint<>(stores, catalog, keys, maxParallelism, compression, snapshotId);
   }
 }

@@ -1,6 +1,7 @@
 package dev.tidemark.flink;
 
 import dev.tidemark.client.Prefix;
+import dev.tidemark.flink.cluster.SnapshotIds;
 import dev.tidemark.flink.rows.KeyCodec;
 import dev.tidemark.flink.rows.Shape;
 import dev.tidemark.flink.sync.Prefetcher;
@@ -161,7 +162,7 @@ final class SyncKeyedBackend<K> extends AbstractKeyedStateBackend<K> {
   @Override
   public SavepointResources<K> savepoint() {
     return new SavepointResources<>(
-        subtask.canonicalSavepoint(), SnapshotExecutionType.ASYNCHRONOUS);
+        subtask.canonicalSavepoint(SnapshotIds.temporary()), SnapshotExecutionType.ASYNCHRONOUS);
   }
 
   @Override

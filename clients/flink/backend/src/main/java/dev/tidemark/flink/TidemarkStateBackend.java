@@ -1,9 +1,14 @@
 package dev.tidemark.flink;
 
 import dev.tidemark.flink.cluster.Releases;
+import dev.tidemark.flink.cluster.ReleasingStorage;
+import dev.tidemark.flink.cluster.SnapshotIds;
 import dev.tidemark.flink.config.Settings;
 import dev.tidemark.flink.config.TidemarkOptions;
 import java.io.IOException;
+import java.util.List;
+import org.apache.flink.api.common.JobID;
+import org.apache.flink.configuration.CheckpointingOptions;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.configuration.IllegalConfigurationException;
 import org.apache.flink.configuration.ReadableConfig;
@@ -13,19 +18,29 @@ import org.apache.flink.core.execution.SavepointFormatType;
 import org.apache.flink.runtime.state.AbstractKeyedStateBackend;
 import org.apache.flink.runtime.state.AbstractStateBackend;
 import org.apache.flink.runtime.state.AsyncKeyedStateBackend;
+import org.apache.flink.runtime.state.CheckpointStorage;
+import org.apache.flink.runtime.state.CheckpointStorageAccess;
+import org.apache.flink.runtime.state.CheckpointStorageLoader;
+import org.apache.flink.runtime.state.CompletedCheckpointStorageLocation;
 import org.apache.flink.runtime.state.OperatorStateBackend;
 import org.apache.flink.runtime.state.StateBackend;
 import org.apache.flink.runtime.state.StateBackendLoader;
 import org.apache.flink.runtime.state.hashmap.HashMapStateBackend;
 import org.apache.flink.util.DynamicCodeLoadingException;
 
-/** Keeps a job's keyed state and timers in Tidemark. Operator state stays with Flink. */
-public final class TidemarkStateBackend extends AbstractStateBackend {
+/**
+ * Keeps a job's keyed state and timers in Tidemark. Operator state stays with Flink.
+ *
+ * <p>Flink uses a backend that is also a checkpoint storage in place of the configured one. This
+ * one wraps that, in a {@link ReleasingStorage}.
+ */
+public final class TidemarkStateBackend extends AbstractStateBackend implements CheckpointStorage {
   private static final long serialVersionUID = 1;
 
   static final String NAME = "tidemark";
 
   private final Settings settings;
+  private final CheckpointStorage storage;
 
   /** For operators of the synchronous API, unless they use Tidemark too. Then it is null. */
   private final StateBackend rocksDb;
@@ -34,10 +49,14 @@ public final class TidemarkStateBackend extends AbstractStateBackend {
   public TidemarkStateBackend(ReadableConfig config, ClassLoader classLoader) {
     settings = new Settings(config);
     settings.check();
-    if (config.get(StateChangelogOptions.ENABLE_STATE_CHANGE_LOG)) {
-      throw new IllegalConfigurationException(
-          "Tidemark does not work with %s: turn it off",
-          StateChangelogOptions.ENABLE_STATE_CHANGE_LOG.key());
+    for (var option :
+        List.of(
+            StateChangelogOptions.ENABLE_STATE_CHANGE_LOG,
+            CheckpointingOptions.FILE_MERGING_ENABLED)) {
+      if (config.get(option)) {
+        throw new IllegalConfigurationException(
+            "Tidemark does not work with %s: turn it off", option.key());
+      }
     }
     if (getClass().getClassLoader() != StateBackend.class.getClassLoader()) {
       throw new IllegalConfigurationException(
@@ -48,7 +67,18 @@ public final class TidemarkStateBackend extends AbstractStateBackend {
     sizeTrackingConfigBuilder = sizeTrackingConfigBuilder.configure(config);
     boolean usesRocksDb = settings.get(TidemarkOptions.SYNC) == TidemarkOptions.SyncState.ROCKSDB;
     rocksDb = usesRocksDb ? loadRocksDb(config, classLoader) : null;
+    storage = loadStorage(config, classLoader);
     Releases.configureJob(settings);
+  }
+
+  private static CheckpointStorage loadStorage(ReadableConfig config, ClassLoader classLoader) {
+    var own = Configuration.fromMap(config.toMap());
+    try {
+      return CheckpointStorageLoader.load(
+          null, new HashMapStateBackend(), own, new Configuration(), classLoader, null);
+    } catch (DynamicCodeLoadingException e) {
+      throw new IllegalConfigurationException(e.getMessage(), e);
+    }
   }
 
   private static StateBackend loadRocksDb(ReadableConfig config, ClassLoader classLoader) {
@@ -86,6 +116,17 @@ public final class TidemarkStateBackend extends AbstractStateBackend {
   public OperatorStateBackend createOperatorStateBackend(
       StateBackend.OperatorStateBackendParameters parameters) throws Exception {
     return new HashMapStateBackend().createOperatorStateBackend(parameters);
+  }
+
+  @Override
+  public CheckpointStorageAccess createCheckpointStorage(JobID job) throws IOException {
+    return new ReleasingStorage(
+        storage.createCheckpointStorage(job), settings, SnapshotIds.of(job, settings));
+  }
+
+  @Override
+  public CompletedCheckpointStorageLocation resolveCheckpoint(String pointer) throws IOException {
+    return storage.resolveCheckpoint(pointer);
   }
 
   @Override

@@ -9,6 +9,8 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
+import org.apache.flink.runtime.checkpoint.CheckpointOptions;
+import org.apache.flink.runtime.checkpoint.CheckpointType;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -58,6 +60,18 @@ class SecureClusterTest {
     assertEquals(expected, new Sample(job.sync(checkpoint)).read());
     assertEquals(TestJob.snapshotsOf(checkpoint), job.storedSnapshots());
     checkpoint.discardState();
+    assertEquals(Set.of(), job.storedSnapshots());
+  }
+
+  @Test
+  void itIsEnoughToReleaseAnAbortedCheckpoint() throws Exception {
+    var subtask = job.sync();
+    new Sample(subtask).write(1);
+    var pending = job.backend().createCheckpointStorage(job.id).initializeLocationForCheckpoint(1);
+    var barrier = new CheckpointOptions(CheckpointType.CHECKPOINT, pending.getLocationReference());
+    var unreported = TestJob.finish(subtask.snapshot(1, 0, pending, barrier));
+    assertEquals(TestJob.snapshotsOf(unreported), job.storedSnapshots());
+    pending.disposeOnFailure();
     assertEquals(Set.of(), job.storedSnapshots());
   }
 

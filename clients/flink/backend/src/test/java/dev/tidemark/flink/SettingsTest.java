@@ -40,6 +40,7 @@ class SettingsTest {
       tidemark.request.timeout | 0s       | tidemark.request.timeout must be above 0
       tidemark.token.file      | /no/file | tidemark.token.file
       state.changelog.enabled  | true     | does not work with state.changelog.enabled
+      execution.checkpointing.file-merging.enabled | true | does not work with execution.checkpointing.file-merging
       """)
   void aBadSettingStopsTheJobWithItsCause(String name, String value, String cause) {
     job.config.setString(name, value);

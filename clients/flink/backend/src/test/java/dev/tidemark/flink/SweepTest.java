@@ -16,25 +16,37 @@ import dev.tidemark.flink.config.TidemarkOptions;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.concurrent.RunnableFuture;
 import org.apache.flink.api.common.JobID;
+import org.apache.flink.configuration.CheckpointingOptions;
 import org.apache.flink.core.execution.SavepointFormatType;
+import org.apache.flink.runtime.checkpoint.CheckpointOptions;
 import org.apache.flink.runtime.checkpoint.CheckpointType;
 import org.apache.flink.runtime.checkpoint.SavepointType;
+import org.apache.flink.runtime.checkpoint.SnapshotType;
 import org.apache.flink.runtime.state.AbstractKeyedStateBackend;
+import org.apache.flink.runtime.state.CheckpointStorageLocation;
 import org.apache.flink.runtime.state.KeyedStateHandle;
-import org.apache.flink.runtime.state.filesystem.FsCheckpointStorageAccess;
+import org.apache.flink.runtime.state.SnapshotResult;
 import org.apache.flink.util.InstantiationUtil;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** After crashes, the bucket holds the snapshots of what Flink can restore, and no others. */
 class SweepTest {
+  private static final SnapshotType NATIVE = SavepointType.savepoint(SavepointFormatType.NATIVE);
+
   @TempDir private Path folder;
   @AutoClose private final TestJob job = new TestJob();
   private AbstractKeyedStateBackend<Integer> subtask;
   private int number;
+
+  /** The JobManager's side of the checkpoint or savepoint that was begun last. */
+  private CheckpointStorageLocation pending;
 
   /** A checkpoint that the JobManager has completed. */
   private record Completed(KeyedStateHandle handle, Path metadata, Object rows) {
@@ -51,18 +63,29 @@ class SweepTest {
 
   @BeforeEach
   void start() {
+    job.config.set(
+        CheckpointingOptions.CHECKPOINTS_DIRECTORY, "file://" + folder.resolve("my checkpoints"));
     job.config.set(TidemarkOptions.NATIVE_SAVEPOINTS, TidemarkOptions.NativeSavepoints.SNAPSHOT);
     subtask = job.sync();
   }
 
   private KeyedStateHandle unreported() throws Exception {
-    new Sample(subtask).write(++number);
-    var root = new org.apache.flink.core.fs.Path(folder.resolve("my checkpoints").toUri());
-    var options = TestJob.options(CheckpointType.CHECKPOINT);
-    var streams =
-        new FsCheckpointStorageAccess(root, null, job.id, 1 << 20, 1 << 20)
-            .initializeLocationForCheckpoint(number);
-    return TestJob.finish(subtask.snapshot(number, 0, streams, options));
+    new Sample(subtask).write(number + 1);
+    return TestJob.finish(begin(CheckpointType.CHECKPOINT));
+  }
+
+  /** Does what the JobManager and the task do before the asynchronous part. */
+  private RunnableFuture<SnapshotResult<KeyedStateHandle>> begin(SnapshotType type)
+      throws Exception {
+    var storage = job.backend().createCheckpointStorage(job.id);
+    number++;
+    pending =
+        type.isSavepoint()
+            ? storage.initializeLocationForSavepoint(number, folder.toUri().toString())
+            : storage.initializeLocationForCheckpoint(number);
+    var reference = pending.getLocationReference();
+    var streams = storage.resolveCheckpointStorageLocation(number, reference);
+    return subtask.snapshot(number, 0, streams, new CheckpointOptions(type, reference));
   }
 
   private Completed checkpoint() throws Exception {
@@ -75,7 +98,7 @@ class SweepTest {
   }
 
   private KeyedStateHandle nativeSavepoint() throws Exception {
-    return TestJob.snapshot(subtask, ++number, SavepointType.savepoint(SavepointFormatType.NATIVE));
+    return TestJob.finish(begin(NATIVE));
   }
 
   private void restore(Completed checkpoint) throws Exception {
@@ -144,9 +167,9 @@ class SweepTest {
     first.discard();
     job.end();
     subtask = job.sync();
-    var pending = unreported();
+    var unfinished = unreported();
     last.discard();
-    assertEquals(snapshotsOf(pending), job.storedSnapshots());
+    assertEquals(snapshotsOf(unfinished), job.storedSnapshots());
   }
 
   /** Flink's local file system takes a folder that it cannot read for one that is not there. */
@@ -187,7 +210,7 @@ class SweepTest {
     job.end();
     subtask = job.sync();
     number = 0;
-    var pending = unreported();
+    var unfinished = unreported();
 
     var settings = new Settings(job.config);
     var path = new org.apache.flink.core.fs.Path(retained.metadata.getParent().getParent().toUri());
@@ -200,7 +223,7 @@ class SweepTest {
     try (var client = new Client(settings.client(Settings.MIN_MEMORY_BYTES))) {
       assertTrue(sweeper.sweepBefore(client, 11, snapshots));
     }
-    assertEquals(snapshotsOf(retained.handle, pending), job.storedSnapshots());
+    assertEquals(snapshotsOf(retained.handle, unfinished), job.storedSnapshots());
   }
 
   @Test
@@ -208,7 +231,7 @@ class SweepTest {
     job.config.removeConfig(TidemarkOptions.NATIVE_SAVEPOINTS);
     subtask = job.sync();
     var expected = new Sample(subtask).write(1).read();
-    var savepoint = nativeSavepoint();
+    var savepoint = TestJob.snapshot(subtask, 1, NATIVE);
     var copy = InstantiationUtil.clone(savepoint);
     DevCluster.await("the releases", () -> job.storedSnapshots().isEmpty());
     savepoint.discardState();
@@ -234,21 +257,98 @@ class SweepTest {
     assertEquals(2 * written, job.storedSnapshots().size());
   }
 
-  /** Expected to fail: see docs/known-issues.md. No delete of Flink's shows that the job ended. */
   @Test
-  void aJobThatCrashesAndEndsBeforeItsNextCheckpointLeavesSnapshots() throws Exception {
+  void aJobThatEndsRightAfterItsTaskManagersCrashLeavesOnlyItsSavepoint() throws Exception {
     var last = checkpoint();
+    var savepoint = nativeSavepoint();
+    unreported();
+    job.end();
+    pending.disposeOnFailure();
+    assertEquals(snapshotsOf(last.handle, savepoint), job.storedSnapshots());
+    last.discard();
+    assertEquals(snapshotsOf(savepoint), job.storedSnapshots());
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aTaskManagersCrashDuringANativeSavepointLeavesNothing(TidemarkOptions.NativeSavepoints kind)
+      throws Exception {
+    job.config.set(TidemarkOptions.NATIVE_SAVEPOINTS, kind);
+    subtask = job.sync();
+    var last = checkpoint();
+    begin(NATIVE);
+    int written = snapshotsOf(last.handle).size();
+    DevCluster.await("its snapshots", () -> job.storedSnapshots().size() == 2 * written);
+    pending.disposeOnFailure();
+    assertEquals(snapshotsOf(last.handle), job.storedSnapshots());
+  }
+
+  @Test
+  void theNextJobReleasesWhatACanonicalSavepointWasReadingWhenItCrashed() throws Exception {
+    var last = checkpoint();
+    subtask.savepoint().getSnapshotResources().createKVStateIterator().close();
+    job.replaceWith(new JobID());
+    restore(last);
+    assertEquals(snapshotsOf(last.handle, checkpoint().handle), job.storedSnapshots());
+  }
+
+  @Test
+  void anAbortSparesTheCheckpointsBeforeAndAfterItAndTheSubtaskGoesOn() throws Exception {
+    var before = unreported();
+    var aborted = begin(CheckpointType.CHECKPOINT);
+    pending.disposeOnFailure();
+    var after = unreported();
+    // Flink discards what is reported too late.
+    TestJob.finish(aborted).discardState();
+    var last = checkpoint();
+    assertEquals(snapshotsOf(before, after, last.handle), job.storedSnapshots());
+    restore(last);
+  }
+
+  @Test
+  void aLateAbortSparesTheNextSubmissionsSavepointOfTheSameNumber() throws Exception {
+    new Sample(subtask).write(1);
+    nativeSavepoint();
+    var aborted = pending;
+    job.end();
+    subtask = job.sync();
+    number = 0;
+    var expected = new Sample(subtask).write(2).read();
+    var savepoint = nativeSavepoint();
+    aborted.disposeOnFailure();
+    assertEquals(snapshotsOf(savepoint), job.storedSnapshots());
+    assertEquals(expected, new Sample(job.sync(savepoint)).read());
+  }
+
+  @Test
+  void aSavepointIsNotSweptThoughTheJobManagerTookItForCanonical() throws Exception {
+    var last = checkpoint();
+    job.config.removeConfig(TidemarkOptions.NATIVE_SAVEPOINTS);
+    var savepoint = nativeSavepoint();
+    restore(last);
+    assertEquals(snapshotsOf(last.handle, savepoint, checkpoint().handle), job.storedSnapshots());
+  }
+
+  /**
+   * Expected to fail: see docs/known-issues.md. Nothing proves that the job has ended, or that the
+   * JobManager is dead and will not complete its checkpoint yet.
+   */
+  @Test
+  void aJobThatEndsRightAfterItsJobManagersCrashLeavesSnapshots() throws Exception {
+    var forgotten = checkpoint();
+    var last = checkpoint();
+    forgotten.forget();
     var lost = unreported();
     job.end();
     last.discard();
-    assertEquals(snapshotsOf(lost), job.storedSnapshots());
+    assertEquals(snapshotsOf(forgotten.handle, lost), job.storedSnapshots());
   }
 
   /**
    * Expected to fail: see docs/known-issues.md. A savepoint that is missing may have been moved.
    */
   @Test
-  void aCrashDuringANativeSavepointLeavesItsSnapshots() throws Exception {
+  void aJobManagersCrashDuringASavepointOfSnapshotsLeavesThem() throws Exception {
     var restored = checkpoint();
     var lost = nativeSavepoint();
     restore(restored);

@@ -1,6 +1,7 @@
 package dev.tidemark.flink.checkpoint;
 
 import dev.tidemark.flink.cluster.CheckpointFolder;
+import dev.tidemark.flink.cluster.ChosenId;
 import dev.tidemark.flink.cluster.Releases;
 import dev.tidemark.flink.cluster.SnapshotIds;
 import dev.tidemark.flink.cluster.SnapshotPath;
@@ -16,7 +17,7 @@ import java.util.TreeMap;
 import java.util.concurrent.RunnableFuture;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.core.fs.CloseableRegistry;
-import org.apache.flink.runtime.checkpoint.SnapshotType;
+import org.apache.flink.runtime.checkpoint.CheckpointOptions;
 import org.apache.flink.runtime.state.CheckpointStreamFactory;
 import org.apache.flink.runtime.state.DoneFuture;
 import org.apache.flink.runtime.state.KeyedStateHandle;
@@ -35,9 +36,6 @@ public final class Checkpointer<K> {
 
   /** The checkpoints whose outcome is unknown. */
   private final NavigableMap<Long, Taken> unconfirmed = new TreeMap<>();
-
-  /** The number of the last checkpoint that it has begun or restored. Savepoints do not count. */
-  private long lastCheckpoint;
 
   private long checkpointedBytes;
 
@@ -58,29 +56,21 @@ public final class Checkpointer<K> {
     this.ids = ids;
     this.restored = restored;
     this.onClose = onClose;
-    lastCheckpoint = restored;
-  }
-
-  /**
-   * Returns the id for its snapshots. If a crash leaves them behind, the next attempt sweeps them.
-   */
-  public long beginCanonicalSavepoint() {
-    return ids.next(lastCheckpoint + 1);
   }
 
   /** Only starts the snapshots. The result waits until they are durable. */
   public RunnableFuture<SnapshotResult<KeyedStateHandle>> snapshot(
-      long checkpoint, SnapshotType type, CheckpointStreamFactory streams) throws IOException {
-    boolean isSavepoint = type.isSavepoint();
-    lastCheckpoint = isSavepoint ? lastCheckpoint : checkpoint;
+      long checkpoint, CheckpointOptions options, CheckpointStreamFactory streams)
+      throws IOException {
+    boolean isSavepoint = options.getCheckpointType().isSavepoint();
     if (catalog.names().isEmpty()) {
       return DoneFuture.of(SnapshotResult.empty());
     }
     var metadata = Metadata.of(stores, catalog, keys, isSavepoint ? SnapshotIds.NONE : ids);
     var shards = stores.shards();
     shards.forEach(Shard::check);
-    var snapshots =
-        new SnapshotSet(shards, isSavepoint ? SnapshotIds.forSavepoint() : ids.next(checkpoint));
+    long ownId = isSavepoint ? SnapshotIds.forSavepoint() : ids.next(checkpoint);
+    var snapshots = new SnapshotSet(shards, ChosenId.orElse(options, ownId));
     long newBytes = shards.stream().mapToLong(Shard::writtenBytes).sum() - checkpointedBytes;
     if (!isSavepoint) {
       checkpointedBytes += newBytes;
@@ -104,7 +94,9 @@ public final class Checkpointer<K> {
   }
 
   private void sweepBefore(long completed, Taken taken) {
-    var sweeper = new SnapshotSweeper(taken.folder, ids, restored);
+    // The tag is the JobManager's, whose settings may differ from this process's.
+    var chosen = SnapshotIds.containing(taken.snapshots.get(0).id());
+    var sweeper = new SnapshotSweeper(taken.folder, chosen, restored);
     Releases.sweep(
         stores.names.job(),
         client -> {

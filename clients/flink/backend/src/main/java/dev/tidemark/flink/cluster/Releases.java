@@ -85,6 +85,24 @@ public final class Releases {
     LATER.execute(enqueue(path)::repeat);
   }
 
+  /** The same in all partitions of the job, for one who does not know which have the snapshot. */
+  static void releaseEverywhere(String job, long id) {
+    enqueue(job, id).repeat();
+    LATER.execute(enqueue(job, id)::repeat);
+  }
+
+  private static Task enqueue(String job, long id) {
+    return new Task(
+        job,
+        "the snapshots %016x of %s".formatted(id, job),
+        client ->
+            client
+                .snapshots()
+                .partitions(job)
+                .thenAcceptAsync(
+                    all -> all.forEach(it -> release(new SnapshotPath(it, id))), SWEEPS));
+  }
+
   private static Task enqueue(SnapshotPath path) {
     return new Task(
         path.partition().getJob(),
@@ -113,7 +131,7 @@ public final class Releases {
   public static void flush() {
     var first = Set.copyOf(UNCONFIRMED);
     confirmAll(first.stream());
-    // Those that the sweeps have added.
+    // Those that the first have added.
     confirmAll(UNCONFIRMED.stream().filter(task -> !first.contains(task)));
   }
 

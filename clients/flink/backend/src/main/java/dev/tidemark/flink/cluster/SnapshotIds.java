@@ -10,7 +10,7 @@ import org.apache.flink.api.common.JobID;
 /**
  * The ids of one Flink job's checkpoints' snapshots. Each has the job's tag in its top 24 bits, and
  * the checkpoint's number in the next 26, so that a sweep can find its checkpoint. The rest is
- * random, since numbers repeat after a restore by hand.
+ * random, since numbers repeat after a restore by hand. Two numbers are no checkpoint's.
  */
 public record SnapshotIds(int jobTag) {
   /** Equals no job's. */
@@ -19,7 +19,8 @@ public record SnapshotIds(int jobTag) {
   private static final int TAG_BITS = 24;
   private static final int NUMBER_BITS = 26;
   private static final int RANDOM_BITS = Long.SIZE - TAG_BITS - NUMBER_BITS;
-  private static final long MAX_NUMBER = (1L << NUMBER_BITS) - 1;
+  private static final long NUMBER_MASK = (1L << NUMBER_BITS) - 1;
+  private static final long TEMPORARY = NUMBER_MASK;
 
   /** A job's id is not enough: Flink's application mode gives every submission the same one. */
   public static SnapshotIds of(JobID job, Settings settings) {
@@ -31,19 +32,37 @@ public record SnapshotIds(int jobTag) {
 
   /** A random id with the number 0, which no sweep releases. */
   public static long forSavepoint() {
-    return Snapshots.newId() & ~(MAX_NUMBER << RANDOM_BITS) | 1;
+    return Snapshots.newId() & ~(NUMBER_MASK << RANDOM_BITS) | 1;
+  }
+
+  /** A random id for a snapshot that only its taker reads, and that no handle ever names. */
+  public static long temporary() {
+    return Snapshots.newId() | TEMPORARY << RANDOM_BITS;
+  }
+
+  static boolean isTemporary(long id) {
+    return number(id) == TEMPORARY;
+  }
+
+  static long number(long id) {
+    return id >>> RANDOM_BITS & NUMBER_MASK;
+  }
+
+  /** Those of the job whose checkpoint has this id. */
+  public static SnapshotIds containing(long id) {
+    return new SnapshotIds((int) (id >>> (Long.SIZE - TAG_BITS)));
   }
 
   /** A number that does not fit is written as 0. */
   public long next(long checkpoint) {
-    long number = checkpoint < 0 || checkpoint > MAX_NUMBER ? 0 : checkpoint;
+    long number = checkpoint < 0 || checkpoint >= TEMPORARY ? 0 : checkpoint;
     long random = ThreadLocalRandom.current().nextLong(1, 1L << RANDOM_BITS);
     return ((long) jobTag << NUMBER_BITS | number) << RANDOM_BITS | random;
   }
 
   /** The number of the checkpoint that took the snapshot. 0 if it is not one of this job's. */
-  public long checkpoint(long id) {
-    return id >>> (Long.SIZE - TAG_BITS) == jobTag ? id >>> RANDOM_BITS & MAX_NUMBER : 0;
+  long checkpoint(long id) {
+    return equals(containing(id)) ? number(id) : 0;
   }
 
   @Override

@@ -8,11 +8,12 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
- * Releases the snapshots of a job that a crash has hidden from Flink: a TaskManager's before it
- * reported them, or a JobManager's before their release was durable.
+ * Releases the snapshots that Flink has forgotten: those that a JobManager had not completed or
+ * released when it crashed, and a dead subtask's temporary ones.
  *
  * <p>A snapshot is released if an earlier owner took it, a later checkpoint has completed, and
- * Flink's folder does not have its own. So whatever can be restored stays.
+ * Flink's folder does not have its own. So whatever can be restored stays. A temporary one needs
+ * only the first.
  *
  * @param restored the checkpoint that this attempt began from. It may be in another folder.
  */
@@ -37,13 +38,16 @@ public record SnapshotSweeper(CheckpointFolder folder, SnapshotIds ids, long res
         return false;
       }
       for (var snapshot : all) {
-        long number = ids.checkpoint(snapshot.getId());
         // A later submission of the job counts from 1 again, so numbers alone give no order.
-        boolean isEarlier = snapshot.getEpoch() < listed.get().getEpoch() && number < completed;
-        if (isEarlier && number != 0 && number != restored) {
-          earlier
-              .computeIfAbsent(number, unused -> new ArrayList<>())
-              .add(new SnapshotPath(own.partition(), snapshot.getId()));
+        if (snapshot.getEpoch() >= listed.get().getEpoch()) {
+          continue;
+        }
+        var path = new SnapshotPath(own.partition(), snapshot.getId());
+        long number = ids.checkpoint(path.id());
+        if (SnapshotIds.isTemporary(path.id())) {
+          Releases.release(path);
+        } else if (number != 0 && number != restored && number < completed) {
+          earlier.computeIfAbsent(number, unused -> new ArrayList<>()).add(path);
         }
       }
     }

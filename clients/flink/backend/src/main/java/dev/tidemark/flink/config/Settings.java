@@ -58,6 +58,11 @@ public final class Settings implements Serializable {
     return values.get(option);
   }
 
+  /** Whether those of Flink's type "native" are too. */
+  public boolean savepointsAreCanonical() {
+    return get(TidemarkOptions.NATIVE_SAVEPOINTS) == TidemarkOptions.NativeSavepoints.CANONICAL;
+  }
+
   /** Where the settings put the job's checkpoints. Only for comparing: it need not be a path. */
   public String checkpointFolder(JobID job) {
     return checkpointDirectory + (hasFolderForEachJob ? "/" + job : "");
@@ -117,7 +122,6 @@ public final class Settings implements Serializable {
   }
 
   public ClientConfig client(long memoryBytes) {
-
     var nodes =
         values.getOptional(TidemarkOptions.NODES).orElse(List.of()).stream()
             .flatMap(entry -> Stream.of(entry.split("[,\\s]+")))

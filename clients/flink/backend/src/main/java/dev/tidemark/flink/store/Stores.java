@@ -6,6 +6,7 @@ import dev.tidemark.client.PartitionCounters;
 import dev.tidemark.client.Snapshots;
 import dev.tidemark.client.Wire;
 import dev.tidemark.flink.cluster.SharedClient;
+import dev.tidemark.flink.cluster.SnapshotIds;
 import dev.tidemark.flink.config.Shards;
 import java.io.Closeable;
 import java.util.ArrayList;
@@ -127,7 +128,7 @@ public final class Stores implements Closeable {
     if (store == null) {
       open(Map.of(storeId, retentionMs), Map.of());
     } else if (store.retentionMs != retentionMs) {
-      var present = new SnapshotSet(store.shards, Snapshots.newId());
+      var present = new SnapshotSet(store.shards, SnapshotIds.temporary());
       try {
         present.await();
         store.shards.forEach(shard -> shard.partition.close());
