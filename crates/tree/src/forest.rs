@@ -58,7 +58,8 @@ impl Forest {
         let deletions = DeletionQueue::new(env.clone());
         let evict_indexes = index_eviction_loop(env.clone(), memory.clone(), open_ssts.clone());
         let refill = refill_loop(env.clone(), Arc::downgrade(&resources), warmers.clone());
-        let prefill = prefill_loop(env.clone(), row_caches.clone(), replicas.clone());
+        let prefill =
+            prefill_loop(env.clone(), row_caches.clone(), replicas.clone(), config.gets_per_s);
         let mut tasks = vec![
             env.spawn_on(Pool::Flush, row_eviction_loop(row_caches.clone())),
             env.spawn_on(Pool::Flush, evict_indexes),

@@ -21,17 +21,26 @@ use crate::version::Run;
 
 /// While reads miss, the node looks this often for trees that are worth a prefill.
 const PREFILL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
-/// More prefills at once would take longer each, and so be overtaken by more flushes.
-const PREFILLS_AT_ONCE: u64 = 4;
+/// One prefill may run for each this many GETs a second of the node's budget, which is about what it sends.
+/// More would take longer each, and so be overtaken by more flushes.
+const GETS_PER_S_PER_PREFILL: u32 = 24;
+/// This many may run on any node.
+const MIN_PREFILLS_AT_ONCE: u32 = 4;
 /// A young run that is read whole may displace this part of the cached blocks.
 const DISPLACED_BLOCKS_PART: u64 = 4;
 
 /// No run is read whole for fewer misses than this.
 const MIN_MISSES_TO_LOAD_RUN: u64 = 4;
 
-pub async fn prefill_loop(env: Env, caches: Arc<RowCaches>, replicas: Arc<VersionSets>) {
-    let buffer_bytes = (caches.budget_bytes() / BUFFERS_PART).max(PREFILLS_AT_ONCE);
-    let turns = Arc::new(ByteSemaphore::new(buffer_bytes, buffer_bytes / PREFILLS_AT_ONCE));
+pub async fn prefill_loop(
+    env: Env,
+    caches: Arc<RowCaches>,
+    replicas: Arc<VersionSets>,
+    gets_per_s: u32,
+) {
+    let at_once = u64::from((gets_per_s / GETS_PER_S_PER_PREFILL).max(MIN_PREFILLS_AT_ONCE));
+    let buffer_bytes = (caches.budget_bytes() / BUFFERS_PART).max(at_once);
+    let turns = Arc::new(ByteSemaphore::new(buffer_bytes, buffer_bytes / at_once));
     let mut run_load = None::<Spawned<()>>;
     loop {
         caches.missed.notified().await;

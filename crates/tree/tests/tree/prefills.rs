@@ -4,7 +4,7 @@ use futures::future::join_all;
 use tidemark_protocol::{Direction, KeyRange, Prefix, Settings, Timestamp};
 use tidemark_tree::{Config, Row, View, Writer};
 
-use crate::world::{Node, Update, World, head, key, put, records, value};
+use crate::world::{LATENCY, Node, Update, World, head, key, put, records, value};
 
 /// Ten GETs a second are scarce as soon as a few reads miss together.
 fn small() -> Config {
@@ -41,6 +41,24 @@ async fn a_small_tree_is_read_whole_once_its_misses_have_cost_as_much() {
     assert_eq!(node.metric("prefills"), 1);
     assert!((5..10).contains(&node.metric("miss_gets")));
     view.verify_cache().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_cold_trees_are_prefilled_side_by_side_if_the_get_budget_allows() {
+    const TREES: u32 = 200;
+    let (world, config) = (World::new(1), Config { gets_per_s: 10_000, ..Config::default() });
+    let claim_all = async |node: &Node| {
+        join_all((0..TREES).map(async |task| node.tree_of(task).claim(&|| true).await.unwrap()))
+            .await
+    };
+    let old = claim_all(&world.node(&config, None)).await;
+    join_all(old.iter().map(async |writer| put(writer, 0..400).await.unwrap())).await;
+    let node = world.node(&config, None);
+    let writers = claim_all(&node).await;
+    world.settle().await;
+    join_all(writers.iter().map(async |it| it.view().unwrap().get(&key(0)).await.unwrap())).await;
+    world.env.sleep(10 * LATENCY).await;
+    assert_eq!(node.metric("prefills"), u64::from(TREES));
 }
 
 #[tokio::test(start_paused = true)]
