@@ -1,8 +1,7 @@
 # Why was the full `cold-cache` behind from its start, and can tasks take turns in memory?
 
-**Decision.** Nothing here is in the build, and **`cold-cache` still misses its targets.** The likely cause of the slow start is a constant.
-[One small patch](alternatives/more-prefills.patch) lifts it. It passes the tree's tests and the simulation's seeds, but has not run in the scenario by itself: try it first.
-[A larger one](alternatives/cold-cache-turns.patch) has all that is below, and [fails three tests](#what-failed).
+**Decision.** A node runs one prefill for each 24 GETs a second of its budget, where it ran four at any size. **`cold-cache` still misses its targets.**
+[A larger patch](alternatives/cold-cache-turns.patch) has all that is below, and [fails three tests](#what-failed).
 
 ## The problem
 
