@@ -179,6 +179,9 @@ pub(crate) const LONGEST_PAYBACK: Duration = Duration::from_secs(20 * 60);
 /// A member that joined with nothing is given its share without that wait, until nothing has moved to it
 /// for this long.
 pub(crate) const NEWCOMER_FOR: Duration = Duration::from_secs(120);
+/// The spreading of idle slots after a change of members is over once nothing has moved for this long.
+/// New primaries have reported on their slots by then.
+pub(crate) const AT_REST_AFTER: Duration = Duration::from_secs(15);
 
 // Balancing load.
 

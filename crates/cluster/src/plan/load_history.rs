@@ -2,8 +2,10 @@
 //!
 //! A move for the sake of balance must have been worth making at every recent sample, so a swing or a
 //! burst moves nothing. The recent samples span two minutes. A change of the nodes that share the load,
-//! unlike a restart or a node's trouble, starts them anew, since what it leaves uneven will last. Only then
-//! are idle slots spread: tasks that fall idle where they are have made nothing uneven.
+//! unlike a restart or a node's trouble, starts them anew, since what it leaves uneven will last.
+//!
+//! Idle slots are spread only in the run of moves that such a change starts. Once the placement has come to
+//! rest, only the next change starts another. So neither the end of a wait nor a load that fades moves one.
 //!
 //! Nodes that hold much data judge a move by older samples too: see `payback`.
 
@@ -16,8 +18,8 @@ use super::Step;
 use super::absences::Countdown;
 use super::balance::{Side, Usage};
 use crate::constants::{
-    CALM_AFTER_RESTART, HISTORY_INTERVAL, HISTORY_SAMPLES, LONGEST_PAYBACK, NEWCOMER_FOR,
-    OLD_HISTORY_INTERVAL, RELIEF_LASTS,
+    AT_REST_AFTER, CALM_AFTER_RESTART, HISTORY_INTERVAL, HISTORY_SAMPLES, LONGEST_PAYBACK,
+    NEWCOMER_FOR, OLD_HISTORY_INTERVAL, RELIEF_LASTS,
 };
 use crate::lease::MemberId;
 use crate::placement::{Absence, Slot};
@@ -36,6 +38,8 @@ pub(crate) struct History {
     reliefs: BTreeMap<(Side, u32), (usize, Instant)>,
     next_due: Instant,
     is_settled: bool,
+    /// When the moves that the last change of members has started count as over.
+    at_rest_from: Instant,
     /// The members that have lately had no slot in use, and until when they count as new.
     newcomers: BTreeMap<MemberId, Instant>,
     /// Until then, a rolling restart may be under way.
@@ -66,9 +70,13 @@ impl History {
         if !are_same || is_reset {
             (self.throttled, self.reliefs) = Default::default();
             (self.next_due, self.is_settled) = (now, false);
+            self.at_rest_from = now + AT_REST_AFTER;
             self.samples.retain(|_| !is_reset);
         }
         (self.nodes, self.now) = (nodes, now);
+        if !self.is_at_rest() && (is_any_moving || !step.none_late) {
+            self.at_rest_from = now + AT_REST_AFTER;
+        }
         // These name members by their index.
         let ids: Vec<_> = members.iter().map(|member| member.id).collect();
         if self.members != ids {
@@ -126,6 +134,11 @@ impl History {
         self.is_settled
     }
 
+    /// Whether the placement has come to rest since the last change of members.
+    pub(super) fn is_at_rest(&self) -> bool {
+        self.now >= self.at_rest_from
+    }
+
     /// Whether it was at more than half of the samples.
     pub(super) fn was_mostly_throttled(&self, member: u32) -> bool {
         2 * self.throttled.iter().filter(|it| it[member as usize]).count() > self.throttled.len()
@@ -151,11 +164,6 @@ impl History {
 
     pub(super) fn has_just_sampled(&self) -> bool {
         self.next_due == self.now + HISTORY_INTERVAL
-    }
-
-    /// Whether the slot was at any recent sample.
-    pub(super) fn was_busy(&self, number: usize) -> bool {
-        self.samples().take(self.recent()).any(|it| it[number].measured && it[number].is_busy())
     }
 
     /// How many of the samples are recent.

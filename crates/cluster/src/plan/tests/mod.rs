@@ -288,6 +288,32 @@ fn tasks_that_fall_idle_stay_where_they_are_until_a_node_joins() {
     assert!(moves_in(&mut model, 10) >= 10);
 }
 
+/// Each hindrance keeps the second member from taking the first one's idle slots, and ends within minutes.
+#[test]
+fn idle_slots_that_have_come_to_rest_stay_whatever_wait_ends_later() {
+    let hindrances: [fn(&mut Model, u64); 4] = [
+        |model, second| model.lease(1).holds_tasks_back = second < 60,
+        |model, second| model.lease(1).throttled = second < 60,
+        |model, second| model.lease(1).full = second < 60,
+        |model, second| {
+            let restart = Absence { left_ms: 600_000, is_planned: true, ..Absence::default() };
+            model.placement.absences = Vec::from_iter((second == 0).then_some(restart));
+        },
+    ];
+    let moves = hindrances.map(|hinder| {
+        let (mut model, mut history) = (Model::new(2, 64), History::default());
+        let slots = model.placement.primary_slots(0);
+        slots.for_each(|(number, _)| model.loads[number as usize] = TASK_LOAD);
+        for second in 0..600 {
+            hinder(&mut model, second);
+            model.report();
+            model.plan_at(&mut history, Instant::at(Duration::from_secs(second)));
+        }
+        model.moves
+    });
+    assert_eq!(moves, [0; 4]);
+}
+
 /// Sizes have nothing to do with loads, and a tenth of the tasks are idle and thirty times as large.
 fn with_large_idle_tasks(nodes: usize, percent_full: u64) -> Model {
     let mut model = Model::new(nodes, 4096);
