@@ -35,6 +35,7 @@ fn on_side(side: u32) -> Ailments {
 fn uploading(failing_s: u64, succeeded_s_ago: u64) -> Ailments {
     let uploads = Uploads {
         failing_for: Duration::from_secs(failing_s),
+        tried_ago: Duration::ZERO,
         succeeded_ago: Some(Duration::from_secs(succeeded_s_ago)),
     };
     Ailments { uploads, ..Ailments::default() }
@@ -404,6 +405,46 @@ async fn a_node_whose_uploads_fail_loses_its_tasks_only_once_those_of_others_hav
     (1..3).for_each(|node| world.ail(node, uploading(0, 2)));
     assert_loses_its_tasks(&mut world, 0, 4, Trouble::UploadsFail).await;
     assert_comes_back(&mut world).await;
+}
+
+/// After the outage, the first node's last attempt still hangs, or it backs off, while the others upload.
+#[tokio::test(start_paused = true)]
+async fn the_node_that_is_the_last_to_retry_after_an_outage_keeps_its_tasks() {
+    for (seed, (outage_s, retry_s)) in (0..12).zip([(3, 3), (25, 4), (25, 19)].into_iter().cycle())
+    {
+        let (writes_fail, others_try) = (seed % 2 == 0, seed / 6);
+        let mut world = World::running(seed, 3, 12).await;
+        world.set_faults(Faults { writes_fail, ..Faults::default() });
+        for second in 0..outage_s {
+            world.ail(0, uploading(second, second));
+            (1..3).for_each(|node| world.ail(node, uploading(others_try * second, second)));
+            world.run(1).await;
+        }
+        world.set_faults(Faults::default());
+        (1..3).for_each(|node| world.ail(node, uploading(0, 0)));
+        for second in 0..retry_s {
+            let mut waiting = uploading(outage_s + second, outage_s + second);
+            waiting.uploads.tried_ago = Duration::from_secs(second + 1);
+            world.ail(0, waiting);
+            world.run(1).await;
+        }
+        world.ail(0, uploading(0, 0));
+        world.run(20).await;
+        assert_eq!(terms(&world), 12, "seed {seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_uploads_each_hang_for_long_loses_its_tasks_when_its_retry_fails() {
+    let mut world = World::running(1, 3, 12).await;
+    (1..3).for_each(|node| world.ail(node, uploading(0, 0)));
+    for second in 0..42 {
+        let mut hanging = uploading(if second < 19 { 0 } else { second }, second);
+        hanging.uploads.tried_ago = Duration::from_secs(19 + second % 19);
+        world.ail(0, hanging);
+        world.run(1).await;
+    }
+    assert_eq!(world.primaries(), [0, 6, 6]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -175,7 +175,7 @@ async fn a_node_loses_its_tasks_for_failing_uploads_only_if_more_than_one_bucket
     set_faults(&links, 0, uploads_fail);
     for (node, failing_s) in [30, 0, 0].into_iter().enumerate() {
         let [failing_for, ago] = [failing_s, failing_s + 2].map(Duration::from_secs);
-        let uploads = Uploads { failing_for, succeeded_ago: Some(ago) };
+        let uploads = Uploads { failing_for, succeeded_ago: Some(ago), ..Uploads::default() };
         world.ail(node, Ailments { uploads, ..Ailments::default() });
     }
     world.run(60).await;

@@ -31,6 +31,8 @@ pub struct Requests {
 pub struct Uploads {
     /// For how long every one has failed. One that is only slow does not count until it times out.
     pub failing_for: Duration,
+    /// When the latest of those began. It may have failed for a fault that has ended since.
+    pub tried_ago: Duration,
     /// When one last succeeded.
     pub succeeded_ago: Option<Duration>,
 }
@@ -74,6 +76,8 @@ struct UploadState {
     succeeded: Option<Instant>,
     /// When the first that has failed since then began, and when the last ended.
     failures: Option<(Instant, Instant)>,
+    /// The latest start of any that has failed.
+    tried: Instant,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -108,8 +112,10 @@ impl MeteredBucket {
     /// As of now.
     pub fn uploads(&self) -> Uploads {
         let (now, uploads) = (self.env.now(), &self.state.lock().uploads);
+        let since = uploads.failing_since(now);
         Uploads {
-            failing_for: uploads.failing_since(now).map_or(Duration::ZERO, |since| now - since),
+            failing_for: since.map_or(Duration::ZERO, |since| now - since),
+            tried_ago: since.map_or(Duration::ZERO, |since| now - uploads.tried.max(since)),
             succeeded_ago: uploads.succeeded.map(|at| now - at),
         }
     }
@@ -180,7 +186,10 @@ impl UploadState {
         let first = self.succeeded.map_or(began, |at| at.max(began));
         match has_succeeded {
             Some(true) => (self.succeeded, self.failures) = (Some(now), None),
-            Some(false) => self.failures = Some((self.failures.map_or(first, |it| it.0), now)),
+            Some(false) => {
+                self.failures = Some((self.failures.map_or(first, |it| it.0), now));
+                self.tried = self.tried.max(began);
+            }
             None => {}
         }
     }
@@ -324,14 +333,16 @@ mod tests {
             storage.put("a/empty", Bytes::new()).await.unwrap();
             metered.uploads()
         };
-        assert_eq!(hang().await, Uploads { failing_for: ATTEMPT_TIMEOUT, succeeded_ago: None });
-        assert_eq!(hang().await.failing_for, 2 * ATTEMPT_TIMEOUT);
+        for failing_for in [ATTEMPT_TIMEOUT, 2 * ATTEMPT_TIMEOUT] {
+            let failing = Uploads { failing_for, tried_ago: ATTEMPT_TIMEOUT, succeeded_ago: None };
+            assert_eq!(hang().await, failing);
+        }
         metered.env.sleep(SILENCE_EXPIRY).await;
         assert_eq!(metered.uploads(), Uploads::default());
         assert_eq!(hang().await.failing_for, ATTEMPT_TIMEOUT);
         storage.put("a/1", "file".into()).await.unwrap();
         metered.env.sleep(SECOND).await;
-        let succeeded = Uploads { failing_for: Duration::ZERO, succeeded_ago: Some(SECOND) };
+        let succeeded = Uploads { succeeded_ago: Some(SECOND), ..Uploads::default() };
         assert_eq!(metered.uploads(), succeeded);
     }
 

@@ -9,6 +9,7 @@
 //! Safety does not depend on any of this: a verdict can only end a lease early, or ask for a move.
 
 mod delay;
+mod peer_uploads;
 mod probation;
 mod state;
 mod verdict;

@@ -9,6 +9,7 @@ use tidemark_storage::Uploads;
 
 use super::Limits;
 use super::delay::{RecentDelay, RequestTimer};
+use super::peer_uploads::PeerUploads;
 use super::probation::Probation;
 use super::verdict::{Evidence, Witness, is_failure, is_slowness};
 use crate::constants::{
@@ -34,6 +35,9 @@ pub(crate) struct Review {
     storage: RecentDelay,
     disk: RecentDelay,
     uploads: Uploads,
+    peer_uploads: PeerUploads,
+    /// See [`Evidence::has_failed_alone`].
+    has_failed_alone: bool,
     /// The members that it probes, by the random part of their ids.
     watched: BTreeMap<u64, RecentDelay>,
     /// Those of them that have ever replied.
@@ -66,6 +70,11 @@ impl Review {
         self.storage.add(slowest.min(limits.storage_timeout));
         self.disk.add(self.disk_read.unwrap_or_default());
         self.uploads = uploads;
+        let succeeded = self.heard.values().filter_map(|(heard, says)| {
+            let ago = Duration::from_micros(says.uploaded_ago_us?);
+            (*heard - Instant::default()).checked_sub(ago).map(Instant::at)
+        });
+        self.has_failed_alone = self.peer_uploads.note(now, succeeded.max(), uploads, limits);
         self.heard.retain(|_, (heard, _)| now - *heard < limits.heard_for);
     }
 
@@ -165,6 +174,7 @@ impl Review {
             storage: self.storage.mean(),
             witnesses,
             is_cut_off,
+            has_failed_alone: self.has_failed_alone,
             may_be_one_stripe: self.may_be_one_stripe,
         };
         let verdict = evidence.verdict();

@@ -19,6 +19,8 @@ pub(super) struct Evidence<'a> {
     pub witnesses: Vec<Witness<'a>>,
     /// It hears from no peer, while the lease of one shows that the others reach each other.
     pub is_cut_off: bool,
+    /// One of its uploads has failed before a peer's succeeded, and one that began afterwards.
+    pub has_failed_alone: bool,
     /// Its storage is striped, and no trial upload has failed. The uploads that keep failing may then
     /// all be for one overloaded stripe, which would fail any other node too.
     pub may_be_one_stripe: bool,
@@ -108,6 +110,7 @@ impl Evidence<'_> {
     fn uploads_fail(&self) -> bool {
         let failing = micros(self.own.uploads_failing_us);
         failing >= self.limits.no_uploads
+            && self.has_failed_alone
             && self.most_say(|says| match (says.uploads_failing_us, says.uploaded_ago_us) {
                 (0, Some(ago_us)) => (micros(ago_us) < failing / 2).then_some(true),
                 (0, None) => None,
