@@ -19,6 +19,16 @@ final class Broker {
   private Broker() {}
 
   static void run(List<String> words) throws IOException {
+    Started started = start(words);
+    Runtime.getRuntime().addShutdownHook(new Thread(started.server::shutdown));
+    System.out.println("listening on " + started.address);
+    started.server.awaitShutdown();
+  }
+
+  record Started(KafkaRaftServer server, String address) {}
+
+  /** In this process. */
+  static Started start(List<String> words) throws IOException {
     Options options = new Options(words, "dir", "listen", "also-listen", "id", "controllers");
     Path dir = Files.createDirectories(Path.of(options.text("dir")));
     String listen = options.find("listen").orElse("127.0.0.1:9092");
@@ -37,9 +47,7 @@ final class Broker {
     }
     KafkaRaftServer server = new KafkaRaftServer(KafkaConfig.fromProps(properties), Time.SYSTEM);
     server.startup();
-    Runtime.getRuntime().addShutdownHook(new Thread(server::shutdown));
-    System.out.println("listening on " + address);
-    server.awaitShutdown();
+    return new Started(server, address);
   }
 
   /** Kafka's defaults, but for one machine and for starting quickly. */

@@ -15,6 +15,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InvalidTxnStateException;
 import org.apache.kafka.common.errors.ProducerFencedException;
+import org.apache.kafka.common.protocol.Errors;
 
 /**
  * Wraps a stream thread's producer, to see changelog records and the outcome of commits. Streams
@@ -22,6 +23,10 @@ import org.apache.kafka.common.errors.ProducerFencedException;
  * that.
  */
 public final class ProducerWrapper extends ForwardingProxy<Producer<byte[], byte[]>> {
+  /** Kafka's producer has no class for this error. */
+  private static final String UNKNOWN_END_ERROR =
+      "Unhandled error in EndTxnResponse: " + Errors.UNKNOWN_SERVER_ERROR.message();
+
   /**
    * A commit has failed, and may be under way still. Streams would try it again or write on, which
    * Kafka's producer answers by ending the thread, and then by never closing.
@@ -53,10 +58,17 @@ public final class ProducerWrapper extends ForwardingProxy<Producer<byte[], byte
     }
   }
 
-  /** A broker that has timed the transaction out says this. Streams would end the thread. */
   private static boolean hasEnded(Exception e) {
+    return e != null && (tellsOfTimeout(e) || tellsOfTimeout(e.getCause()));
+  }
+
+  /**
+   * A broker says the first once it has timed the transaction out, and the second while it does so.
+   * Streams would end the thread. A new producer settles the transaction, whatever became of it.
+   */
+  private static boolean tellsOfTimeout(Throwable e) {
     return e instanceof InvalidTxnStateException
-        || (e != null && e.getCause() instanceof InvalidTxnStateException);
+        || (e instanceof KafkaException && UNKNOWN_END_ERROR.equals(e.getMessage()));
   }
 
   private static ProducerFencedException ended(Exception e) {
