@@ -18,9 +18,11 @@ import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.MockProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.streams.processor.internals.DefaultKafkaClientSupplier;
 import org.junit.jupiter.api.Test;
@@ -131,6 +133,20 @@ class LateRequestTest {
     var stop =
         assertThrows(Exception.class, () -> OlderStreams.run(version, Count.class, "hidden"));
     UnsupportedSettingsTest.assertSays("Keep the KafkaProducer in a field", stop);
+  }
+
+  @Test
+  void anotherProducerInAFieldOfThatWrapperIsNotTakenForTheHiddenOne() {
+    Map<String, Object> config = Map.of("bootstrap.servers", Broker.ADDRESS);
+    var bytes = new ByteArraySerializer();
+    try (var other = new KafkaProducer<>(config, bytes, bytes)) {
+      var wrapper =
+          new MockProducer<byte[], byte[]>() {
+            final Producer<byte[], byte[]> deadLetters = other;
+          };
+      var stop = assertThrows(ConfigException.class, () -> EpochGuard.around(wrapper));
+      UnsupportedSettingsTest.assertSays("Keep the KafkaProducer in a field", stop);
+    }
   }
 
   /** A producer's abort is late, and then something happens. */

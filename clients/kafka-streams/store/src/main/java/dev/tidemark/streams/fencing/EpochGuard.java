@@ -53,10 +53,10 @@ public final class EpochGuard extends ForwardingProxy<Producer<byte[], byte[]>> 
   /** For a producer with transactions. Throws if the job's wrapper hides Kafka's producer. */
   public static Producer<byte[], byte[]> around(Producer<byte[], byte[]> producer) {
     var kafkas = WrappedProducers.unwrap(producer);
-    if (kafkas == null) {
+    if (kafkas == null || !new ProducerInternals(kafkas).isTransactional()) {
       Utils.closeQuietly(producer, "the job's producer");
       throw new ConfigException(
-          "The job's KafkaClientSupplier has made a %s, in which Tidemark cannot find exactly one KafkaProducer. It needs that one to keep a late commit request from counting a record twice. Keep the KafkaProducer in a field of the wrapper, or extend KafkaProducer"
+          "The job's KafkaClientSupplier has made a %s, in which Tidemark cannot find exactly one KafkaProducer, with transactions. It needs that one to keep a late commit request from counting a record twice. Keep the KafkaProducer in a field of the wrapper, or extend KafkaProducer"
               .formatted(producer.getClass().getName()));
     }
     return new EpochGuard(producer, kafkas).as(Producer.class);

@@ -34,6 +34,10 @@ public record ProducerInternals(KafkaProducer<?, ?> producer) {
     return manager() != null;
   }
 
+  public boolean isTransactional() {
+    return isIdempotent() && manager().isTransactional();
+  }
+
   /** Whether a broker has given this idempotent producer an id. */
   public boolean hasId() {
     return manager().hasProducerId();
