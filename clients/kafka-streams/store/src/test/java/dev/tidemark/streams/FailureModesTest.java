@@ -425,6 +425,26 @@ class FailureModesTest {
     assertEquals("2", reopened.get("b"));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTaskThatADeposedLeaderLetStartTooEarlyCannotCommit(boolean isStillCutOff) {
+    store.close();
+    logElsewhere("a", "1", true);
+    log.setStaleAnswers(Integer.MAX_VALUE);
+    var early = another();
+    var behind = early.start(newStore());
+    assertNull(behind.get("a"));
+    behind.put("a", "wrong");
+    log.setStaleAnswers(isStillCutOff ? Integer.MAX_VALUE : 0);
+    assertThrows(
+        ProducerFencedException.class,
+        () -> early.producer.sendOffsetsToTransaction(Map.of(), null));
+    assertThrows(ProducerFencedException.class, early::commit);
+    early.producer.abortTransaction();
+    log.setStaleAnswers(0);
+    assertEquals("1", another().start(newStore()).get("a"));
+  }
+
   @Test
   void aChangelogThatExpiredWholeWhileTheJobWasStoppedLosesNothing() {
     save("a", "1");

@@ -237,6 +237,10 @@ public final class MemoryChangelog implements Changelogs {
     return entries.stream().limit(end).takeWhile(entry -> entry.transaction.decided).count();
   }
 
+  synchronized void setStaleAnswers(int count) {
+    staleAnswers = count;
+  }
+
   @Override
   public synchronized long writtenEnd(TopicPartition changelog) {
     if (staleAnswers > 0) {

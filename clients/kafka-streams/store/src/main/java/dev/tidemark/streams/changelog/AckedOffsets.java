@@ -93,6 +93,11 @@ final class AckedOffsets {
     return count < sends && !broken && !lacksRecord;
   }
 
+  /** The offset of the first record. Negative if there is none, or it is not known. */
+  synchronized long first() {
+    return count == 0 ? -1 : runs.isEmpty() ? from : runs.get(0).from;
+  }
+
   /** Throws if a send has failed, or a write may not count. */
   synchronized void checkSends() {
     // Opening again would only send the same record again, for ever.

@@ -72,6 +72,24 @@ public final class GapCheck {
     }
   }
 
+  /**
+   * Before the owner's first transaction commits, throws unless its task has seen all that was
+   * committed before. A deposed leader may have given the open an old end of the log, but only the
+   * true leader can acknowledge a record.
+   */
+  void checkFirstCommit() {
+    long from = Math.max(owned.next(), owned.opened.end());
+    long until = commits.firstOffset();
+    if (from < until && owned.log.decidedEnd(owned.changelog) < until) {
+      throw new Failure(Kind.REOPEN, owned.changelog + " has records that its open did not see");
+    }
+    while (from < until) {
+      var batch = owned.log.read(owned.changelog, from, until);
+      checkSuperseded(batch.records());
+      from = batch.end();
+    }
+  }
+
   private void resolve(Gap gap, long decided) {
     while (gap != null && gap.until() <= decided) {
       long from = owned.emptyUntil(gap.from(), gap.until());

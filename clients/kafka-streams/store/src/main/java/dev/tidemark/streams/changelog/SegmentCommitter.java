@@ -240,6 +240,11 @@ public final class SegmentCommitter {
     return written;
   }
 
+  /** Where Kafka has put this owner's very first record. Negative once that is committed. */
+  long firstOffset() {
+    return hasLogged ? -1 : ackedOffsets.first();
+  }
+
   /** Whether this owner has committed any record. */
   boolean hasLogged() {
     return hasLogged;

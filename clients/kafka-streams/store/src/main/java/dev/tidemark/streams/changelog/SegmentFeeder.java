@@ -79,6 +79,11 @@ public final class SegmentFeeder {
     return this;
   }
 
+  /** See {@link GapCheck#checkFirstCommit}. */
+  public void checkFirstCommit() {
+    gaps.checkFirstCommit();
+  }
+
   /** See {@link Replay#restoreEnded}. */
   public void restoreEnded(long polledEnd, long position) {
     replay.restoreEnded(polledEnd, position, gaps::passMarkers);

@@ -1,5 +1,7 @@
 package dev.tidemark.streams.commit;
 
+import dev.tidemark.client.Failure;
+import dev.tidemark.streams.changelog.SegmentFeeder;
 import dev.tidemark.streams.internals.TaskInternals;
 import dev.tidemark.streams.thread.StoreOwnership;
 import dev.tidemark.streams.thread.ThreadContext;
@@ -13,6 +15,7 @@ import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.streams.errors.TaskCorruptedException;
 import org.apache.kafka.streams.processor.internals.InternalProcessorContext;
@@ -77,6 +80,11 @@ public final class ExactlyOnce implements ThreadListener {
     fence.addTo(offsets, thread.consumer, producer);
     // The fence's flush may have left the parts of a split batch in the producer.
     thread.stores.feeders().forEach(feeder -> feeder.commits.awaitAcks(producer::flush));
+    try {
+      thread.stores.feeders().forEach(SegmentFeeder::checkFirstCommit);
+    } catch (Failure failure) {
+      throw new ProducerFencedException("A task may have read old rows: " + failure.getMessage());
+    }
   }
 
   @Override
