@@ -6,7 +6,7 @@ use tidemark_protocol::{Prefix, wire};
 use super::View;
 use crate::constants::{FILTER_PAGE_BYTES, MAX_LISTED_FILTERS};
 use crate::error::Error;
-use crate::format::{Filter, SstMeta};
+use crate::format::{Filter, IndexFilter, SstMeta};
 use crate::resources::{Priority, ReadMemory};
 
 impl View {
@@ -56,10 +56,28 @@ impl View {
         {
             return Err(self.explain(error).await);
         }
+        let cached = file.with_filters().filter(|it| of_prefixes || !it.lacks_keys);
+        // The loan must not wait for object storage, since reads need that memory.
+        if cached.is_none() && !file.has_index_on_disk() {
+            return Err(Error::NoRoom);
+        }
+        // As they are stored, and parsed.
+        let read_bytes =
+            if cached.is_some() { 0 } else { 2 * u64::from(file.meta.index_filter_bytes) };
         let memory = ReadMemory::new(&self.version.io.resources.reads);
-        let _loan = memory.allowance(true).borrow(FILTER_PAGE_BYTES as u64).await?;
-        let loaded =
-            file.with_filters().filter(|it| of_prefixes || !it.lacks_keys).ok_or(Error::NoRoom)?;
+        let _loan = memory.allowance(true).borrow(FILTER_PAGE_BYTES as u64 + read_bytes).await?;
+        // A node with no room to keep them needs the owner's filter most, so it reads them for each page.
+        let uncached;
+        let loaded: &IndexFilter = match &cached {
+            Some(cached) => cached,
+            None => {
+                uncached = match file.read_index_filter(Priority::Background).await {
+                    Ok(read) => read,
+                    Err(error) => return Err(self.explain(error).await),
+                };
+                &uncached
+            }
+        };
         let filter = match (of_prefixes, file.meta.prefix()) {
             (false, _) => &loaded.keys,
             (true, Prefix::Escaped) => &loaded.prefixes,

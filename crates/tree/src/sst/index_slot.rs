@@ -146,17 +146,22 @@ impl Sst {
             return self.load_index_filter(priority).await.map(drop);
         }
         let file = self.clone();
-        let load = async move {
-            let parse = |bytes| IndexFilter::parse(&file.meta, &bytes);
-            Ok(file
-                .cache_what_fits(file.read(file.meta.index_filter_range(), priority, parse).await?))
-        };
+        let load = async move { Ok(file.cache_what_fits(file.read_index_filter(priority).await?)) };
         self.index_slot
             .load
             .spawn(&self.io.resources.env, load)
             .await
             .ok_or_else(Error::stopping)?
             .map(drop)
+    }
+
+    /// Reads its index and filters, and does not cache them.
+    pub async fn read_index_filter(
+        self: &Arc<Self>,
+        priority: Priority,
+    ) -> Result<IndexFilter, Error> {
+        let parse = |bytes| IndexFilter::parse(&self.meta, &bytes);
+        self.read(self.meta.index_filter_range(), priority, parse).await
     }
 
     /// Waits for a GET permit. Returns false if another caller loads the index first.

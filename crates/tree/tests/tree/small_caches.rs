@@ -86,6 +86,23 @@ async fn a_primary_without_room_for_its_filters_says_so_and_reads_blocks_instead
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_primary_without_room_for_its_filters_gives_them_to_an_owner_from_its_disk() {
+    let world = World::new(1);
+    let [old] = primaries(&world).await;
+    let with_room = old.view().unwrap();
+    let node = world.node(&config(METADATA_BYTES * 3 / 4), Some(Disk::new(1 << 30)));
+    let held = node.tree_of(0).claim(&|| true).await.unwrap();
+    world.settle().await;
+    let (view, requests) = (held.view().unwrap(), node.requests());
+    for file in &view.list_filters(u64::MAX).await.unwrap().runs[0].files {
+        let page = with_room.read_filter(&file.id, 0, false).await.unwrap().unwrap();
+        assert_eq!(view.read_filter(&file.id, 0, false).await, Ok(Some(page)));
+    }
+    assert!(node.metric("evicted_filter_bytes") > 0);
+    assert_eq!(node.requests(), requests);
+}
+
+#[tokio::test(start_paused = true)]
 async fn without_a_disk_a_primary_keeps_filters_that_take_over_half_of_its_memory() {
     let world = World::new(1);
     let _old = primaries::<1>(&world).await;
