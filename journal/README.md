@@ -98,7 +98,7 @@ either what was chosen or a target that was missed.
 | [forgotten-deletes](forgotten-deletes.md) | How does a Streams store know that it has been behind for too long? | By a mark that its owner renews, and never by timestamps in the log. |
 | [at-least-once](at-least-once.md) | What is committed, for a Streams job without transactions? | What all in-sync replicas have acknowledged. The client flushes the producer every 100 ms. |
 | [java-core](java-core.md) | How does one Java client serve hundreds of partitions, and more than one stream processor? | Every read is a future, one timer ticks them, and one thread sends all tails. |
-| [flink-checkpoints](flink-checkpoints.md) | What is a Flink checkpoint, and who deletes it? | A snapshot of each fixed shard. Flink's deletes release them, and a sweep releases the rest once their checkpoint's metadata is gone. |
+| [flink-checkpoints](flink-checkpoints.md) | What is a Flink checkpoint, and who deletes it? | A snapshot of each fixed shard. Flink's deletes and aborts release them, and a sweep releases the rest once their checkpoint's metadata is gone. |
 | [flink-prefetch](flink-prefetch.md) | How does a sync operator avoid a round trip for each miss? | It reads the keys of the records that wait in Flink's current network buffer. |
 | [flink-rows](flink-rows.md) | How do Flink's states become rows? | In one layout for both APIs, with a row for each element, entry and timer. |
 | [flink-speed](flink-speed.md) | How does an async operator avoid waiting for batches? | What memory can answer is answered at the call. Only misses go through Flink's buffer. |

@@ -88,7 +88,7 @@ From then on it is part of each snapshot's file name, which is all that the JobM
 Snapshots still stay in three cases, since nothing shows that they are unwanted: a crash while a native savepoint is taken or disposed; a job that crashes and ends before its second checkpoint;
 and a checkpoint whose `_metadata` a dying JobManager has left, which can be restored or disposed. The price of the rule is that a moved checkpoint counts as deleted. Flink does not support moving one either.
 
-## What is built: no sweep at a job's end
+## The fourth design: no sweep at a job's end
 
 An independent check showed two losses in the JobManager's sweep. Both took an absence for proof.
 
@@ -105,8 +105,42 @@ The subtasks' sweep stays, since a completed checkpoint is its proof. Reading it
 | The mount fails between two looks. | A local file must be known to be absent, and the completed checkpoint must still be there afterwards. No test covers this. |
 | `execution.checkpointing.create-subdir` changes, and so the folder. | It is part of the tag. No test covers this. |
 
-The price is a leak: a job that crashes and ends before its next checkpoint leaves snapshots. The audit's last step had demanded none, and is weaker now. It lets those of the last job's
-pending checkpoints stay, deletes them by command, and fails on any other. It found 3 and 6 such ids in two runs. The second had all 13 faults, alone and each followed by a kill, and exact counts of 1,264,119 payments.
+The price is a leak: a job that crashes and ends before its next checkpoint leaves snapshots. The audit's last step had demanded none, and we eased it, which was wrong. It let those of the last job's
+pending checkpoints stay, deleted them by command, and failed on any other. It found 3 and 6 such ids in two runs. The second had all 13 faults, alone and each followed by a kill, and exact counts of 1,264,119 payments.
+
+## What is built: the JobManager names the snapshots, and releases them at an abort
+
+The audit's strict check went back first, and failed with 3 ids left.
+
+Every sweep had tried to work out afterwards what the JobManager knew at the time. When it gives a pending checkpoint up, it calls `disposeOnFailure` on that one's storage location, to delete
+the files that dead tasks never reported. And Flink uses a state backend as the checkpoint storage if it implements that interface, with no setting. So the backend now wraps the job's storage.
+
+1. The JobManager draws one id for each checkpoint or savepoint. It reaches the subtasks in the barrier, within the reference to the storage location.
+2. At `disposeOnFailure` it lists the job's partitions, and releases that id in all. It does so again after a minute or at its exit, for a segment that was still on its way.
+
+This is safe because Flink has itself deleted that checkpoint, and nothing else has the id. Neither loss of the old sweep can come back: no folder is read, and no job's end is guessed.
+What is left to chance is as with any late release. It could hit a later submission with the same job id, folder and checkpoint number, if 14 random bits are equal too.
+
+| also considered | against it |
+| --- | --- |
+| The same hook, but it releases by tag and number, and sends no id. | Numbers start again with each submission. An aborted savepoint 5 would take the last submission's savepoint 5. |
+| Snapshots are tentative until the JobManager confirms them, and an open drops the rest. | One more PUT for each partition before a checkpoint completes, and a job that has ended opens nothing. |
+| A new JobManager releases what has no `_metadata`. | The old one may only be paused, and write that file afterwards. |
+| The same, but it first writes a mark that the old one must look for. | Two more requests in each checkpoint, on the JobManager's main thread. A job that never gets a new JobManager leaks all the same. |
+
+The price: Flink's file merging swaps the storage for a class of its own, which cannot read our reference, so it is refused. An abort costs two listings, and two requests for each partition.
+
+Snapshots that only their taker reads, for a canonical savepoint or a change of TTL, now have a number of their own. No handle names one, so any job's sweep releases those of an earlier epoch.
+Before, a change of TTL leaked its snapshots for good in a crash, and a savepoint's were found only by the same job.
+
+| a crash of | during | its snapshots go |
+| --- | --- | --- |
+| a TaskManager | a checkpoint, or a native savepoint of either kind | at the abort |
+| a TaskManager | a savepoint of the canonical type, whose call gets no barrier, or a change of TTL | at the next checkpoint of any job with that name |
+| the JobManager | a checkpoint, or its discard | at that job's next checkpoint, and **never if it has none** |
+| the JobManager | a savepoint of snapshots, or its disposal | **never** |
+
+The last two rows have tests that are expected to fail. We know no safe rule that closes them.
 
 ## Native savepoints hold their rows by default
 
@@ -116,10 +150,21 @@ Flink's documents call a savepoint self-contained: one may copy it and dispose o
 | --- | --- |
 | Snapshots, and a warning in the guide | A documented use of Flink loses state under the defaults. |
 | Flink's delete never releases a savepoint. | Each claimed savepoint leaks. |
-| **The canonical format, and snapshots on request** | Taking one reads every row, and a restore writes them. That is not timed at size. Checkpoints and rescales are as before. |
+| **The canonical format, and snapshots on request** | Taking one reads every row, and a restore writes them. Checkpoints and rescales are as before. |
 
 The guide was then followed on Flink 2.2.0's own distribution, with its default memory. A job that checks each read went from RocksDB to Tidemark, then from a copy of a disposed native savepoint to
 async state, and back to RocksDB. No read was wrong, and no snapshot was left.
+
+It was followed again on 2.3.0, with the payments job: 1 GiB of state, two subtasks, 128 shards, one node of 512 MiB, storage at 20 to 200 ms, savepoints on tmpfs, and a load of 70 to 130 on 32 cores.
+The TaskManager was killed during one savepoint, under Flink's default scheduler. All 441,504 cards had their counts at the end, and no snapshot was left.
+
+| a savepoint of 1.2 GB | taken in, s | restored in, s |
+| --- | --- | --- |
+| Tidemark, sync, the canonical type | 11.0 | 36 |
+| Tidemark, async, the native type | 10.3 | 43 |
+| RocksDB, with the little managed memory that the guide leaves it | 39.2 | 28 |
+
+The restore of a checkpoint took 4.5 s there, on a new TaskManager.
 
 ## Two jobs with one name
 

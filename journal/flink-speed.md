@@ -101,6 +101,25 @@ The example now prints the rate in each second of a rescale. None was slow in th
 These runs measure for 20 or 30 s, so "slowest" is of three or four checkpoints, and is no p99. While the state was loaded and the job warmed up, one run's checkpoints took 1.4 to 2.3 s.
 After the second async rescale at 1 GiB, the rate fell back to 79 to 87% for five seconds.
 
+## Why some rescales were slow
+
+"None was slow" above came from short runs. With `--seconds 40` the third run took 52.8 s, and the client's debug log had the cause.
+
+Each payment adds an id, so a run's filters grow. After about six million, those of the 128 MiB node no longer fit, and it **refused an owner any filter that it could not keep itself.**
+A running task has its filters already. After a rescale it loads them all again, was refused, and backed off for ever longer. Without one, each id goes to the node, a hot card gets one payment through for each
+round trip, and Flink's records in flight fill up with those. So the rate stayed at two thirds, and each barrier waited 0.7 to 1.2 s for that queue, which made checkpoints of up to 1.7 s.
+A faster machine gets there sooner, which fits the 14.5 s on a quiet one. That run's logs were not kept.
+
+A node now reads such a filter from its disk cache for each page, under a read's loan of memory. It still refuses if that would take a GET, since the loan would then wait for storage.
+
+| 256 MiB of memory | load | refusals | rescale to 90%, s | % of the rate in seconds 6 to 10 |
+| --- | --- | --- | --- | --- |
+| before: 1 GiB, for 20, 30 and 40 s | 30 to 70 | 16; 22; 41 | 2.5; 2.2; **52.8** | 66 to 83; 81 to 127; 59 to 68 |
+| before: 1.5 GiB | 170 | 13 | 8.7 | 25 to 98 |
+| after, at the same time | 170 | 0 | 6.1 | 44 to 99 |
+
+Garbage collection was the wrong guess: those runs had no full collection after their start.
+
 ## SQL
 
 A million events, 256 MiB of memory, 8 shards, one run each at a load of about 90. The state about fits the memory. All outputs equal RocksDB's. Events for each core, against RocksDB's:
@@ -124,7 +143,10 @@ Later, on a quiet machine, with two million events and 512 MiB, once each. The i
 With 256 MiB in all, the node gets 128, of which its trees have only 20. That carries 1 GiB of state in 8 shards. It does not carry 2 GiB, where compactions fall behind and a checkpoint took 20 s,
 nor 128 shards, where one took over 45 s. So **state of eight times the memory is a miss at that size,** and the example's defaults are now 1 GiB and two shards a slot.
 
-## One null that is not explained
+At 1.5 GiB and a load of 170, checkpoints took up to 14 s with the mend above, and 21 s without. Filters had 23 of the trees' 33 MB, which left buffers for one or two compactions at a time.
+Those wait for storage, and did 30 to 40 MB/s, so partitions stayed at their cap of 12 runs and writes stalled. A smaller share for filters while writes stall might help. It was not tried.
+
+## One null in Flink's rescale test
 
 Flink's `testAsyncStateBackendScaleUp` once read null for a restored value, at a load of about 90. Looking for the cause showed a race: a blocking call also asked to be woken, and the mailbox of Flink's
 test harnesses runs that on a network thread. So two threads finished one round. A real task's mailbox does not do that. A blocking call now asks for no wake-up.
@@ -134,8 +156,17 @@ test harnesses runs that on a network thread. So two threads finished one round.
 | blocking reads under that mailbox | 6 exceptions in 171,000 | none in 176,000 |
 | that test | 1 exception in 537 runs | none in 646 |
 
-But the race gave only exceptions, never a null, and we found no path from it to one. Nor did the null come back in 28,800 writes, snapshots, opens and reads of a partition through the core alone, some with the same key.
-So a fault in the core or the node is not ruled out.
+But the race gave only exceptions, never a null. Nor did the null come back in 28,800 writes, snapshots, opens and reads of a partition through the core alone. We were looking for a lost row, and none was lost.
+
+The same wake-up did a second thing. Flink makes a callback's record the current one before it runs the callback. If the network thread got there only after the test had gone on to its next record,
+**the next read used the last record's key.** That test has a state for each key, so the answer was null. Two delays show it: 3 ms before the wake-up, and 10 ms before a call looks at its key.
+
+| | with the wake-up | without |
+| --- | --- | --- |
+| Flink's test, with those delays | null in 30 of 30 runs | passes 30 of 30 |
+| `aBlockingReadLeavesNoMailThatCouldChangeTheNextRecordsKey`, which runs the mail at that moment | another key's value in 10 of 10 | passes |
+
+A real task runs mail only on its own thread, between records, so no job could meet this.
 
 ## What went wrong
 
