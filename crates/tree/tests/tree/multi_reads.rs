@@ -346,3 +346,27 @@ async fn gets_read_no_more_large_rows_from_the_disk_than_their_reply_has_room_fo
     assert!(found.iter().all(|(&number, rows)| rows[0].1 == half_random(number as u64)));
     assert_eq!((found.len(), node.metric("disk_hits") - before), (11, 11));
 }
+
+#[tokio::test(start_paused = true)]
+async fn gets_of_sorted_keys_read_each_block_from_the_disk_once() {
+    let (world, disk) = (World::new(1), Disk::new(1 << 30));
+    put(&world.node(&Config::default(), Some(disk.clone())).claim().await, 0..20_000)
+        .await
+        .unwrap();
+    for is_spoiled in [false, true] {
+        let node = world.node(&Config::default(), Some(disk.clone()));
+        node.refresh().await;
+        world.settle().await;
+        if is_spoiled {
+            let path = disk.files().keys().next().cloned().unwrap();
+            disk.files().insert(path, vec![0; 1 << 20].into());
+        }
+        let keys: Vec<_> = (0..1000).map(key).collect();
+        let queries: Vec<_> = keys.iter().map(|key| QueryRef::Get(0, key)).collect();
+        *disk.reads.lock() = 0;
+        let found = read(&node, &queries, usize::MAX, false).await;
+        assert!(found.into_values().eq((0..1000).map(|it| vec![(Vec::new(), value(it))])));
+        let reads = *disk.reads.lock();
+        assert!((1..100).contains(&reads), "{reads} reads");
+    }
+}

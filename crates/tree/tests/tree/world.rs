@@ -219,12 +219,19 @@ pub struct Disk {
     pub latency: Mutex<Option<Env>>,
     pub has_room: Mutex<bool>,
     pub is_busy: Mutex<bool>,
+    pub reads: Mutex<usize>,
 }
 
 impl Disk {
     pub fn new(capacity_bytes: u64) -> Arc<Self> {
-        let (latency, has_room, is_busy) = Default::default();
-        Arc::new(Self { cache: MemoryCache::new(capacity_bytes), latency, has_room, is_busy })
+        let (latency, has_room, is_busy, reads) = Default::default();
+        Arc::new(Self {
+            cache: MemoryCache::new(capacity_bytes),
+            latency,
+            has_room,
+            is_busy,
+            reads,
+        })
     }
 
     pub fn files(&self) -> parking_lot::MutexGuard<'_, MemoryFiles> {
@@ -239,6 +246,7 @@ impl FileCache for Disk {
     }
 
     async fn read(&self, file: &Arc<CachedFile>, range: Range<u64>) -> Option<Bytes> {
+        *self.reads.lock() += 1;
         let env = self.latency.lock().clone();
         if let Some(env) = env {
             env.sleep(Duration::from_millis(1)).await;
