@@ -124,7 +124,7 @@ impl Copier {
         from: PartitionId,
     ) -> Result<(), Error> {
         let to = TaskId { job: job.clone(), index: from.task.index }.partition(from.store.clone());
-        let (image, found) = (&self.from.images[&from], client.describe(&to).await?);
+        let (image, found) = (&self.from.images[&from], client.describe_from_memory(&to).await?);
         if found.exists && found.changelog_id != changelog.bytes() {
             return Err(Error::Invalid(format!("{to} exists, and is not of this clone")));
         }

@@ -42,7 +42,7 @@ pub struct SnapshotTaker<'a> {
 impl SnapshotTaker<'_> {
     /// The partitions that a snapshot of `job` must have.
     pub async fn partitions(&self, job: &Name) -> Result<Vec<PartitionId>, Error> {
-        let check = async |partition| match self.client.describe(&partition).await? {
+        let check = async |partition| match self.client.describe_from_memory(&partition).await? {
             found if found.exists && found.settings.is_some_and(|it| it.without_log) => {
                 Err(Error::Invalid(format!(
                     "{partition} has no log: its job takes its snapshots itself"
@@ -181,7 +181,8 @@ impl SnapshotTaker<'_> {
         self.env.sleep(OWNER_USUALLY_ANSWERS_WITHIN).await;
         let turn = log_turns.acquire().await;
         let check = async {
-            let found = try_join_all(stores.iter().map(|it| self.client.describe(it))).await?;
+            let found =
+                try_join_all(stores.iter().map(|it| self.client.describe_from_memory(it))).await?;
             self.cut_at_rest(stores, &found).await
         };
         if check.await.is_err() {
@@ -199,7 +200,9 @@ impl SnapshotTaker<'_> {
         accepts_any: bool,
     ) -> Result<Parts, Error> {
         let turn = log_turns.acquire().await;
-        let found = try_join_all(stores.iter().map(|store| self.client.describe(store))).await?;
+        let found =
+            try_join_all(stores.iter().map(|store| self.client.describe_from_memory(store)))
+                .await?;
         if let Some((store, found)) = stores.iter().zip(&found).find(|(_, found)| !found.exists) {
             return Err(Error::absent(store, found));
         }

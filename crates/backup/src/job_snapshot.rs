@@ -67,7 +67,7 @@ impl JobSnapshot {
         };
         let check = async |partition: PartitionId| {
             let origin = self.parts.get(&in_job(&self.job, &partition)).map(|it| it.id);
-            let found = client.describe(&partition).await?;
+            let found = client.describe_from_memory(&partition).await?;
             let is_other =
                 found.exists && found.applied > 0 && Some(found.opened_at_snapshot) != origin;
             Ok(is_other.then_some(origin.is_some() && found.opened_at_snapshot == 0))

@@ -57,13 +57,20 @@ impl Client {
         Reader::new(&self.0, partition, at_least, wait)
     }
 
-    /// The partition's offsets and epoch, from its primary.
+    /// The partition's offsets and epoch, from its primary. That reads the manifest first, so the log
+    /// may be trimmed up to `durable`.
     pub async fn describe(&self, partition: &PartitionId) -> Result<wire::Description, Error> {
         self.0.describe(partition).await
     }
 
-    /// As [`Client::describe`], but the primary first reads the manifest from storage, where an
-    /// operator may have restored another.
+    /// As [`Client::describe`] without its GET, for callers that trim nothing. An idle primary does
+    /// not know that an operator has restored another manifest.
+    pub async fn describe_from_memory(&self, id: &PartitionId) -> Result<wire::Description, Error> {
+        self.0.describe_from_memory(id).await
+    }
+
+    /// As [`Client::describe`], for repairs: if the manifest has become corrupt, the primary tells
+    /// what it remembers.
     pub async fn refresh(&self, partition: &PartitionId) -> Result<wire::Description, Error> {
         self.0.refresh(partition).await
     }

@@ -75,7 +75,20 @@ impl Shared {
         &self,
         partition: &PartitionId,
     ) -> Result<wire::Description, Error> {
-        let describe = wire::Describe { partition: Some(partition.to_wire()), refresh: false };
+        let describe =
+            wire::Describe { partition: Some(partition.to_wire()), ..Default::default() };
+        self.description(&partition.task, request::Body::Describe(describe)).await
+    }
+
+    pub(crate) async fn describe_from_memory(
+        &self,
+        partition: &PartitionId,
+    ) -> Result<wire::Description, Error> {
+        let describe = wire::Describe {
+            partition: Some(partition.to_wire()),
+            refresh: false,
+            from_memory: true,
+        };
         self.description(&partition.task, request::Body::Describe(describe)).await
     }
 
@@ -86,7 +99,7 @@ impl Shared {
         needed: Format,
         feature: &str,
     ) -> Result<(), Error> {
-        let format = Format::new(self.describe(partition).await?.format);
+        let format = Format::new(self.describe_from_memory(partition).await?.format);
         format.require(needed, feature).map_err(|refusal| Error::Invalid(refusal.message))
     }
 
@@ -111,7 +124,11 @@ impl Shared {
         &self,
         partition: &PartitionId,
     ) -> Result<wire::Description, Error> {
-        let describe = wire::Describe { partition: Some(partition.to_wire()), refresh: true };
+        let describe = wire::Describe {
+            partition: Some(partition.to_wire()),
+            refresh: true,
+            from_memory: false,
+        };
         self.description(&partition.task, request::Body::Describe(describe)).await
     }
 

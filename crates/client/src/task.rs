@@ -394,9 +394,11 @@ impl Task {
     }
 
     /// Waits until everything committed is durable in the store, so that the next owner replays nothing.
+    /// The bucket confirms that, at one GET for each store, so the log may then be trimmed as far.
     pub async fn flush(&mut self) -> Result<(), Error> {
         self.settled().await?;
-        self.owner.flush().await
+        self.owner.flush().await?;
+        self.owner.confirm_durable().await
     }
 }
 

@@ -143,7 +143,7 @@ impl Importer {
             return self.client.describe_for_drop(partition).await.is_ok_and(|store| store.owned);
         }
         let since = Instant::now();
-        while !self.client.describe(partition).await.is_ok_and(|store| store.owned) {
+        while !self.client.describe_from_memory(partition).await.is_ok_and(|store| store.owned) {
             if since.elapsed() >= self.log.shared.config.timeout {
                 return false;
             }
@@ -192,7 +192,7 @@ impl Importer {
             return Ok(Outcome::Filled(open.end));
         }
         let (mut saved, mut unsaved) = (open.checkpoint, open.checkpoint);
-        while !self.client.describe(partition).await?.owned {
+        while !self.client.describe_from_memory(partition).await?.owned {
             tokio::time::sleep(FOLLOW_POLL_INTERVAL).await;
             let _permit = self.follow_permits.acquire().await;
             open.catch_up(progress).await?;

@@ -12,7 +12,7 @@ const WORDS = { well: "Well", notice: "Notice", warning: "Warning", critical: "C
 const COLUMNS = [
   ["Stored", "The size of its files", (job) => bytes(job.stored_bytes)],
   ["Applied", "The sum of the offsets that can be read", (job) => whole(job.applied)],
-  ["Durable", "The sum of the offsets in object storage", (job) => whole(job.durable)],
+  ["Unflushed", "Offsets that are applied and not yet in object storage", (job) => whole(job.unflushed)],
   ["Lag", "Offsets that are committed and not applied", (job) => whole(job.lag), (job) => job.write_stall_ms > 0 && "critical"],
   ["Runs", "Of the deepest tree", (job) => whole(job.max_runs)],
   ["Reads/s", "Keys and ranges that reach a node", (job) => count(job.reads_per_s)],

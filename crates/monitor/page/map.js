@@ -59,10 +59,10 @@ function explain() {
   for (const card of nodes.children) card.classList.toggle("standby", card.address === partition?.standby);
   tip.hidden = !partition;
   if (!partition) return;
-  const { job, store, task, trouble, applied, durable, lag, max_runs, stored_bytes, epoch, standby } = partition;
+  const { job, store, task, trouble, applied, unflushed, lag, max_runs, stored_bytes, epoch, standby } = partition;
   tip.textContent = [
     `${job}/${store}/${task}${trouble ? `: ${trouble}` : ""}`,
-    `applied ${whole(applied)} · durable ${whole(durable)} · lag ${whole(lag)}`,
+    `applied ${whole(applied)} · unflushed ${whole(unflushed)} · lag ${whole(lag)}`,
     `${some(max_runs, "run")} · ${bytes(stored_bytes)} · epoch ${epoch}`,
     standby ? `standby on ${standby}` : "no standby",
   ].join("\n");

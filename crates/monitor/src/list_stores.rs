@@ -1,5 +1,7 @@
 //! Lists the stores in the bucket, from their manifests.
 
+use std::collections::BTreeMap;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tidemark_protocol::wire::{self, reply, request};
@@ -23,6 +25,8 @@ pub struct StoreSummary {
     pub corrupt: Vec<u32>,
     /// The sum of the durable offsets.
     pub durable: u64,
+    /// Each partition's durable offset, by its number. Its log may be trimmed up to there.
+    pub durable_offsets: BTreeMap<u32, u64>,
     /// The size of its files.
     pub stored_bytes: u64,
     /// The most sorted runs of any of its partitions.
@@ -46,6 +50,7 @@ impl StoreSummary {
             Some(it) if !it.exists && !it.has_predecessor => return,
             Some(description) => {
                 self.durable = self.durable.saturating_add(description.durable);
+                self.durable_offsets.insert(task, description.durable);
                 self.stored_bytes = self.stored_bytes.saturating_add(description.stored_bytes);
                 self.max_runs = self.max_runs.max(description.runs);
                 self.has_streams_rows |= description.has_streams_rows;

@@ -39,7 +39,7 @@ pub(crate) const JOB_GAUGES: [JobValue<Health, f64>; 11] = [
     ("job_partitions", "The job's partitions whose primary is this node.", |it| it.partitions.into()),
     ("job_stored_bytes", "The size of those partitions' SSTs.", |it| it.stored_bytes as f64),
     ("job_lag_offsets", "Offsets that owners have committed and that are not applied.", |it| it.lag as f64),
-    ("job_unflushed_offsets", "Offsets that are applied and not durable.", |it| it.applied.saturating_sub(it.durable) as f64),
+    ("job_unflushed_offsets", "Offsets that are applied and not durable.", |it| it.unflushed as f64),
     ("job_write_stall_seconds", "The longest current write stall, in which a partition's segments are refused.", |it| seconds(it.write_stall_ms)),
     ("job_flushing_seconds", "The age of the oldest flush that is under way.", |it| seconds(it.flushing_ms)),
     ("job_max_runs", "The most sorted runs of any partition.", |it| it.max_runs.into()),

@@ -111,9 +111,10 @@ impl OwnerRequests {
                 ..Default::default()
             });
         };
-        let primary = match request.refresh {
-            true => Box::pin(self.claimer.refreshed_primary(&replica)).await,
-            false => self.claimer.primary(&replica, IfCorrupt::Refuse).await,
+        let primary = match (request.refresh, request.from_memory) {
+            (true, _) => Box::pin(self.claimer.refreshed_primary(&replica)).await,
+            (false, false) => Box::pin(self.claimer.confirmed_primary(&replica)).await,
+            (false, true) => self.claimer.primary(&replica, IfCorrupt::Refuse).await,
         };
         match primary {
             Err(refusal) if request.refresh && refusal.reason() == Reason::Busy => {

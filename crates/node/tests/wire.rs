@@ -154,6 +154,7 @@ impl Rig {
         self.description(request::Body::Describe(wire::Describe {
             partition: partition(),
             refresh: false,
+            from_memory: true,
         }))
         .await
     }

@@ -10,7 +10,7 @@ impl AddAssign<&Self> for Health {
         *self = Self {
             partitions: self.partitions.saturating_add(other.partitions),
             applied: self.applied.saturating_add(other.applied),
-            durable: self.durable.saturating_add(other.durable),
+            unflushed: self.unflushed.saturating_add(other.unflushed),
             lag: self.lag.saturating_add(other.lag),
             stored_bytes: self.stored_bytes.saturating_add(other.stored_bytes),
             warm_standbys: self.warm_standbys.saturating_add(other.warm_standbys),

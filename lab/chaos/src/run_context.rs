@@ -93,7 +93,7 @@ impl RunContext {
     /// Describes a partition that exists, and records what it hears.
     pub async fn describe(&self, task: u32, store: usize) -> Result<wire::Description> {
         let (sent, partition) = (self.clock.now(), self.partition(task, store));
-        let description = self.client.describe(&partition).await?;
+        let description = self.client.describe_from_memory(&partition).await?;
         let wire::Description { exists: true, incarnation, applied, durable, .. } = description
         else {
             bail!("{partition} does not exist")

@@ -70,7 +70,7 @@ impl Flood {
             }
         } else {
             let incarnation =
-                client.describe(&PartitionId::new(JOB, "rows", 0)?).await?.incarnation;
+                client.describe_from_memory(&PartitionId::new(JOB, "rows", 0)?).await?.incarnation;
             for _ in 0..connections {
                 senders.spawn(read(address.into(), kind, incarnation, served_bytes.clone()));
             }

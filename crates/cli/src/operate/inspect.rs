@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use serde_json::{Value, json};
 use tidemark_env::Env;
-use tidemark_protocol::PartitionId;
+use tidemark_protocol::{Offset, PartitionId};
 use tidemark_tree::{Config, FileSummary, Forest, ManifestSummary, partition_of};
 
 use crate::connect::BucketArgs;
@@ -39,10 +39,11 @@ pub async fn run(Args { object, bucket, output }: Args) -> anyhow::Result<ExitCo
         let facts = [file_facts(&file), vec![("sound", true.into())]].concat();
         output.print(&Value::from_iter(facts.clone()), || lines(&facts))?;
     } else {
-        let absent = format!("{partition} was never opened");
-        let summary =
-            forest.inspect(partition.clone()).await?.ok_or_else(|| Exit::Absent.because(absent))?;
-        let facts = manifest_facts(&partition, &summary);
+        let (summary, durable) = forest.inspect_durable(partition.clone()).await?;
+        if summary.version == 0 {
+            return Err(Exit::Absent.because(format!("{partition} was never opened")));
+        }
+        let facts = manifest_facts(&partition, &summary, durable);
         let listed =
             |files: &Vec<_>| Value::from_iter(files.iter().map(file_facts).map(Value::from_iter));
         let runs = ("runs", summary.runs.iter().map(listed).collect());
@@ -54,7 +55,7 @@ pub async fn run(Args { object, bucket, output }: Args) -> anyhow::Result<ExitCo
     Ok(ExitCode::SUCCESS)
 }
 
-fn manifest_facts(partition: &PartitionId, summary: &ManifestSummary) -> Facts {
+fn manifest_facts(partition: &PartitionId, summary: &ManifestSummary, durable: Offset) -> Facts {
     let head = summary.meta.clone().unwrap_or_default();
     vec![
         ("partition", json!(partition.to_string())),
@@ -66,7 +67,7 @@ fn manifest_facts(partition: &PartitionId, summary: &ManifestSummary) -> Facts {
         ("epoch", json!(head.epoch)),
         ("log_epoch", json!(head.log_epoch)),
         ("changelog", json!(head.changelog.to_string())),
-        ("durable", json!(head.offset)),
+        ("durable", json!(durable)),
         ("ready_at", json!(head.ready_at)),
         ("stream_time_ms", json!(head.stream_time)),
         ("ceiling_ms", json!(head.ceiling.map(|ceiling| ceiling.max))),

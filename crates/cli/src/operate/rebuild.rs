@@ -91,7 +91,12 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     };
     drop(spinner);
     if offset.is_none() && (settings.is_some() || ceiling.is_some()) {
-        check_kept(partition, &client.describe(partition).await?, (settings, ceiling), began_ms)?;
+        check_kept(
+            partition,
+            &client.describe_from_memory(partition).await?,
+            (settings, ceiling),
+            began_ms,
+        )?;
     }
     let what = match offset {
         Some(offset) => format!("is rebuilt, up to offset {offset}"),

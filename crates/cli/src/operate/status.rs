@@ -115,7 +115,16 @@ fn loads(jobs: &[JobSummary]) -> String {
 
 fn jobs(jobs: &[JobSummary]) -> String {
     let heads = [
-        "job", "stored", "applied", "durable", "lag", "runs", "memory", "disk", "missed", "warm",
+        "job",
+        "stored",
+        "applied",
+        "unflushed",
+        "lag",
+        "runs",
+        "memory",
+        "disk",
+        "missed",
+        "warm",
         "a month",
     ];
     let share = |share: Option<f64>| or_dash(share.map(|share| format!("{:.1}%", share * 100.0)));
@@ -124,7 +133,7 @@ fn jobs(jobs: &[JobSummary]) -> String {
             job.clone(),
             size(health.stored_bytes),
             health.applied.to_string(),
-            health.durable.to_string(),
+            health.unflushed.to_string(),
             health.lag.to_string(),
             health.max_runs.to_string(),
             share(rates.memory_hit_rate),
@@ -146,7 +155,7 @@ fn partitions(partitions: &[PartitionSummary]) -> String {
         "epoch",
         "stored",
         "applied",
-        "durable",
+        "unflushed",
         "lag",
         "runs",
     ];
@@ -159,7 +168,7 @@ fn partitions(partitions: &[PartitionSummary]) -> String {
             it.epoch.to_string(),
             size(it.health.stored_bytes),
             it.health.applied.to_string(),
-            it.health.durable.to_string(),
+            it.health.unflushed.to_string(),
             it.health.lag.to_string(),
             it.health.max_runs.to_string(),
         ]

@@ -14,7 +14,7 @@ use crate::exit_code::Exit;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Only this job's
+    /// Only this job's, with each partition's durable offset. Its log may be trimmed up to there
     job: Option<Name>,
     #[command(flatten)]
     output: Output,
@@ -25,8 +25,10 @@ pub struct Args {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(Args { job, output, nodes }: Args) -> anyhow::Result<ExitCode> {
     let stores = list(&nodes, job.as_ref(), None).await?;
-    output.print(&stores, || {
-        if stores.is_empty() { "There is no store.".into() } else { text(&stores) }
+    output.print(&stores, || match (&stores[..], &job) {
+        ([], _) => "There is no store.".into(),
+        (_, None) => text(&stores),
+        (_, Some(_)) => [durable_offsets(&stores), text(&stores)].join("\n\n"),
     })?;
     let is_intact = stores.iter().all(|store| store.corrupt.is_empty());
     Ok(if is_intact { ExitCode::SUCCESS } else { Exit::Corrupt.into() })
@@ -47,6 +49,15 @@ pub fn manifest_progress() -> impl Fn(usize, usize) {
         bar.set_length(all as u64);
         bar.set_position(done as u64);
     }
+}
+
+fn durable_offsets(stores: &[StoreSummary]) -> String {
+    let rows = stores.iter().flat_map(|StoreSummary { job, store, durable_offsets, .. }| {
+        durable_offsets
+            .iter()
+            .map(move |(task, at)| [format!("{job}/{store}/{task}"), at.to_string()])
+    });
+    table(["partition", "durable"], 1, rows)
 }
 
 pub fn text(stores: &[StoreSummary]) -> String {

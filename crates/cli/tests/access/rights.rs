@@ -64,7 +64,7 @@ fn requests(job: &str, store: &str) -> Vec<(request::Body, &'static str)> {
     vec![
         (read(&[0]), READERS),
         (read(&[0, 1]), WRITERS),
-        (Describe(wire::Describe { partition: partition(), refresh: true }), READERS),
+        (Describe(wire::Describe { partition: partition(), refresh: true, ..none() }), READERS),
         (Locate(wire::Locate { job: job.into(), task: 0 }), ANYONE),
         (Peek(wire::Peek { partition: partition(), snapshots: true }), ANYONE),
         (update_snapshots(&[], false), WRITERS),

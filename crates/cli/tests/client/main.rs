@@ -5,6 +5,7 @@ mod model;
 mod repair;
 mod restore;
 mod timestamps;
+mod trimming;
 
 use std::sync::Arc;
 use std::time::Duration;

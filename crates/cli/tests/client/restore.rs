@@ -11,32 +11,32 @@ use tidemark_rpc::{CallError, Frames, Lane, Peers};
 
 use crate::{TIMEOUT, World, partition, reader};
 
-const STORE: Store = Store(0);
-const MANIFEST: &str = "manifests/job/rows/0";
+pub const STORE: Store = Store(0);
+pub const MANIFEST: &str = "manifests/job/rows/0";
 /// The files of the saved manifest outlast the test, whatever is compacted.
-const NODE_ARGS: &str = "--delete-grace 1h";
+pub const NODE_ARGS: &str = "--delete-grace 1h";
 
 /// With no cache, so that each read of a durable row is a node's answer.
-fn client(world: &World) -> Client {
+pub fn client(world: &World) -> Client {
     Client::new(Config { cache_bytes: 0, ..world.config() })
 }
 
-async fn write(task: &mut Task, value: &str) -> Result<(), Error> {
+pub async fn write(task: &mut Task, value: &str) -> Result<(), Error> {
     task.put(STORE, b"key", value.as_bytes(), Timestamp::ZERO)?;
     task.commit(0).await?;
     task.flush().await
 }
 
 impl World {
-    async fn open_rows(&self, client: &Client) -> Task {
+    pub async fn open_rows(&self, client: &Client) -> Task {
         self.open(client, &[StoreSpec::new("rows")]).await
     }
 
-    async fn save_manifest(&self) -> Bytes {
+    pub async fn save_manifest(&self) -> Bytes {
         self.cluster.storage().get(MANIFEST).await.unwrap().bytes
     }
 
-    async fn restore_manifest(&self, saved: Bytes) {
+    pub async fn restore_manifest(&self, saved: Bytes) {
         let storage = self.cluster.storage();
         storage.put(MANIFEST, "corrupt".into()).await.unwrap();
         storage.put(MANIFEST, saved).await.unwrap();

@@ -35,7 +35,7 @@ async fn a_sound_cluster_shows_each_jobs_offsets_hits_standbys_and_cost() {
         let status = world.json("status").await;
         let (job, idle) = (&status["jobs"][0], &status["jobs"][1]);
         let usd = |job: &serde_json::Value| job["request_usd_per_month"].as_f64().unwrap_or(0.0);
-        let is_in = [&job["applied"], &job["durable"]] == [offsets[1]; 2].each_ref()
+        let is_in = [&job["applied"], &job["unflushed"]] == [offsets[1], 0].each_ref()
             && job["memory_hit_rate"].as_f64() > Some(0.0)
             && (job["warm_standbys"] == 1 && idle["warm_standbys"] == 2)
             && (job["max_runs"].as_u64() > Some(0) && idle["reads_per_s"] == 0.0)

@@ -74,7 +74,7 @@ impl Client {
             return Ok(());
         }
         // An owner may have gone on, and its log have been trimmed, since `store` was described.
-        match Offset(self.describe(partition).await?.applied) {
+        match Offset(self.describe_from_memory(partition).await?.applied) {
             applied if applied < start => Err(Error::Invalid(format!(
                 "the log no longer covers {partition}: it starts at offset {start}, and has lost \
                  records that the store lacks from {applied} on. Restore a newer backup, or run \

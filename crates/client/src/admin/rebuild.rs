@@ -39,7 +39,8 @@ impl Client {
         let replayed = import.replay(log, &extent).await;
         // The log may forget what an owner has made durable meanwhile.
         if let Err(Error::Corrupt(_)) = replayed
-            && self.describe(partition).await.map_err(after_drop)?.epoch != import.epoch().0
+            && self.describe_from_memory(partition).await.map_err(after_drop)?.epoch
+                != import.epoch().0
         {
             return Err(Error::Fenced(format!(
                 "an owner has taken over the replay of {partition}"
@@ -55,7 +56,7 @@ impl Client {
     async fn until_owned(&self, partition: &PartitionId) {
         let (env, mut backoff) = (&self.0.env, RETRIES);
         let shown = async {
-            while self.describe(partition).await.is_ok_and(|store| !store.owned) {
+            while self.describe_from_memory(partition).await.is_ok_and(|store| !store.owned) {
                 backoff.wait(env).await;
             }
         };
@@ -64,7 +65,11 @@ impl Client {
 
     /// Fails if the drop that began a rebuild has been undone.
     pub async fn check_not_put_back(&self, partition: &PartitionId) -> Result<(), Error> {
-        if self.describe(partition).await.map_err(|error| error.after_drop(partition))?.is_put_back
+        if self
+            .describe_from_memory(partition)
+            .await
+            .map_err(|error| error.after_drop(partition))?
+            .is_put_back
         {
             return Err(Error::Retry(format!(
                 "the log of {partition} was trimmed ahead of its replay, so the partition has its \

@@ -88,7 +88,7 @@ impl Client {
                 Err(Error::Fenced(_)) => backoff.wait(env).await,
                 outcome => return outcome.map(drop),
             }
-            found = self.describe(partition).await?;
+            found = self.describe_from_memory(partition).await?;
             if found.opened_at_snapshot == id.number() && found.incarnation != incarnation {
                 return Ok(());
             }

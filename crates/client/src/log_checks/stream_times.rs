@@ -22,7 +22,7 @@ pub(crate) async fn store_time(
     log: &dyn Changelog,
     settings: Option<Settings>,
 ) -> Result<StoreTime, Error> {
-    let store = match client.describe(partition).await {
+    let store = match client.describe_from_memory(partition).await {
         Err(Error::Corrupt(_)) => Default::default(),
         described => described?,
     };

@@ -68,7 +68,7 @@ impl CatchUp {
     }
 
     async fn describe_if_log_answers(&self, store: &Opened) -> Result<Description, Error> {
-        let found = self.owner.client.describe(&store.id).await?;
+        let found = self.owner.client.describe_from_memory(&store.id).await?;
         self.log.extent(&store.id).await?;
         Ok(found)
     }
@@ -109,7 +109,7 @@ impl CatchUp {
             return Err(Error::Invalid("its log may have forgotten deletes that it lacks".into()));
         }
         let extent = self.log.extent(&store.id).await?;
-        let found = client.describe(&store.id).await?;
+        let found = client.describe_from_memory(&store.id).await?;
         if !found.exists || (found.applied, found.durable) != (applied, applied) {
             return Err(Error::Retry("it is still being rebuilt".into()));
         }

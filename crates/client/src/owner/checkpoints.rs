@@ -72,7 +72,7 @@ pub(super) async fn start_over(
     producer: &mut dyn Producer,
 ) -> Result<(), Error> {
     let id = &target.id;
-    let (store, extent) = (client.describe(id).await?, log.extent(id).await?);
+    let (store, extent) = (client.describe_from_memory(id).await?, log.extent(id).await?);
     let covered = is_covered(client, log, (id, &store), &extent, (opened.settings, None)).await?;
     // A newer owner's checkpoint would explain it all.
     producer.confirm().await?;

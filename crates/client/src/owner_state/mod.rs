@@ -9,6 +9,7 @@ mod wanted_snapshots;
 use std::ops::{Deref, DerefMut};
 use std::sync::{Arc, Weak};
 
+use futures::future::try_join_all;
 use parking_lot::{Mutex, MutexGuard};
 use tidemark_env::Instant;
 use tidemark_protocol::{
@@ -20,7 +21,7 @@ use tokio::sync::Notify;
 pub(crate) use self::prefetched::{Fetched, Kept, Prefetched, Purpose};
 use self::wanted_snapshots::WantedSnapshots;
 use crate::cache::{Budget, Swept};
-use crate::constants::BLOCKED_TICK;
+use crate::constants::{BLOCKED_TICK, RETRIES};
 use crate::partition::Partition;
 use crate::route::{Node, Router};
 use crate::shared::Shared;
@@ -246,6 +247,31 @@ impl Owner {
         self.stores.iter().for_each(|store| store.work.notify_one());
         let is_durable = |Partition { tail, .. }: &_| tail.durable() == tail.offsets().committed;
         self.until(|state| state.partitions.iter().all(is_durable)).await
+    }
+
+    /// Fails if an operator has taken back what a store has reported durable. It outlasts any outage.
+    pub(crate) async fn confirm_durable(&self) -> Result<(), Error> {
+        try_join_all((0..self.stores.len()).map(|store| self.confirm_store(store))).await.map(drop)
+    }
+
+    async fn confirm_store(&self, store: usize) -> Result<(), Error> {
+        let (id, mut backoff) = (&self.stores[store].id, RETRIES);
+        loop {
+            let reported = self.lock()?.partitions[store].tail.durable();
+            let error = match self.client.describe(id).await {
+                Ok(found) if Offset(found.durable) >= reported => return Ok(()),
+                Ok(found) => Error::Fenced(format!(
+                    "{id} was dropped or restored, from offset {reported} to {}; open the task again",
+                    found.durable
+                )),
+                Err(Error::Retry(_)) => {
+                    backoff.wait(&self.client.env).await;
+                    continue;
+                }
+                Err(error) => error,
+            };
+            return Err(self.fail_refused(error));
+        }
     }
 
     /// What the primary should tell operators, if `store` has committed more than `sent` or the

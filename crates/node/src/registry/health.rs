@@ -135,7 +135,7 @@ impl HealthTracker {
         let health = wire::Health {
             partitions: 1,
             applied: applied.0,
-            durable: durable.0,
+            unflushed: applied.0.saturating_sub(durable.0),
             lag,
             max_runs: view.runs() as u32,
             stored_bytes: view.stored_bytes(),

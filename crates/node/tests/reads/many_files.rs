@@ -315,7 +315,7 @@ async fn a_partition_that_is_too_large_to_load_is_dropped_and_no_late_copy_drops
         rig
     };
     let named = async |rig: &Rig| {
-        let describe = wire::Describe { partition: partition(), refresh: true };
+        let describe = wire::Describe { partition: partition(), refresh: true, from_memory: false };
         let found = rig.description(request::Body::Describe(describe)).await.unwrap();
         assert!(found.is_unloaded);
         let (incarnation, generation) = (found.incarnation, Some(found.generation));
@@ -423,7 +423,7 @@ async fn a_partition_is_described_for_a_drop_however_many_files_it_has() {
         rig.storage.put("manifests/job/store/0", stored).await.unwrap();
         wait(&rig, 10).await;
         leave_free(&rig, 50 << 20);
-        let describe = wire::Describe { partition: partition(), refresh: true };
+        let describe = wire::Describe { partition: partition(), refresh: true, from_memory: false };
         let refused = reason(rig.call(request::Body::Describe(describe)).await);
         assert_eq!(refused, None, "{files} files cannot be described");
     }

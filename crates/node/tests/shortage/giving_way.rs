@@ -76,7 +76,11 @@ impl Crowded {
         let mut generations = Vec::new();
         for task in 0..TASKS {
             let partition = Some(PartitionId::new("job", "store", task).unwrap().to_wire());
-            let describe = request::Body::Describe(wire::Describe { partition, refresh: false });
+            let describe = request::Body::Describe(wire::Describe {
+                partition,
+                refresh: false,
+                from_memory: true,
+            });
             let reply = self.node.session().answer(describe).await;
             let Ok(reply::Body::Description(it)) = reply else { panic!("evicted: {reply:?}") };
             generations.push(it.generation);
@@ -117,7 +121,8 @@ async fn asking_a_full_node_about_one_absent_store_evicts_no_other_job() {
     let before = crowded.generations().await;
     crowded.fill_memory();
     let partition = Some(PartitionId::new("absent", "store", 0).unwrap().to_wire());
-    let describe = request::Body::Describe(wire::Describe { partition, refresh: false });
+    let describe =
+        request::Body::Describe(wire::Describe { partition, refresh: false, from_memory: true });
     for _ in 0..30 {
         assert_eq!(crowded.read("absent", 0).await, Some(Reason::UnknownStore));
         let reply = crowded.node.session().answer(describe.clone()).await;

@@ -145,7 +145,8 @@ async fn flushes_that_share_a_link_end_after_an_outage_has_lined_them_up() {
     link.is_down.store(false, Relaxed);
     env.sleep(Duration::from_secs(600)).await;
     for task in 0..TASKS {
-        let describe = wire::Describe { partition: partition(task), refresh: false };
+        let describe =
+            wire::Describe { partition: partition(task), refresh: false, from_memory: true };
         assert_eq!(rig.description(request::Body::Describe(describe)).await.unwrap().durable, 1);
     }
 }

@@ -131,7 +131,7 @@ impl Follower {
             return Ok(());
         }
         if let Backend::Nodes(client) = &self.backend {
-            below = below.min(Offset(client.describe(&partition).await?.durable));
+            below = below.min(Offset(client.describe_from_memory(&partition).await?.durable));
         }
         self.log.trim(&partition, below).await?;
         self.trimmed[table as usize] = below;

@@ -81,7 +81,11 @@ impl NodeUnderTest {
 
     async fn describe(&self, store: &str) -> wire::Description {
         match self
-            .call(Body::Describe(wire::Describe { partition: partition(store), refresh: false }))
+            .call(Body::Describe(wire::Describe {
+                partition: partition(store),
+                refresh: false,
+                from_memory: true,
+            }))
             .await
         {
             Ok(reply::Body::Description(description)) => description,
@@ -130,7 +134,7 @@ impl NodeUnderTest {
                 ..wire::DropStore::default()
             }),
             31 => Body::Verify(wire::Verify { partition, cache_only: random.bool() }),
-            32 => Body::Describe(wire::Describe { partition, refresh: true }),
+            32 => Body::Describe(wire::Describe { partition, refresh: true, from_memory: false }),
             33 => Body::Locate(wire::Locate { job: "job".into(), task: 1 }),
             34 => Body::Unpin(wire::Unpin { view: self.view }),
             35 => Body::Status(wire::Status {}),

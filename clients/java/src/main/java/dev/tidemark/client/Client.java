@@ -88,10 +88,22 @@ public final class Client implements AutoCloseable {
     return nodes.cluster();
   }
 
-  /** A partition that does not exist is described too. */
+  /**
+   * A partition that does not exist is described too. Its primary reads the manifest first, so the
+   * log may be trimmed up to the durable offset.
+   */
   public Description describe(Wire.Partition id) {
     return description(
         request(id, Request.newBuilder().setDescribe(Describe.newBuilder().setPartition(id))));
+  }
+
+  /**
+   * The same without the GET, for callers that trim nothing. An idle primary does not know that an
+   * operator has restored another manifest.
+   */
+  public Description describeFromMemory(Wire.Partition id) {
+    var describe = Describe.newBuilder().setPartition(id).setFromMemory(true);
+    return description(request(id, Request.newBuilder().setDescribe(describe)));
   }
 
   /** Makes the caller the owner. It must then replay the log from the partition's offset. */

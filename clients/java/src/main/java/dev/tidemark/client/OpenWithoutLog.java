@@ -32,7 +32,7 @@ final class OpenWithoutLog {
   }
 
   CompletableFuture<Description> attempt() {
-    var describe = Describe.newBuilder().setPartition(open.getPartition());
+    var describe = Describe.newBuilder().setFromMemory(true).setPartition(open.getPartition());
     return send(Request.newBuilder().setDescribe(describe))
         .thenCompose(this::openAfter)
         .thenApply(this::check)

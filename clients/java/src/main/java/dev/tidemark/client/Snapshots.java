@@ -87,7 +87,7 @@ public final class Snapshots {
 
   /** The size of the partition's present files, and so about that of a snapshot just taken. */
   public CompletableFuture<Long> storedBytes(Wire.Partition id) {
-    var describe = Wire.Describe.newBuilder().setPartition(id);
+    var describe = Wire.Describe.newBuilder().setFromMemory(true).setPartition(id);
     var reply = client.send(id, Request.newBuilder().setDescribe(describe));
     return reply.thenApply(it -> Client.description(it).getStoredBytes());
   }

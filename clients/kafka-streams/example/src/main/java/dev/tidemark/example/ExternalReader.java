@@ -98,7 +98,7 @@ final class ExternalReader implements AutoCloseable {
 
   Optional<Wire.Description> describe(String job, String store, int task) {
     var partition = Wire.Partition.newBuilder().setJob(job).setStore(store).setTask(task);
-    var describe = Wire.Describe.newBuilder().setPartition(partition);
+    var describe = Wire.Describe.newBuilder().setFromMemory(true).setPartition(partition);
     return ask(Wire.Request.newBuilder().setDescribe(describe)).map(Wire.Reply::getDescription);
   }
 

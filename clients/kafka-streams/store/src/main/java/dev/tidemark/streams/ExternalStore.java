@@ -68,7 +68,7 @@ record ExternalStore<K, V>(Source<K, V> source, int first, int count, Map<Intege
   }
 
   private boolean exists(int partition) {
-    return call(() -> source.client.describe(source.id(partition)).getExists());
+    return call(() -> source.client.describeFromMemory(source.id(partition)).getExists());
   }
 
   ExternalStore<K, V> inPartition(int partition) {

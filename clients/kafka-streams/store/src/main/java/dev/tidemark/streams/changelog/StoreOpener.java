@@ -40,7 +40,7 @@ public record StoreOpener(
     for (var backoff = new Backoff(); ; backoff.pause()) {
       var extent = access.log.extent(changelog);
       var written = access.transactional ? null : access.log.producerEpochs(changelog);
-      var found = access.client.describe(id);
+      var found = access.client.describeFromMemory(id);
       if (!isOwner.getAsBoolean()) {
         throw new Failure(Kind.FENCED, "this thread no longer has the task");
       }
@@ -166,7 +166,7 @@ public record StoreOpener(
         wasCompacted(found, found.getDurable(), extent)
             ? access.log.checkpoints(changelog)
             : List.of();
-    var now = access.client.describe(id);
+    var now = access.client.describeFromMemory(id);
     if (now.getEpoch() != found.getEpoch()) {
       return false;
     }
@@ -380,7 +380,7 @@ public record StoreOpener(
    * Otherwise the next open would take it for safe once that is turned off again.
    */
   private void noteLogCompaction(long epoch, Extent opened) {
-    var store = access.client.describe(id);
+    var store = access.client.describeFromMemory(id);
     if (store.getEpoch() == epoch) {
       var open = Wire.Open.newBuilder().setPartition(id).setAfterEpoch(epoch);
       open.setLogStart(opened.start()).setLogEnd(opened.end()).setIsCompacted(true);
@@ -421,13 +421,13 @@ public record StoreOpener(
 
   /** Throws unless the store is still at {@code epoch}, and this thread still has its task. */
   private boolean isCovered(long epoch) {
-    var store = access.client.describe(id);
+    var store = access.client.describeFromMemory(id);
     boolean covered =
         store.getEpoch() == epoch
             && !CloneMark.begins(access.log, changelog)
             && new LogCoverage(access, spec, id, changelog).covers(store);
     // A newer owner's checkpoint would explain it all.
-    if (access.client.describe(id).getEpoch() != epoch || !isOwner.getAsBoolean()) {
+    if (access.client.describeFromMemory(id).getEpoch() != epoch || !isOwner.getAsBoolean()) {
       throw new Failure(Kind.FENCED, "another owner has taken it during this open");
     }
     return covered;
