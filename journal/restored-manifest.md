@@ -59,6 +59,31 @@ restore the generation came again. 12,000 seeds never met that; a directed test 
 The simulation's oracle had excused too much for the rest of a run. Now it excuses only what a node had decided before the restore: a delete whose
 task read the manifest earlier, and the offsets and epochs of a primary that claimed earlier.
 
+## Which offset may a log be trimmed to?
+
+The eleventh check copied a manifest back behind an idle primary. That went on saying 202 while the bucket had 101, and a trim up to 202 lost 100 rows. At first only the manual forbade it.
+
+| option | why not |
+| --- | --- |
+| Each primary polls its manifest. | Every idle partition pays, and a trim can still fall between two polls. |
+| Each flush raises an offset in the fence too. | One more PUT for every flush. It would show the loss, and not prevent it. |
+| The claim that meets the copy keeps the replaced rows, as `restore` does. | Only a node that still runs knows them, and the usual repair restarts the nodes. Not built. |
+| `status` confirms each offset that it shows. | The page asks every second, so 1,800 partitions would cost 1,800 GETs a second. And `status` is needed most while storage is down. |
+| **Whatever gives a durable offset reads the manifest during that call. What answers from memory gives none.** | Chosen. |
+
+| way | before | now |
+| --- | --- | --- |
+| `describe`, in Rust and Java | from memory | The node reads the manifest unless the request says `from_memory`. So a trimmer that was built on 0.1.0 is safe too. A corrupt manifest confirms nothing. |
+| `Task::flush` of an idle owner | returned at once | It describes each store, and fails as `Fenced` if one has gone back. |
+| `status` and the page | from memory | They show `unflushed`. The old field is 0 for an old command. |
+| Streams' gauge `durable-offset` | as last heard | `unflushed-offsets` |
+| `stores` | from the bucket, but only sums | `stores JOB` lists each partition. |
+| `inspect` | the manifest's own offset | It holds back [a late write](bugs/late-write-is-reported-durable.md), as `stores` does. |
+
+Opens, snapshots, imports and the lab's observers say `from_memory`, so they make the same requests as before. Reads, segments and commits are untouched. The four tests in `trimming.rs` all failed before, two by losing the row.
+
+An offset that was read *before* the copy is beyond any of these options but the third. To the store that is a backup which the log no longer reaches, and the open stops.
+
 ## What is left
 
 The simulation restores manifests under all its other faults. In its first 400 seeds it found what no design of ours can prevent: a restored

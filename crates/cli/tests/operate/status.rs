@@ -48,7 +48,8 @@ async fn a_sound_cluster_shows_each_jobs_offsets_hits_standbys_and_cost() {
     })
     .await;
     let end = offsets[1];
-    world.until_status(&format!("fraud * * {end} {end} 0 * * * * 1/1 *")).await;
+    world.until_status(&format!("fraud * * {end} 0 0 * * * * 1/1 *")).await;
+    assert_eq!(world.json("stores fraud").await[0]["durable"], end);
     assert_eq!(world.until_status(WELL).await.code, 0);
     world.run("status frodo").await.expect(3, "No partition of job frodo is loaded");
     let one = world.run("status fraud").await;

@@ -23,7 +23,9 @@ import java.util.concurrent.CompletableFuture;
  * <p>There is no abort: an owner whose transaction did not commit closes this, and opens again.
  */
 public final class Partition implements RowReader, AutoCloseable {
-  /** The partition's progress in its changelog, as last heard. To trim, ask {@link Client#describe}. */
+  /**
+   * The partition's progress in its changelog, as last heard. To trim, ask {@link Client#describe}.
+   */
   public record Offsets(long committed, long applied, long durable, long floor) {
     public long unflushed() {
       return committed - durable;
@@ -167,7 +169,8 @@ public final class Partition implements RowReader, AutoCloseable {
     try (var rows = range(Range.ALL, false)) {
       for (; rows.hasNext(); count++) {
         if (count == SAMPLED_ROWS) {
-          return Math.max(count, (client.describeFromMemory(state.id).getStoredBytes() * count) / sizeBytes);
+          return Math.max(
+              count, (client.describeFromMemory(state.id).getStoredBytes() * count) / sizeBytes);
         }
         var row = rows.next();
         sizeBytes += row.key.length + row.value.length;

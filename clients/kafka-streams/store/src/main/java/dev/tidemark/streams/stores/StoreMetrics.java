@@ -53,7 +53,10 @@ public record StoreMetrics(
     gauges.addOwned("tail-bytes", "Memory that waits for a flush", Partition::tailBytes);
     gauges.addOwned("committed-offset", "In the changelog", owned -> owned.offsets().committed());
     gauges.addOwned("applied-offset", "At the primary", owned -> owned.offsets().applied());
-    gauges.addOwned("unflushed-offsets", "Committed, and yet to be flushed", owned -> owned.offsets().unflushed());
+    gauges.addOwned(
+        "unflushed-offsets",
+        "Committed, and yet to be flushed",
+        owned -> owned.offsets().unflushed());
   }
 
   private void addOwned(String name, String description, ToLongFunction<Partition> value) {
