@@ -29,6 +29,9 @@ pub const FIRST_FILTER_SEED: u64 = 5_000_000_000_000;
 pub(crate) const NEW_IDS_AND_KEYS: [usize; 2] = [40, 8];
 /// Seeds from this one on also have nodes that are alive, but slow or out of reach.
 pub const FIRST_HALF_WORKING_SEED: u64 = 9_000_000_000_000;
+/// From this one on, each such fault slows a node's storage by just so much, and for so long, that it is
+/// found slow. Few of the seeds before it reach that.
+pub const FIRST_SLOW_STORAGE_SEED: u64 = 9_500_000_000_000;
 /// The machines that nodes may run on.
 pub(crate) const MAX_NODES: usize = 4;
 /// Nodes and workers take the zones in turn, in a run that may lose one.

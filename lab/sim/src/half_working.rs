@@ -21,6 +21,11 @@ pub(crate) async fn run(world: Arc<World>, _active: Arc<()>) {
 
 async fn afflict(world: Arc<World>, node: Process, _active: Arc<()>) {
     let (rng, host) = (&world.rng, node.host);
+    if world.plan.slows_only_storage {
+        let lease = world.plan.node.cluster.lease;
+        let slow = Outage::Delayed(host, Requests::All, lease / 4);
+        return last_until(&world, &[slow], world.executor.now() + 10 * lease).await;
+    }
     let end = world.executor.now() + rng.millis(5_000..40_000);
     let workers = (0..world.plan.workers).map(Host::Worker);
     let nodes = (0..MAX_NODES).map(Host::Node);
@@ -46,6 +51,10 @@ async fn afflict(world: Arc<World>, node: Process, _active: Arc<()>) {
             return;
         }
     };
+    last_until(&world, &outages, end).await;
+}
+
+async fn last_until(world: &World, outages: &[Outage], end: Duration) {
     world.note(format_args!("{outages:?} begins"));
     outages.iter().for_each(|outage| world.outages.begin(*outage));
     world.sleep(end - world.executor.now()).await;

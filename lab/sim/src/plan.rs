@@ -91,6 +91,7 @@ pub(crate) struct Plan {
     pub(crate) makes_backups: bool,
     /// See [`crate::half_working`].
     pub(crate) has_half_working_nodes: bool,
+    pub(crate) slows_only_storage: bool,
     pub(crate) fault_gap: Duration,
     pub(crate) active: Duration,
 }
@@ -132,6 +133,7 @@ impl Plan {
             takes_snapshots: false,
             makes_backups: false,
             has_half_working_nodes: false,
+            slows_only_storage: false,
             fault_gap: millis(&[2_000, 6_000, 15_000]),
             active: rng.millis(20_000..90_000),
         }

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use crate::actors::{Nodes, Operator, Workers};
 use crate::constants::{
-    FIRST_BACKUP_SEED, FIRST_FILTER_SEED, FIRST_HALF_WORKING_SEED, FIRST_SNAPSHOT_SEED,
-    FIRST_STREAM_SEED, FIRST_TRIM_SEED, MAX_DEAD_ROWS,
+    FIRST_BACKUP_SEED, FIRST_FILTER_SEED, FIRST_HALF_WORKING_SEED, FIRST_SLOW_STORAGE_SEED,
+    FIRST_SNAPSHOT_SEED, FIRST_STREAM_SEED, FIRST_TRIM_SEED, MAX_DEAD_ROWS,
 };
 use crate::failpoints::Failpoints;
 use crate::faults::ActiveFaults;
@@ -46,6 +46,9 @@ impl World {
         let plan = Plan::draw(&rng);
         let plan = match seed {
             ..FIRST_STREAM_SEED => plan,
+            FIRST_SLOW_STORAGE_SEED.. => {
+                Plan { slows_only_storage: true, ..plan.with_half_working_nodes() }
+            }
             FIRST_HALF_WORKING_SEED.. => plan.with_half_working_nodes(),
             FIRST_FILTER_SEED.. if seed % 4 == 1 => plan.for_streams(&rng).for_filters(&rng),
             FIRST_FILTER_SEED.. => plan.for_filters(&rng),

@@ -1,8 +1,8 @@
 //! The promises hold on a few hundred seeds, and those seeds reach the situations that matter.
 
 use tidemark_sim::{
-    Batch, FIRST_BACKUP_SEED, FIRST_FILTER_SEED, FIRST_HALF_WORKING_SEED, FIRST_SNAPSHOT_SEED,
-    FIRST_STREAM_SEED, FIRST_TRIM_SEED, run,
+    Batch, FIRST_BACKUP_SEED, FIRST_FILTER_SEED, FIRST_HALF_WORKING_SEED, FIRST_SLOW_STORAGE_SEED,
+    FIRST_SNAPSHOT_SEED, FIRST_STREAM_SEED, FIRST_TRIM_SEED, run,
 };
 
 const SEEDS: u64 = 500;
@@ -12,6 +12,7 @@ const SNAPSHOT_SEEDS: u64 = 60;
 const BACKUP_SEEDS: u64 = 40;
 const FILTER_SEEDS: u64 = 60;
 const HALF_WORKING_SEEDS: u64 = 80;
+const SLOW_STORAGE_SEEDS: u64 = 20;
 
 /// Seeds that once failed; `journal/simulation.md` says how.
 const REGRESSIONS: &[u64] = &[
@@ -184,7 +185,6 @@ const HALF_WORKING_SITUATIONS: &[&str] = &[
     "node's uploads found failing",
     "node found slow",
     "node's disk found slow",
-    "node's storage found slow",
     "request relayed",
 ];
 
@@ -232,6 +232,12 @@ fn no_seed_has_an_owners_filter_hide_a_row() {
 fn no_seed_with_slow_or_unreachable_nodes_breaks_a_promise() {
     let situations = HALF_WORKING_SITUATIONS.iter().copied();
     assert_sound(FIRST_HALF_WORKING_SEED, HALF_WORKING_SEEDS, situations);
+}
+
+#[test]
+fn no_seed_with_a_node_whose_storage_is_slow_breaks_a_promise() {
+    let situations = ["node's storage found slow"].into_iter();
+    assert_sound(FIRST_SLOW_STORAGE_SEED, SLOW_STORAGE_SEEDS, situations);
 }
 
 #[test]
