@@ -423,6 +423,26 @@ fn a_dead_nodes_slots_go_to_their_standbys_which_are_all_the_others() {
     assert_eq!(inherited, [30; 4]);
 }
 
+/// The survivors are throttled by their downloads, so no later move makes up for a poor choice.
+#[test]
+fn new_standbys_go_where_there_is_room_when_the_survivors_have_just_enough() {
+    let fullest = Vec::from_iter((0..40).map(|seed| {
+        let mut model = Model::new(4, 60);
+        model.random.seed(seed);
+        for task in 0..60 {
+            model.loads[task] = (10_000.0 * (task as f64 + 1.0).powf(-0.7)) as u64;
+            model.sizes[task] = model.loads[task] * model.random.u64(70..130);
+        }
+        model.fill(70);
+        model.settle();
+        (0..4).for_each(|member| model.lease(member).throttled = true);
+        model.lease(seed as usize % 4).revoked = true;
+        model.settle();
+        model.fullest_percent()
+    }));
+    assert!(fullest.iter().all(|&percent| percent < 100), "{fullest:?}");
+}
+
 #[test]
 fn a_slot_waits_for_its_target_to_be_warm_and_then_for_its_release() {
     let mut model = Model::new(2, 1);
