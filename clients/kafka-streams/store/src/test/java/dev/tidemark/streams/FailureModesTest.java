@@ -445,6 +445,17 @@ class FailureModesTest {
     assertEquals("1", another().start(newStore()).get("a"));
   }
 
+  /** Expected to fail: see docs/known-issues.md. */
+  @Test
+  void aLeaderThatStaysCutOffStopsTheJob() {
+    save("a", "1");
+    store.close();
+    log.setStaleAnswers(Integer.MAX_VALUE);
+    assertTrue(reason(() -> another().start(newStore())).contains("has lost records"));
+    log.setStaleAnswers(0);
+    assertEquals("1", another().start(newStore()).get("a"));
+  }
+
   @Test
   void aChangelogThatExpiredWholeWhileTheJobWasStoppedLosesNothing() {
     save("a", "1");
