@@ -142,9 +142,14 @@ impl FileCache for DiskCache {
     }
 
     async fn try_read(&self) -> Option<bool> {
-        let entry = self.shared.index.any()?;
-        let start =
-            fastrand::u64(fastrand::choice(entry.chunks.ranges(&entry.chunks.cached(), 0))?);
+        let cached = self.shared.index.any().and_then(|entry| {
+            let range = fastrand::choice(entry.chunks.ranges(&entry.chunks.cached(), 0))?;
+            Some((entry, fastrand::u64(range)))
+        });
+        // A hung disk takes no new files, so compactions soon leave it with none.
+        let Some((entry, start)) = cached else {
+            return self.writer.has_stalled().then_some(false);
+        };
         let read = self.reader.read(Read::new(entry.clone(), start..start + 1)?).await;
         Some(
             read.is_some_and(|read| read.found.is_some()) || !entry.chunks.has(&(start..start + 1)),

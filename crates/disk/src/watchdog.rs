@@ -29,9 +29,14 @@ impl Watchdog {
         self.finished.fetch_add(1, Relaxed);
     }
 
-    pub fn is_hung(&self) -> bool {
+    /// Whether it has finished nothing since a request gave up on it.
+    pub fn has_stalled(&self) -> bool {
         self.finished.load(Relaxed) == self.hung_at.load(Relaxed)
-            && Instant::now() < *self.retry_at.lock()
+    }
+
+    /// Whether it has stalled, and is not yet to be tried again.
+    pub fn is_hung(&self) -> bool {
+        self.has_stalled() && Instant::now() < *self.retry_at.lock()
     }
 
     /// The answer to a request for `size_bytes`, if one comes in time.

@@ -39,6 +39,9 @@ struct WriterState {
     /// The writes that nobody waits for any more, in the order of [`Queue::offers`].
     overdue: [Overdue; 2],
     watchdog: Watchdog,
+    /// No write begins while a test holds this.
+    #[cfg(test)]
+    gate: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]
@@ -59,8 +62,16 @@ impl Writer {
         let mut space = Space::recover(shared.clone())?;
         let ((queue, changed, overdue), watchdog) =
             (Default::default(), Watchdog::new(WRITE_TIMEOUT));
-        let state =
-            Arc::new(WriterState { shared, capacity_bytes, queue, changed, overdue, watchdog });
+        let state = Arc::new(WriterState {
+            shared,
+            capacity_bytes,
+            queue,
+            changed,
+            overdue,
+            watchdog,
+            #[cfg(test)]
+            gate: Default::default(),
+        });
         state.update_capacity(&mut space);
         space.trim(0, || ());
         let writer = Self(state.clone());
@@ -89,6 +100,16 @@ impl Writer {
 
     pub fn declines(&self, rank: Rank) -> bool {
         self.0.watchdog.is_hung() || self.0.overdue[lane(rank)].bytes() >= MAX_OVERDUE_WRITE_BYTES
+    }
+
+    pub fn has_stalled(&self) -> bool {
+        self.0.watchdog.has_stalled()
+    }
+
+    /// Writes block until the result is dropped.
+    #[cfg(test)]
+    pub async fn hang(&self) -> impl Sized {
+        self.0.gate.lock().await
     }
 }
 
@@ -145,6 +166,8 @@ impl WriterState {
     }
 
     fn write(&self, space: &mut Space, write: &mut FileWrite) -> io::Result<()> {
+        #[cfg(test)]
+        drop(self.gate.blocking_lock());
         let Some(removals) = self.shared.index.make_room(write) else { return Ok(()) };
         self.free_discards(space);
         space.write(write, || self.watchdog.note_progress())?;

@@ -387,6 +387,22 @@ async fn a_hung_read_is_a_miss_and_later_reads_do_not_wait_for_it() {
 }
 
 #[tokio::test]
+async fn a_hung_disk_fails_its_trial_although_it_has_no_file_left() {
+    let folder = tempdir().unwrap();
+    let cache = open(&folder, 1 << 20, ReadMethod::FOR_A_DISK);
+    assert_eq!(cache.try_read().await, None);
+    let (hang, file) = (cache.writer.hang().await, entry(&cache, "file", 100));
+    until(async || {
+        cache.write(FileWrite::new(&file, 0, contents(100))).await;
+        cache.declines_writes(Rank::Served)
+    })
+    .await;
+    assert_eq!(cache.try_read().await, Some(false));
+    drop(hang);
+    until(async || cache.try_read().await == Some(true)).await;
+}
+
+#[tokio::test]
 async fn nodes_that_ask_for_the_same_folder_on_a_shared_disk_get_one_each() {
     let parent = tempfile::tempdir_in("/var/tmp").unwrap();
     let open = || DiskCache::open_on_shared_disk(parent.path(), "node", 100 * PAGE).unwrap();
