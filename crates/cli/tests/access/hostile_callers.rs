@@ -50,6 +50,21 @@ impl Attack {
         eventually(metric, async || holds(self.world.metric(metric).await)).await;
     }
 
+    /// Gives a stream whose waiting reads fill the quota of the job `hostile`. It takes the refusals:
+    /// about 800 fill the window of HTTP/2, and then the node starts no further request.
+    /// It asks for no status meanwhile. That waits in the same pool, and would leave room when it ends.
+    async fn overfill_quota(&self, credentials: &Credentials) -> Stream {
+        let mut flood = Stream::open(self.transport, &self.world.address(), credentials).await;
+        let last = request::Body::Unpin(Default::default());
+        flood.send_all(repeat_n(get("key", u64::MAX), 16_000).chain([last]));
+        let mut replies = Vec::<wire::Reply>::new();
+        while replies.last().is_none_or(|it| it.id <= 16_000) {
+            replies.extend(flood.next().await.unwrap().replies);
+        }
+        assert!(replies.len() > 1001 && replies.iter().all(is_busy), "{:?}", replies[0]);
+        flood
+    }
+
     /// The node has let go of all but what this very question needs.
     async fn until_all_is_freed(&self) {
         self.until("connection_buffer_bytes", |bytes| bytes < 1 << 20).await;
@@ -67,12 +82,14 @@ async fn count_busy(call: &mut Stream, mut count: usize) -> usize {
     let mut busy = 0;
     while count > 0 {
         for reply in call.next().await.unwrap().replies {
-            let is_busy =
-                matches!(reply.body, Some(reply::Body::Refusal(it)) if it.reason() == Reason::Busy);
-            (count, busy) = (count - 1, busy + usize::from(is_busy));
+            (count, busy) = (count - 1, busy + usize::from(is_busy(&reply)));
         }
     }
     busy
+}
+
+fn is_busy(reply: &wire::Reply) -> bool {
+    matches!(&reply.body, Some(reply::Body::Refusal(it)) if it.reason() == Reason::Busy)
 }
 
 fn get(key: &'static str, at_least: u64) -> request::Body {
@@ -231,13 +248,12 @@ async fn a_token_that_is_over_its_quota_still_gets_the_nodes_status(transport: T
     let admin = attack.world.admin();
     let mut task = attack.world.open(&admin, "hostile").await;
     write(&mut task, b"key", b"value").await;
-    let mut call = Stream::open(transport, &attack.world.address(), &admin).await;
-    call.send_all(repeat_n(get("key", u64::MAX), 16_000));
-    attack.until("rejected_requests.request_memory", |count| count > 1000).await;
+    let _flood = attack.overfill_quota(&admin).await;
     // A stream has the quota of the job that it has named last.
     let mut other = Stream::open(transport, &attack.world.address(), &admin).await;
     other.send_all([get("key", 0), request::Body::Status(Default::default())]);
     assert_eq!(count_busy(&mut other, 2).await, 1);
+    assert!(attack.world.metric("rejected_requests.request_memory").await > 1000);
 }
 
 async fn jobs_that_share_a_token_do_not_fill_each_others_quota(transport: Transport) {
@@ -245,13 +261,12 @@ async fn jobs_that_share_a_token_do_not_fill_each_others_quota(transport: Transp
     let admin = attack.world.admin();
     let _tasks =
         tokio::join!(attack.world.open(&admin, "hostile"), attack.world.open(&admin, "honest"));
-    let mut flood = Stream::open(transport, &attack.world.address(), &admin).await;
-    flood.send_all(repeat_n(get("key", u64::MAX), 16_000));
-    attack.until("rejected_requests.request_memory", |count| count > 1000).await;
+    let _flood = attack.overfill_quota(&admin).await;
     let mut call = Stream::open(transport, &attack.world.address(), &admin).await;
     let store = wire::StoreRead { keys: vec!["key".into()], ..Default::default() };
     call.send_all(repeat_n(read("honest", store, 0), 10));
     assert_eq!(count_busy(&mut call, 10).await, 0);
+    assert!(attack.world.metric("rejected_requests.request_memory").await > 1000);
 }
 
 async fn open_scans_are_bounded_for_each_stream_and_leave_room_for_other_jobs(
