@@ -1,12 +1,13 @@
 //! Times a quiet job while another floods their one node: with gets, scans or writes, over one connection
 //! or many. The quiet job should keep its rate, with a read p99 under 10 ms. It checks every answer.
 //!
-//! `cargo run --release --example noisy_job target/release/tidemark --cores 0-3`
+//! `taskset -c 5-7 target/release/examples/noisy_job target/release/tidemark --cores 0-3 --quiet-core 4`
+//! gives the node, the quiet job and the flood their own cores.
 
 mod flood;
 mod quiet;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use clap::Parser;
 use futures::future::try_join_all;
 use tidemark_client::{Client, Config, Store, StoreSpec, Task, TaskId, Timestamp};
 use tidemark_harness::{Cluster, ClusterSpec, Process};
+use tokio::process::Command;
 use tokio::time::sleep;
 
 use crate::flood::{Flood, Kind};
@@ -32,6 +34,9 @@ struct Args {
     /// The node's cores, as `taskset -c` takes them [default: any, with three serving threads]
     #[arg(long)]
     cores: Option<String>,
+    /// The quiet job's core, on Linux [default: any of this program's]
+    #[arg(long)]
+    quiet_core: Option<usize>,
     /// For the disk cache
     #[arg(long, default_value = "/var/tmp")]
     cache_dir: PathBuf,
@@ -70,6 +75,14 @@ async fn main() -> Result<ExitCode> {
     let quiet_thread =
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let quiet_thread = std::mem::ManuallyDrop::new(quiet_thread);
+    #[cfg(target_os = "linux")]
+    if let Some(core) = args.quiet_core {
+        let mut cores = rustix::thread::CpuSet::new();
+        cores.set(core);
+        quiet_thread
+            .spawn(async move { rustix::thread::sched_setaffinity(None, &cores) })
+            .await??;
+    }
     let mut quiet = quiet_thread.spawn(quiet::Job::load(address.clone())).await??;
     let client = client(&address);
     load(&client, flood::JOB).await?;
@@ -77,24 +90,32 @@ async fn main() -> Result<ExitCode> {
     let floods =
         args.floods.iter().flat_map(|&kind| args.connections.iter().map(move |&it| (kind, it)));
     let mut is_met = true;
-    println!("flood    conns  served MB/s | quiet: reads writes  p50 ms  p99 ms  max ms");
+    println!(
+        "flood    conns  served MB/s | quiet: reads writes  p50 ms  p99 ms  max ms | status says slow"
+    );
     for (kind, connections) in [(Kind::None, 0)].into_iter().chain(floods) {
         until_idle(&node).await;
         let flood = Flood::start(&client, &address, kind, connections).await?;
         let outcome;
         (quiet, outcome) = quiet_thread.spawn(quiet.run(length)).await??;
+        let is_told = status_says_slow(&args.binary, &address).await?;
         let served = flood.stop().await? as f64 / 1e6;
         let quiet::Outcome { rates_held: [reads, writes], latencies } = outcome;
         let [p50, p99, most] = latencies.map(|it| it.as_secs_f64() * 1e3);
         let kind = format!("{kind:?}").to_lowercase();
         println!(
-            "{kind:9}{connections:5}{served:13.0} | {reads:12.3}{writes:7.3}{p50:8.1}{p99:8.1}{most:8.1}"
+            "{kind:9}{connections:5}{served:13.0} | {reads:12.3}{writes:7.3}{p50:8.1}{p99:8.1}{most:8.1} | {is_told}"
         );
         is_met &= reads.min(writes) >= TARGET_RATE && latencies[1] < TARGET_P99;
     }
     println!("the target is {}", if is_met { "met" } else { "missed" });
     node.kill().await;
     Ok(if is_met { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+async fn status_says_slow(binary: &Path, address: &str) -> Result<bool> {
+    let status = Command::new(binary).args(["status", "--nodes", address]).output().await?;
+    Ok(String::from_utf8(status.stdout)?.contains("reads of job quiet are slow"))
 }
 
 /// Waits until the node has worked off the last flood, and uses under a tenth of a core.
