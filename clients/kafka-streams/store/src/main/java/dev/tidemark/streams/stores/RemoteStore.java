@@ -48,7 +48,6 @@ public abstract class RemoteStore implements StateStore {
       "Queries of Tidemark's stores see the open transaction: use READ_UNCOMMITTED";
 
   final StoreSpec spec;
-  private final Position position = Position.emptyPosition();
   InternalProcessorContext<?, ?> context;
 
   /** Null but in a rehearsal's copy, which reads only through this, and writes nothing. */
@@ -167,7 +166,8 @@ public abstract class RemoteStore implements StateStore {
 
   @Override
   public final Position getPosition() {
-    return position;
+    var bound = ownership;
+    return bound == null ? Position.emptyPosition() : bound.position();
   }
 
   @Override
@@ -183,7 +183,7 @@ public abstract class RemoteStore implements StateStore {
     }
     // The query holds its position's lock, and the task must not wait for a node with it.
     return StoreQueryUtils.handleBasicQueries(
-        query, bound, config, layer, position.copy(), context);
+        query, bound, config, layer, getPosition().copy(), context);
   }
 
   static boolean isRefused(QueryConfig config) {
@@ -302,7 +302,7 @@ public abstract class RemoteStore implements StateStore {
     } catch (Failure failure) {
       throw writeFailed(failure);
     }
-    StoreQueryUtils.updatePosition(position, context);
+    StoreQueryUtils.updatePosition(bound.position(), context);
   }
 
   /** Throws what a write of this row would, if it is too large. */

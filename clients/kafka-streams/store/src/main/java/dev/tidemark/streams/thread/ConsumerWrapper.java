@@ -13,6 +13,7 @@ import java.util.Set;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
@@ -100,7 +101,8 @@ public final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte
   private Object committed(Method method, Object[] args) throws Throwable {
     threadContext.stores.all().forEach(ProcessorGuard::install);
     try {
-      var offsets = forward(method, args);
+      var offsets = (Map<TopicPartition, OffsetAndMetadata>) forward(method, args);
+      threadContext.stores.all().forEach(store -> store.noteCommittedInput(offsets));
       threadContext.emit(listener -> listener.taskStarting((Set<TopicPartition>) args[0]));
       return offsets;
     } catch (UnknownMemberIdException e) {

@@ -17,6 +17,7 @@ import dev.tidemark.streams.internals.TaskInternals;
 import dev.tidemark.streams.rows.StoreSpec;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -26,6 +27,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.streams.errors.InvalidStateStoreException;
 import org.apache.kafka.streams.errors.StreamsException;
@@ -33,6 +35,7 @@ import org.apache.kafka.streams.errors.TaskMigratedException;
 import org.apache.kafka.streams.processor.api.RecordMetadata;
 import org.apache.kafka.streams.processor.internals.InternalProcessorContext;
 import org.apache.kafka.streams.processor.internals.Task.TaskType;
+import org.apache.kafka.streams.query.Position;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +54,9 @@ public final class StoreOwnership {
   public final StoreSpec spec;
   public final InternalProcessorContext<?, ?> context;
   private final Wire.Partition id;
+
+  /** The input that the store has: all that the task has started after, and that of each write. */
+  private volatile Position position = Position.emptyPosition();
 
   /** Whether Streams' record cache is above the store. */
   public boolean isCached;
@@ -102,6 +108,27 @@ public final class StoreOwnership {
   public RecordMetadata input() {
     var input = context.recordMetadata().orElse(null);
     return input == null || input.topic() == null ? null : input;
+  }
+
+  /** A task is about to start from these offsets. Its stores have all that came before them. */
+  void noteCommittedInput(Map<TopicPartition, OffsetAndMetadata> offsets) {
+    var inputs = TaskInternals.of(context).map(task -> task.task().inputPartitions());
+    var open = feeder;
+    if (inputs.filter(offsets.keySet()::equals).isPresent()
+        && open != null
+        && open.replay.hasRestoreEnded()) {
+      offsets.forEach(
+          (input, next) -> {
+            if (next != null && next.offset() > 0) {
+              position.withComponent(input.topic(), input.partition(), next.offset() - 1);
+            }
+          });
+    }
+  }
+
+  /** Empty until the task has restored the store, and for a standby. */
+  public Position position() {
+    return position;
   }
 
   boolean isActive() {
@@ -406,6 +433,7 @@ public final class StoreOwnership {
     fail(new Failure(Kind.REOPEN, "its task is no longer active here"));
     opening = null;
     feeder = null;
+    position = Position.emptyPosition();
     failedRead = null;
     isTaskLost = false;
   }
