@@ -519,6 +519,19 @@ fn throttled_members_are_relieved_though_their_tasks_get_little_done() {
     assert!((33..=47).contains(&relieved), "{relieved}");
 }
 
+/// After a death, the downloads for new standbys throttle a member although its tasks miss nothing.
+#[test]
+fn one_very_busy_task_does_not_make_all_others_of_a_throttled_member_look_heavy() {
+    let mut model = Model::new(3, 60);
+    model.loads.fill(1000);
+    let (busiest, _) = model.placement.primary_slots(0).next().unwrap();
+    model.loads[busiest as usize] = 20_000;
+    model.settle();
+    model.lease(0).throttled = true;
+    model.settle();
+    assert_eq!(model.moves, 0);
+}
+
 /// Three members have 288 tasks, of which a few are far busier than the rest. One leaves and comes back.
 /// A member with over 100 primaries or 205 replicas is throttled, and so is the one that came back whenever
 /// `target_is_throttled` says so of the second. Gives each one's primaries and standbys two minutes later.
