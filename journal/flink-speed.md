@@ -105,7 +105,7 @@ After the second async rescale at 1 GiB, the rate fell back to 79 to 87% for fiv
 
 "None was slow" above came from short runs. With `--seconds 40` the third run took 52.8 s, and the client's debug log had the cause.
 
-Each payment adds an id, so a run's filters grow. After about six million, those of the 128 MiB node no longer fit, and it **refused an owner any filter that it could not keep itself.**
+Each payment adds an id, so a run's filters grow. After four or five million, those of the 128 MiB node no longer fit, and it **refused an owner any filter that it could not keep itself.**
 A running task has its filters already. After a rescale it loads them all again, was refused, and backed off for ever longer. Without one, each id goes to the node, a hot card gets one payment through for each
 round trip, and Flink's records in flight fill up with those. So the rate stayed at two thirds, and each barrier waited 0.7 to 1.2 s for that queue, which made checkpoints of up to 1.7 s.
 A faster machine gets there sooner, which fits the 14.5 s on a quiet one. That run's logs were not kept.
@@ -119,6 +119,12 @@ A node now reads such a filter from its disk cache for each page, under a read's
 | after, at the same time | 170 | 0 | 6.1 | 44 to 99 |
 
 Garbage collection was the wrong guess: those runs had no full collection after their start.
+
+**The mend's own gain in seconds is not measured.** Three more runs at 1 GiB had too little CPU to fill the node: 4.1 s with it at a load of 105, and 9.5 with it against 9.7 without at 200.
+On 16 quiet cores, with the mend and `--seconds 20`, rescales took 1.3, 2.8 and 1.5 s, and the slowest checkpoint 0.7 s each time. Each run had one later second at 43 to 56% of its rate.
+
+The owner has a limit of its own. Its filters get an eighth of `tidemark.memory`, and take about 2 bytes a row when they are loaded. By arithmetic, that ends at eight million ids in this example,
+and a longer run should slow down in the same way. No run here showed that.
 
 ## SQL
 
