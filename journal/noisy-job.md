@@ -88,4 +88,4 @@ So a loss of 1 or 2% cannot be ruled out.
 
 ## Taken out again
 
-[Not reading the streams of a job whose reads pile up](alternatives/stop-reading.patch) is reverted. With it, `a_token_that_is_over_its_quota_still_gets_the_nodes_status` failed once over gRPC. That it was the cause is a guess. Figures of builds that had it no longer hold for floods of reads.
+Back-pressure was reverted. With it, `a_token_that_is_over_its_quota_still_gets_the_nodes_status` failed once over gRPC. That it was the cause is a guess. Figures of builds that had it no longer hold for floods of reads.

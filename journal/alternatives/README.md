@@ -37,6 +37,8 @@ git -C ../tiering apply "$PWD/journal/alternatives/tiering.patch"
 | [stagger-each-run](stagger-each-run.patch) | `9f79eec5` | Staggers each run's compaction, and not each tree's. | [A lower wave in the model for 18% more compaction, and only one pair of runs](../cpu-shortage.md#the-stagger-in-the-model). |
 | [cpu-shortage](cpu-shortage.patch) | `9f79eec5` | Slows fills and reclaiming while reads wait for cores. | [Its own gain is unknown, and standbys stay cold for longer](../cpu-shortage.md#at-full-scale). |
 | [open-without-merge](open-without-merge.patch) | `9f79eec5` | Merges no runs in the flush that an open waits for. | [Its gain was not measured](../cpu-shortage.md#the-problem). |
+| [light-jobs-apart](light-jobs-apart.patch) | `2921cf50` | Gives the lightest jobs a serving thread of their own while all threads are crowded. | [Its gain is not known, and a heavy job loses a thread](../noisy-job.md). |
+| [pause-after-refusal](pause-after-refusal.patch) | `5b45dae8` | Stalls a partition for 50 ms after it refuses a segment for memory. | [Its gain is not known, and it fails two tests](../noisy-job.md). |
 
 ## Programs
 

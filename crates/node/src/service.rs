@@ -1,6 +1,7 @@
 //! Where requests enter a node: each stream's session hands them to the part that answers them.
 
 use std::sync::{Arc, Weak};
+use std::task::{Context, Poll};
 
 use futures::future::{BoxFuture, ready};
 use futures::{FutureExt, TryFutureExt};
@@ -19,7 +20,9 @@ use crate::lifecycle_phase::{Lifecycle, Phase};
 use crate::membership::Membership;
 use crate::orphan_scan::OrphanScanner;
 use crate::owner_requests::OwnerRequests;
-use crate::read::{FilterReader, Found, ReadRequest, Reader, StreamViews, prefetch_replicas};
+use crate::read::{
+    FilterReader, Found, ReadRequest, Reader, StreamGate, StreamViews, prefetch_replicas,
+};
 use crate::refusals::with_storage_timeout;
 use crate::registry::Registry;
 use crate::report::{History, Metrics, Reporter, StoreLister};
@@ -56,6 +59,7 @@ pub(crate) struct Session {
     handlers: Weak<Handlers>,
     cluster: ClusterId,
     views: Arc<StreamViews>,
+    gate: Arc<StreamGate>,
     reads: Counter,
     /// When the requests that start now had arrived, if the transport tells.
     arrival: Mutex<Option<Instant>>,
@@ -63,9 +67,9 @@ pub(crate) struct Session {
 
 impl Session {
     pub fn new(handlers: &Arc<Handlers>) -> Self {
-        let (cluster, (views, reads, arrival)) =
+        let (cluster, (views, gate, reads, arrival)) =
             (handlers.member.cluster().clone(), Default::default());
-        Self { handlers: Arc::downgrade(handlers), cluster, views, reads, arrival }
+        Self { handlers: Arc::downgrade(handlers), cluster, views, gate, reads, arrival }
     }
 
     async fn read_wire(
@@ -86,7 +90,7 @@ impl Session {
         found: &mut Found,
     ) -> Result<(), Refusal> {
         let arrival = self.arrival.lock().unwrap_or_else(|| node.env.now());
-        let outcome = node.reader.read(&self.views, read, found).await;
+        let outcome = node.reader.read((&self.views, &self.gate), read, found).await;
         found.count_bytes();
         let is_sample = self.reads.add(1).is_multiple_of(Activity::READS_PER_TIMED);
         let took = node.env.now() - arrival;
@@ -124,6 +128,10 @@ impl tidemark_rpc::Session for Session {
 
     fn account(&self, job: &str) -> Option<CpuAccount> {
         self.handlers.upgrade()?.forest.cpu_account(job)
+    }
+
+    fn poll_ready(&self, cx: &mut Context<'_>) -> Poll<()> {
+        self.gate.poll_open(cx)
     }
 
     fn note_arrival(&self, at: Instant) {

@@ -4,6 +4,7 @@ pub(crate) mod allocations;
 mod backlog;
 mod cold;
 mod dead_rows;
+mod floods;
 mod manifests;
 mod many_files;
 mod memory;
