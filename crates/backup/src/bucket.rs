@@ -26,6 +26,8 @@ pub(crate) type Catalog = BTreeMap<PartitionId, SnapshotId>;
 #[derive(Clone)]
 pub struct BackupBucket {
     storage: Storage,
+    /// The files that are being read for an upload, or wait for their turn.
+    read_ahead: Arc<LinkWindow>,
     uploads: Arc<LinkWindow>,
     downloads: Arc<LinkWindow>,
 }
@@ -33,9 +35,10 @@ pub struct BackupBucket {
 impl BackupBucket {
     /// Its transfers take turns on a slow link.
     pub fn new(env: &Env, bucket: Arc<dyn Bucket>) -> Self {
-        let [uploads, downloads] = [(); 2].map(|()| Arc::new(LinkWindow::new(env)));
+        let [read_ahead, uploads, downloads] = [(); 3].map(|()| Arc::new(LinkWindow::new(env)));
         Self {
             storage: Storage::new(env.clone(), bucket).with_circuit_breaker(),
+            read_ahead,
             uploads,
             downloads,
         }
@@ -90,6 +93,20 @@ impl BackupBucket {
         // One byte more shows an object that is too long.
         let read = self.storage.get_range(&path, 0..file.size_bytes() + 1, || async { true });
         read.await.map_err(|error| failure(&path, error))
+    }
+
+    /// Awaits `read` only shortly before the link is free, so that the first files do not wait for later ones.
+    pub(crate) async fn put_file(
+        &self,
+        partition: &PartitionId,
+        file: &ImageFile,
+        read: impl Future<Output = Result<Bytes, Error>>,
+    ) -> Result<(), Error> {
+        let ahead = self.read_ahead.start(file.size_bytes()).await;
+        let (path, bytes) = (file_path(partition, file), read.await?);
+        let _transfer = self.uploads.start(file.size_bytes()).await;
+        drop(ahead);
+        self.storage.put(&path, bytes).await.map(drop).map_err(|error| failure(&path, error))
     }
 
     pub(crate) async fn put(&self, path: &str, bytes: Bytes) -> Result<(), Error> {

@@ -30,10 +30,11 @@ pub(crate) const MAX_PARTITION_WEIGHT_BYTES: u64 = 256 << 20;
 /// The files of one partition that are in memory, or wait for room there.
 pub(crate) const MAX_FILES_PER_PARTITION: usize = 8;
 /// A link to the backup's bucket carries at once what it has moved in this time, and this many bytes more.
-pub(crate) const LINK_WINDOW_TIME: Duration = Duration::from_millis(1500);
-pub(crate) const LINK_WINDOW_BASE_BYTES: u64 = 16 << 20;
-/// However large the files are, since one connection does not fill a link.
-pub(crate) const MIN_LINK_TRANSFERS: usize = 4;
+pub(crate) const LINK_WINDOW_TIME: Duration = Duration::from_secs(1);
+pub(crate) const LINK_WINDOW_BASE_BYTES: u64 = 8 << 20;
+/// That time is at least this many times what a file takes at best. So the window grows while each
+/// connection is slow by itself, as to another region.
+pub(crate) const LINK_WINDOW_BEST_TIMES: f64 = 2.0;
 /// How often a partition's files are sent. They are all needed again whenever its primary changes.
 pub(crate) const MAX_COPY_ROUNDS: usize = 8;
 /// A restore that stops between its copy and its switch can be taken up for this long.

@@ -75,9 +75,9 @@ impl Copier {
         if is_there && self.verify(&file, &bucket.get_file(partition, &file).await?).await.is_ok() {
             return Ok(());
         }
-        let (path, bytes) = (file_path(partition, &file), self.read(partition, &file).await?);
-        bucket.put(&path, bytes).await?;
-        let stored = bucket.get_file(partition, &file).await?;
+        bucket.put_file(partition, &file, self.read(partition, &file)).await?;
+        let (path, stored) =
+            (file_path(partition, &file), bucket.get_file(partition, &file).await?);
         self.verify(&file, &stored).await.map_err(|_| corrupt(&path, DIFFERS))
     }
 }
