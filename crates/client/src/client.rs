@@ -29,6 +29,7 @@ impl Client {
     }
 
     /// Makes the caller the task's owner: fences the log, opens the stores and replays what they lack.
+    /// The last owner may be fenced even if this fails.
     pub async fn open(
         &self,
         task: TaskId,

@@ -7,6 +7,8 @@ use tidemark_rpc::CallError;
 use crate::LogError;
 
 /// What went wrong, by what the caller should do next.
+///
+/// "Nothing changed" is about rows and commits. An open that fails in any way may have fenced the last owner.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     /// A newer owner has the task. Drop it; open it again only if it is still assigned here.

@@ -14,7 +14,7 @@ use tidemark_kafka::{KafkaConfig, KafkaLog};
 use tidemark_protocol::{Record, RecordsBuilder};
 use tokio::task::block_in_place;
 
-use crate::fixture::{CLEANED_SOON, TIMEOUT, World, eventually};
+use crate::fixture::{CLEANED_SOON, TIMEOUT, World, eventually, should_panic};
 
 pub async fn a_task_commits_aborts_is_fenced_and_replays(world: &World) {
     let (cards, seen) = (Store(0), Store(1));
@@ -199,6 +199,32 @@ pub async fn a_store_with_retention_that_this_version_has_made_is_never_in_doubt
     world.succeed("position modern --keep", " 3 ").await;
     world.succeed("upgrade modern", "No partition").await;
     assert_a_replay_has_no_expired_row(world, &cards).await;
+}
+
+/// Expected to fail: the open finds the settings that it knows, and no trace of the delete.
+pub async fn a_deleted_row_is_back_if_the_topics_settings_are_changed_and_changed_back(
+    world: &World,
+) {
+    world.create("hurried-cards-tidemark", &[("cleanup.policy", "compact")]).await;
+    let (cards, log) =
+        (PartitionId::new("hurried", "cards", 0).unwrap(), Arc::new(world.log.clone()));
+    let specs = [StoreSpec::new("cards")];
+    let open = async || world.client.open(cards.task.clone(), log.clone(), &specs).await.unwrap();
+    let mut task = open().await;
+    task.put(Store(0), b"other", b"value", Timestamp(1)).unwrap();
+    task.commit(1).await.unwrap();
+    task.flush().await.unwrap();
+    drop(task);
+    // As an owner that crashes before it has sent its commit.
+    let mut owner = log.fence(&cards.task, std::slice::from_ref(&cards.store)).await.unwrap();
+    let mut delete = RecordsBuilder::default();
+    delete.push(Record { key: b"other", value: None, timestamp: Timestamp(2) }).unwrap();
+    owner.producer.send(0, delete.finish()).await.unwrap();
+    owner.producer.commit(2).await.unwrap();
+
+    until_the_delete_is_forgotten(world, &cards).await;
+    let found = open().await.get(Store(0), b"other").await.unwrap();
+    should_panic("the row is back", async { assert_eq!(found, None, "the row is back") }).await;
 }
 
 /// That of the key `other`. The task's position stays 3.
