@@ -103,3 +103,31 @@ now catches only commits that wrote something: 0 of 51 on the same seed.
 
 Reads used to wait 0.3 to 1.6 s when the frozen node was given its first slots. The fault lay in all planned moves:
 [the floor did not wait for the move target](move-target.md).
+
+## Where the longest pause goes
+
+One `failover --scale 0.1` ran for its whole four minutes, while the machine's load rose from 30 to over 100. We read `--series` second by second.
+
+| phase | slowest read, ms | GETs for reads | |
+| --- | --- | --- | --- |
+| before any fault | 48 | 0 | |
+| the kill, until the takeover | 62 | 0 | Detection adds little: 10 ms, or up to 80 after lost hedges. |
+| the takeover, and the tails' catch-up | 29 | 0 | |
+| new standbys fill, for 35 s | 57 | 0 | Nodes take 2.2 cores and not 1.8. Compactions write about three times as much. |
+| the freeze | **2,392** | 1,500 | **Cold standbys.** Two disks of 1,600 MB wanted 1,635 and 1,668, and the third 1,197. |
+| the last 30 s | **2,949** | 20 | CPU, we believe: a bare echo's p99 reached 22 ms, trees had 12 runs, and commits blocked. |
+
+**The cold standbys were ours.** New standbys went to the lightest member, whatever their size. Where room is short they now go by room, the largest first.
+
+| | by load | by room |
+| --- | --- | --- |
+| the planner's model, with survivors 93% full: draws of 40 in which a disk is full | 30, up to 106% | 0 |
+| `--scale 0.05 --tasks 60 --rate 5000`, both at once: what disks of 800 MB wanted 7 s after the kill | 916, 1,019, 828 | 778, 772, 798 |
+| the same: MB downloaded until the freeze | 1,048 | 684 |
+| the same: longest pause, ms | 401 | 360 |
+
+That is one pair, whose runs killed different nodes, at a load of 140. Neither met a cold standby at the freeze, so it shows no gain in the pause. In both, a slow round trip spent 11 ms in transit and 0.25 in the node,
+and reads took up to 182 ms just before any fault. A pair at scale 0.1 and its full rate, at a load of 180, was far behind before the kill. In the run that we read, the fills stood still for minutes.
+
+**What stops us at scale 0.75 is CPU.** [Those runs](full-peak.md#failover) had 0 and 47 GETs for reads, so standbys were mostly warm. The job, the stand-ins and the checker leave 15% of 32 cores idle before the kill, and fills and
+compactions for room leave 4%. [A fill that gives way](cpu-shortage.md) was built, and leaves standbys cold for longer. Those runs were also shortened, which brings the freeze close to the end of the fill.

@@ -77,6 +77,38 @@ We suspected the moves alone, but in 268 of 403 excused verdicts its GETs were q
 
 With a lease of 1 s, storage that took 0.5 s let no lease run, and was still far below the limit of 1.4 s. That limit now follows a short lease too.
 
+## The last to retry after an outage
+
+When an outage ends, one node's upload succeeds first. Another's is still backing off, for up to 4 s, or still hangs. That node's uploads had failed for long and a peer's had worked since, so it gave up its tasks.
+
+| option | result |
+| --- | --- |
+| Hold a peer's failures against its word for 5 s more, as with delays | Not built. An upload of 32 MiB hangs for 19 s, and a peer that tried none has no failures. |
+| Confirm with a trial upload | Not built. A node that may write under `cluster/` and not under `files/` would never be judged. |
+| **A peer's success counts only between the starts of two attempts that both failed** | By reasoning, a node whose uploads alone fail is named one attempt later. |
+
+Three real nodes under nine writing tasks met 12 outages of 12 to 25 s, half with refusals and half with hangs. Both builds ran at once. **Tasks moved after 8 of them before, and after none now.**
+The case that found it has only one writing task, and met 30 outages on the old build without a move: it needs a peer's rare flush at the right moment.
+
+## A hung disk with no file left
+
+We repeated the seven faults, and the node whose cache hung kept its tasks in both runs. They committed, but read from object storage, and `status` named no trouble. A hung disk takes no new file, so compactions
+removed its last one, and probes had nothing to read. A write that hangs now counts in place of that read. In three runs the node was then named, and lost its tasks.
+
+## The seven faults again
+
+Release builds, three real nodes, nine tasks with tails of 1 MiB, and faults of 45 s, at a load of 127 to 213. No read was wrong, and all rows were right afterwards.
+
+| fault | longest time without a commit, s (10) | slowest read, s | the node's tasks | `status` names it |
+| --- | --- | --- | --- | --- |
+| one node's storage answers 2.5 s late | 1.0, 1.3, 2.0 | 0.13 | moved | yes |
+| listings take 2.2 s, and a node dies | 4.4, 4.0, 4.7 | 0.08 | moved | no warning: it has been replaced |
+| a node joins that nobody reaches | 0.2, 0.2, 0.2 | 0.10 | it gets none, and is not ready | yes |
+| pooled connections go silent | 0.6, 0.5, 0.4 | **1.6 to 3.4**; 0.15 after the first 5 s | stay | it is over by then |
+| a cache on FUSE hangs | 0.6, 0.6, 0.6 | **0.52**, after the first 5 s too | moved | yes |
+| one worker cannot reach one node | 0.3, 0.3, 0.2 | 0.12 | stay | yes |
+| a node is stopped for 2.5 s of every 2.6 | 3.2, 3.7, 3.7 | 0.11 | moved | yes |
+
 ## The client
 
 Each task has an average for its primary and for its standby. The one that was left fades, so it is tried again with a real read. That replaced the rules for stuck reads. Sending 1% of reads to the standby all the time
@@ -107,6 +139,7 @@ the client's token from end to end, but needs a second transport in both clients
 
 - A node whose own transfers fill its link, so that renewals take 1.4 s, gives up its lease although it is only busy.
 - The trial upload goes to `cluster/heartbeats/`. If a node may write there and not under `files/`, it gets its tasks back after each probation, and they stall for some seconds each time.
+- By the code, a disk that refuses every write at once ends up with no file too, and is not judged.
 - Ranged GETs of files are not judged, only reads of the placement.
 - If two of three nodes with tasks become unreachable at once, neither is judged.
 - A slow node keeps a task whose standby has no memory for more, or is in trouble too.

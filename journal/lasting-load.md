@@ -71,6 +71,24 @@ is uneven, and the samples that had spoken against the move expired two minutes 
 an idle cluster could make requests for four minutes. The move relieved nobody, and the tasks would have woken to a placement that had been right for them.
 Idle slots are now spread only after a change of members: until the first sample expires, and on while moves are under way. A move for the sake of room is made as before.
 
+**Later** seed 1130010546 moved an idle slot 75 s after a join. A restart had forbidden balancing for two minutes, and that wait ended within the two minutes in which idle slots could move.
+Two earlier fixes had each named one thing that can change late: a sample that expires, and a load that fades. A throttle, a refused segment and a full member end late too.
+
+| option | result |
+| --- | --- |
+| Exempt idle slots from that wait as well | Not built. It leaves three other waits, and copies during a rolling restart. |
+| Never move an idle slot | Not built. A node that joins a cluster of idle tasks would get none. |
+| **Idle slots move only in the run of moves that a change of members starts** | It ends once nothing has moved for 15 s, and no timer starts another. Each such move lowers the sum of the squares of the members' counts, so the run is finite. |
+
+That replaced the rule about slots that were busy at a recent sample. The seed passes, and so did 4,000 from 1210000000 on. `idle_slots_that_have_come_to_rest_stay_whatever_wait_ends_later` tries four waits.
+The price: a member that is hindered throughout the run gets no idle slots until the next change.
+
+## A throttled node beside one very busy task
+
+In one `failover --scale 0.05 --tasks 60 --rate 5000`, a survivor gave away 19 of its 20 tasks within 25 s of the kill, with no trouble. A throttled member's slots counted as no lighter than any member's mean, its own
+included. Beside one very busy task, that mean rises with each slot that leaves. We read the cause from the code, and the model shows it: a throttle alone made 7 moves in an even cluster.
+The slots now count as the median of those on members that are not throttled, and it makes none. The scenario was not run again.
+
 ## Wrong guesses
 
 - Equal tasks that started at the same moment did not move, even before. They moved once they started within a minute of each other.
