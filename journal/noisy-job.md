@@ -80,12 +80,24 @@ mostly copy, parse and checksum segments, which they do before they refuse one. 
 `peak` at scale 0.04, both builds at once on a busy machine, in payments a core-second: 21,857, 19,622 and 24,354 before; 20,962, 20,127 and 23,918 after. The p99s were within 0.1 ms.
 So a loss of 1 or 2% cannot be ruled out.
 
+## Taken out, and put back
+
+Back-pressure was reverted once, since `a_token_that_is_over_its_quota_still_gets_the_nodes_status` had hung over gRPC. That test was at risk without it.
+It waited for 1,000 refusals, and read none. About 800 fill the window of HTTP/2, and the node rightly stops one batch later, whose size depends on the core's speed.
+Without back-pressure, 24 copies on three cores stopped at 1,386 to 2,777 of about 5,500. We did not see one stop under 1,000. The test now takes its refusals.
+
+## Not kept
+
+Both were run only at a load average of 140 to 180 on 32 cores, where the p99 was 16 to 162 ms with no flood. Pinning did not help, since other programs had the same cores.
+Nor did `nice`, which with Linux's autogroups counts only within one terminal. So neither gain is known.
+
+| option | the idea | against it |
+| --- | --- | --- |
+| [A thread for the light jobs](alternatives/light-jobs-apart.patch) | A flood keeps every serving thread busy. Such a thread may wait out the 20 ms time slice of a flush, while one that wakes goes first. | A heavy job loses a thread. Beside gets, scans and writes over 64 connections, the p99 was 40, 49 and 64 ms with it, and 106, 24 and 119 without. With it, the flood's scans were not served at all. |
+| [A stall of 50 ms after a refused segment](alternatives/pause-after-refusal.patch) | Clients pause that long by themselves, so only a caller that sends again at once would notice. | It fails two tests that expect a second refusal at once. |
+
 ## What is left
 
-- Refuse a segment before it is parsed, or stop reading a connection whose segments are refused. Neither was tried.
-- A node cannot see a wait in the caller, in the network, or for a core before it first polls a socket. On the overloaded machine `status` showed a p99 of 2 ms while workers measured 42 ms.
-  Owners would have to report their own times, as they do [their lag](status.md).
-
-## Taken out again
-
-Back-pressure was reverted. With it, `a_token_that_is_over_its_quota_still_gets_the_nodes_status` failed once over gRPC. That it was the cause is a guess. Figures of builds that had it no longer hold for floods of reads.
+- Time those two on a quiet machine. Refusing a segment before it is parsed was not tried.
+- `status` goes by round trips in the last 5 s, and the example by when each read was due. On the overloaded machine, `status` named the slow reads in 28 of 31 runs with a p99 over 10 ms.
+  In the others the p99 was 10.4, 19.6 and 71 ms. We did not check whether those waits were in the caller, before it sent the read.

@@ -26,3 +26,15 @@ A hang-up is also what a proxy does whose broker is down. It counts as a mistake
 Brokers before 3.8 cancel a remote read after the fetch's wait, and ours is 20 ms. A wait of 500 ms for all would delay each short replay that ends in a marker, and each
 consumer that is given another partition. For all tiered topics, it would do that to most opens, which read only the local tail. So the wait rises once a topic is
 tiered and a read has got nothing. The first version learned of tiering only from the check of elections, which `verify` does not make.
+
+## A bounded query after a restart
+
+A store's `Position` was empty until its first write, so a query with a `PositionBound` got `NOT_UP_TO_BOUND`.
+
+| option | against it |
+| --- | --- |
+| A file under `state.dir` | It does not follow a task that moves. |
+| A row in the store | It would be in no changelog, and cost a write for each commit. |
+| **The task's committed input offsets,** which Streams reads just before it starts the task | The position can be later than the store's last write, which RocksDB's never is. |
+
+Only the last was built. It also answers on a new folder, where RocksDB by default refuses. `PositionBoundTest` holds it to the committed input, and no further.
