@@ -17,6 +17,15 @@ use crate::format::{Paths, live_files, partition_of};
 use crate::manifest::read_manifest;
 use crate::resources::{Deletion, Priority, Resources};
 
+/// Without a disk cache, the checks before deletes take about this part of the GET budget.
+const DELETE_CHECK_GETS_PART: u32 = 16;
+/// But no round of deletes is stretched to more than this.
+const MAX_DELETE_ROUND: Duration = Duration::from_secs(60);
+/// A round that is stretched sends a request this often.
+const DELETE_STEP: Duration = Duration::from_secs(1);
+/// The most files of one round.
+const DELETE_ROUND_FILES: usize = 64 * DELETE_BATCH_FILES;
+
 /// Deletes obsolete files from object storage once their grace period is over. Failed deletes are
 /// retried separately, so that they delay no others.
 pub struct DeletionQueue {
@@ -45,9 +54,13 @@ impl DeletionQueue {
         queued: mpsc::Receiver<Deletion>,
     ) -> [Spawned<()>; 2] {
         let linger = resources.config.delete_grace / DELETE_LINGER_PART;
-        let resources = Arc::downgrade(resources);
+        let check_interval = match resources.disk {
+            Some(_) => Duration::ZERO,
+            None => resources.gets.interval() * DELETE_CHECK_GETS_PART,
+        };
+        let (resources, times) = (Arc::downgrade(resources), (linger, check_interval));
         [
-            self.env.spawn(delete_loop(self.clone(), resources.clone(), queued, linger)),
+            self.env.spawn(delete_loop(self.clone(), resources.clone(), queued, times)),
             self.env.spawn(retry_loop(self.clone(), resources)),
         ]
     }
@@ -84,7 +97,7 @@ async fn delete_loop(
     queue: Arc<DeletionQueue>,
     resources: Weak<Resources>,
     mut queued: mpsc::Receiver<Deletion>,
-    linger: Duration,
+    (linger, check_interval): (Duration, Duration),
 ) {
     let env = &queue.env;
     let mut next = queued.recv().await;
@@ -92,17 +105,38 @@ async fn delete_loop(
         env.sleep_until(due + linger).await;
         let (mut paths, now) = (Vec::new(), env.now());
         while let Some((_, path)) =
-            next.take_if(|(due, _)| *due <= now && paths.len() < DELETE_BATCH_FILES)
+            next.take_if(|(due, _)| *due <= now && paths.len() < DELETE_ROUND_FILES)
         {
             paths.push(path);
             next = queued.try_recv().ok();
         }
-        if let Err((failed, _)) = delete(&resources, &paths).await {
-            queue.add_retries(failed);
-        }
+        delete_round(&queue, &resources, paths, check_interval).await;
         if next.is_none() {
             next = queued.recv().await;
         }
+    }
+}
+
+/// It costs a GET for each partition, however many of its files are due. So it takes a `check_interval` for
+/// each, and the files that come due meanwhile share the next round's. It never pauses between a check and its delete.
+async fn delete_round(
+    queue: &DeletionQueue,
+    resources: &Weak<Resources>,
+    mut paths: Vec<String>,
+    check_interval: Duration,
+) {
+    paths.sort_unstable();
+    let partitions = Vec::from_iter(paths.chunk_by(|a, b| partition_of(a) == partition_of(b)));
+    let interval = check_interval.min(MAX_DELETE_ROUND / partitions.len().max(1) as u32);
+    let at_once = DELETE_STEP.div_duration_f64(interval).max(1.0) as usize;
+    for some in partitions.chunks(at_once) {
+        let next_step = queue.env.now() + interval * some.len() as u32;
+        for batch in some.concat().chunks(DELETE_BATCH_FILES) {
+            if let Err((failed, _)) = delete(resources, batch).await {
+                queue.add_retries(failed);
+            }
+        }
+        queue.env.sleep_until(next_step).await;
     }
 }
 

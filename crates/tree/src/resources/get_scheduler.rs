@@ -22,6 +22,11 @@ const BACKGROUND_GET_BURST: Duration = Duration::from_millis(5);
 const MAX_GET_QUEUE_S: usize = 5;
 /// A compaction that waits for the background queue to empty starts anyway after this long.
 const BACKGROUND_QUEUE_TIMEOUT: Duration = Duration::from_secs(20);
+/// Flushes that memory forces may come at this part of the rate of GETs, and at the second while reads
+/// are short of those. Each takes a GET or two when it is merged, however small it is.
+const FLUSH_GETS_PARTS: (u32, u32) = (2, 4);
+/// They may be this far ahead of that rate.
+const FLUSH_BURST: Duration = Duration::from_millis(250);
 
 /// Highest first. A permit goes to the priority that [`RESERVED`] names, or else to the highest
 /// that has a queue.
@@ -67,6 +72,7 @@ pub struct GetScheduler {
 #[derive(Default)]
 struct State {
     bucket: TokenBucket,
+    flushes: TokenBucket,
     /// In the order of [`Priority`].
     queues: [Queue; 4],
     permits: usize,
@@ -137,6 +143,19 @@ impl GetScheduler {
         let is_long =
             |it: Priority| 2 * state.queues[it as usize].len_of(job) >= self.max_queued_reads;
         is_long(Priority::Read) || is_long(Priority::ColdRead)
+    }
+
+    /// The time between two GETs at the full rate.
+    pub fn interval(&self) -> Duration {
+        self.interval
+    }
+
+    /// Counts one more flush, unless the budget could not pay for merging so many.
+    pub fn try_count_flush(&self) -> bool {
+        let (usual, starved) = FLUSH_GETS_PARTS;
+        let part = if self.has_starved_reads(USED_UP_AFTER) { starved } else { usual };
+        let cost = self.interval * part;
+        self.state.lock().flushes.try_take(self.env.now(), cost, cost + FLUSH_BURST)
     }
 
     pub fn has_queue(&self) -> bool {
