@@ -63,6 +63,13 @@ impl OwnerRequests {
         let (end, backlog, record_count) = (request.end, request.backlog, append.records.len());
         let takes_snapshot = request.snapshot != 0;
         drop(request);
+        // After a takeover all tails come at once, and their claims may wait seconds for GETs.
+        if replica.tree.would_buffers_evict_rows() && replica.primary().is_none() {
+            drop(append);
+            self.claimer.primary(&replica, IfCorrupt::Refuse).await?;
+            let why = "the node had no memory to keep the segment while it claimed the partition";
+            return Err(Refusal::new(Reason::Busy, why));
+        }
         let primary = self.claimer.primary(&replica, IfCorrupt::Refuse).await?;
         self.check_files(&primary).await?;
         if takes_snapshot {

@@ -123,6 +123,15 @@ impl Rig {
     ) -> Self {
         let mut config = Config::new("node".into());
         (config.tree.memory_bytes, config.flush_bytes) = (32 << 20, flush_bytes);
+        Self::start_as(config, env, storage, disk).await
+    }
+
+    async fn start_as(
+        config: Config,
+        env: Env,
+        storage: Storage,
+        disk: Option<Arc<dyn FileCache>>,
+    ) -> Self {
         let ledger = config.tree.ledger.clone();
         let node = Node::start(env.clone(), storage.clone(), disk, Arc::new(NoNetwork), config)
             .await
@@ -141,6 +150,12 @@ impl Rig {
 
     async fn call(&self, body: request::Body) -> Result<reply::Body, Refusal> {
         self.session.clone().answer(body).await
+    }
+
+    async fn metric(&self, name: &str) -> u64 {
+        let reply = self.call(request::Body::Status(wire::Status {})).await;
+        let Ok(reply::Body::Status(status)) = reply else { panic!("{reply:?}") };
+        status.metrics[name]
     }
 
     async fn description(&self, body: request::Body) -> Result<wire::Description, Refusal> {
@@ -362,6 +377,26 @@ async fn a_node_without_memory_serves_its_partitions_and_takes_no_new_one_until_
     rig.ledger.give_back(taken_bytes);
     rig.node.fit_memory();
     assert_eq!(reason(rig.description(open).await), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_is_short_of_memory_does_not_keep_a_segment_while_it_claims_the_partition() {
+    let rig = Rig::new().await;
+    rig.open(1, 0).await;
+    let partition = Some(PartitionId::new("job", "other", 0).unwrap().to_wire());
+    let proof = Some(wire::open::Proof::LogEpoch(1));
+    let open = wire::Open { partition: partition.clone(), proof, ..Default::default() };
+    rig.description(request::Body::Open(open)).await.unwrap();
+    let rig = rig.crash().await;
+    // This gives it a replica, and claims nothing.
+    let list = wire::ListFilters { partition: partition.clone(), ..Default::default() };
+    let _ = rig.call(request::Body::ListFilters(list)).await;
+    let taken_bytes = rig.ledger.free_bytes() as u64 + 1;
+    rig.ledger.take(taken_bytes);
+    let append = wire::Append { partition, ..segment(1, 0, 1, &["a"], 1000) };
+    let give_back = async { rig.ledger.give_back(taken_bytes) };
+    let (refusal, ()) = tokio::join!(biased; rig.append(append.clone()), give_back);
+    assert_eq!((refusal, rig.append(append).await), (Some(Reason::Busy), None));
 }
 
 #[tokio::test(start_paused = true)]

@@ -182,10 +182,15 @@ impl Forest {
         memory.fit();
     }
 
-    /// Notes that a segment found no room. Rows that were used twice stay until their room is wanted,
+    /// Notes that a segment found no room, and its owner cannot wait. Rows that were used twice stay until their room is wanted,
     /// so they are more than the working set. While reads have GETs to spare, the oldest make way.
     pub fn note_refused_segment(&self) {
         *self.resources.refused_at.lock() = Some(self.resources.env.now());
+    }
+
+    /// Counts a flush that is to come, unless the node has no disk cache and too few GETs to merge it.
+    pub fn try_count_flush(&self) -> bool {
+        self.has_disk() || self.resources.gets.try_count_flush()
     }
 
     /// Notes that a read was refused, since too many wait for object storage. They may all be waiting for

@@ -143,7 +143,7 @@ pub async fn summarize_durable(
     paths: &Paths,
 ) -> Result<(ManifestSummary, Offset), Error> {
     // A fence that is newer than the manifest would look like a restore.
-    let fence = FenceWriter::fetch_from(resources, paths).await?.stored;
+    let fence = FenceWriter::fetch_from(resources, paths, Priority::Read).await?.stored;
     let summarize = |manifest: Manifest| {
         let durable = match fence.shows_restore(&manifest) {
             true => manifest.offset_if_undone(),

@@ -62,7 +62,7 @@ impl TreeInner {
 
     async fn reload(&self) -> Result<(), Error> {
         let (io, known) = (&self.versions.io, self.versions.current());
-        if let (Some(object), _charge) = self.versions.fetch_manifest().await? {
+        if let (Some(object), _charge) = self.versions.fetch_manifest(Priority::Read).await? {
             let version = Version::load(io, io.paths.parse_manifest(&object.bytes)?);
             let known = known.as_ref().map(|known| &known.version);
             if let (_, true) = self.versions.switch_to_stored(version, known) {

@@ -88,6 +88,11 @@ impl CheckedAppend {
             is_blocked: append.backlog.is_some_and(|backlog| backlog.blocked),
         })
     }
+
+    /// Whether the owner waits for it to be durable.
+    fn is_awaited(&self) -> bool {
+        self.is_blocked || self.flush || self.flush_next || self.snapshot.is_some()
+    }
 }
 
 /// Applies segments to any of the node's primaries, within the memory that they share.
@@ -199,18 +204,28 @@ impl Ingest {
         append: &CheckedAppend,
     ) -> Result<(), Refusal> {
         self.spill_waiting(primary, append).await?;
-        let (stall, own_bytes) = {
-            let state = state_for(primary, append)?;
-            (state.stalled_until - self.env.now(), state.schedule.memory_bytes())
+        let (stall, own_bytes, begins_flush) = {
+            let State { stalled_until, schedule, .. } = &*state_for(primary, append)?;
+            (*stalled_until - self.env.now(), schedule.memory_bytes(), schedule.waiting_bytes == 0)
         };
         if !stall.is_zero() {
             self.env.sleep(stall.min(MAX_WRITE_STALL)).await;
         }
+        let lacks_gets = begins_flush && !self.forest.try_count_flush();
         if self.forest.unflushed_share() >= MEMORY_PRESSURE_FRACTION {
             self.pressure.high.notify_one();
+            // Here it would be flushed early, as a tiny run. In the owner's tail it grows for free.
+            let (job_bytes, all_bytes) = primary.writer.unflushed_bytes_of_job_and_node();
+            let is_large_job = job_bytes > all_bytes / UNFLUSHED_LEFT_PART;
+            if lacks_gets && is_large_job && !append.is_awaited() {
+                let message = "the node has too little memory and too few GETs for more flushes";
+                return Err(Refusal::new(Reason::Busy, message));
+            }
         }
         if own_bytes >= self.fair_share_bytes(primary) {
-            self.forest.note_refused_segment();
+            if append.is_awaited() {
+                self.forest.note_refused_segment();
+            }
             self.pressure.exhausted.notify_waiters();
             if !(append.is_blocked && self.wait_for_room(primary).await) {
                 let message = "the node's memory is full of unflushed segments";

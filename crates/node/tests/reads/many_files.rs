@@ -48,12 +48,6 @@ async fn wait(rig: &Rig, seconds: u64) {
     rig.env.sleep(Duration::from_secs(seconds)).await;
 }
 
-async fn metric(rig: &Rig, name: &str) -> u64 {
-    let reply = rig.call(request::Body::Status(wire::Status {})).await;
-    let Ok(reply::Body::Status(status)) = reply else { panic!("{reply:?}") };
-    status.metrics[name]
-}
-
 /// Each key fills a file.
 async fn flush_files(rig: &Rig, offsets: Range<u64>) -> Option<Reason> {
     let noise: String = (0..520).map(|_| format!("{:016x}", rig.env.random())).collect();
@@ -170,20 +164,20 @@ async fn a_partition_that_a_node_has_served_is_loaded_again_in_the_same_room() {
     let offset = fill(&rig, 200).await;
     assert!(offset >= 6000, "{offset}");
     assert_eq!(reason(rig.read_at(offset).await), None);
-    let served_bytes = metric(&rig, "file_list_bytes").await;
+    let served_bytes = rig.metric("file_list_bytes").await;
     drop((rig.node, rig.session));
     let rig = start((rig.env, rig.storage), "node", LIMIT_BYTES).await;
     leave_free(&rig, served_bytes + (1 << 20));
     wait(&rig, 10).await;
     assert_eq!(reason(rig.read_at(offset).await), None, "it is not loaded again");
-    assert_eq!(metric(&rig, "file_list_bytes").await, served_bytes);
+    assert_eq!(rig.metric("file_list_bytes").await, served_bytes);
 }
 
 #[tokio::test(start_paused = true)]
 async fn writes_of_more_files_wait_and_are_reported_while_a_small_job_goes_on() {
     let rig = start_and_open(SMALL_LIMIT_BYTES).await;
     fill(&rig, 100).await;
-    assert_eq!(metric(&rig, "tasks_without_memory").await, 1);
+    assert_eq!(rig.metric("tasks_without_memory").await, 1);
 
     let partition = Some(PartitionId::new("small", "store", 0).unwrap().to_wire());
     let proof = Some(wire::open::Proof::LogEpoch(1));
@@ -197,21 +191,21 @@ async fn writes_of_more_files_wait_and_are_reported_while_a_small_job_goes_on() 
 
     rig.drop_store(1).await;
     wait(&rig, 10).await;
-    assert_eq!(metric(&rig, "tasks_without_memory").await, 0);
-    assert!(metric(&rig, "file_list_bytes").await < 10_000);
+    assert_eq!(rig.metric("tasks_without_memory").await, 0);
+    assert!(rig.metric("file_list_bytes").await < 10_000);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_full_partition_shrinks_once_a_tenth_of_its_rows_are_deleted() {
     let rig = start_and_open(SMALL_LIMIT_BYTES).await;
     let index = fill_with_rows(&rig).await;
-    let full_bytes = metric(&rig, "file_list_bytes").await;
+    let full_bytes = rig.metric("file_list_bytes").await;
     // The oldest, which no usual compaction meets soon.
     let deletes = Vec::from_iter((0..2 * index).map(|number| (key(number), None)));
     assert!(is_taken(&rig, changes(index, &[], 1)).await, "an empty segment is refused");
     assert!(is_taken(&rig, changes(index + 1, &deletes, 1)).await, "deletes are refused");
     wait(&rig, 60).await;
-    let left_bytes = metric(&rig, "file_list_bytes").await;
+    let left_bytes = rig.metric("file_list_bytes").await;
     assert!(left_bytes <= full_bytes / 100 * 91, "{left_bytes} of {full_bytes} are left");
     assert!(is_taken(&rig, rows_at(index + 2)).await);
 }
@@ -227,7 +221,7 @@ async fn a_full_partition_shrinks_as_its_rows_expire() {
     assert!(!is_taken(&rig, row_at(5_000)).await);
     assert!(is_taken(&rig, row_at(20_000)).await, "stream time cannot move on");
     wait(&rig, 10).await;
-    assert!(metric(&rig, "file_list_bytes").await < 10_000);
+    assert!(rig.metric("file_list_bytes").await < 10_000);
 }
 
 /// Both scans are read all the time, so neither is ever idle.
@@ -271,7 +265,7 @@ async fn a_replay_of_a_full_partition_ends_although_the_node_restarts() {
     let mut rig = start_and_open(SMALL_LIMIT_BYTES).await;
     let count = fill_with_rows(&rig).await;
     let log_end = count * SEGMENT_OFFSETS;
-    let full_bytes = metric(&rig, "file_list_bytes").await;
+    let full_bytes = rig.metric("file_list_bytes").await;
     let (partition, log_start) = (partition(), Some(0));
     let drop = wire::DropStore { partition, incarnation: 1, log_start, ..Default::default() };
     rig.call(request::Body::DropStore(drop)).await.unwrap();
@@ -285,7 +279,7 @@ async fn a_replay_of_a_full_partition_ends_although_the_node_restarts() {
         let append = wire::Append { epoch, ..rows_at(index) };
         assert!(is_taken(&rig, append).await, "the replay stops at {index} of {count}");
         // No other job may take the room that its predecessor needs if it is put back.
-        assert!(metric(&rig, "file_list_bytes").await >= full_bytes);
+        assert!(rig.metric("file_list_bytes").await >= full_bytes);
     }
     assert!(!rig.describe().await.unwrap().has_predecessor);
     assert_eq!(reason(rig.read_at(log_end).await), None);

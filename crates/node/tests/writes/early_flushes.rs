@@ -5,12 +5,21 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tidemark_env::Env;
+use tidemark_node::Config;
 use tidemark_protocol::PartitionId;
 use tidemark_protocol::wire::{self, request};
 use tidemark_storage::Storage;
 
 use super::shared_link::SharedLink;
 use crate::{Rig, segment};
+
+async fn open(rig: &Rig, task: u32) -> Option<wire::Partition> {
+    let partition = Some(PartitionId::new("job", "store", task).unwrap().to_wire());
+    let proof = Some(wire::open::Proof::LogEpoch(1));
+    let open = wire::Open { partition: partition.clone(), proof, ..Default::default() };
+    rig.description(request::Body::Open(open)).await.unwrap();
+    partition
+}
 
 #[tokio::test(start_paused = true)]
 async fn flushes_start_earlier_when_they_are_slow_so_that_few_segments_are_refused() {
@@ -21,10 +30,7 @@ async fn flushes_start_earlier_when_they_are_slow_so_that_few_segments_are_refus
     let rig = Rig::start(env.clone(), Storage::new(env.clone(), link.clone())).await;
     link.latency_ms.store(500, Relaxed);
     let refusals = async |task| {
-        let partition = Some(PartitionId::new("job", "store", task).unwrap().to_wire());
-        let proof = Some(wire::open::Proof::LogEpoch(1));
-        let open = wire::Open { partition: partition.clone(), proof, ..Default::default() };
-        rig.description(request::Body::Open(open)).await.unwrap();
+        let partition = open(&rig, task).await;
         env.sleep(Duration::from_millis(250) * task).await;
         let (mut offset, mut refused) = (0, 0);
         for _ in 0..SEGMENTS {
@@ -39,4 +45,35 @@ async fn flushes_start_earlier_when_they_are_slow_so_that_few_segments_are_refus
     };
     let refused: u32 = join_all((0..TASKS).map(refusals)).await.iter().sum();
     assert!(refused < TASKS * SEGMENTS / 20, "{refused} were refused");
+}
+
+#[tokio::test(start_paused = true)]
+async fn without_a_disk_they_come_no_faster_than_gets_can_merge_them_and_all_is_taken_in() {
+    const GETS_PER_S: u32 = 60;
+    const COMMITS: u64 = 150;
+    const COMMIT_EVERY: Duration = Duration::from_millis(200);
+    let env = &Env::seeded(1);
+    let link = SharedLink::new(env, 1 << 30);
+    let mut config = Config::new("node".into());
+    (config.tree.memory_bytes, config.tree.gets_per_s) = (16 << 20, GETS_PER_S);
+    let rig =
+        Rig::start_as(config, env.clone(), Storage::new(env.clone(), link.clone()), None).await;
+    let partitions = join_all((0..100).map(|task| open(&rig, task))).await;
+    link.latency_ms.store(20, Relaxed);
+    let began = env.now();
+    let send_tail = async |partition: Option<wire::Partition>| {
+        let mut applied = 0;
+        while applied < COMMITS {
+            env.sleep(COMMIT_EVERY + env.jitter(COMMIT_EVERY)).await;
+            let end = ((env.now() - began).div_duration_f64(COMMIT_EVERY) as u64).min(COMMITS);
+            let append = segment(1, applied, end, &["key"], (end - applied) as usize * 7_000);
+            if rig.append(wire::Append { partition: partition.clone(), ..append }).await.is_none() {
+                applied = end;
+            }
+        }
+    };
+    join_all(partitions.into_iter().map(send_tail)).await;
+    let (took, flushes) = (env.now() - began, rig.metric("flushes").await);
+    assert!(took < COMMIT_EVERY * COMMITS as u32 * 5 / 4, "{took:?}");
+    assert!(flushes < took.as_secs() * u64::from(GETS_PER_S) * 2 / 3, "{flushes} in {took:?}");
 }

@@ -179,6 +179,7 @@ impl Input {
 
     /// The size of a chunk of `file`, and how many are read ahead. A read of the disk is quick, and
     /// costs several wake-ups whatever its size. So there a small buffer takes one chunk at a time.
+    /// While GETs are used up, more of them are no quicker, so the same buffer is filled with only two.
     fn chunking(&self, file: &Sst) -> (u64, usize) {
         if file.is_on_disk() {
             let chunk_bytes = self.buffer_bytes.min(MAX_DISK_CHUNK_BYTES);
@@ -188,7 +189,11 @@ impl Input {
             );
         }
         let chunk_bytes = self.buffer_bytes / (STORAGE_CHUNKS_AHEAD as u64 + 1);
-        (chunk_bytes.max(MIN_CHUNK_GET_BYTES), STORAGE_CHUNKS_AHEAD)
+        let chunk_bytes = chunk_bytes.max(MIN_CHUNK_GET_BYTES);
+        match file.io.resources.gets.is_used_up() {
+            true => (chunk_bytes * (STORAGE_CHUNKS_AHEAD as u64).div_ceil(2), 1),
+            false => (chunk_bytes, STORAGE_CHUNKS_AHEAD),
+        }
     }
 
     pub async fn read_ahead(&mut self) -> Result<(), Error> {

@@ -36,11 +36,12 @@ pub struct Claimed {
 pub async fn claim<F: Future<Output = ()>>(
     versions: &VersionSet,
     may_claim: MayClaim<'_>,
+    priority: Priority,
     warm: impl FnOnce(Version) -> F,
 ) -> Result<Claimed, Error> {
     let io = &versions.io;
-    let ((found, _charge), fence) =
-        try_join(versions.fetch_manifest(), FenceWriter::fetch(io)).await?;
+    let fence = FenceWriter::fetch_from(&io.resources, &io.paths, priority);
+    let ((found, _charge), fence) = try_join(versions.fetch_manifest(priority), fence).await?;
     let is_new = found.is_none();
     if is_new && fence.stored.generation == Generation::ZERO {
         if !may_claim() {

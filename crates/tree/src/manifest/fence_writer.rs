@@ -20,12 +20,16 @@ pub struct FenceWriter {
 
 impl FenceWriter {
     pub async fn fetch(io: &PartitionIo) -> Result<Self, Error> {
-        Self::fetch_from(&io.resources, &io.paths).await
+        Self::fetch_from(&io.resources, &io.paths, Priority::Read).await
     }
 
-    /// For a partition that is not loaded.
-    pub async fn fetch_from(resources: &Resources, paths: &Paths) -> Result<Self, Error> {
-        let acquire = || resources.gets.acquire(&paths.partition.task.job, Priority::Read);
+    /// The partition need not be loaded.
+    pub async fn fetch_from(
+        resources: &Resources,
+        paths: &Paths,
+        priority: Priority,
+    ) -> Result<Self, Error> {
+        let acquire = || resources.gets.acquire(&paths.partition.task.job, priority);
         acquire().await?;
         let permit = || async { acquire().await.is_ok() };
         Self::fetched(resources.storage.get_with_permit(&paths.fence(), permit).await)

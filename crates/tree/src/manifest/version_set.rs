@@ -125,13 +125,16 @@ impl VersionSet {
     /// As [`fetch_manifest`], but a manifest that this replica has seen must still be there.
     ///
     /// It fails unless there is room for its files. Many new ones come with a charge, to be kept until they are open.
-    pub async fn fetch_manifest(&self) -> Result<(Option<Object>, Option<Charge>), Error> {
+    pub async fn fetch_manifest(
+        &self,
+        priority: Priority,
+    ) -> Result<(Option<Object>, Option<Charge>), Error> {
         let (io, current) = (&self.io, self.current());
         let (manifests, (part, least_bytes)) = (&io.resources.manifests, NEXT_MANIFEST_BYTES);
         let open_bytes = current.map(|version| version.file_list_bytes());
         let limit = (&manifests.first_loads, open_bytes.map_or(0, |it| it / part + least_bytes));
         let (object, decoding) =
-            match fetch_manifest(&io.resources, &io.paths, Priority::Read, limit).await? {
+            match fetch_manifest(&io.resources, &io.paths, priority, limit).await? {
                 Some(fetched) => fetched,
                 None if open_bytes.is_some() => return Err(Error::missing(&io.paths.manifest)),
                 None => return Ok((None, None)),

@@ -331,6 +331,10 @@ impl MemoryBudget {
         }
     }
 
+    pub fn is_using_reserve(&self) -> bool {
+        self.ledger.free_bytes() < self.ledger.reserve_bytes() as i64
+    }
+
     /// What the ledger has above the last quarter of its reserve. Grants stop at a half, so it comes
     /// down to that only through what nobody has counted.
     pub fn bytes_before_shortage(&self) -> u64 {
