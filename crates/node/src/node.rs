@@ -85,7 +85,7 @@ impl Node {
     /// As [`Node::drain`]. But a node that keeps its disk cache only swaps roles with its standbys, and its
     /// slots are reserved for it.
     pub fn drain_to_restart(&self) {
-        if self.handlers.lifecycle.is_serving() {
+        if self.handlers.lifecycle.is_serving() && self.handlers.forest.has_disk() {
             self.handlers.member.expect_restart();
         }
         self.drain();

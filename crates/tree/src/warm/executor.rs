@@ -250,6 +250,12 @@ fn needs_index_filter(file: &Sst) -> bool {
         || !file.has_index_filter() && file.has_index_on_disk() && file.has_room_for_index()
 }
 
+/// Few reads will want them, so they take only memory and GETs that nothing else does.
+fn can_spare_blocks(file: &Sst) -> bool {
+    let Resources { memory, gets, .. } = &*file.io.resources;
+    memory.spare_block_bytes() > file.meta.size_bytes() && !gets.is_used_up()
+}
+
 /// What a load fetches. Budgets and progress go by this, and know nothing else of a file.
 fn load_bytes(file: &Sst, part: Part) -> u64 {
     match part {
@@ -265,9 +271,7 @@ fn still_due(file: &Weak<Sst>, part: Part, urgency: Urgency) -> Option<(Arc<Sst>
     let part = match part {
         Part::Download(Chunks::All) if file.needs_download(!urgency.fills()) => part,
         Part::Download(_) if file.download_bytes(Chunks::Hot) > 0 => Part::Download(Chunks::Hot),
-        Part::Blocks if file.io.resources.memory.spare_block_bytes() > file.meta.size_bytes() => {
-            part
-        }
+        Part::Blocks if can_spare_blocks(&file) => part,
         _ if needs_index_filter(&file) => Part::IndexFilter,
         _ => return None,
     };
