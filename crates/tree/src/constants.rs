@@ -67,6 +67,8 @@ pub const USED_UP_AFTER: Duration = Duration::from_secs(1);
 pub const STARVED_FOR: Duration = Duration::from_secs(5);
 /// How often a compaction that needs GETs checks whether the background queue has emptied.
 pub const BACKGROUND_QUEUE_POLL: Duration = Duration::from_millis(500);
+/// While reads miss, the node looks this often for trees that are worth a prefill.
+pub const PREFILL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// While the row cache is filling, a read waits this long before it sends a GET of its own. The few
 /// GETs of that load began earlier, and answer nearly all reads.
 pub const ROW_CACHE_HEAD_START: Duration = Duration::from_millis(250);

@@ -240,6 +240,15 @@ impl RowCache {
         {
             self.start_over(flush_id);
         }
+        self.admit_loaded(flush_id, learn)
+    }
+
+    /// The same for rows that are in memory already, and so need no room.
+    pub(super) fn admit_loaded(
+        &self,
+        flush_id: FlushId,
+        learn: impl FnOnce(&mut SpanTable),
+    ) -> bool {
         self.with_table(|table| (table.target == flush_id).then(|| learn(table)).is_some())
     }
 

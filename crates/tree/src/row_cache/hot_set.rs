@@ -14,10 +14,10 @@ use tidemark_protocol::Generation;
 
 use super::catch_up::read_in_order;
 use super::span::KnownRange;
-use super::span_table::{Origin, SpanTable};
+use super::span_table::SpanTable;
 use super::version_with_cache::SuperVersion;
 use crate::config::{Config, Warmth};
-use crate::constants::{HEADROOM_PART, HOT_SET_ENTRIES_PER_LOCK};
+use crate::constants::{HEADROOM_PART, HOT_SET_ENTRIES_PER_LOCK, STARVED_FOR};
 use crate::error::Error;
 use crate::format::{BundledIndex, FlushId, HotSetPart, IndexFilter, SstId, SstMeta};
 use crate::resources::{Counter, Priority};
@@ -35,8 +35,14 @@ const HOT_SET_BEHIND_RATIO: u64 = 4;
 /// It is saved early once the protected tier has grown by this part. Each entry that it lacks costs
 /// the next primary a GET for every run.
 const HOT_SET_GROWTH_PART: u64 = 64;
-/// Where standbys stay cold, it is also saved early once this many SSTs have come after it.
-const STALE_HOT_SET_FILES: usize = 3;
+/// A table has lost rows once it lacks this part of its hot set.
+const HOT_SET_LOST_PART: u64 = 128;
+/// A small hot set is at most this part of the memory budget.
+const SMALL_HOT_SET_PART: u64 = 32;
+/// Where standbys stay cold, it is also saved as soon as this many SSTs have come after it.
+const STALE_HOT_SET_FILES: usize = 2;
+/// But not while it is over this many times as large as those.
+const STALE_HOT_SET_RATIO: u64 = 16;
 /// A hot set has a copy of an SST's index and filters up to this size. For larger ones the bytes
 /// take as long as the GET.
 const MAX_BUNDLED_INDEX_BYTES: u32 = 128 << 10;
@@ -68,6 +74,11 @@ impl HotSetDraft {
         !version.rows.all.has_disk && version.rows.with_table(has_grown) || is_stale(version)
     }
 
+    /// Whether to save at once, since a successor would need too many GETs beside the last hot set.
+    pub fn is_due_now(version: &SuperVersion) -> bool {
+        is_stale(version) && !has_lost_rows(version)
+    }
+
     /// About the size of its list of spans, and of its largest part.
     pub fn buffer_bytes(version: &SuperVersion) -> u64 {
         let (rows_bytes, list_bytes) = (version.rows)
@@ -83,6 +94,9 @@ impl HotSetDraft {
         let (rows, config) = (&version.rows, &version.io.resources.config);
         let _catch_up_lock =
             rows.catch_up_lock.try_lock().ok().filter(|_| !rows.warm_up.is_filling())?;
+        if has_lost_rows(version) {
+            return None;
+        }
         let is_recent = |old: &&HotSet| {
             version.bytes_after(old.flush_id) < HOT_SET_BEHIND_RATIO * old.size_bytes()
         };
@@ -103,6 +117,7 @@ impl HotSetDraft {
             let is_due = recent_bytes.is_none_or(is_better) && table.through == version.flush_id;
             (is_due && is_wanted).then(|| {
                 (table.sizes.newly_protected_bytes, table.sizes.saved_bytes) = (0, protected_bytes);
+                table.sizes.evicted_bytes = 0;
                 table.hottest(if is_tiny { 0 } else { max_list_bytes(config) })
             })
         })?;
@@ -139,12 +154,30 @@ fn is_stale(version: &SuperVersion) -> bool {
     let is_cold = !version.rows.all.has_disk && version.io.resources.config.warmth == Warmth::None;
     let saved = version.hot_set.as_ref().map(|hot_set| (hot_set.flush_id, hot_set.size_bytes()));
     let (flush_id, size_bytes) = saved.unwrap_or_default();
-    let later_files: usize = version.runs_after(flush_id).iter().map(|run| run.files.len()).sum();
-    let later_bytes = version.bytes_after(flush_id);
+    let (later_files, later_bytes) = (version.files_after(flush_id), version.bytes_after(flush_id));
     let are_many =
-        later_files >= STALE_HOT_SET_FILES && HOT_SET_BEHIND_RATIO * later_bytes >= size_bytes;
+        later_files >= STALE_HOT_SET_FILES && STALE_HOT_SET_RATIO * later_bytes >= size_bytes;
     let are_large = size_bytes > 0 && later_bytes >= HOT_SET_BEHIND_RATIO * size_bytes;
     is_cold && version.rows.was_read() && (are_many || are_large)
+}
+
+/// Whether eviction has left the table smaller than its hot set, while reads are short of GETs. The
+/// hot set is then the cheapest way to those rows, here or on another node, and must not be replaced.
+pub(super) fn has_lost_rows(version: &SuperVersion) -> bool {
+    let has_shrunk = |SpanTable { sizes, .. }: &mut SpanTable| {
+        let lost_bytes = sizes.saved_bytes.saturating_sub(sizes.protected_bytes());
+        lost_bytes.min(sizes.evicted_bytes) > sizes.saved_bytes / HOT_SET_LOST_PART
+    };
+    let gets = &version.io.resources.gets;
+    !version.rows.all.has_disk
+        && version.hot_set.as_ref().is_some_and(|hot_set| is_small(hot_set, version))
+        && version.rows.with_table(has_shrunk)
+        && (gets.is_scarce() || gets.has_starved_reads(STARVED_FOR))
+}
+
+/// Whether it may be loaded at the expense of older rows.
+fn is_small(hot_set: &HotSet, version: &SuperVersion) -> bool {
+    hot_set.size_bytes() <= version.rows.all.budget_bytes() / SMALL_HOT_SET_PART
 }
 
 /// Those whose indexes and filters are so small that a GET for each would be mostly latency. A disk
@@ -173,7 +206,7 @@ pub async fn note_hot_set_saved(hot_set: &HotSet, version: &SuperVersion) {
     version.io.stats.count(Counter::HotSetsSaved, 1);
 }
 
-/// Puts it in place of the table, as far as there is room.
+/// Puts it in place of the table: whole if it is small, and otherwise as far as there is room.
 pub(super) async fn load_hot_set(
     hot_set: &HotSet,
     version: &SuperVersion,
@@ -197,16 +230,12 @@ pub(super) async fn load_hot_set(
             let entries = some.iter().map(KnownRange::parse);
             let entries = entries.collect::<Result<Vec<_>, _>>();
             let entries = entries.map_err(|problem| part.corrupt(problem))?;
-            if version.rows.all.protected_room_bytes() == 0 {
+            if version.rows.all.protected_room_bytes() == 0 && !is_small(hot_set, version) {
                 return Ok(());
             }
             version.rows.with_table(|table| {
-                for KnownRange { start, span, newest_rows } in &entries {
-                    let rows = span.rows();
-                    let rows = Vec::from_iter(rows.iter());
-                    table.learn((start, span.end()), &rows, Origin::HotSet, *newest_rows);
-                }
-                table.sizes.saved_bytes = table.sizes.protected_bytes();
+                entries.iter().for_each(|range| table.learn_hot(range));
+                table.sizes.saved_bytes = table.sizes.protected_bytes() + table.sizes.evicted_bytes;
             });
             version.rows.all.make_room().await;
             yield_now().await;

@@ -84,8 +84,11 @@ impl Prefill {
     /// cache do not count: it would bring only what is there already.
     pub fn is_earned(&self, version: &SuperVersion) -> bool {
         let [loads, cold_lookups] = version.rows.missed_loads();
-        loads >= self.files.len() as u64
-            && (self.shape == Shape::All || cold_lookups >= MIN_COLD_MISSES)
+        loads >= self.gets() && (self.shape == Shape::All || cold_lookups >= MIN_COLD_MISSES)
+    }
+
+    pub fn gets(&self) -> u64 {
+        self.files.len() as u64
     }
 
     /// The most that [`Prefill::run`] holds, beside the files that it reads.

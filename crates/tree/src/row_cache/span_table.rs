@@ -133,6 +133,8 @@ pub struct TableSizes {
     pub newly_protected_bytes: u64,
     /// How much was protected when the hot set was last saved or loaded.
     pub saved_bytes: u64,
+    /// How much that was protected has been evicted since.
+    pub evicted_bytes: u64,
 }
 
 impl TableSizes {
@@ -300,6 +302,12 @@ impl SpanTable {
         }
     }
 
+    /// As [`SpanTable::learn`], for a range of a hot set.
+    pub fn learn_hot(&mut self, KnownRange { start, span, newest_rows }: &KnownRange) {
+        let rows = span.rows();
+        self.learn((start, span.end()), &Vec::from_iter(rows.iter()), Origin::HotSet, *newest_rows);
+    }
+
     /// Takes in rows and tombstones in key order.
     pub fn apply(
         &mut self,
@@ -380,7 +388,8 @@ impl SpanTable {
                 return false;
             }
             let rows = old.iter().filter(|row| Some(row.timestamp) < from);
-            slot.span = Span::new(slot.span.end(), &Vec::from_iter(rows));
+            let span = Span::new(slot.span.end(), &Vec::from_iter(rows));
+            slot.span = if self.packs && slot.usage.uses > 0 { span.packed() } else { span };
             *tier_bytes += slot.size_bytes(start);
             true
         });
@@ -442,7 +451,9 @@ impl SpanTable {
         let picked = some.filter(|(start, slot)| evicts(slot.usage, slot.size_bytes(start)));
         let picked: Vec<_> = picked.map(|(start, _)| start.clone()).collect();
         let next = rest.next().map(|(start, _)| start.clone());
+        let protected_bytes = self.sizes.protected_bytes();
         picked.iter().for_each(|start| _ = self.remove(start));
+        self.sizes.evicted_bytes += protected_bytes - self.sizes.protected_bytes();
         next
     }
 

@@ -16,6 +16,8 @@ use crate::version::{HotSet, Version};
 
 /// How often within `Config::hot_set_age` the uploader checks for those.
 const HOT_SET_CHECKS: u32 = 8;
+/// A flush may bring a check forward, but by a fast writer's they come no closer than this part of the usual gap.
+const MIN_HOT_SET_GAP_PART: u32 = 4;
 /// A planned move waits no longer for a new hot set.
 const MOVE_HOT_SET_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -55,6 +57,12 @@ impl HotSetUploader {
         let _ = join(self.upload_loop(), drop_lost_loop(&self.manifest)).await;
     }
 
+    async fn until_due_now(&self) {
+        while !HotSetDraft::is_due_now(&self.manifest.version()) {
+            self.manifest.versions.rows().changed.notified().await;
+        }
+    }
+
     /// An idle tree has no timer.
     async fn upload_loop(&self) {
         let (versions, resources) = (&self.manifest.versions, &self.manifest.io.resources);
@@ -63,7 +71,9 @@ impl HotSetUploader {
                 versions.rows().changed.notified().await;
                 let step = resources.env.jitter(resources.config.hot_set_age) / HOT_SET_CHECKS;
                 for _ in 0..HOT_SET_CHECKS {
-                    resources.env.sleep(step).await;
+                    let least_gap = resources.env.sleep(step / MIN_HOT_SET_GAP_PART);
+                    let _ =
+                        resources.env.timeout(step, join(least_gap, self.until_due_now())).await;
                     if HotSetDraft::is_due_early(&self.manifest.version()) {
                         return true;
                     }
@@ -102,7 +112,8 @@ async fn drop_lost_loop(manifest: &ManifestWriter) -> Result<(), Error> {
             Some(Version { hot_set: None, ..base.next(base.meta.clone(), base.runs.clone()) })
         };
         if lost.is_some() {
-            manifest.commit(change).await?;
+            // Boxed, to keep this rare path out of every primary's task.
+            Box::pin(manifest.commit(change)).await?;
         }
         lost_part.changed().await.expect("the manifest's writer keeps the sender alive");
     }

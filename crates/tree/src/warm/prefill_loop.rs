@@ -1,36 +1,55 @@
 //! Starts a [`Prefill`] for each replica whose misses have asked for as many GETs as that takes. So
-//! prefills at most double a node's GETs, however little they help.
+//! prefills at most double a node's GETs, however little they help. A replica that has lost rows of its hot set
+//! gets a [`Reload`] instead.
 //!
 //! By the same rule a run that reads keep missing is read into the block cache, if that has room to
 //! spare. Its rows lie by time, which suits ranges that ask for what was written lately.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, stream};
 use tidemark_env::{Env, Pool, Spawned};
-use tidemark_limits::ByteSemaphore;
+use tidemark_limits::{BytePermit, ByteSemaphore};
 
-use crate::constants::{BUFFERS_PART, CATCH_UP_FILES_AT_ONCE, UNPACKED_TO_STORED};
+use crate::constants::{
+    BUFFERS_PART, CATCH_UP_FILES_AT_ONCE, PREFILL_CHECK_INTERVAL, UNPACKED_TO_STORED,
+};
 use crate::manifest::{VersionSet, VersionSets};
 use crate::resources::{FillGuard, Purpose};
-use crate::row_cache::{Prefill, RowCache, RowCaches, Share, SuperVersion};
+use crate::row_cache::{Prefill, Reload, RowCache, RowCaches, Share, SuperVersion};
 use crate::sst::Sst;
 use crate::version::Run;
 
-/// While reads miss, the node looks this often for trees that are worth a prefill.
-const PREFILL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
-/// One prefill may run for each this many GETs a second of the node's budget, which is about what it sends.
-/// More would take longer each, and so be overtaken by more flushes.
-const GETS_PER_S_PER_PREFILL: u32 = 24;
-/// This many may run on any node.
-const MIN_PREFILLS_AT_ONCE: u32 = 4;
+/// Prefills and reloads have at most this part of a second's GETs under way. More would take longer
+/// each, and so be overtaken by more flushes.
+const PREFILL_GETS_PART: u32 = 3;
+/// They may have this many on any node.
+const MIN_PREFILL_GETS: u32 = 32;
 /// A young run that is read whole may displace this part of the cached blocks.
 const DISPLACED_BLOCKS_PART: u64 = 4;
 
 /// No run is read whole for fewer misses than this.
 const MIN_MISSES_TO_LOAD_RUN: u64 = 4;
+
+/// Bounds the memory of prefills and reloads, and their GETs. Each takes the larger of its two shares.
+struct Turns {
+    semaphore: ByteSemaphore,
+    bytes_per_get: u64,
+}
+
+impl Turns {
+    fn new(budget_bytes: u64, gets_per_s: u32) -> Self {
+        let gets = u64::from((gets_per_s / PREFILL_GETS_PART).max(MIN_PREFILL_GETS));
+        let bytes_per_get = (budget_bytes / BUFFERS_PART / gets).max(1);
+        Self { semaphore: ByteSemaphore::new(gets * bytes_per_get, bytes_per_get), bytes_per_get }
+    }
+
+    async fn acquire(&self, (size_bytes, gets): (u64, u64)) -> BytePermit {
+        let get_bytes = gets.min(CATCH_UP_FILES_AT_ONCE as u64) * self.bytes_per_get;
+        self.semaphore.acquire(size_bytes.max(get_bytes).min(self.semaphore.capacity_bytes())).await
+    }
+}
 
 pub async fn prefill_loop(
     env: Env,
@@ -38,9 +57,7 @@ pub async fn prefill_loop(
     replicas: Arc<VersionSets>,
     gets_per_s: u32,
 ) {
-    let at_once = u64::from((gets_per_s / GETS_PER_S_PER_PREFILL).max(MIN_PREFILLS_AT_ONCE));
-    let buffer_bytes = (caches.budget_bytes() / BUFFERS_PART).max(at_once);
-    let turns = Arc::new(ByteSemaphore::new(buffer_bytes, buffer_bytes / at_once));
+    let turns = Arc::new(Turns::new(caches.budget_bytes(), gets_per_s));
     let mut run_load = None::<Spawned<()>>;
     loop {
         caches.missed.notified().await;
@@ -49,12 +66,20 @@ pub async fn prefill_loop(
         for replica in replicas.all() {
             let Some(version) = replica.current() else { continue };
             let (rows, gets) = (&version.rows, &version.io.resources.gets);
-            if let Some(share) = shares.of(rows).filter(|_| rows.may_prefill(env.now()))
+            if let Some(plan) = Reload::plan(&version) {
+                if !rows.warm_up.is_filling()
+                    && let Some(filling) = rows.warm_up.start_prefilling()
+                {
+                    let turn = (turns.clone(), (plan.size_bytes(), plan.gets));
+                    let reload = reload(Arc::downgrade(&replica), turn, filling);
+                    env.detach(env.spawn_on(Pool::Flush, reload));
+                }
+            } else if let Some(share) = shares.of(rows).filter(|_| rows.may_prefill(env.now()))
                 && let Some(plan) = Prefill::plan(&version, share, gets.is_scarce())
                 && plan.is_earned(&version)
                 && let Some(filling) = rows.warm_up.start_prefilling()
             {
-                let turn = (turns.clone(), plan.buffer_bytes());
+                let turn = (turns.clone(), (plan.buffer_bytes(), plan.gets()));
                 let prefill = prefill(Arc::downgrade(&replica), share, turn, filling);
                 env.detach(env.spawn_on(Pool::Flush, prefill));
             } else if run_load.is_none()
@@ -102,10 +127,10 @@ async fn load_blocks(rows: Arc<RowCache>, run: Arc<Run>) {
 async fn prefill(
     replica: Weak<VersionSet>,
     share: Share,
-    (turns, size_bytes): (Arc<ByteSemaphore>, u64),
+    (turns, cost): (Arc<Turns>, (u64, u64)),
     _filling: FillGuard,
 ) {
-    let _turn = turns.acquire(size_bytes.min(turns.capacity_bytes())).await;
+    let _turn = turns.acquire(cost).await;
     let Some(version) = replica.upgrade().and_then(|replica| replica.current()) else { return };
     let Some(plan) = Prefill::plan(&version, share, true) else { return };
     let resources = &version.io.resources;
@@ -115,4 +140,16 @@ async fn prefill(
     // A file that is corrupt or missing is for the reads that need it to report.
     let is_overtaken = plan.run(&version).await == Ok(false);
     version.rows.note_prefill((!is_overtaken).then(|| resources.env.now()));
+}
+
+async fn reload(
+    replica: Weak<VersionSet>,
+    (turns, cost): (Arc<Turns>, (u64, u64)),
+    _filling: FillGuard,
+) {
+    let _turn = turns.acquire(cost).await;
+    let Some(version) = replica.upgrade().and_then(|replica| replica.current()) else { return };
+    let Some(plan) = Reload::plan(&version) else { return };
+    plan.run(&version).await;
+    version.rows.note_prefill(None);
 }

@@ -19,6 +19,7 @@ mod prefills;
 mod primaries;
 mod restore;
 mod row_cache;
+mod scarce_gets;
 mod sizes;
 mod small_caches;
 mod spills;

@@ -11,7 +11,7 @@ fn small() -> Config {
     Config { memory_bytes: 4 << 20, gets_per_s: 10, ..Config::default() }
 }
 
-async fn publish(writer: &Writer, prefix: Prefix, updates: impl IntoIterator<Item = Update>) {
+pub async fn publish(writer: &Writer, prefix: Prefix, updates: impl IntoIterator<Item = Update>) {
     let batch = writer.batch(records(updates), Timestamp::ZERO);
     writer.publish(vec![batch], head(Settings { retention_ms: 0, prefix })).await.unwrap();
 }
