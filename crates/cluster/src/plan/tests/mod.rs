@@ -314,6 +314,25 @@ fn idle_slots_that_have_come_to_rest_stay_whatever_wait_ends_later() {
     assert_eq!(moves, [0; 4]);
 }
 
+#[test]
+fn a_full_member_is_relieved_only_once_some_task_is_busy() {
+    let (mut model, mut history) = (Model::new(3, 60), History::default());
+    model.loads.fill(TASK_LOAD);
+    let slots = model.placement.primary_slots(0);
+    slots.for_each(|(number, _)| model.sizes[number as usize] = NODE_CAPACITY / 10);
+    let mut changes_in = |model: &mut Model, seconds: std::ops::Range<u64>| {
+        let before = model.placement.version;
+        for second in seconds {
+            model.report();
+            model.plan_at(&mut history, Instant::at(Duration::from_secs(second)));
+        }
+        model.placement.version - before
+    };
+    assert_eq!(changes_in(&mut model, 0..600), 0);
+    model.loads[0] = 100 * TASK_LOAD;
+    assert!(changes_in(&mut model, 600..610) > 0);
+}
+
 /// Sizes have nothing to do with loads, and a tenth of the tasks are idle and thirty times as large.
 fn with_large_idle_tasks(nodes: usize, percent_full: u64) -> Model {
     let mut model = Model::new(nodes, 4096);
