@@ -1,7 +1,7 @@
 # Where does the memory of two nodes without disks go?
 
 **Decision.** Without a disk, a primary's filters may take three quarters of the memory, as beside one. And hot rows give way only to buffers that are allocated.
-**`cold-cache` still misses its targets.**
+**`cold-cache` still misses its targets.** **Later** [reloads](cold-cache-turns.md) cut its waits to a third.
 
 ## The problem
 

@@ -83,6 +83,9 @@ Two earlier fixes had each named one thing that can change late: a sample that e
 That replaced the rule about slots that were busy at a recent sample. The seed passes, and so did 4,000 from 1210000000 on. `idle_slots_that_have_come_to_rest_stay_whatever_wait_ends_later` tries four waits.
 The price: a member that is hindered throughout the run gets no idle slots until the next change.
 
+**Later** seed 5000000000035 moved an idle slot off an overfull disk, two minutes after the last write. Moves for size now also end with that run, for as long as no task at all is busy.
+The price: in such a cluster a full node stays full until a task wakes or the members change.
+
 ## A throttled node beside one very busy task
 
 In one `failover --scale 0.05 --tasks 60 --rate 5000`, a survivor gave away 19 of its 20 tasks within 25 s of the kill, with no trouble. A throttled member's slots counted as no lighter than any member's mean, its own

@@ -30,7 +30,7 @@ git -C ../tiering apply "$PWD/journal/alternatives/tiering.patch"
 | [reads-in-place](reads-in-place.patch) | `8b4f1ecc` | Has a serving thread wait up to 1 ms for a message's disk reads, with no task or timer for each. | [It saved under half a microsecond a payment](../reads-in-place.md#what-it-gained). |
 | [node-beat](node-beat.patch) | `0d54ab9b` | Has a busy serving thread look at its sockets once a millisecond, if the binary's name ends in `-b1000`. | [It saved nothing](../packed-reads.md#not-kept-a-beat-in-the-node). |
 | [whole-trees](whole-trees.patch) | `f5cd79e3` | Has a node without a disk evict the hot rows of few trees, and not the oldest of all. | [The longest wait stayed](../cold-cache-memory.md#not-kept-evicting-whole-trees). |
-| [cold-cache-turns](cold-cache-turns.patch) | `250e1986` | Also reloads evicted rows from the hot set, and gives a frozen node its slots back. | [It fails three tests](../cold-cache-turns.md#what-failed). |
+| [less-probation](less-probation.patch) | `c1b0c904` | Keeps rows on probation out of the memory's reserve, which flushes need. | [Hot rows were then evicted all the time](../cold-cache-turns.md#measured). |
 | [inline-key](inline-key.patch) | `d1daa74e` | Clones the short keys of a task's cache as whole words. | [It gained nothing](../deferred-indexing.md). |
 | [unzeroed-disk-buffers](unzeroed-disk-buffers.patch) | `034b349e` | Does not zero a buffer that io_uring is about to fill. Untested. | [Under 1% to gain, with `unsafe`](../large-answers.md#not-kept). |
 | [fewer-threads](fewer-threads.patch) | `034b349e` | Two switches: the number of threads for storage (`X_ST`), and in each other background pool (`X_PO`). | [It freed 8 MB, and saved no CPU](../large-answers.md#not-kept). |
