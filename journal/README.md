@@ -204,5 +204,6 @@ either what was chosen or a target that was missed.
 | [first-speed-levers](first-speed-levers.md) | What did the profile, fewer segments, the filter and reading runs at once give together? | 1.23 times in `peak` and 1.12 in `spread`, where the target is 2. |
 | [second-speed-levers](second-speed-levers.md) | What did the next speed changes give together, on a quiet machine? | 1.17 times 0.1.0 in Rust, and 3.3 to 5.1 times RocksDB on Kafka Streams. The full `peak` got far worse. |
 | [full-peak](full-peak.md) | Why did reads wait for a minute in the full `peak`? | On a full machine, lagging standbys took hedges for a cut-off owner and answered from object storage. That is mended; the lack of CPU is not. |
-| [cpu-shortage](cpu-shortage.md) | Do flatter compactions and slower fills help a full machine? | One pair of runs says so, which is too little, so they are patches. Without its wave, the full `peak` still missed its target. |
+| [cpu-shortage](cpu-shortage.md) | Do flatter compactions and slower fills help a full machine? | Of three more pairs of runs they won one, lost one and tied one, so they stay patches. |
+| [final-figures](final-figures.md) | What does the product measure on a quiet machine? | The payments jobs of Kafka Streams and Flink meet their speed targets by the medians. The full `peak` is not always under 10 ms. |
 | [third-speed-levers](third-speed-levers.md) | What did the third set of speed changes give together? | About 1.5 times 0.1.0 in Rust. The full `peak` has a p99 of 9.3 ms, but 799 in its worst 5 s. Also Kafka Streams, Flink, a noisy job and `cold-cache`. |

@@ -55,7 +55,7 @@ A virtual machine with 32 cores ran nothing else. One run each, with `--cache-on
 
 ## With and without
 
-The full `peak` for 45 s, with release builds, on one machine and with one seed. One run each. **Repeat this first.**
+The full `peak` for 45 s, with release builds, on one machine and with one seed. One run each. [Three more pairs](final-figures.md#the-full-peak-with-and-without-the-patches) did not confirm it.
 
 | | read p99; worst 5 s, ms | longest pause, s | growth of debt, MB | steal time |
 | --- | --- | --- | --- | --- |

@@ -1,0 +1,57 @@
+# What does the product measure on a quiet machine?
+
+The machines are virtual, with 32 AMD EPYC cores and 128 GiB, and ran only what is named here. Their hosts have other tenants. Figures in **bold** miss their targets.
+
+## The full peak, with and without the patches
+
+`tidemark bench peak --cache-on-tmpfs`, on `3bec9320` and on that with [the patches for a full machine](cpu-shortage.md), in turn. Both are from `scripts/build-optimized`, which took 22 minutes for the two at once.
+A run takes 135 s beside what it measures. The machine was ours for under an hour, so only the first pair had its 5 minutes. Each run held its rate, with no wrong answer or lost update.
+
+| seed, seconds | build | payments a core-second | cores: nodes, workers | read p99; p99.9; worst 5 s, ms | longest pause, ms | write amplification | growth of debt, MB | steal time, %: all; worst 5 s | echo p99, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 248573752, 300 | without | 23,750 | 11.5, 9.8 | 9.4; **33; 193** | 676 | 2.55 | -13 | 1.3; 6.7 | 3.2 |
+| | with | 23,370 | 11.6, 10.0 | 6.9; 11; 8.8 | 57 | 2.56 | **45** | 0.04; 0.3 | 2.7 |
+| 125610461, 59 | without | 23,074 | 12.0, 9.9 | 9.8; **20.5; 13.6** | 90 | 2.64 | **24** | 2.8; 3.8 | 3.4 |
+| | with | 21,992 | 12.8, 10.2 | **25; 264; 281** | 504 | 2.68 | **12** | 2.4; 4.6 | 4.6 |
+| 68468782, 52 | without | 22,890 | 11.9, 10.2 | 9.4; 19; **14.1** | 96 | 2.58 | -15 | 0.2; 0.4 | 3.0 |
+| | with | 22,186 | 12.5, 10.3 | 9.5; 18; **13.2** | 77 | 2.66 | -105 | 0.3; 0.7 | 3.3 |
+
+In the second pair, both also missed the p99 of the reads that reach a node, and with the patches state was only **7.35** times the memory.
+
+**The decision: the patches stay out.** They won one pair, lost one and tied one, and did 2 to 5% less for each core in all three. Their win is the only one of these runs under 10 ms in every 5 s,
+but it had a thirtieth of its partner's steal time. So it may be the host's.
+
+**Wrong guess:** that the build without them would show its wave. It had none: from second 35 on, its nodes took 10 to 12 cores in every 5 s. Its worst measured seconds were 21 to 25, just after the warm-up, when they still took 14.
+From second 80 on no second had a p99 over 19 ms. The last two pairs measure mostly that start, which is the slowest part for both builds. Three full pairs with equal steal time could still favour the patches.
+
+## Kafka Streams
+
+`f5a2e81f`, with a release build of the nodes, on 16 cores. Flink ran on the other 16, with its files on tmpfs. All scores were right.
+
+```
+scripts/kafka-example payments --on rocksdb,tidemark --warm-up 20 --seconds 12 --paced-seconds 5 --depth N
+```
+
+| events, seed | store | records a second for each thread | CPU, µs a record: instance + nodes | GC, % | p99, ms | by the medians: thread (4), core (2), p99 (1.1) |
+| --- | --- | --- | --- | --- | --- | --- |
+| 10, 312448878 | RocksDB | 2,162, 2,145, 2,438 | 312.2, 312.1, 278.8 | 0.1 to 0.2 | 125, 117, 126 | |
+| | Tidemark | 19,680, 18,870, 19,272 | 44.5 + 31.2, 49.2 + 32.2, 45.1 + 33.3 | 2.4, 2.2, 2.4 | 120, **133**, 130 | 8.91, 3.98, 1.04 |
+| 100, 1068561630 | RocksDB | 5,769, 5,360, 5,328 | 148.5, 161.3, 153.6 | 0.2 | 134, 123, 114 | |
+| | Tidemark | 25,360, 25,249, 25,434 | 46.1 + 23.2, 43.5 + 22.7, 43.6 + 23.5 | 2.3, 2.5, 2.4 | 133, **142**, 120 | 4.73, 2.29, 1.08 |
+| 1,000, 1536386287 | RocksDB | 8,574, 7,855, 7,962 | 112.0, 131.2, 122.4 | 0.2 to 0.3 | 127, 251, 116 | |
+| | Tidemark | **31,537**, 35,697, 32,799 | 41.3 + 10.3, 36.1 + 10.1, 38.3 + 11.0 | 2.3, 2.5, 2.7 | **152**, 127, 116 | 4.12, 2.48, 1.00 |
+
+The medians meet every target. Bold marks a turn that misses against RocksDB's turn before it. With 10 events, a thread warned once of full tails.
+
+## Flink
+
+The same build. `scripts/flink-example compare --on tidemark,rocksdb,forst --runs 1 --seconds 20`, with the seeds 7934, 30155 and 12066. That is 1 GiB of state, which is only 4 times the memory.
+Our time limit ended ForSt's third turn. A run has two or three checkpoints, so the slowest is no p99.
+
+| | payments a second | for each core | slowest checkpoint, s | rescale to 90%, s |
+| --- | --- | --- | --- | --- |
+| Tidemark | 92,489, 99,678, 110,308 | 20,772, 22,331, 24,929 | 0.7, 0.7, 0.7 | 1.3, 2.8, 1.5 |
+| RocksDB | 21,101, 18,879, 20,559 | 7,528, 6,935, 7,844 | 2.2, 2.0, 2.0 | 1.8, 1.6, 1.6 |
+| ForSt | 20,068, 13,617 | 5,868, 4,543 | 15.1, 14.4 | 39.6, 36.2 |
+
+After it had reached 90%, each of Tidemark's runs fell back for one second, to 43, 56 and 45% of the earlier rate. We did not look for the cause.
