@@ -118,7 +118,7 @@ the trees had 46 and the primaries' filters 19. Roomy nodes had 300 MB. One zone
 No read needed a GET. Afterwards the dense nodes kept evicting and reloading a few filters, so nine is the least that works.
 [The bill](../docs/sizing.md) is $12,900 a month, against a target of $12,000. An earlier estimate of $11,900 had no listings, and less traffic between zones than the 2.6% that we saw.
 
-**What stops $12,000** is not the nodes: three zones allow only six or nine, and six have no room for the files with one dead. Flushes' PUTs are about $1,500. By arithmetic, `--flush-age 3m` saves up to $1,000 of that,
+**What stops $12,000** is not the nodes: three zones allow only six or nine, and six would be 96% full with one dead. Flushes' PUTs are about $1,500. By arithmetic, `--flush-age 3m` saves up to $1,000 of that,
 less for partitions that reach `--flush-size` sooner. So at best it gives $11,900, for tails and replays that are three times as long. We did not run it, and the default stays.
 
 ## The benchmark

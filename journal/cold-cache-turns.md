@@ -36,21 +36,22 @@ They are those of [the first attempt](#what-was-tried), and these:
 
 ## Measured
 
-`tidemark bench cold-cache --scale 0.12 --seed 21`, in single runs of release builds with some extra counters, on 32 cores at a load of 100 to 220. All but the second had a higher share of the CPU.
+`tidemark bench cold-cache --scale 0.12 --seed 21`, in single runs of release builds with some extra counters, on 32 cores at a load of 100 to 220. All but the second and third had a higher share of the CPU.
 Each figure is the worst p99 of single seconds, **sampled every five or six,** so the longest waits were longer. No read was answered wrongly. **None of these runs finished its check of every row.**
 
 | s | start | after the kill (3) | from the freeze on (40) | under 2 s again, after the return | GB in all, at second 230 |
 | --- | --- | --- | --- | --- | --- |
 | `5876ec2e` | 6.6 | 1.5 | **82** | **71** | 6.8 |
 | `3bec9320` | 8.4 | 2.3 | **64**, when it was stopped | **over 43** | 11.5 |
+| with only more prefills, at a load of 30 to 75 | 6.6 | **13**, in a relapse | **68** | **57** | 12.1 |
 | all changes but the writers' | 6.5 | 0.8 | 30 | **23** | 9.3 |
 | all | 9.2 | 1.2 | 19 | **26** | 10.3 |
 | all but the reload | 8.0 | 0.2 | **71** | **63** | |
 | all, and [less probation](alternatives/less-probation.patch) | 8.5 | **5.4** | 14 | **22** | |
 
-- **We were not behind `5876ec2e` in waits.** Its 70 s were at this scale, and the 101 s at the full one. We were behind in writes: its workers had only 0.6 GB just before the freeze. We did not find which commit did that.
-- **The reload is most of the gain:** 19 s against 71. No other change was run by itself.
-- **Three nodes now take in nearly all writes.** Before the freeze, workers had 0.7 GB. They reach 1.9 GB in it, and give that back slowly. Later deletes cost 1 GB more in the bucket.
+- **We were not behind `5876ec2e` in waits.** Its 70 s were at this scale, and the 101 s at the full one. We were behind in writes: its workers had only 0.6 GB just before the freeze, against 1.8 and 2.1. But it had the higher share of the CPU, and we did not find which commit did that.
+- **The reload is most of the gain:** 19 s against 71. More prefills gain nothing at this scale, where they are six for four. No other change was run by itself.
+- **Three nodes now take in nearly all writes.** Before the freeze, workers had 0.7 GB. They reach 1.9 GB in it and give that back slowly, so the peak is hardly lower. Later deletes cost 1 GB more in the bucket.
 - **Less probation was not kept.** It left 4 MB more to flushes, but each node then reloaded 16 hot sets a second with no second fault, and p99 was 400 ms against 70.
 
 `cold-cache-with-room --scale 0.12 --seed 23` ran to its end. None of 38 million reads or 26 million rows was wrong. These are its true longest waits.
@@ -62,7 +63,7 @@ Each figure is the worst p99 of single seconds, **sampled every five or six,** s
 | read p99 under 10 ms again | 6 s | **never**; nor before the faults, when a bare echo had 7 ms |
 | GETs in a second; runs; resident over `--memory` | 600; 12; 1 | 439; 12; 0.93 |
 
-**Wrong guess:** that more prefills at once made starts slower, when three runs were still 40 s behind at the kill. A build with only six at once did the same beside one of them. Their threads waited over 25 s for a core for each second that they ran.
+**Wrong guess:** that more prefills at once made starts slower, when three runs were still 40 s behind at the kill. In a fourth, a build with only six at once did no better beside it. Their threads waited over 25 s for a core for each second that they ran.
 That may also be what happened to run B below.
 
 ## What stops us
