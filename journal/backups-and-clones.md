@@ -122,3 +122,17 @@ The first column is from before `list` read 256 manifests at once in place of 32
 
 **At first a backup used 52% of its link, and a restore 64%.** Only memory bounded the transfers, so some 130 ran at once. The guess was that they end together, so that none is read back while
 others are written. A window of what the link has moved in the last 1.5 s made that 79% and 90%, from the command's start to its end.
+
+### The window grew without end
+
+We sampled the bucket's counters twice a second during the third column's backup, which has 1,230 MB. The link needs 24.6 s for that. Uploads ended in bunches of up to 190 MB, and the check was 5 s behind them.
+It needs the link's other direction for just as long, so it never catches up. A transfer had counted in full however long it had taken, so each bunch was replaced by one that was 16 MB larger.
+
+Each row adds to the one above. The load was 140 to 240 on 32 cores.
+
+| change | `backup`, s | what the counters showed |
+| --- | --- | --- |
+| none | 33.1 and 32.8 for a release build, 37.0 for a debug build | The rows below are debug builds. |
+| Only the part of a transfer that moved within the window's time counts. That time is at least twice a file's best, or slow connections would never fill a fast link. | 33.9, 32.9 | Bunches stayed at 140 MB. The best time had been measured beside another transfer. |
+| The window is 1 s and 8 MB, and begins with one transfer. | 37.2 | The check was 1.5 s behind. But the link was nearly idle for the first 7 s, while the command read a gigabyte ahead. |
+| Files are read only shortly before their turn, through a window of the same kind. | 31.0 | The first upload had arrived within 1.6 s. The link then carried 45 MB/s: it waits for one latency after each bunch. |

@@ -82,6 +82,9 @@ The eleventh check copied a manifest back behind an idle primary. That went on s
 
 Opens, snapshots, imports and the lab's observers say `from_memory`, so they make the same requests as before. Reads, segments and commits are untouched. The four tests in `trimming.rs` all failed before, two by losing the row.
 
+The flush's new message shifted every history of the simulation. All seeds held, but the 80 with half-working nodes no longer had a node whose storage was found slow: 240 others had 7.
+That situation now has 20 seeds of its own. An outside check then held in 30 of 30 cases on real processes. A job on an earlier client that trims after its own `flush` still lost rows, in 5 of 7.
+
 An offset that was read *before* the copy is beyond any of these options but the third. To the store that is a backup which the log no longer reaches, and the open stops.
 
 ## What is left
