@@ -3,7 +3,8 @@
 **The problem.** Payments with 1,000 events a card ran at [3.0 times RocksDB](third-speed-levers.md#kafka-streams) for each thread, where the target is 4.
 `operators` had never run with equal memory and state of 8 times that, where each job should match RocksDB and the median should be 2 times.
 
-**The answer.** Both targets are still missed. All runs here shared the machine and its disk, at a load of about 50 to 90.
+**The answer.** With the first five levers, payments later ran at [4.1 times RocksDB](../docs/performance.md#kafka-streams) on a quiet machine. Two operators were slower than RocksDB when last measured,
+and 11 have not run. All runs here shared the machine and its disk, at a load of about 50 to 90 unless they say otherwise.
 
 ## Payments with 1,000 events a card
 
@@ -75,7 +76,48 @@ RocksDB builds 90% of its state through the page cache, and then restarts with d
 **That is 20 of the 34 jobs, and none of the joins.** The median of those that do not opt in is 4.2. A busy disk hurts RocksDB's single reads most, so it flatters us:
 `json-field` and `avro-field` do much the same, yet RocksDB's rates differ threefold.
 
-The misses were not profiled. From their counters, which include building the state, we infer:
+From the misses' counters, which include building the state, we inferred:
 
 - **`timers`** writes and reads in the order of its keys, which suits RocksDB. Our tails were full for 22% of the time, with 43 MiB in the client, and reads waited only 7.5 s. So flushes hold it back.
 - **`windows-on-close`** waited 74 s for reads, with 10,849 misses, where `tumbling` has the same windows and hardly waits. So [its emissions' lookups](kafka-time-index.md#measured) still hold it back.
+
+### Three more jobs
+
+The same command at `3bec9320`, at a load of 80 to 240, with `--timed-percent 10` for the join. The outputs were equal. They took 12, 40 and 42 minutes, so the other 11 were not run.
+
+| job | thousands a second: RocksDB, Tidemark | ratio | CPU, µs: RocksDB, instance + node | waits for 1,000 events | tails full |
+| --- | --- | --- | --- | --- | --- |
+| `stream-table-join` | 6.8, 14.1 | 2.07 | 150.9, 39.5 + 20.8 | 0.2 | 0% |
+| `sliding-on-close` | 1.4, 4.9 | 3.59 | 383.9, 85.3 + 89.3 | 5.2 | 0% |
+| `sessions-on-close` | 0.6, 6.6 | 11.15 | 644.4, 90.4 + 104.9 | 1.2 | 2% |
+
+With them the median is 4.1.
+
+## The two misses' profiles
+
+Tidemark alone, at `3bec9320` and a load of 60 to 150. Each column has about 7,600 samples of the stream threads' wall time, from 40 s late in the run.
+
+| part, % | `timers` | `windows-on-close` |
+| --- | --- | --- |
+| waiting for room in the tails | 9 | 0 |
+| reading a queue's pages; waiting for an emission's index and rows | 7 | 16 |
+| waiting for other reads | | 20 |
+| our writes and cached reads | 20 | 8 |
+| waiting for Kafka's flushes and commits | 17 | 15 |
+| the rest: Kafka's clients, Streams and the job | 47 | 41 |
+
+**`timers`** has no single cause. Reads and room together are a sixth of its time. Its ceiling is the tail: 32 MiB that turn over in about half a second allow some 120,000 events a second, where RocksDB did 76,000.
+
+**`windows-on-close`** closes 450,000 windows of a task at once, in the order of their keys.
+
+- **The node read a block from its disk once for each get,** though about nine neighbouring gets of a request want the same one.
+- **An emission that fails to commit is a cliff.** In this run one did, probably since it outlasted the transaction's 10 s. Its thread then spent about 30 s preparing the second attempt, with one request of 256 keys at a time.
+
+| lever | by itself | kept |
+| --- | --- | --- |
+| Neighbouring gets share a block's read. | 1,000 sorted gets take under 100 reads, in a test. In one pair of runs at once with 400 MiB of state, the node took 62 µs an event against 72. Their rates were 2,500 and 2,600 at a load of 190, so **no gain in rate is shown.** | yes |
+| [A flush that the owner calls urgent overlaps the running one.](alternatives/urgent-flushes.patch) | `timers` did 6,200 against 5,700 with 16 MiB, and 2,000 against 2,100 with 2 MiB. At a load of 180 to 240 the tails were hardly ever full, so **that measures nothing.** By estimate it shortens a write's stay by up to a third, for more small runs. | no |
+| A read's depth is sampled once in 31 reads, not in 7. | Not timed. Sampling is 3.3% of a payment's CPU on the stream thread, so it could save 2.5%, and prefetch would adapt four times as slowly. | no |
+| The second attempt has several requests under way. | Not built. | |
+
+**What stops us is not shown to be a limit of the design.** RocksDB keeps such windows in the order of time and scans them, where we look each row up, so some gap will stay. The next step is to time these two jobs on a quiet machine.
