@@ -55,3 +55,54 @@ Our time limit ended ForSt's third turn. A run has two or three checkpoints, so 
 | ForSt | 20,068, 13,617 | 5,868, 4,543 | 15.1, 14.4 | 39.6, 36.2 |
 
 After it had reached 90%, each of Tidemark's runs fell back for one second, to 43, 56 and 45% of the earlier rate. We did not look for the cause.
+
+## Cached whole, and Flink at 10 GiB
+
+`2921cf50`, with a release build and the same options, on 16 cores. The other 16 were compiling.
+
+| `--state-megabytes 256`, seed 1313270113 | records a second for each thread | for each core | GC, % | p99, ms | a turn's last third over its first |
+| --- | --- | --- | --- | --- | --- |
+| RocksDB | 10,512, 10,026, 10,480 | 9,845, 9,465, 9,822 | 0.3 | 165, 149, 132 | 1.61, 1.79, 1.60 |
+| Tidemark | 28,553, 30,539, 32,224 | 18,556, 20,278, 21,588 | 2.1, 2.4, 2.5 | 151, 126, 134 | 0.80, 0.90, 0.79 |
+
+That is 2.91 times for each thread (target 2) and 2.06 for each core (1). Both are probably too high: within each turn of 12 s RocksDB sped up, and Tidemark slowed down. Repeat it with longer turns.
+
+| `--state-mib 10240`, seeds 23408, 1337, 25464 | payments a second | for each core | slowest checkpoint, s | rescale to 90%, s |
+| --- | --- | --- | --- | --- |
+| Tidemark | 107,633, 142,745, 126,262 | 24,487, 30,105, 27,580 | 0.7, 0.8, 0.8 | 1.3, 1.5, 1.4 |
+| RocksDB, once | 20,199 | 4,985 | 3.4 | 3.9 |
+
+Here no rate fell back after the rescale. ForSt did not run.
+
+## Against 0.1.0
+
+`5876ec2e` with `--profile optimized`, and `2921cf50` from `scripts/build-optimized`, in turn. Both had only the feature `lab`. Each run held its rate, with no wrong answer or lost update.
+The build is from before the return of back-pressure (`2a49a313`) and the last changes to the planner and to nodes without a disk. Their cost is not measured.
+
+| `--cache-on-tmpfs --seconds 20` | seed | payments a core-second: old, new | ratio | read p99, ms: old, new | in the worst 5 s |
+| --- | --- | --- | --- | --- | --- |
+| `peak --scale 0.5 --warm-up 20` | 607588349 | 14,825, 25,401 | **1.71** | **12.9**, 5.2 | **22.8**, 5.3 |
+| | 936452785 | 19,343, 21,086 | **1.09** | 5.5, 5.4 | 6.2, 5.5 |
+| | 166496981 | 18,772, 25,463 | **1.36** | 5.5, 5.2 | 6.0, 5.3 |
+| `spread --scale 0.25 --warm-up 15` | 607588349 | 13,300, 19,083 | **1.43** | 5.3, 5.1 | 5.6, 5.2 |
+| | 936452785 | 13,765, 19,334 | **1.40** | 5.3, 5.1 | 5.4, 5.2 |
+| | 166496981 | 14,303, 17,626 | **1.23** | 5.2, 5.2 | 5.3, 5.3 |
+
+By the medians that is **1.35** and **1.39**, where the target is 2. In the old build's first turn the host kept the cores waiting for 256 s, against 1 and 3 s in its others, so 1.71 is too high.
+
+## Failover
+
+`failover --scale 0.75 --cache-on-tmpfs` on `2921cf50`, once, for its whole 4 minutes, with the seed 3661740524. The longest pause was **426 ms** (100), and the worst 5 s had a read p99 of **155 ms** (10).
+The whole run's p99 was 7.5 ms. Misses made 317 GETs, and storage saw at most 1,819 GETs a second (2,000). No answer was wrong.
+
+| the worst second's read p99, ms | in the first 10 s | in the next 10 s |
+| --- | --- | --- |
+| after the kill | 14 | 89 |
+| after the freeze | 12 | 237 |
+| after the return | 7 | 50 |
+
+So the slow seconds come well after each event, and not while clients turn to the standby. Fills and compactions are a guess at the cause. Steal time was 0.5%, and 5% in its worst 5 s, whose place we did not keep.
+
+## Not run
+
+For lack of time: the full `peak` on a build after `3bec9320`, `zone-loss`, `rolling-restart`, a tick of 8 ms, a snapshot under `peak`, `--against rocksdb`, `operators`, the noisy job, and the full `compaction-debt`, `rebalance` and `cold-cache`.
