@@ -151,6 +151,31 @@ A leader that stays cut off from its controller for longer can still stop the jo
 On `6188805b`, 12 of the 23 cells of 3.9.2 and 4.4.0 passed, **one failed,** and 10 were stopped or not started for lack of time. It was 3.9.2's `compare` again: a task never started,
 since its changelog had a transaction open for minutes. That looks like [the reopened one](#a-transaction-that-hung-after-it-was-aborted), but the brokers' files were not read.
 
+**That is neither confirmed nor refuted.** Its files are lost, and it did not come again. In four more runs on 3.9.2, each replica was asked every 3 s for its open transactions, and none was seen open for 45 s:
+
+| run | brokers killed | result |
+| --- | --- | --- |
+| the cell's part on three brokers | 5 | passed |
+| 720 s on Tidemark at 100 events a second, with one commit in 40 failing | 32 | passed |
+| 420 s on RocksDB alone | at least 7 | did not catch up, at a load of 140 |
+| the cell in the run below | | did not catch up |
+
+### A run on a starved machine
+
+On `04057e78` the load was 130 to 340 for the first half hour, and eight cells had about 7 cores between them. No failed cell was repeated. The cells of 4.4.0 were moved ahead, by hand.
+
+| cells | result |
+| --- | --- |
+| 34 | passed |
+| **12** | **A wait of 300 s ran out:** `migration`, `compare` and both `faults` with the classic protocol, on 3.9.2, 4.0.2 and 4.4.0. |
+| **1** | **A thread died:** 4.4.0's `import` with the streams protocol. |
+| 19 | had not ended |
+
+No cell found a wrong answer, but those 12 never came to their comparisons.
+
+- **In at least three of the 12, the job that was too slow was the reference on RocksDB,** which has no faults. In five others we read the committed offsets. Every task was still committing, but the job was slower than its input.
+- **The thread died on RocksDB, before the move to Tidemark.** A fenced member asked for its offsets, which is (2) above, and stock Streams ends the thread. The audit counts deaths on either engine, where `compare` counts only ours. It is unchanged.
+
 ## As a new user
 
 Two fresh projects followed the guide. One was a fat jar with protobuf 3.21, gRPC 1.53, a global table, a versioned store and `suppress()`: on 3.9.2 with
