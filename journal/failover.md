@@ -129,5 +129,8 @@ One `failover --scale 0.1` ran for its whole four minutes, while the machine's l
 That is one pair, whose runs killed different nodes, at a load of 140. Neither met a cold standby at the freeze, so it shows no gain in the pause. In both, a slow round trip spent 11 ms in transit and 0.25 in the node,
 and reads took up to 182 ms just before any fault. A pair at scale 0.1 and its full rate, at a load of 180, was far behind before the kill. In the run that we read, the fills stood still for minutes.
 
-**What stops us at scale 0.75 is CPU.** [Those runs](full-peak.md#failover) had 0 and 47 GETs for reads, so standbys were mostly warm. The job, the stand-ins and the checker leave 15% of 32 cores idle before the kill, and fills and
+**What stops us at scale 0.75 is most likely CPU.** [Those runs](full-peak.md#failover) had 0 and 47 GETs for reads, so standbys were mostly warm. The job, the stand-ins and the checker leave 15% of 32 cores idle before the kill, and fills and
 compactions for room leave 4%. [A fill that gives way](cpu-shortage.md) was built, and leaves standbys cold for longer. Those runs were also shortened, which brings the freeze close to the end of the fill.
+
+[One whole run](final-figures.md#failover) with standbys placed by room paused for 426 ms, and made 317 GETs for reads. Its slow seconds came 10 to 20 s after each event, so neither detection nor the takeover is the cause.
+It lacked the fix for [a throttled node's needless moves](lasting-load.md#a-throttled-node-beside-one-very-busy-task), which fall in those seconds too. Repeat it with that, and keep `--series`, to tell the misses from the CPU.

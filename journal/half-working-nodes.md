@@ -109,6 +109,9 @@ Release builds, three real nodes, nine tasks with tails of 1 MiB, and faults of 
 | one worker cannot reach one node | 0.3, 0.3, 0.2 | 0.12 | stay | yes |
 | a node is stopped for 2.5 s of every 2.6 | 3.2, 3.7, 3.7 | 0.11 | moved | yes |
 
+These runs timed only the slowest read. So for the target of twice the healthy p99 there are still only [the medians above](#before-and-after), of a slow disk and a starved node.
+A hung disk probably misses it until the swap, since its node is judged only as slow, after 12 s.
+
 ## The client
 
 Each task has an average for its primary and for its standby. The one that was left fades, so it is tried again with a real read. That replaced the rules for stuck reads. Sending 1% of reads to the standby all the time

@@ -60,6 +60,22 @@ Single runs on a machine with a load of 100 to 150, with disk caches on tmpfs. N
 On a quiet machine, `rolling-restart --scale 0.1 --link 150MB --seconds 150` met its targets in three runs, with pauses of 35, 36 and 27 ms.
 On the busy machine's shared disk, `rolling-restart --scale 0.1` was seconds behind before its first event, so it says nothing.
 
+## What is not shown
+
+**`zone-loss` has no three runs that meet its targets.** Every run so far shared its machine. These are all that finished, and none gave a wrong answer:
+
+| scale | machine | pause of surviving tasks, ms (250) | GETs for reads (0) | share across zones (0.05) |
+| --- | --- | --- | --- | --- |
+| 0.04, above | a load of 100 to 150 | 31 | 0 | 0.008 |
+| [0.5](third-speed-levers.md#a-lost-zone-and-a-rebalance) | 15% steal time | **341** | 0 | 0.034 |
+| 0.05, with `--tasks 60 --rate 5000` | a load of about 150 to 280 | **467** | 0 | **0.055** |
+| 0.1 | a load of 180 to 280 | **162,000**; it was 45 s behind before the fault | **137** | 0.019 |
+
+In the third, a slow round trip spent 10.6 ms in transit and 0.25 in the node, and reads took 158 ms before the fault. So it waited for cores. Such waits also send reads to standbys, which are in other zones,
+and we suspect them of the 0.055. We found nothing of the store's to remove. It takes three runs on a quiet machine to say more.
+
+**That a restart downloads only what was written meanwhile** rests on the one run above and on the planner's model. The three runs at scale 0.1 recorded only their pauses.
+
 ## Why `failover` pauses
 
 At scale 0.04 the kill cost no GET. The pause of 0.55 s came at the freeze, with 23 reads from storage. Two replicas want 1,800 to 2,000 MB there, and the three nodes that are left
@@ -67,3 +83,5 @@ have 1,920 MB. So up to 31 standbys were without a place on a disk in the second
 That run had the waiting design, though, and we have not confirmed it at that scale.
 
 With the present design, at scale 0.03, every standby fitted in time, and one read needed a GET. Reads took about 80 ms at the freeze, and 191 ms with no fault at all, at a load of 150.
+
+**Later** new standbys [went by room](failover.md#where-the-longest-pause-goes).
