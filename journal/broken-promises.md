@@ -1,6 +1,6 @@
 # Which of the broken promises can lose data?
 
-[The eleventh check](promises.md) left 22 promises broken. One lost rows, P19, and [is mended](restored-manifest.md#which-offset-may-a-log-be-trimmed-to). For each of the other 21 we asked whether it can
+[The eleventh check](promise-check.md#the-eleventh-check) left 22 promises broken. One lost rows, P19, and [is mended](restored-manifest.md#which-offset-may-a-log-be-trimmed-to). For each of the other 21 we asked whether it can
 lose data or answer wrongly under default settings. That was by reading their bugs' files and tests, and not by new runs.
 
 ## A wrong answer, which RocksDB gives too

@@ -5,7 +5,7 @@ stand-in was a process of its own. Each seed was drawn at random and run once, a
 landing, so the runs are on several commits. The machine's load was 150 to 260 on 32 cores, so the rates are low: chaos was limited to 30,000 operations a second.
 
 No run lost an update or gave a wrong answer. A second person [repeated the check](#the-check-again-after-the-last-fixes) after the last fixes, and a third [went where they had not](#the-third-check).
-[A fourth](#the-fourth-check) and [a fifth](#the-fifth-check-after-the-last-fixes) followed as more fixes landed. [The latest](promises.md#the-eleventh-check) is beside the list.
+[A fourth](#the-fourth-check) and [a fifth](#the-fifth-check-after-the-last-fixes) followed as more fixes landed. [The latest](promises.md#the-twelfth-check) is beside the list.
 
 ## The runs
 
@@ -789,3 +789,60 @@ So step 2 is itself a fault of the broker, which a short `delete.retention.ms` d
 - Flink's lock while nodes fail, its zones and its SQL.
 - A real power cut, a hung disk, the hit rates of small disks, and the shares of competing jobs.
 - Chaos's long outages, overload, several machines, the Helm chart, and real cloud storage.
+
+## The eleventh check
+
+It covers the restore by hand, the paused clone, Flink's sweeps, the planner's restarts and balancing, the Java cache, large answers and shares among jobs. The checker wrote none of that code.
+A first round ran on `5d0e5947`, a second on `9f79eec5`, and a short third on `6188805b`, which adds two small fixes. The load was 6 to 200 on 32 cores.
+
+**Flink's sweep could lose a job's whole state, which is mended. A trim during a restore by hand still loses rows. No run under random faults lost an update or gave a wrong answer.**
+
+The recorder was its first version again, with restarts of zones and pairs and an upgrade added. So it had no snapshots, `read_all`, sequences or emissions, and only the simulation checked P201 to P206. Its checker caught its 12 planted violations.
+
+| on `9f79eec5` | seeds | size | result |
+| --- | --- | --- | --- |
+| 11 histories. In one, nodes, format and workers were upgraded from 0.1.0 | 11301 to 11311 | 138 faults, 130,860 commits, 5.2 million reads of owners | held |
+| chaos: plain, `--streams --secure`, and zones with half-working nodes | 11312, 11314, 11315 | 7.4 million operations, 76 faults | held |
+| `scripts/upgrade` from 0.1.0 | 11313 | 3.0 million operations | held |
+| the audit: `exactly_once_v2`, nodes and library upgraded from 0.1.0, `at_least_once`, and three brokers | 11316 to 11318, 11321 | | held |
+| the comparison, from RocksDB to Tidemark | 11320 | | held |
+| Flink's audit | 11319 | 498,756 payments | held. Its last step left 4 snapshots, as the known issue says |
+| the simulation | 13,000 plain, 2,000 of streams, 1,500 with trims, 1,000 each with snapshots, backups and filters, 500 with slow nodes. Each range begins at 1130000000 above its first seed | 20,000 seeds | 17 failed: find 2 |
+| `scripts/mutants` | | 60 patches | all caught |
+| 6 cases | | | 5 held, and `outage` met find 4 |
+
+On `6188805b`, chaos 11401 held with 1.1 million operations and 13 faults, and so did history 11402. All 3,000 fresh seeds passed, from 1140000000 above each first seed.
+
+The first round had seven histories, three chaos runs, an upgrade, two audits, Flink's audit, two cases and 7,800 seeds. One history and one case of it ran on `034b349e`.
+
+### What the eleventh check found
+
+1. **Flink's last sweep could release every checkpoint of a job that had not ended.** It ran after each discard. If the checkpoints' mount was away then, and no TaskManager renewed the name for 2 s, it took the job for ended.
+   It could also release a resubmitted job's pending checkpoint. Both were found by reading, and shown by two tests of `SweepTest`. Mended: that sweep is gone. Copies of a native savepoint shared its snapshots, so such savepoints now hold their rows by default.
+2. **The planner moved idle tasks up to two minutes after a join,** so an idle cluster did not fall silent in time. That failed 6 seeds in the first round and 17 in the second, and costs only requests.
+   After the fix 22 of those pass. **Seed 1130010546 still fails.** Open, with no test.
+3. **After a manifest is copied back by hand, an idle primary still reports the earlier durable offset.** On real processes it said 202 while the bucket had 101. A trim up to 202 lost 100 rows, and the open stopped with `Corrupt`.
+   With `verify` first, it said 101 and nothing was lost. No node can know of the copy at once, so the manual now forbids trims until `verify` has passed.
+4. **After an outage of storage of 25 s, the routes or the members were not as before.** On `6188805b` the case ran three more times, to see which. In two, 3 of 8 tasks had moved 6 s after the writes that followed an outage with refusals.
+   No member changed, and no answer was wrong. The cause is not known. The case gave no verdict on 0.1.0, so nor is its age: it held in the tenth check. Open, with no test.
+
+### The tests that were changed before the eleventh check
+
+| change | verdict |
+| --- | --- |
+| The simulation trims up to the offset that a node reports, and not the manifest's. | As strict where nothing was restored, which it asserts. After a restore it trims one write less, as the product now tells an operator. **The fix is real:** with that change alone on `4023c083`, seed 1020012196 passes, and loses rows again if only the product's line is reverted. |
+| Seed 1020012196 joined the regressions. | **It guards nothing.** Already where it landed, it passes without the fix. So did 1,500 seeds with little but restores, stale primaries and trims, in which 1,211 writes landed late. A new mutant holds the directed test to the fix. Neither of those goes through `tidemark stores`. |
+| `RollbackTest` writes a paused command's mark. | Stricter. It fails if the replay does not skip the mark. |
+| The mutants `idle-tasks-move-late`, `planner-chases-swings` and `pause-taken-for-hung-disk` | As strict, and caught. |
+| The planner's model backdates its history. A second restart waits for the first. | The same assertions, and one more. Those tests no longer show how soon a full cluster is balanced. |
+| Flink's audit lets its last job's pending checkpoints leave snapshots. Two tests of that are gone. | **Weaker,** as the promise is since find 1. It asks the same of reads, counts and all other snapshots. It takes the default kind of native savepoint only on its way to RocksDB. |
+| The sweeps' tests of `CheckpointTest` became `SweepTest`. | The tests of shared snapshots and of the sweep at a stop went with that code. The expected failure must now pass. |
+| `AssignorTest` waits for even shares, `MemoryChangelog` can give an old end, and the oracle reads answers in pieces. | As strict. |
+
+### What the eleventh check did not reach
+
+- On `6188805b`: all Java, the upgrades and the mutants. Its change to Flink's async reads ran in no check.
+- A Rust job on Kafka, a real `clone` that is paused, emissions, and any Kafka or Flink but the default versions.
+- Named snapshots, backups and restores on real processes. Flink on a real mount that fails, and its SQL.
+- Competing jobs and floods, so neither the new shares of memory nor the pause of a job's streams was aimed at.
+- A hung disk, a power cut, long outages, full nodes, several machines, and real cloud storage.
