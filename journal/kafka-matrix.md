@@ -166,14 +166,14 @@ On `04057e78` the load was 130 to 340 for the first half hour, and eight cells h
 
 | cells | result |
 | --- | --- |
-| 34 | passed |
-| **12** | **A wait of 300 s ran out:** `migration`, `compare` and both `faults` with the classic protocol, on 3.9.2, 4.0.2 and 4.4.0. |
+| 37 | passed, among them every `audit`, `library` and `spring` |
+| **14** | **A wait of 300 s ran out:** `migration`, `compare` and both `faults` with the classic protocol, on 3.9.2, 4.0.2 and 4.4.0. Later, at a load of 130 to 200, 4.4.0's other `compare` and one `faults` of 4.1.2. |
 | **1** | **A thread died:** 4.4.0's `import` with the streams protocol. |
-| 19 | had not ended |
+| 14 | 5 were stopped unfinished to free the machine, and 9 were not started. |
 
-No cell found a wrong answer, but those 12 never came to their comparisons.
+No cell found a wrong answer, but those that timed out never came to their last comparisons. The check of a first commit refused none in the failed cells.
 
-- **In at least three of the 12, the job that was too slow was the reference on RocksDB,** which has no faults. In five others we read the committed offsets. Every task was still committing, but the job was slower than its input.
+- **In at least three of the 14, the job that was too slow was the reference on RocksDB,** which has no faults. In five others we read the committed offsets. Every task was still committing, but the job was slower than its input. For the other six, the load is only a guess.
 - **The thread died on RocksDB, before the move to Tidemark.** A fenced member asked for its offsets, which is (2) above, and stock Streams ends the thread. The audit counts deaths on either engine, where `compare` counts only ours. It is unchanged.
 
 ## As a new user
