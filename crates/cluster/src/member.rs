@@ -167,6 +167,13 @@ impl Member {
         role(&self.shared.state.read(), task)
     }
 
+    /// Whether the task's route names this node, as its primary or its standby. It names no move target.
+    pub fn is_in_route(&self, task: &TaskId) -> bool {
+        let state = self.shared.state.read();
+        let own = state.placement.slot(task).zip(state.index);
+        own.is_some_and(|(slot, member)| slot.primary == member || slot.standby == Some(member))
+    }
+
     /// Rule 5: whether `term` is still current and the lease is valid now. Checked for every segment.
     pub fn may_write(&self, task: &TaskId, term: Term) -> bool {
         let state = self.shared.state.read();

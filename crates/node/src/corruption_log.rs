@@ -1,6 +1,7 @@
 //! The corrupt objects that requests have met lately, kept for operators to see.
 
 use std::collections::BTreeMap;
+use std::sync::Weak;
 
 use parking_lot::Mutex;
 use tidemark_env::{Env, Instant};
@@ -8,17 +9,19 @@ use tidemark_protocol::{PartitionId, Refusal};
 use tidemark_tree::Error;
 
 use crate::constants::{CORRUPTION_TTL, MAX_CORRUPT_PARTITIONS};
+use crate::membership::Membership;
 use crate::refusals::refusal;
 
 pub(crate) struct CorruptionLog {
     env: Env,
+    member: Weak<Membership>,
     /// Each partition's latest corrupt object, and when it was met.
     latest: Mutex<BTreeMap<PartitionId, (Instant, String)>>,
 }
 
 impl CorruptionLog {
-    pub fn new(env: Env) -> Self {
-        Self { env, latest: Mutex::default() }
+    pub fn new(env: Env, member: Weak<Membership>) -> Self {
+        Self { env, member, latest: Mutex::default() }
     }
 
     /// As [`refusal`], and records the object if it is corrupt.
@@ -27,10 +30,12 @@ impl CorruptionLog {
         refusal(error)
     }
 
-    /// Records the object if it is corrupt.
+    /// Records the object if it is corrupt, unless this node would not hear of its repair: `verify` tells
+    /// only the nodes of the task's route.
     pub fn note(&self, error: &Error) {
         if let Error::Corrupt { object, problem } = error
             && let Some(partition) = tidemark_tree::partition_of(object)
+            && self.member.upgrade().is_some_and(|member| member.is_in_route(&partition.task))
         {
             let (now, mut latest) = (self.env.now(), self.latest.lock());
             latest.retain(|_, (met, _)| now - *met < CORRUPTION_TTL);
