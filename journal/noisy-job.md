@@ -86,6 +86,19 @@ Back-pressure was reverted once, since `a_token_that_is_over_its_quota_still_get
 It waited for 1,000 refusals, and read none. About 800 fill the window of HTTP/2, and the node rightly stops one batch later, whose size depends on the core's speed.
 Without back-pressure, 24 copies on three cores stopped at 1,386 to 2,777 of about 5,500. We did not see one stop under 1,000. The test now takes its refusals.
 
+A build without back-pressure and `bd0cda56` then ran in turn, three times each, with `--cores 24-27 --quiet-core 28 --seconds 5 --cache-dir /dev/shm --connections 64`, and the flood on three more cores.
+The builds differ in other changes too. **The load average was 100 to 160, and other programs had the same cores,** so these runs cannot tell our queues from the kernel's.
+
+| | no flood | gets | 4,096 gets a request | scans | writes |
+| --- | --- | --- | --- | --- | --- |
+| p99 in ms, without | 7.7, 7.1, 7.3 | 69, 121, 59 | 94, 169, 177 | 177, 76, 117 | 1,808, 1,086, 1,465 |
+| with | 8.9, 8.3, 8.2 | 58, 94, 83 | 77, 104, 50 | 45, 32, 34 | 1,517, 1,004, 117 |
+| the flood's MB/s, without | | 17, 16, 11 | 0, 0, 0 | 6, 15, 2 | 80, 117, 108 |
+| with | | 6, 14, 18 | 0, 4, 6 | **0, 0,** 89 | 96, 93, 108 |
+
+Beside writes the quiet job got 0.70, 0.86 and 0.76 of its reads done without, and 0.73, 0.84 and 1.0 with. Elsewhere it got 0.99 or more, and always all its writes.
+`status` named the slow reads in all 24 floods, and in none of the 6 runs without one. Why the flood's scans were twice not served is not known.
+
 ## Not kept
 
 Both were run only at a load average of 140 to 180 on 32 cores, where the p99 was 16 to 162 ms with no flood. Pinning did not help, since other programs had the same cores.
@@ -99,5 +112,5 @@ Nor did `nice`, which with Linux's autogroups counts only within one terminal. S
 ## What is left
 
 - Time those two on a quiet machine. Refusing a segment before it is parsed was not tried.
-- `status` goes by round trips in the last 5 s, and the example by when each read was due. On the overloaded machine, `status` named the slow reads in 28 of 31 runs with a p99 over 10 ms.
+- `status` goes by round trips in the last 5 s, and the example by when each read was due. In earlier trials, `status` named the slow reads in 28 of 31 runs with a p99 over 10 ms.
   In the others the p99 was 10.4, 19.6 and 71 ms. We did not check whether those waits were in the caller, before it sent the read.
