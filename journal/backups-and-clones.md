@@ -136,3 +136,21 @@ Each row adds to the one above. The load was 140 to 240 on 32 cores.
 | Only the part of a transfer that moved within the window's time counts. That time is at least twice a file's best, or slow connections would never fill a fast link. | 33.9, 32.9 | Bunches stayed at 140 MB. The best time had been measured beside another transfer. |
 | The window is 1 s and 8 MB, and begins with one transfer. | 37.2 | The check was 1.5 s behind. But the link was nearly idle for the first 7 s, while the command read a gigabyte ahead. |
 | Files are read only shortly before their turn, through a window of the same kind. | 31.0 | The first upload had arrived within 1.6 s. The link then carried 45 MB/s: it waits for one latency after each bunch. |
+
+That is 79% of the link, in one run, and the target is 80%. A restore took 30.4 s or 81% in that run, at a load of 326. At 143 to 210 it had taken 27.6 and 28.6 s before these changes, so we cannot say that they cost it nothing.
+None of this has been timed on a quiet machine.
+
+Two attempts to time the first column again failed at `snapshot create`, after 30 s. Once a node gave no answer, and once Kafka. The load had passed 500 both times, partly from the job's 600 producers.
+
+### A snapshot under `peak`
+
+`bench peak --scale 0.1` has 60 tasks. We took three snapshots in each of two runs, with a release build. No read was wrong and no update lost.
+
+| load | `snapshot create`, s | payments a second before the first, of 50,500 | after it |
+| --- | --- | --- | --- |
+| 200 to 235 | 2.65, 1.55, 1.21 | 33,000 to 47,000 | **Under 4,000 for 15 s,** with GETs for missed reads. Then 30,000 to 37,000. |
+| 72 to 79, and slow reads waited 61 ms for the disk | 1.98, 1.44, 1.72 | falling from 36,000 to 12,000 | About 7,500 for 14 s, and then 12,000. The later two made no such dip. |
+
+Both runs had missed the targets before any snapshot, so they do not show whether one keeps within them. The stall began at about the first snapshot. We did not keep that run's logs, and do not know its cause.
+
+With `--tasks 600` at that scale, the job hardly committed at all, from its first second and before any snapshot. Each of the two nodes then has 1,800 replicas in 240 MB, which is our guess at the cause.
