@@ -103,6 +103,59 @@ The whole run's p99 was 7.5 ms. Misses made 317 GETs, and storage saw at most 1,
 
 So the slow seconds come well after each event, and not while clients turn to the standby. Fills and compactions are a guess at the cause. Steal time was 0.5%, and 5% in its worst 5 s, whose place we did not keep.
 
+## With back-pressure
+
+`94c1e762`, from a plain `cargo build --release --locked`, one run after another on one machine. **Two of the three scenarios did not finish.**
+
+### `cold-cache` at full scale: missed, and died
+
+The command ended with status 137, which is SIGKILL, after second 199 of 280. That was 367 s after its start, and our time limit was 720. So there is no report, and no check of the final state.
+Until then 224 million reads had been checked, and none was wrong. We kept only the end of the progress lines, which sample about every sixth second. A node died at second 55, and another was frozen from 160 to 190.
+
+| seconds | sampled read p99, s (no pause should pass 3) |
+| --- | --- |
+| 79 to 119 | **10.0**, 0.86, 0.14, 0.87, 1.7, 0.54, 0.11, 0.14 |
+| 125 to 159 | 0.15, 1.6, **3.9**, **3.6**, 0.48, 0.21, 1.4 |
+| 164 to 187 | **3.1**, **8.7**, 1.7, **5.6**, **7.6** |
+| 193, 199 | **11.8**, **17.0** |
+
+No sample was under 10 ms, where reads should recover in 6 s. The wait was still rising, so 17 s is no bound, and shows no gain over an earlier build's 101 s.
+The run used 26 of the 32 cores on average, preload included, so a shortage of CPU may be part of it.
+
+### `zone-loss --cache-on-tmpfs` at full scale: died before its fault
+
+It too ended with status 137, after 239 s of about 570 allowed. Its last progress line was second 51 of 260, and the zone was due to die at 60. The connections to two processes of the log had broken about 8 s before the end.
+The last sample had 4,907 payments a second and a read p99 of **11.3 s**. Of 49 million reads checked, none was wrong. This says nothing about the loss of a zone.
+
+**Our guess for both is that the machine ran out of memory. We recorded neither memory nor the kernel's log.** In `zone-loss`, the bucket and two cached copies of 32 GB are all on tmpfs.
+`cold-cache` has no disk caches, so there something would have had to grow: the log, replaced files in the bucket, the workers or the nodes. A fault of the product is not ruled out.
+Nor did we check whether the killed `cold-cache` left files on tmpfs or processes behind, which would have taken memory from all later runs.
+Repeat each on a fresh machine, and record every process's memory and the use of tmpfs.
+
+### The noisy job
+
+`taskset -c 5-7 target/release/examples/noisy_job target/release/tidemark --cores 0-3 --quiet-core 4 --connections 64,1`, twice. Both runs missed the target. With no flood the quiet job's p99 was 2.7 and 2.5 ms.
+
+| flood | connections | its MB/s | the quiet job's read p99, ms (10) | its longest read, ms |
+| --- | --- | --- | --- | --- |
+| gets | 1 | 48, 50 | 3.7, 4.3 | 9.4, 9.0 |
+| | 64 | 20, 21 | 4.2, 4.0 | 6.1, 8.4 |
+| batches | 1 | 60, 75 | 4.4, 4.2 | 6.3, 5.8 |
+| | 64 | 19, 19 | 4.7, **18.4** | 8.8, 83 |
+| scans | 1 | 540, 478 | 5.9, 5.4 | 8.4, 8.5 |
+| | 64 | 750, 716 | **12.0, 11.8** | 27, 27 |
+| writes | 1 | 361, 368 | **10.1, 14.9** | 23, 48 |
+| | 64 | 348, 300 | **100, 607** | 140, 650 |
+
+The quiet job got all its writes done. It held its rate of reads too, except for **95.5%** in the second run beside 64 connections of writes.
+`status` called its reads slow beside that flood both times, and in none of the five other cases over 10 ms.
+
+### Half the peak
+
+`peak --scale 0.5 --cache-on-tmpfs --seconds 20 --warm-up 20`, once, with the seed 537996878, met every target that it measured. The read p99 was 5.4 ms, in the worst 5 s too, and the longest pause 24 ms.
+It held its rate, with no wrong answer or lost update. So back-pressure did not harm its latency, which was 5.2 to 5.4 ms before.
+It did 21,082 payments a core-second. The 21,086 to 25,463 above are of an optimized build, so this does not give back-pressure's cost in CPU.
+
 ## Not run
 
-For lack of time: the full `peak` on a build after `3bec9320`, `zone-loss`, `rolling-restart`, a tick of 8 ms, a snapshot under `peak`, `--against rocksdb`, `operators`, the noisy job, and the full `compaction-debt`, `rebalance` and `cold-cache`.
+For lack of time: the full `peak` on a build after `3bec9320`, `rolling-restart`, a tick of 8 ms, a snapshot under `peak`, `--against rocksdb`, `operators`, and the full `compaction-debt`, `rebalance` and `cold-cache-with-room`.
