@@ -98,3 +98,12 @@ The read before a delete costs one GET for each partition in a batch of deletes,
 
 `verify` used to pass the cache of rows by. To get each row as well would miss a deleted row that is still cached, and would push out the working
 set. So the primary and the standby each compare all that they have cached with one scan of their files.
+
+## `status` named a repaired manifest
+
+`status_stops_naming_an_object_once_it_is_put_back_and_verified` failed on a busy machine, and then in 2 of 16 runs at once. Slots still move in its new cluster.
+
+- `verify` tells a task's primary and standby of a repair, but a move target reported what it had met too, for 15 minutes. Now only the nodes of the route remember corruption. That alone left 3 failures in 96.
+- A node that has not yet seen the placement which takes the slot from it still reports. That ends by itself, so the test now waits until each node has that placement, and asserts the same. With both, 160 of 160 passed.
+
+Both causes come from reading the code: we did not trace a failing run. The wait alone was not tried.
