@@ -4,7 +4,7 @@ Everything that the brief and the documents promise, one line each. [guarantees.
 that guard them. Numbers are stable: a new promise goes at the end, and none leaves. A limit is removed once its bug is fixed. A limit
 does not make a promise of the brief hold.
 
-After [the latest check](#the-twelfth-check), 255 of the 283 have held: 65 on `c1b0c904`, and the others on the earlier commit that their line names.
+After [the latest check](#the-twelfth-check), 255 of the 283 have held: 68 on `c1b0c904`, and the others on the earlier commit that their line names.
 24 are broken: P9, P23, P43, P47, P65, P78, P83, P91, P103, P115, P120, P121, P122, P126, P130, P133, P134, P145, P155, P164, P189, P247, P254, P255.
 4 were not checked: P11, P13, P269, P283.
 
@@ -239,7 +239,7 @@ P1 to P8 hold for such a job too. With `at_least_once`, *committed* means acknow
 | P144 | Only an operator ends a Rust task's input position on Kafka, whichever stores it has. | guarantees: What else | If it keeps none of its changelogs, or one is made anew, the open stops until an operator answers. | held | cases | `3bec9320` |
 | P145 | A Rust task on a compacted topic gets no deleted row back. | guarantees: What else | | **broken** | Kafka chaos, cases. As a case showed, a deleted row is back if the topic's settings are changed and changed back, as in P133 | `0691778f` |
 | P146 | A Streams job's uncommitted writes are bounded, and no failure of a prefetch reaches it. | guarantees: Kafka Streams | | held | cases, Java tests | `91aaf029` |
-| P147 | A Rust job on Kafka counts each input once, and goes on, while its brokers are restarted or killed one at a time. | guarantees: What else | | held | Kafka chaos | `3bec9320` |
+| P147 | A Rust job on Kafka counts each input once, and goes on, while its brokers are restarted or killed one at a time. | guarantees: What else | | held | Kafka chaos | `c1b0c904` |
 | P148 | A trimmed changelog covers a Streams store only if it has a record for every row. Otherwise `rebuild` refuses and changes nothing, and `verify` says "not compared" and exits with 8. | repair: When a log covers | | held | Java tests. A case held for the exit code, with a Rust job | `91aaf029` |
 | P149 | A store that is behind and not covered stops its open. `rebuild --keep-rows` lets it go on with all its rows. | repair: When a log covers | It must be opened within half of `delete.retention.ms`. | held | cases. A Rust job | `0691778f` |
 | P150 | A changelog that is given unclean elections stops a running job within about 10 s, and opens and `rebuild` refuse it. So does `LogAppendTime` stop a Streams job. | kafka-streams: What is not supported, A Rust job | | held | cases | `0691778f` |
@@ -387,9 +387,9 @@ P1 to P8 hold for such a job too. With `at_least_once`, *committed* means acknow
 
 | | promise | source | stated limit | verdict | checked by | commit |
 | --- | --- | --- | --- | --- | --- | --- |
-| P245 | State is saved once its checkpoint completes. Reads and counts stay exact when TaskManagers, the JobManager and nodes die or freeze. | flink | | held | Flink's audit | `04057e78` |
+| P245 | State is saved once its checkpoint completes. Reads and counts stay exact when TaskManagers, the JobManager and nodes die or freeze. | flink | | held | Flink's audit | `c1b0c904` |
 | P246 | Any retained checkpoint or native savepoint can be restored, at any parallelism, claimed or not. | flink: Checkpoints | | held | Flink's audit | `04057e78` |
-| P247 | The snapshots of discarded checkpoints are released, and so are those that a crash has left. | flink: Checkpoints | Not if a JobManager crashes in a savepoint of snapshots, or no checkpoint follows a crash. | **broken** | Flink's audit. No run failed, but a JobManager's crash can leave snapshots, as a known issue says | `04057e78` |
+| P247 | The snapshots of discarded checkpoints are released, and so are those that a crash has left. | flink: Checkpoints | Not if a JobManager crashes in a savepoint of snapshots, or no checkpoint follows a crash. | **broken** | Flink's audit. No run failed, but a JobManager's crash can leave snapshots, as a known issue says | `c1b0c904` |
 | P248 | A job moves to RocksDB and back by canonical savepoints, and changes its state API by a native one. | flink: Savepoints | | held | Flink's audit | `04057e78` |
 | P249 | SQL gives the results of other backends. A restore may change a TTL, a serializer, the shards or the job's name. | flink | | held | cases. Only SQL: nine queries in both APIs equal RocksDB's, with no faults | `04057e78` |
 | P250 | A bad setting, a row that is too large and another backend's checkpoint are refused, with the cause. | flink: Settings, Limits | | held | Java tests | `c1b0c904` |
@@ -435,7 +435,7 @@ P1 to P8 hold for such a job too. With `at_least_once`, *committed* means acknow
 | --- | --- | --- | --- | --- | --- | --- |
 | P271 | A whole zone, or two nodes that share a task, can restart together, and no request fails. | operations: Adding | They keep their addresses. An external scan may fail, as in P61. | held | histories, on six nodes. Each restart took under 14 s in the first round | `9f79eec5` |
 | P272 | A rolling restart copies nothing. After disks are lost, standbys take tasks from the nodes that have most to download. | the changelog | | held | cases. Only the restart, which fetched 0.3 MB of 96 | `3bec9320` |
-| P273 | No sweep releases a snapshot of a Flink checkpoint that is retained or can still complete. | flink: Checkpoints | Its folder is not moved. | held | Flink's audit | `04057e78` |
+| P273 | No sweep releases a snapshot of a Flink checkpoint that is retained or can still complete. | flink: Checkpoints | Its folder is not moved. | held | Flink's audit | `c1b0c904` |
 | P274 | A Flink savepoint can be moved and copied, and each copy stands alone. | flink: Savepoints | Not with `tidemark.native-savepoints: snapshot`. | held | Java tests | `c1b0c904` |
 | P275 | Large answers that are sent without a copy are right. | guarantees: 3 | | held | histories, cases, with values of up to 8 MiB | `04057e78` |
 | P276 | A wait for the CPU is not taken for a hung disk. | the watchdog's source | | held | cases. Nodes were frozen for 3 to 35 s while they read | `3bec9320` |
@@ -468,12 +468,12 @@ The recorder was its first version, so only the simulation checked P201 to P206.
 | `scripts/upgrade` from 0.1.0 | held: 12221 | held: 12561 |
 | sequences, while nodes, format and library are upgraded from 0.1.0 under faults | all 146,400 outputs right | all 151,400 right |
 | the audit: `exactly_once_v2`, three brokers, `at_least_once` | held: 12230, 12232, 12233. So did 12235, from the library of 0.1.0 | held: 12530, 12532, 12533 |
-| the comparison | held: 12234 | not finished |
-| Flink's audit | held, with 1.2 million payments: 12240 | not finished |
+| the comparison | held: 12234 | **12534 failed:** find 8 |
+| Flink's audit | held, with 1.2 million payments: 12240 | 12540 went through all its 26 rounds of faults, but our time limit ended it before its last checks. The short 12541 held |
 | Flink's SQL | nine queries equal RocksDB's | |
-| Kafka chaos | no verdict: the brokers of 12224 did not start in time | no verdict for 12524: a broker took over a minute to be in sync again.  |
-| `scripts/mutants` | all 60 caught | 8 of 10 that were repeated were caught. The other two had no verdict yet |
-| the simulation | 250 seeds passed | 7,500 seeds passed |
+| Kafka chaos | no verdict: the brokers of 12224 did not start in time | no verdict for 12524: a broker took over a minute to be in sync again. 12526 held |
+| `scripts/mutants` | all 60 caught | 10 were repeated, and caught. One first met a stale build of ours, and ran again |
+| the simulation | 250 seeds passed | 8,500 seeds passed: 4,000 plain, 2,000 of streams, 1,500 with trims and 1,000 with snapshots |
 | cases | 8 held | 5 held |
 
 The recorder and Kafka chaos kept their client of `04057e78`, whose code has not changed since. Kafka chaos 12001 held on `3bec9320`, with 540,088 inputs. Flink's audit 12002 held on `3d46e35f`, with checkpoints that time out after 1.5 s.
@@ -492,13 +492,15 @@ Of the simulation, 2,000 seeds passed on `c455b524`, and 2 of 4,000 failed on th
 5. **A small disk lost its hot chunks once.** 4,000 hot reads cost 461 GETs when cold, and none when warm. While all 200 MB were rewritten, one round cost 412. The case ran once. Open, with no test.
 6. **An idle task still moved late,** in seed 1204041528 on the code of `19d747d2`. That costs only requests. It passes on the next commit, which moves no slot for its size while all tasks are idle.
 7. **Seed 1204043745 fails with "good input refused",** also on `c455b524` and `c1b0c904`. Its workload leaps 599 ms past the simulated clock, and the client rightly refuses that write. The simulation is wrong, and is not mended.
+8. **The comparison's job did not catch up within five minutes** after its move to Tidemark, so its output was not compared. It was still committing, but transactions were timing out. It shared eight cores with the simulation and an audit.
+   With fewer runs on those cores, the same seed caught up in four minutes, and its output equalled RocksDB's. Another seed took 82 s on `04057e78`, on any cores. We suspect the machine, but have not ruled out a regression.
 
 Four cases expected the wrong thing at first. One wrote in `close` of a task that had never had a record, which throws on RocksDB too. One gave the owner a cache of 1 MiB, which loaded no filter.
 One wanted a wrapper with two producers to start, which is refused. One wanted `Fenced` from a task that `position` had fenced in a commit, which said `Reopen`.
 
 ### The tests that were changed
 
-None is looser than on `009a9c60`.
+One is a little looser than on `009a9c60`: the last.
 
 | change | verdict |
 | --- | --- |
@@ -509,10 +511,12 @@ None is looser than on `009a9c60`.
 | Two tests of a full quota read their refusals. | As strict, and each refusal is checked. |
 | Chaos, the fuzzer and the node's tests describe from memory. `status` shows `unflushed`. | As strict: they make the call that they made before. So chaos does not check the new `describe`. The recorder does. |
 | The mutants `idle-tasks-move-late` and `overtaken-rebuild-says-corrupt`, and the tests of uploads | They follow the code, and the mutants are caught. |
+| The test that `status` stops naming a mended object waits until each node has the newest placement. | The same assertion, but a node may now name the object until it has seen that placement. |
 
 ### What it did not reach
 
-- The 20,000 fresh seeds on the last commit, for lack of cores.
+- 11,500 of the 20,000 fresh seeds on the last commit, for lack of cores. None there had backups, filters or slow nodes.
+- `69b8ad6b`, which came after all runs, and was only read.
 - Full size and full rate: P11 and P13.
 - An upgrade of a Rust job on Kafka. The Rust job of `scripts/upgrade` has the log's stand-in.
 - Flink's SQL under faults, a restore that changes a TTL or a serializer, and any Kafka or Flink but the default versions.
