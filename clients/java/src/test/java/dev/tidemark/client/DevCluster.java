@@ -30,8 +30,13 @@ public final class DevCluster implements AutoCloseable {
 
   /** In {@code args}, <code>{folder}</code> stands for the cluster's. */
   public DevCluster(String... args) {
+    this(newFolder(), args);
+  }
+
+  /** Goes on with the bucket in {@code folder}, and deletes that at its end. */
+  public DevCluster(Path folder, String... args) {
+    this.folder = folder;
     try {
-      folder = Files.createTempDirectory("tidemark-dev");
       var command = new ArrayList<>(List.of(binary(), "dev", "--dir=" + folder));
       Stream.of(args).forEach(arg -> command.add(arg.replace("{folder}", folder.toString())));
       var output = folder.resolve("output").toFile();
@@ -44,6 +49,14 @@ public final class DevCluster implements AutoCloseable {
         throw new IOException(Files.readString(output.toPath()));
       }
       cluster = new ObjectMapper().readTree(description.toFile());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static Path newFolder() {
+    try {
+      return Files.createTempDirectory("tidemark-dev");
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
