@@ -1,6 +1,5 @@
 package dev.tidemark.flink;
 
-import dev.tidemark.client.Failure;
 import dev.tidemark.flink.checkpoint.CheckpointRestore;
 import dev.tidemark.flink.checkpoint.Checkpointer;
 import dev.tidemark.flink.cluster.ChosenId;
@@ -27,7 +26,6 @@ import org.apache.flink.core.fs.CloseableRegistry;
 import org.apache.flink.metrics.MetricGroup;
 import org.apache.flink.runtime.checkpoint.CheckpointOptions;
 import org.apache.flink.runtime.execution.Environment;
-import org.apache.flink.runtime.execution.SuppressRestartsException;
 import org.apache.flink.runtime.state.AbstractStateBackend;
 import org.apache.flink.runtime.state.BackendBuildingException;
 import org.apache.flink.runtime.state.CheckpointStreamFactory;
@@ -83,17 +81,14 @@ final class SubtaskState<K> {
             "set tidemark.zone for each TaskManager, and not for the job");
       }
       var config = settings.client(memoryBytes(settings, parameters.getEnv())).withReadZone(zone);
-      var stores = new Stores(config, names, layout);
+      var stores = new Stores(config, names, layout, parameters.getEnv()::failExternally);
       resources.registerCloseable(stores);
       return new SubtaskState<>(settings, parameters, stores, resources);
     } catch (IOException | StateMigrationException | RuntimeException e) {
       IOUtils.closeQuietly(resources);
-      // No restart mends a setting, a token or a snapshot that is gone.
-      boolean isFinal =
-          e instanceof IllegalConfigurationException
-              || (e instanceof Failure failure && failure.kind() == Failure.Kind.INVALID);
-      throw new BackendBuildingException(
-          e.getMessage(), isFinal ? new SuppressRestartsException(e) : e);
+      // Restarts are never suppressed, even for a bad setting. Flink would discard the checkpoints
+      // of a job that has failed for good, and a subtask cannot tell whether its job has any.
+      throw new BackendBuildingException(e.getMessage(), e);
     }
   }
 
@@ -134,12 +129,11 @@ final class SubtaskState<K> {
     var userCode = environment.getUserCodeClassLoader().asClassLoader();
     boolean isCanonical = handles.stream().anyMatch(SavepointKeyedStateHandle.class::isInstance);
     var checkpoint = new CheckpointRestore<K>(isCanonical ? List.of() : handles, userCode);
-    var lock = new NameLock(stores.config(), stores.names.job(), parameters.getJobID(), ids);
-    // Flink may discard what a job owns if it fails for good, so such a job keeps trying.
-    acquire(
-        lock,
-        environment.getTaskInfo().getAttemptNumber() > 0,
-        settings.claimsSavepoint || checkpoint.wasTakenBy(ids));
+    // Only what the JobManager sends is the same on all TaskManagers.
+    var tag =
+        SnapshotIds.of(parameters.getJobID(), new Settings(environment.getJobConfiguration()));
+    var lock = new NameLock(stores.config(), stores.names.job(), parameters.getJobID(), tag);
+    lock.acquire(environment.getTaskInfo().getAttemptNumber() > 0);
     lock.keep(environment.getUserCodeClassLoader());
     keys =
         isCanonical
@@ -148,18 +142,6 @@ final class SubtaskState<K> {
             : checkpoint.restore(parameters.getKeySerializer(), stores, catalog);
     checkpointer = new Checkpointer<>(stores, catalog, keys, ids, restored, resources);
     addMetrics(parameters.getMetricGroup().addGroup(TidemarkStateBackend.NAME));
-  }
-
-  private static void acquire(NameLock lock, boolean isRetry, boolean ownsState)
-      throws IOException {
-    try {
-      lock.acquire(isRetry);
-    } catch (NameLock.InUseException e) {
-      if (ownsState) {
-        throw e;
-      }
-      throw new IllegalConfigurationException(e.getMessage(), e);
-    }
   }
 
   private void addMetrics(MetricGroup group) {
@@ -186,6 +168,7 @@ final class SubtaskState<K> {
   RunnableFuture<SnapshotResult<KeyedStateHandle>> snapshot(
       long checkpoint, long timestamp, CheckpointStreamFactory streams, CheckpointOptions options)
       throws Exception {
+    stores.check();
     if (!options.getCheckpointType().isSavepoint() || !savepointsAreCanonical) {
       return checkpointer.snapshot(checkpoint, options, streams);
     }
@@ -201,6 +184,7 @@ final class SubtaskState<K> {
   }
 
   CanonicalSavepoint<K> canonicalSavepoint(long snapshotId) {
+    stores.check();
     return new CanonicalSavepoint<>(stores, catalog, keys, maxParallelism, compression, snapshotId);
   }
 }

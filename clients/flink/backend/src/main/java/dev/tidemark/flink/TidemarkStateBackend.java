@@ -1,19 +1,16 @@
 package dev.tidemark.flink;
 
-import dev.tidemark.flink.cluster.Releases;
+import dev.tidemark.flink.cluster.ReleaseTargets;
 import dev.tidemark.flink.cluster.ReleasingStorage;
 import dev.tidemark.flink.cluster.SnapshotIds;
 import dev.tidemark.flink.config.Settings;
 import dev.tidemark.flink.config.TidemarkOptions;
 import java.io.IOException;
-import java.util.List;
 import org.apache.flink.api.common.JobID;
-import org.apache.flink.configuration.CheckpointingOptions;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.configuration.IllegalConfigurationException;
 import org.apache.flink.configuration.ReadableConfig;
 import org.apache.flink.configuration.StateBackendOptions;
-import org.apache.flink.configuration.StateChangelogOptions;
 import org.apache.flink.core.execution.SavepointFormatType;
 import org.apache.flink.runtime.state.AbstractKeyedStateBackend;
 import org.apache.flink.runtime.state.AbstractStateBackend;
@@ -40,35 +37,25 @@ public final class TidemarkStateBackend extends AbstractStateBackend implements 
   static final String NAME = "tidemark";
 
   private final Settings settings;
+  private final StartCheck startCheck;
   private final CheckpointStorage storage;
 
   /** For operators of the synchronous API, unless they use Tidemark too. Then it is null. */
   private final StateBackend rocksDb;
 
-  /** Throws {@link IllegalConfigurationException} if the job cannot run with these settings. */
+  /** Bad settings give an {@link IllegalConfigurationException}, here or in each task. */
   public TidemarkStateBackend(ReadableConfig config, ClassLoader classLoader) {
     settings = new Settings(config);
-    settings.check();
-    for (var option :
-        List.of(
-            StateChangelogOptions.ENABLE_STATE_CHANGE_LOG,
-            CheckpointingOptions.FILE_MERGING_ENABLED)) {
-      if (config.get(option)) {
-        throw new IllegalConfigurationException(
-            "Tidemark does not work with %s: turn it off", option.key());
-      }
-    }
-    if (getClass().getClassLoader() != StateBackend.class.getClassLoader()) {
-      throw new IllegalConfigurationException(
-          "the tidemark-flink jar must be in Flink's lib/ and not in the job's jar, or no snapshot would ever be released");
-    }
+    startCheck = StartCheck.run(config, settings);
 
     latencyTrackingConfigBuilder = latencyTrackingConfigBuilder.configure(config);
     sizeTrackingConfigBuilder = sizeTrackingConfigBuilder.configure(config);
-    boolean usesRocksDb = settings.get(TidemarkOptions.SYNC) == TidemarkOptions.SyncState.ROCKSDB;
+    boolean usesRocksDb =
+        startCheck.hasPassed()
+            && settings.get(TidemarkOptions.SYNC) == TidemarkOptions.SyncState.ROCKSDB;
     rocksDb = usesRocksDb ? loadRocksDb(config, classLoader) : null;
     storage = loadStorage(config, classLoader);
-    Releases.configureJob(settings);
+    ReleaseTargets.addSubmitted(settings);
   }
 
   private static CheckpointStorage loadStorage(ReadableConfig config, ClassLoader classLoader) {
@@ -95,6 +82,7 @@ public final class TidemarkStateBackend extends AbstractStateBackend implements 
   @Override
   public <K> AbstractKeyedStateBackend<K> createKeyedStateBackend(
       StateBackend.KeyedStateBackendParameters<K> parameters) throws IOException {
+    startCheck.admitTask();
     if (rocksDb != null) {
       return ((AbstractStateBackend) rocksDb).createKeyedStateBackend(parameters);
     }
@@ -108,6 +96,7 @@ public final class TidemarkStateBackend extends AbstractStateBackend implements 
   @Override
   public <K> AsyncKeyedStateBackend<K> createAsyncKeyedStateBackend(
       StateBackend.KeyedStateBackendParameters<K> parameters) throws IOException {
+    startCheck.admitTask();
     return new AsyncKeyedBackend<>(
         SubtaskState.open(settings, parameters), parameters.getEnv().getExecutionConfig());
   }
@@ -115,6 +104,7 @@ public final class TidemarkStateBackend extends AbstractStateBackend implements 
   @Override
   public OperatorStateBackend createOperatorStateBackend(
       StateBackend.OperatorStateBackendParameters parameters) throws Exception {
+    startCheck.admitTask();
     return new HashMapStateBackend().createOperatorStateBackend(parameters);
   }
 

@@ -1,9 +1,7 @@
 package dev.tidemark.flink;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.Client;
 import dev.tidemark.client.DevCluster;
@@ -11,11 +9,10 @@ import dev.tidemark.client.JobLock;
 import dev.tidemark.flink.cluster.NameLock;
 import dev.tidemark.flink.config.Settings;
 import dev.tidemark.flink.config.TidemarkOptions;
-import java.io.UncheckedIOException;
+import java.util.concurrent.FutureTask;
 import org.apache.flink.api.common.JobID;
-import org.apache.flink.runtime.execution.SuppressRestartsException;
+import org.apache.flink.configuration.CheckpointingOptions;
 import org.apache.flink.runtime.state.KeyedStateHandle;
-import org.apache.flink.util.ExceptionUtils;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -25,23 +22,19 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 class NameLockTest {
   @AutoClose private final TestJob job = new TestJob();
 
-  /** Returns whether Flink is told not to restart the job. */
-  private boolean isRefusedForGood(JobID holder, KeyedStateHandle handle) {
-    var thrown = assertThrows(UncheckedIOException.class, () -> job.sync(handle));
-    assertTrue(
-        thrown.getMessage().contains("is in use by the Flink job " + holder), thrown::getMessage);
-    return ExceptionUtils.findThrowable(thrown, SuppressRestartsException.class).isPresent();
+  private void assertWaitsFor(JobID holder, KeyedStateHandle... handles) {
+    TestJob.assertFails("is in use by the Flink job " + holder, () -> job.sync(handles));
   }
 
   @Test
   @Execution(ExecutionMode.CONCURRENT)
-  void aSecondJobStopsAtItsStartAndLeavesAnIdleFirstAlone() throws Exception {
+  void aSecondJobIsRefusedAndLeavesAnIdleFirstAlone() throws Exception {
     var first = job.sync();
     var sample = new Sample(first).write(1);
     var checkpoint = job.checkpoint(first, 1);
     var running = job.id;
     job.id = new JobID();
-    assertTrue(isRefusedForGood(running, checkpoint));
+    assertWaitsFor(running, checkpoint);
 
     var expected = sample.write(2).read();
     var later = job.checkpoint(first, 2);
@@ -63,7 +56,8 @@ class NameLockTest {
     job.checkpoint(second, 2);
 
     job.id = own;
-    assertFalse(isRefusedForGood(intruder, checkpoint));
+    // This subtask has no state, and so cannot tell that its job has.
+    assertWaitsFor(intruder);
     job.checkpoint(second, 3);
     job.end();
     assertEquals(expected, new Sample(job.sync(checkpoint)).read());
@@ -78,7 +72,7 @@ class NameLockTest {
     first.dispose();
     var own = job.id;
     job.id = new JobID();
-    assertTrue(isRefusedForGood(own, checkpoint));
+    assertWaitsFor(own, checkpoint);
     job.id = own;
     assertEquals(expected, new Sample(job.sync(checkpoint)).read());
   }
@@ -106,5 +100,59 @@ class NameLockTest {
     var subtask = job.sync();
     var expected = new Sample(subtask).write(1).read();
     assertEquals(expected, new Sample(job.sync(job.checkpoint(subtask, 1))).read());
+  }
+
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
+  void taskManagersThatSpellTheCheckpointFolderDifferentlyShareTheName() throws Exception {
+    job.config.set(CheckpointingOptions.CHECKPOINTS_DIRECTORY, "file:///checkpoints");
+    var first = job.sync();
+    var expected = new Sample(first).write(1).read();
+    var checkpoint = job.checkpoint(first, 1);
+    job.config.set(CheckpointingOptions.CHECKPOINTS_DIRECTORY, "file:///checkpoints/");
+    assertEquals(expected, new Sample(job.sync(checkpoint)).read());
+  }
+
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
+  void aWaitingJobDoesNotGetANameThatANodeHasForgottenForSomeSeconds() throws Exception {
+    var config = DevCluster.shared().config(Settings.MIN_MEMORY_BYTES);
+    var name = job.config.get(TidemarkOptions.JOB);
+    var waiting = new NameLock(config, name, "a waiting job");
+    try (var client = new Client(config)) {
+      var running = new JobLock(client, name, "a running job");
+      for (long forgottenMs : new long[] {0, 4000}) {
+        var refusal =
+            new FutureTask<>(
+                () -> assertThrows(NameLock.InUseException.class, () -> waiting.acquire(true)));
+        running.tryLock().join();
+        new Thread(refusal).start();
+        if (forgottenMs > 0) {
+          running.unlock().join();
+          Thread.sleep(forgottenMs);
+        }
+        do {
+          assertEquals("a running job", running.tryLock().join());
+          Thread.sleep(200);
+        } while (!refusal.isDone());
+        refusal.get();
+      }
+    }
+  }
+
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
+  void aRunningJobGetsItsNameBackFromOneThatTookItAndDied() {
+    job.sync();
+    var name = job.config.get(TidemarkOptions.JOB);
+    try (var client = new Client(DevCluster.shared().config(Settings.MIN_MEMORY_BYTES))) {
+      var intruder = new JobLock(client, name, "an intruder");
+      var own = new JobLock(client, name, intruder.tryLock().join());
+      do {
+        own.unlock().join();
+      } while (!intruder.tryLock().join().equals("an intruder"));
+      var onlooker = new JobLock(client, name, "an onlooker");
+      DevCluster.await("the renewals", () -> own.holder().equals(onlooker.unlock().join()));
+    }
   }
 }

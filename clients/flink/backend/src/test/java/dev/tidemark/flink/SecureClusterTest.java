@@ -4,11 +4,16 @@ import static dev.tidemark.flink.TestJob.assertFails;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.tidemark.client.DevCluster;
+import dev.tidemark.flink.cluster.Releases;
+import dev.tidemark.flink.cluster.SnapshotPath;
+import dev.tidemark.flink.config.Settings;
 import dev.tidemark.flink.config.TidemarkOptions;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
+import org.apache.flink.configuration.Configuration;
 import org.apache.flink.runtime.checkpoint.CheckpointOptions;
 import org.apache.flink.runtime.checkpoint.CheckpointType;
 import org.junit.jupiter.api.AutoClose;
@@ -76,7 +81,23 @@ class SecureClusterTest {
   }
 
   @Test
-  void aWrongTokenStopsTheJobWithTheCause() throws Exception {
+  void aReleaseThatWasRefusedIsRepeated() throws Exception {
+    var subtask = job.sync();
+    new Sample(subtask).write(1);
+    var checkpoint = job.checkpoint(subtask, 1);
+    var token = Files.writeString(DEV.folder.resolve("rotated.token"), "revoked\n");
+    var rotated = new Configuration(job.config).set(TidemarkOptions.TOKEN_FILE, token.toString());
+    for (var path : TestJob.snapshotsOf(checkpoint)) {
+      Releases.release(
+          new Settings(rotated).client(Settings.MIN_MEMORY_BYTES), SnapshotPath.parse(path));
+    }
+    assertEquals(TestJob.snapshotsOf(checkpoint), job.storedSnapshots());
+    Files.write(token, Files.readAllBytes(Path.of(job.config.get(TidemarkOptions.TOKEN_FILE))));
+    DevCluster.await("the releases", () -> job.storedSnapshots().isEmpty());
+  }
+
+  @Test
+  void aWrongTokenFailsTheTaskWithTheCause() throws Exception {
     job.config.set(TidemarkOptions.JOB, "another");
     assertFails("a token for job another", job::sync);
     var wrong = Files.writeString(DEV.folder.resolve("wrong.token"), "wrong\n");

@@ -9,13 +9,17 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.tidemark.flink.config.Settings;
 import dev.tidemark.flink.config.Shards;
 import dev.tidemark.flink.config.TidemarkOptions;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.apache.flink.api.common.state.ValueStateDescriptor;
 import org.apache.flink.api.common.typeutils.base.StringSerializer;
+import org.apache.flink.configuration.HighAvailabilityOptions;
 import org.apache.flink.configuration.IllegalConfigurationException;
 import org.apache.flink.runtime.state.KeyGroupRange;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,6 +50,36 @@ class SettingsTest {
     job.config.setString(name, value);
     var thrown = assertThrows(IllegalConfigurationException.class, job::backend);
     assertTrue(thrown.getMessage().contains(cause), thrown.getMessage());
+  }
+
+  /**
+   * Flink would end the job if the JobManager threw, and discard the checkpoints that it has
+   * recovered.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "tidemark.shard,4",
+    "tidemark.job,' '",
+    "tidemark.sync,heap",
+    "tidemark.hedge.after,x"
+  })
+  void withHighAvailabilityABadSettingFailsOnlyTheTasks(String name, String value)
+      throws Exception {
+    job.config.set(HighAvailabilityOptions.HA_MODE, "zookeeper").setString(name, value);
+    job.backend().createCheckpointStorage(job.id).initializeLocationForCheckpoint(1);
+    assertFails(name, job::sync);
+    assertFails(name, job::async);
+  }
+
+  /** The adaptive scheduler makes the backend again at each restart. */
+  @Test
+  void aFileThatIsMissingAtARestartFailsOnlyTheTasks(@TempDir Path folder) throws Exception {
+    var token = Files.writeString(folder.resolve("token"), "secret");
+    job.config.set(TidemarkOptions.TOKEN_FILE, token.toString());
+    job.backend();
+    Files.delete(token);
+    job.backend().createCheckpointStorage(job.id);
+    assertFails("tidemark.token.file", job::sync);
   }
 
   @ParameterizedTest

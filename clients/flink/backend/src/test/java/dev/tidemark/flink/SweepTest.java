@@ -15,10 +15,13 @@ import dev.tidemark.flink.config.Settings;
 import dev.tidemark.flink.config.TidemarkOptions;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.RunnableFuture;
 import org.apache.flink.api.common.JobID;
 import org.apache.flink.configuration.CheckpointingOptions;
+import org.apache.flink.configuration.Configuration;
 import org.apache.flink.core.execution.SavepointFormatType;
 import org.apache.flink.runtime.checkpoint.CheckpointOptions;
 import org.apache.flink.runtime.checkpoint.CheckpointType;
@@ -135,6 +138,19 @@ class SweepTest {
     assertEquals(
         snapshotsOf(ofAnotherJob, older.handle, restored.handle, savepoint, first.handle),
         job.storedSnapshots());
+  }
+
+  @Test
+  void aSecondSubmissionWithOtherNodesDoesNotEndTheFirstOnesReleases() throws Exception {
+    var older = checkpoint();
+    var newer = checkpoint();
+    var mistyped = new Configuration(job.config);
+    mistyped.set(TidemarkOptions.NODES, List.of(DevCluster.shared().page()));
+    mistyped.set(TidemarkOptions.REQUEST_TIMEOUT, Duration.ofMillis(100));
+    new TidemarkStateBackend(mistyped, getClass().getClassLoader())
+        .createCheckpointStorage(new JobID());
+    older.discard();
+    assertEquals(snapshotsOf(newer.handle), job.storedSnapshots());
   }
 
   @Test

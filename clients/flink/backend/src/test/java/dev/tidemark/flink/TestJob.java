@@ -1,5 +1,6 @@
 package dev.tidemark.flink;
 
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.RunnableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
@@ -37,6 +39,7 @@ import org.apache.flink.runtime.checkpoint.CheckpointOptions;
 import org.apache.flink.runtime.checkpoint.CheckpointType;
 import org.apache.flink.runtime.checkpoint.SavepointType;
 import org.apache.flink.runtime.checkpoint.SnapshotType;
+import org.apache.flink.runtime.executiongraph.failover.ExecutionFailureHandler;
 import org.apache.flink.runtime.operators.testutils.MockEnvironment;
 import org.apache.flink.runtime.state.AbstractKeyedStateBackend;
 import org.apache.flink.runtime.state.CheckpointStorageLocationReference;
@@ -70,6 +73,10 @@ public final class TestJob implements AutoCloseable {
   JobID id = new JobID();
   private final MockEnvironment environment = Mockito.spy(MockEnvironment.builder().build());
   final Configuration taskManagerConfig = environment.getTaskManagerInfo().getConfiguration();
+
+  /** Why the backend has failed tasks from outside their own code. */
+  final List<Throwable> taskFailures = new CopyOnWriteArrayList<>();
+
   private final List<Disposable> backends = new ArrayList<>();
 
   private final Map<String, Gauge<?>> gauges = new HashMap<>();
@@ -84,6 +91,7 @@ public final class TestJob implements AutoCloseable {
             .setRegisterReleaseHookConsumer(releaseHooks::putIfAbsent)
             .build();
     Mockito.doReturn(userCode).when(environment).getUserCodeClassLoader();
+    environment.setExternalFailureCauseConsumer(taskFailures::add);
   }
 
   private final class Gauges extends UnregisteredMetricsGroup {
@@ -257,11 +265,13 @@ public final class TestJob implements AutoCloseable {
     return paths;
   }
 
+  /** Also checks that Flink would restart the job, and so keep its checkpoints. */
   static void assertFails(String words, Executable call) {
     var thrown = assertThrows(Throwable.class, call);
     assertTrue(
         ExceptionUtils.findThrowableWithMessage(thrown, words).isPresent(),
         () -> ExceptionUtils.stringifyException(thrown));
+    assertFalse(ExecutionFailureHandler.isUnrecoverableError(thrown), "it ends the job for good");
   }
 
   @Override

@@ -2,7 +2,6 @@ package dev.tidemark.flink.checkpoint;
 
 import dev.tidemark.client.Snapshots;
 import dev.tidemark.client.Wire;
-import dev.tidemark.flink.cluster.SnapshotIds;
 import dev.tidemark.flink.cluster.SnapshotPath;
 import dev.tidemark.flink.rows.RowKeys;
 import dev.tidemark.flink.store.StoreNames;
@@ -48,11 +47,6 @@ public final class CheckpointRestore<K> {
       }
       sources.add(new Source<>(metadata, snapshots));
     }
-  }
-
-  /** Whether it is a checkpoint of the job with these ids, and not a savepoint. */
-  public boolean wasTakenBy(SnapshotIds ids) {
-    return sources.stream().anyMatch(it -> it.metadata.owner().equals(ids));
   }
 
   /**

@@ -98,6 +98,7 @@ public final class Checkpointer<K> {
     var chosen = SnapshotIds.containing(taken.snapshots.get(0).id());
     var sweeper = new SnapshotSweeper(taken.folder, chosen, restored);
     Releases.sweep(
+        stores.config(),
         stores.names.job(),
         client -> {
           if (!hasSwept && sweeper.sweepBefore(client, completed, taken.snapshots)) {

@@ -3,12 +3,14 @@ package dev.tidemark.flink.cluster;
 import dev.tidemark.client.Client;
 import dev.tidemark.client.ClientConfig;
 import dev.tidemark.client.Clock;
+import dev.tidemark.client.Failure;
 import dev.tidemark.client.JobLock;
 import dev.tidemark.client.route.Futures;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -24,6 +26,9 @@ public record NameLock(ClientConfig config, String name, String flinkJob) {
   private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(1);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
+  /** A slower answer may have waited for a node that was down, so no more of its time counts. */
+  private static final Duration MAX_ANSWER_TIME = Duration.ofMillis(300);
+
   /** Long enough for the lock of a job that has crashed to end. */
   private static final Duration MAX_WAIT = JobLock.LIFETIME.plusSeconds(2);
 
@@ -32,6 +37,9 @@ public record NameLock(ClientConfig config, String name, String flinkJob) {
 
   /** The locks that this process renews, each with the signal to stop. */
   private static final Map<NameLock, CountDownLatch> KEPT = new ConcurrentHashMap<>();
+
+  /** The locks that this process was refused, and has not had since. */
+  private static final Set<NameLock> REFUSED = ConcurrentHashMap.newKeySet();
 
   /** Jobs of two Flink clusters may have one id, but then not one tag. */
   public NameLock(ClientConfig config, String name, JobID job, SnapshotIds ids) {
@@ -56,38 +64,45 @@ public record NameLock(ClientConfig config, String name, String flinkJob) {
    */
   public void acquire(boolean isRetry) throws InUseException {
     try (var shared = new SharedClient(config)) {
-      var lock = new JobLock(shared.client, name, flinkJob);
-      var holder = isRetry ? holder(shared.client) : Futures.await(lock.tryLock());
+      var holder = isRetry ? holder(shared.client) : tryLock(shared.client);
+      holder = holder.equals(flinkJob) ? tryLock(shared.client) : takeOver(shared.client);
       if (!holder.equals(flinkJob)) {
-        holder = lastingHolder(shared.client);
-      }
-      if (holder.isEmpty() || holder.equals(flinkJob)) {
-        holder = Futures.await(lock.tryLock());
-      }
-      if (!holder.equals(flinkJob)) {
+        REFUSED.add(this);
         throw new InUseException(name, holder);
       }
+      REFUSED.remove(this);
     }
   }
 
   /**
-   * Waits until the name has stayed free, and then returns "". Otherwise returns this job if it has
-   * the name, or another that still has it when the time is up.
+   * Takes the name once it has stayed free, or this job has it. Returns who has it then, or when
+   * the time to wait for another job is up.
+   *
+   * <p>A node that restarts forgets its locks. So only the time in which nodes answer counts, and a
+   * job that knows of a running one leaves that a whole lifetime to renew its lock.
    */
-  private String lastingHolder(Client client) {
+  private String takeOver(Client client) {
+    var freeTime = REFUSED.contains(this) ? JobLock.LIFETIME : MIN_FREE_TIME;
     long start = System.nanoTime();
-    long lastHeld = start;
+    var free = Duration.ZERO;
     while (true) {
-      long now = System.nanoTime();
+      long asked = System.nanoTime();
       var holder = holder(client);
-      if (holder.isEmpty()
-          ? now - lastHeld > MIN_FREE_TIME.toNanos()
-          : holder.equals(flinkJob) || now - start > MAX_WAIT.toNanos()) {
+      var answerTime =
+          Duration.ofNanos(Math.min(System.nanoTime() - asked, MAX_ANSWER_TIME.toNanos()));
+      free = holder.isEmpty() ? free.plus(POLL_INTERVAL).plus(answerTime) : Duration.ZERO;
+      if (holder.equals(flinkJob) || free.compareTo(freeTime) > 0) {
+        return tryLock(client);
+      }
+      if (!holder.isEmpty() && asked - start > MAX_WAIT.toNanos()) {
         return holder;
       }
-      lastHeld = holder.isEmpty() ? lastHeld : now;
       Futures.await(Clock.SYSTEM.after(POLL_INTERVAL.toNanos()));
     }
+  }
+
+  private String tryLock(Client client) {
+    return Futures.await(new JobLock(client, name, flinkJob).tryLock());
   }
 
   /** An unlock by one that is not the holder only tells who is. */
@@ -110,11 +125,9 @@ public record NameLock(ClientConfig config, String name, String flinkJob) {
         () -> {
           try (shared) {
             var lock = new JobLock(shared.client, name, flinkJob);
-            // Once another job has had the lock, this one is a zombie, and must not take it back.
             for (var holder = flinkJob;
-                holder.equals(flinkJob)
-                    && !closed.await(RENEWAL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS); ) {
-              holder = lock.tryLock().exceptionally(unanswered -> flinkJob).join();
+                !closed.await(RENEWAL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS); ) {
+              holder = renew(shared.client, holder);
             }
             if (!KEPT.containsKey(this)) {
               lock.unlock().exceptionally(unanswered -> null).join();
@@ -126,5 +139,18 @@ public record NameLock(ClientConfig config, String name, String flinkJob) {
     var thread = new Thread(renewals, "tidemark-lock-" + name);
     thread.setDaemon(true);
     thread.start();
+  }
+
+  /** Returns who has the name. Once another job has had it, this one waits like any other. */
+  private String renew(Client client, String lastHolder) {
+    try {
+      if (lastHolder.equals(flinkJob)) {
+        return tryLock(client);
+      }
+      REFUSED.add(this);
+      return takeOver(client);
+    } catch (Failure unanswered) {
+      return lastHolder;
+    }
   }
 }

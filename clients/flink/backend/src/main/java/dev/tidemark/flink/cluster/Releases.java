@@ -4,19 +4,17 @@ import dev.tidemark.client.Client;
 import dev.tidemark.client.ClientConfig;
 import dev.tidemark.client.Failure;
 import dev.tidemark.flink.config.Settings;
-import dev.tidemark.flink.config.TidemarkOptions;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.apache.flink.configuration.IllegalConfigurationException;
 import org.apache.flink.util.ExceptionUtils;
 import org.apache.flink.util.ShutdownHookUtil;
 import org.apache.flink.util.concurrent.ExecutorThreadFactory;
@@ -38,18 +36,17 @@ public final class Releases {
   /** Flink usually discards a job's checkpoints within this time of its end. */
   private static final Duration DISCARD_TIME = Duration.ofSeconds(1);
 
+  /**
+   * A refused token or an unknown host may be mended. After so many tries, a day, it is given up.
+   */
+  private static final int MAX_REFUSALS = 24 * 60;
+
   private static final Executor LATER = CompletableFuture.delayedExecutor(1, TimeUnit.MINUTES);
 
   private static final Executor SWEEPS =
       Executors.newCachedThreadPool(new ExecutorThreadFactory("tidemark-sweep"));
 
-  private static final Map<String, ClientConfig> CONFIGS_BY_JOB = new ConcurrentHashMap<>();
   private static final Set<Task> UNCONFIRMED = ConcurrentHashMap.newKeySet();
-
-  /**
-   * For the snapshots of a job that has not run here: a savepoint's, or those of an earlier name.
-   */
-  private static volatile ClientConfig defaultConfig;
 
   private static volatile boolean hasReleased;
 
@@ -59,61 +56,47 @@ public final class Releases {
 
   private Releases() {}
 
-  /** Says how this process reaches the nodes of the job that {@code settings} name. */
-  public static synchronized void configureJob(Settings settings) {
-    var config = settings.client(Settings.MIN_MEMORY_BYTES);
-    CONFIGS_BY_JOB.put(settings.get(TidemarkOptions.JOB), config);
-    if (defaultConfig == null) {
-      defaultConfig = config;
-    }
-  }
-
-  static synchronized void configureProcess(Settings settings) {
-    if (settings.get(TidemarkOptions.NODES) != null) {
-      defaultConfig = settings.client(Settings.MIN_MEMORY_BYTES);
-    }
-  }
-
   /** Does not wait. */
-  public static void release(SnapshotPath path) {
-    enqueue(path).repeat();
+  public static void release(ClientConfig nodes, SnapshotPath path) {
+    enqueue(nodes, path).repeat();
   }
 
   /** For a snapshot that may still be on its way to its node, which would pass over a release. */
-  public static void releaseNowAndLater(SnapshotPath path) {
-    release(path);
-    LATER.execute(enqueue(path)::repeat);
+  public static void releaseNowAndLater(ClientConfig nodes, SnapshotPath path) {
+    release(nodes, path);
+    LATER.execute(enqueue(nodes, path)::repeat);
   }
 
   /** The same in all partitions of the job, for one who does not know which have the snapshot. */
-  static void releaseEverywhere(String job, long id) {
-    enqueue(job, id).repeat();
-    LATER.execute(enqueue(job, id)::repeat);
+  static void releaseEverywhere(ClientConfig nodes, String job, long id) {
+    enqueue(nodes, job, id).repeat();
+    LATER.execute(enqueue(nodes, job, id)::repeat);
   }
 
-  private static Task enqueue(String job, long id) {
+  private static Task enqueue(ClientConfig nodes, String job, long id) {
     return new Task(
-        job,
+        nodes,
         "the snapshots %016x of %s".formatted(id, job),
         client ->
             client
                 .snapshots()
                 .partitions(job)
                 .thenAcceptAsync(
-                    all -> all.forEach(it -> release(new SnapshotPath(it, id))), SWEEPS));
+                    all -> all.forEach(it -> release(nodes, new SnapshotPath(it, id))), SWEEPS));
   }
 
-  private static Task enqueue(SnapshotPath path) {
+  private static Task enqueue(ClientConfig nodes, SnapshotPath path) {
     return new Task(
-        path.partition().getJob(),
+        nodes,
         path.toString(),
         client -> client.snapshots().release(path.partition(), path.id(), true));
   }
 
   /** Runs it on another thread. If it throws, it is repeated like a release. */
-  public static void sweep(String job, ThrowingConsumer<Client, IOException> sweep) {
+  public static void sweep(
+      ClientConfig nodes, String job, ThrowingConsumer<Client, IOException> sweep) {
     new Task(
-            job,
+            nodes,
             "the lost snapshots of " + job,
             client -> FutureUtils.runAsync(() -> sweep.accept(client), SWEEPS))
         .repeat();
@@ -143,15 +126,19 @@ public final class Releases {
     private final String subject;
     private final ClientConfig config;
     private final Function<Client, CompletableFuture<Void>> attempt;
+    private final AtomicInteger refusals = new AtomicInteger();
 
-    Task(String job, String subject, Function<Client, CompletableFuture<Void>> attempt) {
+    Task(ClientConfig nodes, String subject, Function<Client, CompletableFuture<Void>> attempt) {
       this.subject = subject;
       this.attempt = attempt;
-      config = CONFIGS_BY_JOB.getOrDefault(job, defaultConfig);
-      if (config == null) {
-        throw new IllegalConfigurationException(
-            "to release %s, set tidemark.nodes in this process's config.yaml", subject);
-      }
+      // It must not keep a job's own client, with all its memory, after the job's end.
+      config =
+          new ClientConfig(
+              nodes.seeds(),
+              Settings.MIN_MEMORY_BYTES,
+              nodes.hedgeAfter(),
+              nodes.timeout(),
+              nodes.credentials());
       UNCONFIRMED.add(this);
       hasReleased = true;
     }
@@ -163,14 +150,12 @@ public final class Releases {
     }
 
     CompletableFuture<Void> confirm() {
-      var shared = new SharedClient(config);
-      var sent = attempt.apply(shared.client);
-      return sent.handle((done, thrown) -> thrown)
-          .thenAccept(
-              thrown -> {
-                shared.close();
-                settle(thrown);
-              });
+      return CompletableFuture.completedFuture(config)
+          .thenApply(SharedClient::new)
+          .thenCompose(
+              shared -> attempt.apply(shared.client).whenComplete((done, thrown) -> shared.close()))
+          .handle((done, thrown) -> thrown)
+          .thenAccept(this::settle);
     }
 
     private void settle(Throwable thrown) {
@@ -178,7 +163,8 @@ public final class Releases {
       if (cause != null && UNCONFIRMED.contains(this)) {
         LOG.warn("Could not release {}: {}", subject, cause.getMessage());
       }
-      if (cause == null || (cause instanceof Failure failure && failure.isFatal())) {
+      boolean isRefused = cause instanceof Failure failure && failure.isFatal();
+      if (cause == null || (isRefused && refusals.incrementAndGet() >= MAX_REFUSALS)) {
         UNCONFIRMED.remove(this);
       }
     }

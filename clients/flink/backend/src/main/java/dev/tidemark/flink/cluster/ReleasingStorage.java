@@ -39,7 +39,8 @@ public record ReleasingStorage(CheckpointStorageAccess files, Settings settings,
   }
 
   private Location location(CheckpointStorageLocation folder, long id) {
-    return new Location(folder, settings.get(TidemarkOptions.JOB), id);
+    ReleaseTargets.addRunning(settings, ids);
+    return new Location(folder, settings, id);
   }
 
   @Override
@@ -79,7 +80,7 @@ public record ReleasingStorage(CheckpointStorageAccess files, Settings settings,
     return files.createTaskOwnedCheckpointStateToolset();
   }
 
-  private record Location(CheckpointStorageLocation folder, String job, long id)
+  private record Location(CheckpointStorageLocation folder, Settings settings, long id)
       implements CheckpointStorageLocation {
     @Override
     public CheckpointStorageLocationReference getLocationReference() {
@@ -88,7 +89,8 @@ public record ReleasingStorage(CheckpointStorageAccess files, Settings settings,
 
     @Override
     public void disposeOnFailure() throws IOException {
-      Releases.releaseEverywhere(job, id);
+      Releases.releaseEverywhere(
+          settings.client(Settings.MIN_MEMORY_BYTES), settings.get(TidemarkOptions.JOB), id);
       folder.disposeOnFailure();
     }
 

@@ -22,7 +22,8 @@ final class SnapshotFileSystem extends FileSystem {
 
   @Override
   public boolean delete(Path path, boolean recursive) throws IOException {
-    Releases.release(SnapshotPath.parse(path.toString()));
+    var snapshot = SnapshotPath.parse(path.toString());
+    ReleaseTargets.of(snapshot).forEach(nodes -> Releases.release(nodes, snapshot));
     return true;
   }
 

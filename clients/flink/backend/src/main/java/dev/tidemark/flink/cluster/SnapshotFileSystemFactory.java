@@ -15,7 +15,7 @@ public final class SnapshotFileSystemFactory implements FileSystemFactory {
 
   @Override
   public void configure(Configuration config) {
-    Releases.configureProcess(new Settings(config));
+    ReleaseTargets.addProcess(new Settings(config));
   }
 
   @Override

@@ -45,7 +45,7 @@ public record SnapshotSweeper(CheckpointFolder folder, SnapshotIds ids, long res
         var path = new SnapshotPath(own.partition(), snapshot.getId());
         long number = ids.checkpoint(path.id());
         if (SnapshotIds.isTemporary(path.id())) {
-          Releases.release(path);
+          Releases.release(client.config(), path);
         } else if (number != 0 && number != restored && number < completed) {
           earlier.computeIfAbsent(number, unused -> new ArrayList<>()).add(path);
         }
@@ -57,7 +57,7 @@ public record SnapshotSweeper(CheckpointFolder folder, SnapshotIds ids, long res
         if (!folder.has(completed)) {
           return false;
         }
-        checkpoint.getValue().forEach(Releases::release);
+        checkpoint.getValue().forEach(path -> Releases.release(client.config(), path));
       }
     }
     return true;

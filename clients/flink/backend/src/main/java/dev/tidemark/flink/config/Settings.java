@@ -8,6 +8,7 @@ import java.io.Serializable;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.flink.api.common.JobID;
 import org.apache.flink.configuration.CheckpointingOptions;
@@ -17,7 +18,6 @@ import org.apache.flink.configuration.IllegalConfigurationException;
 import org.apache.flink.configuration.MemorySize;
 import org.apache.flink.configuration.ReadableConfig;
 import org.apache.flink.configuration.StateRecoveryOptions;
-import org.apache.flink.core.execution.RecoveryClaimMode;
 
 /** The {@link TidemarkOptions} of a job or a process. */
 public final class Settings implements Serializable {
@@ -31,9 +31,6 @@ public final class Settings implements Serializable {
   private final String checkpointDirectory;
   private final boolean hasFolderForEachJob;
 
-  /** Whether the job was started from a savepoint that Flink is to discard. */
-  public final boolean claimsSavepoint;
-
   /** What the job was started from by hand, or null. */
   public final String savepointPath;
 
@@ -41,9 +38,6 @@ public final class Settings implements Serializable {
     savepointPath = config.get(StateRecoveryOptions.SAVEPOINT_PATH);
     checkpointDirectory = config.get(CheckpointingOptions.CHECKPOINTS_DIRECTORY);
     hasFolderForEachJob = config.get(CheckpointingOptions.CREATE_CHECKPOINT_SUB_DIR);
-    claimsSavepoint =
-        savepointPath != null
-            && config.get(StateRecoveryOptions.RESTORE_MODE) == RecoveryClaimMode.CLAIM;
     config
         .toMap()
         .forEach(
@@ -56,6 +50,10 @@ public final class Settings implements Serializable {
 
   public <T> T get(ConfigOption<T> option) {
     return values.get(option);
+  }
+
+  public Map<String, String> toMap() {
+    return values.toMap();
   }
 
   /** Whether those of Flink's type "native" are too. */

@@ -1,13 +1,16 @@
 package dev.tidemark.flink.store;
 
+import dev.tidemark.client.Failure;
 import dev.tidemark.client.MemoryBudget;
 import dev.tidemark.client.Partition;
 import dev.tidemark.client.Range;
 import dev.tidemark.client.ReadBatch;
+import dev.tidemark.client.RecordPacker;
 import dev.tidemark.client.Row;
 import dev.tidemark.client.Wire;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.function.Consumer;
 
 /** One open partition. Only the task's thread writes. */
 public final class Shard {
@@ -18,9 +21,12 @@ public final class Shard {
   public final Partition partition;
   private final MemoryBudget memory;
   private final boolean beganEmpty;
+  private final Consumer<Throwable> failSubtask;
   private long writtenBytes;
 
-  Shard(Wire.Partition id, Partition partition, boolean beganEmpty) {
+  Shard(
+      Wire.Partition id, Partition partition, boolean beganEmpty, Consumer<Throwable> failSubtask) {
+    this.failSubtask = failSubtask;
     this.id = id;
     this.partition = partition;
     this.beganEmpty = beganEmpty;
@@ -37,6 +43,23 @@ public final class Shard {
     writtenBytes += key.length + (value == null ? 0 : value.length);
   }
 
+  /** The key's value, or null. */
+  public byte[] get(byte[] key) {
+    try {
+      return partition.get(key);
+    } catch (Failure e) {
+      throw failedRead(key, e);
+    }
+  }
+
+  /** A call may have written before its read failed. A key that is too long fails before that. */
+  private Failure failedRead(byte[] key, Failure cause) {
+    if (cause.kind() != Failure.Kind.INVALID || key.length <= RecordPacker.MAX_KEY_BYTES) {
+      failSubtask.accept(cause);
+    }
+    return cause;
+  }
+
   /** The first rows of {@code range}. It leaves no cursor open. */
   public ReadBatch.Page page(Range range, int limit) {
     var rows = new ArrayList<Row>();
@@ -44,6 +67,8 @@ public final class Shard {
       while (rows.size() < limit && cursor.hasNext()) {
         rows.add(cursor.next());
       }
+    } catch (Failure e) {
+      throw failedRead(range.start(), e);
     }
     var rest =
         rows.size() < limit ? null : new Range(Range.after(rows.get(limit - 1).key), range.end());

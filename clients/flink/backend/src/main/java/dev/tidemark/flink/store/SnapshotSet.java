@@ -15,24 +15,29 @@ import org.apache.flink.util.concurrent.FutureUtils;
 
 /** Snapshots of some shards, all with one id, that are taken at one point between writes. */
 public final class SnapshotSet {
-  private final Map<SnapshotPath, CompletableFuture<Void>> durable = new LinkedHashMap<>();
+  private final long id;
+  private final Map<Shard, CompletableFuture<Void>> durable = new LinkedHashMap<>();
 
   /** Starts them, on the task's thread. Shards that never had a row are left out. */
   public SnapshotSet(List<Shard> shards, long id) {
+    this.id = id;
     for (var shard : shards) {
       if (!shard.isUntouched()) {
-        durable.put(new SnapshotPath(shard.id, id), shard.partition.snapshot(id));
+        durable.put(shard, shard.partition.snapshot(id));
       }
     }
   }
 
   public List<SnapshotPath> paths() {
-    return List.copyOf(durable.keySet());
+    return durable.keySet().stream().map(this::path).toList();
+  }
+
+  private SnapshotPath path(Shard shard) {
+    return new SnapshotPath(shard.id, id);
   }
 
   public Map<Wire.Partition, Long> ids() {
-    return durable.keySet().stream()
-        .collect(Collectors.toMap(SnapshotPath::partition, SnapshotPath::id));
+    return durable.keySet().stream().collect(Collectors.toMap(shard -> shard.id, shard -> id));
   }
 
   /** Waits until all are durable. */
@@ -49,13 +54,14 @@ public final class SnapshotSet {
   /** Releases each once it is durable or has failed. A node would pass over an earlier release. */
   public void release() {
     durable.forEach(
-        (path, future) ->
+        (shard, future) ->
             future.whenCompleteAsync(
                 (done, thrown) -> {
+                  var nodes = shard.partition.client().config();
                   if (thrown == null) {
-                    Releases.release(path);
+                    Releases.release(nodes, path(shard));
                   } else {
-                    Releases.releaseNowAndLater(path);
+                    Releases.releaseNowAndLater(nodes, path(shard));
                   }
                 }));
   }

@@ -1,6 +1,7 @@
 package dev.tidemark.flink.store;
 
 import dev.tidemark.client.ClientConfig;
+import dev.tidemark.client.Failure;
 import dev.tidemark.client.Partition;
 import dev.tidemark.client.PartitionCounters;
 import dev.tidemark.client.Snapshots;
@@ -18,19 +19,29 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.apache.flink.util.ExceptionUtils;
+import org.apache.flink.util.FlinkRuntimeException;
 
 /** A subtask's open stores. The task's thread opens them, and any thread may close them. */
 public final class Stores implements Closeable {
+  private static final String FAILED_EARLIER = "an earlier call of this task's state has failed";
+
   public final StoreNames names;
   public final Shards layout;
   public final PartitionCounters counters = new PartitionCounters();
   private final SharedClient shared;
   private final Map<Integer, Store> stores = new ConcurrentHashMap<>();
   private final List<Partition> opened = new ArrayList<>();
+  private final Consumer<Throwable> failTask;
+  private final AtomicReference<Throwable> firstFailure = new AtomicReference<>();
   private boolean isClosed;
 
-  public Stores(ClientConfig config, StoreNames names, Shards layout) {
+  /** {@code failTask} is called once, by {@link #fail}. */
+  public Stores(
+      ClientConfig config, StoreNames names, Shards layout, Consumer<Throwable> failTask) {
+    this.failTask = failTask;
     this.names = names;
     this.layout = layout;
     shared = new SharedClient(config);
@@ -93,7 +104,8 @@ public final class Stores implements Closeable {
     return shared
         .client
         .openWithoutLog(id, settings.build(), snapshot, counters)
-        .thenApply(partition -> new Shard(id, adopt(partition), snapshot == Snapshots.EMPTY));
+        .thenApply(
+            partition -> new Shard(id, adopt(partition), snapshot == Snapshots.EMPTY, this::fail));
   }
 
   private Partition adopt(Partition partition) {
@@ -124,6 +136,7 @@ public final class Stores implements Closeable {
 
   /** The store with this retention. Only an open changes that, so it may be opened again. */
   public Store get(int storeId, long retentionMs) {
+    check();
     var store = stores.get(storeId);
     if (store == null) {
       open(Map.of(storeId, retentionMs), Map.of());
@@ -150,6 +163,25 @@ public final class Stores implements Closeable {
   /** Those of all open stores. */
   public List<Shard> shards() {
     return stores.values().stream().flatMap(store -> store.shards.stream()).toList();
+  }
+
+  /**
+   * For a migration or a call that may have stopped half way. The job's code could catch its
+   * exception, so this fails the task, and all later reads and checkpoints.
+   */
+  public void fail(Throwable cause) {
+    if (firstFailure.compareAndSet(null, cause)) {
+      var failure = new Failure(Failure.Kind.REOPEN, FAILED_EARLIER + ": " + cause.getMessage());
+      shards().forEach(shard -> shard.partition.fail(failure));
+      failTask.accept(cause);
+    }
+  }
+
+  /** Throws after {@link #fail}. */
+  public void check() {
+    if (firstFailure.get() != null) {
+      throw new FlinkRuntimeException(FAILED_EARLIER, firstFailure.get());
+    }
   }
 
   @Override

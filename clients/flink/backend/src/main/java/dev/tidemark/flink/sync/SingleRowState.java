@@ -32,7 +32,7 @@ abstract class SingleRowState<K, N, V> extends SyncState<K, N, V> {
 
   @Override
   final byte[] query(Shard shard, byte[] prefix) {
-    return shard.partition.get(prefix);
+    return shard.get(prefix);
   }
 
   final void merge(N target, Collection<N> sources, ReduceFunction<V> merger) throws Exception {

@@ -35,7 +35,7 @@ final class SyncMapState<K, N, U, V> extends SyncState<K, N, Map<U, V>>
    * Absent keys are left to the filter, or a set of ids would be fetched whole to look for each.
    */
   private byte[] read(U key) {
-    var value = shard().partition.get(rowKey(key));
+    var value = shard().get(rowKey(key));
     if (value != null) {
       noteRead();
     }

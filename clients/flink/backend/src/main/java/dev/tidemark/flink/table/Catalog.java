@@ -93,13 +93,19 @@ public final class Catalog {
       StateTtlConfig ttl)
       throws StateMigrationException {
     var plan = new MigrationPlan<>(name, type, namespaces, values, schemas(name));
-    var table =
-        register(
-            new RegisteredKeyValueStateBackendMetaInfo<>(
-                type, name, plan.namespaces(), plan.values()),
-            ttl);
-    plan.carryOut(this::tableWithoutExpiry, table, clock);
-    return new KeyedState<>(table, plan.namespaces(), plan.values());
+    claimId(name);
+    try {
+      var table =
+          register(
+              new RegisteredKeyValueStateBackendMetaInfo<>(
+                  type, name, plan.namespaces(), plan.values()),
+              ttl);
+      plan.carryOut(this::tableWithoutExpiry, table, clock);
+      return new KeyedState<>(table, plan.namespaces(), plan.values());
+    } catch (RuntimeException | Error e) {
+      stores.fail(e);
+      throw e;
+    }
   }
 
   /** Timers are keys, so they cannot be migrated. */
@@ -117,12 +123,12 @@ public final class Catalog {
             elements,
             MigrationPlan.snapshots(
                 schemas(name), StateMetaInfoSnapshot.CommonSerializerKeys.VALUE_SERIALIZER));
+    claimId(name);
     var meta = new RegisteredPriorityQueueStateBackendMetaInfo<>(name, serializer);
     return new Queue<>(register(meta, StateTtlConfig.DISABLED), serializer);
   }
 
   private StateTable register(RegisteredStateMetaInfoBase meta, StateTtlConfig ttl) {
-    claimId(meta.getName());
     var schema = schema(meta);
     // Reads hide what has expired, so the retention only frees the space.
     boolean cleansUp =

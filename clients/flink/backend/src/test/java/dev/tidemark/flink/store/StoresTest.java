@@ -18,7 +18,11 @@ class StoresTest {
     try (var cluster = new DevCluster("--nodes=1", "--", "--threads=2")) {
       var config = cluster.config(Settings.MIN_MEMORY_BYTES);
       var stores =
-          new Stores(config, new StoreNames("job", "store"), new Shards(KeyGroupRange.of(0, 0), 1));
+          new Stores(
+              config,
+              new StoreNames("job", "store"),
+              new Shards(KeyGroupRange.of(0, 0), 1),
+              cause -> {});
       var opening = new FutureTask<>(() -> stores.get(StoreNames.MAIN));
       var task = new Thread(opening);
       cluster.signalStorage("STOP");
