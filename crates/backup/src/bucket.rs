@@ -4,8 +4,9 @@
 //! | --- | --- |
 //! | `files/STORE/N/FILE` | a file as the cluster had it. Snapshots share these. |
 //! | `images/STORE/N/ID` | a partition's snapshot. It is written once its files have been read back. |
-//! | `images/STORE/N/last` | a copy of the newest, so that the next backup knows which files were checked. |
-//! | `snapshots/NAME` | the *catalog*: a heading, and a line `JOB/STORE/N ID` for each image. It is written last. |
+//! | `snapshots/NAME` | the [`Catalog`]. It is written last. |
+//!
+//! Several clusters may share a bucket. So images and catalogs change only by compare-and-swap.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,13 +15,12 @@ use bytes::Bytes;
 use tidemark_client::Error;
 use tidemark_env::Env;
 use tidemark_protocol::{Name, PartitionId, SnapshotId};
-use tidemark_storage::{Bucket, Error as StorageError, Storage};
+use tidemark_storage::{Bucket, Error as StorageError, Object, Storage};
 use tidemark_tree::ImageFile;
 
+use crate::catalog::Catalog;
+use crate::constants::MAX_UPDATE_ROUNDS;
 use crate::link_window::LinkWindow;
-
-/// The id of each partition's snapshot.
-pub(crate) type Catalog = BTreeMap<PartitionId, SnapshotId>;
 
 /// A bucket that holds backups.
 #[derive(Clone)]
@@ -57,28 +57,20 @@ impl BackupBucket {
         self.sizes(&folder("files", partition)).await
     }
 
-    pub(crate) async fn catalog(&self, job: &Name, name: &Name) -> Result<Option<Catalog>, Error> {
+    /// Empty if there is none.
+    pub(crate) async fn catalog(&self, job: &Name, name: &Name) -> Result<Catalog, Error> {
         let path = catalog_path(job, name);
-        let parse =
-            |bytes: Bytes| parse_catalog(&bytes).ok_or_else(|| corrupt(&path, "it is malformed"));
-        self.get(&path).await?.map(parse).transpose()
-    }
-
-    pub(crate) async fn put_catalog(
-        &self,
-        job: &Name,
-        name: &Name,
-        catalog: &Catalog,
-    ) -> Result<(), Error> {
-        let lines = catalog.iter().map(|(partition, id)| format!("{partition} {id}\n"));
-        let text = heading(catalog) + "\n" + &String::from_iter(lines);
-        self.put(&catalog_path(job, name), text.into()).await
+        parse_catalog(&path, self.get(&path).await?)
     }
 
     pub(crate) async fn get(&self, path: &str) -> Result<Option<Bytes>, Error> {
+        Ok(self.get_object(path).await?.map(|object| object.bytes))
+    }
+
+    async fn get_object(&self, path: &str) -> Result<Option<Object>, Error> {
         match self.storage.get(path).await {
             Err(StorageError::NotFound) => Ok(None),
-            other => other.map(|object| Some(object.bytes)).map_err(|error| failure(path, error)),
+            other => other.map(Some).map_err(|error| failure(path, error)),
         }
     }
 
@@ -109,9 +101,25 @@ impl BackupBucket {
         self.storage.put(&path, bytes).await.map(drop).map_err(|error| failure(&path, error))
     }
 
-    pub(crate) async fn put(&self, path: &str, bytes: Bytes) -> Result<(), Error> {
-        let _transfer = self.uploads.start(bytes.len() as u64).await;
-        self.storage.put(path, bytes).await.map(drop).map_err(|error| failure(path, error))
+    /// Replaces the object with what `change` makes of it, and reads it back. If another command comes between,
+    /// `change` is asked again.
+    pub(crate) async fn update(
+        &self,
+        path: &str,
+        change: impl Fn(Option<Bytes>) -> Result<Bytes, Error>,
+    ) -> Result<(), Error> {
+        for _ in 0..MAX_UPDATE_ROUNDS {
+            let (stored, tag) = self.get_object(path).await?.map(|it| (it.bytes, it.tag)).unzip();
+            let bytes = change(stored.clone())?;
+            if stored.as_ref() == Some(&bytes) {
+                return Ok(());
+            }
+            let _transfer = self.uploads.start(bytes.len() as u64).await;
+            let swap = self.storage.swap(path, tag.as_ref(), bytes);
+            // The next read tells who has won.
+            _ = swap.await.map_err(|error| failure(path, error))?;
+        }
+        Err(Error::Retry(format!("object {path} of the backup differs from what was written")))
     }
 
     async fn sizes(&self, folder: &str) -> Result<BTreeMap<String, u64>, Error> {
@@ -131,11 +139,7 @@ pub(crate) fn image_path(partition: &PartitionId, id: SnapshotId) -> String {
     format!("{}/{id}", folder("images", partition))
 }
 
-pub(crate) fn last_image_path(partition: &PartitionId) -> String {
-    format!("{}/last", folder("images", partition))
-}
-
-fn catalog_path(job: &Name, name: &Name) -> String {
+pub(crate) fn catalog_path(job: &Name, name: &Name) -> String {
     format!("backups/{job}/snapshots/{name}")
 }
 
@@ -143,18 +147,9 @@ fn folder(kind: &str, PartitionId { task, store }: &PartitionId) -> String {
     format!("backups/{}/{kind}/{store}/{}", task.job, task.index)
 }
 
-/// The count shows a catalog that is cut short.
-fn heading(catalog: &Catalog) -> String {
-    format!("Tidemark backup, format 1, {} partitions", catalog.len())
-}
-
-fn parse_catalog(bytes: &[u8]) -> Option<Catalog> {
-    let (first, rest) = str::from_utf8(bytes).ok()?.split_once('\n')?;
-    let entry = |line: &str| {
-        let (partition, id) = line.split_once(' ')?;
-        partition.parse().ok().zip(id.parse().ok())
-    };
-    rest.lines().map(entry).collect::<Option<_>>().filter(|catalog| heading(catalog) == first)
+pub(crate) fn parse_catalog(path: &str, stored: Option<Bytes>) -> Result<Catalog, Error> {
+    let catalog = stored.map_or(Some(Catalog::default()), |bytes| Catalog::parse(&bytes));
+    catalog.ok_or_else(|| corrupt(path, "it is malformed"))
 }
 
 pub(crate) fn corrupt(path: &str, problem: &str) -> Error {

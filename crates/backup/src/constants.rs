@@ -37,6 +37,8 @@ pub(crate) const LINK_WINDOW_BASE_BYTES: u64 = 8 << 20;
 pub(crate) const LINK_WINDOW_BEST_TIMES: f64 = 2.0;
 /// How often a partition's files are sent. They are all needed again whenever its primary changes.
 pub(crate) const MAX_COPY_ROUNDS: usize = 8;
+/// How often an image or a catalog is written, while other commands keep changing it.
+pub(crate) const MAX_UPDATE_ROUNDS: usize = 8;
 /// A restore that stops between its copy and its switch can be taken up for this long.
 pub(crate) const RESTORE_COPY_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 /// How long a read of a snapshot's rows may wait for a node that is taking the partition over.

@@ -1,36 +1,39 @@
 //! Copies a snapshot to a backup's bucket.
 
-use std::collections::BTreeSet;
-use std::sync::atomic::Ordering::Relaxed;
-
-use futures::future::try_join;
+use bytes::Bytes;
 use tidemark_client::Error;
 use tidemark_protocol::PartitionId;
 use tidemark_tree::{ImageFile, SnapshotImage};
 
-use crate::bucket::{BackupBucket, Catalog, corrupt, file_path, image_path, last_image_path};
+use crate::bucket::{BackupBucket, catalog_path, corrupt, file_path, image_path, parse_catalog};
+use crate::catalog::Catalog;
 use crate::copier::Copier;
 use crate::job_snapshot::JobSnapshot;
-use crate::source::size_bytes;
 
 const DIFFERS: &str = "it differs from what was written";
 
 impl Copier {
-    /// Copies the files that `bucket` lacks, and reads each back. The backup exists only once this has succeeded.
+    /// Copies the files that `bucket` lacks or has damaged, and reads all back. The backup exists only once this
+    /// has succeeded. It never replaces that of another snapshot.
     pub async fn back_up(&self, bucket: &BackupBucket) -> Result<(), Error> {
-        let JobSnapshot { job, name, .. } = &self.from.snapshot;
-        let images = self.from.images.iter();
-        let catalog: Catalog =
-            images.map(|(partition, it)| (partition.clone(), it.snapshot().id)).collect();
-        if bucket.catalog(job, name).await?.is_some_and(|other| other != catalog) {
-            return Err(Error::Invalid(format!(
-                "the bucket has a backup of another snapshot {name} of {job}: give each snapshot a new name"
-            )));
-        }
+        let snapshot = &self.from.snapshot;
+        let path = catalog_path(&snapshot.job, &snapshot.name);
+        let catalog = |stored| {
+            let catalog = Catalog::of(snapshot, &parse_catalog(&path, stored)?);
+            Ok(Bytes::from(catalog.ok_or_else(|| self.name_is_taken())?.text()))
+        };
+        // So that a refusal comes before the copy, if it can.
+        catalog(bucket.get(&path).await?)?;
         self.for_each_partition(|partition| self.back_up_partition(bucket, partition)).await?;
-        bucket.put_catalog(job, name, &catalog).await?;
-        let is_stored = bucket.catalog(job, name).await? == Some(catalog);
-        is_stored.then_some(()).ok_or_else(|| corrupt(name.as_str(), DIFFERS))
+        bucket.update(&path, catalog).await
+    }
+
+    fn name_is_taken(&self) -> Error {
+        let JobSnapshot { job, name, .. } = &self.from.snapshot;
+        Error::Invalid(format!(
+            "the bucket has a backup of another snapshot {name} of {job}: give each snapshot a new \
+             name, or use another URL"
+        ))
     }
 
     async fn back_up_partition(
@@ -38,33 +41,25 @@ impl Copier {
         bucket: &BackupBucket,
         partition: PartitionId,
     ) -> Result<(), Error> {
-        let (image, last_path) = (&self.from.images[&partition], last_image_path(&partition));
-        let (sizes, last) = try_join(bucket.files(&partition), bucket.get(&last_path)).await?;
-        let last = last.and_then(|bytes| SnapshotImage::parse(&partition, bytes).ok());
-        let checked =
-            BTreeSet::from_iter(last.iter().flat_map(SnapshotImage::files).map(|it| it.name()));
+        let (image, sizes) = (&self.from.images[&partition], bucket.files(&partition).await?);
         let is_there = |file: &ImageFile| sizes.get(&file.name()) == Some(&file.size_bytes());
-        let (done, due): (Vec<_>, _) = image
-            .files()
-            .into_iter()
-            .partition(|file| is_there(file) && checked.contains(&file.name()));
-        self.progress.done_bytes.fetch_add(size_bytes(&done), Relaxed);
-        self.for_each_file(due, |file| {
+        self.for_each_file(image.files(), |file| {
             self.back_up_file(bucket, &partition, is_there(&file), file)
         })
         .await?;
 
-        let path = image_path(&partition, image.snapshot().id);
-        try_join(
-            bucket.put(&path, image.bytes().clone()),
-            bucket.put(&last_path, image.bytes().clone()),
-        )
-        .await?;
-        let is_stored = bucket.get(&path).await?.as_ref() == Some(image.bytes());
-        is_stored.then_some(()).ok_or_else(|| corrupt(&path, DIFFERS))
+        // An id does not tell whose it is: a job may number its snapshots, and a clone's origin has its source's.
+        // The metadata has the store's random id, its log and its offset.
+        let replace = |stored: Option<Bytes>| match stored
+            .and_then(|bytes| SnapshotImage::parse(&partition, bytes).ok())
+        {
+            Some(it) if it.snapshot().meta != image.snapshot().meta => Err(self.name_is_taken()),
+            _ => Ok(image.bytes().clone()),
+        };
+        bucket.update(&image_path(&partition, image.snapshot().id), replace).await
     }
 
-    /// One that `is_there` was left by a backup that stopped, perhaps before its check.
+    /// One that `is_there` is an earlier backup's, and may have been damaged since.
     async fn back_up_file(
         &self,
         bucket: &BackupBucket,

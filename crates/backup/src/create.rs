@@ -19,9 +19,8 @@ use crate::constants::{
     MAX_TASKS_ASKING_THE_LOG, OWNER_ANSWERS_WITHIN_MS, OWNER_CALLS_WITHIN_MS,
     OWNER_USUALLY_ANSWERS_WITHIN, UNFINISHED_LIFETIME,
 };
-use crate::job_snapshot::{JobSnapshot, for_all};
-
-type Parts = BTreeMap<PartitionId, wire::Snapshot>;
+use crate::job_snapshot::{JobSnapshot, Parts, for_all};
+use crate::target::Target;
 
 /// Takes one named snapshot of a job.
 pub struct SnapshotTaker<'a> {
@@ -51,10 +50,24 @@ impl SnapshotTaker<'_> {
             found if !found.exists && found.has_predecessor => {
                 Err(Error::absent(&partition, &found))
             }
+            found if !found.exists && found.snapshot_count > 0 => {
+                self.check_name_in_dropped(&partition).await.map(|()| None)
+            }
             found => Ok(found.exists.then_some(partition)),
         };
         let listed = self.client.partitions(job).await?;
         Ok(for_all(listed.into_iter().map(check).collect()).await?.into_iter().flatten().collect())
+    }
+
+    /// A name is the whole job's. The partitions that take the snapshot check it themselves.
+    async fn check_name_in_dropped(&self, partition: &PartitionId) -> Result<(), Error> {
+        let (kept, name) = (self.client.snapshots(partition).await?, &self.name);
+        if kept.iter().any(|it| it.is_named(name.as_str())) {
+            return Err(Error::Invalid(format!(
+                "{partition} was dropped, and has kept a snapshot named {name}: choose another name"
+            )));
+        }
+        Ok(())
     }
 
     /// Takes it in those `partitions`, and calls `on_task` after each task. The result counts only once it is
@@ -76,8 +89,22 @@ impl SnapshotTaker<'_> {
         let take =
             async |stores| self.take_task(stores, label, log_turns).await.inspect(|_| on_task());
         let parts = for_all(tasks.into_values().map(take).collect()).await?;
-        JobSnapshot::of(parts.into_iter().flatten().collect())?
-            .ok_or_else(|| Error::Invalid("the job has no store".into()))
+        let no_store = || Error::Invalid("the job has no store".into());
+        let taken = JobSnapshot::of(parts.into_iter().flatten().collect(), [].into())?;
+        let taken = taken.ok_or_else(no_store)?;
+        let job = Target::Stores(taken.job.clone(), None);
+        taken.within(&job)?.ok_or_else(no_store)
+    }
+
+    /// [Completes](Self::complete) its first partition alone. Of two commands with one name, only one gets past
+    /// this. Otherwise each could complete some partitions, and the name would stand for parts of both.
+    pub async fn claim_name(
+        &self,
+        snapshot: &JobSnapshot,
+        lifetime: Option<Duration>,
+    ) -> Result<(), Error> {
+        let parts = snapshot.parts.clone().into_iter().take(1).collect();
+        self.complete(&JobSnapshot { parts, ..snapshot.clone() }, lifetime).await
     }
 
     /// Marks it complete, with the cuts that it has now. It is released `lifetime` after it was taken.

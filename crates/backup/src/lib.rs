@@ -1,12 +1,14 @@
 //! Named snapshots of whole jobs, and their backups, restores and clones.
 //!
-//! `create` takes a `job_snapshot`. A `copier` reads one from a `source`, and writes it to a backup's `bucket`
+//! `create` takes a `job_snapshot`, and a `census` finds it again. A `copier` reads one from a `source`, and writes it to a backup's `bucket`
 //! (`copy_out`) or to a cluster's partitions (`copy_in`). A `link_window` paces the transfers to and from the bucket.
 //!
 //! A cluster's files are read and written only through its nodes. So tokens govern a copy, and each file is
 //! written by its partition's primary.
 
 mod bucket;
+mod catalog;
+mod census;
 mod constants;
 mod copier;
 mod copy_in;
@@ -15,10 +17,13 @@ mod create;
 mod job_snapshot;
 mod link_window;
 mod source;
+mod target;
 
 pub use crate::bucket::BackupBucket;
+pub use crate::census::Census;
 pub use crate::copier::{Copier, CopyProgress};
 pub use crate::copy_in::{CLONE_ORIGIN, LogStart};
 pub use crate::create::SnapshotTaker;
 pub use crate::job_snapshot::JobSnapshot;
 pub use crate::source::OpenSnapshot;
+pub use crate::target::Target;

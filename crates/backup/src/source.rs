@@ -12,6 +12,7 @@ use tidemark_tree::{ImageFile, SnapshotImage};
 use crate::bucket::{BackupBucket, corrupt, file_path, image_path};
 use crate::constants::PIECES_IN_FLIGHT_BYTES;
 use crate::job_snapshot::{JobSnapshot, for_all};
+use crate::target::Target;
 
 /// Where a snapshot is.
 pub(crate) enum Source {
@@ -50,10 +51,10 @@ impl OpenSnapshot {
         })
     }
 
-    /// `None` if the bucket has no finished backup of that name.
+    /// `None` if the bucket has no finished backup of that name with any part of `target`.
     pub async fn in_backup(
         bucket: &BackupBucket,
-        job: &Name,
+        target: &Target,
         name: &Name,
     ) -> Result<Option<Self>, Error> {
         let read = async |(partition, id): (PartitionId, SnapshotId)| {
@@ -62,12 +63,14 @@ impl OpenSnapshot {
             let image = bytes.and_then(|bytes| SnapshotImage::parse(&partition, bytes));
             Ok((partition, image.map_err(|problem| corrupt(&path, problem))?))
         };
-        let catalog = bucket.catalog(job, name).await?.unwrap_or_default();
-        let images = BTreeMap::from_iter(for_all(catalog.into_iter().map(read).collect()).await?);
+        let catalog = bucket.catalog(target.job(), name).await?;
+        let wanted = catalog.images().filter(|(partition, _)| target.contains(partition));
+        let images = BTreeMap::from_iter(for_all(wanted.map(read).collect()).await?);
         let parts =
             images.iter().map(|(partition, it)| (partition.clone(), it.snapshot().to_wire()));
-        let snapshot = JobSnapshot::of(parts.collect())?;
-        Ok(snapshot.map(|snapshot| Self {
+        let lacking = catalog.0.into_iter().filter(|(_, id)| id.is_none()).map(|(at, _)| at);
+        let found = JobSnapshot::of(parts.collect(), lacking.collect())?;
+        Ok(found.map_or(Ok(None), |it| it.within(target))?.map(|snapshot| Self {
             snapshot,
             source: Source::Backup(bucket.clone()),
             images,

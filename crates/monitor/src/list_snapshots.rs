@@ -38,7 +38,10 @@ pub struct SnapshotSummary {
     pub age_s: u64,
     /// In how long the first of them expires.
     pub expires_in_s: Option<u64>,
-    /// Whether all are marked complete.
+    /// How many partitions took it, if it has a label.
+    #[serde(skip)]
+    taken_in: u32,
+    /// Whether all are marked complete. In a listing of whole jobs, none may have been lost either.
     pub is_complete: bool,
     /// The size of their files.
     pub stored_bytes: u64,
@@ -62,7 +65,11 @@ impl AdminClient {
         let peeked = self
             .peek_all((job, |it| store.is_none_or(|store| store.as_str() == it)), true, progress)
             .await?;
-        Ok(SnapshotListing::new(peeked, self.env.wall_clock_ms()))
+        let mut listing = SnapshotListing::new(peeked, self.env.wall_clock_ms());
+        for snapshot in listing.snapshots.iter_mut().filter(|_| store.is_none()) {
+            snapshot.is_complete &= snapshot.partitions.len() >= snapshot.taken_in as usize;
+        }
+        Ok(listing)
     }
 
     /// The snapshots of one partition.
@@ -107,6 +114,7 @@ impl SnapshotSummary {
             job,
             partitions,
             parts,
+            taken_in: 0,
             expires_in_s,
             created_ms,
             age_s,
@@ -126,6 +134,7 @@ impl SnapshotSummary {
                 snapshot.created_ms.saturating_add(label.lifetime_ms).saturating_sub(now_ms) / 1000;
             self.expires_in_s = Some(self.expires_in_s.map_or(left_s, |it| it.min(left_s)));
         }
+        self.taken_in = self.taken_in.max(snapshot.label.as_ref().map_or(0, |it| it.partitions));
         self.created_ms = self.created_ms.min(snapshot.created_ms);
         self.age_s = now_ms.saturating_sub(self.created_ms) / 1000;
         self.is_complete &= snapshot.is_complete;

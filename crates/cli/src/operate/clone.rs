@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::process::ExitCode;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tidemark_backup::{CLONE_ORIGIN, Copier, LogStart};
+use tidemark_backup::{CLONE_ORIGIN, Copier, LogStart, Target};
 use tidemark_client::{Client, Error};
 use tidemark_env::Env;
 use tidemark_kafka::CloneLogs;
@@ -46,7 +46,8 @@ pub struct Args {
 pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let Args { job, snapshot, clone, from, never_on_rocksdb, output, kafka, nodes } = args;
     let (client, log) = (nodes.client()?, kafka.connect()?.expect("the parser requires --kafka"));
-    let source = open(&client, from.as_deref(), &job, &snapshot).await?;
+    let source =
+        open(&client, from.as_deref(), &Target::Stores(job.clone(), None), &snapshot).await?;
     let has_stores =
         source.snapshot().check_clone(&client, &clone).await.map_err(log_work_error)?;
     let spinner = waiting("making the changelogs");

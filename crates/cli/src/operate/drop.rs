@@ -5,9 +5,9 @@ use std::process::ExitCode;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
+use tidemark_backup::Target;
 use tidemark_monitor::SnapshotListing;
 
-use super::target::Target;
 use super::{snapshot, stores};
 use crate::connect::NodeArgs;
 use crate::console_io::{Confirmation, Output, progress, some};

@@ -25,7 +25,6 @@ mod snapshot_create;
 mod state;
 mod status;
 mod stores;
-mod target;
 mod token;
 #[cfg(any(feature = "kafka", feature = "lab"))]
 mod upgrade;

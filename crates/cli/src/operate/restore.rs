@@ -3,13 +3,13 @@
 use std::process::ExitCode;
 
 use serde_json::json;
+use tidemark_backup::Target;
 use tidemark_protocol::Name;
 
 use super::snapshot_copy::{copy, find, open};
-use super::target::Target;
 use crate::connect::NodeArgs;
 use crate::console_io::{Confirmation, Output, some, waiting};
-use crate::exit_code::{Exit, log_work_error};
+use crate::exit_code::log_work_error;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -34,9 +34,6 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let Args { target, snapshot: name, from, confirmation, output, nodes } = args;
     let client = nodes.client()?;
     let confirm = |partitions: usize| {
-        if partitions == 0 {
-            return Err(Exit::Absent.because(format!("snapshot {name} has nothing of {target}")));
-        }
         let warning = format!(
             "This takes {} back to snapshot {name}. Their owners then replay the changelogs up to the \
              present: to undo what a job has done, use `tidemark clone`.",
@@ -45,14 +42,12 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         confirmation.ask(&warning, "restore").map(|()| partitions)
     };
     let (partitions, mut facts, copied) = if from.is_some() {
-        let mut backup = open(&client, from.as_deref(), target.job(), &name).await?;
-        backup.retain(|partition| target.contains(partition));
+        let backup = open(&client, from.as_deref(), &target, &name).await?;
         let partitions = confirm(backup.snapshot().parts.len())?;
         let copied = copy(backup, async |copier| copier.restore(&client).await).await?;
         (partitions, copied.facts(), format!(": {}", copied.text()))
     } else {
-        let mut snapshot = find(&client, target.job(), &name).await?;
-        snapshot.parts.retain(|partition, _| target.contains(partition));
+        let snapshot = find(&client, &target, &name).await?;
         let (partitions, _spinner) = (confirm(snapshot.parts.len())?, waiting("restoring"));
         snapshot.restore(&client).await.map_err(log_work_error)?;
         (partitions, json!({}), String::new())

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::process::ExitCode;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use tidemark_backup::Target;
 use tidemark_client::SnapshotUpdate;
 use tidemark_monitor::{SnapshotListing, SnapshotSummary};
 use tidemark_protocol::{Name, SnapshotId};
 
 use super::stores::manifest_progress;
-use super::target::Target;
 use crate::connect::NodeArgs;
 use crate::console_io::{Confirmation, Output, age, progress, size, some, table};
 use crate::constants::{COMMAND_TIMEOUT, MAX_CONCURRENT_RELEASES};

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::Result;
 use serde_json::{Value, json};
-use tidemark_backup::{BackupBucket, Copier, JobSnapshot, OpenSnapshot};
+use tidemark_backup::{BackupBucket, Census, Copier, JobSnapshot, OpenSnapshot, Target};
 use tidemark_client::{Client, Error};
 use tidemark_env::Env;
 use tidemark_protocol::Name;
@@ -22,34 +22,40 @@ pub fn open_bucket(url: &str) -> Result<BackupBucket> {
     Ok(BackupBucket::new(&env, Arc::new(cloud)))
 }
 
-pub async fn find(client: &Client, job: &Name, name: &Name) -> Result<JobSnapshot> {
-    let found = JobSnapshot::find(client, job, name).await.map_err(log_work_error)?;
-    found.ok_or_else(|| Exit::Absent.because(format!("{job} has no snapshot {name}")))
+pub async fn find(client: &Client, target: &Target, name: &Name) -> Result<JobSnapshot> {
+    let census = Census::take(client, target.job()).await.map_err(log_work_error)?;
+    find_in(&census, target, name)
+}
+
+pub fn find_in(census: &Census, target: &Target, name: &Name) -> Result<JobSnapshot> {
+    let found = census.snapshot(target, name).map_err(log_work_error)?;
+    found.ok_or_else(|| Exit::Absent.because(format!("{target} has no snapshot {name}")))
 }
 
 /// In the backup's bucket at `url`, or else in the cluster.
 pub async fn open(
     client: &Client,
     url: Option<&str>,
-    job: &Name,
+    target: &Target,
     name: &Name,
 ) -> Result<OpenSnapshot> {
     let Some(url) = url else {
-        return OpenSnapshot::in_cluster(client, find(client, job, name).await?)
+        return OpenSnapshot::in_cluster(client, find(client, target, name).await?)
             .await
             .map_err(log_work_error);
     };
     let bucket = open_bucket(url)?;
     if let Some(found) =
-        OpenSnapshot::in_backup(&bucket, job, name).await.map_err(log_work_error)?
+        OpenSnapshot::in_backup(&bucket, target, name).await.map_err(log_work_error)?
     {
         return Ok(found);
     }
-    let others = match bucket.names(job).await?.join(", ") {
+    let others = match bucket.names(target.job()).await?.join(", ") {
         names if names.is_empty() => names,
         names => format!(". It has {names}"),
     };
-    Err(Exit::Absent.because(format!("the bucket has no finished backup {name} of {job}{others}")))
+    Err(Exit::Absent
+        .because(format!("the bucket has no finished backup {name} of {target}{others}")))
 }
 
 /// Says so if the copy can be taken up.

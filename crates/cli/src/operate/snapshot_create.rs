@@ -53,10 +53,15 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         return Err(Exit::Absent.because(format!("there is no {job}")));
     }
     let snapshot = take(&taker, &log, &partitions).await.map_err(log_work_error)?;
-    taker.complete(&snapshot, expire_after).await.map_err(|error| {
+    let unfinished = |error| {
         log_work_error(error)
             .context(format!("it may be unfinished: run `tidemark snapshot delete {job} {name}`"))
+    };
+    taker.claim_name(&snapshot, expire_after).await.map_err(|error| match error {
+        Error::Invalid(_) => log_work_error(error).context("another command has used that name"),
+        error => unfinished(error),
     })?;
+    taker.complete(&snapshot, expire_after).await.map_err(unfinished)?;
     let obstacle = snapshot.check_cut().err().map(|error| error.to_string());
     let facts =
         json!({"job": job, "snapshot": name, "partitions": partitions.len(), "obstacle": obstacle});

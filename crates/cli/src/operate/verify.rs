@@ -44,7 +44,7 @@ pub async fn run(
     Args { job, only, output, log, memory, parallel, nodes }: Args,
 ) -> anyhow::Result<ExitCode> {
     let (client, log) = (nodes.client()?, log.connect()?);
-    let Partitions { paired, unpaired, without_log } =
+    let Partitions { paired, unpaired, without_log, only_stored } =
         partitions(&client, &nodes, &log, &job, &only).await?;
     let log = log.changelog();
     let memory_bytes = memory.as_u64() / paired.len().clamp(1, parallel.get()) as u64;
@@ -76,7 +76,11 @@ pub async fn run(
         bar.inc(1);
     }
     bar.finish_and_clear();
-    failures.extend(verify_files(&client, &without_log, parallel, output).await?);
+    failures.extend(verify_files(&client, &without_log, None, parallel, output).await?);
+    let why = Some("it has no changelog");
+    let corrupt = verify_files(&client, &only_stored, why, parallel, output).await?;
+    uncompared += only_stored.len() - corrupt.len();
+    failures.extend(corrupt);
     for (partition, why) in unpaired {
         let facts = json!({"partition": partition.to_string(), "compared": false, "reason": why});
         output.print(&facts, || format!("{partition} not compared, since {why}"))?;
@@ -89,10 +93,12 @@ pub async fn run(
     Ok(worst.or((uncompared > 0).then_some(Exit::Uncompared)).map_or(ExitCode::SUCCESS, Into::into))
 }
 
-/// For partitions without a log, whose rows there is nothing to compare with. Returns their errors.
+/// For partitions whose rows there is nothing to compare with. Those that should have a log come with the reason
+/// `why` not. Returns their errors.
 async fn verify_files(
     client: &Client,
     partitions: &[PartitionId],
+    why: Option<&str>,
     parallel: NonZeroUsize,
     output: Output,
 ) -> anyhow::Result<Vec<anyhow::Error>> {
@@ -101,10 +107,20 @@ async fn verify_files(
         (stream::iter(partitions).map(verify).buffered(parallel.get()), Vec::new());
     while let Some((partition, outcome)) = outcomes.next().await {
         let (mut facts, line) = match outcome {
-            Ok(wire::Verified { files, bytes }) => (
-                json!({"without_log": true, "files": files, "stored_bytes": bytes}),
-                format!("ok: it has no log, and {files} intact files of {}", ByteSize(bytes)),
-            ),
+            Ok(wire::Verified { files, bytes }) => {
+                let intact = format!("{files} intact files of {}", ByteSize(bytes));
+                let (mut facts, line) = match why {
+                    None => {
+                        (json!({"without_log": true}), format!("ok: it has no log, and {intact}"))
+                    }
+                    Some(why) => (
+                        json!({"compared": false, "reason": why}),
+                        format!("not compared, since {why}: {intact}"),
+                    ),
+                };
+                (facts["files"], facts["stored_bytes"]) = (files.into(), bytes.into());
+                (facts, line)
+            }
             Err(error) => (
                 json!({"error": error.to_string()}),
                 format!("FAILED: {}", failures.push_mut(log_work_error(error))),
@@ -121,9 +137,11 @@ async fn verify_files(
 struct Partitions {
     /// Those to compare.
     paired: Vec<PartitionId>,
-    /// Those that only one side has, each with the reason.
+    /// Those that only the log has, each with the reason.
     unpaired: Vec<(PartitionId, &'static str)>,
     without_log: Vec<PartitionId>,
+    /// Those whose changelog is gone or hidden, so that the store may have their only copy.
+    only_stored: Vec<PartitionId>,
 }
 
 #[cfg_attr(
@@ -172,7 +190,7 @@ async fn partitions(
     for partition in stored.into_iter().filter(|id| !paired.contains(id)) {
         match without_log.contains(&partition) {
             true => found.without_log.push(partition),
-            false => found.unpaired.push((partition, "it has no changelog")),
+            false => found.only_stored.push(partition),
         }
     }
     Ok(found)

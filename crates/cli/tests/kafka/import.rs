@@ -110,6 +110,13 @@ pub async fn verify_names_partitions_that_only_the_log_or_only_the_store_has(wor
     eventually(|| async { world.log.candidates(&"half".parse().unwrap()).await == Ok(vec![]) })
         .await;
     world.exit_with(8, "verify half", "half/cards/0 not compared, since it has no changelog").await;
+
+    // The store now has the only copy of its rows.
+    let storage = world.cluster.storage();
+    let files = storage.list("files").await.unwrap();
+    let file = &files.iter().find(|it| it.path.contains("/half/cards/0/")).unwrap().path;
+    storage.put(file, "noise".into()).await.unwrap();
+    world.exit_with(5, "verify half", "half/cards/0 FAILED").await;
 }
 
 pub async fn each_kind_is_found_filled_verified_and_rebuilt(world: &World) {

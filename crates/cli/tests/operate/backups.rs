@@ -3,6 +3,7 @@
 use tidemark_client::{Client, Error, PartitionId, Store, StoreSpec, TaskId, Timestamp};
 use tidemark_harness::BUCKET;
 use tidemark_log::LogClient;
+use tidemark_s3::Faults;
 
 use crate::background_job::Load;
 use crate::{World, eventually, root};
@@ -176,4 +177,102 @@ async fn a_backup_of_the_first_format_is_restored_whole() {
     for store in ["cards", "seen"] {
         world.run(&format!("get pay/{store}/0 first")).await.expect(0, "paid");
     }
+}
+
+impl World {
+    /// The task of the job `bare`, which has no log, sets a key and takes the snapshot 1.
+    async fn checkpoint(&self, index: u32, value: &str) {
+        let (client, stores) = (Client::new(self.config()), [(StoreSpec::new("cards"), None)]);
+        let open = client.open_without_log(TaskId::new("bare", index).unwrap(), &stores);
+        let mut task = open.await.unwrap();
+        task.put(Store(0), b"key", value.as_bytes(), Timestamp::ZERO).unwrap();
+        task.snapshot(0, "1".parse().unwrap()).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_backup_mends_a_damaged_file_that_it_shares_with_an_earlier_one() {
+    let world = World::start(1, "").await;
+    let (url, storage) = (world.backup_url(), world.cluster.storage());
+    world.pay(1, "first").await;
+    for name in ["first", "second"] {
+        world.create(&format!("pay {name}")).await.expect(0, "took");
+    }
+    world.run(&format!("backup pay first --to {url}")).await.expect(0, "copied 2 files");
+    let file = &world.backup_files().await[0];
+    let noise = vec![7; storage.get(file).await.unwrap().bytes.len()];
+    storage.put(file, noise.into()).await.unwrap();
+    world.run(&format!("backup pay second --to {url}")).await.expect(0, "copied 1 file,");
+    world.run(&format!("restore pay second --yes --from {url}")).await.expect(0, "restored 2");
+}
+
+#[tokio::test]
+async fn no_backup_replaces_another_clusters_of_the_same_name_or_id() {
+    let (ours, theirs) = tokio::join!(World::start(1, ""), World::start(1, ""));
+    for (world, value) in [(&ours, "one"), (&theirs, "two")] {
+        world.pay(1, value).await;
+        world.create("pay nightly").await.expect(0, "took");
+        world.checkpoint(0, value).await;
+    }
+    let url = ours.backup_url();
+    // Each has then looked for the catalog long before the other writes it.
+    let slow = Faults { latency: "500ms".parse().unwrap(), ..Faults::default() };
+    ours.cluster.control().set_faults(&slow).await.unwrap();
+    let command = format!("backup pay nightly --to {url}");
+    let (first, second) = tokio::join!(ours.run(&command), theirs.run(&command));
+    let (won, lost) = if first.code == 0 { (first, second) } else { (second, first) };
+    won.expect(0, "backed up");
+    lost.expect(1, "a backup of another snapshot");
+    ours.set_outage(None).await;
+
+    let command = format!("backup bare 1 --to {url}");
+    ours.run(&command).await.expect(0, "backed up");
+    theirs.run(&command).await.expect(1, "a backup of another snapshot");
+    ours.run(&command).await.expect(0, "copied 0 files");
+}
+
+#[tokio::test]
+async fn a_backup_lacks_a_partition_only_if_its_target_does_and_it_can_grow() {
+    let world = World::start(1, "").await;
+    let (client, stores) = (Client::new(world.config()), [(StoreSpec::new("cards"), None)]);
+    let (url, id) = (world.backup_url(), "0000000000000001");
+    let back_up = async |target| world.run(&format!("backup {target} {id} --to {url}")).await;
+    let restore = async |it| world.run(&format!("restore {it} {id} --yes --from {url}")).await;
+    world.checkpoint(0, "paid").await;
+    client.open_without_log(TaskId::new("bare", 1).unwrap(), &stores).await.unwrap();
+    back_up("bare").await.expect(1, "1 of its 2 partitions, and lacks bare/cards/1");
+    world.run("scan bare/cards --snapshot 1").await.expect(1, "lacks bare/cards/1");
+
+    back_up("bare/cards/0").await.expect(0, "in 1 partition");
+    restore("bare").await.expect(1, "lacks bare/cards/1");
+    restore("bare/cards/0").await.expect(0, "restored 1 partition");
+    world.checkpoint(1, "paid").await;
+    back_up("bare/cards/1").await.expect(0, "in 1 partition");
+    restore("bare").await.expect(0, "restored 2 partitions");
+    back_up("bare").await.expect(0, "in 2 partitions: copied 0 files");
+}
+
+#[tokio::test]
+async fn a_snapshot_that_has_lost_one_partition_still_restores_the_others() {
+    let world = World::start(1, "").await;
+    world.pay(1, "first").await;
+    world.create("pay first").await.expect(0, "took");
+    world.run("drop pay/cards/0 --yes --snapshots delete").await.expect(0, "dropped");
+    world.run("restore pay/seen first --yes").await.expect(0, "restored 1 partition");
+    world.run("restore pay first --yes").await.expect(1, "lacks pay/cards/0");
+    assert_eq!(world.json("snapshot list pay").await["snapshots"][0]["is_complete"], false);
+
+    world.cluster.storage().put("manifests/pay/cards/0", "noise".into()).await.unwrap();
+    world.run("restore pay/seen/0 first --yes").await.expect(0, "restored 1 partition");
+    world.run("restore pay first --yes").await.expect(5, "manifests/pay/cards/0");
+}
+
+#[tokio::test]
+async fn a_name_that_a_dropped_store_has_kept_is_refused() {
+    let world = World::start(1, "").await;
+    world.pay(1, "first").await;
+    world.create("pay nightly").await.expect(0, "took");
+    world.run("drop pay/cards --yes --snapshots keep").await.expect(0, "dropped");
+    world.run("snapshot delete pay/seen nightly --yes").await.expect(0, "deleted");
+    world.create("pay nightly").await.expect(1, "has kept a snapshot named nightly");
 }

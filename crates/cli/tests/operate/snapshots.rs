@@ -104,3 +104,19 @@ async fn verify_checks_the_files_of_a_store_without_a_log_and_rebuild_refuses_it
     world.cluster.storage().put(&file, "noise".into()).await.unwrap();
     world.run(&format!("verify pay {logs}")).await.expect(5, &file);
 }
+
+#[tokio::test]
+async fn a_read_of_a_snapshot_has_the_partitions_that_were_dropped_since() {
+    let world = with_two_snapshots().await;
+    let scan = format!("scan pay/cards --snapshot {FIRST}");
+    for dropped in ["pay/cards/1", "pay/cards"] {
+        world.run(&format!("drop {dropped} --yes --snapshots keep")).await.expect(0, "dropped");
+        world.run(&scan).await.expect(0, "2 rows in 2 partitions");
+        let get = world.run(&format!("get pay/cards key --snapshot {FIRST}")).await;
+        get.expect(0, "from pay/cards/1");
+    }
+    world.run("drop pay/cards/0 --yes --snapshots delete").await.expect(0, "dropped");
+    world.run(&scan).await.expect(1, "lacks pay/cards/0");
+    world.run("drop pay/seen/0 --yes --snapshots keep").await.expect(0, "dropped");
+    world.run("scan pay/seen").await.expect(1, "partition 0 was never opened or was dropped");
+}

@@ -40,8 +40,13 @@ impl Client {
 
     /// The partition's durable snapshots, in the order in which they were taken.
     pub async fn snapshots(&self, partition: &PartitionId) -> Result<Vec<wire::Snapshot>, Error> {
+        Ok(self.peek(partition).await?.snapshots)
+    }
+
+    /// What the partition's manifest says, with its snapshots.
+    pub async fn peek(&self, partition: &PartitionId) -> Result<wire::Description, Error> {
         let peek = wire::Peek { partition: Some(partition.to_wire()), snapshots: true };
-        Ok(self.0.description(&partition.task, request::Body::Peek(peek)).await?.snapshots)
+        self.0.description(&partition.task, request::Body::Peek(peek)).await
     }
 
     /// Makes `update` durable. After an error it may have been made all the same, so call it again.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
 use futures::future::try_join_all;
-use tidemark_backup::{BackupBucket, Copier, JobSnapshot, OpenSnapshot, SnapshotTaker};
+use tidemark_backup::{BackupBucket, Copier, JobSnapshot, OpenSnapshot, SnapshotTaker, Target};
 use tidemark_checker::{NodeCall, Promise};
 use tidemark_client::{Error, Offset, PartitionId, Range, Row, SnapshotId, SnapshotUpdate, TaskId};
 use tidemark_env::Env;
@@ -44,7 +44,8 @@ async fn run(injection: &mut Injection<'_>, task: u32) -> Result<()> {
     };
     injection.with_a_kill("backup", back_up).await?;
     let open_backup = async || {
-        let found = OpenSnapshot::in_backup(&bucket, &snapshot.job, &snapshot.name).await?;
+        let job = Target::Stores(snapshot.job.clone(), None);
+        let found = OpenSnapshot::in_backup(&bucket, &job, &snapshot.name).await?;
         found.ok_or_else(|| Error::Corrupt("the backup is gone".into()))
     };
 

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidemark_backup::{BackupBucket, Copier, JobSnapshot, OpenSnapshot, SnapshotTaker};
+use tidemark_backup::{BackupBucket, Copier, JobSnapshot, OpenSnapshot, SnapshotTaker, Target};
 use tidemark_client::{Client, Error, SnapshotUpdate};
 use tidemark_protocol::{ChangelogId, Name, Offset, PartitionId, SnapshotId, TaskId};
 use tidemark_storage::Cloud;
@@ -50,9 +50,9 @@ impl BackupOperator {
         if world.rng.one_in(2) {
             self.copier(source).back_up(bucket).await?;
             world.trace.count("backup made");
-            source = OpenSnapshot::in_backup(bucket, &snapshot.job, &snapshot.name)
-                .await?
-                .expect("it was made");
+            let job = Target::Stores(snapshot.job.clone(), None);
+            source =
+                OpenSnapshot::in_backup(bucket, &job, &snapshot.name).await?.expect("it was made");
         }
         match world.rng.below(5) {
             0 => self.restore(&snapshot, None).await?,

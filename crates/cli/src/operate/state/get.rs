@@ -81,11 +81,7 @@ async fn rows_of(store: &Store, key: &[u8]) -> Result<Vec<At<Vec<Row>>>> {
 
 /// For a key that no partition has. Fails if the job may have it all the same.
 async fn check_absent(store: &Store, are_bytes_known: bool) -> Result<()> {
-    if let Some((gap, _)) = (0..).zip(&store.partitions).find(|(at, it)| it.task.index != *at) {
-        return Err(Exit::Failed.because(format!(
-            "cannot tell whether the key exists: partition {gap} was never opened or was dropped, and no other has it"
-        )));
-    }
+    store.check_no_gap("whether the key exists")?;
     if are_bytes_known {
         return Ok(());
     }

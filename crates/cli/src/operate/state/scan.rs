@@ -85,6 +85,9 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     out.flush().map_err(stdout_error)?;
     bar.finish_and_clear();
     eprintln!("{} {place}", some(bar.position(), "row"));
+    if args.limit != Some(bar.position() as usize) {
+        store.check_no_gap("whether those are all")?;
+    }
     Ok(ExitCode::SUCCESS)
 }
 

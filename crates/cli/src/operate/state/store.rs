@@ -1,9 +1,11 @@
 //! Finds the partitions that `get` or `scan` names, and reads them.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
+use tidemark_backup::{Census, Target};
 use tidemark_client::{
     At, Client, Error, KeyRange, Offset, PartitionId, Range, Reader, Row, SnapshotId,
 };
@@ -15,7 +17,7 @@ use crate::connect::NodeArgs;
 use crate::constants::PARTITIONS_READ_AT_ONCE;
 use crate::exit_code::Exit;
 use crate::flag_values::parse_duration;
-use crate::operate::target::Target;
+use crate::operate::snapshot_copy::find_in;
 
 #[derive(clap::Args)]
 pub struct StoreArgs {
@@ -49,6 +51,7 @@ pub struct Store {
 
 impl StoreArgs {
     pub async fn find(self) -> Result<Store> {
+        let client = self.nodes.client()?;
         let (partitions, layout) = match &self.target {
             Target::Partition(only) => (vec![only.clone()], Some(Layout::Plain)),
             Target::Stores(job, None) => {
@@ -61,7 +64,10 @@ impl StoreArgs {
                 return Err(Exit::Usage.because(why));
             }
             Target::Stores(job, Some(name)) => {
-                let store = self.summary(job, name.as_str()).await?;
+                let store = match &self.snapshot {
+                    None => self.present_store(job, name.as_str()).await?,
+                    Some(it) => self.store_in_snapshot(&client, job, name.as_str(), it).await?,
+                };
                 let expires = (store.retention_ms > 0).then_some(Layout::Plain);
                 let unlogged = store.without_log.then_some(Layout::Plain);
                 let streams = store.has_streams_rows.then_some(Layout::KeyValue);
@@ -69,36 +75,60 @@ impl StoreArgs {
                 (store.partitions()?, layout)
             }
         };
-        Ok(Store {
-            client: self.nodes.client()?,
-            partitions,
-            layout: self.layout.or(layout),
-            args: self,
+        Ok(Store { client, partitions, layout: self.layout.or(layout), args: self })
+    }
+
+    async fn present_store(&self, job: &Name, name: &str) -> Result<StoreSummary> {
+        let admin = self.nodes.admin(self.nodes.config()?.timeout)?;
+        let may_be_meant = |store: &str| store == name || self.is_jobs_name(name, store);
+        let found = admin.stores_where(Some(job), may_be_meant, |_, _| {}).await?;
+        let found = found.into_iter().map(|it| (it.store.clone(), it)).collect();
+        let absent =
+            format!("job {job} has no store {name}: `tidemark stores {job}` lists its stores");
+        self.choose(name, found)?.ok_or_else(|| Exit::Absent.because(absent))
+    }
+
+    /// With the partitions that the snapshot has, whichever the job has dropped or added since.
+    async fn store_in_snapshot(
+        &self,
+        client: &Client,
+        job: &Name,
+        name: &str,
+        snapshot: &Name,
+    ) -> Result<StoreSummary> {
+        let census = Census::take(client, job).await?;
+        let found = census.having(snapshot).map(|it| (it.0.store.to_string(), it)).collect();
+        let (partition, found) = self.choose(name, found)?.unzip();
+        let store = partition.map_or_else(|| Name::new(name), |it| Ok(it.store.clone()))?;
+        let target = Target::Stores(job.clone(), Some(store.clone()));
+        let parts = find_in(&census, &target, snapshot)?.parts;
+        Ok(StoreSummary {
+            job: job.to_string(),
+            store: store.to_string(),
+            tasks: parts.keys().map(|it| it.task.index).collect(),
+            without_log: parts.values().any(|it| it.without_log),
+            retention_ms: found.and_then(|it| it.settings).unwrap_or_default().retention_ms,
+            has_streams_rows: found.is_some_and(|it| it.has_streams_rows),
+            ..StoreSummary::default()
         })
     }
 
-    /// The store that the job calls `name`, or else the one that Tidemark calls so.
-    async fn summary(&self, job: &Name, name: &str) -> Result<StoreSummary> {
+    /// Whether Kafka Streams calls that `store` by this `name`.
+    fn is_jobs_name(&self, name: &str, store: &str) -> bool {
         let is_meant =
             |kind: &StreamsStore| self.layout.is_none_or(|it| it.streams() == Some(*kind));
-        let kinds = StreamsStore::ALL.into_iter().filter(is_meant);
-        let names: Vec<_> = kinds.map(|kind| kind.store_name(name)).collect();
-        let is_jobs_name = |store: &str| names.iter().any(|it| it == store);
-        let admin = self.nodes.admin(self.nodes.config()?.timeout)?;
-        let mut found =
-            admin.stores_where(Some(job), |it| is_jobs_name(it) || it == name, |_, _| {}).await?;
-        if found.len() > 1 {
-            found.retain(|it| is_jobs_name(&it.store));
+        StreamsStore::ALL.into_iter().filter(is_meant).any(|kind| kind.store_name(name) == store)
+    }
+
+    /// The store that the job calls `name`, or else the one that Tidemark calls so.
+    fn choose<T>(&self, name: &str, mut stores: BTreeMap<String, T>) -> Result<Option<T>> {
+        let meant = Vec::from_iter(stores.keys().filter(|it| self.is_jobs_name(name, it)).cloned());
+        if let [first, second, ..] = &meant[..] {
+            let job = self.target.job();
+            return Err(Exit::Usage
+                .because(format!("job {job} has both {first} and {second}: choose by --layout")));
         }
-        if let [first, second, ..] = &found[..] {
-            let both = format!("{} and {}", first.store, second.store);
-            return Err(
-                Exit::Usage.because(format!("job {job} has both {both}: choose by --layout"))
-            );
-        }
-        let absent =
-            format!("job {job} has no store {name}: `tidemark stores {job}` lists its stores");
-        found.pop().ok_or_else(|| Exit::Absent.because(absent))
+        Ok(stores.remove(meant.first().map_or(name, String::as_str)))
     }
 }
 
@@ -106,6 +136,16 @@ impl Store {
     /// Whether the arguments named no partition.
     pub fn is_whole(&self) -> bool {
         matches!(self.args.target, Target::Stores(..))
+    }
+
+    /// Fails if the store lacks a partition below its last. `what` cannot be told then.
+    pub fn check_no_gap(&self, what: &str) -> Result<()> {
+        let gap = (0..).zip(&self.partitions).find(|(at, it)| it.task.index != *at);
+        gap.filter(|_| self.is_whole()).map_or(Ok(()), |(gap, _)| {
+            Err(Exit::Failed.because(format!(
+                "cannot tell {what}: partition {gap} was never opened or was dropped"
+            )))
+        })
     }
 
     /// The rows of the job's `keys`.

@@ -1,17 +1,21 @@
-//! The argument that names a job, one of its stores, or one partition.
+//! What a command works on: a job, one of its stores, or one partition.
 
 use std::fmt;
 use std::str::FromStr;
 
 use tidemark_protocol::{Invalid, Name, PartitionId};
 
+/// Written as `JOB[/STORE[/NUMBER]]`.
 #[derive(Clone)]
 pub enum Target {
+    /// A job, or one of its stores.
     Stores(Name, Option<Name>),
+    /// One partition.
     Partition(PartitionId),
 }
 
 impl Target {
+    /// The job that it is of.
     pub fn job(&self) -> &Name {
         match self {
             Self::Stores(job, _) => job,

@@ -1,0 +1,13 @@
+# A confirmed backup lacked whole partitions
+
+**Found by** the review of c591417b, as backup-17 of c591417b.
+
+**How it showed.** One of two tasks had yet to take a snapshot that was named by its id. `backup` succeeded with the other, and later refused the whole one.
+
+**Cause.** Partitions were counted only against labels, and such a snapshot has none.
+
+**Fix.** `backup/census` accounts for every partition of a command's target, and names one that lacks the snapshot. `backup` takes a store or a partition too. Its catalog then lists what it lacks, so that a restore of the job is refused until that is added.
+
+**Test.** `a_backup_lacks_a_partition_only_if_its_target_does_and_it_can_grow`.
+
+**Cost.** If a job has partitions that never took that id, it is backed up by store or by partition. A task that has never opened is still unknown.
