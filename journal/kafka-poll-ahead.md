@@ -1,5 +1,7 @@
 # Why did a stream thread still wait for its prefetches?
 
+**Later:** polling ahead lost rows, and [was removed](holding-a-streams-task.md).
+
 **The problem.** With [polls halfway through a task's records](kafka-payments.md#polling-ahead), a payment still waited 13 µs, and garbage collection took 4 to 5% of the CPU.
 
 **The changes.** A thread with a backlog now works a whole poll behind its consumer, and forgets the polls that its tasks have passed.

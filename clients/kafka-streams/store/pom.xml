@@ -147,6 +147,16 @@
                   <version>3.9.2</version>
                 </artifactItem>
                 <artifactItem>
+                  <groupId>org.apache.kafka</groupId>
+                  <artifactId>kafka-clients</artifactId>
+                  <version>3.9.0</version>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>org.apache.kafka</groupId>
+                  <artifactId>kafka-streams</artifactId>
+                  <version>3.9.0</version>
+                </artifactItem>
+                <artifactItem>
                   <!-- Kafka 3.9's. -->
                   <groupId>org.rocksdb</groupId>
                   <artifactId>rocksdbjni</artifactId>

@@ -6,9 +6,9 @@ import dev.tidemark.streams.commit.ExactlyOnce;
 import dev.tidemark.streams.commit.WantedSnapshots;
 import dev.tidemark.streams.prefetch.ThreadPrefetch;
 import dev.tidemark.streams.prefetch.WorkerPrefetch;
-import dev.tidemark.streams.thread.EarlyPolls;
 import dev.tidemark.streams.thread.InputGate;
 import dev.tidemark.streams.thread.InputTurns;
+import dev.tidemark.streams.thread.TaskHolds;
 import dev.tidemark.streams.thread.ThreadContext;
 import dev.tidemark.streams.thread.WorkerContext;
 import dev.tidemark.streams.thread.WriteLimiter;
@@ -27,15 +27,14 @@ final class StreamThreads {
 
   ThreadContext newContext() {
     var thread = new ThreadContext(worker);
-    var writes = new WriteLimiter(thread);
+    var holds = new TaskHolds();
+    var writes = new WriteLimiter(thread, holds);
     thread.listeners.addAll(List.of(new InputGate(thread), writes, new ThreadPrefetch(prefetch)));
-    thread.listeners.addAll(List.of(new EarlyPolls(thread.stores, writes), new InputTurns()));
+    thread.listeners.addAll(List.of(holds, new InputTurns()));
     thread.listeners.add(new WantedSnapshots(thread));
     // Last, since it may throw as a store closes, and the others must still hear of that.
     thread.listeners.add(
-        worker.settings.transactional()
-            ? new ExactlyOnce(thread)
-            : new AtLeastOnce(thread, writes));
+        worker.settings.transactional() ? new ExactlyOnce(thread) : new AtLeastOnce(thread, holds));
     return thread;
   }
 }

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -63,6 +64,16 @@ public final class StreamsProtocolConsumer
   @Override
   public void commitSync(Map<TopicPartition, OffsetAndMetadata> offsets) {
     wrapped.commitSync(offsets);
+  }
+
+  @Override
+  public long position(TopicPartition partition) {
+    return wrapped.position(partition);
+  }
+
+  @Override
+  public OptionalLong currentLag(TopicPartition partition) {
+    return wrapped.currentLag(partition);
   }
 
   @Override

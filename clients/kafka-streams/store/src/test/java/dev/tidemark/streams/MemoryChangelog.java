@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -239,6 +240,11 @@ public final class MemoryChangelog implements Changelogs {
 
   synchronized void setStaleAnswers(int count) {
     staleAnswers = count;
+  }
+
+  @Override
+  public Map<TopicPartition, CompletionStage<Long>> decidedEnds(List<TopicPartition> inputs) {
+    throw new UnsupportedOperationException("it has no input");
   }
 
   @Override

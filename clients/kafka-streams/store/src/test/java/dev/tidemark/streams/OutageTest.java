@@ -336,7 +336,7 @@ class OutageTest {
         send(0, valueBytes);
       }
       isWriting.set(true);
-      instance.await("exhaustion", memory.join()::isExhausted);
+      instance.await("full tails", memory.join()::isFull);
       // This rises only in a poll.
       long blockedMs = instance.total("blocked-ms-total");
       instance.await(

@@ -68,14 +68,14 @@ class PollingTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"exactly_once_v2", "at_least_once"})
-  void theNextRecordsArePolledBeforeATaskHasRunOutOfThem(String guarantee) {
+  void aTaskNeverHasMoreThanOnePollInItsBuffer(String guarantee) {
     fill(1, 5 * POLL);
     var ahead = new CopyOnWriteArrayList<Long>();
     try (var instance = start(counting(input -> ahead.add(polled() - input.offset())), guarantee)) {
       assertCounted(instance, 1, 5 * POLL);
     }
-    var range = ahead.stream().limit(4 * POLL).mapToLong(it -> it).summaryStatistics();
-    assertTrue(range.getMin() >= POLL && range.getMax() <= 2 * POLL, range.toString());
+    var range = ahead.stream().mapToLong(it -> it).summaryStatistics();
+    assertTrue(range.getMax() <= POLL, range.toString());
   }
 
   @ParameterizedTest

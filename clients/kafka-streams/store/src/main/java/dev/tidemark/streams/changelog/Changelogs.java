@@ -2,6 +2,7 @@ package dev.tidemark.streams.changelog;
 
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletionStage;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -61,6 +62,9 @@ public interface Changelogs extends AutoCloseable {
 
   /** The last stable offset: the start of the oldest open transaction, or else the log's end. */
   long decidedEnd(TopicPartition changelog);
+
+  /** The same of the job's {@code inputs}. It does not block. */
+  Map<TopicPartition, CompletionStage<Long>> decidedEnds(List<TopicPartition> inputs);
 
   /** The log's end, open transactions included. */
   long writtenEnd(TopicPartition changelog);

@@ -12,12 +12,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.admin.Admin;
@@ -154,6 +156,18 @@ public final class KafkaChangelogs implements Changelogs {
   @Override
   public long decidedEnd(TopicPartition changelog) {
     return offset(changelog, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED).getAsLong();
+  }
+
+  @Override
+  public Map<TopicPartition, CompletionStage<Long>> decidedEnds(List<TopicPartition> inputs) {
+    var wanted = inputs.stream().collect(Collectors.toMap(it -> it, it -> OffsetSpec.latest()));
+    var offsets = admin.listOffsets(wanted, new ListOffsetsOptions(IsolationLevel.READ_COMMITTED));
+    var ends = new HashMap<TopicPartition, CompletionStage<Long>>();
+    for (var input : inputs) {
+      ends.put(
+          input, offsets.partitionResult(input).toCompletionStage().thenApply(it -> it.offset()));
+    }
+    return ends;
   }
 
   @Override

@@ -7,9 +7,9 @@ import dev.tidemark.streams.internals.CallStack;
 import dev.tidemark.streams.internals.TaskInternals;
 import dev.tidemark.streams.thread.OwnedStores;
 import dev.tidemark.streams.thread.StoreOwnership;
+import dev.tidemark.streams.thread.TaskHolds;
 import dev.tidemark.streams.thread.ThreadContext;
 import dev.tidemark.streams.thread.ThreadListener;
-import dev.tidemark.streams.thread.WriteLimiter;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -41,10 +41,10 @@ public final class AtLeastOnce implements ThreadListener {
   private boolean hasUnflushed;
   private long lastFlush = System.nanoTime();
 
-  public AtLeastOnce(ThreadContext thread, WriteLimiter writes) {
+  public AtLeastOnce(ThreadContext thread, TaskHolds holds) {
     this.thread = thread;
     stores = thread.stores;
-    earlyCommits = new EarlyCommits(writes);
+    earlyCommits = new EarlyCommits(holds);
   }
 
   @Override

@@ -3,7 +3,7 @@ package dev.tidemark.streams.commit;
 import static dev.tidemark.streams.commit.Constants.EARLY_COMMIT_GROWTH_DIVISOR;
 
 import dev.tidemark.streams.internals.TaskInternals;
-import dev.tidemark.streams.thread.WriteLimiter;
+import dev.tidemark.streams.thread.TaskHolds;
 
 /**
  * Without transactions, makes a thread commit sooner after a failed send. That failure costs all of
@@ -18,7 +18,7 @@ final class EarlyCommits {
   /** Never reached, and can be raised without overflow. */
   private static final long NO_LIMIT = Long.MAX_VALUE / 2;
 
-  private final WriteLimiter writes;
+  private final TaskHolds holds;
   private long limit = NO_LIMIT;
 
   /** Since the input's offsets were last committed. */
@@ -27,8 +27,8 @@ final class EarlyCommits {
   /** The producer's thread sets this. Only the stream thread uses the rest. */
   private volatile boolean hasFailedSend;
 
-  EarlyCommits(WriteLimiter writes) {
-    this.writes = writes;
+  EarlyCommits(TaskHolds holds) {
+    this.holds = holds;
   }
 
   /** Before a send, or a call of a processor. */
@@ -40,7 +40,7 @@ final class EarlyCommits {
   }
 
   private void commitNext(TaskInternals task) {
-    writes.hold(task);
+    holds.hold(task);
     task.task().processorContext().commit();
   }
 

@@ -2,6 +2,7 @@ package dev.tidemark.streams.commit;
 
 import dev.tidemark.client.Failure;
 import dev.tidemark.streams.changelog.SegmentFeeder;
+import dev.tidemark.streams.internals.StreamsVersion;
 import dev.tidemark.streams.internals.TaskInternals;
 import dev.tidemark.streams.thread.StoreOwnership;
 import dev.tidemark.streams.thread.ThreadContext;
@@ -18,6 +19,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.streams.errors.TaskCorruptedException;
+import org.apache.kafka.streams.errors.TaskMigratedException;
 import org.apache.kafka.streams.processor.internals.InternalProcessorContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +34,9 @@ public final class ExactlyOnce implements ThreadListener {
   private final ThreadContext thread;
   private final CommitFence fence = new CommitFence();
   private final CloseTransaction closes;
+
+  /** The commit before a revocation has failed, so this producer must commit nothing more. */
+  private boolean lacksOffsets;
 
   public ExactlyOnce(ThreadContext thread) {
     this.thread = thread;
@@ -101,6 +106,27 @@ public final class ExactlyOnce implements ThreadListener {
     fence.noteEnd();
   }
 
+  @Override
+  public void beforeRevocation() {
+    if (!StreamsVersion.commitsWithoutOffsets() || !thread.isInTransaction) {
+      return;
+    }
+    try {
+      // At a stop no task is left, and what they have sent since their last commit is to be
+      // aborted.
+      if (TaskInternals.running().anyMatch(TaskInternals::hasUncommittedWork)) {
+        TaskInternals.commitRunning();
+      }
+    } catch (TimeoutException | TaskCorruptedException | TaskMigratedException e) {
+      LOG.warn("Cannot commit before tasks are revoked", e);
+      lacksOffsets = true;
+      thread.mustRejoin = true;
+    } catch (RuntimeException e) {
+      lacksOffsets = true;
+      thread.stopAtNextPoll(e);
+    }
+  }
+
   /** Commits what they have written since their last commit, as in a processor's {@code close}. */
   @Override
   public void tasksRevoked() {
@@ -135,10 +161,11 @@ public final class ExactlyOnce implements ThreadListener {
   @Override
   public void producerClosed() {
     closes.noteProducerClosed();
+    lacksOffsets = false;
   }
 
   @Override
   public boolean stopsProducer() {
-    return closes.hasFailed();
+    return closes.hasFailed() || lacksOffsets;
   }
 }

@@ -29,6 +29,16 @@ public final class StreamsVersion {
     }
   }
 
+  /** KAFKA-17299: a partition whose buffer was full may never be resumed. */
+  public static boolean forgetsToResume() {
+    return FOUND.startsWith("3.9.0");
+  }
+
+  /** KAFKA-18943: to revoke an idle task commits the other tasks' output without their offsets. */
+  public static boolean commitsWithoutOffsets() {
+    return FOUND.startsWith("3.9.0");
+  }
+
   /** KIP-1071: {@code group.protocol=streams}. */
   public static boolean hasStreamsProtocol() {
     return isAtLeast("4.1");

@@ -7,6 +7,7 @@ import static dev.tidemark.streams.internals.Members.method;
 import static dev.tidemark.streams.internals.Members.set;
 
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -16,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.streams.processor.internals.AbstractProcessorContext;
 import org.apache.kafka.streams.processor.internals.AbstractTask;
 import org.apache.kafka.streams.processor.internals.InternalProcessorContext;
@@ -47,10 +49,13 @@ public record TaskInternals(StreamTask task) {
   private static final Field CONSUMED = field(StreamTask.class, "consumedOffsets");
   private static final Field METADATA = field(AbstractProcessorContext.class, "processorMetadata");
   private static final Field PRODUCER = field(RecordCollectorImpl.class, "streamsProducer");
+  private static final Field BUFFERS = field(StreamTask.class, "partitionGroup");
+  private static final Method FIRST_BUFFERED =
+      method(BUFFERS.getType(), "headRecordOffset", TopicPartition.class);
+  private static final Field CLOCK_PUNCTUATORS =
+      field(StreamTask.class, "systemTimePunctuationQueue");
   private static final List<Field> PUNCTUATORS =
-      List.of(
-          field(StreamTask.class, "streamTimePunctuationQueue"),
-          field(StreamTask.class, "systemTimePunctuationQueue"));
+      List.of(field(StreamTask.class, "streamTimePunctuationQueue"), CLOCK_PUNCTUATORS);
   private static final Field SCHEDULES = field(PunctuationQueue.class, "pq");
   private static final List<Field> PROCESSORS =
       List.of(
@@ -169,6 +174,24 @@ public record TaskInternals(StreamTask task) {
     task.clearTaskTimeout();
   }
 
+  /** Of the first record that was polled and is not yet processed. Null if there is none. */
+  public Long firstBufferedOffset(TopicPartition input) {
+    return task.inputPartitions().contains(input)
+        ? (Long) call(FIRST_BUFFERED, get(BUFFERS, task), input)
+        : null;
+  }
+
+  /** Whether it would take a record now if it were not held. It may wait for another input. */
+  public boolean hasRecordToProcess() {
+    boolean isHeld = (boolean) get(AWAITS_COMMIT, task);
+    setHeld(false);
+    try {
+      return task.hasRecordsQueued() && task.isProcessable(System.currentTimeMillis());
+    } finally {
+      setHeld(isHeld);
+    }
+  }
+
   /** A held task takes no further record from its buffer. Its next commit releases it. */
   public void setHeld(boolean isHeld) {
     set(AWAITS_COMMIT, task, isHeld);
@@ -176,8 +199,17 @@ public record TaskInternals(StreamTask task) {
 
   /** Takes the punctuators out of their queues. Each of the results puts one back. */
   public List<Runnable> parkPunctuators() {
+    return park(PUNCTUATORS);
+  }
+
+  /** The same, for those that go by the wall clock. */
+  public List<Runnable> parkClockPunctuators() {
+    return park(List.of(CLOCK_PUNCTUATORS));
+  }
+
+  private List<Runnable> park(List<Field> queues) {
     var parked = new ArrayList<Runnable>();
-    for (var field : PUNCTUATORS) {
+    for (var field : queues) {
       var queue = (PunctuationQueue) get(field, task);
       for (var schedule : (Collection<?>) get(SCHEDULES, queue)) {
         parked.add(() -> queue.schedule((PunctuationSchedule) schedule));

@@ -40,13 +40,8 @@ public final class Constants {
   /** A thread whose tasks are busy still polls this often, so that a rebalance can go on. */
   static final long POLL_EVERY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** A poll with fewer records shows no backlog that another poll could take. */
-  static final int MIN_RECORDS_TO_POLL_AHEAD = 200;
-
-  /**
-   * A poll ahead may take this long, since the consumer receives a fetch only while it is polled.
-   */
-  static final Duration FETCH_WAIT = Duration.ofMillis(10);
+  /** A task with several inputs trusts their ends for this long. It is Kafka's wait of a fetch. */
+  static final long INPUT_END_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /**
    * After its tasks have started again, a thread waits this long for the input whose turn it is.

@@ -4,6 +4,7 @@ import static dev.tidemark.streams.thread.Constants.WAIT_STEP;
 
 import dev.tidemark.streams.internals.CallStack;
 import dev.tidemark.streams.internals.ForwardingProxy;
+import dev.tidemark.streams.internals.StreamsVersion;
 import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.Collection;
@@ -27,7 +28,8 @@ public final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte
   private final ThreadContext threadContext;
   private final InputGate gate;
   private final WriteLimiter writes;
-  private final EarlyPolls earlyPolls;
+  private final TaskHolds holds;
+  private final InputProgress progress;
   private final InputTurns turns;
   private Runnable onClose;
 
@@ -41,7 +43,8 @@ public final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte
     this.onClose = onClose;
     gate = threadContext.listener(InputGate.class);
     writes = threadContext.listener(WriteLimiter.class);
-    earlyPolls = threadContext.listener(EarlyPolls.class);
+    holds = threadContext.listener(TaskHolds.class);
+    progress = new InputProgress(inner, threadContext.worker.changelogs.log);
     turns = threadContext.listener(InputTurns.class);
     threadContext.consumer = inner;
   }
@@ -56,6 +59,14 @@ public final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte
     switch (method.getName()) {
       case "poll" -> {
         return poll((Duration) args[0]);
+      }
+      case "position" -> {
+        return args.length == 1
+            ? progress.position((TopicPartition) args[0])
+            : forward(method, args);
+      }
+      case "currentLag" -> {
+        return progress.lag((TopicPartition) args[0]);
       }
       case "committed" -> {
         return committed(method, args);
@@ -112,14 +123,25 @@ public final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte
   }
 
   private ConsumerRecords<byte[], byte[]> poll(Duration timeout) {
+    holds.unparkPunctuators();
+    if (StreamsVersion.forgetsToResume()) {
+      inner.resume(inner.paused().stream().filter(progress::isDrained).toList());
+    }
     var records = pollOnce(timeout);
-    while (records.isEmpty() && writes.staysInPoll() && !threadContext.deadline.isStopping()) {
+    // A poll that admitted input may have passed transaction markers, which Streams is to hear of.
+    while (records.isEmpty()
+        && gate.stopsClock()
+        && writes.staysInPoll()
+        && !threadContext.deadline.isStopping()) {
       records = pollOnce(WAIT_STEP);
     }
+    progress.notePoll();
     // A rebalance within the poll may have lost a task or a transaction.
     threadContext.checkRejoin();
     writes.review(gate.isFillingIndex());
-    earlyPolls.holdIdleTasks();
+    if (gate.stopsClock()) {
+      holds.parkClockPunctuators();
+    }
     return records;
   }
 
@@ -149,9 +171,10 @@ public final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte
   /** For one poll. */
   private void pause(Set<TopicPartition> partitions) {
     if (!partitions.isEmpty()) {
-      pausedByUs.addAll(partitions);
+      // An attempt that has failed half-way has paused some, and those are still ours to resume.
+      var paused = inner.paused();
+      partitions.stream().filter(it -> !paused.contains(it)).forEach(pausedByUs::add);
       pausedByUs.retainAll(inner.assignment());
-      pausedByUs.removeAll(inner.paused());
       inner.pause(pausedByUs);
     }
   }
@@ -167,10 +190,10 @@ public final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte
       admitsInput = gate.admitsInput();
     }
     try {
-      boolean takesInput = admitsInput && !earlyPolls.isOverdue();
+      boolean isForced = admitsInput && holds.hasForcedPoll();
+      boolean takesInput = admitsInput && !isForced;
       withAssignment(() -> pause(takesInput ? turns.skipped(inner) : inner.assignment()));
-      var records =
-          inner.poll(earlyPolls.timeout(gate.isFillingIndex() ? Duration.ZERO : timeout, inner));
+      var records = inner.poll(isForced || gate.isFillingIndex() ? Duration.ZERO : timeout);
       threadContext.deadline.notePoll();
       threadContext.polled(records, inner.groupMetadata().memberId());
       return records;

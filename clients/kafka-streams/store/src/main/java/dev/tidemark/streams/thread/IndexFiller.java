@@ -19,6 +19,7 @@ final class IndexFiller {
   private final List<Runnable> parked = new ArrayList<>();
 
   private boolean holdsInput;
+  private boolean isUnfinished;
 
   IndexFiller(List<StoreOwnership> ownerships) {
     this.ownerships = ownerships;
@@ -29,9 +30,15 @@ final class IndexFiller {
     return holdsInput;
   }
 
+  /** Whether the last step has left work for another. */
+  boolean isUnfinished() {
+    return isUnfinished;
+  }
+
   void step() {
     long deadline = System.nanoTime() + INDEX_STEP_NANOS;
-    if (ownerships.stream().allMatch(store -> store.prepare.test(deadline))) {
+    isUnfinished = !ownerships.stream().allMatch(store -> store.prepare.test(deadline));
+    if (!isUnfinished) {
       // Those that are due would have run before the next record.
       holdsInput = !parked.isEmpty();
       parked.forEach(Runnable::run);

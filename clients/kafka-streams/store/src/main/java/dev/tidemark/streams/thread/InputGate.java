@@ -15,6 +15,7 @@ public final class InputGate implements ThreadListener {
 
   private long blockedSince;
   private boolean blocked;
+  private boolean stopsClock;
   private long quietUntil = System.nanoTime();
   private volatile long blockedNanos;
 
@@ -43,7 +44,16 @@ public final class InputGate implements ThreadListener {
     boolean full = thread.worker.client.memory().isFull();
     noteBlocked(full);
     indexes.step();
-    return !full && !opening && !awaitsCommit && !indexes.holdsInput();
+    stopsClock = full || opening || awaitsCommit || indexes.isUnfinished();
+    return !stopsClock && !indexes.holdsInput();
+  }
+
+  /**
+   * Whether wall-clock punctuators wait with the input, as of the last {@link #admitsInput}. Once
+   * an index is complete, they go first.
+   */
+  boolean stopsClock() {
+    return stopsClock;
   }
 
   /** Whether input waits for an index by time, as of the last {@link #admitsInput}. */

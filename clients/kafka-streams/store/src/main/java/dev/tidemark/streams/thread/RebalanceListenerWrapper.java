@@ -18,9 +18,13 @@ public final class RebalanceListenerWrapper<T> extends ForwardingProxy<T> {
 
   @Override
   public Object invoke(Object proxy, Method method, Object[] args) throws Throwable {
-    var result = forward(method, args);
     var threadContext = ThreadContext.current();
-    if (threadContext != null && REVOCATIONS.contains(method.getName())) {
+    boolean revokes = threadContext != null && REVOCATIONS.contains(method.getName());
+    if (revokes) {
+      threadContext.emit(ThreadListener::beforeRevocation);
+    }
+    var result = forward(method, args);
+    if (revokes) {
       threadContext.emit(ThreadListener::tasksRevoked);
     } else if (threadContext != null && method.getName().equals("onAllTasksLost")) {
       // With group.protocol=streams. No task is left to give up, and the consumer is joining again.

@@ -37,6 +37,9 @@ public interface ThreadListener {
   /** Without transactions, Streams has committed the offsets of these inputs. */
   default void inputCommitted(Set<?> inputs) {}
 
+  /** The group has revoked some tasks, and Streams is about to suspend them. */
+  default void beforeRevocation() {}
+
   /** Streams has suspended the tasks that the group has revoked, and the thread still owns them. */
   default void tasksRevoked() {}
 

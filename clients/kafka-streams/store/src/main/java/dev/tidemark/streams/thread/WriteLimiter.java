@@ -9,8 +9,6 @@ import dev.tidemark.client.MemoryBudget;
 import dev.tidemark.client.Partition;
 import dev.tidemark.streams.config.JobSettings;
 import dev.tidemark.streams.internals.TaskInternals;
-import java.util.HashSet;
-import java.util.Set;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
@@ -30,7 +28,7 @@ public final class WriteLimiter implements ThreadListener {
   private final ThreadContext threadContext;
   private final WorkerContext worker;
   private final MemoryBudget memory;
-  private final Set<TaskInternals> held = new HashSet<>();
+  private final TaskHolds holds;
 
   private long openBytes;
 
@@ -40,7 +38,8 @@ public final class WriteLimiter implements ThreadListener {
   /** What has been written since a write last found room for the tails. */
   private long excessBytes;
 
-  public WriteLimiter(ThreadContext threadContext) {
+  public WriteLimiter(ThreadContext threadContext, TaskHolds holds) {
+    this.holds = holds;
     this.threadContext = threadContext;
     worker = threadContext.worker;
     memory = worker.client.memory();
@@ -111,7 +110,7 @@ public final class WriteLimiter implements ThreadListener {
       throw tooLarge("an open iterator keeps the old rows of all that was written ahead of it");
     }
     if (memory.isFull()) {
-      hold(store);
+      holds.hold(store);
     }
     if (!memory.isExhausted()) {
       excessBytes = 0;
@@ -129,7 +128,7 @@ public final class WriteLimiter implements ThreadListener {
       threadContext.emit(ThreadListener::flushWanted);
       return;
     }
-    hold(store);
+    holds.hold(store);
     if (!memory.isExhausted() || store.input() == null) {
       // After a record the next poll asks, since a commit would release the task. A punctuator
       // would be called once more before that commit.
@@ -149,16 +148,6 @@ public final class WriteLimiter implements ThreadListener {
             .formatted(what, worker.maxOpenBytes >> 20));
   }
 
-  private void hold(StoreOwnership store) {
-    TaskInternals.of(store.context).ifPresent(this::hold);
-  }
-
-  /** Until its next commit, or the next poll. */
-  public void hold(TaskInternals task) {
-    task.setHeld(true);
-    held.add(task);
-  }
-
   /**
    * After each poll: holds all tasks while there is no memory or an index is being filled, and
    * releases those that may run.
@@ -166,18 +155,13 @@ public final class WriteLimiter implements ThreadListener {
   void review(boolean isFillingIndex) {
     // Streams does not commit during a rebalance, nor ever for a task that has done nothing.
     boolean isCommitDue = worker.settings.transactional() && openBytes >= shareBytes();
-    held.removeIf(
-        task -> {
-          boolean stays = isCommitDue && task.task().commitNeeded();
-          task.setHeld(stays);
-          return !stays;
-        });
+    holds.releaseUnless(task -> isCommitDue && task.hasUncommittedWork());
     boolean isExhausted = memory.isExhausted();
     // A record that Streams has buffered could emit, and finish an index's scan in a transaction.
     if (memory.isFull() || isFillingIndex) {
-      threadContext.stores.all().forEach(this::hold);
+      threadContext.stores.all().forEach(holds::hold);
       // While any task has records, Streams runs on after a commit, which releases the others.
-      TaskInternals.running().forEach(this::hold);
+      TaskInternals.running().forEach(holds::hold);
     }
     for (var store : threadContext.stores.all()) {
       if ((isCommitDue || (isExhausted && threadContext.isInTransaction)) && store.isActive()) {

@@ -5,5 +5,7 @@
  *
  * <p>A {@code StoreOwnership} follows one store's task. {@code InputGate} decides when the thread
  * takes input, {@code WriteLimiter} how much it writes, and {@code PollDeadline} how long it waits.
+ * {@code TaskHolds} stops its tasks, and {@code InputProgress} tells Streams how far they have
+ * come.
  */
 package dev.tidemark.streams.thread;

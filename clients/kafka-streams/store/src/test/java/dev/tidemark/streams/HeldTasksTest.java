@@ -1,0 +1,214 @@
+package dev.tidemark.streams;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.tidemark.client.DevCluster;
+import dev.tidemark.streams.internals.StreamsVersion;
+import dev.tidemark.streams.thread.ConsumerWrapper;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.MockConsumer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.streams.StreamsBuilder;
+import org.apache.kafka.streams.Topology;
+import org.apache.kafka.streams.kstream.Materialized;
+import org.apache.kafka.streams.processor.PunctuationType;
+import org.apache.kafka.streams.processor.api.ContextualProcessor;
+import org.apache.kafka.streams.processor.api.ProcessorContext;
+import org.apache.kafka.streams.processor.api.Record;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** To hold a task, or to pause its input, changes no answer and always ends. */
+class HeldTasksTest {
+  private static final int RECORDS = 100;
+
+  private final String job = DevCluster.newJob();
+  private final String first = job + "-first";
+  private final String second = job + "-second";
+  private final String out = job + "-out";
+  private final FullTails tails = new FullTails();
+  private final Hooks hooks = new Hooks();
+  private final Map<String, Object> settings = new HashMap<>(FullTails.SETTINGS);
+
+  @BeforeEach
+  void createTopics() {
+    Broker.create(1, first, second, out);
+    hooks.init = store -> tails.attach();
+  }
+
+  private Instance start(Topology topology) {
+    return new Instance(topology, Instance.onTidemark(job, settings));
+  }
+
+  /** The number is the record's key, value and timestamp. */
+  private static void send(String topic, int number) {
+    Broker.PRODUCER.send(new ProducerRecord<>(topic, 0, (long) number, "" + number, "" + number));
+  }
+
+  private List<String> awaitOutput(Instance instance, int count) {
+    instance.await("the output", () -> Broker.committed(out).size() >= count);
+    return Broker.committed(out).stream().map(ConsumerRecord::value).toList();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"exactly_once_v2,classic", "at_least_once,classic", "exactly_once_v2,streams"})
+  void aSourceTableKeepsTheRowsThatWereBufferedWhenItsTaskLeft(String guarantee, String protocol) {
+    assumeTrue(protocol.equals("classic") || StreamsVersion.hasStableStreamsProtocol());
+    settings.putAll(Map.of("processing.guarantee", guarantee, "group.protocol", protocol));
+    settings.putAll(Map.of("topology.optimization", "all", "commit.interval.ms", 100));
+    settings.put("statestore.cache.max.bytes", 0);
+    var props = Instance.onTidemark(job, settings);
+    var changes = new AtomicInteger();
+    var builder = new StreamsBuilder();
+    var table = builder.<String, String>table(first, Materialized.as("local"));
+    table
+        .toStream()
+        .peek(
+            (key, value) -> {
+              if (changes.incrementAndGet() == 10) {
+                tails.attach();
+                tails.fill();
+              }
+            })
+        .groupByKey()
+        .count(Materialized.as("remote"));
+    builder.<String, String>stream(second).leftJoin(table, (event, row) -> "" + row).to(out);
+    var topology = builder.build(props);
+    IntStream.range(0, RECORDS).forEach(number -> send(first, number));
+    Broker.PRODUCER.flush();
+    try (var instance = new Instance(topology, props)) {
+      FullTails.awaitPolls(instance);
+    }
+    assertTrue(changes.get() < RECORDS, "no record was left in the buffer");
+    try (var other = start(topology)) {
+      other.await("the other rows", () -> changes.get() == RECORDS);
+    }
+    IntStream.range(0, RECORDS).forEach(number -> send(second, number));
+    try (var back = new Instance(topology, props)) {
+      assertEquals(0, Collections.frequency(awaitOutput(back, RECORDS), "null"), "missing rows");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"classic", "streams"})
+  void afterAPauseATaskTakesItsInputsInTheOrderOfTheirTimestamps(String protocol) {
+    assumeTrue(protocol.equals("classic") || StreamsVersion.hasStableStreamsProtocol());
+    settings.putAll(Map.of("max.poll.records", 10, "group.protocol", protocol));
+    var builder = new StreamsBuilder();
+    var both = builder.<String, String>stream(List.of(first, second));
+    both.peek((key, value) -> tails.attach()).groupByKey().count();
+    both.to(out);
+    send(first, 0);
+    send(second, 1);
+    Broker.PRODUCER.flush();
+    try (var instance = start(builder.build())) {
+      awaitOutput(instance, 2);
+      tails.fill();
+      FullTails.awaitPolls(instance);
+      IntStream.range(2, RECORDS).forEach(number -> send(number % 2 == 0 ? first : second, number));
+      Broker.PRODUCER.flush();
+      tails.flush();
+      assertEquals(
+          IntStream.range(0, RECORDS).mapToObj(String::valueOf).toList(),
+          awaitOutput(instance, RECORDS));
+    }
+  }
+
+  @Test
+  void wallClockPunctuatorsPauseAndResumeWithTheInput() {
+    var punctuations = new AtomicInteger();
+    hooks.punctuate = store -> punctuations.incrementAndGet();
+    try (var instance = start(hooks.topology(first, out))) {
+      instance.await("a punctuation", () -> punctuations.get() > 0);
+      tails.fill();
+      FullTails.awaitPolls(instance);
+      int before = punctuations.get();
+      FullTails.awaitPolls(instance);
+      assertEquals(before, punctuations.get());
+      tails.flush();
+      instance.await("the next punctuation", () -> punctuations.get() > before);
+    }
+  }
+
+  private static final class SlowReporter
+      extends ContextualProcessor<String, String, String, String> {
+    @Override
+    public void init(ProcessorContext<String, String> context) {
+      super.init(context);
+      context.schedule(
+          Duration.ofMillis(1),
+          PunctuationType.WALL_CLOCK_TIME,
+          now -> {
+            Utils.sleep(1100);
+            context.forward(new Record<>("report", "report", now));
+          });
+    }
+
+    @Override
+    public void process(Record<String, String> record) {
+      context().forward(record);
+    }
+  }
+
+  @Test
+  void aSlowPunctuatorThatIsAlwaysDueKeepsNoInputOut() {
+    var seen = new CopyOnWriteArrayList<String>();
+    var builder = new StreamsBuilder();
+    var reported = builder.<String, String>stream(first).process(SlowReporter::new);
+    reported.peek((key, value) -> seen.add(key)).to(out);
+    builder.stream(first).groupByKey().count();
+    try (var instance = start(builder.build())) {
+      instance.await("a report", () -> !seen.isEmpty());
+      send(first, 1);
+      instance.await("the record", () -> seen.contains("1") || seen.size() > 20);
+    }
+    assertTrue(seen.contains("1"), "no input in 20 rounds");
+  }
+
+  /** With group.protocol=streams, the consumer's own thread takes partitions away. */
+  @Test
+  @SuppressWarnings("deprecation") // Its replacement came with 4.0.
+  void aPauseThatFailsHalfWayLeavesNoPartitionPaused() {
+    var kept = new TopicPartition(first, 0);
+    var taken = new TopicPartition(second, 0);
+    var kafkas =
+        new MockConsumer<byte[], byte[]>(
+            org.apache.kafka.clients.consumer.OffsetResetStrategy.EARLIEST) {
+          @Override
+          public synchronized void pause(Collection<TopicPartition> partitions) {
+            if (partitions.contains(taken)) {
+              super.pause(List.of(kept));
+              assign(List.of(kept));
+            }
+            super.pause(partitions);
+          }
+        };
+    kafkas.assign(List.of(kept, taken));
+    kafkas.seek(kept, 0);
+    try (var thread = new FakeStreamThread(job, new MemoryChangelog(), settings)) {
+      thread.threadContext.makeCurrent();
+      tails.attach();
+      tails.fill();
+      ConsumerWrapper.around(kafkas, thread.threadContext, () -> {}).poll(Duration.ZERO);
+    }
+    assertEquals(Set.of(kept), kafkas.assignment());
+    assertEquals(Set.of(), kafkas.paused());
+  }
+}

@@ -1,0 +1,25 @@
+# Holding a Streams task changes no offset, and always ends
+
+**The problem.** Six bugs of c591417b came from one habit: the client stopped tasks and paused partitions at times at which Streams never does.
+Streams polls only when no task can run, and polls often. Its code counts on both. A table [lost rows](bugs/source-table-loses-buffered-rows.md),
+a join [missed rows](bugs/join-misses-rows-after-a-pause.md), and threads [stopped](bugs/slow-punctuators-keep-input-out.md) [for good](bugs/partition-stays-paused-on-streams-3-9-0.md).
+
+| option | |
+| --- | --- |
+| Mend [polling ahead](kafka-poll-ahead.md) | It makes Streams' rare states the usual ones, in six versions. We could not show that Streams sees what it would see from Kafka's consumer. |
+| Poll ahead into a buffer of the wrapper's | It would have to follow every seek, pause, reset and revocation, in two group protocols. Not built. |
+| Only remove it | Not enough: full tails, an index and an early commit hold tasks too. The test of the lost rows uses full tails. |
+| Set `commitNeeded` on each task with buffered records | It must be repeated after every commit, and changes which tasks stay held. Not built. |
+| Hold joins after each pause until their lags are fresh | It needs a list of all causes of a pause, and misses a slow catch-up. Not built. |
+| **Remove it, and answer Streams' two questions truly** | Chosen. |
+
+**The rules.**
+
+- `position` leaves out buffered records, and a lag of 0 goes by an end that is at most 500 ms old (`InputProgress`). Neither asks why a task stood still.
+- A poll that Streams would not have made brings no input. Every other poll does, unless the gate is shut (`TaskHolds`).
+- The gate stops input and wall-clock punctuators together.
+
+**A wrong guess.** The first version paused only the partitions with buffered records in a forced poll. `aSlowThreadHandsATaskOverInTheMiddleOfAPollAndLosesNoInput` then saw input pile up
+for the other tasks of a slow thread, which Streams would not have polled.
+
+**The cost.** Polling ahead gained about a tenth of a backlog's throughput, by [noisy figures](kafka-payments.md#polling-ahead). That was not measured again.
