@@ -9,7 +9,8 @@ use tidemark_protocol::wire::add_snapshot::Step;
 use tidemark_protocol::{
     ChangelogId, Name, Offset, PartitionId, SNAPSHOT_PIECE_BYTES, SnapshotId, TaskId, wire,
 };
-use tidemark_tree::ImageFile;
+use tidemark_tree::{ImageFile, SnapshotImage};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::constants::{MAX_COPY_ROUNDS, RESTORE_COPY_LIFETIME, ROWS_WAIT};
 use crate::copier::Copier;
@@ -39,9 +40,10 @@ impl Transfer<'_> {
     }
 }
 
-/// The id of a snapshot's temporary copy.
-fn temporary(id: SnapshotId) -> SnapshotId {
-    SnapshotId::new(id.number().rotate_left(1)).expect("it has the same bits")
+/// The id of a snapshot's temporary copy. It is the same each time, so that a command goes on where the last one
+/// stopped, and as good as random, so that it is none of a job's own.
+fn temporary(image: &SnapshotImage) -> SnapshotId {
+    SnapshotId::new(xxh3_64(image.bytes()).max(1)).expect("it is not 0")
 }
 
 impl Copier {
@@ -79,7 +81,7 @@ impl Copier {
         }
         let to =
             TaskId { job: clone.clone(), index: from.task.index }.partition(from.store.clone());
-        let transfer = Transfer { client, from, to: &to, id: temporary(id) };
+        let transfer = Transfer { client, from, to: &to, id: temporary(&self.from.images[from]) };
         self.add_temporary(&transfer).await?;
         let outcome = read(reader(&to, transfer.id)).await?;
         transfer.release().await.map(|()| outcome)
@@ -96,16 +98,10 @@ impl Copier {
         if image.snapshot().meta.without_log {
             return self.add(&transfer, wire::SnapshotOffer::default()).await;
         }
-        // The partition may still have the snapshot itself, with a file that is lost.
-        let transfer = Transfer { id: temporary(transfer.id), ..transfer };
-        let is_done = client.refresh(&partition).await?.opened_at_snapshot == transfer.id.number()
-            && client.verify_on_nodes(&partition).await.is_ok();
-        if is_done {
-            self.progress.done_bytes.fetch_add(size_bytes(&image.files()), Relaxed);
-        } else {
-            self.add_temporary(&transfer).await?;
-            client.restore(&partition, transfer.id).await?;
-        }
+        // The partition may still have the snapshot itself, which must not be released with the copy.
+        let transfer = Transfer { id: temporary(image), ..transfer };
+        self.add_temporary(&transfer).await?;
+        client.restore(&partition, transfer.id).await?;
         transfer.release().await
     }
 

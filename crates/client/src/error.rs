@@ -18,7 +18,7 @@ pub enum Error {
     Fenced(String),
     /// A commit's outcome is unknown, or the log is away. Drop the task and open it again: the log decides.
     ///
-    /// From a drop or a rebuild: the partition may be dropped, now or later. Call it again to finish.
+    /// From a drop, a rebuild or a restore: it may take effect, now or later. Call it again to finish.
     #[error("open the task again: {0}")]
     Reopen(String),
     /// Nothing changed. Try the same call again.
@@ -44,9 +44,14 @@ impl Error {
     /// For a failure once a drop has been sent. Nothing can call that back, so it is no [`Error::Retry`].
     #[must_use]
     pub fn after_drop(self, partition: &PartitionId) -> Self {
+        self.in_doubt(partition, "dropped")
+    }
+
+    /// The same for any request after which the partition may be `changed`.
+    pub(crate) fn in_doubt(self, partition: &PartitionId, changed: &str) -> Self {
         match self {
             Self::Retry(why) => Self::Reopen(format!(
-                "{partition} may be dropped already, or once storage answers. Run this again to \
+                "{partition} may be {changed} already, or once storage answers. Run this again to \
                  finish: {why}"
             )),
             other => other,

@@ -78,6 +78,22 @@ impl TimeLimit {
         )))
     }
 
+    /// For an open that gives a snapshot a shorter retention. Its writes were held to the bound of the former one.
+    pub(crate) fn check_snapshot(
+        self,
+        id: &PartitionId,
+        stream_time: Timestamp,
+    ) -> Result<(), Error> {
+        if self.accepts(stream_time) {
+            return Ok(());
+        }
+        Err(Error::Invalid(format!(
+            "{id} cannot be given this retention: its snapshot's latest {}. Open it with its former \
+             retention, and copy its rows to a new store. If it is right, raise max_timestamp_ahead",
+            self.explain(stream_time)
+        )))
+    }
+
     /// Names the first record of `segment` that is too far ahead. A segment does not tell its
     /// records' offsets, so that takes a binary search of the log.
     pub(crate) async fn check_logged(

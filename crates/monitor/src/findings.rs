@@ -157,10 +157,18 @@ impl<'a> List<'a> {
             self.say(Critical, format!("the placement is corrupt or missing, {effect}"));
         }
         for object in corrupt {
-            self.say(
-                Critical,
-                format!("object {object} is corrupt or missing: rebuild its partition"),
-            );
+            let advice = match self
+                .collected
+                .reports
+                .values()
+                .find_map(|it| it.corrupt_snapshots.get(object))
+            {
+                None => "rebuild its partition".into(),
+                Some(name) => format!(
+                    "restore snapshot {name} from its backup, or delete it. No present row needs the file"
+                ),
+            };
+            self.say(Critical, format!("object {object} is corrupt or missing: {advice}"));
         }
     }
 

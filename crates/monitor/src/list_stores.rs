@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tidemark_protocol::wire::{self, reply, request};
@@ -10,7 +11,8 @@ use tidemark_rpc::CallError;
 
 use crate::AdminClient;
 use crate::admin_client::not_a_node;
-use crate::constants::{MAX_CONCURRENT_PEEKS, STORAGE_CALL_TIMEOUT};
+use crate::collect_reports::{cluster, members};
+use crate::constants::{MAX_CONCURRENT_PEEKS, REPORT_TIMEOUT, STORAGE_CALL_TIMEOUT};
 
 /// One store, as its manifests have it.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -23,6 +25,8 @@ pub struct StoreSummary {
     pub tasks: Vec<u32>,
     /// Those whose manifest is corrupt. They are in none of the sums.
     pub corrupt: Vec<u32>,
+    /// A missing or corrupt file of each partition that has one. Those have no durable offset.
+    pub damaged_files: BTreeMap<u32, String>,
     /// The sum of the durable offsets.
     pub durable: u64,
     /// Each partition's durable offset, by its number. Its log may be trimmed up to there.
@@ -50,7 +54,10 @@ impl StoreSummary {
             Some(it) if !it.exists && !it.has_predecessor => return,
             Some(description) => {
                 self.durable = self.durable.saturating_add(description.durable);
-                self.durable_offsets.insert(task, description.durable);
+                match description.damaged_file.as_str() {
+                    "" => _ = self.durable_offsets.insert(task, description.durable),
+                    path => _ = self.damaged_files.insert(task, path.into()),
+                }
                 self.stored_bytes = self.stored_bytes.saturating_add(description.stored_bytes);
                 self.max_runs = self.max_runs.max(description.runs);
                 self.has_streams_rows |= description.has_streams_rows;
@@ -68,7 +75,7 @@ impl StoreSummary {
 pub(crate) type Peeked = (PartitionId, Option<wire::Description>);
 
 impl AdminClient {
-    /// The stores of one job or of all, or just one store, in order. That takes a GET for each
+    /// The stores of one job or of all, or just one store, in order. That takes two GETs and a listing for each
     /// partition, and `progress` is told how many are done of how many.
     pub async fn stores(
         &self,
@@ -119,12 +126,34 @@ impl AdminClient {
         let partitions: Vec<_> = (partitions.collect::<Result<_, _>>())
             .map_err(|invalid| CallError::Refused(Refusal::from(invalid).into()))?;
         let count = partitions.len();
-        let peeks = stream::iter(partitions).map(|id| self.peek(node, id, with_snapshots));
+        // Only a node that has met a corrupt file knows of it, and holds its partition's durable offset back.
+        let reports =
+            if with_snapshots { Vec::new() } else { self.members_reports(node, job).await? };
+        let peeks = stream::iter(partitions).map(|id| {
+            let folder = format!("/{id}/");
+            let witness =
+                reports.iter().find(|it| it.corrupt.iter().any(|it| it.contains(&folder)));
+            self.peek(witness.map_or(node, |it| &it.address), id, with_snapshots)
+        });
         let peeks = peeks.buffered(MAX_CONCURRENT_PEEKS).enumerate();
         peeks
             .map(|(done, peeked)| peeked.inspect(|_| progress(done + 1, count)))
             .try_collect()
             .await
+    }
+
+    /// Of those members of the cluster of `node` that answer soon.
+    async fn members_reports(
+        &self,
+        node: &str,
+        job: &str,
+    ) -> Result<Vec<wire::NodeReport>, CallError> {
+        let request = wire::Report { job: job.into(), ..wire::Report::default() };
+        let first = self.report(0, node, request.clone()).await?;
+        let asked = members(&first).map(|member| {
+            self.env.timeout(REPORT_TIMEOUT, self.report(cluster(&first), member, request.clone()))
+        });
+        Ok(join_all(asked).await.into_iter().flatten().flatten().collect())
     }
 
     pub(crate) async fn peek(

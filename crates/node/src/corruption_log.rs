@@ -51,6 +51,11 @@ impl CorruptionLog {
         self.latest.lock().remove(partition);
     }
 
+    pub fn object_of(&self, partition: &PartitionId) -> Option<String> {
+        let (met, object) = self.latest.lock().get(partition).cloned()?;
+        (self.env.now() - met < CORRUPTION_TTL).then_some(object)
+    }
+
     pub fn recent_objects(&self) -> Vec<String> {
         let (now, latest) = (self.env.now(), self.latest.lock());
         let recent = latest.values().filter(|(met, _)| now - *met < CORRUPTION_TTL);

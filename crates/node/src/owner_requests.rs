@@ -46,9 +46,8 @@ impl OwnerRequests {
             self.claimer.member.look_for_format(Format::V2).await?;
         }
         let description = open_and_drop::open(&primary, &self.counters, &open).await?;
-        if open.start.is_some() {
-            self.check_files(&primary).await.map_err(Refusal::in_doubt)?;
-        }
+        // With a log too, since a predecessor may have been put back meanwhile.
+        self.check_files(&primary).await.map_err(Refusal::in_doubt)?;
         Ok(description)
     }
 
@@ -127,6 +126,11 @@ impl OwnerRequests {
             Err(refusal) if request.refresh && refusal.reason() == Reason::Busy => {
                 Box::pin(self.describe_unloaded(&replica)).await
             }
+            Ok(primary) if !request.refresh && !request.from_memory => {
+                self.check_files(&primary).await?;
+                Box::pin(self.check_reported_file(&primary)).await?;
+                open_and_drop::describe(&primary)
+            }
             primary => open_and_drop::describe(&*primary?),
         }
     }
@@ -134,10 +138,7 @@ impl OwnerRequests {
     /// With the generation that a drop must name. After a restore, the fence has a higher one than the manifest.
     async fn describe_unloaded(&self, replica: &Replica) -> Result<wire::Description, Refusal> {
         let fenced = self.fenced_generation(&replica.tree).await?;
-        let stored = self
-            .lister
-            .peek(wire::Peek { partition: Some(replica.id.to_wire()), snapshots: false })
-            .await?;
+        let (stored, _) = self.lister.read(replica.id.clone(), false).await?;
         Ok(wire::Description {
             generation: stored.generation.max(fenced.0),
             is_unloaded: true,
@@ -211,6 +212,20 @@ impl OwnerRequests {
     /// a file is missing.
     async fn check_files(&self, primary: &PrimaryPartition) -> Result<(), Refusal> {
         primary.writer.check_files().await.map_err(|error| self.corruption.refuse(error))
+    }
+
+    /// Fails if a read or a `verify` has found one of the present files corrupt or missing, and it still is.
+    async fn check_reported_file(&self, primary: &PrimaryPartition) -> Result<(), Refusal> {
+        let reported = self.corruption.object_of(&primary.id).zip(primary.writer.view());
+        if let Some((path, view)) =
+            reported.filter(|(path, view)| view.files().any(|it| it == path))
+        {
+            let check =
+                async { view.verify_file(&path).await.map_err(|it| self.corruption.refuse(it)) };
+            with_storage_timeout(&self.env, CLAIM_TIMEOUT, check).await?;
+            self.corruption.forget(&primary.id);
+        }
+        Ok(())
     }
 
     async fn primary(

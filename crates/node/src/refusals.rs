@@ -12,6 +12,7 @@ pub(crate) fn refusal(error: Error) -> Refusal {
         Error::Unavailable(_) | Error::Outdated | Error::SpillLost => Reason::Unavailable,
         Error::NoRoom | Error::TooManyFiles => Reason::Busy,
         Error::Corrupt { .. } => Reason::Corrupt,
+        Error::UnknownFormat(_) => Reason::OldFormat,
         Error::Superseded => Reason::NotPrimary,
     };
     Refusal::new(reason, error.to_string())

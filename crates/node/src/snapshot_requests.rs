@@ -9,7 +9,7 @@ use tidemark_protocol::wire::{self, add_snapshot, take_snapshot};
 use tidemark_protocol::{
     ChangelogId, Epoch, Format, Invalid, LogEpoch, Offset, PartitionId, Refusal, SnapshotId,
 };
-use tidemark_tree::{PartitionMeta, SnapshotImage, SnapshotOffer};
+use tidemark_tree::{Offered, PartitionMeta, SnapshotImage, SnapshotOffer};
 
 use crate::constants::SNAPSHOT_COPY_TIMEOUT;
 use crate::corruption_log::CorruptionLog;
@@ -39,7 +39,10 @@ impl SnapshotRequests {
                 let wait = Duration::from_millis(wait_ms.into());
                 return primary.ask_owner(id.number(), label, wait).await;
             }
-            take_snapshot::Step::At(at) => primary.take_snapshot_at(id, label, at).await?,
+            take_snapshot::Step::At(at) => {
+                primary.writer.check_files().await.map_err(|it| self.corruption.refuse(it))?;
+                primary.take_snapshot_at(id, label, at).await?
+            }
             take_snapshot::Step::Complete(_) => primary.complete_snapshot(id, label).await?,
         };
         Ok(wire::SnapshotState { snapshot: Some(snapshot), ..Default::default() })
@@ -68,35 +71,44 @@ impl SnapshotRequests {
     pub async fn add(&self, request: wire::AddSnapshot) -> Result<wire::SnapshotState, Refusal> {
         let step = request.step.ok_or_else(|| Invalid::new("it lacks a step"))?;
         let (primary, id) = self.primary(request.partition, request.id).await?;
-        let (copier, added) = (primary.writer.copier(), || primary.find_snapshot(|it| it.id == id));
-        let missing = async {
+        let add = async {
             match step {
-                _ if added().is_some() => Ok(Vec::new()),
                 add_snapshot::Step::Offer(offer) => {
-                    let offer = check_offer(id, offer)?;
-                    offer.label.iter().for_each(|label| self.note_lifetime(&primary, label));
-                    let missing = copier.offer(offer).await.map_err(refusal)?;
-                    if missing.is_empty() && added().is_none() {
-                        let why =
-                            format!("{} has too many snapshots to take in another", primary.id);
-                        return Err(Invalid::new(why).into());
-                    }
-                    Ok(missing)
+                    self.offer(&primary, check_offer(id, offer)?).await
                 }
                 add_snapshot::Step::Piece(piece) => {
-                    copier.write(id, &piece).await.map(|()| Vec::new()).map_err(refusal)
+                    primary.writer.copier().write(id, &piece).await.map_err(refusal)?;
+                    Ok(wire::SnapshotState::default())
                 }
             }
         };
-        let missing_files = with_storage_timeout(&self.env, SNAPSHOT_COPY_TIMEOUT, missing).await?;
-        Ok(wire::SnapshotState { snapshot: added(), missing_files, owner_was_told: false })
+        with_storage_timeout(&self.env, SNAPSHOT_COPY_TIMEOUT, add).await
+    }
+
+    async fn offer(
+        &self,
+        primary: &Arc<PrimaryPartition>,
+        offer: SnapshotOffer,
+    ) -> Result<wire::SnapshotState, Refusal> {
+        let (id, mut state) = (offer.id, wire::SnapshotState::default());
+        // So that no file is sent in vain.
+        primary.check_copy(&offer)?;
+        offer.label.iter().for_each(|label| self.note_lifetime(primary, label));
+        match primary.writer.copier().offer(offer).await.map_err(refusal)? {
+            Offered::Checking => state.is_checking = true,
+            Offered::Missing(files) => state.missing_files = files,
+            Offered::Whole(copy) => {
+                let permit = primary.admit_copy(copy.offer())?;
+                copy.commit(permit).await.map_err(refusal)?;
+                state.snapshot = primary.find_snapshot(|it| it.id == id);
+            }
+        }
+        Ok(state)
     }
 
     pub async fn restore(&self, request: wire::Restore) -> Result<wire::Description, Refusal> {
         let (primary, id) = self.primary(request.partition, request.id).await?;
-        let description = open_and_drop::restore(&primary, id, Epoch(request.after_epoch)).await?;
-        primary.writer.check_files().await.map_err(|it| self.corruption.refuse(it).in_doubt())?;
-        Ok(description)
+        open_and_drop::restore(&primary, id, Epoch(request.after_epoch)).await
     }
 
     fn note_lifetime(&self, primary: &PrimaryPartition, label: &wire::SnapshotLabel) {
@@ -130,7 +142,9 @@ fn check_offer(id: SnapshotId, offer: wire::SnapshotOffer) -> Result<SnapshotOff
             on_new_log(&image.snapshot().meta, ChangelogId::new(&offer.changelog_id)?, offset)
         }
     };
-    Ok(SnapshotOffer { id, meta, label: offer.label.map(Arc::new), image })
+    // Only a part of a named snapshot. External readers would take any other for the owner's latest.
+    let is_complete = offer.label.as_ref().is_some_and(|label| label.partitions > 0);
+    Ok(SnapshotOffer { id, meta, label: offer.label.map(Arc::new), is_complete, image })
 }
 
 /// The same rows, as if they had come from the records below `offset` of another log.

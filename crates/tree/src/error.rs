@@ -12,6 +12,9 @@ pub enum Error {
         /// What is wrong with it.
         problem: String,
     },
+    /// The manifest at this path is sound, but of a later release. Nothing may replace it.
+    #[error("object {0}: its format is unknown to this version of Tidemark; upgrade this node")]
+    UnknownFormat(String),
     /// The view is old, and its files have been deleted. The tree has loaded a newer one.
     #[error("the view is too old")]
     Outdated,

@@ -20,7 +20,7 @@ use crate::constants::{
     SORT_BYTES_PER_RECORD, SPILL_FAN_IN,
 };
 use crate::error::Error;
-use crate::format::{Entry, FlushId, Kept, PartitionMeta, SnapshotChanges, SstMeta};
+use crate::format::{Entry, FlushId, Kept, PartitionMeta, SnapshotChanges};
 use crate::manifest::ManifestWriter;
 use crate::resources::{BufferLimit, Priority};
 use crate::row_cache::{FlushBase, apply_flush};
@@ -101,15 +101,6 @@ pub async fn publish(
     }
     let puts_back = starts_empty && meta.is_put_back;
     let snapshot = meta.opened_at_snapshot.filter(|_| starts_empty);
-    let snapshots_runs = snapshot.map(|id| open_snapshot(&manifest.version(), id));
-    // Nobody has looked at these files while they were only kept, so they count as missing until they are
-    // listed. A predecessor may even have been dropped for a missing file.
-    if let Some(kept) = manifest.version().kept.predecessor.as_ref().filter(|_| puts_back) {
-        manifest.missing.update(&[], kept.ssts().map(SstMeta::id).collect()).await;
-    } else if let Some(runs) = &snapshots_runs {
-        let files = runs.iter().flat_map(|run| &run.files);
-        manifest.missing.update(&[], files.map(|file| file.meta.id()).collect()).await;
-    }
     let change = |base: &Version| {
         let mut runs = Vec::new();
         if starts_empty {
@@ -123,8 +114,8 @@ pub async fn publish(
         next.flush_id = FlushId(next.number);
         if puts_back {
             next.runs = base.predecessors_runs(next.flush_id);
-        } else if let Some(runs) = snapshots_runs {
-            (next.runs, next.rewound) = (runs, next.flush_id);
+        } else if let Some(id) = snapshot {
+            (next.runs, next.rewound) = (open_snapshot(base, id), next.flush_id);
         }
         next.runs.extend(run.map(|run| run.of_flush_id(next.flush_id, None)));
         if puts_back || !absorbed.is_empty() {
@@ -136,6 +127,11 @@ pub async fn publish(
     let committed = manifest.commit(change).await;
     compactions.release_reserved();
     committed?;
+    // Nobody has looked at these files while they were only kept, so they count as missing until they are
+    // listed. That is noted only now, since a check forgets the files that the current version lacks.
+    if puts_back || snapshot.is_some() {
+        manifest.missing.update(&[], manifest.version().file_ids()).await;
+    }
     if size_bytes(&batches) > 0 {
         manifest.io.has_lost_spill.store(false, Relaxed);
     }

@@ -113,6 +113,15 @@ impl Forest {
         inspect::summarize_durable(&self.resources, &Paths::new(partition)).await
     }
 
+    /// The path of a file that has some of the rows of `summary`, and that storage does not list.
+    pub async fn find_missing_file(
+        &self,
+        partition: PartitionId,
+        summary: ManifestSummary,
+    ) -> Result<Option<String>, Error> {
+        inspect::find_missing_file(&self.resources, Paths::new(partition), summary).await
+    }
+
     /// Lists the partition's files, and reads its manifest.
     pub async fn find_garbage(&self, partition: PartitionId) -> Result<inspect::Garbage, Error> {
         inspect::find_garbage(&self.resources, &Paths::new(partition)).await

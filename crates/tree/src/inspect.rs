@@ -154,6 +154,30 @@ pub async fn summarize_durable(
     Ok(with_manifest(resources, paths, summarize).await?.unwrap_or_default())
 }
 
+/// See [`Forest::find_missing_file`](crate::Forest::find_missing_file).
+pub async fn find_missing_file(
+    resources: &Resources,
+    paths: Paths,
+    summary: ManifestSummary,
+) -> Result<Option<String>, Error> {
+    let ids = { summary }.runs.into_iter().flatten().filter_map(|file| paths.file_id(&file.path));
+    let (unlisted, paths) = (Arc::new(Mutex::new(BTreeSet::from_iter(ids))), Arc::new(paths));
+    if !unlisted.lock().is_empty() {
+        let shared = (unlisted.clone(), paths.clone());
+        let visit =
+            move |path: &str| _ = shared.1.file_id(path).map(|id| shared.0.lock().remove(&id));
+        let walked = resources.storage.walk(&paths.folder, Arc::new(visit)).await;
+        walked.map_err(|error| Error::Unavailable(error.to_string()))?;
+    }
+    let unlisted = std::mem::take(&mut *unlisted.lock());
+    if unlisted.is_empty() {
+        return Ok(None);
+    }
+    // A compaction may have replaced them since the summary was made.
+    let still_named = |it: Manifest| it.ssts().map(SstMeta::id).find(|id| unlisted.contains(id));
+    Ok(with_manifest(resources, &paths, still_named).await?.flatten().map(|id| paths.file(id)))
+}
+
 async fn with_manifest<T>(
     resources: &Resources,
     paths: &Paths,

@@ -56,7 +56,8 @@ pub use crate::resources::{
     CHUNK_BYTES, CacheIndex, CachedFile, ChunkMap, ChunkSet, Discard, FileCache, FileKey, FileRead,
     FileWrite, JobTotals, MemoryCache, MemoryFiles, Rank, ReadMemory,
 };
-pub use crate::snapshot_copy::{SnapshotCopier, SnapshotOffer};
+pub use crate::snapshot_copy::{Offered, SnapshotCopier, SnapshotOffer, WholeCopy};
+pub use crate::sst::CheckedFiles;
 pub use crate::tree::Tree;
 pub use crate::version::{FrozenList, SharedList, UnflushedBatch};
 pub use crate::warm::HeatReporter;

@@ -25,6 +25,11 @@ struct OpenSnapshot {
 }
 
 impl OpenSnapshots {
+    /// For when one of them has had a damaged file replaced.
+    pub fn close_all(&self) {
+        self.0.lock().clear();
+    }
+
     /// The snapshot `id` of the manifest `of`, if that has it. It has a row cache of its own.
     pub fn open(
         &self,

@@ -2,21 +2,25 @@
 //!
 //! A file that comes in gets a new name of this primary's generation, and is an upload like any other: it is
 //! deleted unless a commit comes to name it. So a copy that is given up, or loses its primary, leaves nothing.
+//!
+//! The partition's own snapshots may have some of the same files. Those are checked, and a copy replaces each that is damaged.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_env::{Env, Pool, Spawned};
-use tidemark_protocol::{MAX_SNAPSHOTS, SNAPSHOT_PIECE_BYTES, SnapshotId, wire};
+use tidemark_protocol::{SNAPSHOT_PIECE_BYTES, SnapshotId, wire};
 
 use crate::constants::{COPY_BUFFER_WAIT, INCOMING_FILE_TIMEOUT, INCOMING_SNAPSHOT_TIMEOUT};
 use crate::error::Error;
-use crate::format::{PartitionMeta, RunInfo, SnapshotChanges, SnapshotImage, SstMeta, verify_file};
+use crate::format::{
+    PartitionMeta, RunInfo, SnapshotChanges, SnapshotImage, SstId, SstMeta, verify_file,
+};
 use crate::manifest::ManifestWriter;
 use crate::resources::{FileListCharge, Grant, Priority};
-use crate::sst::Sst;
+use crate::sst::{CheckedFiles, FileChecks, Sst};
 use crate::version::Version;
 
 /// A primary's part in copying snapshots. It takes in one at a time.
@@ -24,6 +28,7 @@ pub struct SnapshotCopier {
     manifest: Arc<ManifestWriter>,
     /// With the task that holds it until it has been idle for too long.
     incoming: Mutex<Option<(Weak<Incoming>, Spawned<()>)>>,
+    checks: FileChecks,
 }
 
 /// A snapshot that is to be added to a partition.
@@ -34,14 +39,38 @@ pub struct SnapshotOffer {
     pub meta: PartitionMeta,
     /// In place of the image's.
     pub label: Option<Arc<wire::SnapshotLabel>>,
+    /// Whether it is marked complete.
+    pub is_complete: bool,
     /// It has the list of files.
     pub image: SnapshotImage,
+}
+
+/// How far an offer has come.
+pub enum Offered {
+    /// The partition's own files are being checked. Make the offer again.
+    Checking,
+    /// These files have yet to come.
+    Missing(Vec<u32>),
+    /// All have come.
+    Whole(Box<WholeCopy>),
+}
+
+/// An offer whose files are all stored. They are deleted unless it is committed.
+pub struct WholeCopy {
+    manifest: Arc<ManifestWriter>,
+    offer: SnapshotOffer,
+    /// Otherwise the partition has the snapshot, and only gets its damaged files.
+    is_new: bool,
+    uploads: BTreeMap<u32, Arc<Sst>>,
+    damaged: BTreeMap<SstId, u32>,
 }
 
 struct Incoming {
     id: SnapshotId,
     /// Under the names that they have in the image.
     files: Vec<SstMeta>,
+    /// The damaged files of the partition's snapshots, and which of those files mends each.
+    damaged: BTreeMap<SstId, u32>,
     /// Those of which some pieces have come.
     partial: Mutex<BTreeMap<u32, (Vec<u8>, Grant)>>,
     stored: Mutex<BTreeMap<u32, Arc<Sst>>>,
@@ -50,7 +79,11 @@ struct Incoming {
 
 impl SnapshotCopier {
     pub(crate) fn new(manifest: &Arc<ManifestWriter>) -> Self {
-        Self { manifest: manifest.clone(), incoming: Mutex::default() }
+        Self {
+            manifest: manifest.clone(),
+            incoming: Mutex::default(),
+            checks: FileChecks::default(),
+        }
     }
 
     /// The bytes of a snapshot's [`SnapshotImage`], if the partition has that snapshot.
@@ -82,33 +115,58 @@ impl SnapshotCopier {
         }
     }
 
-    /// Gives the files that have yet to come. If there are none, it has added the snapshot, unless the partition
-    /// has no room for another.
-    pub async fn offer(&self, offer: SnapshotOffer) -> Result<Vec<u32>, Error> {
+    /// Reads and checks every file of one of the partition's snapshots. `None` while that goes on: ask again.
+    pub async fn check(&self, id: SnapshotId) -> Result<Option<CheckedFiles<'_>>, Error> {
+        let snapshots = self.manifest.version().kept.snapshots.clone();
+        let snapshot = snapshots.get(id).ok_or(Error::Outdated)?;
+        self.checks.poll(&self.manifest.io, snapshots.ssts_of(snapshot).cloned().collect()).await
+    }
+
+    /// If the partition has a snapshot of this id, that must be the same one.
+    pub async fn offer(&self, offer: SnapshotOffer) -> Result<Offered, Error> {
         let (manifest, env) = (self.manifest.clone(), &self.manifest.io.resources.env);
         let files = Vec::from_iter(offer.image.runs().into_iter().flat_map(|run| run.files));
         let incoming = match self.incoming(offer.id).filter(|it| it.files == files) {
             Some(incoming) => incoming,
-            None => self.begin(offer.id, files)?,
+            None => match self.find_damaged(&files).await? {
+                Some(damaged) => self.begin(offer.id, files, damaged)?,
+                None => return Ok(Offered::Checking),
+            },
         };
         incoming.partial.lock().clear();
-        let stored = incoming.stored.lock().clone();
-        let missing = (0..incoming.files.len() as u32).filter(|file| !stored.contains_key(file));
-        let missing = Vec::from_iter(missing);
+        let is_new = manifest.version().kept.snapshots.get(offer.id).is_none();
+        let needed = match is_new {
+            true => BTreeSet::from_iter(0..incoming.files.len() as u32),
+            false => incoming.damaged.values().copied().collect(),
+        };
+        let mut uploads = incoming.stored.lock().clone();
+        uploads.retain(|file, _| needed.contains(file));
+        let missing = Vec::from_iter(needed.into_iter().filter(|it| !uploads.contains_key(it)));
         if !missing.is_empty() {
             uncancelled(env, async move { manifest.prepare_for_uploads().await }).await?;
-            return Ok(missing);
+            return Ok(Offered::Missing(missing));
         }
         // One request commits these uploads, once. A release may have deleted them before a second did.
         let is_same = |(it, _): &mut (Weak<_>, _)| it.as_ptr() == Arc::as_ptr(&incoming);
         if self.incoming.lock().take_if(is_same).is_none() {
             return Err(Error::Unavailable("another request is adding a snapshot".into()));
         }
-        let uploads = Vec::from_iter(stored.into_values());
-        let commit = async move {
-            manifest.commit_with(&uploads, |base| with_snapshot(base, &offer, &uploads)).await
+        let damaged = incoming.damaged.clone();
+        Ok(Offered::Whole(WholeCopy { manifest, offer, is_new, uploads, damaged }.into()))
+    }
+
+    /// See [`Incoming::damaged`]. `None` while the check goes on.
+    async fn find_damaged(&self, files: &[SstMeta]) -> Result<Option<BTreeMap<SstId, u32>>, Error> {
+        let by_seed: BTreeMap<_, u32> = files.iter().map(|it| it.id().seed(0)).zip(0..).collect();
+        let index_of = |own: &SstMeta| {
+            let index = *by_seed.get(&own.id().seed(0))?;
+            files[index as usize].has_same_bytes(own).then_some((own.id(), index))
         };
-        uncancelled(env, commit).await.map(|()| missing)
+        let mut own = self.manifest.version().kept.snapshots.ssts().to_vec();
+        let indexes: BTreeMap<_, _> = own.iter().filter_map(index_of).collect();
+        own.retain(|file| indexes.contains_key(&file.id()));
+        let checked = self.checks.poll(&self.manifest.io, own).await?;
+        Ok(checked.map(|it| it.into_damage().into_keys().map(|id| (id, indexes[&id])).collect()))
     }
 
     /// Takes in a piece of a file of the last offer, and stores the file after its last piece. An empty piece
@@ -146,6 +204,7 @@ impl SnapshotCopier {
 
     pub(crate) fn stop(&self) {
         *self.incoming.lock() = None;
+        self.checks.stop();
     }
 
     /// It waits only briefly. The requests of a command that has died would each get a buffer that nobody fills.
@@ -169,7 +228,12 @@ impl SnapshotCopier {
         Ok(file)
     }
 
-    fn begin(&self, id: SnapshotId, files: Vec<SstMeta>) -> Result<Arc<Incoming>, Error> {
+    fn begin(
+        &self,
+        id: SnapshotId,
+        files: Vec<SstMeta>,
+        damaged: BTreeMap<SstId, u32>,
+    ) -> Result<Arc<Incoming>, Error> {
         let (lists, partition) =
             (&self.manifest.io.resources.file_lists, &self.manifest.io.paths.partition);
         let _charge = lists.charge(&partition.task.job, lists.bytes_of(partition, files.iter()));
@@ -177,7 +241,7 @@ impl SnapshotCopier {
             return Err(Error::TooManyFiles);
         }
         let (partial, stored) = Default::default();
-        let incoming = Arc::new(Incoming { id, files, partial, stored, _charge });
+        let incoming = Arc::new(Incoming { id, files, damaged, partial, stored, _charge });
         *self.incoming.lock() = Some(self.hold(&incoming));
         Ok(incoming)
     }
@@ -213,27 +277,53 @@ async fn uncancelled(
     outcome.await.unwrap_or_else(|_| Err(Error::stopping()))
 }
 
-/// The version after `base`, with the offered snapshot, whose files are the `uploads`.
-fn with_snapshot(base: &Version, offer: &SnapshotOffer, uploads: &[Arc<Sst>]) -> Option<Version> {
-    let (SnapshotOffer { id, meta, label, image }, snapshots) = (offer, &base.kept.snapshots);
-    // The other half is left to the snapshots that the primary has accepted from its owner meanwhile.
-    if snapshots.get(*id).is_some() || snapshots.list().len() >= MAX_SNAPSHOTS / 2 {
-        return None;
+impl WholeCopy {
+    /// What was offered.
+    pub fn offer(&self) -> &SnapshotOffer {
+        &self.offer
     }
-    let mut copies = uploads.iter().map(|file| file.meta.clone());
-    let of_copies = |run: RunInfo| {
-        // The flush ids of another manifest mean nothing in this one.
-        RunInfo { files: copies.by_ref().take(run.files.len()).collect(), flush_id: 0, ..run }
-    };
-    let runs = Vec::from_iter(image.runs().into_iter().map(of_copies));
-    let now_ms = base.io.resources.env.wall_clock_ms();
-    let changes = SnapshotChanges {
-        labels: label.iter().map(|label| (*id, label.clone())).collect(),
-        complete: [*id].into(),
-        ..SnapshotChanges::default()
-    };
-    // Only a manifest with metadata has a view.
-    let mut next = base.next(Some(base.meta.clone().unwrap_or_default()), base.runs.clone());
-    next.kept.snapshots = snapshots.with(*id, now_ms, meta.clone(), &runs).updated(&changes).into();
-    Some(next)
+
+    /// Adds the snapshot, and mends the others. It keeps `permit` until the write has ended, even if it is dropped.
+    pub async fn commit(self, permit: impl Send + 'static) -> Result<(), Error> {
+        let env = self.manifest.io.resources.env.clone();
+        let commit = async move {
+            let (_permit, uploads) = (permit, Vec::from_iter(self.uploads.values().cloned()));
+            self.manifest.commit_with(&uploads, |base| self.version_after(base)).await
+        };
+        uncancelled(&env, commit).await
+    }
+
+    /// `None` if there is nothing to do, or the snapshot has come or gone since the offer.
+    fn version_after(&self, base: &Version) -> Option<Version> {
+        let SnapshotOffer { id, meta, label, is_complete, image } = &self.offer;
+        let is_new = base.kept.snapshots.get(*id).is_none();
+        if is_new != self.is_new || !is_new && self.damaged.is_empty() {
+            return None;
+        }
+        let mends = self.damaged.iter().map(|(&id, index)| (id, &self.uploads[index].meta));
+        let mut snapshots = base.kept.snapshots.with_copies(&mends.collect());
+        if is_new {
+            let mut copies = self.uploads.values().map(|file| file.meta.clone());
+            let of_copies = |run: RunInfo| {
+                // The flush ids of another manifest mean nothing in this one.
+                RunInfo {
+                    files: copies.by_ref().take(run.files.len()).collect(),
+                    flush_id: 0,
+                    ..run
+                }
+            };
+            let runs = Vec::from_iter(image.runs().into_iter().map(of_copies));
+            let now_ms = base.io.resources.env.wall_clock_ms();
+            let changes = SnapshotChanges {
+                labels: label.iter().map(|label| (*id, label.clone())).collect(),
+                complete: is_complete.then_some(*id).into_iter().collect(),
+                ..SnapshotChanges::default()
+            };
+            snapshots = snapshots.with(*id, now_ms, meta.clone(), &runs).updated(&changes);
+        }
+        // Only a manifest with metadata has a view.
+        let mut next = base.next(Some(base.meta.clone().unwrap_or_default()), base.runs.clone());
+        next.kept.snapshots = snapshots.into();
+        Some(next)
+    }
 }

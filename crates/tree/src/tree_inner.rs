@@ -95,6 +95,10 @@ impl OutdatedCheck for Weak<TreeInner> {
             return Ok(stored.is_some_and(|manifest| outdates(&Version::load(io, manifest))));
         };
         tree.refresh().await?;
-        Ok(tree.versions.current().is_some_and(|newest| outdates(&newest)))
+        let is_outdated = tree.versions.current().is_some_and(|newest| outdates(&newest));
+        if is_outdated && version.is_snapshot {
+            tree.open_snapshots.close_all();
+        }
+        Ok(is_outdated)
     }
 }

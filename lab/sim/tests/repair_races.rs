@@ -11,6 +11,8 @@ mod fixture;
 mod forgotten_deletes;
 #[path = "repair_races/long_transactions.rs"]
 mod long_transactions;
+#[path = "repair_races/owners_snapshots.rs"]
+mod owners_snapshots;
 #[path = "repair_races/second_backups.rs"]
 mod second_backups;
 #[path = "repair_races/short_of_gets.rs"]

@@ -30,7 +30,7 @@ pub async fn run(Args { job, output, nodes }: Args) -> anyhow::Result<ExitCode> 
         (_, None) => text(&stores),
         (_, Some(_)) => [durable_offsets(&stores), text(&stores)].join("\n\n"),
     })?;
-    let is_intact = stores.iter().all(|store| store.corrupt.is_empty());
+    let is_intact = stores.iter().all(|it| it.corrupt.is_empty() && it.damaged_files.is_empty());
     Ok(if is_intact { ExitCode::SUCCESS } else { Exit::Corrupt.into() })
 }
 
@@ -76,5 +76,8 @@ pub fn text(stores: &[StoreSummary]) -> String {
     let corrupt = stores.iter().flat_map(|StoreSummary { job, store, corrupt, .. }| {
         corrupt.iter().map(move |task| format!("\nthe manifest of {job}/{store}/{task} is corrupt"))
     });
-    table(heads, 2, stores.iter().map(row)) + &corrupt.collect::<String>()
+    let damaged = stores.iter().flat_map(|store| store.damaged_files.values());
+    let damaged =
+        damaged.map(|path| format!("\n{path} is corrupt or missing: trim no more of its log"));
+    table(heads, 2, stores.iter().map(row)) + &corrupt.chain(damaged).collect::<String>()
 }

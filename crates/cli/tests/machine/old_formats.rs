@@ -263,9 +263,12 @@ async fn a_manifest_of_an_unknown_format_is_refused_and_left_alone() {
     let new = Bytes::from([&new[..], &(crc_fast::crc32_iscsi(&new) ^ seed).to_le_bytes()].concat());
     cluster.storage().put(MANIFEST, new.clone()).await.unwrap();
 
-    let error = reader(&cluster.add_node().await.unwrap()).get(b"key").await.unwrap_err();
+    let node = cluster.add_node().await.unwrap();
+    let dropped = client(&node.address().to_string()).drop_store(&partition("rows")).await;
     let says_why = |why: &str| why.contains(MANIFEST) && why.contains("format is unknown");
-    assert!(matches!(&error, Error::Corrupt(why) if says_why(why)), "{error}");
+    for error in [reader(&node).get(b"key").await.unwrap_err(), dropped.unwrap_err()] {
+        assert!(matches!(&error, Error::Invalid(why) if says_why(why)), "{error}");
+    }
     assert_eq!(cluster.storage().get(MANIFEST).await.unwrap().bytes, new);
 }
 

@@ -122,7 +122,7 @@ async fn an_empty_cluster_is_restored_from_a_backup_and_the_log() {
     new.run(&restore("pay/cards first --yes")).await.expect(0, "copied 1 file,");
     new.run(&restore("pay first --yes"))
         .await
-        .expect(0, "2 partitions of pay to snapshot first: copied 1 file,");
+        .expect(0, "2 partitions of pay to snapshot first: copied 2 files,");
     new.run("get pay/seen/0 first").await.expect(0, "paid");
     new.run("get pay/seen/0 second").await.expect(3, "no such key");
     new.run("snapshot list").await.expect(0, "There is no snapshot.");
@@ -142,6 +142,9 @@ async fn an_empty_cluster_is_restored_from_a_backup_and_the_log() {
     // Once the log has lost what followed the backup, an owner stops, unless its cluster has the later rows.
     log.trim(&cards, task.offsets(Store(0)).committed).await.unwrap();
     drop(task);
+    // A second restore of the same backup takes the partition back again.
+    new.run(&restore("pay/seen first --yes")).await.expect(0, "restored 1 partition");
+    new.run("get pay/seen/0 second").await.expect(3, "no such key");
     new.run("drop pay/cards --yes").await.expect(0, "dropped");
     new.run(&restore("pay/cards first --yes")).await.expect(0, "copied 1 file,");
     let stopped = open().await.err();

@@ -1,5 +1,7 @@
 //! The calls about one partition's snapshots that are not its owner's. The crate `backup` makes commands of them.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use tidemark_protocol::wire::{self, add_snapshot, reply, request, take_snapshot};
 use tidemark_protocol::{Name, PartitionId, Reason, SnapshotId, TaskId};
@@ -82,17 +84,35 @@ impl Client {
 
     /// Takes a partition with a log back to its snapshot `id`, and fences its owner. The next owner replays the
     /// log from there. If the log has lost those records, the partition gets its later rows back instead.
+    ///
+    /// The primary first reads all the snapshot's files, and changes nothing if one is damaged. After
+    /// [`Error::Reopen`] the partition may be restored all the same.
     pub async fn restore(&self, partition: &PartitionId, id: SnapshotId) -> Result<(), Error> {
-        let (env, mut backoff, mut found) = (&self.0.env, RETRIES, self.refresh(partition).await?);
-        let (incarnation, deadline) = (found.incarnation, env.now() + self.0.config.timeout);
-        while env.now() < deadline {
+        let found = self.refresh(partition).await?;
+        let outcome = self.send_restore(partition, id, found).await;
+        outcome.map_err(|error| error.in_doubt(partition, "restored"))
+    }
+
+    async fn send_restore(
+        &self,
+        partition: &PartitionId,
+        id: SnapshotId,
+        mut found: wire::Description,
+    ) -> Result<(), Error> {
+        let (env, mut backoff, incarnation) = (&self.0.env, RETRIES, found.incarnation);
+        // Only the pauses count, since the check of the files may take any time.
+        let mut paused = Duration::ZERO;
+        while paused < self.0.config.timeout {
             let (named, after_epoch) = (Some(partition.to_wire()), found.epoch);
             let restore = wire::Restore { partition: named, id: id.number(), after_epoch };
             match self.0.description(&partition.task, request::Body::Restore(restore)).await {
                 // By an open, or by this request if its reply was lost.
-                Err(Error::Fenced(_)) => backoff.wait(env).await,
+                Err(Error::Fenced(_)) => {}
                 outcome => return outcome.map(drop),
             }
+            let since = env.now();
+            backoff.wait(env).await;
+            paused += env.now() - since;
             found = self.describe_from_memory(partition).await?;
             if found.opened_at_snapshot == id.number() && found.incarnation != incarnation {
                 return Ok(());
@@ -138,7 +158,13 @@ impl Client {
     ) -> Result<wire::SnapshotState, Error> {
         let (id, step) = (id.number(), Some(step));
         let add = wire::AddSnapshot { partition: Some(partition.to_wire()), id, step };
-        self.snapshot_state(partition, request::Body::AddSnapshot(add.into())).await
+        let add = request::Body::AddSnapshot(add.into());
+        loop {
+            let state = self.snapshot_state(partition, add.clone()).await?;
+            if !state.is_checking {
+                return Ok(state);
+            }
+        }
     }
 
     async fn snapshot_state(

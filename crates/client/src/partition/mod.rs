@@ -25,14 +25,14 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use tidemark_protocol::{
     Direction, Invalid, Offset, Prefix, QueryRef, RangeRef, Record, Records, ResultRef, Settings,
-    TARGET_MESSAGE_BYTES, Timestamp, lay_over, wire,
+    SnapshotId, TARGET_MESSAGE_BYTES, Timestamp, lay_over, wire,
 };
 
 use self::file_bounds::FileBounds;
 use self::key_filter::KeyFilter;
 pub(crate) use self::key_filter::LoadStep;
 use self::overlay::Overlay;
-pub(crate) use self::pending_snapshots::PendingSnapshots;
+use self::pending_snapshots::PendingSnapshots;
 pub(crate) use self::staging::{Staged, stage, stage_answers};
 pub use self::tail::Offsets;
 use self::tail::Tail;
@@ -73,17 +73,18 @@ impl Lookup<'_> {
 }
 
 impl Partition {
-    /// For a store that was opened at offset `durable` and stream time `time`.
+    /// For a store that was opened at offset `durable` and stream time `time`, after its `last_snapshot`.
     pub(crate) fn new(
         settings: Settings,
-        durable: Offset,
-        time: Timestamp,
+        (durable, time, last_snapshot): (Offset, Timestamp, Option<SnapshotId>),
         budget: Arc<Budget>,
         seed: u64,
     ) -> Self {
+        let mut tail = Tail::new(durable);
+        tail.snapshots = PendingSnapshots::after(last_snapshot);
         Self {
             overlay: Overlay::new(time),
-            tail: Tail::new(durable),
+            tail,
             sequence: SequenceDetector::default(),
             filter: KeyFilter::new(budget.clone()),
             cache: StoreCache::new(

@@ -30,6 +30,10 @@ impl PendingSnapshots {
         Self { pending: VecDeque::new(), last_durable }
     }
 
+    pub(crate) fn count(&self) -> usize {
+        self.pending.len()
+    }
+
     pub(crate) fn contains(&self, id: SnapshotId) -> bool {
         self.pending.iter().any(|snapshot| snapshot.id == id)
     }

@@ -108,7 +108,8 @@ impl Rig {
 
     /// It has no rows at `offset`, but knows that only at 0.
     fn opened_at(offset: Offset, settings: Settings, budget: &Arc<Budget>) -> Self {
-        let partition = Partition::new(settings, offset, Timestamp::ZERO, budget.clone(), 1);
+        let partition =
+            Partition::new(settings, (offset, Timestamp::ZERO, None), budget.clone(), 1);
         let partition = Arc::new(Mutex::new(partition));
         budget.register(&(Arc::downgrade(&partition) as _), 1);
         Self {

@@ -44,7 +44,7 @@ impl State {
     pub(super) fn abandon_sealed_flushes(&mut self) {
         while let Some(flush) = self.sealed.pop_back() {
             self.offsets.abandon_flush();
-            self.snapshots.abandon(&flush.snapshots);
+            self.snapshots.abandon();
             self.schedule.note_end(flush.size_bytes, flush.memory_bytes);
         }
     }
@@ -58,11 +58,11 @@ impl State {
         let size_bytes = std::mem::take(&mut self.schedule.waiting_bytes);
         let memory_bytes = std::mem::take(&mut self.schedule.waiting_memory_bytes);
         self.schedule.note_start(began);
-        let snapshots = self.snapshots.start(take);
-        let (batches, meta) = match snapshots.is_empty() {
-            true => self.offsets.start_flush()?,
-            false => self.offsets.force_flush(),
+        let (batches, meta) = match take.is_some() || self.snapshots.are_waiting() {
+            true => self.offsets.force_flush(),
+            false => self.offsets.start_flush()?,
         };
+        let snapshots = self.snapshots.start(take);
         *self.schedule.flushing_bytes.get_or_insert(0) += size_bytes;
         self.schedule.flushing_memory_bytes += memory_bytes;
         Some(Flush {
@@ -179,7 +179,9 @@ impl Flusher<'_> {
         let batches = flushes.iter_mut().flat_map(|it| std::mem::take(&mut it.batches)).collect();
         let (last, began) = (&flushes[flushes.len() - 1], flushes[0].began);
         let meta = last.meta.clone();
-        primary.writer.publish_with(batches, meta.clone(), &last.snapshots).await?;
+        let changes = flushes.iter().map(|flush| &flush.snapshots);
+        let changes = changes.fold(SnapshotChanges::default(), SnapshotChanges::followed_by);
+        primary.writer.publish_with(batches, meta.clone(), &changes).await?;
 
         let (mut state, took) = (primary.state(), env.now() - began);
         let size_bytes = flushes.iter().map(|flush| flush.size_bytes).sum();
@@ -191,9 +193,9 @@ impl Flusher<'_> {
         if overlaps || state.schedule.is_hurried(env.now()) || state.is_replaying(meta.offset) {
             state.floor.standby_lost();
         }
-        for Flush { meta, snapshots, size_bytes, memory_bytes, .. } in flushes {
+        for Flush { meta, size_bytes, memory_bytes, .. } in flushes {
             state.offsets.finish_flush(meta);
-            state.snapshots.finish(&snapshots);
+            state.snapshots.finish();
             state.schedule.note_end(size_bytes, memory_bytes);
         }
         primary.floor_waits.notify_one();

@@ -3,7 +3,8 @@
 //! `term` starts a `partition` and runs its loops. A segment comes in through `ingest`, perhaps as an
 //! `upload` of several parts, is checked against the `offsets`, and goes to the tree through `flush` when the `flush_schedule` says so. Then
 //! `followers` tells the standby, and the `tail_floor` rises. `open_and_drop` follows the
-//! `open_rules` and the `restore_rules`. Changes to the `snapshots` go with flushes, and operators ask for `named_snapshots`. After a release, `handover` brings the next primary up to date. The owner hears of
+//! `open_rules` and the `restore_rules`. Changes to the `snapshots` go with flushes, and operators ask for `named_snapshots`.
+//! Each new one passes the `snapshot_gate`. After a release, `handover` brings the next primary up to date. The owner hears of
 //! `external_readers`, so that it holds no commits back while there are any.
 
 mod external_readers;
@@ -18,6 +19,7 @@ pub(crate) mod open_and_drop;
 mod open_rules;
 mod partition;
 mod restore_rules;
+mod snapshot_gate;
 mod snapshots;
 mod tail_floor;
 mod term;

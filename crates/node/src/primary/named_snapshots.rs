@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use prost::Message;
 use tidemark_env::Instant;
-use tidemark_protocol::{Epoch, Invalid, MAX_SNAPSHOTS, Name, Reason, Refusal, SnapshotId, wire};
+use tidemark_protocol::{Epoch, Invalid, Name, Reason, Refusal, SnapshotId, wire};
 use tidemark_tree::{Snapshot, View};
 
+use super::snapshot_gate::SnapshotGate;
 use super::snapshots::not_durable;
 use super::{PrimaryPartition, State};
 use crate::constants::{MAX_LABEL_BYTES, OPEN_TIMEOUT, SNAPSHOT_REQUEST_TIMEOUT};
@@ -57,7 +58,8 @@ impl PrimaryPartition {
             (wanted.is_told, wanted.is_answered) = (true, true);
             wire::SnapshotLabel { cut: Some(cut.clone()), ..wanted.label.clone() }
         });
-        match label.filter(|label| check_label(label).is_ok() && self.check_room(state).is_ok()) {
+        let has_room = SnapshotGate::new(self, state).check_count().is_ok();
+        match label.filter(|label| check_label(label).is_ok() && has_room) {
             Some(label) => state.snapshots.label(id, label),
             None => state.snapshots.release(id),
         }
@@ -75,8 +77,8 @@ impl PrimaryPartition {
         };
         {
             let mut state = self.leased_state()?;
-            self.check_room(&state)?;
-            self.check_name(&state, &label.name, None)?;
+            let gate = SnapshotGate::new(self, &state);
+            gate.check_count().and(gate.check_name(&label.name, None))?;
             if state.wanted_snapshot.as_ref().is_none_or(|wanted| wanted.request != request) {
                 let expires = self.env.now() + SNAPSHOT_REQUEST_TIMEOUT;
                 let wanted =
@@ -120,7 +122,8 @@ impl PrimaryPartition {
                         format!("{} is still being filled, so it can have no snapshot", self.id);
                     return Err(Refusal::new(Reason::Behind, why));
                 }
-                self.check_room(&state)?;
+                let gate = SnapshotGate::new(self, &state);
+                gate.check_id(id).and(gate.check_queue()).and(gate.check_count())?;
                 state.wanted_snapshot.take_if(|wanted| wanted.label.name == label.name);
                 state.snapshots.label(id, label);
                 state.seal_flush(self.env.now(), id);
@@ -137,12 +140,13 @@ impl PrimaryPartition {
         label: wire::SnapshotLabel,
     ) -> Result<wire::Snapshot, Refusal> {
         {
-            let (mut state, view) = (self.leased_state()?, self.writer.view());
-            let named = Vec::from_iter(named(view.as_ref(), &label.name).map(|it| it.id));
+            let mut state = self.leased_state()?;
+            let gate = SnapshotGate::new(self, &state);
+            let named = Vec::from_iter(gate.named(&label.name).map(|it| it.id));
             if !named.contains(&id) || state.snapshots.is_releasing(id) {
                 return Err(state.refuse_snapshot(&self.id, id));
             }
-            self.check_name(&state, &label.name, Some(id))?;
+            gate.check_name(&label.name, Some(id))?;
             named.into_iter().filter(|&it| it != id).for_each(|it| state.snapshots.release(it));
             state.snapshots.label(id, label);
             state.snapshots.mark_complete(id);
@@ -180,35 +184,4 @@ impl PrimaryPartition {
         };
         self.wait_for(OPEN_TIMEOUT, durable).await.map_err(Refusal::in_doubt)
     }
-
-    fn check_room(&self, state: &State) -> Result<(), Invalid> {
-        if state.snapshots.count(self.writer.view().as_ref()) >= MAX_SNAPSHOTS {
-            let advice = "release some with `tidemark snapshot delete`";
-            return Err(Invalid::new(format!(
-                "{} has {MAX_SNAPSHOTS} snapshots; {advice}",
-                self.id
-            )));
-        }
-        Ok(())
-    }
-
-    /// Fails if a complete snapshot other than `own` has the name.
-    fn check_name(
-        &self,
-        state: &State,
-        name: &str,
-        own: Option<SnapshotId>,
-    ) -> Result<(), Invalid> {
-        let is_complete = |it: &Snapshot| it.is_complete || state.snapshots.is_completing(it.id);
-        if named(self.writer.view().as_ref(), name).any(|it| Some(it.id) != own && is_complete(it))
-        {
-            return Err(Invalid::new(format!("{} has a snapshot named {name} already", self.id)));
-        }
-        Ok(())
-    }
-}
-
-fn named<'a>(view: Option<&'a View>, name: &str) -> impl Iterator<Item = &'a Snapshot> {
-    let all = view.into_iter().flat_map(View::snapshots);
-    all.filter(move |it| it.label.as_ref().is_some_and(|label| label.name == name))
 }

@@ -1,6 +1,6 @@
 //! How a restore changes a partition's metadata. No I/O.
 
-use tidemark_protocol::{Epoch, Offset, Reason, Refusal};
+use tidemark_protocol::{Ceiling, Epoch, Offset, Reason, Refusal};
 use tidemark_tree::{PartitionMeta, Replay, Snapshot};
 
 use super::open_rules::{has_no_log, next_incarnation};
@@ -25,6 +25,11 @@ pub(super) fn restored(
                    to give the present rows up, drop the store first";
         return Err(Refusal::new(Reason::Mismatch, why));
     }
+    if present().filter_map(|it| it.ceiling).any(|ceiling| !obeys(rows, ceiling)) {
+        let why = "the snapshot is from before the store got its timestamp ceiling, and lacks the rows \
+                   that this has brought back; use a later one, or drop the store to give those up";
+        return Err(Refusal::new(Reason::Mismatch, why));
+    }
     // The log may have lost the records between the two. So later rows stay until the replay has passed them.
     // And unlike a new store, a snapshot without rows may not begin wherever the log starts.
     let first_record = rows.log_start.max(Offset(1));
@@ -46,4 +51,9 @@ pub(super) fn restored(
         meta.compacted_until = meta.compacted_until.max(before.compacted_until);
     }
     Ok(meta)
+}
+
+/// Whether a replay under `ceiling` gives these rows: they were made under it, or of no record that it changes.
+fn obeys(rows: &PartitionMeta, ceiling: Ceiling) -> bool {
+    rows.ceiling.map_or(rows.stream_time <= ceiling.max, |own| own == ceiling)
 }

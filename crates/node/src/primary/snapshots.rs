@@ -1,25 +1,27 @@
 //! The changes to a partition's snapshots that its primary has accepted, and that are not durable yet.
 //!
-//! A segment that takes a snapshot seals a flush, so that no later one is in it. Marks and releases go with
-//! every flush that starts until one of those is durable.
+//! A segment that takes a snapshot seals a flush, so that no later one is in it. Each mark or release goes with
+//! the next flush that starts, and with no later one, which might meet another snapshot of the same id.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::collections::{BTreeSet, VecDeque};
 
 use tidemark_protocol::{
     Epoch, Format, Invalid, MAX_SNAPSHOTS, Offset, PartitionId, Reason, Refusal, SnapshotId, wire,
 };
 use tidemark_tree::{SnapshotChanges, View};
 
+use super::snapshot_gate::SnapshotGate;
 use super::{PrimaryPartition, State};
 use crate::constants::{OPEN_TIMEOUT, SNAPSHOT_UPDATE_DELAY};
 
 #[derive(Default)]
 pub(super) struct PendingSnapshots {
-    taking: BTreeSet<SnapshotId>,
-    complete: BTreeSet<SnapshotId>,
-    release: BTreeSet<SnapshotId>,
-    labels: BTreeMap<SnapshotId, Arc<wire::SnapshotLabel>>,
+    /// Those of each flush that has started, oldest first.
+    flushing: VecDeque<SnapshotChanges>,
+    /// Those that wait for the next flush.
+    waiting: SnapshotChanges,
+    /// The id of a copy that is being committed, which no flush does, and the name that it takes.
+    pub copying: Option<(SnapshotId, Option<String>)>,
 }
 
 /// The snapshot that a segment asks for.
@@ -39,77 +41,87 @@ pub(crate) struct CheckedUpdate {
 }
 
 impl PendingSnapshots {
+    /// Whether a flush would have any to carry out.
+    pub fn are_waiting(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
     /// For a flush that starts now.
     pub fn start(&mut self, take: Option<SnapshotId>) -> SnapshotChanges {
-        self.taking.extend(take);
-        let (complete, release) = (self.complete.clone(), self.release.clone());
-        SnapshotChanges { take, labels: self.labels.clone(), complete, release }
+        let changes = SnapshotChanges { take, ..std::mem::take(&mut self.waiting) };
+        self.flushing.push_back(changes.clone());
+        changes
     }
 
-    /// That flush is durable.
-    pub fn finish(&mut self, changes: &SnapshotChanges) {
-        self.abandon(changes);
-        self.labels.retain(|id, label| changes.labels.get(id) != Some(label));
-        self.complete.retain(|id| !changes.complete.contains(id));
-        self.release.retain(|id| !changes.release.contains(id));
+    /// The oldest flush is durable.
+    pub fn finish(&mut self) {
+        self.flushing.pop_front();
+        self.flushing.shrink_to_fit();
     }
 
-    /// That flush will not be published.
-    pub fn abandon(&mut self, changes: &SnapshotChanges) {
-        changes.take.inspect(|id| _ = self.taking.remove(id));
+    /// The newest flush will not be published. It takes no snapshot, and its other changes wait for the next.
+    pub fn abandon(&mut self) {
+        self.waiting = self.flushing.pop_back().unwrap_or_default().followed_by(&self.waiting);
+    }
+
+    fn any(&self, is_it: impl FnMut(&SnapshotChanges) -> bool) -> bool {
+        self.flushing.iter().chain([&self.waiting]).any(is_it)
     }
 
     /// Whether any snapshot is yet to be marked or released.
     pub fn has_updates(&self) -> bool {
-        !self.complete.is_empty() || self.is_releasing_any()
+        self.any(|it| !it.complete.is_empty()) || self.is_releasing_any()
+    }
+
+    pub fn taking(&self) -> impl Iterator<Item = SnapshotId> {
+        self.flushing.iter().filter_map(|it| it.take)
     }
 
     pub fn is_taking(&self, id: SnapshotId) -> bool {
-        self.taking.contains(&id)
+        self.any(|it| it.take == Some(id))
     }
 
     pub fn is_labelling(&self, id: SnapshotId) -> bool {
-        self.labels.contains_key(&id)
+        self.any(|it| it.labels.contains_key(&id))
     }
 
     pub fn label(&mut self, id: SnapshotId, label: wire::SnapshotLabel) {
-        self.labels.insert(id, label.into());
+        self.waiting.labels.insert(id, label.into());
     }
 
     pub fn mark_complete(&mut self, id: SnapshotId) {
-        self.complete.insert(id);
+        if !self.is_completing(id) {
+            self.waiting.complete.insert(id);
+        }
     }
 
     pub fn is_completing(&self, id: SnapshotId) -> bool {
-        self.complete.contains(&id)
+        self.any(|it| it.complete.contains(&id))
     }
 
     pub fn release(&mut self, id: SnapshotId) {
-        self.release.insert(id);
-    }
-
-    /// Those of `view`, and those that are being taken.
-    pub fn count(&self, view: Option<&View>) -> usize {
-        self.taking.len() + view.map_or(0, |view| view.snapshots().len())
+        if !self.is_releasing(id) {
+            self.waiting.release.insert(id);
+        }
     }
 
     pub fn is_releasing_any(&self) -> bool {
-        !self.release.is_empty()
+        self.any(|it| !it.release.is_empty())
     }
 
     pub fn is_releasing(&self, id: SnapshotId) -> bool {
-        self.release.contains(&id)
+        self.any(|it| it.release.contains(&id))
     }
 
     /// Releases those of `view`, and those that are being taken.
     pub fn release_all(&mut self, view: Option<&View>) {
         let durable = view.iter().flat_map(|view| view.snapshots()).map(|snapshot| snapshot.id);
-        self.release.extend(durable.chain(self.taking.iter().copied()));
+        Vec::from_iter(durable.chain(self.taking())).into_iter().for_each(|id| self.release(id));
     }
 
     /// A flush adds it to the `view` before it is finished here, so it is always in one of the two.
     pub fn exists(&self, view: Option<&View>, id: SnapshotId) -> bool {
-        self.taking.contains(&id) || view.is_some_and(|view| view.snapshot(id).is_some())
+        self.is_taking(id) || view.is_some_and(|view| view.snapshot(id).is_some())
     }
 }
 
@@ -117,7 +129,7 @@ impl State {
     /// For a request that names a snapshot which the primary's manifest lacks, or is about to release.
     /// One that is being taken may be in storage already, and have been listed.
     pub fn refuse_snapshot(&self, partition: &PartitionId, id: SnapshotId) -> Refusal {
-        if self.snapshots.taking.contains(&id) && !self.snapshots.is_releasing(id) {
+        if self.snapshots.is_taking(id) && !self.snapshots.is_releasing(id) {
             return Refusal::new(Reason::Unavailable, format!("snapshot {id} is not durable yet"));
         }
         let why = format!("{partition} has no snapshot {id}: it was never taken, or was released");
@@ -156,27 +168,23 @@ impl NewSnapshot {
             let why = format!("snapshot {id} does not follow the partition's last one");
             return Err(Refusal::new(Reason::Fenced, why));
         }
-        let (pending, view) = (&state.snapshots, primary.writer.view());
+        let gate = SnapshotGate::new(primary, state);
+        if previous == Some(id) {
+            return Err(gate.id_in_use(id));
+        }
+        gate.check_id(id)?;
+        gate.check_queue()?;
+        // An operator's request must not fail a job. If there is no room for it, it is released at once.
+        if self.cut.is_some() {
+            return Ok(());
+        }
         // A store that was restored empty waits for a first record, and lacks none meanwhile.
         let is_replaying = meta.replay.is_some_and(|it| Offset::ZERO < end && end < it.end);
-        let problem = if previous == Some(id)
-            || pending.exists(view.as_ref(), id)
-            || pending.is_releasing(id)
-        {
-            format!("it has had a snapshot {id}; draw a new id for each")
-        } else if self.cut.is_some() {
-            // An operator's request must not fail a job. If there is no room for it, it is released at once.
-            return Ok(());
-        } else if !meta.owned || end < meta.ready_at || is_replaying {
-            "it is still being filled, so it can have no snapshot yet".into()
-        } else if pending.count(view.as_ref()) >= MAX_SNAPSHOTS {
-            format!(
-                "it has {MAX_SNAPSHOTS} snapshots; release some with `tidemark snapshot delete`"
-            )
-        } else {
-            return Ok(());
-        };
-        Err(Invalid::new(format!("{}: {problem}", primary.id)).into())
+        if !meta.owned || end < meta.ready_at || is_replaying {
+            let why = "it is still being filled, so it can have no snapshot yet";
+            return Err(Invalid::new(format!("{}: {why}", primary.id)).into());
+        }
+        gate.check_count()
     }
 
     /// Answers once it is durable, for an owner that may not send on before then.
@@ -242,8 +250,8 @@ impl CheckedUpdate {
             let why = "only an admin's token may release a snapshot of a partition with a log";
             return Err(Refusal::new(Reason::Denied, why));
         }
-        state.snapshots.complete.extend(complete);
-        state.snapshots.release.extend(release);
+        complete.into_iter().for_each(|id| state.snapshots.mark_complete(id));
+        release.into_iter().for_each(|id| state.snapshots.release(id));
         if self.is_pending(state) && self.flush {
             primary.flush_now(state);
         } else if self.is_pending(state) {
@@ -254,8 +262,8 @@ impl CheckedUpdate {
     }
 
     fn is_pending(&self, state: &State) -> bool {
-        let PendingSnapshots { complete, release, .. } = &state.snapshots;
-        !self.complete.is_disjoint(complete) || !self.release.is_disjoint(release)
+        self.complete.iter().any(|&id| state.snapshots.is_completing(id))
+            || self.release.iter().any(|&id| state.snapshots.is_releasing(id))
     }
 }
 

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use tidemark_env::{Env, Prefetches};
 use tidemark_protocol::{Epoch, Offset, OwnerFloor, Reason, Refusal, SnapshotId};
 use tidemark_rpc::{Binding, PREFETCHED_STORES};
-use tidemark_tree::{Snapshot, Tree, View};
+use tidemark_tree::{PartitionMeta, Snapshot, Tree, View};
 
 use super::request::{PerStore, ReadRequest, StoreRequest};
 use super::{StandbyGate, StreamViews};
@@ -177,6 +177,10 @@ fn durable_snapshot(
     };
     let found =
         view.as_ref().and_then(|view| Some((view, view.snapshots().iter().rfind(is_wanted)?)));
+    let is_of_dropped_store = |now: &PartitionMeta, snapshot: &Snapshot| {
+        snapshot.meta.offset < now.ready_at && now.opened_at_snapshot != Some(snapshot.id)
+    };
+    let found = found.filter(|(view, it)| named.is_some() || !is_of_dropped_store(view.meta(), it));
     match (found, named) {
         (Some((view, Snapshot { id, meta, .. })), _) if meta.offset >= at_least => {
             let (view, snapshot, offset, epoch) =

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::TryFutureExt;
 use tidemark_env::Env;
 use tidemark_protocol::{Invalid, Name, Offset, PartitionId, Refusal, SnapshotId, wire};
-use tidemark_tree::Forest;
+use tidemark_tree::{Forest, ManifestSummary};
 use tokio::sync::Mutex;
 
 use crate::constants::LIST_TIMEOUT;
@@ -46,8 +46,37 @@ impl StoreLister {
 
     pub async fn peek(&self, peek: wire::Peek) -> Result<wire::Description, Refusal> {
         let partition = PartitionId::from_wire(peek.partition.as_ref())?;
+        let (mut description, summary) = self.read(partition.clone(), peek.snapshots).await?;
+        // The log may be trimmed up to this offset, and has the only copy of a damaged file's rows.
+        if description.durable > 0
+            && let Some(path) = self.damaged_file(partition, summary).await?
+        {
+            (description.durable, description.damaged_file) = (0, path);
+        }
+        Ok(description)
+    }
+
+    async fn damaged_file(
+        &self,
+        partition: PartitionId,
+        summary: ManifestSummary,
+    ) -> Result<Option<String>, Refusal> {
+        let has_rows = |path: &String| summary.runs.iter().flatten().any(|it| it.path == *path);
+        if let Some(path) = self.corruption.object_of(&partition).filter(has_rows) {
+            return Ok(Some(path));
+        }
+        let finding = self.forest.find_missing_file(partition, summary).map_err(refusal);
+        with_storage_timeout(&self.env, LIST_TIMEOUT, finding).await
+    }
+
+    /// What the manifest says, whether or not its files are there.
+    pub async fn read(
+        &self,
+        partition: PartitionId,
+        with_snapshots: bool,
+    ) -> Result<(wire::Description, ManifestSummary), Refusal> {
         let reading = async {
-            match peek.snapshots {
+            match with_snapshots {
                 true => {
                     Ok((self.forest.inspect(partition).await?.unwrap_or_default(), Offset::ZERO))
                 }
@@ -55,9 +84,9 @@ impl StoreLister {
             }
         };
         let reading = reading.map_err(|error| self.corruption.refuse(error));
-        let (summary, durable) = with_storage_timeout(&self.env, LIST_TIMEOUT, reading).await?;
+        let (mut summary, durable) = with_storage_timeout(&self.env, LIST_TIMEOUT, reading).await?;
         let meta = summary.meta.clone().unwrap_or_default();
-        Ok(wire::Description {
+        let description = wire::Description {
             format: 0,
             exists: meta.exists(),
             epoch: meta.epoch.0,
@@ -80,12 +109,19 @@ impl StoreLister {
             last_snapshot: SnapshotId::number_or_zero(meta.last_snapshot),
             opened_at_snapshot: SnapshotId::number_or_zero(meta.opened_at_snapshot),
             snapshot_count: summary.snapshots.len() as u32,
-            snapshots: if peek.snapshots { summary.snapshots } else { Vec::new() },
+            snapshots: if with_snapshots {
+                std::mem::take(&mut summary.snapshots)
+            } else {
+                Vec::new()
+            },
             is_put_back: meta.is_put_back,
             compacted_until: meta.compacted_until.0,
             has_streams_rows: meta.has_streams_rows,
             expects_marker: meta.expects_marker == Some(true),
             expects_no_marker: meta.expects_marker == Some(false),
-        })
+            damaged_file: String::new(),
+            shortens_retention: false,
+        };
+        Ok((description, summary))
     }
 }

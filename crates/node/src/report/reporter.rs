@@ -70,6 +70,12 @@ impl Reporter {
         // Only a partition's replicas hear of its repair.
         let is_replica = |id: PartitionId| self.member.role(&id.task) != Role::None;
         corrupt.retain(|object| partition_of(object).is_some_and(is_replica));
+        let snapshot_needing = |object: &String| {
+            let PartitionId { task, store } = partition_of(object)?;
+            let replica = self.registry.existing(task.job.as_str(), store.as_str(), task.index)?;
+            Some((object.clone(), replica.tree.view()?.snapshot_needing(object)?.to_wire().name()))
+        };
+        let corrupt_snapshots = corrupt.iter().filter_map(snapshot_needing).collect();
         let status = if request.job.is_empty() {
             self.metrics.status(self.metrics.read_added())
         } else {
@@ -90,6 +96,7 @@ impl Reporter {
             placement_is_lost: self.member.placement_is_lost(),
             stuck_joining_ms: self.member.stuck_joining_for().as_millis() as u64,
             corrupt,
+            corrupt_snapshots,
             partitions,
             ..wire::NodeReport::default()
         };

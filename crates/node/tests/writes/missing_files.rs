@@ -49,3 +49,30 @@ async fn a_partition_whose_manifest_is_missing_is_listed() {
     let peek = request::Body::Peek(wire::Peek { partition: partition(), snapshots: false });
     assert_eq!(reason(rig.call(peek).await), Some(Reason::Corrupt));
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_offset_to_trim_to_is_given_while_a_file_is_missing_or_known_to_be_corrupt() {
+    for is_deleted in [true, false] {
+        let rig = Rig::new().await;
+        rig.append(segment(rig.open(1, 0).await.epoch, 0, 1, &["a"], 1)).await;
+        rig.open(2, 1).await;
+        let path = rig.file_paths().await.remove(0);
+        let bytes = rig.storage.get(&path).await.unwrap().bytes;
+        rig.damage(&path, is_deleted).await;
+        let rig = rig.crash().await;
+        assert_eq!(rig.keys_at(0).await, Err(Reason::Corrupt));
+
+        let durable = async |body| rig.description(body).await.map_or(0, |it| it.durable);
+        let offsets = async || {
+            let describe = wire::Describe { partition: partition(), ..Default::default() };
+            let peek = wire::Peek { partition: partition(), snapshots: false };
+            [
+                durable(request::Body::Describe(describe)).await,
+                durable(request::Body::Peek(peek)).await,
+            ]
+        };
+        assert_eq!(offsets().await, [0, 0]);
+        rig.storage.put(&path, bytes).await.unwrap();
+        assert_eq!(offsets().await, [1, 1]);
+    }
+}

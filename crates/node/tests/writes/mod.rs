@@ -8,6 +8,8 @@ mod large_segments;
 mod late_uploads;
 mod missing_files;
 mod named_snapshots;
+mod restores;
 mod shared_link;
+mod snapshot_copies;
 mod snapshots;
 mod stripes;

@@ -6,12 +6,12 @@ use tidemark_protocol::{Reason, Record, RecordsBuilder, Refusal, Timestamp};
 
 use crate::{Rig, partition, reason, segment};
 
-const ID: u64 = 7;
+pub(super) const ID: u64 = 7;
 const COPY: u64 = 8;
 
 impl Rig {
     /// Gives the store the row `a`, and a named snapshot of that.
-    async fn with_named_snapshot(self, lifetime_ms: u64) -> Self {
+    pub(super) async fn with_named_snapshot(self, lifetime_ms: u64) -> Self {
         self.open(1, 0).await;
         self.append(segment(1, 0, 1, &["a"], 1)).await;
         let label =
@@ -59,7 +59,7 @@ impl Rig {
         reason(send(9, file.slice(9..)).await)
     }
 
-    async fn restore(&self, id: u64, after_epoch: u64) -> Option<Reason> {
+    pub(super) async fn restore(&self, id: u64, after_epoch: u64) -> Option<Reason> {
         reason(
             self.call(request::Body::Restore(wire::Restore {
                 partition: partition(),
@@ -120,8 +120,18 @@ async fn a_copy_takes_only_sound_files_and_one_that_stops_leaves_none() {
 async fn a_restore_looks_like_no_drop_and_neither_the_owner_nor_a_late_request_follows_it() {
     let rig = Rig::with_slow_manifests().await.with_named_snapshot(0).await;
     rig.append(segment(1, 1, 2, &["b"], 1)).await;
-    let restore_and_read = tokio::join!(biased; rig.restore(ID, 1), rig.keys_at(0));
-    assert_eq!(restore_and_read, (None, Err(Reason::Unavailable)));
+    let read_during_the_write = async {
+        rig.env.sleep(std::time::Duration::from_nanos(1)).await;
+        let stores = vec![wire::StoreRead {
+            store: "store".into(),
+            keys: vec!["a".into()],
+            ..Default::default()
+        }];
+        let read = wire::Read { job: "job".into(), stores, wait_ms: 900, ..Default::default() };
+        reason(rig.call(request::Body::Read(read)).await)
+    };
+    let restore_and_read = tokio::join!(biased; rig.restore(ID, 1), read_during_the_write);
+    assert_eq!(restore_and_read, (None, Some(Reason::Unavailable)));
     assert_eq!(rig.keys_at(0).await, Ok("a".into()));
     assert_eq!(rig.append(segment(1, 1, 2, &["b"], 1)).await, Some(Reason::Fenced));
     assert_eq!(rig.restore(ID, 1).await, Some(Reason::Fenced));

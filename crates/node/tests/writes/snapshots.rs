@@ -12,14 +12,14 @@ use tidemark_storage::{Cloud, Storage};
 
 use crate::{Rig, SlowManifests, keys, partition, reason, segment};
 
-const EMPTY: Start = Start::Empty(wire::Done {});
+pub(super) const EMPTY: Start = Start::Empty(wire::Done {});
 const MANIFEST: &str = "manifests/job/store/0";
 
 /// An owner without a log, which counts its own offsets.
-struct Owner<'a> {
+pub(super) struct Owner<'a> {
     rig: &'a Rig,
-    opened: wire::Description,
-    end: u64,
+    pub opened: wire::Description,
+    pub end: u64,
     last_snapshot: u64,
 }
 
@@ -30,7 +30,11 @@ impl Rig {
         Self::start(env.clone(), Storage::new(env, bucket)).await
     }
 
-    async fn open_at(&self, start: Start, retention_ms: u64) -> Result<Owner<'_>, Refusal> {
+    pub(super) async fn open_at(
+        &self,
+        start: Start,
+        retention_ms: u64,
+    ) -> Result<Owner<'_>, Refusal> {
         let open = wire::Open {
             partition: partition(),
             settings: Some(wire::Settings {
@@ -46,12 +50,12 @@ impl Rig {
         Ok(Owner { rig: self, end: opened.applied, last_snapshot: opened.last_snapshot, opened })
     }
 
-    async fn update(&self, update: wire::UpdateSnapshots) -> Option<Reason> {
+    pub(super) async fn update(&self, update: wire::UpdateSnapshots) -> Option<Reason> {
         let update = wire::UpdateSnapshots { partition: partition(), ..update };
         reason(self.call(request::Body::UpdateSnapshots(update)).await)
     }
 
-    async fn release(&self, id: u64, flush: bool) {
+    pub(super) async fn release(&self, id: u64, flush: bool) {
         let update = wire::UpdateSnapshots { release: vec![id], flush, ..Default::default() };
         assert_eq!(self.update(update).await, None);
     }
@@ -82,7 +86,7 @@ impl Rig {
 
 impl Owner<'_> {
     /// A segment with each letter of `keys` as a key. A capital deletes its letter.
-    fn segment(&mut self, keys: &str, time: u64, snapshot: u64) -> wire::Append {
+    pub(super) fn segment(&mut self, keys: &str, time: u64, snapshot: u64) -> wire::Append {
         let mut records = RecordsBuilder::default();
         for letter in keys.bytes() {
             let (key, value) = (&[letter.to_ascii_lowercase()], letter.is_ascii_lowercase());
@@ -97,18 +101,18 @@ impl Owner<'_> {
         wire::Append { records, checksum, snapshot, previous_snapshot, ..empty }
     }
 
-    async fn write(&mut self, keys: &str, time: u64, snapshot: u64) {
+    pub(super) async fn write(&mut self, keys: &str, time: u64, snapshot: u64) {
         let append = self.segment(keys, time, snapshot);
         assert_eq!(self.rig.append(append).await, None);
     }
 
     /// Waits until the snapshot is durable.
-    async fn snapshot(&mut self, keys: &str, time: u64, id: u64) {
+    pub(super) async fn snapshot(&mut self, keys: &str, time: u64, id: u64) {
         self.write(keys, time, 0).await;
         self.write("", time, id).await;
     }
 
-    async fn keys(&self) -> Result<String, Reason> {
+    pub(super) async fn keys(&self) -> Result<String, Reason> {
         let incarnation = self.opened.incarnation;
         let answer = self.rig.read("", wire::StoreRead { incarnation, ..Default::default() }).await;
         answer.map(|answer| keys(&answer).concat()).map_err(|refusal| refusal.reason())
@@ -311,6 +315,9 @@ async fn a_missing_file_of_a_snapshot_is_named_by_verify_a_read_and_an_open() {
     let verify = request::Body::Verify(wire::Verify { partition: partition(), cache_only: false });
     let refusal = rig.call(verify).await.unwrap_err();
     assert!(refusal.message.contains("Snapshot 0000000000000001 needs it"), "{refusal}");
+    let report = rig.call(request::Body::Report(wire::Report::default())).await;
+    let Ok(reply::Body::Report(report)) = report else { panic!("{report:?}") };
+    assert_eq!(report.corrupt_snapshots[&files[0]], "0000000000000001");
     let read =
         rig.read("", wire::StoreRead { snapshot: 1, ..Default::default() }).await.unwrap_err();
     for refusal in [refusal, read, rig.open_at(Start::Snapshot(1), 0).await.err().unwrap()] {
@@ -328,7 +335,9 @@ async fn a_partition_without_a_log_refuses_a_log_an_import_and_a_drop_for_a_repl
     let wire::Description { epoch, incarnation, .. } = rig.open_at(EMPTY, 0).await.unwrap().opened;
     for proof in [Proof::AfterEpoch(epoch), Proof::LogEpoch(9), Proof::Import(wire::Done {})] {
         let open = wire::Open { partition: partition(), proof: Some(proof), ..Default::default() };
-        assert_eq!(reason(rig.call(request::Body::Open(open)).await), Some(Reason::Mismatch));
+        let refusal = rig.call(request::Body::Open(open)).await.unwrap_err();
+        assert_eq!(refusal.reason(), Reason::Mismatch);
+        assert!(refusal.message.starts_with("job/store/0: "), "{refusal}");
     }
     let drop = wire::DropStore {
         partition: partition(),
@@ -394,4 +403,36 @@ async fn until_the_format_is_raised_manifests_have_format_1_and_refusals_name_th
     rig.call(request::Body::RaiseFormat(wire::RaiseFormat { format: 2 })).await.unwrap();
     take().await.unwrap();
     assert_eq!(manifest_format().await, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn external_readers_get_no_snapshot_of_a_dropped_store_unless_it_is_opened_there() {
+    let rig = Rig::new().await;
+    let mut dropped = rig.open_at(EMPTY, 0).await.unwrap();
+    dropped.snapshot("abc", 1, 1).await;
+    rig.mark_complete(1).await;
+    rig.drop_store(dropped.opened.incarnation).await;
+    for (start, keys) in [(EMPTY, Err(Reason::Behind)), (Start::Snapshot(1), Ok("abc".into()))] {
+        let mut owner = rig.open_at(start, 0).await.unwrap();
+        owner.write("d", 1, 0).await;
+        assert_eq!(reason(rig.read_at(owner.end).await), Some(Reason::Behind));
+        assert_eq!(rig.keys_at(0).await, keys);
+    }
+    rig.open_at(EMPTY, 0).await.unwrap().snapshot("", 1, 2).await;
+    assert_eq!(rig.keys_at(0).await, Err(Reason::Behind));
+    rig.mark_complete(2).await;
+    assert_eq!(rig.keys_at(0).await, Ok("".into()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn snapshots_that_come_faster_than_their_flushes_are_held_up_and_not_refused_for_good() {
+    let rig = Rig::with_slow_manifests().await;
+    let (mut owner, mut id) = (rig.open_at(EMPTY, 0).await.unwrap(), 0);
+    let refusal = loop {
+        id += 1;
+        if let Some(refusal) = rig.append(owner.segment("a", 1, id)).await {
+            break refusal;
+        }
+    };
+    assert_eq!((refusal, id), (Reason::Busy, 33));
 }

@@ -24,6 +24,7 @@ pub const HOT_SET_REVISION: u32 = 1;
 pub const MANIFEST_SEED: u32 = u32::from_le_bytes(*b"mani");
 const UPDATE_SEED: u32 = u32::from_le_bytes(*b"news");
 pub(super) const MALFORMED: Problem = "it is malformed";
+pub(super) const UNKNOWN_FORMAT: Problem = "its format is unknown to this version of Tidemark";
 
 /// Identifies a state of the rows and the [`PartitionMeta`]: it is the version of the manifest that
 /// published them. Claims and compactions leave it unchanged.
@@ -177,6 +178,13 @@ struct StoredManifest {
     rewound: u64,
 }
 
+/// The one field that the manifests of all formats share.
+#[derive(Message)]
+struct StoredFormat {
+    #[prost(uint32, tag = 1)]
+    format: u32,
+}
+
 impl NamesFiles for Manifest {
     fn current_files(&self) -> impl Iterator<Item = &SstMeta> {
         self.ssts().chain(self.hot_set.iter().flat_map(|hot_set| &hot_set.parts))
@@ -312,11 +320,13 @@ impl Manifest {
     }
 
     pub fn parse(bytes: &[u8], partition: &PartitionId) -> Result<Self, Problem> {
-        let stored = StoredManifest::decode(verify_checksum(bytes, MANIFEST_SEED)?)
-            .map_err(|_| MALFORMED)?;
-        if !(1..=Format::NEWEST.number()).contains(&stored.format) {
-            return Err("its format is unknown to this version of Tidemark");
+        let bytes = verify_checksum(bytes, MANIFEST_SEED)?;
+        // First and by itself, since a later format may give any other field another type.
+        let StoredFormat { format } = StoredFormat::decode(bytes).map_err(|_| MALFORMED)?;
+        if !(1..=Format::NEWEST.number()).contains(&format) {
+            return Err(if format == 0 { MALFORMED } else { UNKNOWN_FORMAT });
         }
+        let stored = StoredManifest::decode(bytes).map_err(|_| MALFORMED)?;
         if stored.partition != partition.to_string() {
             return Err("it belongs to another partition");
         }

@@ -34,7 +34,8 @@ pub struct PartitionMeta {
     /// Whether a transaction marker is due at `offset`, as the segment that ended there has said.
     /// `None` if an earlier version has sent that segment, or has written the manifest since.
     pub expects_marker: Option<bool>,
-    /// Below this offset the partition is still being filled, and serves no external reader.
+    /// Below this offset the partition is still being filled, and serves no external reader. Without a log,
+    /// only the snapshots from before a drop are below it.
     pub ready_at: Offset,
     /// Which of the log's timestamps do not count. A tombstone keeps it for the next incarnation.
     pub ceiling: Option<Ceiling>,

@@ -3,7 +3,7 @@
 use tidemark_protocol::PartitionId;
 
 use super::abbreviated_key;
-use super::manifest::Manifest;
+use super::manifest::{Manifest, UNKNOWN_FORMAT};
 use super::sst_meta::SstId;
 use crate::error::Error;
 
@@ -45,8 +45,10 @@ impl Paths {
 
     /// Parses this partition's manifest. An error names its path.
     pub fn parse_manifest(&self, bytes: &[u8]) -> Result<Manifest, Error> {
-        Manifest::parse(bytes, &self.partition)
-            .map_err(|problem| Error::corrupt(&self.manifest, problem))
+        Manifest::parse(bytes, &self.partition).map_err(|problem| match problem {
+            UNKNOWN_FORMAT => Error::UnknownFormat(self.manifest.clone()),
+            _ => Error::corrupt(&self.manifest, problem),
+        })
     }
 }
 

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use prost::Message;
-use tidemark_protocol::{MAX_SNAPSHOTS, SnapshotId, sum_fields, wire};
+use tidemark_protocol::{SnapshotId, sum_fields, wire};
 
 use super::manifest::{MALFORMED, RunInfo, check_bounds, count_list};
 use super::partition_meta::PartitionMeta;
@@ -112,6 +112,15 @@ impl SnapshotChanges {
     /// Whether there is nothing to do.
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
+    }
+
+    /// These and the `later` ones, for one write. Only the later ones can take a snapshot.
+    #[must_use]
+    pub fn followed_by(mut self, later: &Self) -> Self {
+        self.labels.extend(later.labels.clone());
+        self.complete.extend(&later.complete);
+        self.release.extend(&later.release);
+        Self { take: later.take, ..self }
     }
 }
 
@@ -241,6 +250,12 @@ impl Snapshots {
         repack(list, &Vec::from_iter(&self.files), &[])
     }
 
+    /// With the `copies` in place of the files that they were made of.
+    pub fn with_copies(&self, copies: &BTreeMap<SstId, &SstMeta>) -> Self {
+        let files = self.files.iter().map(|file| copies.get(&file.id()).map_or(file, |copy| copy));
+        repack(self.list.iter().cloned(), &Vec::from_iter(files), &[])
+    }
+
     /// With all of `changes` but the new snapshot.
     pub fn updated(&self, changes: &SnapshotChanges) -> Self {
         let mut updated = self.filtered(|it| !changes.release.contains(&it.id));
@@ -283,7 +298,8 @@ impl StoredSnapshots {
             Ok(Snapshot { id, created_ms, is_complete, meta, label, runs })
         };
         let list: Vec<_> = self.list.into_iter().map(parse).collect::<Result<_, _>>()?;
-        if list.len() > MAX_SNAPSHOTS || !list.iter().all(|snapshot| snapshot.meta.exists()) {
+        // The limit on their number is the primary's to keep. To refuse one too many here would lose them all.
+        if !list.iter().all(|snapshot| snapshot.meta.exists()) {
             return Err(MALFORMED);
         }
         let snapshots = repack(list.into_iter(), &table, &[]);
@@ -400,6 +416,15 @@ mod tests {
             let live = BTreeSet::from_iter(live_files(&manifest).into_iter().map(|id| id.nonce));
             assert_eq!(live, expected.values().flatten().flatten().copied().collect());
         }
+    }
+
+    /// An earlier release could write one.
+    #[test]
+    fn a_manifest_with_more_snapshots_than_the_limit_is_read() {
+        let ids = 1..=tidemark_protocol::MAX_SNAPSHOTS as u64 + 1;
+        let snapshots = ids.clone().fold(Snapshots::default(), |all, id| take(&all, id, &[]));
+        let manifest = Manifest::parse(&encode(&[], &snapshots), &partition()).unwrap();
+        assert_eq!(manifest.kept.snapshots.list().len(), ids.count());
     }
 
     #[test]

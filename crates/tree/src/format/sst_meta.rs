@@ -99,6 +99,12 @@ impl SstMeta {
         SstId { generation: Generation(self.generation), nonce: self.nonce }
     }
 
+    /// Whether both are the same file, or copies of it.
+    pub fn has_same_bytes(&self, other: &Self) -> bool {
+        self.id().seed(0) == other.id().seed(0)
+            && *self == Self { generation: self.generation, nonce: self.nonce, ..other.clone() }
+    }
+
     pub fn size_bytes(&self) -> u64 {
         u64::from(self.blocks_bytes) + u64::from(self.index_filter_bytes)
     }

@@ -84,7 +84,10 @@ pub async fn drop_corrupt(
     let highest = fence.stored.clone().max(versions.fence());
     take_over(versions, found, fence, may_claim, |found| {
         // A rival may have dropped it first, with the same leap or a higher one.
-        let old = found.and_then(|found| io.paths.parse_manifest(&found.bytes).ok());
+        let old = match found.map(|found| io.paths.parse_manifest(&found.bytes)) {
+            Some(Err(Error::Corrupt { .. })) => None,
+            parsed => parsed.transpose()?,
+        };
         let Manifest { generation, version, lineage, meta, kept, .. } = old.unwrap_or_default();
         let old = highest.raise((generation, &lineage), meta).unwrap_or_default();
         let meta = PartitionMeta {

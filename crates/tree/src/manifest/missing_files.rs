@@ -4,6 +4,7 @@
 //! the only copy of their rows.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use tokio::sync::Mutex;
@@ -11,7 +12,7 @@ use tokio::sync::Mutex;
 use super::fetch::list_files;
 use crate::error::Error;
 use crate::format::{SstId, SstMeta};
-use crate::version::Version;
+use crate::row_cache::SuperVersion;
 
 #[derive(Default)]
 pub struct MissingFiles {
@@ -37,9 +38,11 @@ impl MissingFiles {
         self.has_any.store(!ids.is_empty(), SeqCst);
     }
 
-    /// Lists the folder again, and fails if `version` still names one.
-    pub async fn check(&self, version: &Version) -> Result<(), Error> {
-        let (io, mut ids) = (&version.io, self.ids.lock().await);
+    /// Lists the folder again, and fails if the `current` version still names one. That is read under the
+    /// lock, since an older one may lack the files that were noted last.
+    pub async fn check(&self, current: impl FnOnce() -> Arc<SuperVersion>) -> Result<(), Error> {
+        let (mut ids, version) = (self.ids.lock().await, current());
+        let io = &version.io;
         *ids = &*ids & &version.file_ids();
         if !ids.is_empty() {
             list_files(&io.resources, &io.paths).await?.iter().for_each(|id| _ = ids.remove(id));

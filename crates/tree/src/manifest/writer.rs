@@ -221,7 +221,7 @@ impl ManifestWriter {
         }
         // Boxed, to keep this rare path out of the future of every segment.
         let check = async {
-            let Err(error) = self.missing.check(&self.version()).await else { return Ok(()) };
+            let Err(error) = self.missing.check(|| self.version()).await else { return Ok(()) };
             Err(self.explain(error).await)
         };
         Box::pin(check).await

@@ -10,6 +10,9 @@ pub(crate) fn check(world: &World, partitions: impl IntoIterator<Item = Partitio
     let mut partitions = partitions.into_iter();
     match error {
         Error::Fenced(_) => world.trace.count("owner fenced"),
+        Error::Reopen(message) if message.contains("its snapshot was refused") => {
+            world.violate("good input refused", message.clone())
+        }
         Error::Reopen(_) => world.trace.count("owner told to open again"),
         Error::Retry(_) => world.trace.count("caller told to try again"),
         Error::Invalid(message) | Error::Denied(message) => {

@@ -54,6 +54,28 @@ async fn a_drop_or_a_rebuild_that_says_retry_has_changed_nothing() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn so_has_a_restore() {
+    let (id, mut unknown) = (tidemark_protocol::SnapshotId::new(1).unwrap(), 0);
+    for replies in 0.. {
+        let world = World::new().await;
+        world.open(&world.log).await.unwrap().snapshot(0, id).await.unwrap();
+        world.write().await;
+        let network = DeafNetwork(Arc::new(replies.into()), world.network.clone());
+        let client = Client::on(world.env.clone(), Arc::new(network), Config::new([NODE]));
+        match client.restore(&world.partition, id).await {
+            Ok(()) => break,
+            Err(Error::Retry(why)) => {
+                let durable = world.client.describe(&world.partition).await.unwrap().durable;
+                assert_eq!(durable, 6, "after {replies} replies: {why}");
+            }
+            Err(Error::Reopen(_)) => unknown += 1,
+            Err(error) => panic!("{error}"),
+        }
+    }
+    assert!(unknown > 0);
+}
+
 /// Keeps a copy of every message that it passes on.
 struct RecordingNetwork(Arc<Mutex<Vec<Requests>>>, Arc<PerfectNetwork>);
 

@@ -1,0 +1,154 @@
+//! What a restore checks before it gives up the present rows, and what it leaves for the next open.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidemark_env::Env;
+use tidemark_protocol::wire::open::{Proof, Start};
+use tidemark_protocol::wire::{self, request};
+use tidemark_protocol::{Reason, Refusal};
+use tidemark_storage::{Bucket, Cloud, Condition, Error, Listed, Object, Storage, Tag};
+
+use super::named_snapshots::ID;
+use super::snapshots::EMPTY;
+use crate::{Rig, partition, reason, segment};
+
+/// Takes a second and a half to read a file.
+struct SlowFiles(Env, Cloud);
+
+#[async_trait::async_trait]
+impl Bucket for SlowFiles {
+    async fn get(&self, path: &str, unless: Option<&Tag>) -> Result<Object, Error> {
+        self.1.get(path, unless).await
+    }
+
+    async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes, Error> {
+        self.0.sleep(Duration::from_millis(1500)).await;
+        self.1.get_range(path, range).await
+    }
+
+    async fn put(&self, path: &str, bytes: Bytes, condition: Condition<'_>) -> Result<Tag, Error> {
+        self.1.put(path, bytes, condition).await
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Vec<Listed>, Error> {
+        self.1.list(prefix).await
+    }
+
+    async fn delete(&self, paths: &[String]) -> Result<(), Error> {
+        self.1.delete(paths).await
+    }
+}
+
+impl Rig {
+    async fn open_with(
+        &self,
+        log_epoch: u64,
+        open: wire::Open,
+    ) -> Result<wire::Description, Refusal> {
+        let proof = Some(Proof::LogEpoch(log_epoch));
+        self.description(request::Body::Open(wire::Open { partition: partition(), proof, ..open }))
+            .await
+    }
+
+    /// Makes the store anew, with a durable record for each of `keys`, in files that no snapshot has. Gives its epoch.
+    async fn rebuild(&self, keys: &[&str], ceiling: Option<wire::Ceiling>) -> u64 {
+        self.drop_store(self.describe().await.unwrap().incarnation).await;
+        let log_end = keys.len() as u64;
+        let opened = self.open_with(2, wire::Open { log_end, ceiling, ..Default::default() }).await;
+        assert_eq!(self.append(segment(opened.unwrap().epoch, 0, log_end, keys, 1)).await, None);
+        self.open(3, log_end).await.epoch
+    }
+
+    pub(super) async fn damage(&self, path: &str, is_deleted: bool) {
+        let mut bytes = self.storage.get(path).await.unwrap().bytes.to_vec();
+        bytes[0] ^= 1;
+        match is_deleted {
+            true => self.storage.delete(&[path.into()]).await.unwrap(),
+            false => _ = self.storage.put(path, bytes.into()).await.unwrap(),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_to_a_damaged_snapshot_changes_nothing() {
+    for (keys, is_deleted) in [(&["a", "b"][..], false), (&["a", "b"], true), (&["a"], true)] {
+        let rig = Rig::new().await.with_named_snapshot(0).await;
+        let path = rig.file_paths().await.remove(0);
+        let (bytes, epoch) =
+            (rig.storage.get(&path).await.unwrap().bytes, rig.rebuild(keys, None).await);
+        rig.damage(&path, is_deleted).await;
+        assert_eq!(rig.restore(ID, epoch).await, Some(Reason::Corrupt));
+        rig.sleep(600).await;
+        let rig = rig.crash().await;
+        assert_eq!(
+            (rig.describe().await.unwrap().epoch, rig.keys_at(0).await),
+            (epoch, Ok(keys.concat()))
+        );
+
+        rig.storage.put(&path, bytes).await.unwrap();
+        assert_eq!((rig.restore(ID, epoch).await, rig.keys_at(0).await), (None, Ok("a".into())));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_check_of_a_snapshots_files_outlasts_its_request() {
+    let env = Env::seeded(1);
+    let bucket = Arc::new(SlowFiles(env.clone(), Cloud::in_memory(env.clone())));
+    let rig = Rig::start(env.clone(), Storage::new(env, bucket)).await.with_named_snapshot(0).await;
+    assert_eq!([rig.restore(ID, 1).await, rig.restore(ID, 1).await], [Some(Reason::Busy), None]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_open_at_a_snapshot_finds_its_file_missing_though_the_last_owner_still_writes() {
+    let rig = Rig::with_slow_manifests().await;
+    rig.open_at(EMPTY, 0).await.unwrap().snapshot("a", 1, 1).await;
+    let mut last = rig.open_at(EMPTY, 0).await.unwrap();
+    rig.damage(&rig.file_paths().await[0], true).await;
+    let write = async {
+        rig.env.sleep(Duration::from_millis(500)).await;
+        rig.append(last.segment("b", 1, 0)).await
+    };
+    let (opened, written) = tokio::join!(biased; rig.open_at(Start::Snapshot(1), 0), write);
+    assert_eq!((reason(opened), written), (Some(Reason::Corrupt), Some(Reason::Fenced)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_is_refused_if_a_later_ceiling_would_have_changed_its_rows() {
+    // Its one record has timestamp 1.
+    for (max_timestamp_ms, refusal) in [(0, Some(Reason::Mismatch)), (1, None)] {
+        let rig = Rig::new().await.with_named_snapshot(0).await;
+        let epoch = rig.rebuild(&["a"], Some(wire::Ceiling { max_timestamp_ms, end: 1 })).await;
+        assert_eq!(rig.restore(ID, epoch).await, refusal);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_is_restored_empty_does_not_have_the_id_of_its_later_snapshots() {
+    let rig = Rig::new().await;
+    let wire::Description { epoch, store_id, .. } = rig.open(1, 0).await;
+    rig.append(wire::Append { snapshot: ID, ..segment(epoch, 0, 0, &[], 0) }).await;
+    assert_eq!(rig.restore(ID, epoch).await, None);
+    assert_ne!(rig.open(2, 0).await.store_id, store_id);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_store_that_its_trimmed_log_covers_is_replayed_and_not_put_back() {
+    for (log_start, is_put_back) in [(1, false), (2, true)] {
+        let rig = Rig::new().await.with_named_snapshot(0).await;
+        assert_eq!(rig.restore(ID, rig.rebuild(&["a", "a", "b"], None).await).await, None);
+        let drop = wire::DropStore {
+            partition: partition(),
+            incarnation: rig.describe().await.unwrap().incarnation,
+            log_start: Some(log_start),
+            ..Default::default()
+        };
+        rig.call(request::Body::DropStore(drop)).await.unwrap();
+        _ = rig.open_with(4, wire::Open { log_start, log_end: 3, ..Default::default() }).await;
+        rig.sleep(1).await;
+        let now = rig.describe().await.unwrap();
+        assert_eq!((now.exists, now.is_put_back), (true, is_put_back));
+    }
+}
