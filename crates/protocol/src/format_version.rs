@@ -14,8 +14,10 @@ impl Format {
     pub const V1: Self = Self(1);
     /// Manifests may have snapshots, and every other field that release 0.1.0 would drop.
     pub const V2: Self = Self(2);
+    /// Manifests may have what a job declares of itself, and the ids of a snapshot's input topics.
+    pub const V3: Self = Self(3);
     /// The highest that this release can read, and that of a new cluster.
-    pub const NEWEST: Self = Self::V2;
+    pub const NEWEST: Self = Self::V3;
 
     /// Release 0.1.0 sends and stores no number, so 0 is format 1.
     pub fn new(number: u32) -> Self {

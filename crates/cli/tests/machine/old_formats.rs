@@ -1,7 +1,7 @@
 //! A node starts on all that an earlier version left: leases, placement, manifests, files, a hot
 //! set and a disk cache. Each folder under `tests/fixtures` is one such version's, and never changes:
 //! `0.1` is of a build before the first release, and `format-1` of release 0.1.0. `format-2-named` also has a zone,
-//! a packed placement, a named snapshot and its backup.
+//! a packed placement, a named snapshot and its backup. So has `format-2-released`, which is of the last release with format 2.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -117,7 +117,7 @@ async fn a_node_takes_over_the_bucket_of_each_earlier_version() {
 
 #[tokio::test]
 async fn a_node_keeps_the_tombstone_and_the_rows_from_before_a_drop_of_each_release() {
-    for fixture in ["format-1", "format-2"].map(|name| fixtures().join(name)) {
+    for fixture in ["format-1", "format-2", "format-2-released"].map(|name| fixtures().join(name)) {
         let dir = TempDir::new().unwrap();
         let mut cluster = restore(&fixture, &dir).await;
         cluster.spec.node_args = vec!["--delete-grace=0s".into()];
@@ -135,8 +135,14 @@ async fn a_node_keeps_the_tombstone_and_the_rows_from_before_a_drop_of_each_rele
 
 #[tokio::test]
 async fn a_node_reads_and_opens_the_snapshots_of_format_2() {
+    for fixture in ["format-2", "format-2-released"] {
+        read_and_open_snapshots(fixture).await;
+    }
+}
+
+async fn read_and_open_snapshots(fixture: &str) {
     let dir = TempDir::new().unwrap();
-    let mut cluster = restore(&fixtures().join("format-2"), &dir).await;
+    let mut cluster = restore(&fixtures().join(fixture), &dir).await;
     let client = client(&cluster.add_node().await.unwrap().address().to_string());
     let (id, expected) = (partition("logless"), SNAPSHOTS.map(|(id, _)| id));
     assert!(client.snapshots(&id).await.unwrap().iter().map(|snapshot| snapshot.id).eq(expected));
@@ -155,13 +161,20 @@ async fn a_node_reads_and_opens_the_snapshots_of_format_2() {
 
 #[tokio::test]
 async fn a_named_snapshot_of_format_2_and_its_backup_keep_their_rows_and_their_position() {
+    for fixture in ["format-2-named", "format-2-released"] {
+        restore_named_snapshot(fixture).await;
+    }
+}
+
+async fn restore_named_snapshot(fixture: &str) {
     let [dir, new_dir] = [(); 2].map(|()| TempDir::new().unwrap());
-    let mut old = restore(&fixtures().join("format-2-named"), &dir).await;
+    let mut old = restore(&fixtures().join(fixture), &dir).await;
     old.add_node().await.unwrap();
     let found = client(&old.nodes[0].address().to_string()).snapshots(&named()).await.unwrap();
     assert!(found[0].is_named("first") && found[0].cut().unwrap().position == Some(7), "{found:?}");
     let new = Cluster::start(ClusterSpec::new(BINARY, new_dir.path())).await.unwrap();
     operate(&new, &format!("restore named first --yes --from {}/backup", old.storage_url())).await;
+    operate(&old, "restore named first --yes").await;
     for cluster in [old, new] {
         let client = client(&cluster.nodes[0].address().to_string());
         let rows = client.reader(named(), Offset(0), TIMEOUT).scan(Range::all()).await.unwrap();
@@ -180,10 +193,10 @@ async fn a_bucket_keeps_its_format_until_an_operator_raises_it() {
         String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
     };
     assert!(run(&["raise-format"]).contains("nothing was changed"));
-    assert!(run(&["status"]).contains("format 1. `tidemark raise-format` raises it to 2.\n"));
-    assert_eq!(run(&["raise-format", "--yes"]), "the cluster's format is now 2\n");
-    assert_eq!(run(&["raise-format"]), "the cluster's format is 2 already\n");
-    assert!(run(&["status"]).contains("The cluster has format 2.\n"));
+    assert!(run(&["status"]).contains("format 1. `tidemark raise-format` raises it to 3.\n"));
+    assert_eq!(run(&["raise-format", "--yes"]), "the cluster's format is now 3\n");
+    assert_eq!(run(&["raise-format"]), "the cluster's format is 3 already\n");
+    assert!(run(&["status"]).contains("The cluster has format 3.\n"));
     job::check(&address, Offset(0), ROWS).await;
 }
 
@@ -198,7 +211,7 @@ async fn every_node_knows_the_format_once_the_raise_has_ended() {
     let raise = ["raise-format", "--yes", "--nodes", &addresses.join(",")];
     assert!(Command::new(BINARY).args(raise).output().unwrap().status.success());
     for address in &addresses {
-        assert_eq!(client(address).status(address).await.unwrap().format, 2);
+        assert_eq!(client(address).status(address).await.unwrap().format, 3);
     }
 }
 
