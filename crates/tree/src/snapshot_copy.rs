@@ -115,11 +115,21 @@ impl SnapshotCopier {
         }
     }
 
-    /// Reads and checks every file of one of the partition's snapshots. `None` while that goes on: ask again.
-    pub async fn check(&self, id: SnapshotId) -> Result<Option<CheckedFiles<'_>>, Error> {
-        let snapshots = self.manifest.version().kept.snapshots.clone();
-        let snapshot = snapshots.get(id).ok_or(Error::Outdated)?;
-        self.checks.poll(&self.manifest.io, snapshots.ssts_of(snapshot).cloned().collect()).await
+    /// Reads and checks every file of one of the partition's snapshots, and of its predecessor if that is asked
+    /// for. `None` while that goes on: ask again.
+    pub async fn check(
+        &self,
+        id: SnapshotId,
+        with_predecessor: bool,
+    ) -> Result<Option<CheckedFiles<'_>>, Error> {
+        let kept = self.manifest.version().kept.clone();
+        let files = {
+            let own = kept.snapshots.ssts_of(kept.snapshots.get(id).ok_or(Error::Outdated)?);
+            let others =
+                kept.predecessor.iter().filter(|_| with_predecessor).flat_map(|it| it.ssts());
+            own.chain(others).cloned().collect()
+        };
+        self.checks.poll(&self.manifest.io, files).await
     }
 
     /// If the partition has a snapshot of this id, that must be the same one.

@@ -19,6 +19,7 @@ pub const FIRST: &str = "first";
 pub const SECOND: &str = "second";
 
 /// What becomes of one request.
+#[expect(clippy::large_enum_variant, reason = "a test has only a few")]
 pub enum Cue {
     Serve,
     /// It is never looked at.

@@ -41,6 +41,7 @@ pub(super) fn restored(
         is_put_back: false,
         opened_at_snapshot: Some(snapshot.id),
         last_snapshot: None,
+        ready_at: rows.offset,
         ..rows.clone()
     };
     meta.incarnation = next_incarnation(&meta);

@@ -139,6 +139,10 @@ async fn external_state(
             return if late { Err(Refusal::new(Reason::Unavailable, why)) } else { Ok(None) };
         }
         let Some(view) = primary.writer.view().filter(|_| created) else {
+            // A drop for a rebuild is followed by its replay.
+            if applied.replay.is_some() && !late {
+                return Ok(None);
+            }
             return Err(unknown_store());
         };
         let needed = at_least.max(applied.ready_at);

@@ -62,6 +62,16 @@ impl Rig {
         self.open(3, log_end).await.epoch
     }
 
+    async fn drop_for_replay(&self, log_start: u64) {
+        let drop = wire::DropStore {
+            partition: partition(),
+            incarnation: self.describe().await.unwrap().incarnation,
+            log_start: Some(log_start),
+            ..Default::default()
+        };
+        self.call(request::Body::DropStore(drop)).await.unwrap();
+    }
+
     pub(super) async fn damage(&self, path: &str, is_deleted: bool) {
         let mut bytes = self.storage.get(path).await.unwrap().bytes.to_vec();
         bytes[0] ^= 1;
@@ -139,16 +149,53 @@ async fn a_restored_store_that_its_trimmed_log_covers_is_replayed_and_not_put_ba
     for (log_start, is_put_back) in [(1, false), (2, true)] {
         let rig = Rig::new().await.with_named_snapshot(0).await;
         assert_eq!(rig.restore(ID, rig.rebuild(&["a", "a", "b"], None).await).await, None);
-        let drop = wire::DropStore {
-            partition: partition(),
-            incarnation: rig.describe().await.unwrap().incarnation,
-            log_start: Some(log_start),
-            ..Default::default()
-        };
-        rig.call(request::Body::DropStore(drop)).await.unwrap();
+        rig.drop_for_replay(log_start).await;
         _ = rig.open_with(4, wire::Open { log_start, log_end: 3, ..Default::default() }).await;
         rig.sleep(1).await;
         let now = rig.describe().await.unwrap();
         assert_eq!((now.exists, now.is_put_back), (true, is_put_back));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_rows_of_an_unfinished_rebuild_are_given_up_only_for_a_sound_predecessor() {
+    for is_damaged in [true, false] {
+        let rig = Rig::new().await.with_named_snapshot(0).await;
+        let of_snapshot = rig.file_paths().await;
+        rig.rebuild(&["a", "b", "c"], None).await;
+        for path in
+            rig.file_paths().await.iter().filter(|it| is_damaged && !of_snapshot.contains(it))
+        {
+            rig.damage(path, true).await;
+        }
+        rig.drop_for_replay(0).await;
+        rig.append(segment(rig.open(4, 3).await.epoch, 0, 2, &["a", "b"], 1)).await;
+        let refusal = rig.restore(ID, rig.open(5, 3).await.epoch).await;
+        let expected = if is_damaged { (Some(Reason::Corrupt), 2) } else { (None, 1) };
+        assert_eq!((refusal, rig.describe().await.unwrap().durable), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn readers_wait_for_the_replay_after_a_restore_if_the_log_is_compacted() {
+    for (is_compacted, refusal) in [(Some(true), Some(Reason::Behind)), (Some(false), None)] {
+        let rig = Rig::new().await.with_named_snapshot(0).await;
+        assert_eq!(rig.restore(ID, 1).await, None);
+        let open = wire::Open { is_compacted, log_end: 3, ..Default::default() };
+        let epoch = rig.open_with(2, open).await.unwrap().epoch;
+        rig.append(segment(epoch, 1, 2, &[], 0)).await;
+        assert_eq!(reason(rig.read_at(2).await), refusal);
+        rig.append(segment(epoch, 2, 3, &["a"], 1)).await;
+        assert_eq!(reason(rig.read_at(2).await), None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_waits_through_a_drop_that_a_replay_follows() {
+    let rig = Rig::new().await.with_named_snapshot(0).await;
+    let rebuild = async {
+        rig.drop_for_replay(0).await;
+        rig.append(segment(rig.open(2, 2).await.epoch, 0, 2, &["a", "b"], 1)).await
+    };
+    assert_eq!(reason(tokio::join!(biased; rig.read_at(2), rebuild).0), None);
 }
