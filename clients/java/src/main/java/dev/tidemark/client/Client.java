@@ -115,12 +115,24 @@ public final class Client implements AutoCloseable {
   /**
    * Makes the caller the owner of a partition that has no log, and fences the last one. Its rows
    * become those of {@code snapshot}, which may be {@link Snapshots#EMPTY}. All snapshots stay. The
-   * retention may differ from the last open's. The future's callbacks must not block.
+   * retention may differ from the last open's. The future's callbacks must not block. To cancel it
+   * ends the attempts.
    */
   public CompletableFuture<Partition> openWithoutLog(
       Wire.Partition id, Wire.Settings settings, long snapshot, PartitionCounters counters) {
-    var opening = new OpenWithoutLog(this, id, settings, snapshot).attempt();
-    return opening.thenApply(opened -> start(id, opened, counters));
+    var result = new CompletableFuture<Partition>();
+    new OpenWithoutLog(this, id, settings, snapshot, result)
+        .attempt()
+        .thenApply(opened -> start(id, opened, counters))
+        .whenComplete(
+            (partition, thrown) -> {
+              if (thrown != null) {
+                result.completeExceptionally(thrown);
+              } else if (!result.complete(partition)) {
+                partition.close();
+              }
+            });
+    return result;
   }
 
   private Partition start(Wire.Partition id, Description opened, PartitionCounters counters) {

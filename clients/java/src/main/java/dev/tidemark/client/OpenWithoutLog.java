@@ -4,6 +4,8 @@ import dev.tidemark.client.Wire.Describe;
 import dev.tidemark.client.Wire.Description;
 import dev.tidemark.client.Wire.Open;
 import dev.tidemark.client.Wire.Request;
+import dev.tidemark.client.route.Futures;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -17,10 +19,19 @@ final class OpenWithoutLog {
   private final Open.Builder open;
   private final Backoff backoff = new Backoff();
 
+  /** Nothing more is sent once the caller has cancelled it. */
+  private final CompletableFuture<?> result;
+
   /** Only the pauses count, since each request has a timeout of its own. */
   private long leftNanos;
 
-  OpenWithoutLog(Client client, Wire.Partition id, Wire.Settings settings, long snapshot) {
+  OpenWithoutLog(
+      Client client,
+      Wire.Partition id,
+      Wire.Settings settings,
+      long snapshot,
+      CompletableFuture<?> result) {
+    this.result = result;
     this.client = client;
     open = Open.newBuilder().setPartition(id).setSettings(settings.toBuilder().setWithoutLog(true));
     if (snapshot == Snapshots.EMPTY) {
@@ -40,7 +51,12 @@ final class OpenWithoutLog {
   }
 
   private CompletableFuture<Description> send(Request.Builder request) {
-    return client.send(open.getPartition(), request).thenApply(Client::description);
+    if (result.isDone()) {
+      throw new CancellationException();
+    }
+    var reply = client.send(open.getPartition(), request);
+    Futures.cancelWith(result, reply);
+    return reply.thenApply(Client::description);
   }
 
   private CompletableFuture<Description> openAfter(Description present) {

@@ -73,6 +73,7 @@ final class SubtaskState<K> {
           Shards.of(
               settings.get(TidemarkOptions.SHARDS),
               parameters.getNumberOfKeyGroups(),
+              parameters.getEnv().getTaskInfo().getIndexOfThisSubtask(),
               parameters.getKeyGroupRange());
       // A job's own settings are the same on all TaskManagers.
       var zone = new Settings(parameters.getEnv().getTaskManagerInfo().getConfiguration()).zone();

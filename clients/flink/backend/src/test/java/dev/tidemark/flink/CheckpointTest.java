@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import dev.tidemark.client.DevCluster;
 import dev.tidemark.client.Failure;
 import dev.tidemark.flink.config.TidemarkOptions;
+import java.util.ArrayList;
 import java.util.Set;
 import java.util.concurrent.RunnableFuture;
 import org.apache.flink.core.execution.SavepointFormatType;
@@ -16,6 +17,7 @@ import org.apache.flink.runtime.checkpoint.CheckpointType;
 import org.apache.flink.runtime.checkpoint.SavepointType;
 import org.apache.flink.runtime.checkpoint.SnapshotType;
 import org.apache.flink.runtime.state.AbstractKeyedStateBackend;
+import org.apache.flink.runtime.state.IncrementalRemoteKeyedStateHandle;
 import org.apache.flink.runtime.state.KeyedStateHandle;
 import org.apache.flink.runtime.state.SnapshotResult;
 import org.apache.flink.util.ExceptionUtils;
@@ -75,6 +77,37 @@ class CheckpointTest {
       handles = next;
     }
     assertEquals(expected, new Sample(job.sync(handles)).read());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void aParallelismMayCutShards(int shards) throws Exception {
+    int[] parallelisms = {4, 3, 3, 5, 2};
+    var expected = sample.write(0).write(1).write(2).write(3).write(4).read();
+    job.config.set(TidemarkOptions.SHARDS, shards);
+    var handles = new KeyedStateHandle[0];
+    for (int round = 0; round < parallelisms.length; round++) {
+      var subtasks = new ArrayList<AbstractKeyedStateBackend<Integer>>();
+      for (int index = 0; index < parallelisms[round]; index++) {
+        subtasks.add(job.sync(index, parallelisms[round], handles));
+      }
+      handles = new KeyedStateHandle[subtasks.size()];
+      for (int index = 0; index < handles.length; index++) {
+        new Sample(subtasks.get(index)).write(round);
+        handles[index] = job.checkpoint(subtasks.get(index), round + 1);
+      }
+    }
+    assertEquals(expected, new Sample(job.sync(handles)).read());
+  }
+
+  @Test
+  void aStateWithATtlMayBeRegisteredAfterTheFirstCheckpointOfARestore() throws Exception {
+    var expected = sample.write(1).read();
+    var restored = job.sync(TestJob.canonicalSavepoint(subtask));
+    job.checkpoint(restored, 1);
+    assertEquals(expected, new Sample(restored).read());
+    var idle = (IncrementalRemoteKeyedStateHandle) job.checkpoint(restored, 2);
+    assertEquals(idle.getMetaDataStateHandle().getStateSize(), idle.getCheckpointedSize());
   }
 
   @Test

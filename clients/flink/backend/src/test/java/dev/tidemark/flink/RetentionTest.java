@@ -14,6 +14,8 @@ import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the nodes keep of states with a TTL. */
 class RetentionTest {
@@ -38,19 +40,59 @@ class RetentionTest {
     return subtask.getKeys("list", "").sorted().toList();
   }
 
+  /** On the job's wall clock, and at least as long on the monotonic one. */
+  private void pass(long ms) throws InterruptedException {
+    Thread.sleep(ms);
+    job.clock.addAndGet(ms);
+  }
+
   @Test
   void rowsAreDroppedByTheLatestTtlAndALongerOneBringsNoneBack() throws Exception {
     var subtask = job.sync();
     list(subtask, 1, ttl(100)).add(0);
-    job.clock.addAndGet(100);
+    pass(100);
     list(subtask, 2, ttl(100)).add(0);
     subtask = job.sync(job.checkpoint(subtask, 1));
-    job.clock.addAndGet(999);
-    list(subtask, 3, ttl(1000)).add(0);
+    var third = list(subtask, 3, ttl(1000));
+    pass(999);
+    third.add(0);
     assertEquals(List.of(2, 3), storedKeys(subtask));
-    job.clock.addAndGet(1);
-    list(subtask, 3, ttl(1000)).add(0);
+    pass(1);
+    third.add(0);
     assertEquals(List.of(3), storedKeys(subtask));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aClockThatIsAheadForAWhileDropsNoRow(boolean isAheadAtTheStart) throws Exception {
+    var hour = ttl(3_600_000);
+    var subtask = job.sync();
+    list(subtask, 1, hour).add(7);
+    job.clock.addAndGet(7_200_000);
+    if (isAheadAtTheStart) {
+      subtask = job.sync(job.checkpoint(subtask, 1));
+    }
+    list(subtask, 2, hour).add(0);
+    job.clock.addAndGet(-7_200_000);
+    subtask = job.sync(job.checkpoint(subtask, 2));
+    Assertions.assertIterableEquals(List.of(7), list(subtask, 1, hour).get());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void removingATtlKeepsRowsThatPassedItWhileTheJobWasDown(int newShards) throws Exception {
+    var subtask = job.sync();
+    for (int key = 0; key < 50; key++) {
+      list(subtask, key, ttl(1)).addAll(List.of(key, -key));
+    }
+    var checkpoint = job.checkpoint(subtask, 1);
+    pass(10);
+    job.config.set(TidemarkOptions.SHARDS, newShards);
+    subtask = job.sync(checkpoint);
+    pass(10);
+    for (int key = 0; key < 50; key++) {
+      Assertions.assertIterableEquals(List.of(key, -key), list(subtask, key, null).get());
+    }
   }
 
   @BeforeEach

@@ -93,11 +93,7 @@ class SettingsTest {
   void shardsThatDoNotFitAreRefusedWithThoseThatDo() {
     job.config.set(TidemarkOptions.SHARDS, 5);
     assertFails("These do: [1, 2, 3, 4, 6, 12]", job::sync);
-    job.config.set(TidemarkOptions.SHARDS, 4);
-    assertFails(
-        "the parallelism must divide tidemark.shards, which is 4. These do: [1, 2, 4]",
-        () -> job.sync(0, 3));
-    assertFails("needs tidemark.shards", () -> Shards.of(null, 2048, KeyGroupRange.of(0, 2047)));
+    assertFails("needs tidemark.shards", () -> Shards.of(null, 2048, 0, KeyGroupRange.of(0, 2047)));
   }
 
   @Test

@@ -27,6 +27,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.flink.api.common.JobID;
+import org.apache.flink.api.common.TaskInfoImpl;
 import org.apache.flink.api.common.state.CheckpointListener;
 import org.apache.flink.api.common.typeutils.base.IntSerializer;
 import org.apache.flink.configuration.Configuration;
@@ -121,6 +122,9 @@ public final class TestJob implements AutoCloseable {
     var keyGroups =
         KeyGroupRangeAssignment.computeKeyGroupRangeForOperatorIndex(
             KEY_GROUPS, parallelism, subtask);
+    Mockito.doReturn(new TaskInfoImpl("task", KEY_GROUPS, subtask, parallelism, 0))
+        .when(environment)
+        .getTaskInfo();
     var own =
         Stream.of(handles)
             .map(it -> it.getIntersection(keyGroups))

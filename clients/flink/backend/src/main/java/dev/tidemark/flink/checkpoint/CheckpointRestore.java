@@ -3,12 +3,13 @@ package dev.tidemark.flink.checkpoint;
 import dev.tidemark.client.Snapshots;
 import dev.tidemark.client.Wire;
 import dev.tidemark.flink.cluster.SnapshotPath;
+import dev.tidemark.flink.config.Shards;
 import dev.tidemark.flink.rows.RowKeys;
 import dev.tidemark.flink.store.StoreNames;
 import dev.tidemark.flink.store.Stores;
 import dev.tidemark.flink.table.Catalog;
-import dev.tidemark.flink.table.MigrationPlan;
 import dev.tidemark.flink.table.Schema;
+import dev.tidemark.flink.table.Serializers;
 import dev.tidemark.flink.table.StateTable;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.core.memory.DataInputViewStreamWrapper;
 import org.apache.flink.runtime.state.IncrementalRemoteKeyedStateHandle;
@@ -51,12 +53,12 @@ public final class CheckpointRestore<K> {
 
   /**
    * Opens the stores at their snapshots. Rows are copied only if the job's name, the operator's id
-   * or the number of shards has changed. Returns the serializer of keys to go on with.
+   * or their shard's key groups have changed. Returns the serializer of keys to go on with.
    */
   public TypeSerializer<K> restore(TypeSerializer<K> newKeys, Stores stores, Catalog catalog)
       throws StateMigrationException {
     var keys =
-        MigrationPlan.keySerializer(
+        Serializers.forKeys(
             "key serializer",
             newKeys,
             sources.stream()
@@ -69,19 +71,28 @@ public final class CheckpointRestore<K> {
           .metadata
           .retentionsMs()
           .forEach((storeId, ms) -> retentionsMs.merge(storeId, ms, CheckpointRestore::longer));
-      if (isInPlace(source, stores)) {
-        snapshots.putAll(source.snapshots);
-      }
+      var inPlace =
+          stores.layout.parts().stream()
+              .filter(part -> isInPlace(source, stores, part.keyGroups().getStartKeyGroup()))
+              .map(Shards.Part::partition)
+              .collect(Collectors.toSet());
+      source.snapshots.forEach(
+          (partition, id) -> {
+            if (inPlace.contains(partition.getTask())) {
+              snapshots.put(partition, id);
+            }
+          });
     }
     stores.open(retentionsMs, snapshots);
     for (var source : sources) {
       for (var whole : source.metadata.schemas()) {
-        var keyGroups = whole.keyGroups().getIntersection(stores.layout.keyGroups());
-        if (keyGroups.getNumberOfKeyGroups() > 0) {
-          var schema = new Schema(keyGroups, whole.meta(), whole.hasTtl());
+        var schema = whole.within(stores.layout.keyGroups());
+        if (schema.keyGroups().getNumberOfKeyGroups() > 0) {
           catalog.restore(schema);
-          if (!isInPlace(source, stores)) {
-            copy(source, schema, stores.snapshots(), catalog.table(schema));
+        }
+        for (int keyGroup : schema.keyGroups()) {
+          if (!isInPlace(source, stores, keyGroup)) {
+            copy(source, schema, keyGroup, stores.snapshots(), catalog.table(schema));
           }
         }
       }
@@ -94,22 +105,21 @@ public final class CheckpointRestore<K> {
     return oneMs == 0 || otherMs == 0 ? 0 : Math.max(oneMs, otherMs);
   }
 
-  private boolean isInPlace(Source<K> source, Stores stores) {
+  /** Whether the key group stays in its partition, together with the same others. */
+  private boolean isInPlace(Source<K> source, Stores stores, int keyGroup) {
+    var earlier = source.metadata.layout();
     return source.metadata.names().equals(stores.names)
-        && source.metadata.groupsPerShard() == stores.layout.groupsPerShard();
+        && earlier.keyGroups().contains(keyGroup)
+        && earlier.partOf(keyGroup).equals(stores.layout.partOf(keyGroup));
   }
 
-  private void copy(Source<K> source, Schema schema, Snapshots snapshots, StateTable table) {
-    for (int keyGroup : schema.keyGroups()) {
-      var partition =
-          source
-              .metadata
-              .names()
-              .partition(schema.storeId(), keyGroup / source.metadata.groupsPerShard());
-      long snapshot = source.snapshots.getOrDefault(partition, Snapshots.EMPTY);
-      try (var rows = snapshots.scan(partition, snapshot, RowKeys.range(keyGroup, table.id))) {
-        rows.forEachRemaining(row -> table.copy(keyGroup, row.key, row.value));
-      }
+  private void copy(
+      Source<K> source, Schema schema, int keyGroup, Snapshots snapshots, StateTable table) {
+    var part = source.metadata.layout().partOf(keyGroup);
+    var partition = source.metadata.names().partition(schema.storeId(), part.partition());
+    long snapshot = source.snapshots.getOrDefault(partition, Snapshots.EMPTY);
+    try (var rows = snapshots.scan(partition, snapshot, RowKeys.range(keyGroup, table.id))) {
+      rows.forEachRemaining(row -> table.copy(keyGroup, row.key, row.value));
     }
   }
 }

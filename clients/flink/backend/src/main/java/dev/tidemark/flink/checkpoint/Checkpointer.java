@@ -66,12 +66,12 @@ public final class Checkpointer<K> {
     if (catalog.names().isEmpty()) {
       return DoneFuture.of(SnapshotResult.empty());
     }
-    var metadata = Metadata.of(stores, catalog, keys, isSavepoint ? SnapshotIds.NONE : ids);
+    var metadata = Metadata.of(stores, catalog, keys);
     var shards = stores.shards();
     shards.forEach(Shard::check);
     long ownId = isSavepoint ? SnapshotIds.forSavepoint() : ids.next(checkpoint);
     var snapshots = new SnapshotSet(shards, ChosenId.orElse(options, ownId));
-    long newBytes = shards.stream().mapToLong(Shard::writtenBytes).sum() - checkpointedBytes;
+    long newBytes = stores.writtenBytes() - checkpointedBytes;
     if (!isSavepoint) {
       checkpointedBytes += newBytes;
       unconfirmed.put(checkpoint, new Taken(CheckpointFolder.of(streams), snapshots.paths()));

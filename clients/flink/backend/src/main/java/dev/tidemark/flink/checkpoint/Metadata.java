@@ -1,6 +1,6 @@
 package dev.tidemark.flink.checkpoint;
 
-import dev.tidemark.flink.cluster.SnapshotIds;
+import dev.tidemark.flink.config.Shards;
 import dev.tidemark.flink.store.StoreNames;
 import dev.tidemark.flink.store.Stores;
 import dev.tidemark.flink.table.Catalog;
@@ -14,40 +14,32 @@ import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.core.memory.DataInputView;
 import org.apache.flink.core.memory.DataOutputView;
 import org.apache.flink.runtime.state.KeyGroupRange;
+import org.apache.flink.runtime.state.KeyGroupRangeAssignment;
 import org.apache.flink.runtime.state.KeyedBackendSerializationProxy;
 
-/**
- * A handle's meta stream: all that a restore needs beside the snapshots. It is stored data.
- *
- * @param owner those of the job whose checkpoint it is. None for a savepoint.
- */
+/** A handle's meta stream: all that a restore needs beside the snapshots. It is stored data. */
 record Metadata<K>(
     StoreNames names,
-    int groupsPerShard,
+    Shards layout,
     Map<Integer, Long> retentionsMs,
-    SnapshotIds owner,
     List<Schema> schemas,
     KeyedBackendSerializationProxy<K> serializers) {
   /** "TDMK". */
   private static final int MAGIC = 0x54444d4b;
 
   /** Also stands for the layout of rows. */
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
+
+  private static final KeyGroupRange ALL_KEY_GROUPS =
+      KeyGroupRange.of(0, KeyGroupRangeAssignment.UPPER_BOUND_MAX_PARALLELISM - 1);
 
   /** Call it on the task's thread. */
-  static <K> Metadata<K> of(
-      Stores stores, Catalog catalog, TypeSerializer<K> keys, SnapshotIds owner) {
+  static <K> Metadata<K> of(Stores stores, Catalog catalog, TypeSerializer<K> keys) {
     var schemas = catalog.schemas();
     var serializers =
         new KeyedBackendSerializationProxy<>(
             keys, schemas.stream().map(Schema::meta).toList(), false);
-    return new Metadata<>(
-        stores.names,
-        stores.layout.groupsPerShard(),
-        stores.retentionsMs(),
-        owner,
-        schemas,
-        serializers);
+    return new Metadata<>(stores.names, stores.layout, stores.retentionsMs(), schemas, serializers);
   }
 
   void write(DataOutputView out) throws IOException {
@@ -55,19 +47,29 @@ record Metadata<K>(
     out.writeInt(VERSION);
     out.writeUTF(names.job());
     out.writeUTF(names.operator());
-    out.writeInt(groupsPerShard);
+    write(layout.keyGroups(), out);
+    out.writeInt(layout.groupsPerShard());
+    out.writeInt(layout.sparePartition());
     out.writeInt(retentionsMs.size());
     for (var store : retentionsMs.entrySet()) {
       out.writeInt(store.getKey());
       out.writeLong(store.getValue());
     }
-    out.writeInt(owner.jobTag());
     serializers.write(out);
     for (var schema : schemas) {
-      out.writeInt(schema.keyGroups().getStartKeyGroup());
-      out.writeInt(schema.keyGroups().getEndKeyGroup());
+      write(schema.keyGroups(), out);
       out.writeBoolean(schema.hasTtl());
+      out.writeBoolean(schema.isUnparsed());
     }
+  }
+
+  private static void write(KeyGroupRange keyGroups, DataOutputView out) throws IOException {
+    out.writeInt(keyGroups.getStartKeyGroup());
+    out.writeInt(keyGroups.getEndKeyGroup());
+  }
+
+  private static KeyGroupRange readKeyGroups(DataInputView in) throws IOException {
+    return KeyGroupRange.of(in.readInt(), in.readInt());
   }
 
   static <K> Metadata<K> read(DataInputView in, ClassLoader userCode) throws IOException {
@@ -75,24 +77,32 @@ record Metadata<K>(
       throw foreign();
     }
     int version = in.readInt();
-    if (version != VERSION) {
+    if (version < 1 || version > VERSION) {
       throw new IOException(
           "the checkpoint has version " + version + ", which needs a newer tidemark-flink jar");
     }
     var names = new StoreNames(in.readUTF(), in.readUTF());
-    int groupsPerShard = in.readInt();
+    // Version 1 had only whole shards.
+    var layout =
+        version == 1
+            ? new Shards(ALL_KEY_GROUPS, in.readInt(), 0)
+            : new Shards(readKeyGroups(in), in.readInt(), in.readInt());
     var retentionsMs = new TreeMap<Integer, Long>();
     for (int left = in.readInt(); left > 0; left--) {
       retentionsMs.put(in.readInt(), in.readLong());
     }
-    var owner = new SnapshotIds(in.readInt());
+    if (version == 1) {
+      // The tag of the job that took it.
+      in.readInt();
+    }
     var serializers = new KeyedBackendSerializationProxy<K>(userCode);
     serializers.read(in);
     var schemas = new ArrayList<Schema>();
     for (var meta : serializers.getStateMetaInfoSnapshots()) {
-      schemas.add(new Schema(KeyGroupRange.of(in.readInt(), in.readInt()), meta, in.readBoolean()));
+      schemas.add(
+          new Schema(readKeyGroups(in), meta, in.readBoolean(), version > 1 && in.readBoolean()));
     }
-    return new Metadata<>(names, groupsPerShard, retentionsMs, owner, schemas, serializers);
+    return new Metadata<>(names, layout, retentionsMs, schemas, serializers);
   }
 
   static IOException foreign() {

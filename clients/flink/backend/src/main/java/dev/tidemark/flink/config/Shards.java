@@ -8,13 +8,21 @@ import org.apache.flink.runtime.state.KeyGroupRange;
 /**
  * How a subtask's key groups fall into shards. A shard is a fixed range of key groups, and one
  * partition of each of the operator's stores.
+ *
+ * <p>Flink may choose a parallelism that cuts a shard, as the adaptive scheduler does when a
+ * TaskManager dies. The part that begins a shard then keeps its partition.
+ *
+ * @param sparePartition for the subtask's first key groups, if they do not begin a shard
  */
-public record Shards(KeyGroupRange keyGroups, int groupsPerShard) {
+public record Shards(KeyGroupRange keyGroups, int groupsPerShard, int sparePartition) {
+  /** What a subtask has of one shard. */
+  public record Part(int partition, KeyGroupRange keyGroups) {}
+
   /** Each written partition costs a checkpoint two PUTs, so more than this must be asked for. */
   private static final int MAX_DEFAULT_SHARDS = 1024;
 
-  /** Throws unless the subtask gets whole shards. {@code count} is null for the default. */
-  public static Shards of(Integer count, int maxParallelism, KeyGroupRange keyGroups) {
+  /** {@code count} is null for the default. */
+  public static Shards of(Integer count, int maxParallelism, int subtask, KeyGroupRange keyGroups) {
     if (count == null && maxParallelism > MAX_DEFAULT_SHARDS) {
       throw new IllegalConfigurationException(
           "a maximum parallelism above %d needs tidemark.shards. For %d, set it to one of %s that the parallelism divides",
@@ -26,28 +34,30 @@ public record Shards(KeyGroupRange keyGroups, int groupsPerShard) {
           "tidemark.shards is %d, which does not divide the maximum parallelism of %d. These do: %s",
           shards, maxParallelism, divisors(maxParallelism));
     }
-    int size = maxParallelism / shards;
-    if (keyGroups.getStartKeyGroup() % size != 0 || keyGroups.getNumberOfKeyGroups() % size != 0) {
-      throw new IllegalConfigurationException(
-          "the parallelism must divide tidemark.shards, which is %d. These do: %s",
-          shards, divisors(shards));
-    }
-    return new Shards(keyGroups, size);
+    return new Shards(keyGroups, maxParallelism / shards, shards + subtask);
   }
 
   private static List<Integer> divisors(int number) {
     return IntStream.rangeClosed(1, number).filter(it -> number % it == 0).boxed().toList();
   }
 
-  public int shardOf(int keyGroup) {
-    return keyGroup / groupsPerShard;
+  /** The place in {@link #parts} of one of the subtask's key groups. */
+  public int indexOf(int keyGroup) {
+    return keyGroup / groupsPerShard - keyGroups.getStartKeyGroup() / groupsPerShard;
   }
 
-  public int first() {
-    return shardOf(keyGroups.getStartKeyGroup());
+  public Part partOf(int keyGroup) {
+    int shard = keyGroup / groupsPerShard;
+    var whole = KeyGroupRange.of(shard * groupsPerShard, (shard + 1) * groupsPerShard - 1);
+    return new Part(
+        keyGroups.contains(whole.getStartKeyGroup()) ? shard : sparePartition,
+        whole.getIntersection(keyGroups));
   }
 
-  public int count() {
-    return keyGroups.getNumberOfKeyGroups() / groupsPerShard;
+  public List<Part> parts() {
+    return IntStream.rangeClosed(keyGroups.getStartKeyGroup(), keyGroups.getEndKeyGroup())
+        .mapToObj(this::partOf)
+        .distinct()
+        .toList();
   }
 }

@@ -5,9 +5,11 @@ import dev.tidemark.client.Row;
 import dev.tidemark.client.RowIterator;
 import dev.tidemark.flink.rows.RowKeys;
 import dev.tidemark.flink.rows.Shape;
+import dev.tidemark.flink.table.JoinedSchema;
 import dev.tidemark.flink.table.StateTable;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
 import org.apache.flink.core.memory.DataOutputSerializer;
 import org.apache.flink.runtime.state.CompositeKeySerializationUtils;
@@ -16,9 +18,10 @@ import org.apache.flink.runtime.state.KeyValueStateIterator;
 
 /** Turns rows into a canonical savepoint's entries, in the order of key group and state. */
 final class CanonicalEntries implements KeyValueStateIterator {
-  private static final byte LIST_DELIMITER = ',';
+  static final byte LIST_DELIMITER = ',';
 
   private final List<StateTable> tables;
+  private final List<JoinedSchema> schemas;
   private final int lastKeyGroup;
   private final int keyGroupBytes;
   private final BiFunction<StateTable, Integer, RowIterator> scan;
@@ -36,12 +39,13 @@ final class CanonicalEntries implements KeyValueStateIterator {
   private byte[] value;
 
   CanonicalEntries(
-      List<StateTable> tables,
+      Map<StateTable, JoinedSchema> states,
       KeyGroupRange keyGroups,
       int keyGroupBytes,
       BiFunction<StateTable, Integer, RowIterator> scan)
       throws IOException {
-    this.tables = tables;
+    tables = List.copyOf(states.keySet());
+    schemas = List.copyOf(states.values());
     this.keyGroupBytes = keyGroupBytes;
     this.scan = scan;
     keyGroup = keyGroups.getStartKeyGroup();
@@ -76,7 +80,9 @@ final class CanonicalEntries implements KeyValueStateIterator {
 
   private Row take() {
     var row = ahead;
-    ahead = rows.hasNext() ? rows.next() : null;
+    do {
+      ahead = rows.hasNext() ? schemas.get(state).convert(keyGroup, rows.next()) : null;
+    } while (ahead != null && ahead.value == null);
     return row;
   }
 

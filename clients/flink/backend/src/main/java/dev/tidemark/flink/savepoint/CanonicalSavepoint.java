@@ -5,10 +5,12 @@ import dev.tidemark.flink.rows.RowKeys;
 import dev.tidemark.flink.store.SnapshotSet;
 import dev.tidemark.flink.store.Stores;
 import dev.tidemark.flink.table.Catalog;
+import dev.tidemark.flink.table.JoinedSchema;
 import dev.tidemark.flink.table.StateTable;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.runtime.state.CompositeKeySerializationUtils;
 import org.apache.flink.runtime.state.FullSnapshotResources;
@@ -23,8 +25,7 @@ public final class CanonicalSavepoint<K> implements FullSnapshotResources<K> {
   private final TypeSerializer<K> keys;
   private final int keyGroupBytes;
   private final StreamCompressionDecorator compression;
-  private final List<StateMetaInfoSnapshot> metas = new ArrayList<>();
-  private final List<StateTable> tables = new ArrayList<>();
+  private final Map<StateTable, JoinedSchema> tables = new LinkedHashMap<>();
   private final SnapshotSet snapshots;
 
   /** Call it on the task's thread. */
@@ -42,14 +43,7 @@ public final class CanonicalSavepoint<K> implements FullSnapshotResources<K> {
         CompositeKeySerializationUtils.computeRequiredBytesInKeyGroupPrefix(maxParallelism);
     for (var name : catalog.names()) {
       var schemas = catalog.schemas(name);
-      if (!schemas.stream().allMatch(schemas.get(0)::reads)) {
-        throw new IllegalStateException(
-            "only a part of the state "
-                + name
-                + " is migrated to its new serializer, which a canonical savepoint cannot express. Register the state in open(), and restart the job");
-      }
-      metas.add(schemas.get(0).meta());
-      tables.add(catalog.table(schemas.get(0)));
+      tables.put(catalog.table(schemas.get(0)), new JoinedSchema(schemas));
     }
     snapshots = new SnapshotSet(stores.shards(), snapshotId);
   }
@@ -79,7 +73,7 @@ public final class CanonicalSavepoint<K> implements FullSnapshotResources<K> {
 
   @Override
   public List<StateMetaInfoSnapshot> getMetaInfoSnapshots() {
-    return metas;
+    return tables.values().stream().map(JoinedSchema::meta).toList();
   }
 
   @Override

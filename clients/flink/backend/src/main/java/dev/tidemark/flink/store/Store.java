@@ -7,22 +7,34 @@ import java.util.List;
 public final class Store {
   final long retentionMs;
   final List<Shard> shards;
-  private final int firstKeyGroup;
-  private final int groupsPerShard;
+  private final Shards layout;
+  private StreamClock clock;
 
   Store(Shards layout, long retentionMs, List<Shard> shards) {
     this.retentionMs = retentionMs;
     this.shards = shards;
-    firstKeyGroup = layout.keyGroups().getStartKeyGroup();
-    groupsPerShard = layout.groupsPerShard();
+    this.layout = layout;
   }
 
   public Shard shard(int keyGroup) {
-    int index = Math.floorDiv(keyGroup - firstKeyGroup, groupsPerShard);
-    if (index < 0 || index >= shards.size()) {
+    return shards.get(index(keyGroup));
+  }
+
+  /** Lets stream time run on from where it stands. */
+  public void startClock(long wallMs) {
+    clock = new StreamClock(shards, wallMs);
+  }
+
+  /** That of a write, once the clock is started. */
+  public long timestamp(int keyGroup, long wallMs) {
+    return clock.timestamp(index(keyGroup), wallMs);
+  }
+
+  private int index(int keyGroup) {
+    if (!layout.keyGroups().contains(keyGroup)) {
       throw new IllegalArgumentException(
           "key group " + keyGroup + " is not this subtask's: is the key's hashCode deterministic?");
     }
-    return shards.get(index);
+    return layout.indexOf(keyGroup);
   }
 }

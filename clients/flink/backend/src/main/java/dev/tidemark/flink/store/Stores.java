@@ -6,6 +6,7 @@ import dev.tidemark.client.Partition;
 import dev.tidemark.client.PartitionCounters;
 import dev.tidemark.client.Snapshots;
 import dev.tidemark.client.Wire;
+import dev.tidemark.client.route.Futures;
 import dev.tidemark.flink.cluster.SharedClient;
 import dev.tidemark.flink.cluster.SnapshotIds;
 import dev.tidemark.flink.config.Shards;
@@ -36,7 +37,10 @@ public final class Stores implements Closeable {
   private final List<Partition> opened = new ArrayList<>();
   private final Consumer<Throwable> failTask;
   private final AtomicReference<Throwable> firstFailure = new AtomicReference<>();
-  private boolean isClosed;
+  private final CompletableFuture<Void> closed = new CompletableFuture<>();
+
+  /** What was written to shards that have been opened again since. */
+  private long earlierBytes;
 
   /** {@code failTask} is called once, by {@link #fail}. */
   public Stores(
@@ -64,32 +68,33 @@ public final class Stores implements Closeable {
    * Opens all shards of these stores at once, and fences their last owners. A partition that {@code
    * snapshots} lacks begins empty.
    *
-   * <p>It waits even if it is interrupted, or a late open would fence the task's next attempt.
+   * <p>A close or an interrupt ends the opens at once. One that is on its way cannot fence the
+   * task's next attempt, since it names the epoch that it follows.
    */
   public void open(Map<Integer, Long> retentionsMs, Map<Wire.Partition, Long> snapshots) {
-    // A cancel must not close the client under the opens, or they would retry until their timeout.
-    try (var untilOpened = holdClient()) {
-      openAll(retentionsMs, snapshots);
+    if (closed.isDone()) {
+      throw new CancellationException("the task was cancelled");
+    }
+    var ended = new CompletableFuture<Void>();
+    Futures.cancelWith(closed, ended);
+    try {
+      openAll(retentionsMs, snapshots, ended);
+    } finally {
+      ended.complete(null);
     }
   }
 
-  private SharedClient holdClient() {
-    synchronized (opened) {
-      if (isClosed) {
-        throw new CancellationException("the task was cancelled");
-      }
-      return new SharedClient(config());
-    }
-  }
-
-  private void openAll(Map<Integer, Long> retentionsMs, Map<Wire.Partition, Long> snapshots) {
+  private void openAll(
+      Map<Integer, Long> retentionsMs,
+      Map<Wire.Partition, Long> snapshots,
+      CompletableFuture<?> ended) {
     var opening = new HashMap<Integer, List<CompletableFuture<Shard>>>();
     retentionsMs.forEach(
         (storeId, retentionMs) -> {
           var shards = new ArrayList<CompletableFuture<Shard>>();
-          for (int index = 0; index < layout.count(); index++) {
-            var id = names.partition(storeId, layout.first() + index);
-            shards.add(open(id, retentionMs, snapshots.getOrDefault(id, Snapshots.EMPTY)));
+          for (var part : layout.parts()) {
+            var id = names.partition(storeId, part.partition());
+            shards.add(open(id, retentionMs, snapshots.getOrDefault(id, Snapshots.EMPTY), ended));
           }
           opening.put(storeId, shards);
         });
@@ -99,18 +104,18 @@ public final class Stores implements Closeable {
             stores.put(storeId, new Store(layout, retentionsMs.get(storeId), join(shards))));
   }
 
-  private CompletableFuture<Shard> open(Wire.Partition id, long retentionMs, long snapshot) {
+  private CompletableFuture<Shard> open(
+      Wire.Partition id, long retentionMs, long snapshot, CompletableFuture<?> ended) {
     var settings = Wire.Settings.newBuilder().setEscapedPrefix(true).setRetentionMs(retentionMs);
-    return shared
-        .client
-        .openWithoutLog(id, settings.build(), snapshot, counters)
-        .thenApply(
-            partition -> new Shard(id, adopt(partition), snapshot == Snapshots.EMPTY, this::fail));
+    var opening = shared.client.openWithoutLog(id, settings.build(), snapshot, counters);
+    Futures.cancelWith(ended, opening);
+    return opening.thenApply(
+        partition -> new Shard(id, adopt(partition), snapshot == Snapshots.EMPTY, this::fail));
   }
 
   private Partition adopt(Partition partition) {
     synchronized (opened) {
-      if (!isClosed) {
+      if (!closed.isDone()) {
         opened.add(partition);
         return partition;
       }
@@ -121,7 +126,7 @@ public final class Stores implements Closeable {
 
   private static <T> List<T> join(List<CompletableFuture<T>> futures) {
     try {
-      CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new)).join();
+      Futures.await(CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new)));
     } catch (CompletionException e) {
       ExceptionUtils.rethrow(e.getCause());
     }
@@ -146,11 +151,17 @@ public final class Stores implements Closeable {
         present.await();
         store.shards.forEach(shard -> shard.partition.close());
         open(Map.of(storeId, retentionMs), present.ids());
+        earlierBytes += store.shards.stream().mapToLong(Shard::writtenBytes).sum();
       } finally {
         present.release();
       }
     }
     return stores.get(storeId);
+  }
+
+  /** In all stores, since the subtask's start. */
+  public long writtenBytes() {
+    return earlierBytes + shards().stream().mapToLong(Shard::writtenBytes).sum();
   }
 
   /** By the id of each open store. */
@@ -187,7 +198,7 @@ public final class Stores implements Closeable {
   @Override
   public void close() {
     synchronized (opened) {
-      isClosed = true;
+      closed.complete(null);
     }
     opened.forEach(Partition::close);
     shared.close();

@@ -12,10 +12,8 @@ import java.util.TreeMap;
 import org.apache.flink.api.common.state.StateDescriptor;
 import org.apache.flink.api.common.state.StateTtlConfig;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
-import org.apache.flink.runtime.state.RegisteredKeyValueStateBackendMetaInfo;
 import org.apache.flink.runtime.state.RegisteredPriorityQueueStateBackendMetaInfo;
 import org.apache.flink.runtime.state.RegisteredStateMetaInfoBase;
-import org.apache.flink.runtime.state.metainfo.StateMetaInfoSnapshot;
 import org.apache.flink.runtime.state.ttl.TtlTimeProvider;
 import org.apache.flink.util.StateMigrationException;
 
@@ -80,6 +78,7 @@ public final class Catalog {
     return state != null ? state.table : tableWithoutExpiry(schema);
   }
 
+  /** Its writes leave stream time where it is, so no row expires while others are being moved. */
   private StateTable tableWithoutExpiry(Schema schema) {
     return new StateTable(schema, stores.get(schema.storeId()), StateTtlConfig.DISABLED, clock);
   }
@@ -95,13 +94,11 @@ public final class Catalog {
     var plan = new MigrationPlan<>(name, type, namespaces, values, schemas(name));
     claimId(name);
     try {
-      var table =
-          register(
-              new RegisteredKeyValueStateBackendMetaInfo<>(
-                  type, name, plan.namespaces(), plan.values()),
-              ttl);
-      plan.carryOut(this::tableWithoutExpiry, table, clock);
-      return new KeyedState<>(table, plan.namespaces(), plan.values());
+      var table = register(plan.result, ttl);
+      plan.carryOut(this::tableWithoutExpiry, schema(plan.result), clock);
+      table.startExpiry();
+      return new KeyedState<>(
+          table, plan.result.getNamespaceSerializer(), plan.result.getStateSerializer());
     } catch (RuntimeException | Error e) {
       stores.fail(e);
       throw e;
@@ -118,11 +115,10 @@ public final class Catalog {
       }
     }
     var serializer =
-        MigrationPlan.keySerializer(
+        Serializers.forKeys(
             "priority queue serializer of " + name,
             elements,
-            MigrationPlan.snapshots(
-                schemas(name), StateMetaInfoSnapshot.CommonSerializerKeys.VALUE_SERIALIZER));
+            schemas(name).stream().map(Schema::<T>values).toList());
     claimId(name);
     var meta = new RegisteredPriorityQueueStateBackendMetaInfo<>(name, serializer);
     return new Queue<>(register(meta, StateTtlConfig.DISABLED), serializer);

@@ -3,6 +3,10 @@ package dev.tidemark.flink.table;
 import dev.tidemark.flink.rows.RowKeys;
 import dev.tidemark.flink.rows.Shape;
 import dev.tidemark.flink.store.StoreNames;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.api.common.typeutils.TypeSerializerSnapshot;
 import org.apache.flink.api.common.typeutils.base.ListSerializerSnapshot;
@@ -18,8 +22,11 @@ import org.apache.flink.runtime.state.ttl.TtlStateFactory;
  * they register it, so after a rescale one subtask may have several schemas of it.
  *
  * @param hasTtl each value starts with the time of its write, and the state has a store of its own
+ * @param isUnparsed the rows are pieces of a savepoint's entries that could not be read. Only
+ *     another savepoint can use them.
  */
-public record Schema(KeyGroupRange keyGroups, StateMetaInfoSnapshot meta, boolean hasTtl) {
+public record Schema(
+    KeyGroupRange keyGroups, StateMetaInfoSnapshot meta, boolean hasTtl, boolean isUnparsed) {
   public static Schema of(KeyGroupRange keyGroups, StateMetaInfoSnapshot meta) {
     var state = stateSerializer(meta);
     TypeSerializerSnapshot<?> row =
@@ -31,7 +38,16 @@ public record Schema(KeyGroupRange keyGroups, StateMetaInfoSnapshot meta, boolea
     boolean hasTtl =
         row instanceof TtlStateFactory.TtlSerializerSnapshot
             || (row instanceof TtlAwareSerializerSnapshot<?> aware && aware.isTtlEnabled());
-    return new Schema(keyGroups, meta, hasTtl);
+    return new Schema(keyGroups, meta, hasTtl, false);
+  }
+
+  /** That of its key groups among {@code others}, which may be none. */
+  public Schema within(KeyGroupRange others) {
+    return new Schema(keyGroups.getIntersection(others), meta, hasTtl, isUnparsed);
+  }
+
+  public Schema asUnparsed() {
+    return new Schema(keyGroups, meta, hasTtl, true);
   }
 
   private static TypeSerializerSnapshot<?> stateSerializer(StateMetaInfoSnapshot meta) {
@@ -43,14 +59,34 @@ public record Schema(KeyGroupRange keyGroups, StateMetaInfoSnapshot meta, boolea
     return hasTtl ? RowKeys.stateId(meta.getName()) : StoreNames.MAIN;
   }
 
-  /** Whether its serializer reads the rows of {@code other} as they are. */
+  /** Of the whole state's serializer, or of a queue's elements. */
   @SuppressWarnings("unchecked")
-  public boolean reads(Schema other) {
-    var own = (TypeSerializerSnapshot<Object>) stateSerializer(meta);
-    return this == other
-        || own.resolveSchemaCompatibility(
-                (TypeSerializerSnapshot<Object>) stateSerializer(other.meta))
-            .isCompatibleAsIs();
+  <V> TypeSerializerSnapshot<V> values() {
+    return (TypeSerializerSnapshot<V>) stateSerializer(meta);
+  }
+
+  /** Null for a queue. */
+  @SuppressWarnings("unchecked")
+  <N> TypeSerializerSnapshot<N> namespaces() {
+    return (TypeSerializerSnapshot<N>)
+        meta.getTypeSerializerSnapshot(
+            StateMetaInfoSnapshot.CommonSerializerKeys.NAMESPACE_SERIALIZER);
+  }
+
+  @SuppressWarnings("unchecked")
+  TypeSerializerSnapshot<Object> mapKeys() {
+    return ((MapSerializerSnapshot<Object, ?>) stateSerializer(meta)).getKeySerializerSnapshot();
+  }
+
+  /**
+   * Equal for schemas with the very same serializers. It restores none, so their classes may be
+   * gone.
+   */
+  List<ByteBuffer> fingerprint() {
+    return Stream.of(namespaces(), values())
+        .filter(Objects::nonNull)
+        .map(Serializers::bytes)
+        .toList();
   }
 
   public <N> TypeSerializer<N> namespaceSerializer() {

@@ -27,6 +27,8 @@ public final class StateTable {
   /** Null unless its rows are in a store that may have a retention. */
   private final TtlTimeProvider clock;
 
+  private boolean expires;
+
   StateTable(Schema schema, Store store, StateTtlConfig ttl, TtlTimeProvider clock) {
     name = schema.meta().getName();
     id = RowKeys.stateId(name);
@@ -44,7 +46,15 @@ public final class StateTable {
     return ttl;
   }
 
-  /** The time of a write. Without a TTL it stays 0. */
+  /** From now on, writes move the stream time by which nodes drop expired rows. */
+  void startExpiry() {
+    if (clock != null && ttl.isEnabled()) {
+      store.startClock(now());
+      expires = true;
+    }
+  }
+
+  /** The time that a value with a TTL carries. Without a TTL it stays 0. */
   public long now() {
     return clock == null ? 0 : clock.currentTimestamp();
   }
@@ -62,7 +72,7 @@ public final class StateTable {
   /** A null value deletes. */
   public void put(int keyGroup, byte[] key, byte[] value) {
     try {
-      shard(keyGroup).put(key, value, now());
+      shard(keyGroup).put(key, value, expires ? store.timestamp(keyGroup, now()) : 0);
     } catch (Failure e) {
       throw new FlinkRuntimeException(
           "could not write the state " + name + ": " + e.getMessage(), e);

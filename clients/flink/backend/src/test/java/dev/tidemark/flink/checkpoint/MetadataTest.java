@@ -2,7 +2,6 @@ package dev.tidemark.flink.checkpoint;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import dev.tidemark.flink.cluster.SnapshotIds;
 import dev.tidemark.flink.store.StoreNames;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,9 +20,8 @@ class MetadataTest {
         Metadata.<Long>read(new DataInputDeserializer(bytes), getClass().getClassLoader());
     var schema = metadata.schemas().get(0);
     assertEquals(new StoreNames("fraud", "score"), metadata.names());
-    assertEquals(4, metadata.groupsPerShard());
+    assertEquals(4, metadata.layout().groupsPerShard());
     assertEquals(Map.of(StoreNames.MAIN, 0L, schema.storeId(), 60_000L), metadata.retentionsMs());
-    assertEquals(new SnapshotIds(77), metadata.owner());
     assertEquals(KeyGroupRange.of(8, 15), schema.keyGroups());
     assertEquals("count", schema.meta().getName());
     assertEquals(

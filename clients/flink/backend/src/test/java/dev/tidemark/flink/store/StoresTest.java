@@ -9,6 +9,7 @@ import dev.tidemark.flink.config.Shards;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import org.apache.flink.runtime.state.KeyGroupRange;
 import org.junit.jupiter.api.Test;
 
@@ -21,7 +22,7 @@ class StoresTest {
           new Stores(
               config,
               new StoreNames("job", "store"),
-              new Shards(KeyGroupRange.of(0, 0), 1),
+              new Shards(KeyGroupRange.of(0, 0), 1, 1),
               cause -> {});
       var opening = new FutureTask<>(() -> stores.get(StoreNames.MAIN));
       var task = new Thread(opening);
@@ -30,8 +31,7 @@ class StoresTest {
       DevCluster.await("the open", () -> task.getState() == Thread.State.WAITING);
 
       stores.close();
-      cluster.signalStorage("CONT");
-      var thrown = assertThrows(ExecutionException.class, opening::get);
+      var thrown = assertThrows(ExecutionException.class, () -> opening.get(30, TimeUnit.SECONDS));
       assertEquals(CancellationException.class, thrown.getCause().getClass());
     }
   }

@@ -1,0 +1,227 @@
+package dev.tidemark.flink;
+
+import static dev.tidemark.flink.TestJob.assertFails;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertIterableEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.tidemark.flink.config.TidemarkOptions;
+import java.io.IOException;
+import java.time.DayOfWeek;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import org.apache.flink.api.common.state.ListStateDescriptor;
+import org.apache.flink.api.common.state.MapStateDescriptor;
+import org.apache.flink.api.common.state.State;
+import org.apache.flink.api.common.state.StateDescriptor;
+import org.apache.flink.api.common.state.StateTtlConfig;
+import org.apache.flink.api.common.state.ValueStateDescriptor;
+import org.apache.flink.api.common.typeutils.TypeSerializer;
+import org.apache.flink.api.common.typeutils.base.EnumSerializer;
+import org.apache.flink.api.common.typeutils.base.IntSerializer;
+import org.apache.flink.api.common.typeutils.base.StringSerializer;
+import org.apache.flink.api.java.typeutils.runtime.ValueSerializer;
+import org.apache.flink.core.memory.DataInputView;
+import org.apache.flink.runtime.state.AbstractKeyedStateBackend;
+import org.apache.flink.runtime.state.KeyGroupRangeAssignment;
+import org.apache.flink.runtime.testutils.statemigration.TestType;
+import org.apache.flink.types.StringValue;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A restore that changes a state's serializers gives every row, or fails and changes nothing. */
+class SchemaChangeTest {
+  /** A key of each of two subtasks. */
+  private static final int LEFT = keyOf(0);
+
+  private static final int RIGHT = keyOf(1);
+
+  @AutoClose private final TestJob job = new TestJob();
+
+  public static class Event {
+    public int amount;
+  }
+
+  public static class Payment extends Event {
+    public String shop = "bakery";
+  }
+
+  public static class Refund extends Event {
+    public long days;
+  }
+
+  /** Stands for a class that has changed, so that it cannot read what it wrote. */
+  public static class Changing extends StringValue {
+    private static final long serialVersionUID = 1;
+    static volatile boolean hasChanged;
+
+    @Override
+    public void read(DataInputView in) throws IOException {
+      super.read(in);
+      if (hasChanged) {
+        in.readShort();
+      }
+    }
+  }
+
+  private static int keyOf(int subtask) {
+    int key = 0;
+    while (KeyGroupRangeAssignment.assignKeyToParallelOperator(key, TestJob.KEY_GROUPS, 2)
+        != subtask) {
+      key++;
+    }
+    return key;
+  }
+
+  private static <S extends State> S state(
+      AbstractKeyedStateBackend<Integer> subtask, int key, StateDescriptor<S, ?> descriptor)
+      throws Exception {
+    subtask.setCurrentKey(key);
+    return subtask.getPartitionedState("", StringSerializer.INSTANCE, descriptor);
+  }
+
+  private static <D extends StateDescriptor<?, ?>> D withTtl(D descriptor) {
+    descriptor.enableTimeToLive(StateTtlConfig.newBuilder(Sample.TTL).build());
+    return descriptor;
+  }
+
+  /** That of a job whose enum had its constants in the opposite order. */
+  @SuppressWarnings("unchecked")
+  private static TypeSerializer<DayOfWeek> earlierDays() throws Exception {
+    var days = DayOfWeek.values();
+    Collections.reverse(Arrays.asList(days));
+    var constructor = EnumSerializer.class.getDeclaredConstructor(Class.class, Enum[].class);
+    constructor.setAccessible(true);
+    return constructor.newInstance(DayOfWeek.class, days);
+  }
+
+  @BeforeEach
+  void useFewShards() {
+    job.config.set(TidemarkOptions.SHARDS, 2);
+  }
+
+  @Test
+  void aMapKeepsItsNullsWhenATtlIsAddedAndRemoved() throws Exception {
+    var plain = new MapStateDescriptor<>("seen", Long.class, Void.class);
+    var subtask = job.sync();
+    state(subtask, 1, plain).put(5L, null);
+    subtask = job.sync(job.checkpoint(subtask, 1));
+    assertTrue(
+        state(subtask, 1, withTtl(new MapStateDescriptor<>("seen", Long.class, Void.class)))
+            .contains(5L));
+    assertTrue(state(job.sync(job.checkpoint(subtask, 2)), 1, plain).contains(5L));
+  }
+
+  @Test
+  void aTtlIsRefusedForANullThatCannotBeWrittenWithIt() throws Exception {
+    var plain = new MapStateDescriptor<>("seen", Long.class, Long.class);
+    var subtask = job.sync();
+    state(subtask, 1, plain).put(5L, null);
+    var checkpoint = job.checkpoint(subtask, 1);
+    var changed = job.sync(checkpoint);
+    assertFails(
+        "the state seen: it has a null",
+        () -> state(changed, 1, withTtl(new MapStateDescriptor<>("seen", Long.class, Long.class))));
+    assertFails("an earlier call", () -> job.checkpoint(changed, 2));
+    assertTrue(state(job.sync(checkpoint), 1, plain).contains(5L));
+  }
+
+  @Test
+  void aMapsKeysKeepTheirMeaningWhenItsValuesMigrate() throws Exception {
+    var subtask = job.sync();
+    state(subtask, 1, new MapStateDescriptor<>("sums", earlierDays(), IntSerializer.INSTANCE))
+        .put(DayOfWeek.MONDAY, 5);
+    for (int number = 1; number <= 2; number++) {
+      subtask = job.sync(job.checkpoint(subtask, number));
+      var sums = withTtl(new MapStateDescriptor<>("sums", DayOfWeek.class, Integer.class));
+      assertEquals(5, state(subtask, 1, sums).get(DayOfWeek.MONDAY));
+    }
+  }
+
+  @Test
+  void aMapsKeysCannotMigrate() throws Exception {
+    var subtask = job.sync();
+    state(
+            subtask,
+            1,
+            new MapStateDescriptor<>(
+                "sums", new TestType.V1TestTypeSerializer(), IntSerializer.INSTANCE))
+        .put(new TestType("a", 1), 5);
+    var changed = job.sync(job.checkpoint(subtask, 1));
+    var sums =
+        new MapStateDescriptor<>(
+            "sums", new TestType.V2TestTypeSerializer(), IntSerializer.INSTANCE);
+    assertFails("the keys in the map sums", () -> state(changed, 1, sums));
+  }
+
+  @Test
+  void subtasksThatNumberAnEnumDifferentlyAreJoinedUnlessItIsAKey() throws Exception {
+    var left = job.sync(0, 2);
+    var right = job.sync(1, 2);
+    var day = new ValueStateDescriptor<>("day", DayOfWeek.class);
+    var sums = new MapStateDescriptor<>("sums", DayOfWeek.class, Integer.class);
+    state(left, LEFT, new ValueStateDescriptor<>("day", earlierDays())).update(DayOfWeek.MONDAY);
+    state(right, RIGHT, day).update(DayOfWeek.TUESDAY);
+    var ofLeft = job.checkpoint(left, 1);
+    var ofRight = job.checkpoint(right, 1);
+    state(left, LEFT, new MapStateDescriptor<>("sums", earlierDays(), IntSerializer.INSTANCE))
+        .put(DayOfWeek.MONDAY, 1);
+    state(right, RIGHT, sums).put(DayOfWeek.MONDAY, 1);
+
+    var withMaps = job.sync(job.checkpoint(left, 2), job.checkpoint(right, 2));
+    assertFails("restore at the old parallelism", () -> state(withMaps, LEFT, sums));
+    assertFails("restore at the old parallelism", withMaps::savepoint);
+
+    var joined = job.sync(ofLeft, ofRight);
+    var savepoint = TestJob.canonicalSavepoint(joined);
+    for (int round = 0; round < 2; round++, joined = job.sync(savepoint)) {
+      assertEquals(DayOfWeek.MONDAY, state(joined, LEFT, day).value());
+      assertEquals(DayOfWeek.TUESDAY, state(joined, RIGHT, day).value());
+    }
+  }
+
+  @Test
+  void aSavepointAfterAScaleInHasAnUnregisteredStateWithSubclasses() throws Exception {
+    var left = job.sync(0, 2);
+    var right = job.sync(1, 2);
+    var refund = new Refund();
+    refund.days = 30;
+    state(left, LEFT, new ListStateDescriptor<>("events", Event.class)).add(new Payment());
+    state(right, RIGHT, new ListStateDescriptor<>("events", Event.class)).add(refund);
+    var joined = job.sync(job.checkpoint(left, 1), job.checkpoint(right, 1));
+    var savepoints =
+        List.of(TestJob.canonicalSavepoint(joined), TestJob.canonicalSavepoint(joined));
+    for (var backend : TidemarkOptions.SyncState.values()) {
+      job.config.set(TidemarkOptions.SYNC, backend);
+      for (var savepoint : savepoints) {
+        var restored = job.sync(savepoint);
+        var events = new ListStateDescriptor<>("events", Event.class);
+        assertEquals(
+            Payment.class, state(restored, LEFT, events).get().iterator().next().getClass());
+        assertEquals(30, ((Refund) state(restored, RIGHT, events).get().iterator().next()).days);
+      }
+    }
+  }
+
+  @Test
+  void aListThatCannotBeReadIsKeptAsItIsUnlessTheJobRegistersIt() throws Exception {
+    var element = new Changing();
+    element.setValue(",a,,b,");
+    var old = new ListStateDescriptor<>("old", new ValueSerializer<>(Changing.class));
+    var subtask = job.sync();
+    var expected = new Sample(subtask).write(1).read();
+    state(subtask, 1, old).addAll(List.of(element, element));
+    var savepoint = TestJob.canonicalSavepoint(subtask);
+
+    Changing.hasChanged = true;
+    var upgraded = job.sync(job.checkpoint(job.sync(savepoint), 1));
+    assertEquals(expected, new Sample(upgraded).read());
+    var later = TestJob.canonicalSavepoint(upgraded);
+
+    Changing.hasChanged = false;
+    assertFails("could not read the state old", () -> state(upgraded, 1, old));
+    assertIterableEquals(List.of(element, element), state(job.sync(later), 1, old).get());
+  }
+}
