@@ -165,7 +165,7 @@ public record TaskInternals(StreamTask task) {
     return topology().stateStores().size();
   }
 
-  private ProcessorTopology topology() {
+  ProcessorTopology topology() {
     return (ProcessorTopology) get(TOPOLOGY, task);
   }
 
@@ -225,10 +225,12 @@ public record TaskInternals(StreamTask task) {
 
   /** In the order in which they are closed. */
   public List<Object> processors() {
-    return topology().processors().stream()
-        .flatMap(node -> PROCESSORS.stream().map(field -> get(field, node)))
-        .filter(Objects::nonNull)
-        .toList();
+    return topology().processors().stream().flatMap(TaskInternals::processorOf).toList();
+  }
+
+  /** Empty for a source and for a sink. */
+  static Stream<Object> processorOf(ProcessorNode<?, ?, ?, ?> node) {
+    return PROCESSORS.stream().map(field -> get(field, node)).filter(Objects::nonNull);
   }
 
   /** Each is a {@code Processor} or a {@code FixedKeyProcessor}, and must stay one. */

@@ -46,6 +46,10 @@ final class ProcessorGuard<K, V, L, W>
                     it -> it instanceof ProcessorGuard ? it : new ProcessorGuard<>(it, store)));
   }
 
+  static Object unwrap(Object processor) {
+    return processor instanceof ProcessorGuard<?, ?, ?, ?> guard ? guard.inner : processor;
+  }
+
   @SuppressWarnings("unchecked")
   private Processor<K, V, L, W> plain() {
     return (Processor<K, V, L, W>) inner;

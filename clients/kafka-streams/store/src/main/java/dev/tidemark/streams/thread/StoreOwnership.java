@@ -12,6 +12,7 @@ import dev.tidemark.client.PartitionCounters;
 import dev.tidemark.client.Wire;
 import dev.tidemark.streams.changelog.SegmentFeeder;
 import dev.tidemark.streams.changelog.StoreOpener;
+import dev.tidemark.streams.internals.RecordBuffers;
 import dev.tidemark.streams.internals.StreamsVersion;
 import dev.tidemark.streams.internals.TaskInternals;
 import dev.tidemark.streams.rows.StoreSpec;
@@ -110,13 +111,18 @@ public final class StoreOwnership {
     return input == null || input.topic() == null ? null : input;
   }
 
-  /** A task is about to start from these offsets. Its stores have all that came before them. */
+  /**
+   * A task is about to start from these offsets. Its stores have all that came before them, but for
+   * the records that wait in a buffer.
+   */
   void noteCommittedInput(Map<TopicPartition, OffsetAndMetadata> offsets) {
-    var inputs = TaskInternals.of(context).map(task -> task.task().inputPartitions());
+    var task = TaskInternals.of(context).orElse(null);
     var open = feeder;
-    if (inputs.filter(offsets.keySet()::equals).isPresent()
+    if (task != null
+        && task.task().inputPartitions().equals(offsets.keySet())
         && open != null
-        && open.replay.hasRestoreEnded()) {
+        && open.replay.hasRestoreEnded()
+        && !new RecordBuffers(task, ProcessorGuard::unwrap).comeBefore(spec.name())) {
       offsets.forEach(
           (input, next) -> {
             if (next != null && next.offset() > 0) {
