@@ -79,7 +79,9 @@ record ExternalStore<K, V>(Source<K, V> source, int first, int count, Map<Intege
   }
 
   ExternalStore<K, V> atLeast(Map<Integer, Long> least) {
-    return new ExternalStore<>(source, first, count, Map.copyOf(least));
+    var both = new HashMap<>(offsets);
+    least.forEach((partition, offset) -> both.merge(partition, offset, Math::max));
+    return new ExternalStore<>(source, first, count, Map.copyOf(both));
   }
 
   byte[] bytes(K key) {

@@ -125,6 +125,8 @@ class TidemarkReaderTest {
       var last = other.keyValueStore("last", PARTITIONS, TEXT, TEXT).atLeast(Map.of(1, 1000L));
       assertNull(last.inPartition(0).get("absent"));
       assertThrows(InvalidStateStoreException.class, () -> last.inPartition(1).get("absent"));
+      var chained = last.atLeast(Map.of(0, 0L, 1, 0L)).inPartition(1);
+      assertThrows(InvalidStateStoreException.class, () -> chained.get("absent"));
     }
   }
 }
