@@ -27,13 +27,9 @@ import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.Topology;
 import org.apache.kafka.streams.kstream.Materialized;
 import org.apache.kafka.streams.kstream.TimeWindows;
-import org.apache.kafka.streams.processor.api.ContextualProcessor;
-import org.apache.kafka.streams.processor.api.Record;
 import org.apache.kafka.streams.processor.internals.DefaultKafkaClientSupplier;
 import org.apache.kafka.streams.state.KeyValueStore;
 import org.apache.kafka.streams.state.QueryableStoreTypes;
-import org.apache.kafka.streams.state.TimestampedKeyValueStore;
-import org.apache.kafka.streams.state.ValueAndTimestamp;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -246,35 +242,5 @@ class RocksDbControlsTest {
       awaitRecords(instance, seen, 3);
     }
     assertEquals("1", lastOutput("" + nowMs / MINUTE_MS / 2 * 2), "the count of 2 records");
-  }
-
-  private static final class SavesThreeRows
-      extends ContextualProcessor<String, String, Void, Void> {
-    @Override
-    public void process(Record<String, String> record) {}
-
-    @Override
-    public void close() {
-      TimestampedKeyValueStore<String, Long> store = context().getStateStore("s");
-      List.of("x", "y", "z").forEach(key -> store.put(key, ValueAndTimestamp.make(1L, 1)));
-    }
-  }
-
-  /** The cache forwards its first row to a processor that has closed, and stops there. */
-  @ParameterizedTest
-  @ValueSource(strings = {"RocksDB", "Tidemark"})
-  void onBothEnginesACacheThatForwardsLogsOnlyTheFirstRowOfAClose(String engine) {
-    var builder = new StreamsBuilder();
-    var input = builder.<String, String>stream(job);
-    input.groupByKey().count(store()).toStream().mapValues(count -> "" + count).to(out);
-    input.process(SavesThreeRows::new, "s");
-    Map<String, Object> settings =
-        Map.of("processing.guarantee", "at_least_once", "commit.interval.ms", 100);
-    try (var instance = new Instance(builder.build(), on(engine, settings))) {
-      send("k", null);
-      awaitRecords(instance, out, 1);
-    }
-    var logged = Broker.committed(job + "-s-changelog").stream().map(ConsumerRecord::key);
-    assertEquals(List.of("k", "x"), logged.toList());
   }
 }

@@ -13,6 +13,9 @@ final class Members {
       field.setAccessible(true);
       return field;
     } catch (NoSuchFieldException e) {
+      if (type.getSuperclass() != null) {
+        return field(type.getSuperclass(), name);
+      }
       throw unsupported(e);
     }
   }

@@ -37,7 +37,10 @@ public final class StoreLayers {
         layer instanceof WrappedStateStore<?, ?, ?> wrapper;
         layer = wrapper.wrapped()) {
       // Those classes are not public, and share no type that the other layers lack.
-      if (layer.getClass().getSimpleName().startsWith("Caching")) {
+      if (layer
+          .getClass()
+          .getName()
+          .startsWith("org.apache.kafka.streams.state.internals.Caching")) {
         return layer;
       }
     }

@@ -1,5 +1,6 @@
 package dev.tidemark.streams.thread;
 
+import dev.tidemark.streams.internals.ClosedProcessors;
 import dev.tidemark.streams.internals.TaskInternals;
 import java.util.stream.Stream;
 import org.apache.kafka.streams.errors.TaskMigratedException;
@@ -31,6 +32,11 @@ final class ProcessorGuard<K, V, L, W>
   private final StoreOwnership store;
 
   private boolean isAbandoned;
+
+  /** Its {@code close} has run, and may have freed what it needs for a record. */
+  private boolean takesNoRecords;
+
+  private boolean hasWarned;
 
   private ProcessorGuard(Object inner, StoreOwnership store) {
     this.inner = inner;
@@ -71,6 +77,7 @@ final class ProcessorGuard<K, V, L, W>
   }
 
   private void start(Runnable init) {
+    takesNoRecords = false;
     isAbandoned = !guard(init);
     store.threadContext.mustRejoin |= hasReadFailed();
     // Punctuators run before the next poll, and may count on what any init has loaded.
@@ -82,16 +89,16 @@ final class ProcessorGuard<K, V, L, W>
 
   @Override
   public void process(Record<K, V> record) {
-    checkStarted();
-    store.threadContext.emit(listener -> listener.processing(store));
-    plain().process(record);
+    if (admitRecord()) {
+      plain().process(record);
+    }
   }
 
   @Override
   public void process(FixedKeyRecord<K, V> record) {
-    checkStarted();
-    store.threadContext.emit(listener -> listener.processing(store));
-    fixedKey().process(record);
+    if (admitRecord()) {
+      fixedKey().process(record);
+    }
   }
 
   @Override
@@ -100,7 +107,15 @@ final class ProcessorGuard<K, V, L, W>
     if (!isAbandoned) {
       Runnable close = inner instanceof Processor ? plain()::close : fixedKey()::close;
       var task = TaskInternals.of(store.context).orElseThrow();
-      Runnable guarded = () -> guard(close);
+      ClosedProcessors.letCachesForward(task);
+      Runnable guarded =
+          () -> {
+            try {
+              guard(close);
+            } finally {
+              takesNoRecords = ClosedProcessors.hasOwnClose(inner);
+            }
+          };
       for (var listener : store.threadContext.listeners) {
         guarded = listener.closingProcessor(task, this, guarded);
       }
@@ -108,10 +123,19 @@ final class ProcessorGuard<K, V, L, W>
     }
   }
 
-  private void checkStarted() {
+  private boolean admitRecord() {
     if (isAbandoned) {
       throw new TaskMigratedException("Tidemark gave the task up while it was starting");
     }
+    if (takesNoRecords && !hasWarned) {
+      hasWarned = true;
+      LOG.warn(
+          "In task {}, {} has closed, and so misses the rows that a later close has written. They are logged all the same",
+          store.context.taskId(),
+          inner.getClass().getName());
+    }
+    store.threadContext.emit(listener -> listener.processing(store));
+    return !takesNoRecords;
   }
 
   /** Returns whether {@code call} has run to its end. */
