@@ -6,8 +6,10 @@ import dev.tidemark.streams.changelog.KafkaChangelogs;
 import dev.tidemark.streams.config.JobSettings;
 import dev.tidemark.streams.fencing.EpochGuard;
 import dev.tidemark.streams.internals.StreamsVersion;
+import dev.tidemark.streams.internals.TopologyInternals;
 import dev.tidemark.streams.migration.BuiltStores;
 import dev.tidemark.streams.migration.CheckpointFiles;
+import dev.tidemark.streams.migration.StoreMoves;
 import dev.tidemark.streams.migration.UnloggedStores;
 import dev.tidemark.streams.thread.ConsumerWrapper;
 import dev.tidemark.streams.thread.ProducerWrapper;
@@ -56,6 +58,9 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
 
   private StreamThreads contexts;
   private int threads;
+
+  /** Null if Streams has not made the consumers. */
+  private StoreMoves moves;
 
   /** For a job that passes a supplier to {@code KafkaStreams}: it passes this one instead. */
   public static KafkaClientSupplier around(KafkaClientSupplier theirs, Properties props) {
@@ -170,9 +175,15 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
               config.client.timeout());
       contexts = new StreamThreads(config, log);
       contexts.worker.unloggedSubtopologies = settings.wipesFolders() ? unlogged : Set.of();
+      var topology = TopologyInternals.ofConsumer(consumerConfig);
+      moves = topology == null ? null : new StoreMoves(contexts.worker, topology, stores);
     }
     contexts.worker.threads = threads;
-    return contexts.newContext();
+    var context = contexts.newContext();
+    if (moves != null) {
+      context.listeners.add(0, moves.guarding(context));
+    }
+    return context;
   }
 
   private synchronized void leave() {

@@ -5,9 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.tidemark.client.DevCluster;
 import dev.tidemark.streams.internals.ForwardingProxy;
-import dev.tidemark.streams.migration.CheckpointFiles;
-import dev.tidemark.streams.rows.RowLayout;
-import dev.tidemark.streams.rows.StoreSpec;
+import dev.tidemark.streams.migration.StoreFolders;
 import java.io.IOException;
 import java.lang.reflect.Method;
 import java.nio.file.Files;
@@ -62,19 +60,20 @@ class CheckpointFilesTest {
 
   /** A kill in between would leave RocksDB a store that lacks files, or segments. */
   @ParameterizedTest
-  @CsvSource({"KEY_VALUE, rocksdb/s, rocksdb/s", "WINDOW, s, s/s.60000"})
-  void aMovedStoresFolderIsGoneBeforeAnyOfItsFiles(
-      RowLayout layout, String folder, String files, @TempDir Path task) throws Exception {
+  @CsvSource({"rocksdb/s, rocksdb/s", "s, s/s.60000"})
+  void aMovedStoresFolderIsGoneBeforeAnyOfItsFiles(String folder, String files, @TempDir Path task)
+      throws Exception {
     Files.createFile(Files.createDirectories(task.resolve(files)).resolve("000010.sst"));
     var parent = task.resolve(folder).getParent();
     try (var watcher = task.getFileSystem().newWatchService()) {
       parent.register(watcher, ENTRY_DELETE);
       task.resolve(files).register(watcher, ENTRY_DELETE);
-      CheckpointFiles.deleteRocksDb(task.toFile(), new StoreSpec("s", layout, false, 0));
+      new StoreFolders(task.toFile(), "s").setAside();
       assertEquals(parent, watcher.take().watchable());
     }
     try (var left = Files.walk(task)) {
-      assertEquals(List.of(), left.filter(Files::isRegularFile).toList());
+      var kept = task.resolve("tidemark-moved-s/" + files.replace("rocksdb/", "") + "/000010.sst");
+      assertEquals(List.of(kept), left.filter(Files::isRegularFile).toList());
     }
   }
 

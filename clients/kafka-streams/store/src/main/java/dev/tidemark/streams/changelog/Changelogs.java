@@ -82,6 +82,11 @@ public interface Changelogs extends AutoCloseable {
     return null;
   }
 
+  /** Those of these {@code topics} that exist. */
+  default List<String> existing(List<String> topics) {
+    return topics;
+  }
+
   /** The addresses of the brokers that run now. */
   default List<String> brokers() {
     return List.of();

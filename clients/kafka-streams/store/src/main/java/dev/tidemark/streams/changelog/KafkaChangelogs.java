@@ -38,6 +38,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.streams.KafkaClientSupplier;
@@ -102,6 +103,22 @@ public final class KafkaChangelogs implements Changelogs {
     return await(admin.describeCluster().nodes(), "Describe on the cluster").stream()
         .map(node -> Utils.formatAddress(node.host(), node.port()))
         .toList();
+  }
+
+  @Override
+  public List<String> existing(List<String> topics) {
+    var descriptions = admin.describeTopics(topics).topicNameValues();
+    var found = new ArrayList<String>();
+    for (var topic : topics) {
+      try {
+        found.add(await(descriptions.get(topic), describing(topic)).name());
+      } catch (Failure failure) {
+        if (!(failure.getCause() instanceof UnknownTopicOrPartitionException)) {
+          throw failure;
+        }
+      }
+    }
+    return found;
   }
 
   @Override

@@ -8,16 +8,25 @@ import static dev.tidemark.streams.internals.Members.method;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.kafka.common.header.Headers;
+import org.apache.kafka.streams.StreamsConfig.InternalConfig;
 import org.apache.kafka.streams.Topology;
+import org.apache.kafka.streams.kstream.internals.KTableSource;
 import org.apache.kafka.streams.processor.TimestampExtractor;
 import org.apache.kafka.streams.processor.internals.InternalTopologyBuilder;
+import org.apache.kafka.streams.processor.internals.ProcessorNode;
 import org.apache.kafka.streams.processor.internals.ProcessorTopology;
 import org.apache.kafka.streams.processor.internals.SourceNode;
+import org.apache.kafka.streams.processor.internals.assignment.ReferenceContainer;
 
 /** What it takes to build and feed a second copy of a task's processors. */
 public final class TopologyInternals {
   private static final Field BUILDER = field(Topology.class, "internalTopologyBuilder");
+  private static final Field CHANGELOGS =
+      field(InternalTopologyBuilder.class, "storeToChangelogTopic");
   private static final Field EXTRACTOR = field(SourceNode.class, "timestampExtractor");
   private static final Method READ_KEY = deserializer("deserializeKey");
   private static final Method READ_VALUE = deserializer("deserializeValue");
@@ -31,6 +40,33 @@ public final class TopologyInternals {
   /** New processors and stores, as Streams builds them for each task. */
   public static ProcessorTopology build(Topology job, int subtopology) {
     return ((InternalTopologyBuilder) get(BUILDER, job)).buildSubtopology(subtopology);
+  }
+
+  /** That of the thread whose consumer has this configuration. Null for any other consumer. */
+  public static InternalTopologyBuilder ofConsumer(Map<String, Object> config) {
+    var references =
+        (ReferenceContainer) config.get(InternalConfig.REFERENCE_CONTAINER_PARTITION_ASSIGNOR);
+    return references == null
+        ? null
+        : references.taskManager.topologyMetadata().lookupBuilderForNamedTopology(null);
+  }
+
+  /** Null if its logging is off. It may be a source topic. */
+  public static String changelogOf(InternalTopologyBuilder job, String store) {
+    return (String) ((Map<?, ?>) get(CHANGELOGS, job)).get(store);
+  }
+
+  /** The stores of the DSL's tables that are read straight from any of these {@code topics}. */
+  public static Stream<String> tablesOf(InternalTopologyBuilder job, Set<String> topics) {
+    return job.describe().subtopologies().stream()
+        .map(subtopology -> job.buildSubtopology(subtopology.id()))
+        .flatMap(built -> built.sourceTopics().stream().filter(topics::contains).map(built::source))
+        .<ProcessorNode<?, ?, ?, ?>>flatMap(source -> source.children().stream())
+        .filter(
+            node ->
+                TaskInternals.processorOf(node)
+                    .anyMatch(it -> it.getClass().getEnclosingClass() == KTableSource.class))
+        .flatMap(node -> node.stateStores.stream());
   }
 
   /** Null if the source has the job's default. */

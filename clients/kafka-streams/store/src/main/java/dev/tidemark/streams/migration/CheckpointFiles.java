@@ -5,20 +5,16 @@ import static org.apache.kafka.streams.state.internals.OffsetCheckpoint.OFFSET_U
 import dev.tidemark.streams.config.JobSettings;
 import dev.tidemark.streams.internals.StoreLayers;
 import dev.tidemark.streams.internals.StreamsVersion;
-import dev.tidemark.streams.rows.RowLayout;
 import dev.tidemark.streams.rows.StoreSpec;
 import dev.tidemark.streams.thread.ThreadContext;
 import java.io.File;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.streams.errors.ProcessorStateException;
 import org.apache.kafka.streams.processor.CommitCallback;
 import org.apache.kafka.streams.processor.StateStore;
@@ -41,7 +37,7 @@ public final class CheckpointFiles {
 
   /**
    * At an instance's start, resets the offsets that RocksDB has left, also for tasks that will not
-   * run here again. They would outlive the stores' folders, which the guide says to delete.
+   * run here again. They would outlive the stores' folders, which {@link StoreMoves} sets aside.
    */
   public static void resetAll(JobSettings settings, Set<String> stores) {
     var topics = stores.stream().map(settings::changelog).collect(Collectors.toSet());
@@ -128,27 +124,10 @@ public final class CheckpointFiles {
     var before = offsets.put(changelog, OFFSET_UNKNOWN);
     if (before == null) {
       // RocksDB did not close cleanly. The new line must not vouch for its uncommitted rows.
-      deleteRocksDb(file.getParentFile(), spec);
+      new StoreFolders(file.getParentFile(), spec.name()).setAside();
     }
     if (before == null || before != OFFSET_UNKNOWN) {
       checkpoint.write(offsets);
-    }
-  }
-
-  /**
-   * Deletes the files that the store had in this task's folder before it moved. They are renamed
-   * first, so that a kill leaves RocksDB all of them or none.
-   */
-  public static void deleteRocksDb(File task, StoreSpec spec) throws IOException {
-    boolean hasSegments = spec.layout() != RowLayout.KEY_VALUE;
-    var parent = new File(task, hasSegments ? spec.name() : "rocksdb");
-    var folders = list(parent, Pattern.quote(spec.name()) + (hasSegments ? ".\\d+" : ""));
-    boolean isWhole = hasSegments && folders.length > 0 && folders.length == parent.list().length;
-    var trash = new File(task, ".tidemark-old-" + spec.name());
-    Utils.delete(trash);
-    for (var folder : isWhole ? new File[] {parent} : folders) {
-      Files.move(folder.toPath(), trash.toPath());
-      Utils.delete(trash);
     }
   }
 

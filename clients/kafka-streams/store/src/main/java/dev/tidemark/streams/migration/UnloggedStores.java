@@ -3,6 +3,7 @@ package dev.tidemark.streams.migration;
 import static dev.tidemark.streams.migration.CheckpointFiles.list;
 
 import dev.tidemark.streams.config.JobSettings;
+import dev.tidemark.streams.internals.TopologyInternals;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -11,10 +12,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.apache.kafka.common.config.ConfigException;
-import org.apache.kafka.streams.StreamsConfig.InternalConfig;
 import org.apache.kafka.streams.errors.StreamsException;
 import org.apache.kafka.streams.processor.internals.StoreFactory;
-import org.apache.kafka.streams.processor.internals.assignment.ReferenceContainer;
 
 /**
  * Finds, at a job's start, the stores on disk that have logging off and that Streams would erase
@@ -35,13 +34,9 @@ public final class UnloggedStores {
    */
   public static Set<Integer> find(
       JobSettings settings, Map<String, Object> consumerConfig, Set<String> ours) {
-    var references = consumerConfig.get(InternalConfig.REFERENCE_CONTAINER_PARTITION_ASSIGNOR);
-    if (references == null) {
-      return Set.of();
-    }
-    var topology = ((ReferenceContainer) references).taskManager.topologyMetadata();
-    var builder = topology.lookupBuilderForNamedTopology(null);
-    if (builder.stateStores().values().stream().allMatch(StoreFactory::loggingEnabled)) {
+    var builder = TopologyInternals.ofConsumer(consumerConfig);
+    if (builder == null
+        || builder.stateStores().values().stream().allMatch(StoreFactory::loggingEnabled)) {
       return Set.of();
     }
     var subtopologies = new HashSet<Integer>();

@@ -4,6 +4,7 @@ import dev.tidemark.streams.internals.CallStack;
 import dev.tidemark.streams.internals.ForwardingProxy;
 import dev.tidemark.streams.internals.StoreLayers;
 import dev.tidemark.streams.migration.BuiltStores;
+import dev.tidemark.streams.migration.StoreFolders;
 import dev.tidemark.streams.rehearsal.CopyContext;
 import dev.tidemark.streams.rows.RowLayout;
 import dev.tidemark.streams.rows.StoreSpec;
@@ -14,6 +15,7 @@ import org.apache.kafka.streams.errors.StreamsException;
 import org.apache.kafka.streams.processor.StateStore;
 import org.apache.kafka.streams.processor.StateStoreContext;
 import org.apache.kafka.streams.processor.internals.InternalProcessorContext;
+import org.apache.kafka.streams.processor.internals.ProcessorContextImpl;
 import org.apache.kafka.streams.processor.internals.ProcessorContextUtils;
 import org.apache.kafka.streams.processor.internals.Task.TaskType;
 import org.apache.kafka.streams.state.StoreSupplier;
@@ -63,6 +65,9 @@ public final class LocalFallbackStore extends ForwardingProxy<StateStore> {
       var why = whyLocal((StateStoreContext) args[0]);
       if (why != null) {
         fallBack((StateStore) args[1], why);
+        if (args[0] instanceof ProcessorContextImpl task) {
+          new StoreFolders(task.stateDir(), spec.name()).markLocal();
+        }
       }
     }
     return forward(method, args);

@@ -1,9 +1,14 @@
 package dev.tidemark.streams.thread;
 
+import static dev.tidemark.streams.thread.Constants.WAIT_STEP;
+
 import dev.tidemark.client.Failure;
 import dev.tidemark.streams.fencing.FencedProducers;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.producer.Producer;
@@ -119,6 +124,18 @@ public final class ThreadContext {
   void aborted(String why) {
     isInTransaction = false;
     emit(listener -> listener.aborted(why));
+  }
+
+  /** Waits for {@code work}, and throws what that has thrown. */
+  public void awaitUnlessStopping(CompletableFuture<Void> work) {
+    try {
+      while (!work.isDone() && !deadline.isStopping()) {
+        work.copy().completeOnTimeout(null, WAIT_STEP.toNanos(), TimeUnit.NANOSECONDS).join();
+      }
+      work.getNow(null);
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
   }
 
   /** The next poll throws {@code why}. */

@@ -30,7 +30,7 @@ public final class WorkerContext implements AutoCloseable {
   public long maxOpenBytes;
 
   /** Has at most one thread for each store. */
-  final ExecutorService opener =
+  public final ExecutorService opener =
       Executors.newCachedThreadPool(new DaemonThreads("tidemark-opener"));
 
   /** The stores that were left local, so that each is logged once. */

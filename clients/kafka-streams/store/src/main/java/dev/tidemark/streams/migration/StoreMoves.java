@@ -1,0 +1,162 @@
+package dev.tidemark.streams.migration;
+
+import static dev.tidemark.streams.changelog.Constants.WARN_EVERY_NANOS;
+
+import dev.tidemark.client.Backoff;
+import dev.tidemark.client.Failure;
+import dev.tidemark.client.Wire;
+import dev.tidemark.streams.config.JobSettings;
+import dev.tidemark.streams.internals.TopologyInternals;
+import dev.tidemark.streams.rows.RowLayout;
+import dev.tidemark.streams.thread.StoreOwnership;
+import dev.tidemark.streams.thread.ThreadContext;
+import dev.tidemark.streams.thread.ThreadListener;
+import dev.tidemark.streams.thread.WorkerContext;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.apache.kafka.streams.errors.StreamsException;
+import org.apache.kafka.streams.processor.internals.InternalTopologyBuilder;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs once, before any of an instance's threads joins the group. It stops a job whose
+ * configuration would move a store to or from Tidemark without its rows, and then sets aside the
+ * old files of the stores that live there. It must come first, since to join creates the changelogs
+ * that are missing.
+ */
+public final class StoreMoves {
+  private static final Logger LOG = LoggerFactory.getLogger(StoreMoves.class);
+
+  private final WorkerContext worker;
+  private final JobSettings settings;
+  private final InternalTopologyBuilder topology;
+  private final Set<String> remote = new TreeSet<>();
+  private final Set<String> unlogged = new TreeSet<>();
+
+  /** Null until a thread has polled. */
+  private CompletableFuture<Void> outcome;
+
+  /**
+   * @param ours the stores from Tidemark's suppliers
+   */
+  public StoreMoves(WorkerContext worker, InternalTopologyBuilder topology, Set<String> ours) {
+    this.worker = worker;
+    this.topology = topology;
+    settings = worker.settings;
+    for (var store : ours) {
+      var changelog = TopologyInternals.changelogOf(topology, store);
+      if (settings.changelog(store).equals(changelog)) {
+        remote.add(store);
+      } else if (changelog == null && topology.stateStores().containsKey(store)) {
+        unlogged.add(store);
+      }
+    }
+    settings.acceptedLoss().forEach(unlogged::remove);
+  }
+
+  /** Keeps {@code thread} from its first poll until this has passed. */
+  public ThreadListener guarding(ThreadContext thread) {
+    return new ThreadListener() {
+      @Override
+      public void beforePoll() {
+        thread.awaitUnlessStopping(start());
+      }
+    };
+  }
+
+  private synchronized CompletableFuture<Void> start() {
+    if (outcome == null) {
+      outcome = CompletableFuture.runAsync(this::run, worker.opener);
+    }
+    return outcome;
+  }
+
+  private void run() {
+    long quietUntil = System.nanoTime();
+    for (var backoff = new Backoff(); !worker.opener.isShutdown(); backoff.pause()) {
+      try {
+        check();
+        remote.forEach(store -> StoreFolders.of(settings, store).forEach(StoreFolders::setAside));
+        return;
+      } catch (Failure failure) {
+        if (failure.isFatal()) {
+          throw StoreOwnership.forStreams(failure, "the job");
+        }
+        if (System.nanoTime() - quietUntil >= 0) {
+          quietUntil = System.nanoTime() + WARN_EVERY_NANOS;
+          LOG.warn(
+              "Cannot check the job's stores yet, and will try again: {}", failure.getMessage());
+        }
+      }
+    }
+  }
+
+  private void check() {
+    var changelogs = Stream.concat(remote.stream(), unlogged.stream()).map(settings::changelog);
+    var existing = worker.changelogs.log.existing(changelogs.toList());
+    Predicate<String> hasChangelog = store -> existing.contains(settings.changelog(store));
+    remote.forEach(store -> checkNoLocalRows(store, hasChangelog.test(store)));
+    checkNoTableIsBehind(remote.stream().filter(hasChangelog.negate()).toList());
+    unlogged.stream().filter(hasChangelog).forEach(this::checkNotInTidemark);
+  }
+
+  private void checkNoLocalRows(String store, boolean hasChangelog) {
+    var folders =
+        StoreFolders.of(settings, store)
+            .filter(files -> !hasChangelog || files.wasLocal())
+            .flatMap(files -> files.folders().stream())
+            .toList();
+    if (!folders.isEmpty()) {
+      throw new StreamsException(
+          "The store %s would move to Tidemark without the rows in %s, which its changelog does not have. Has its logging been turned on, or topology.optimization off? To keep them, change that back. To give them up, delete those folders"
+              .formatted(store, folders));
+    }
+  }
+
+  /** An instance that has no files can still tell that a table's topic has been read before. */
+  private void checkNoTableIsBehind(List<String> newStores) {
+    if (newStores.isEmpty()) {
+      return;
+    }
+    var read = new HashSet<String>();
+    worker
+        .changelogs
+        .log
+        .inputOffsets()
+        .forEach(
+            (input, offset) -> {
+              // An offset that an operator has set has no metadata.
+              if (offset != null && offset.offset() > 0 && !offset.metadata().isEmpty()) {
+                read.add(input.topic());
+              }
+            });
+    if (read.isEmpty()) {
+      return;
+    }
+    var behind = TopologyInternals.tablesOf(topology, read).filter(newStores::contains).toList();
+    BuiltStores.take();
+    if (!behind.isEmpty()) {
+      throw new StreamsException(
+          "The tables %s would start empty: they have no changelog, and the job has already read a part of their topics. Has topology.optimization been turned off? Turn it on again, or reset the job's offsets of those topics with kafka-consumer-groups"
+              .formatted(behind));
+    }
+  }
+
+  private void checkNotInTidemark(String store) {
+    for (var layout : RowLayout.values()) {
+      var id = Wire.Partition.newBuilder().setJob(settings.job()).setStore(layout.storeName(store));
+      var found = worker.client.describeFromMemory(id.build());
+      if (found.getExists() && found.getOwned()) {
+        throw new StreamsException(
+            "The store %s has logging off, so it would be local, and lack the rows that it has in Tidemark. To keep them, turn its logging on again. To give them up, run `tidemark drop %s/%s`"
+                .formatted(store, id.getJob(), id.getStore()));
+      }
+    }
+  }
+}

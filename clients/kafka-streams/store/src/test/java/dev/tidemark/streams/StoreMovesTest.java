@@ -1,0 +1,158 @@
+package dev.tidemark.streams;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.tidemark.client.DevCluster;
+import dev.tidemark.streams.internals.StreamsVersion;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Properties;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.utils.Bytes;
+import org.apache.kafka.streams.KafkaStreams;
+import org.apache.kafka.streams.StreamsBuilder;
+import org.apache.kafka.streams.kstream.Materialized;
+import org.apache.kafka.streams.state.KeyValueStore;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No change of a job's configuration takes a store to or from Tidemark with the wrong rows. */
+class StoreMovesTest {
+  private final String job = DevCluster.newJob();
+  private final String rows = job + "-rows";
+  private final String out = job + "-out";
+  private final Map<String, Object> settings = new HashMap<>();
+
+  @BeforeEach
+  void createTopics() {
+    Broker.create(1, job, rows, out);
+    settings.putAll(Map.of("processing.guarantee", "at_least_once", "commit.interval.ms", 100));
+    useNewDisk();
+  }
+
+  private void useNewDisk() {
+    settings.put("state.dir", Instance.onRocksDb(job, Map.of()).get("state.dir"));
+  }
+
+  private Instance counting(boolean isLogged, Properties props) {
+    var builder = new StreamsBuilder();
+    var store = Materialized.<String, Long, KeyValueStore<Bytes, byte[]>>as("s");
+    var counts =
+        builder.<String, String>stream(job)
+            .groupByKey()
+            .count(isLogged ? store : store.withLoggingDisabled());
+    counts.toStream().mapValues(count -> "" + count).to(out);
+    return new Instance(builder.build(), props);
+  }
+
+  private Instance joining(boolean isOptimized, Properties props) {
+    props.put("topology.optimization", isOptimized ? "all" : "none");
+    var builder = new StreamsBuilder();
+    var table = builder.<String, String>table(rows, Materialized.as("s"));
+    builder.<String, String>stream(job).leftJoin(table, (event, row) -> "" + row).to(out);
+    return new Instance(builder.build(props), props);
+  }
+
+  private Properties on(String engine) {
+    return engine.equals("RocksDB")
+        ? Instance.onRocksDb(job, settings)
+        : Instance.onTidemark(job, settings);
+  }
+
+  private void setRow(String value) {
+    Broker.PRODUCER.send(new ProducerRecord<>(rows, 0, 1L, "k", value));
+    Broker.PRODUCER.flush();
+  }
+
+  /** Gives the instance's answer to one record, and stops it. */
+  private String ask(Instance instance) {
+    try (instance) {
+      int earlier = Broker.committed(out).size();
+      Broker.PRODUCER.send(new ProducerRecord<>(job, "k", ""));
+      instance.await("the answer", () -> Broker.committed(out).size() > earlier);
+      return Broker.committed(out).get(earlier).value();
+    }
+  }
+
+  private static void assertStops(String why, Instance instance) {
+    try (instance) {
+      DevCluster.await(
+          "a stop or a start",
+          () -> instance.death != null || instance.streams.state() == KafkaStreams.State.RUNNING);
+      assertNotNull(instance.death, "the job runs");
+      UnsupportedSettingsTest.assertSays(why, instance.death);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"RocksDB,classic", "RocksDB,streams", "Tidemark,classic"})
+  void toTurnLoggingOnStopsTheJobAndKeepsTheRows(String before, String protocol) {
+    assumeTrue(protocol.equals("classic") || StreamsVersion.hasStableStreamsProtocol());
+    settings.put("group.protocol", protocol);
+    assertEquals("1", ask(counting(false, on(before))));
+    assertStops("without the rows in", counting(true, on("Tidemark")));
+    assertStops("without the rows in", counting(true, on("Tidemark")));
+    assertEquals("2", ask(counting(false, on("Tidemark"))));
+  }
+
+  @Test
+  void soDoesToTurnItOff() {
+    assertEquals("1", ask(counting(true, on("Tidemark"))));
+    assertStops("turn its logging on again", counting(false, on("Tidemark")));
+    assertEquals("2", ask(counting(true, on("Tidemark"))));
+  }
+
+  @Test
+  void aTableThatLosesItsOptimizationWaitsForAResetEvenOnANewDisk() throws Exception {
+    setRow("row");
+    assertEquals("row", ask(joining(true, on("RocksDB"))));
+    useNewDisk();
+    assertStops("would start empty", joining(false, on("Tidemark")));
+    var start = Map.of(new TopicPartition(rows, 0), new OffsetAndMetadata(0));
+    Broker.ADMIN.alterConsumerGroupOffsets(job, start).all().get();
+    assertEquals("row", ask(joining(false, on("Tidemark"))));
+  }
+
+  @Test
+  void aTableDoesNotGoBackToAChangelogThatItHasLeft() {
+    setRow("old");
+    assertEquals("old", ask(joining(false, on("Tidemark"))));
+    setRow("new");
+    assertEquals("new", ask(joining(true, on("Tidemark"))));
+    assertStops("without the rows in", joining(false, on("Tidemark")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"exactly_once_v2", "at_least_once"})
+  void aRowThatWasDeletedOnTidemarkIsNotBackOnRocksDb(String guarantee) throws Exception {
+    settings.put("processing.guarantee", guarantee);
+    setRow("row");
+    assertEquals("row", ask(joining(false, on("RocksDB"))));
+    setRow(null);
+    assertEquals("null", ask(joining(false, on("Tidemark"))));
+    // Log compaction too would remove both records.
+    var changelog = new TopicPartition(job + "-s-changelog", 0);
+    Broker.set(ConfigResource.Type.TOPIC, changelog.topic(), "cleanup.policy", "compact,delete");
+    var all = Map.of(changelog, RecordsToDelete.beforeOffset(-1));
+    DevCluster.await(
+        "the trim",
+        () ->
+            Broker.ADMIN
+                .deleteRecords(all)
+                .all()
+                .toCompletionStage()
+                .handle((none, error) -> error == null)
+                .toCompletableFuture()
+                .get());
+    assertEquals("null", ask(joining(false, on("RocksDB"))));
+  }
+}

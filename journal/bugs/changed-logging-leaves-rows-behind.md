@@ -1,0 +1,15 @@
+# A change of logging or of `topology.optimization` gave a job an empty store
+
+known-9 of c591417b. Found by the review of c591417b. Fixed wherever the rows, or a sign of them, can be seen.
+
+**How it showed.** A store whose logging was turned on, or a table that lost its optimization, moved to Tidemark without its rows. One whose logging was turned off left them there. The job ran on, and only the manual warned.
+
+**Cause.** Nothing compared where a store lives with where its rows are.
+
+**Fix.** `StoreMoves` runs before an instance joins its group, and so before any changelog is created. It stops if a store for Tidemark has files but no changelog, or files that are marked as local; if a table has no changelog though the job has read its topic; and if a store with logging off is in Tidemark. A record in the group `JOB-tidemark-import` was not used: it expires, and a job that comes from RocksDB has none.
+
+**Test.** `StoreMovesTest`.
+
+**Cost.** Those changes are refused until the operator undoes them, or gives the rows up. Each start makes one or two more requests to Kafka.
+
+**Left open.** An instance with a new disk cannot see another one's unlogged rows, nor that a table's changelog is a leftover from before its optimization.
