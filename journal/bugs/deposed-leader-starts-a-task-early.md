@@ -17,3 +17,5 @@ The next open got the old end from the deposed leader, and its task committed 99
 **The price.** If a zombie has a transaction open in that gap at the first commit, the thread rebalances once more.
 
 **Left open.** A store that the task only reads, and any store with `at_least_once`. Both are among the [known issues](../../docs/known-issues.md#what-kafka-does-on-rocksdb-too).
+
+**Later:** the last option [was built](deposed-leader-starts-a-reading-task-early.md).

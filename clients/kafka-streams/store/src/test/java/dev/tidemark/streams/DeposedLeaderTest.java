@@ -4,22 +4,27 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.tidemark.client.DevCluster;
 import dev.tidemark.streams.internals.ForwardingProxy;
+import dev.tidemark.streams.thread.ThreadContext;
 import java.lang.reflect.Method;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.streams.StreamsBuilder;
+import org.apache.kafka.streams.Topology;
 import org.apache.kafka.streams.kstream.Materialized;
 import org.apache.kafka.streams.processor.internals.DefaultKafkaClientSupplier;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A leader that is cut off from Kafka's controller goes on giving the end that it knew last. */
 class DeposedLeaderTest {
   /** Its admin clients ask a leader that was deposed before the first record. */
-  public static final class OldEnds extends DefaultKafkaClientSupplier {
+  public static class OldEnds extends DefaultKafkaClientSupplier {
     @Override
     public Admin getAdmin(Map<String, Object> config) {
       return new ForwardingProxy<>(super.getAdmin(config)) {
@@ -36,7 +41,49 @@ class DeposedLeaderTest {
     }
   }
 
-  /** What a new task commits for a key whose row an earlier owner has logged. */
+  /** Only the two admin clients that an instance starts with have connected to that leader. */
+  public static final class OldEndsAtFirst extends OldEnds {
+    private final AtomicInteger made = new AtomicInteger();
+
+    @Override
+    public Admin getAdmin(Map<String, Object> config) {
+      return made.incrementAndGet() <= 2 ? super.getAdmin(config) : Admin.create(config);
+    }
+  }
+
+  /** {@code onRow} runs on the stream thread. */
+  private static Topology joining(String job, Runnable onRow) {
+    var builder = new StreamsBuilder();
+    var table = builder.<String, String>table(job + "-table", Materialized.as("s"));
+    table.toStream().foreach((key, row) -> onRow.run());
+    var input = builder.<String, String>stream(job);
+    input.leftJoin(table, (event, row) -> row == null ? "absent" : row).to(job + "-out");
+    return builder.build();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"exactly_once_v2,unsent", "at_least_once,unsent", "exactly_once_v2,sent"})
+  void aTaskThatOnlyReadsWaitsForTheRowsThatItsLastOwnerHasCommitted(String guarantee, String row)
+      throws Exception {
+    String job = DevCluster.newJob();
+    String out = job + "-out";
+    Broker.create(1, job, job + "-table", out);
+    Runnable keepBack =
+        () -> ThreadContext.current().stores.feeders().forEach(it -> it.partition.limitSending(0));
+    var topology = joining(job, row.equals("unsent") ? keepBack : () -> {});
+    var settings = new HashMap<String, Object>(Map.of("processing.guarantee", guarantee));
+    Broker.PRODUCER.send(new ProducerRecord<>(job + "-table", 0, 1L, "k", "committed")).get();
+    for (int outputs : List.of(1, 2)) {
+      Broker.PRODUCER.send(new ProducerRecord<>(job, "k", "")).get();
+      try (var instance = new Instance(topology, Instance.onTidemark(job, settings))) {
+        instance.await("its output", () -> Broker.committed(out).size() >= outputs);
+      }
+      settings.put("default.client.supplier", OldEndsAtFirst.class);
+    }
+    assertEquals("committed", Broker.committed(out).get(1).value());
+  }
+
+  /** What a new task commits for a key whose row an owner on RocksDB has logged. */
   private static String lookUp(String engine, Map<String, Object> settings) throws Exception {
     String job = DevCluster.newJob();
     String changelog = job + "-s-changelog";
@@ -45,21 +92,17 @@ class DeposedLeaderTest {
     Broker.PRODUCER.send(new ProducerRecord<>(changelog, "k", "committed")).get();
     Broker.PRODUCER.send(new ProducerRecord<>(job, "k", "")).get();
 
-    var builder = new StreamsBuilder();
-    var table = builder.<String, String>table(job + "-table", Materialized.as("s"));
-    var input = builder.<String, String>stream(job);
-    input.leftJoin(table, (event, row) -> row == null ? "absent" : row).to(out);
     var props =
         engine.equals("RocksDB")
             ? Instance.onRocksDb(job, settings)
             : Instance.onTidemark(job, settings);
-    try (var instance = new Instance(builder.build(), props)) {
+    try (var instance = new Instance(joining(job, () -> {}), props)) {
       instance.await("its output", () -> !Broker.committed(out).isEmpty());
     }
     return Broker.committed(out).get(0).value();
   }
 
-  /** Expected to fail: see docs/known-issues.md. Only a write reaches the true leader. */
+  /** Expected to fail: see docs/known-issues.md. RocksDB commits no ends of changelogs. */
   @ParameterizedTest
   @ValueSource(strings = {"RocksDB", "Tidemark"})
   void onBothEnginesATaskReadsOldRows(String engine) throws Exception {

@@ -445,9 +445,11 @@ class FailureModesTest {
     assertEquals("1", another().start(newStore()).get("a"));
   }
 
-  /** Expected to fail: see docs/known-issues.md. */
+  /**
+   * If new clients get the same answer, nothing tells it from a changelog that has lost records.
+   */
   @Test
-  void aLeaderThatStaysCutOffStopsTheJob() {
+  void anOldEndThatEveryBrokerGivesStopsTheJobAndLosesNothing() {
     save("a", "1");
     store.close();
     log.setStaleAnswers(Integer.MAX_VALUE);

@@ -98,6 +98,11 @@ final class AckedOffsets {
     return count == 0 ? -1 : runs.isEmpty() ? from : runs.get(0).from;
   }
 
+  /** The offset after the last record that was ever acknowledged. */
+  synchronized long end() {
+    return until;
+  }
+
   /** Throws if a send has failed, or a write may not count. */
   synchronized void checkSends() {
     // Opening again would only send the same record again, for ever.

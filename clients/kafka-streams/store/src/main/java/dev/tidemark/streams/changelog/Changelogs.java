@@ -82,6 +82,12 @@ public interface Changelogs extends AutoCloseable {
     return null;
   }
 
+  /**
+   * A leader has given an old answer. One that is cut off from Kafka's controller names itself as
+   * the leader too, so later calls are to ask any broker anew. It does not block.
+   */
+  default void forgetLeaders() {}
+
   /** Those of these {@code topics} that exist. */
   default List<String> existing(List<String> topics) {
     return topics;

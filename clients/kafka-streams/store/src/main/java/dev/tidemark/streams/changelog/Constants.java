@@ -11,6 +11,9 @@ public final class Constants {
   /** How often an idle owner looks for a zombie's records. */
   static final long IDLE_CHECK_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** The least {@code offset.metadata.max.bytes} that the manual asks of brokers. */
+  static final int MAX_OFFSET_METADATA_BYTES = 2048;
+
   /** How long a changelog must end below its store before an open says that it has lost records. */
   static final long DEPOSED_LEADER_NANOS = TimeUnit.SECONDS.toNanos(10);
 

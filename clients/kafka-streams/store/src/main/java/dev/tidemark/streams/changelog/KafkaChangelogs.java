@@ -2,6 +2,7 @@ package dev.tidemark.streams.changelog;
 
 import static dev.tidemark.streams.changelog.Constants.POLL_TIMEOUT;
 
+import dev.tidemark.client.DaemonThreads;
 import dev.tidemark.client.Failure;
 import dev.tidemark.client.Failure.Kind;
 import dev.tidemark.streams.changelog.Changelogs.Extent;
@@ -17,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -43,11 +45,15 @@ import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.streams.KafkaClientSupplier;
 import org.apache.kafka.streams.StreamsConfig;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads changelogs from a real Kafka cluster, through an admin client and a consumer of its own.
  */
 public final class KafkaChangelogs implements Changelogs {
+  private static final Logger LOG = LoggerFactory.getLogger(KafkaChangelogs.class);
+
   /** Streams leaves it among its restore consumer's settings, with its prefix. */
   private static final String FETCH_WAIT =
       StreamsConfig.restoreConsumerPrefix(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG);
@@ -64,7 +70,9 @@ public final class KafkaChangelogs implements Changelogs {
   private final KafkaClientSupplier clients;
   private final Map<String, Object> consumerConfig;
   private final Duration timeout;
-  private final Admin admin;
+  private final Map<String, Object> ownAdminConfig;
+  private volatile Admin admin;
+  private final AtomicBoolean isReconnecting = new AtomicBoolean();
   private final Set<String> topicsWithAgeLimits = ConcurrentHashMap.newKeySet();
   private Consumer<byte[], byte[]> consumer;
   private boolean closed;
@@ -81,7 +89,7 @@ public final class KafkaChangelogs implements Changelogs {
     this.clients = clients;
     this.timeout = timeout;
     checkpointGroup = job + "-tidemark-import";
-    var ownAdminConfig = renamed(adminConfig);
+    ownAdminConfig = renamed(adminConfig);
     // A job sets this for Streams or its producers. Some calls here always take a second try.
     ownAdminConfig.remove(CommonClientConfigs.RETRIES_CONFIG);
     admin = clients.getAdmin(ownAdminConfig);
@@ -103,6 +111,37 @@ public final class KafkaChangelogs implements Changelogs {
     return await(admin.describeCluster().nodes(), "Describe on the cluster").stream()
         .map(node -> Utils.formatAddress(node.host(), node.port()))
         .toList();
+  }
+
+  /** Kafka's clients keep asking the broker that they are connected to, so it takes new ones. */
+  @Override
+  public void forgetLeaders() {
+    if (!isReconnecting.getAndSet(true)) {
+      new DaemonThreads("tidemark-reconnect").newThread(this::reconnect).start();
+    }
+  }
+
+  private void reconnect() {
+    try {
+      // Calls that are under way may end first.
+      replaceClients(clients.getAdmin(BootstrapServers.withBrokers(ownAdminConfig, brokers())))
+          .close(timeout);
+    } catch (Failure | KafkaException e) {
+      LOG.warn("Cannot connect to Kafka anew", e);
+    } finally {
+      isReconnecting.set(false);
+    }
+  }
+
+  /** Returns the admin client that is no longer needed. */
+  private synchronized Admin replaceClients(Admin next) {
+    if (closed) {
+      return next;
+    }
+    closeConsumer();
+    var old = admin;
+    admin = next;
+    return old;
   }
 
   @Override
@@ -385,12 +424,17 @@ public final class KafkaChangelogs implements Changelogs {
   }
 
   @Override
-  @SuppressWarnings("deprecation") // Its replacement came with 4.1.
   public synchronized void close() {
     closed = true;
     admin.close(Duration.ZERO);
+    closeConsumer();
+  }
+
+  @SuppressWarnings("deprecation") // Its replacement came with 4.1.
+  private void closeConsumer() {
     if (consumer != null) {
       consumer.close(Duration.ZERO);
+      consumer = null;
     }
   }
 }

@@ -245,6 +245,11 @@ public final class SegmentCommitter {
     return hasLogged ? -1 : ackedOffsets.first();
   }
 
+  /** How far the store has its changelog, with the open transaction's acknowledged records. */
+  long loggedEnd() {
+    return Math.max(owned.committed(), ackedOffsets.end());
+  }
+
   /** Whether this owner has committed any record. */
   boolean hasLogged() {
     return hasLogged;

@@ -1,11 +1,14 @@
 package dev.tidemark.streams.changelog;
 
+import dev.tidemark.client.Failure;
 import dev.tidemark.client.Partition;
 import dev.tidemark.streams.changelog.Changelogs.Extent;
 import dev.tidemark.streams.fencing.ProducerIdentity;
 import dev.tidemark.streams.fencing.WriterHeader;
 import dev.tidemark.streams.fencing.ZombieRecords;
 import dev.tidemark.streams.rows.StoreSpec;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.TopicPartition;
 
@@ -82,6 +85,21 @@ public final class SegmentFeeder {
   /** See {@link GapCheck#checkFirstCommit}. */
   public void checkFirstCommit() {
     gaps.checkFirstCommit();
+  }
+
+  /**
+   * Fails the partition if it does not go with the input {@code offsets} that its task starts from.
+   */
+  public void checkStart(Map<TopicPartition, OffsetAndMetadata> offsets) {
+    long end = Math.max(next(), opened.end());
+    long committedEnd = CommittedEnds.find(offsets.values(), this).orElse(end);
+    if (end < committedEnd) {
+      var why =
+          "%s seems to end at offset %d, but the job has committed it up to %d. Its leader may be cut off from Kafka's controller. If those records are lost for good, drop the store to replay what is left"
+              .formatted(changelog, end, committedEnd);
+      owned.log.forgetLeaders();
+      partition.fail(new Failure(Failure.Kind.REOPEN, why));
+    }
   }
 
   /** See {@link Replay#restoreEnded}. */

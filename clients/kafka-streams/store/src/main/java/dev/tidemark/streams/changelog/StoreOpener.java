@@ -309,6 +309,7 @@ public record StoreOpener(
       if (access.log.writtenEnd(changelog) >= applied) {
         throw new Failure(Kind.RETRY, "a broker gave an old end of " + changelog);
       }
+      access.log.forgetLeaders();
     }
   }
 

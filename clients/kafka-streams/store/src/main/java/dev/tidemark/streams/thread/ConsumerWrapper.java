@@ -8,6 +8,7 @@ import dev.tidemark.streams.internals.StreamsVersion;
 import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -72,11 +73,7 @@ public final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte
         return committed(method, args);
       }
       case "commitSync" -> {
-        threadContext.emit(ThreadListener::beforeInputCommit);
-        forward(method, args);
-        if (args != null && args[0] instanceof Map<?, ?> offsets) {
-          threadContext.emit(listener -> listener.inputCommitted(offsets.keySet()));
-        }
+        commitInput(method, args);
         return null;
       }
       case "subscribe" -> {
@@ -105,6 +102,20 @@ public final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte
       default -> {}
     }
     return forward(method, args);
+  }
+
+  @SuppressWarnings("unchecked")
+  private void commitInput(Method method, Object[] args) throws Throwable {
+    threadContext.emit(ThreadListener::beforeInputCommit);
+    if (args == null || !(args[0] instanceof Map)) {
+      forward(method, args);
+      return;
+    }
+    var offsets = new HashMap<>((Map<TopicPartition, OffsetAndMetadata>) args[0]);
+    threadContext.stores.addEnds(offsets);
+    args[0] = offsets;
+    forward(method, args);
+    threadContext.emit(listener -> listener.inputCommitted(offsets.keySet()));
   }
 
   /** Streams asks for a task's offsets just before it starts the task's processors. */

@@ -1,8 +1,10 @@
 package dev.tidemark.streams.thread;
 
 import dev.tidemark.client.Failure;
+import dev.tidemark.streams.changelog.CommittedEnds;
 import dev.tidemark.streams.changelog.SegmentFeeder;
 import dev.tidemark.streams.internals.TaskInternals;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +12,7 @@ import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 
@@ -46,6 +49,23 @@ public final class OwnedStores {
   /** Of the stores that are open. */
   public Stream<SegmentFeeder> feeders() {
     return all.stream().map(StoreOwnership::openFeeder).filter(Objects::nonNull);
+  }
+
+  /** Adds {@link CommittedEnds} to the input {@code offsets} of a commit. */
+  public void addEnds(Map<TopicPartition, OffsetAndMetadata> offsets) {
+    var byInput = new HashMap<TopicPartition, List<SegmentFeeder>>();
+    for (var store : all) {
+      var feeder = store.openFeeder();
+      var task = TaskInternals.of(store.context);
+      if (feeder != null && task.isPresent()) {
+        for (var input : task.get().task().inputPartitions()) {
+          byInput.computeIfAbsent(input, none -> new ArrayList<>()).add(feeder);
+        }
+      }
+    }
+    byInput.forEach(
+        (input, stores) ->
+            offsets.computeIfPresent(input, (same, at) -> CommittedEnds.addTo(at, stores)));
   }
 
   /** The tasks of these stores that the group has revoked. */

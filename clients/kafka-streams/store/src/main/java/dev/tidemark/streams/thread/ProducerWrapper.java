@@ -176,6 +176,7 @@ public final class ProducerWrapper extends ForwardingProxy<Producer<byte[], byte
       if (method.getName().equals("sendOffsetsToTransaction")) {
         var offsets = new HashMap<>((Map<TopicPartition, OffsetAndMetadata>) args[0]);
         threadContext.emit(listener -> listener.addingOffsets(offsets, inner));
+        threadContext.stores.addEnds(offsets);
         args[0] = offsets;
       }
       threadContext.stores.checkReads(ProducerFencedException::new);

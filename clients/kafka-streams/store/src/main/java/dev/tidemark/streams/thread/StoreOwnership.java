@@ -79,6 +79,11 @@ public final class StoreOwnership {
   /** Streams has restored or skipped all records below this. */
   private volatile long restored;
 
+  /**
+   * The input offsets that the task has started from. A standby that is promoted may open later.
+   */
+  private volatile Map<TopicPartition, OffsetAndMetadata> startOffsets = Map.of();
+
   private volatile boolean closed;
   private volatile Failure failedRead;
 
@@ -117,10 +122,15 @@ public final class StoreOwnership {
    */
   void noteCommittedInput(Map<TopicPartition, OffsetAndMetadata> offsets) {
     var task = TaskInternals.of(context).orElse(null);
+    if (task == null || !task.task().inputPartitions().equals(offsets.keySet())) {
+      return;
+    }
+    startOffsets = offsets;
     var open = feeder;
-    if (task != null
-        && task.task().inputPartitions().equals(offsets.keySet())
-        && open != null
+    if (open != null) {
+      open.checkStart(offsets);
+    }
+    if (open != null
         && open.replay.hasRestoreEnded()
         && !new RecordBuffers(task, ProcessorGuard::unwrap).comeBefore(spec.name())) {
       offsets.forEach(
@@ -349,6 +359,9 @@ public final class StoreOwnership {
     try {
       var attempt = promote();
       var opened = attempt.get(limit.toNanos(), TimeUnit.NANOSECONDS);
+      if (feeder == null) {
+        opened.checkStart(startOffsets);
+      }
       synchronized (this) {
         feeder = attempt == opening ? opened : feeder;
       }
@@ -440,6 +453,7 @@ public final class StoreOwnership {
     opening = null;
     feeder = null;
     position = Position.emptyPosition();
+    startOffsets = Map.of();
     failedRead = null;
     isTaskLost = false;
   }

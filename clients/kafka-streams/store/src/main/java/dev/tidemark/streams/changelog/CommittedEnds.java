@@ -1,0 +1,84 @@
+package dev.tidemark.streams.changelog;
+
+import static dev.tidemark.streams.changelog.Constants.MAX_OFFSET_METADATA_BYTES;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.Collection;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.streams.processor.internals.TopicPartitionMetadata;
+
+/**
+ * How far a task's changelogs went at one commit, kept in the metadata of its input offsets. The
+ * next owner need then not believe a leader that was deposed and does not know it.
+ *
+ * <p>The ends follow Streams' own bytes, where Streams passes over them. So a job that goes back to
+ * RocksDB drops them at its next commit.
+ */
+public final class CommittedEnds {
+  /** A store's {@link #key}, and its end. */
+  private static final int ENTRY_BYTES = 2 * Long.BYTES;
+
+  /** A version, the partition's time, and the number of the processors' entries. */
+  private static final int LEAST_STREAMS_BYTES = 1 + Long.BYTES + Integer.BYTES;
+
+  private CommittedEnds() {}
+
+  /**
+   * For a commit, once Kafka has acknowledged its records. As many are added as there is room for.
+   */
+  public static OffsetAndMetadata addTo(OffsetAndMetadata offset, List<SegmentFeeder> stores) {
+    var bytes = ByteBuffer.allocate(MAX_OFFSET_METADATA_BYTES / 4 * 3);
+    var streams = streamsPart(offset.metadata());
+    if (streams.length > bytes.remaining()) {
+      return offset;
+    }
+    bytes.put(streams);
+    stores.stream()
+        .limit(bytes.remaining() / ENTRY_BYTES)
+        .forEach(store -> bytes.putLong(key(store)).putLong(store.commits.loggedEnd()));
+    var metadata =
+        Base64.getEncoder().encodeToString(Arrays.copyOf(bytes.array(), bytes.position()));
+    return new OffsetAndMetadata(offset.offset(), offset.leaderEpoch(), metadata);
+  }
+
+  /** The highest that any of a task's {@code offsets} has for {@code store}. */
+  static OptionalLong find(Collection<OffsetAndMetadata> offsets, SegmentFeeder store) {
+    var ends = LongStream.builder();
+    for (var offset : offsets) {
+      for (var entries = entries(offset); entries.remaining() >= ENTRY_BYTES; ) {
+        long key = entries.getLong();
+        long end = entries.getLong();
+        if (key == key(store)) {
+          ends.add(end);
+        }
+      }
+    }
+    return ends.build().max();
+  }
+
+  /** An end says nothing of a topic or a store that was made anew, nor of a clone's. */
+  private static long key(SegmentFeeder store) {
+    return store.opened.id().getLeastSignificantBits() ^ store.partition.incarnation();
+  }
+
+  private static ByteBuffer entries(OffsetAndMetadata offset) {
+    var metadata = offset == null ? "" : offset.metadata();
+    try {
+      var bytes = ByteBuffer.wrap(Base64.getDecoder().decode(metadata));
+      return bytes.position(Math.min(bytes.limit(), streamsPart(metadata).length));
+    } catch (IllegalArgumentException anotherToolsText) {
+      return ByteBuffer.allocate(0);
+    }
+  }
+
+  /** Streams leaves out a number of 0 entries, and would take our first bytes for it. */
+  private static byte[] streamsPart(String metadata) {
+    var bytes = Base64.getDecoder().decode(TopicPartitionMetadata.decode(metadata).encode());
+    return Arrays.copyOf(bytes, Math.max(bytes.length, LEAST_STREAMS_BYTES));
+  }
+}
