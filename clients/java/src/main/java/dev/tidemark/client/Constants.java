@@ -17,6 +17,9 @@ public final class Constants {
   /** The longest of those pages. */
   public static final int MAX_PAGE_ROWS = 4096;
 
+  /** A page that is copied to the heap ends once it has this much, about as a node's does. */
+  public static final long MAX_PAGE_BYTES = 1 << 20;
+
   /**
    * The most keys and values that are read ahead of a page that its limit cut, unless it is a
    * queue's.

@@ -1,9 +1,11 @@
 package dev.tidemark.client;
 
+import static dev.tidemark.client.Constants.MAX_PAGE_BYTES;
 import static dev.tidemark.client.read.Constants.SAMPLED_ROWS;
 
 import dev.tidemark.client.Wire.Description;
 import dev.tidemark.client.read.FilterKeeper;
+import dev.tidemark.client.read.HeapAllowance;
 import dev.tidemark.client.read.MultiGet;
 import dev.tidemark.client.read.PartitionReader;
 import dev.tidemark.client.read.Queries;
@@ -126,18 +128,20 @@ public final class Partition implements RowReader, AutoCloseable {
 
   /** The row of {@code key}, with no value if it is absent. Null if that needs a node. */
   public Row readKnown(byte[] key) {
-    var queries = new Queries(reader, false);
+    var queries = new Queries(reader, false, new HeapAllowance(MAX_PAGE_BYTES));
     var get = queries.get(key);
+    get.require();
     return queries.readKnown() ? get.row() : null;
   }
 
   /**
-   * The first rows of {@code range}, as {@link ReadBatch#range} gives them. Null if that needs a
+   * The first rows of {@code range}, up to {@code limit} or a page's bytes. Null if that needs a
    * node.
    */
   public ReadBatch.Page readKnown(Range range, int limit) {
-    var queries = new Queries(reader, false);
+    var queries = new Queries(reader, false, new HeapAllowance(MAX_PAGE_BYTES));
     var scan = queries.scan(range, false, limit);
+    scan.require();
     return queries.readKnown() ? new ReadBatch.Page(scan.rows(), scan.unread()) : null;
   }
 

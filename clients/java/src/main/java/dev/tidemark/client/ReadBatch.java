@@ -1,5 +1,6 @@
 package dev.tidemark.client;
 
+import dev.tidemark.client.read.HeapAllowance;
 import dev.tidemark.client.read.Queries;
 import dev.tidemark.client.route.Futures;
 import dev.tidemark.client.transport.Outbox;
@@ -26,6 +27,29 @@ public final class ReadBatch {
    */
   public record Page(List<Row> rows, Range rest) {}
 
+  /** The result of a get, once the batch has completed. */
+  public final class Value {
+    private final Queries.Get get;
+
+    private Value(Queries.Get get) {
+      this.get = get;
+    }
+
+    /** False if the batch had no room for the row. */
+    public boolean isAnswered() {
+      return result(get).isAnswered();
+    }
+
+    /** Null if the key is absent. */
+    public byte[] get() {
+      if (!isAnswered()) {
+        throw new IllegalStateException("the batch had no room for this row");
+      }
+      return get.row().value;
+    }
+  }
+
+  private final HeapAllowance allowance;
   private final List<Queries> all = new ArrayList<>();
 
   /** Each partition's last. */
@@ -34,26 +58,55 @@ public final class ReadBatch {
   private final CompletableFuture<Void> done = new CompletableFuture<>();
   private boolean isSent;
 
-  /** Adds a get. Once the batch has completed, the result gives the value, or null. */
-  public Supplier<byte[]> get(Partition partition, byte[] key) {
-    var get = queries(partition).get(key);
-    return () -> result(get).row().value;
+  private boolean hasQuery;
+
+  /** A batch that answers every read in full, for rows that are known to be small. */
+  public ReadBatch() {
+    this(HeapAllowance.UNLIMITED);
   }
 
-  /** Adds a range. Its page has {@code limit} rows, unless the range ends first. */
+  /**
+   * A batch that stops reading at {@code targetBytes}. It keeps at most twice that on the heap,
+   * beside the answer to its first read, which it always gives.
+   */
+  public ReadBatch(long targetBytes) {
+    allowance = new HeapAllowance(targetBytes);
+  }
+
+  /** Adds a get. */
+  public Value get(Partition partition, byte[] key) {
+    return new Value(requireIfFirst(queries(partition).get(key)));
+  }
+
+  /**
+   * Adds a range. Its page has {@code limit} rows, unless the range or the batch's room ends first.
+   */
   public Supplier<Page> range(Partition partition, Range range, boolean reverse, int limit) {
     if (limit < 1) {
       throw new IllegalArgumentException("a range's limit must be at least 1, not " + limit);
     }
-    var scan = queries(partition).scan(range, reverse, limit);
+    var scan = requireIfFirst(queries(partition).scan(range, reverse, limit));
     return () -> new Page(result(scan).rows(), scan.unread());
+  }
+
+  /** The mean size of its answers, including those that it had no room for. */
+  public long meanAnswerBytes() {
+    return allowance.meanBytes();
+  }
+
+  private <T extends Queries.Query> T requireIfFirst(T query) {
+    if (!hasQuery) {
+      query.require();
+    }
+    hasQuery = true;
+    return query;
   }
 
   private Queries queries(Partition partition) {
     checkUnsent();
     var queries = open.get(partition);
     if (queries == null || queries.isFull()) {
-      queries = new Queries(partition.reader, false);
+      queries = new Queries(partition.reader, false, allowance);
       open.put(partition, queries);
       all.add(queries);
     }

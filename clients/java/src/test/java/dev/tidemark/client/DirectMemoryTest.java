@@ -26,7 +26,7 @@ class DirectMemoryTest {
         .sum();
   }
 
-  private static long heapBytes() {
+  static long heapBytes() {
     System.gc();
     return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
   }

@@ -3,6 +3,7 @@ package dev.tidemark.client;
 import static dev.tidemark.client.TestOwner.bytes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -162,6 +163,45 @@ class ReadBatchTest {
       assertEquals(12, page.get().rows().size());
       assertNull(page.get().rest());
       assertNull(oversized.get());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLookupOfManyLargeRowsReadsOnlyAFewAhead(boolean areFlushed) {
+    try (var owner = new TestOwner(DevCluster.shared().config(128 << 20), job)) {
+      var keys = IntStream.range(0, 300).mapToObj(at -> "k" + at).toList();
+      // The last is larger than what a lookup may keep.
+      keys.forEach(key -> owner.put(key, "v".repeat(key.equals("k299") ? 5 << 20 : 200_000)));
+      if (areFlushed) {
+        DevCluster.flushAndEvict(owner.commit().partition);
+      }
+      long before = DirectMemoryTest.heapBytes();
+      var rows = owner.partition.getAll(keys.stream().map(TestOwner::bytes).iterator());
+      assertTrue(rows.hasNext());
+      long takenMib = DirectMemoryTest.heapBytes() - before >> 20;
+      assertTrue(takenMib < 20, takenMib + " MiB");
+      keys.forEach(key -> assertEquals(key, text(rows.next().key)));
+      assertFalse(rows.hasNext());
+    }
+  }
+
+  @Test
+  void aBatchWithATargetAnswersItsFirstReadAndWhatElseFits() {
+    try (var owner = new TestOwner(DevCluster.shared().config(64 << 20), job)) {
+      IntStream.range(0, 6).forEach(at -> owner.put("k" + at, "v".repeat(1 << 20)));
+      DevCluster.flushAndEvict(owner.commit().partition);
+      var batch = new ReadBatch(100_000);
+      var values =
+          IntStream.range(0, 6)
+              .mapToObj(at -> batch.get(owner.partition, bytes("k" + at)))
+              .toList();
+      var page = batch.range(owner.partition, Range.ALL, false, 100);
+      batch.send().join();
+      assertEquals(1 << 20, values.get(0).get().length);
+      assertEquals(1, values.stream().filter(ReadBatch.Value::isAnswered).count());
+      assertEquals(List.of(), page.get().rows());
+      assertEquals(6, owner.keys(page.get().rest()).size());
     }
   }
 

@@ -106,10 +106,11 @@ public final class CacheFill {
     for (var result : answer.resultsFor(keys.size() + scans.size())) {
       int at = result.query();
       if (at < keys.size()) {
-        var row = learn(result.row(keys.get(at)));
+        var row = learn(owner.overlay.layOver(result.row(keys.get(at))));
         firstRow = at == 0 ? row : firstRow;
       } else {
-        var page = learn(scans.get(at - keys.size()), result);
+        var scan = scans.get(at - keys.size());
+        var page = learn(scan, result, layOver(scan, result));
         firstPage = at == 0 ? page : firstPage;
       }
     }
@@ -120,18 +121,23 @@ public final class CacheFill {
     return firstRow != null || firstPage != null;
   }
 
-  Row learn(Row stored) {
-    var row = owner.overlay.layOver(stored);
+  /** Caches a key's present row, and returns it. */
+  Row learn(Row row) {
     cache.learn(row, isPrefetch);
     reader.keyFilter.noteAnswer(row.value == null);
     return row;
   }
 
-  Slice learn(Scan scan, PackedAnswer.Result page) {
+  /** A node's page with the owner's later writes. */
+  Slice layOver(Scan scan, PackedAnswer.Result page) {
     var stored = scan.range.slice(page.rows(), page.more(), scan.reverse);
     // A busy key may have thousands of writes in the tail, where its read needs a few.
     int ownRows = scan.prefix == null ? MAX_PAGE_ROWS : Math.max(scan.limit, FIRST_SCAN_ROWS);
-    var present = owner.overlay.layOver(stored, ownRows);
+    return owner.overlay.layOver(stored, ownRows);
+  }
+
+  /** Caches what {@link #layOver} has made of {@code page}, and returns it. */
+  Slice learn(Scan scan, PackedAnswer.Result page, Slice present) {
     if (owner.overlay.declaredPrefix(scan.range) != null) {
       reader.prefixFilter.noteAnswer(present.rows().isEmpty());
     }
@@ -140,7 +146,7 @@ public final class CacheFill {
     var kept = shorten(present, owner.memory.pageRoomBytes(aheadBytes));
     var spans = cache.learn(kept, scan.prefix, isPrefetch);
     if (scan.range.rest(kept.range(), scan.reverse) != null) {
-      int rows = noteCut(spans, kept, stored.rows(), aheadBytes);
+      int rows = noteCut(spans, kept, page.rows(), aheadBytes);
       if (rows > 0 && isQueue) {
         reader.ahead.mark(kept, rows);
       }

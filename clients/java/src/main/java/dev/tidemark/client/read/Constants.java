@@ -22,6 +22,9 @@ public final class Constants {
   /** And what its rows are expected to take at most. A node cuts an answer at about twice this. */
   static final int MAX_PREFETCH_BYTES = 512 << 10;
 
+  /** Answers to prefetches are dropped while caches are this far over their budget. */
+  static final long MAX_PREFETCH_OVERRUN_BYTES = 16 << 20;
+
   /**
    * Prefetch reaches further while most keys are cached, since those need no more memory. It counts
    * on at least this share being absent, so that a change of keys does not flood the cache.
@@ -67,7 +70,7 @@ public final class Constants {
   /** A long scan, or a read of many keys, has this many requests under way. */
   static final int READS_IN_FLIGHT = 4;
 
-  /** The latter has up to this many, if their rows take no more in all. */
+  /** The latter has this many once its caller has taken all rows of the first. */
   static final int SMALL_READS_IN_FLIGHT = 16;
 
   /** For the keys at which a partition's long scans are split: those of about 1 GB of rows. */

@@ -4,6 +4,7 @@ import static dev.tidemark.client.read.Constants.FIRST_PREFETCH_KEYS;
 import static dev.tidemark.client.read.Constants.FIRST_SCAN_ROWS;
 import static dev.tidemark.client.read.Constants.MAX_PREFETCH_BYTES;
 import static dev.tidemark.client.read.Constants.MAX_PREFETCH_KEYS;
+import static dev.tidemark.client.read.Constants.MAX_PREFETCH_OVERRUN_BYTES;
 import static dev.tidemark.client.read.Constants.MIN_UNCACHED_SHARE;
 import static dev.tidemark.client.read.Constants.PAGE_BYTES_PER_ROW;
 
@@ -294,7 +295,7 @@ public final class PartitionReader {
   }
 
   /** How many fit one answer, at their recent size. */
-  int keysPerRequest() {
+  private int keysPerRequest() {
     return (int) Math.max(1, Math.min(MAX_PREFETCH_KEYS, MAX_PREFETCH_BYTES / prefetchedBytes));
   }
 
@@ -422,7 +423,9 @@ public final class PartitionReader {
   private void finish(Prefetch prefetch, PackedAnswer answer) {
     synchronized (owner) {
       try {
-        if (answer != null && trips.isCurrent(answer)) {
+        // This thread does not evict, and the rows may be far larger than was expected.
+        boolean hasRoom = owner.memory.freeBytes() > -MAX_PREFETCH_OVERRUN_BYTES;
+        if (answer != null && trips.isCurrent(answer) && hasRoom) {
           prefetch.fill.learn(answer);
         }
       } catch (Failure failure) {

@@ -1,5 +1,6 @@
 package dev.tidemark.client.read;
 
+import static dev.tidemark.client.Constants.MAX_PAGE_BYTES;
 import static dev.tidemark.client.Constants.MAX_PAGE_ROWS;
 import static dev.tidemark.client.read.Constants.MAX_PREFETCH_KEYS;
 import static dev.tidemark.client.read.Constants.MAX_QUICK_ROWS;
@@ -21,16 +22,38 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Gets and ranges of one partition, answered without a waiting thread. Each round takes what memory
- * knows, and asks a node for the rest, until nothing is left.
+ * knows, and asks a node for the rest, until nothing is left or the {@link HeapAllowance} is spent.
  */
 public final class Queries {
+  /** A get or a scan. */
+  public abstract static class Query {
+    private boolean isRequired;
+
+    /** Has it answered even if the allowance is spent, so that its caller makes progress. */
+    public final void require() {
+      isRequired = true;
+    }
+
+    /** Whether it has a row, or has found that there is none. */
+    public abstract boolean isAnswered();
+
+    final boolean isOwed() {
+      return isRequired && !isAnswered();
+    }
+  }
+
   /** A key, and its row once that is known. */
-  public static final class Get {
+  public static final class Get extends Query {
     private final byte[] key;
     private Row row;
 
-    private Get(byte[] key) {
+    Get(byte[] key) {
       this.key = key;
+    }
+
+    @Override
+    public boolean isAnswered() {
+      return row != null;
     }
 
     /** It has no value if the key is absent or has expired. */
@@ -40,7 +63,7 @@ public final class Queries {
   }
 
   /** The first rows of a range. */
-  public static final class Scan {
+  public static final class Scan extends Query {
     private final boolean reverse;
     private final int limit;
     private final List<Row> rows = new ArrayList<>();
@@ -50,6 +73,11 @@ public final class Queries {
       this.reverse = reverse;
       this.limit = limit;
       unread = range.isEmpty() ? null : range;
+    }
+
+    @Override
+    public boolean isAnswered() {
+      return !rows.isEmpty() || unread == null;
     }
 
     public List<Row> rows() {
@@ -75,6 +103,7 @@ public final class Queries {
   private final PartitionReader reader;
   private final PartitionState owner;
   private final boolean isBulk;
+  private final HeapAllowance allowance;
   private final CompletableFuture<Void> done = new CompletableFuture<>();
   private final List<Get> gets = new ArrayList<>();
   private final List<Scan> scans = new ArrayList<>();
@@ -83,8 +112,9 @@ public final class Queries {
   private long expired;
 
   /** If it {@code isBulk}, the keys will not be read again, and are not cached. */
-  public Queries(PartitionReader reader, boolean isBulk) {
+  public Queries(PartitionReader reader, boolean isBulk, HeapAllowance allowance) {
     this.reader = reader;
+    this.allowance = allowance;
     this.isBulk = isBulk;
     owner = reader.owner;
   }
@@ -100,13 +130,20 @@ public final class Queries {
     return get;
   }
 
+  void add(Get get) {
+    gets.add(get);
+  }
+
   public Scan scan(Range range, boolean reverse, int limit) {
     var scan = new Scan(range, reverse, limit);
     scans.add(scan);
     return scan;
   }
 
-  /** Completes once all have their results, or fails with a {@link Failure}. Call it once. */
+  /**
+   * Completes once all that the allowance admits have their results, or fails with a {@link
+   * Failure}. Call it once.
+   */
   public CompletableFuture<Void> send(Outbox outbox) {
     step(outbox, this::begin);
     return done;
@@ -153,16 +190,22 @@ public final class Queries {
     }
   }
 
-  /** Returns whether it has its result. */
+  /** Returns whether it needs no node. */
   private boolean readKnown(Get get) {
-    if (get.row == null) {
+    if (!get.isAnswered() && mayRead(get)) {
       var row = RecordPacker.fits(get.key) ? knownRow(get.key) : Row.ABSENT;
-      if (row != null) {
+      if (row == null) {
+        return false;
+      } else if (allowance.admit(row.sizeBytes(), get.isOwed())) {
         owner.counters.hits.increment();
         finish(get, row);
       }
     }
-    return get.row != null;
+    return true;
+  }
+
+  private boolean mayRead(Query query) {
+    return query.isOwed() || !allowance.isSpent();
   }
 
   private Row knownRow(byte[] key) {
@@ -177,15 +220,16 @@ public final class Queries {
     get.row = row.isLive(expired) ? row : Row.ABSENT;
   }
 
-  /** Returns whether it has its result. */
+  /** Returns whether it needs no node. */
   private boolean readKnown(Scan scan) {
-    while (scan.wantedRows() > 0) {
-      var slice = reader.knownRows(scan.unread, scan.reverse, scan.wantedRows(), Long.MAX_VALUE);
+    while (scan.wantedRows() > 0 && mayRead(scan)) {
+      var slice = reader.knownRows(scan.unread, scan.reverse, scan.wantedRows(), MAX_PAGE_BYTES);
       if (slice == null) {
         return false;
+      } else if (allowance.admit(slice.sizeBytes(), scan.isOwed())) {
+        owner.counters.hits.increment();
+        scan.take(slice, expired);
       }
-      owner.counters.hits.increment();
-      scan.take(slice, expired);
     }
     return true;
   }
@@ -216,13 +260,18 @@ public final class Queries {
     for (var result : answer.resultsFor(gets.size() + scans.size())) {
       if (result.query() < gets.size()) {
         var get = gets.get(result.query());
-        var stored = result.row(get.key);
-        finish(get, isBulk ? owner.overlay.layOver(stored) : fill.learn(stored));
+        var row = owner.overlay.layOver(result.row(get.key));
+        if (allowance.admit(row.sizeBytes(), get.isOwed())) {
+          finish(get, isBulk ? row : fill.learn(row));
+        }
       } else {
         var scan = scans.get(result.query() - gets.size());
         var prefix = owner.overlay.declaredPrefix(scan.unread);
         var asked = new CacheFill.Scan(scan.unread, scan.reverse, scan.wantedRows(), prefix, false);
-        scan.take(fill.learn(asked, result), expired);
+        var page = fill.layOver(asked, result);
+        if (allowance.admit(page.sizeBytes(), scan.isOwed())) {
+          scan.take(fill.learn(asked, result, page), expired);
+        }
       }
     }
   }

@@ -1,5 +1,6 @@
 package dev.tidemark.client.tail;
 
+import static dev.tidemark.client.Constants.MAX_PAGE_BYTES;
 import static dev.tidemark.client.tail.Constants.MAX_WALKED_WRITES;
 
 import dev.tidemark.client.Prefix;
@@ -186,7 +187,8 @@ public final class Overlay {
 
   /**
    * Applies the owner's writes to what a node returned at or above the floor. The result has no
-   * deletes. It ends sooner than {@code stored} if the writes alone have {@code limit} rows.
+   * deletes. It ends sooner than {@code stored} if the writes alone have {@code limit} rows, or
+   * fill a page.
    */
   public Slice layOver(Slice stored, int limit) {
     var own = scan(stored.range(), stored.reverse(), limit);
@@ -212,17 +214,19 @@ public final class Overlay {
     return new Slice(own.range(), stored.reverse(), rows);
   }
 
-  /** The writes in {@code range}, up to {@code limit} puts. */
+  /** The writes in {@code range}, up to {@code limit} puts or a page's bytes. */
   private Slice scan(Range range, boolean reverse, int limit) {
     var writes = new Slice(range, reverse, new ArrayList<>());
     var order = orderOf(range);
     int from = order == null ? 0 : order.position(range.start());
     int to = order == null ? 0 : order.position(range.end());
+    long bytes = 0;
     for (int puts = 0; from < to; ) {
       long write = order.at(reverse ? --to : from++);
       var row = log.row(write, log.key(write));
       writes.rows().add(row);
-      if (row.value != null && ++puts == limit) {
+      bytes += row.value == null ? 0 : row.sizeBytes();
+      if (row.value != null && (++puts == limit || bytes >= MAX_PAGE_BYTES)) {
         return writes.first(writes.rows().size());
       }
     }
