@@ -2,14 +2,21 @@ package dev.tidemark.flink;
 
 import dev.tidemark.flink.async.AsyncStates;
 import dev.tidemark.flink.async.BatchExecutor;
+import dev.tidemark.flink.async.Overlap;
+import dev.tidemark.flink.async.RecordsInFlight;
+import dev.tidemark.flink.prefetch.Prefetcher;
+import dev.tidemark.flink.timers.TimerQueues;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.RunnableFuture;
+import java.util.function.Supplier;
 import org.apache.flink.api.common.ExecutionConfig;
 import org.apache.flink.api.common.state.v2.State;
 import org.apache.flink.api.common.state.v2.StateDescriptor;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
+import org.apache.flink.runtime.asyncprocessing.RecordContext;
 import org.apache.flink.runtime.asyncprocessing.StateExecutionController;
 import org.apache.flink.runtime.asyncprocessing.StateExecutor;
 import org.apache.flink.runtime.asyncprocessing.StateRequestHandler;
@@ -23,6 +30,7 @@ import org.apache.flink.runtime.state.Keyed;
 import org.apache.flink.runtime.state.KeyedStateHandle;
 import org.apache.flink.runtime.state.PriorityComparable;
 import org.apache.flink.runtime.state.SnapshotResult;
+import org.apache.flink.runtime.state.StateBackend;
 import org.apache.flink.runtime.state.heap.HeapPriorityQueueElement;
 import org.apache.flink.runtime.state.v2.internal.InternalKeyedState;
 import org.apache.flink.util.IOUtils;
@@ -30,15 +38,24 @@ import org.apache.flink.util.StateMigrationException;
 
 /** A subtask's backend for Flink's asynchronous state API. */
 final class AsyncKeyedBackend<K> implements AsyncKeyedStateBackend<K> {
+  /** How Flink's names for queues of processing-time timers begin. */
+  private static final String PROCESSING_TIMERS = "_timer_state/processing_";
+
   private final SubtaskState<K> subtask;
   private final ExecutionConfig executionConfig;
   private final BatchExecutor executor = new BatchExecutor();
   private final Map<String, State> states = new HashMap<>();
+  private final Prefetcher<K> prefetcher;
+  private final Overlap overlap;
+  private RecordsInFlight<K> records;
   private AsyncStates<K> factory;
 
-  AsyncKeyedBackend(SubtaskState<K> subtask, ExecutionConfig executionConfig) {
+  AsyncKeyedBackend(
+      SubtaskState<K> subtask, StateBackend.KeyedStateBackendParameters<K> parameters) {
     this.subtask = subtask;
-    this.executionConfig = executionConfig;
+    executionConfig = parameters.getEnv().getExecutionConfig();
+    prefetcher = new Prefetcher<>(parameters, subtask.stores, subtask.keys);
+    overlap = new Overlap(parameters);
   }
 
   @Override
@@ -48,11 +65,18 @@ final class AsyncKeyedBackend<K> implements AsyncKeyedStateBackend<K> {
 
   @Override
   @SuppressWarnings("unchecked")
-  public void setup(StateRequestHandler controller) {
-    executor.setController((StateExecutionController<?>) controller);
-    factory =
-        new AsyncStates<>(
-            subtask.catalog, subtask.keys, (StateExecutionController<K>) controller, executor);
+  public void setup(StateRequestHandler handler) {
+    var controller = (StateExecutionController<K>) handler;
+    executor.setController(controller);
+    records = new RecordsInFlight<>(controller, subtask.keys, prefetcher);
+    factory = new AsyncStates<>(subtask.catalog, records, executor, overlap);
+  }
+
+  @Override
+  public void switchContext(RecordContext<K> context) {
+    if (context != null) {
+      records.start(context);
+    }
   }
 
   @Override
@@ -77,11 +101,27 @@ final class AsyncKeyedBackend<K> implements AsyncKeyedStateBackend<K> {
     return (S) factory.create(defaultNamespace, namespaces, descriptor);
   }
 
-  /** Timers that fire read their state in batches anyway, so nothing is prefetched for them. */
   @Override
   public <T extends HeapPriorityQueueElement & PriorityComparable<? super T> & Keyed<?>>
       KeyGroupedInternalPriorityQueue<T> create(String name, TypeSerializer<T> serializer) {
-    return subtask.timers(name, serializer, (keyGroup, upcoming) -> {});
+    boolean isProcessingTime = name.startsWith(PROCESSING_TIMERS);
+    return subtask.timers(
+        name,
+        serializer,
+        new TimerQueues.Upcoming() {
+          @Override
+          public void accept(int keyGroup, Supplier<List<?>> timers) {
+            prefetcher.onTimers(keyGroup, serializer, timers);
+          }
+
+          /** Event-time timers need no wait, since their watermark has waited for all records. */
+          @Override
+          public void beforePeek(Supplier<? extends Keyed<?>> first) {
+            if (isProcessingTime && records != null) {
+              records.awaitRecordsOf(first);
+            }
+          }
+        });
   }
 
   @Override

@@ -2,15 +2,17 @@ package dev.tidemark.flink;
 
 import dev.tidemark.client.Prefix;
 import dev.tidemark.flink.cluster.SnapshotIds;
+import dev.tidemark.flink.prefetch.Prefetcher;
+import dev.tidemark.flink.rows.Codec;
 import dev.tidemark.flink.rows.KeyCodec;
+import dev.tidemark.flink.rows.SerializedKey;
 import dev.tidemark.flink.rows.Shape;
-import dev.tidemark.flink.sync.Prefetcher;
+import dev.tidemark.flink.sync.SyncContext;
 import dev.tidemark.flink.sync.SyncState;
 import dev.tidemark.flink.table.Schema;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.RunnableFuture;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -34,14 +36,17 @@ import org.apache.flink.runtime.state.StateSnapshotTransformer;
 import org.apache.flink.runtime.state.heap.HeapPriorityQueueElement;
 import org.apache.flink.runtime.state.metrics.LatencyTrackingStateConfig;
 import org.apache.flink.runtime.state.metrics.SizeTrackingStateConfig;
-import org.apache.flink.streaming.api.operators.TimerSerializer;
 import org.apache.flink.util.StateMigrationException;
 
 /** A subtask's backend for Flink's synchronous state API. */
 final class SyncKeyedBackend<K> extends AbstractKeyedStateBackend<K> {
   private final SubtaskState<K> subtask;
-  private final Map<String, SyncState<K, ?, ?>> states = new HashMap<>();
   private final Prefetcher<K> prefetcher;
+  private final SyncContext<K> context;
+  private final Codec codec = new Codec();
+
+  /** Serialized once, as on RocksDB, so that a job may change the key's object between calls. */
+  private SerializedKey currentKey;
 
   SyncKeyedBackend(
       SubtaskState<K> subtask,
@@ -59,13 +64,29 @@ final class SyncKeyedBackend<K> extends AbstractKeyedStateBackend<K> {
         subtask.resources,
         new InternalKeyContextImpl<>(subtask.keyGroups, parameters.getNumberOfKeyGroups()));
     this.subtask = subtask;
-    prefetcher = new Prefetcher<>(parameters.getEnv(), subtask.stores, states.values());
+    prefetcher = new Prefetcher<>(parameters, subtask.stores, keySerializer);
+    context = new SyncContext<>(keySerializer, numberOfKeyGroups, () -> currentKey, prefetcher);
   }
 
   @Override
   public void setCurrentKey(K key) {
     super.setCurrentKey(key);
-    prefetcher.onRecord(key);
+    currentKey = serialize(key);
+    if (prefetcher.onRecord(currentKey)
+        && !Arrays.equals(serialize(key).bytes(), currentKey.bytes())) {
+      // The selector reuses one object, which now holds a later record's key.
+      super.setCurrentKey(codec.read(keySerializer, currentKey.bytes(), 0));
+    }
+  }
+
+  @Override
+  public void setCurrentKeyAndKeyGroup(K key, int keyGroup) {
+    super.setCurrentKeyAndKeyGroup(key, keyGroup);
+    currentKey = serialize(key);
+  }
+
+  private SerializedKey serialize(K key) {
+    return codec.key(getCurrentKeyGroupIndex(), keySerializer, key);
   }
 
   @Override
@@ -82,9 +103,7 @@ final class SyncKeyedBackend<K> extends AbstractKeyedStateBackend<K> {
             namespaces,
             descriptor.getSerializer(),
             descriptor.getTtlConfig());
-    var state = SyncState.of(this, registered, descriptor);
-    states.put(descriptor.getName(), state);
-    return (I) state;
+    return (I) SyncState.of(context, registered, descriptor);
   }
 
   @Override
@@ -93,12 +112,7 @@ final class SyncKeyedBackend<K> extends AbstractKeyedStateBackend<K> {
     return subtask.timers(
         name,
         serializer,
-        (keyGroup, upcoming) -> {
-          if (serializer instanceof TimerSerializer<?, ?> ofTimers) {
-            var timers = upcoming.get();
-            states.values().forEach(state -> state.prefetch(keyGroup, ofTimers, timers));
-          }
-        });
+        (keyGroup, upcoming) -> prefetcher.onTimers(keyGroup, serializer, upcoming));
   }
 
   @Override

@@ -97,8 +97,7 @@ public final class TidemarkStateBackend extends AbstractStateBackend implements 
   public <K> AsyncKeyedStateBackend<K> createAsyncKeyedStateBackend(
       StateBackend.KeyedStateBackendParameters<K> parameters) throws IOException {
     startCheck.admitTask();
-    return new AsyncKeyedBackend<>(
-        SubtaskState.open(settings, parameters), parameters.getEnv().getExecutionConfig());
+    return new AsyncKeyedBackend<>(SubtaskState.open(settings, parameters), parameters);
   }
 
   @Override

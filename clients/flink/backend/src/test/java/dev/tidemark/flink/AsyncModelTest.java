@@ -94,9 +94,6 @@ class AsyncModelTest {
   private int unanswered;
   private int answeredLater;
 
-  /** A map's later pages would show the record's later writes, so it makes none. */
-  private boolean isIteratingPages;
-
   @ParameterizedTest
   @CsvSource({"1, false", "2, true", "3, false", "4, true"})
   void asyncStatesEqualAModelUnderRandomCalls(long seed, boolean hasTtl) throws Exception {
@@ -146,9 +143,9 @@ class AsyncModelTest {
 
   private void process(int key, Random own) {
     random = own;
-    isIteratingPages = false;
+
     int namespace = 0;
-    for (int calls = 1 + random.nextInt(12); calls > 0 && !isIteratingPages; calls--) {
+    for (int calls = 1 + random.nextInt(12); calls > 0; calls--) {
       namespace = random.nextInt(4) == 0 ? random.nextInt(NAMESPACES.size()) : namespace;
       var name = NAMESPACES.get(namespace);
       Stream.of(value, sum, count, list, map).forEach(state -> state.setCurrentNamespace(name));
@@ -258,7 +255,7 @@ class AsyncModelTest {
         }
         list.asyncMergeNamespaces(namespace, sources);
       }
-      case 5 -> Assertions.assertIterableEquals(values(model), list.get());
+      case 5 -> Assertions.assertIterableEquals(model.isEmpty() ? null : values(model), list.get());
       default -> expectAll(values(model), list.asyncGet());
     }
   }
@@ -268,7 +265,7 @@ class AsyncModelTest {
     var present = new TreeMap<Integer, Integer>();
     model.forEach((mapKey, stamped) -> present.put(mapKey, stamped.value));
     int choice = random.nextInt(12);
-    isIteratingPages = choice >= 7 && choice <= 9 && present.size() > 8;
+
     switch (choice) {
       case 0 -> {
         model.clear();

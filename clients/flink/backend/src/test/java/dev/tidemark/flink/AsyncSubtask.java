@@ -18,7 +18,7 @@ final class AsyncSubtask {
   private static final int RECORDS_IN_FLIGHT = 100;
 
   final AsyncKeyedStateBackend<Integer> backend;
-  private final StateExecutionController<Integer> controller;
+  final StateExecutionController<Integer> controller;
 
   /** What a real task would be failed with. */
   volatile Throwable reportedFailure;

@@ -11,10 +11,11 @@ class LayersTest {
   private static final String ROOT = "dev.tidemark.flink";
   private static final List<List<String>> ROWS =
       List.of(
-          List.of(".config", ".rows"),
+          List.of(".config", ".rows", ".internals"),
           List.of(".cluster"),
           List.of(".store"),
           List.of(".table"),
+          List.of(".prefetch"),
           List.of(".checkpoint", ".savepoint", ".sync", ".async", ".timers"),
           List.of(""));
 

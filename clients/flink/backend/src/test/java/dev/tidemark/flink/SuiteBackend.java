@@ -25,7 +25,8 @@ public final class SuiteBackend extends AbstractStateBackend implements Configur
   private static final long serialVersionUID = 1;
 
   static final String SUBTASK =
-      new OperatorSubtaskDescriptionText(new OperatorID(1, 2), "Tested", 0, 1).toString();
+      new OperatorSubtaskDescriptionText(new OperatorID(1, 2), "AsyncKeyedProcessOperator", 0, 1)
+          .toString();
 
   private final TidemarkStateBackend backend;
 
@@ -43,7 +44,7 @@ public final class SuiteBackend extends AbstractStateBackend implements Configur
   }
 
   /** The settings of a new job on the shared node. */
-  static Configuration newJob() {
+  public static Configuration newJob() {
     return new Configuration()
         .set(TidemarkOptions.NODES, DevCluster.shared().nodes())
         .set(TidemarkOptions.JOB, DevCluster.newJob())

@@ -12,9 +12,7 @@ import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.api.common.typeutils.base.ListSerializer;
 import org.apache.flink.api.common.typeutils.base.LongSerializer;
 import org.apache.flink.api.common.typeutils.base.MapSerializer;
-import org.apache.flink.runtime.asyncprocessing.StateExecutionController;
 import org.apache.flink.runtime.state.ttl.TtlStateFactory;
-import org.apache.flink.runtime.state.v2.AbstractMapState;
 import org.apache.flink.runtime.state.v2.AbstractValueState;
 import org.apache.flink.util.StateMigrationException;
 
@@ -26,10 +24,7 @@ import org.apache.flink.util.StateMigrationException;
  * one, and some of their methods give wrong answers.
  */
 public record AsyncStates<K>(
-    Catalog catalog,
-    TypeSerializer<K> keys,
-    StateExecutionController<K> controller,
-    BatchExecutor executor) {
+    Catalog catalog, RecordsInFlight<K> records, BatchExecutor executor, Overlap overlap) {
   public <N, V> State create(
       N defaultNamespace, TypeSerializer<N> namespaces, StateDescriptor<V> descriptor)
       throws StateMigrationException {
@@ -44,12 +39,13 @@ public record AsyncStates<K>(
     var state =
         catalog.registerState(
             descriptor.getStateId(), type, namespaces, stateSerializer(descriptor), ttl);
-    var handler = new CallHandler<>(controller, executor, keys, state, defaultNamespace);
+    overlap.noteState(descriptor.getStateId());
+    var handler = new CallHandler<>(records, executor, overlap, state, defaultNamespace);
     var values = descriptor.getSerializer();
     return switch (descriptor.getType()) {
       case VALUE -> new AbstractValueState<K, N, V>(handler, values);
-      case LIST -> new MergingListState<>(handler, values);
-      case MAP -> new AbstractMapState<K, N, Object, V>(handler, values);
+      case LIST -> new MergingListState<>(handler, descriptor.getStateId(), values);
+      case MAP -> new PagingMapState<K, N, Object, V>(handler, values);
       case REDUCING ->
           new AtomicReducingState<>(
               handler, ((ReducingStateDescriptor<V>) descriptor).getReduceFunction(), values);

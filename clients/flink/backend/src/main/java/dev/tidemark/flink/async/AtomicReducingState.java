@@ -20,9 +20,11 @@ final class AtomicReducingState<K, N, V> extends AbstractReducingState<K, N, V> 
 
   @Override
   public StateFuture<Void> asyncAdd(V value) {
+    // The job may change its object before the read has come.
+    V copy = value == null ? null : getValueSerializer().copy(value);
     Function<V, V> add =
         FunctionUtils.uncheckedFunction(
-            present -> present == null ? value : reduceFunction.reduce(present, value));
+            present -> present == null ? copy : reduceFunction.reduce(present, copy));
     return handleRequest(StateRequestType.CUSTOMIZED, new RowOperations.Modify<>(add));
   }
 }

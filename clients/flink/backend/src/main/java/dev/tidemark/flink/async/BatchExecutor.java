@@ -4,16 +4,21 @@ import dev.tidemark.client.Clock;
 import dev.tidemark.client.ReadBatch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.apache.flink.core.asyncprocessing.AsyncFutureImpl;
 import org.apache.flink.core.asyncprocessing.InternalAsyncFuture;
 import org.apache.flink.runtime.asyncprocessing.AsyncRequestContainer;
 import org.apache.flink.runtime.asyncprocessing.StateExecutionController;
 import org.apache.flink.runtime.asyncprocessing.StateExecutor;
 import org.apache.flink.runtime.asyncprocessing.StateRequest;
+import org.apache.flink.runtime.asyncprocessing.StateRequestType;
 import org.apache.flink.util.ExceptionUtils;
 import org.apache.flink.util.Preconditions;
 import org.apache.flink.util.function.ThrowingRunnable;
@@ -22,23 +27,25 @@ import org.apache.flink.util.function.ThrowingRunnable;
  * Runs the operations of a subtask's async states, all on the task's thread.
  *
  * <p>An operation starts when the job calls the state, and most end there, in memory. The others
- * leave their reads in the open round, and wait in Flink's buffer. When Flink hands that buffer
- * over, the round is sent.
+ * wait in Flink's buffer. When Flink hands that over, their reads go to the nodes in rounds, as
+ * fast as the {@link ReadWindow} allows.
  */
 public final class BatchExecutor implements StateExecutor {
   /** While fewer rounds are under way, an idle task sends even a small one. */
-  private static final int MAX_ROUNDS_IN_FLIGHT = 4;
+  private static final int FULL_LOAD_ROUNDS = 4;
 
   /** Flink alone would keep a buffer that is not full for a second. */
   private static final long LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** The reads of one round trip, and the operations that wait for them. */
   static final class Round {
-    private final ReadBatch reads = new ReadBatch();
+    private final ReadBatch reads;
     private final List<Operation> operations = new ArrayList<>();
     private CompletableFuture<Void> answered;
-    private Clock.Timer linger;
-    private boolean isWatched;
+
+    private Round(long targetBytes) {
+      reads = new ReadBatch(targetBytes);
+    }
   }
 
   private record Requests(List<StateRequest<?, ?, ?, ?>> list)
@@ -55,7 +62,23 @@ public final class BatchExecutor implements StateExecutor {
   }
 
   private final Deque<Round> inFlight = new ArrayDeque<>();
-  private Round open = new Round();
+  private final ReadWindow window = new ReadWindow();
+
+  /**
+   * The misses that Flink has handed over. The oldest go first, so that few lists are half read at
+   * any time.
+   */
+  private final NavigableSet<Operation> unsent =
+      new TreeSet<>(Comparator.comparingLong(it -> it.number));
+
+  private long submitted;
+
+  /** Of those, how many are not done. */
+  private long unfinished;
+
+  /** Null while Flink's buffer is empty. */
+  private Clock.Timer linger;
+
   private CompletableFuture<Void> idle = CompletableFuture.completedFuture(null);
 
   /** After a round has failed, some operations are half done. So no checkpoint may follow. */
@@ -71,8 +94,7 @@ public final class BatchExecutor implements StateExecutor {
   /** Flink drains all records before a checkpoint, but stops short if it is interrupted. */
   public void checkDrained() {
     check();
-    Preconditions.checkState(
-        inFlight.isEmpty() && open.operations.isEmpty(), "reads of state are still under way");
+    Preconditions.checkState(unfinished == 0, "reads of state are still under way");
   }
 
   private void check() {
@@ -84,13 +106,14 @@ public final class BatchExecutor implements StateExecutor {
   /** The operation's record must hold its key. */
   void submit(Operation operation) {
     check();
-    operation.isSubmitted = true;
+    operation.number = ++submitted;
+    unfinished++;
     if (operation.lane.waiting.isEmpty() && operation.lane.tryEnter(operation)) {
       try {
         advance(operation);
       } catch (RuntimeException e) {
         // The job may catch this, as for a value that is too large, and go on.
-        operation.lane.leave();
+        leave(operation);
         throw e;
       }
     } else {
@@ -98,61 +121,107 @@ public final class BatchExecutor implements StateExecutor {
     }
   }
 
+  private void leave(Operation operation) {
+    operation.lane.leave(operation);
+    unfinished--;
+  }
+
   private void advance(Operation operation) {
-    operation.step = operation.step.run(open.reads);
-    if (!operation.isDone()) {
-      operation.round = open;
-      open.operations.add(operation);
-      if (open.operations.size() == 1) {
-        sendAfterLinger(open);
-      }
-      return;
-    }
     operation.round = null;
-    operation.lane.leave();
+    operation.step = Step.runAll(operation.step);
+    if (operation.isDone()) {
+      leave(operation);
+    }
     if (operation.future != null) {
+      answerOrQueue(operation);
+    }
+  }
+
+  /** For an operation that Flink has handed over. */
+  private void answerOrQueue(Operation operation) {
+    if (operation.step instanceof Step.Miss) {
+      unsent.add(operation);
+    } else if (operation.isDone() && operation.needsNewStack) {
+      asMail(operation, () -> operation.future.complete(operation.result())).run();
+    } else if (operation.isDone()) {
       operation.future.complete(operation.result());
     }
   }
 
-  private void sendAfterLinger(Round round) {
+  /** Puts the operation into Flink's buffer, and returns the future of its result. */
+  <T> InternalAsyncFuture<T> defer(Operation operation) {
+    if (linger == null) {
+      linger = handOverAfterLinger();
+    }
+    InternalAsyncFuture<T> result =
+        controller.handleRequest(operation.lane.state, StateRequestType.CUSTOMIZED, operation);
+    if (operation.needsNewStack) {
+      controller.triggerIfNeeded(true);
+    }
+    return result;
+  }
+
+  private Clock.Timer handOverAfterLinger() {
     // The mailbox of Flink's test harnesses runs mail on its sender's thread.
     var taskThread = Thread.currentThread();
     ThrowingRunnable<RuntimeException> handOver =
         () -> {
-          if (Thread.currentThread() == taskThread && open == round) {
+          if (Thread.currentThread() == taskThread) {
+            linger = null;
             controller.triggerIfNeeded(true);
           }
         };
     // The future swallows the refusal of a mailbox that has been closed.
     var due = new CompletableFuture<Void>();
     due.thenRun(() -> controller.getMailboxExecutor().execute(handOver, "Tidemark's reads"));
-    round.linger = Clock.SYSTEM.schedule(LINGER_NANOS, () -> due.complete(null));
+    return Clock.SYSTEM.schedule(LINGER_NANOS, () -> due.complete(null));
   }
 
-  /** Blocks until a submitted operation is done. */
-  void await(Operation operation) {
+  /**
+   * Submits the operation, and blocks until it has its result. It sends only the reads of its own
+   * lane, since no callback can run meanwhile to take other answers off the heap.
+   */
+  <T> T call(Operation operation) {
+    submit(operation);
     while (!operation.isDone()) {
-      send();
-      if (!operation.isDone()) {
-        finish(operation.round != null ? operation.round : inFlight.getFirst());
-        send();
+      var next =
+          operation.step instanceof Step.Miss ? operation : operation.lane.running.getFirst();
+      if (next.round == null) {
+        var misses =
+            next.lane.running.stream().filter(it -> it != next && it.step instanceof Step.Miss);
+        send(Stream.concat(Stream.of(next), misses));
       }
+      finish(next.round);
     }
+    return operation.result();
   }
 
-  private void send() {
-    while (!open.operations.isEmpty()) {
-      var round = open;
-      open = new Round();
-      round.linger.cancel();
-      round.answered = round.reads.send();
-      inFlight.add(round);
-      if (round.answered.isDone()) {
-        finish(round);
-      } else {
-        round.operations.forEach(this::watch);
-      }
+  /** Sends as many of these as fit one round. */
+  private Round send(Stream<Operation> misses) {
+    var round = new Round(window.roundBytes());
+    misses.limit(window.readsPerRound()).forEach(round.operations::add);
+    for (var operation : round.operations) {
+      unsent.remove(operation);
+      operation.round = round;
+      operation.step = ((Step.Miss) operation.step).ask().apply(round.reads);
+    }
+    round.answered = round.reads.send();
+    inFlight.add(round);
+    return round;
+  }
+
+  private void sendUnsent() {
+    while (!unsent.isEmpty() && window.hasRoom(inFlight.size())) {
+      var first = unsent.first();
+      var round = send(unsent.stream());
+      var resume =
+          asMail(
+              first,
+              () -> {
+                finish(round);
+                sendUnsent();
+              });
+      round.answered.whenComplete((none, thrown) -> resume.run());
     }
     if (inFlight.isEmpty()) {
       idle.complete(null);
@@ -160,25 +229,13 @@ public final class BatchExecutor implements StateExecutor {
   }
 
   /**
-   * Has the task's thread finish the operation's round once that is answered. The way there is a
+   * Returns what any thread can call to have the task's thread do {@code work}. The way there is a
    * sibling of the operation's future, since only its callbacks wake a task that waits for state.
    */
-  private void watch(Operation operation) {
-    var round = operation.round;
-    if (round == null || round == open || round.isWatched || operation.future == null) {
-      return;
-    }
-    round.isWatched = true;
+  private Runnable asMail(Operation operation, Runnable work) {
     var wake = ((AsyncFutureImpl<Object>) operation.future).<Void>makeNewFuture();
-    wake.thenAccept(
-        none ->
-            failTaskOnError(
-                operation.future,
-                () -> {
-                  finish(round);
-                  send();
-                }));
-    round.answered.whenComplete((none, thrown) -> wake.complete(null));
+    wake.thenAccept(none -> failTaskOnError(operation.future, work));
+    return () -> wake.complete(null);
   }
 
   /** Waits for the round's answers, and goes on with its operations and those behind them. */
@@ -189,6 +246,7 @@ public final class BatchExecutor implements StateExecutor {
     }
     try {
       round.answered.join();
+      window.noteAnswers(round.reads.meanAnswerBytes());
       for (var operation : round.operations) {
         advance(operation);
         var lane = operation.lane;
@@ -220,12 +278,10 @@ public final class BatchExecutor implements StateExecutor {
   private void accept(StateRequest<?, ?, ?, ?> request) {
     var operation = (Operation) request.getPayload();
     operation.future = (InternalAsyncFuture<Object>) request.getFuture();
-    if (!operation.isSubmitted) {
-      submit(operation);
-    } else if (operation.isDone()) {
-      operation.future.complete(operation.result());
+    if (operation.isSubmitted()) {
+      answerOrQueue(operation);
     } else {
-      watch(operation);
+      submit(operation);
     }
   }
 
@@ -234,12 +290,16 @@ public final class BatchExecutor implements StateExecutor {
   public CompletableFuture<Void> executeBatchRequests(
       AsyncRequestContainer<StateRequest<?, ?, ?, ?>> container) {
     var requests = ((Requests) container).list;
+    if (linger != null) {
+      linger.cancel();
+      linger = null;
+    }
     idle = idle.isDone() ? new CompletableFuture<>() : idle;
     failTaskOnError(
         requests.get(0).getFuture(),
         () -> {
           requests.forEach(this::accept);
-          send();
+          sendUnsent();
         });
     return idle;
   }
@@ -248,10 +308,8 @@ public final class BatchExecutor implements StateExecutor {
   @Override
   @SuppressWarnings("unchecked")
   public void executeRequestSync(StateRequest<?, ?, ?, ?> request) {
-    var operation = (Operation) request.getPayload();
-    submit(operation);
-    await(operation);
-    ((InternalAsyncFuture<Object>) request.getFuture()).complete(operation.result());
+    ((InternalAsyncFuture<Object>) request.getFuture())
+        .complete(call((Operation) request.getPayload()));
   }
 
   @Override
@@ -261,11 +319,12 @@ public final class BatchExecutor implements StateExecutor {
 
   @Override
   public boolean fullyLoaded() {
-    return inFlight.size() >= MAX_ROUNDS_IN_FLIGHT;
+    return inFlight.size() >= FULL_LOAD_ROUNDS;
   }
 
   @Override
   public void shutdown() {
+    window.close();
     inFlight.forEach(round -> round.answered.cancel(false));
   }
 }

@@ -1,110 +1,101 @@
 package dev.tidemark.flink.async;
 
+import dev.tidemark.flink.prefetch.PrefetchedState;
 import dev.tidemark.flink.rows.KeyCodec;
 import dev.tidemark.flink.table.Catalog;
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
 import java.util.Objects;
 import org.apache.flink.api.common.state.v2.State;
-import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.core.asyncprocessing.InternalAsyncFuture;
 import org.apache.flink.core.asyncprocessing.InternalAsyncFutureUtils;
 import org.apache.flink.runtime.asyncprocessing.RecordContext;
-import org.apache.flink.runtime.asyncprocessing.StateExecutionController;
 import org.apache.flink.runtime.asyncprocessing.StateRequestHandler;
 import org.apache.flink.runtime.asyncprocessing.StateRequestType;
 import org.apache.flink.runtime.state.v2.internal.InternalPartitionedState;
 
 /**
- * Takes the calls of one state. What memory can answer is answered at once, and only the rest goes
- * through Flink's buffer. Otherwise each record of a hot key would wait for a whole batch.
+ * Takes the calls of one state. What memory can answer is answered at once, or each record of a hot
+ * key would wait for a whole batch. The rest goes through Flink's buffer where {@link Overlap}
+ * allows that, and blocks elsewhere.
  */
 final class CallHandler<K, N> implements StateRequestHandler {
-  /** Flink does not make it public. */
-  private static final MethodHandle HOLDS_KEY = findHoldsKey();
-
-  private final StateExecutionController<K> controller;
+  private final RecordsInFlight<K> records;
   private final BatchExecutor executor;
+  private final Overlap overlap;
   private final KeyCodec<K, N> keys;
+  private final PrefetchedState<N> prefetched;
   private final N defaultNamespace;
   private final RowOperations rows;
 
   CallHandler(
-      StateExecutionController<K> controller,
+      RecordsInFlight<K> records,
       BatchExecutor executor,
-      TypeSerializer<K> keySerializer,
+      Overlap overlap,
       Catalog.KeyedState<N, ?> state,
       N defaultNamespace) {
-    this.controller = controller;
+    this.records = records;
     this.executor = executor;
+    this.overlap = overlap;
     this.defaultNamespace = defaultNamespace;
-    keys = new KeyCodec<>(state.table().id, state.table().shape, keySerializer, state.namespaces());
-    rows = new RowOperations(state, this);
+    keys = new KeyCodec<>(state.table().id, state.table().shape, records.keys, state.namespaces());
+    prefetched = records.prefetcher.add(state);
+    rows = new RowOperations(state, executor);
   }
 
-  private static MethodHandle findHoldsKey() {
-    try {
-      return MethodHandles.privateLookupIn(RecordContext.class, MethodHandles.lookup())
-          .findVirtual(RecordContext.class, "isKeyOccupied", MethodType.methodType(boolean.class));
-    } catch (ReflectiveOperationException e) {
-      throw new IllegalStateException("Tidemark does not support this version of Flink", e);
-    }
-  }
-
-  /** If not, an earlier record of the key is still running, and Flink holds the call back. */
-  private boolean recordHoldsKey() {
-    try {
-      return (boolean) HOLDS_KEY.invokeExact(controller.getCurrentContext());
-    } catch (Throwable e) {
-      throw new IllegalStateException(e);
-    }
+  private RecordContext<K> context() {
+    return Objects.requireNonNull(
+        records.controller.getCurrentContext(), "keyed state was used outside of a keyed context");
   }
 
   byte[] prefix(N namespace) {
-    var context = controller.getCurrentContext();
-    return keys.prefix(
-        context.getKeyGroup(), context.getKey(), namespace == null ? defaultNamespace : namespace);
+    return keys.prefix(records.calls(context()).key, namespace);
   }
 
   @SuppressWarnings("unchecked")
-  private Operation start(State state, StateRequestType type, Object argument) {
-    var context =
-        Objects.requireNonNull(
-            controller.getCurrentContext(), "keyed state was used outside of a keyed context");
-    var namespace = context.getNamespace((InternalPartitionedState<N>) state);
-    var step =
-        type == StateRequestType.ITERATOR_LOADING
-            ? (Step) argument
-            : rows.new Scope(state, context.getKeyGroup(), prefix(namespace)).plan(type, argument);
-    var operation = new Operation(Lane.of(context, state), RowOperations.writes(type), step);
-    if (recordHoldsKey()) {
-      executor.submit(operation);
-    }
-    return operation;
+  private N namespace(State state) {
+    N namespace = context().getNamespace((InternalPartitionedState<N>) state);
+    return namespace == null ? defaultNamespace : namespace;
+  }
+
+  private Operation plan(State state, StateRequestType type, Object argument) {
+    var record = records.calls(context());
+    var lane = record.lane(state);
+    var step = rows.new Scope(record, lane, prefix(namespace(state))).plan(type, argument);
+    return new Operation(lane, RowOperations.writes(type), step);
   }
 
   @Override
   public <I, O> InternalAsyncFuture<O> handleRequest(
       State state, StateRequestType type, I argument) {
-    var operation = start(state, type, argument);
-    return operation.isDone()
+    var context = context();
+    if (!overlap.allows(context)) {
+      return InternalAsyncFutureUtils.completedFuture(handleRequestSync(state, type, argument));
+    }
+    var operation = plan(state, type, argument);
+    operation.needsNewStack = records.calls(context).isStackDeep();
+    if (RecordsInFlight.holdsKey(context)) {
+      executor.submit(operation);
+    }
+    return operation.isDone() && !operation.needsNewStack
         ? InternalAsyncFutureUtils.completedFuture(operation.result())
-        : controller.handleRequest(state, StateRequestType.CUSTOMIZED, operation);
+        : executor.defer(operation);
   }
 
   @Override
   public <I, O> O handleRequestSync(State state, StateRequestType type, I argument) {
-    var operation = start(state, type, argument);
-    if (!operation.isSubmitted) {
-      return controller.handleRequestSync(state, StateRequestType.CUSTOMIZED, operation);
+    N namespace = namespace(state);
+    var operation = plan(state, type, argument);
+    O result =
+        RecordsInFlight.holdsKey(context())
+            ? executor.call(operation)
+            : records.controller.handleRequestSync(state, StateRequestType.CUSTOMIZED, operation);
+    if (rows.isWorthPrefetching(type, result)) {
+      prefetched.noteRead(namespace);
     }
-    executor.await(operation);
-    return operation.result();
+    return result;
   }
 
   @Override
   public <T> void setCurrentNamespaceForState(InternalPartitionedState<T> state, T namespace) {
-    controller.setCurrentNamespaceForState(state, namespace);
+    records.controller.setCurrentNamespaceForState(state, namespace);
   }
 }

@@ -3,7 +3,6 @@ package dev.tidemark.flink.async;
 import java.util.LinkedList;
 import java.util.Queue;
 import org.apache.flink.api.common.state.v2.State;
-import org.apache.flink.runtime.asyncprocessing.RecordContext;
 
 /**
  * Keeps one record's calls of one state in the order in which they were made, as a fair
@@ -11,40 +10,29 @@ import org.apache.flink.runtime.asyncprocessing.RecordContext;
  * can touch the same rows.
  */
 final class Lane {
+  final State state;
   final Queue<Operation> waiting = new LinkedList<>();
-  private final State state;
-  private final Lane next;
-  private int running;
-  private boolean isWriting;
 
-  private Lane(State state, Lane next) {
+  /** One write, or any number of reads. */
+  final LinkedList<Operation> running = new LinkedList<>();
+
+  Lane(State state) {
     this.state = state;
-    this.next = next;
-  }
-
-  /** A record's lanes are a linked list, in the slot that its context has for the backend. */
-  static Lane of(RecordContext<?> context, State state) {
-    var first = (Lane) context.getExtra();
-    for (var lane = first; lane != null; lane = lane.next) {
-      if (lane.state == state) {
-        return lane;
-      }
-    }
-    var lane = new Lane(state, first);
-    context.setExtra(lane);
-    return lane;
   }
 
   boolean tryEnter(Operation operation) {
-    if (running > 0 && (isWriting || operation.writes)) {
+    if (!running.isEmpty() && (running.getFirst().writes || operation.writes)) {
       return false;
     }
-    running++;
-    isWriting = operation.writes;
-    return true;
+    return running.add(operation);
   }
 
-  void leave() {
-    running--;
+  /** A hit is the newest, and misses end about in order, so neither needs a long search. */
+  void leave(Operation operation) {
+    if (running.getLast() == operation) {
+      running.removeLast();
+    } else {
+      running.remove(operation);
+    }
   }
 }

@@ -7,7 +7,12 @@ final class Operation {
   final Lane lane;
   final boolean writes;
   Step step;
-  boolean isSubmitted;
+
+  /** Its place in the order of submission, from 1. */
+  long number;
+
+  /** Whether its callback must come as mail, even if it is done at once. */
+  boolean needsNewStack;
 
   /** The round trip that it waits for, if any. */
   BatchExecutor.Round round;
@@ -19,6 +24,10 @@ final class Operation {
     this.lane = lane;
     this.writes = writes;
     this.step = step;
+  }
+
+  boolean isSubmitted() {
+    return number > 0;
   }
 
   boolean isDone() {

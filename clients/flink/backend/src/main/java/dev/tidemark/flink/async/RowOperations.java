@@ -2,12 +2,15 @@ package dev.tidemark.flink.async;
 
 import dev.tidemark.client.Partition;
 import dev.tidemark.client.Range;
+import dev.tidemark.client.ReadBatch;
 import dev.tidemark.client.Row;
+import dev.tidemark.client.RowIterator;
 import dev.tidemark.flink.rows.Codec;
 import dev.tidemark.flink.rows.Shape;
 import dev.tidemark.flink.table.Catalog;
 import dev.tidemark.flink.table.StateTable;
 import java.util.AbstractMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -16,11 +19,9 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.flink.api.common.state.StateTtlConfig;
-import org.apache.flink.api.common.state.v2.State;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.api.common.typeutils.base.MapSerializer;
 import org.apache.flink.api.java.tuple.Tuple2;
-import org.apache.flink.runtime.asyncprocessing.StateRequestHandler;
 import org.apache.flink.runtime.asyncprocessing.StateRequestType;
 import org.apache.flink.runtime.state.ttl.TtlValue;
 
@@ -38,7 +39,7 @@ final class RowOperations {
   record Modify<V>(Function<V, V> function) {}
 
   private final StateTable table;
-  private final StateRequestHandler handler;
+  private final BatchExecutor executor;
   private final TypeSerializer<Object> values;
   private final TypeSerializer<Object> mapKeys;
   private final boolean hasTtl;
@@ -46,9 +47,9 @@ final class RowOperations {
   private final Codec codec = new Codec();
 
   @SuppressWarnings("unchecked")
-  RowOperations(Catalog.KeyedState<?, ?> state, StateRequestHandler handler) {
+  RowOperations(Catalog.KeyedState<?, ?> state, BatchExecutor executor) {
     table = state.table();
-    this.handler = handler;
+    this.executor = executor;
     values = table.shape.rowSerializer(state.values());
     mapKeys =
         table.shape == Shape.MAP
@@ -70,16 +71,26 @@ final class RowOperations {
           MAP_IS_EMPTY,
           MAP_ITER,
           MAP_ITER_KEY,
-          MAP_ITER_VALUE,
-          ITERATOR_LOADING ->
+          MAP_ITER_VALUE ->
           false;
       default -> true;
     };
   }
 
+  /** Absent map keys are left to the filter, or a set of ids would be fetched whole for each. */
+  boolean isWorthPrefetching(StateRequestType type, Object result) {
+    return switch (type) {
+      case MAP_GET -> result != null;
+      case MAP_CONTAINS -> (Boolean) result;
+      case CLEAR -> table.shape != Shape.VALUE;
+      case LIST_UPDATE, CUSTOMIZED -> true;
+      default -> !writes(type);
+    };
+  }
+
   private byte[] encode(Object value) {
-    return codec.value(
-        table.shape, values, hasTtl && value != null ? new TtlValue<>(value, table.now()) : value);
+    var stored = hasTtl && value != null ? new TtlValue<>(value, table.now()) : value;
+    return table.checkSize(codec.value(table.shape, values, stored));
   }
 
   private boolean isVisible(byte[] value) {
@@ -97,14 +108,16 @@ final class RowOperations {
 
   /** The rows of one key and namespace. */
   final class Scope {
-    private final State state;
+    private final RecordCalls record;
+    private final Lane lane;
     private final int keyGroup;
     private final byte[] prefix;
     private final Partition partition;
 
-    Scope(State state, int keyGroup, byte[] prefix) {
-      this.state = state;
-      this.keyGroup = keyGroup;
+    Scope(RecordCalls record, Lane lane, byte[] prefix) {
+      this.record = record;
+      this.lane = lane;
+      keyGroup = record.key.keyGroup();
       this.prefix = prefix;
       partition = table.shard(keyGroup).partition;
     }
@@ -127,8 +140,7 @@ final class RowOperations {
         case MAP_PUT_ALL -> putAll((Map<?, ?>) argument);
         case MAP_REMOVE -> Step.write(put(rowKey(argument), null));
         case MAP_IS_EMPTY -> isEmpty(Range.prefix(prefix), 1);
-        case MAP_ITER, MAP_ITER_KEY, MAP_ITER_VALUE ->
-            readMap(type, Range.prefix(prefix), FIRST_PAGE_ROWS);
+        case MAP_ITER, MAP_ITER_KEY, MAP_ITER_VALUE -> readMap(type);
         case CUSTOMIZED ->
             argument instanceof Modify<?> modify
                 ? modify(modify)
@@ -220,9 +232,7 @@ final class RowOperations {
           Range.prefix(prefix),
           FIRST_PAGE_ROWS,
           collect,
-          () ->
-              new Step.Done(
-                  new PageIterator(state, StateRequestType.LIST_GET, handler, elements, null)));
+          () -> new Step.Done(new Items<>(elements)));
     }
 
     private Step isEmpty(Range range, int limit) {
@@ -238,33 +248,54 @@ final class RowOperations {
           });
     }
 
-    private Step readMap(StateRequestType type, Range range, int limit) {
+    private Step readMap(StateRequestType type) {
       return Step.page(
           partition,
-          range,
-          limit,
-          page -> {
-            var items = new ArrayList<>(page.rows().size());
-            for (var row : page.rows()) {
-              if (isVisible(row.value)) {
-                items.add(item(type, row));
-              }
-            }
-            var rest = page.rest() == null ? null : readMap(type, page.rest(), LATER_PAGE_ROWS);
-            return items.isEmpty() && rest != null
-                ? rest
-                : new Step.Done(new PageIterator(state, type, handler, items, rest));
+          Range.prefix(prefix),
+          FIRST_PAGE_ROWS,
+          first -> {
+            var scan =
+                new MapScan(
+                    visibleRows(first),
+                    row -> item(type, row),
+                    row -> writeNow(row.key, null),
+                    () -> executor.call(new Operation(lane, false, readMap(type))));
+            return new Step.Done(new Items<>(scan));
           });
     }
 
+    /** The cursor for the later pages is opened now, since it hides the writes that follow that. */
+    private RowIterator visibleRows(ReadBatch.Page first) {
+      var rest =
+          first.rest() == null
+              ? RowIterator.of(List.of())
+              : record.closeAtEnd(partition.range(first.rest(), false));
+      var parts = new ArrayDeque<>(List.of(RowIterator.of(first.rows()), rest));
+      return RowIterator.concat(parts::poll)
+          .filter(row -> isVisible(row.value))
+          .onClose(rest::close);
+    }
+
+    private void writeNow(byte[] key, Object value) {
+      executor.call(new Operation(lane, true, Step.write(put(key, value))));
+    }
+
+    @SuppressWarnings("serial")
     private Object item(StateRequestType type, Row row) {
       if (type == StateRequestType.MAP_ITER_VALUE) {
         return decode(row.value);
       }
       var key = codec.read(mapKeys, row.key, prefix.length);
-      return type == StateRequestType.MAP_ITER_KEY
-          ? key
-          : new AbstractMap.SimpleImmutableEntry<>(key, decode(row.value));
+      if (type == StateRequestType.MAP_ITER_KEY) {
+        return key;
+      }
+      return new AbstractMap.SimpleEntry<>(key, decode(row.value)) {
+        @Override
+        public Object setValue(Object value) {
+          writeNow(row.key, value);
+          return super.setValue(value);
+        }
+      };
     }
   }
 }

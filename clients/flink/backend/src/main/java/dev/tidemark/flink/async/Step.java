@@ -7,50 +7,82 @@ import java.util.function.Function;
 
 /** What is left to do of a request. All steps run on the task's thread. */
 interface Step {
-  /**
-   * Goes as far as memory allows. Returns {@link Done}, or else adds to {@code reads} and returns
-   * the step that needs their answers.
-   */
-  Step run(ReadBatch reads);
+  /** Returns the next step. */
+  Step run();
+
+  /** Goes as far as memory allows. Returns {@link Done} or {@link Miss}. */
+  static Step runAll(Step step) {
+    while (!(step instanceof Done || step instanceof Miss)) {
+      step = step.run();
+    }
+    return step;
+  }
 
   /** The request's result. */
   record Done(Object result) implements Step {
     static final Done VOID = new Done(null);
 
     @Override
-    public Step run(ReadBatch reads) {
+    public Step run() {
+      return this;
+    }
+  }
+
+  /**
+   * Needs a node. {@code ask} adds the read to a batch, and gives the step that takes its answer.
+   */
+  record Miss(Function<ReadBatch, Step> ask) implements Step {
+    @Override
+    public Step run() {
       return this;
     }
   }
 
   static Step write(Runnable write) {
-    return reads -> {
+    return () -> {
       write.run();
       return Done.VOID;
     };
   }
 
-  /** {@code result} gets the row's value, or null. */
+  /**
+   * {@code result} gets the row's value, or null. A read that its batch had no room for starts
+   * anew.
+   */
   static Step get(Partition partition, byte[] key, Function<byte[], Object> result) {
-    return reads -> {
+    return () -> {
       var known = partition.readKnown(key);
       if (known != null) {
         return new Done(result.apply(known.value));
       }
-      var value = reads.get(partition, key);
-      return later -> new Done(result.apply(value.get()));
+      return new Miss(
+          reads -> {
+            var value = reads.get(partition, key);
+            return () ->
+                value.isAnswered()
+                    ? new Done(result.apply(value.get()))
+                    : get(partition, key, result);
+          });
     };
   }
 
+  /** {@code next} gets at least one row, unless the range has none. */
   static Step page(
       Partition partition, Range range, int limit, Function<ReadBatch.Page, Step> next) {
-    return reads -> {
+    return () -> {
       var known = partition.readKnown(range, limit);
       if (known != null) {
-        return next.apply(known).run(reads);
+        return next.apply(known);
       }
-      var page = reads.range(partition, range, false, limit);
-      return later -> next.apply(page.get()).run(later);
+      return new Miss(
+          reads -> {
+            var answer = reads.range(partition, range, false, limit);
+            return () -> {
+              var page = answer.get();
+              boolean isAnswered = !page.rows().isEmpty() || page.rest() == null;
+              return isAnswered ? next.apply(page) : page(partition, page.rest(), limit, next);
+            };
+          });
     };
   }
 }

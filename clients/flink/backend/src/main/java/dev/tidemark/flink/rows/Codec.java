@@ -30,6 +30,11 @@ public final class Codec {
     return out.getCopyOfBuffer();
   }
 
+  /** A record's key. */
+  public <K> SerializedKey key(int keyGroup, TypeSerializer<K> serializer, K key) {
+    return new SerializedKey(keyGroup, value(Shape.VALUE, serializer, key));
+  }
+
   /** The key of a map's entry, or of a timer. */
   public <T> byte[] key(byte[] prefix, TypeSerializer<T> serializer, T suffix) {
     out.clear();

@@ -30,14 +30,22 @@ public final class KeyCodec<K, N> {
 
   /** See {@link RowKeys#prefix}. */
   public byte[] prefix(int keyGroup, K key, N namespace) {
+    return prefix(new Codec().key(keyGroup, keys, key), namespace);
+  }
+
+  /** The same for a key that has been serialized. */
+  public byte[] prefix(SerializedKey key, N namespace) {
     out.clear();
     try {
-      CompositeKeySerializationUtils.writeKey(key, keys, out, hasLengths);
+      out.write(key.bytes());
+      if (hasLengths) {
+        CompositeKeySerializationUtils.writeVariableIntBytes(key.bytes().length, out);
+      }
       CompositeKeySerializationUtils.writeNameSpace(namespace, namespaces, out, hasLengths);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return RowKeys.prefix(keyGroup, stateId, shape, out.getSharedBuffer(), 0, out.length());
+    return RowKeys.prefix(key.keyGroup(), stateId, shape, out.getSharedBuffer(), 0, out.length());
   }
 
   public Tuple2<K, N> parse(byte[] rowKey) {

@@ -17,6 +17,9 @@ public final class Shard {
   /** How often a write that waits for memory checks whether its partition has failed. */
   private static final Duration FAILURE_CHECK_INTERVAL = Duration.ofMillis(100);
 
+  /** Several of a node's pages, since what a cursor has read beyond the last row is wasted. */
+  private static final long MAX_PAGE_BYTES = 4 << 20;
+
   public final Wire.Partition id;
   public final Partition partition;
   private final MemoryBudget memory;
@@ -39,7 +42,13 @@ public final class Shard {
       check();
       memory.awaitRoom(FAILURE_CHECK_INTERVAL);
     }
-    partition.put(key, value, timestamp);
+    RecordPacker.check(key, value);
+    try {
+      partition.put(key, value, timestamp);
+    } catch (Failure e) {
+      // It reads the old row for an open cursor.
+      throw failedRead(key, e);
+    }
     writtenBytes += key.length + (value == null ? 0 : value.length);
   }
 
@@ -60,19 +69,26 @@ public final class Shard {
     return cause;
   }
 
-  /** The first rows of {@code range}. It leaves no cursor open. */
+  /**
+   * The first rows of {@code range}, up to {@code limit} or a page's bytes. It leaves no cursor
+   * open.
+   */
   public ReadBatch.Page page(Range range, int limit) {
     var rows = new ArrayList<Row>();
+    long bytes = 0;
     try (var cursor = partition.range(range, false)) {
-      while (rows.size() < limit && cursor.hasNext()) {
-        rows.add(cursor.next());
+      while (cursor.hasNext()) {
+        var row = cursor.next();
+        rows.add(row);
+        bytes += row.sizeBytes();
+        if (rows.size() == limit || bytes >= MAX_PAGE_BYTES) {
+          return new ReadBatch.Page(rows, new Range(Range.after(row.key), range.end()));
+        }
       }
     } catch (Failure e) {
       throw failedRead(range.start(), e);
     }
-    var rest =
-        rows.size() < limit ? null : new Range(Range.after(rows.get(limit - 1).key), range.end());
-    return new ReadBatch.Page(rows, rest);
+    return new ReadBatch.Page(rows, null);
   }
 
   /** Throws if the ownership has ended. */

@@ -6,12 +6,11 @@ import dev.tidemark.flink.table.Catalog;
 import java.util.Collection;
 import java.util.List;
 import org.apache.flink.api.common.functions.ReduceFunction;
-import org.apache.flink.runtime.state.AbstractKeyedStateBackend;
 
 /** A state with one row for each key and namespace. */
 abstract class SingleRowState<K, N, V> extends SyncState<K, N, V> {
-  SingleRowState(AbstractKeyedStateBackend<K> backend, Catalog.KeyedState<N, V> state) {
-    super(backend, state);
+  SingleRowState(SyncContext<K> context, Catalog.KeyedState<N, V> state) {
+    super(context, state);
   }
 
   public final V getInternal() {

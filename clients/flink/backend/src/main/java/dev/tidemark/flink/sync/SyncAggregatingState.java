@@ -3,7 +3,6 @@ package dev.tidemark.flink.sync;
 import dev.tidemark.flink.table.Catalog;
 import java.util.Collection;
 import org.apache.flink.api.common.functions.AggregateFunction;
-import org.apache.flink.runtime.state.AbstractKeyedStateBackend;
 import org.apache.flink.runtime.state.internal.InternalAggregatingState;
 
 final class SyncAggregatingState<K, N, I, A, O> extends SingleRowState<K, N, A>
@@ -11,10 +10,8 @@ final class SyncAggregatingState<K, N, I, A, O> extends SingleRowState<K, N, A>
   private final AggregateFunction<I, A, O> function;
 
   SyncAggregatingState(
-      AbstractKeyedStateBackend<K> backend,
-      Catalog.KeyedState<N, A> state,
-      AggregateFunction<I, A, O> function) {
-    super(backend, state);
+      SyncContext<K> context, Catalog.KeyedState<N, A> state, AggregateFunction<I, A, O> function) {
+    super(context, state);
     this.function = function;
   }
 

@@ -8,15 +8,14 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
-import org.apache.flink.runtime.state.AbstractKeyedStateBackend;
 import org.apache.flink.runtime.state.internal.InternalListState;
 
 final class SyncListState<K, N, E> extends SyncState<K, N, List<E>>
     implements InternalListState<K, N, E> {
   private final TypeSerializer<E> elements;
 
-  SyncListState(AbstractKeyedStateBackend<K> backend, Catalog.KeyedState<N, List<E>> state) {
-    super(backend, state);
+  SyncListState(SyncContext<K> context, Catalog.KeyedState<N, List<E>> state) {
+    super(context, state);
     elements = Shape.LIST.rowSerializer(state.values());
   }
 
@@ -57,7 +56,10 @@ final class SyncListState<K, N, E> extends SyncState<K, N, List<E>>
 
   /** All before any is written, so that a bad element changes nothing. */
   private List<byte[]> serialize(List<E> list) {
-    return list.stream().map(element -> codec.value(Shape.LIST, elements, element)).toList();
+    return list.stream()
+        .map(element -> codec.value(Shape.LIST, elements, element))
+        .map(table::checkSize)
+        .toList();
   }
 
   private void append(List<byte[]> values) {

@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.function.Function;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.api.common.typeutils.base.MapSerializer;
-import org.apache.flink.runtime.state.AbstractKeyedStateBackend;
 import org.apache.flink.runtime.state.internal.InternalMapState;
 import org.apache.flink.util.Preconditions;
 
@@ -21,8 +20,8 @@ final class SyncMapState<K, N, U, V> extends SyncState<K, N, Map<U, V>>
   private final TypeSerializer<U> mapKeys;
   private final TypeSerializer<V> mapValues;
 
-  SyncMapState(AbstractKeyedStateBackend<K> backend, Catalog.KeyedState<N, Map<U, V>> state) {
-    super(backend, state);
+  SyncMapState(SyncContext<K> context, Catalog.KeyedState<N, Map<U, V>> state) {
+    super(context, state);
     mapKeys = ((MapSerializer<U, V>) state.values()).getKeySerializer();
     mapValues = Shape.MAP.rowSerializer(state.values());
   }

@@ -3,7 +3,6 @@ package dev.tidemark.flink.sync;
 import dev.tidemark.flink.table.Catalog;
 import java.util.Collection;
 import org.apache.flink.api.common.functions.ReduceFunction;
-import org.apache.flink.runtime.state.AbstractKeyedStateBackend;
 import org.apache.flink.runtime.state.internal.InternalReducingState;
 
 final class SyncReducingState<K, N, V> extends SingleRowState<K, N, V>
@@ -11,10 +10,8 @@ final class SyncReducingState<K, N, V> extends SingleRowState<K, N, V>
   private final ReduceFunction<V> function;
 
   SyncReducingState(
-      AbstractKeyedStateBackend<K> backend,
-      Catalog.KeyedState<N, V> state,
-      ReduceFunction<V> function) {
-    super(backend, state);
+      SyncContext<K> context, Catalog.KeyedState<N, V> state, ReduceFunction<V> function) {
+    super(context, state);
     this.function = function;
   }
 

@@ -2,18 +2,14 @@ package dev.tidemark.flink.sync;
 
 import dev.tidemark.flink.table.Catalog;
 import java.util.function.Supplier;
-import org.apache.flink.runtime.state.AbstractKeyedStateBackend;
 import org.apache.flink.runtime.state.internal.InternalValueState;
 
 final class SyncValueState<K, N, V> extends SingleRowState<K, N, V>
     implements InternalValueState<K, N, V> {
   private final Supplier<V> defaultValue;
 
-  SyncValueState(
-      AbstractKeyedStateBackend<K> backend,
-      Catalog.KeyedState<N, V> state,
-      Supplier<V> defaultValue) {
-    super(backend, state);
+  SyncValueState(SyncContext<K> context, Catalog.KeyedState<N, V> state, Supplier<V> defaultValue) {
+    super(context, state);
     this.defaultValue = defaultValue;
   }
 

@@ -1,6 +1,7 @@
 package dev.tidemark.flink.table;
 
 import dev.tidemark.client.Failure;
+import dev.tidemark.client.RecordPacker;
 import dev.tidemark.client.Row;
 import dev.tidemark.flink.rows.RowKeys;
 import dev.tidemark.flink.rows.Shape;
@@ -74,9 +75,25 @@ public final class StateTable {
     try {
       shard(keyGroup).put(key, value, expires ? store.timestamp(keyGroup, now()) : 0);
     } catch (Failure e) {
-      throw new FlinkRuntimeException(
-          "could not write the state " + name + ": " + e.getMessage(), e);
+      throw notWritten(e);
     }
+  }
+
+  /**
+   * Returns {@code value} if a row can hold it. A call checks all its values before it writes any.
+   */
+  public byte[] checkSize(byte[] value) {
+    try {
+      RecordPacker.checkValue(value);
+    } catch (Failure e) {
+      throw notWritten(e);
+    }
+    return value;
+  }
+
+  private FlinkRuntimeException notWritten(Failure cause) {
+    return new FlinkRuntimeException(
+        "could not write the state " + name + ": " + cause.getMessage(), cause);
   }
 
   /** Adds an element at the end of a list, without reading it. */

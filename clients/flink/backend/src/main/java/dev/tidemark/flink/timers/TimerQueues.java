@@ -24,6 +24,9 @@ public final class TimerQueues {
   /** Is told of timers shortly before they fire. */
   public interface Upcoming {
     void accept(int keyGroup, Supplier<List<?>> timers);
+
+    /** Flink is about to look at the first timer, perhaps to fire it. */
+    default void beforePeek(Supplier<? extends Keyed<?>> first) {}
   }
 
   private TimerQueues() {}
@@ -49,6 +52,12 @@ public final class TimerQueues {
             new KeyGroupTimers<>(
                 queue, keyGroup, capacity, firstPages.remove(keyGroup).get(), upcoming),
         keyGroups,
-        maxParallelism);
+        maxParallelism) {
+      @Override
+      public T peek() {
+        upcoming.beforePeek(super::peek);
+        return super.peek();
+      }
+    };
   }
 }

@@ -1,6 +1,6 @@
-package dev.tidemark.flink.sync;
+package dev.tidemark.flink.prefetch;
 
-import java.lang.reflect.Field;
+import dev.tidemark.flink.internals.PrivateField;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -19,7 +19,6 @@ import org.apache.flink.streaming.runtime.io.StreamOneInputProcessor;
 import org.apache.flink.streaming.runtime.io.recovery.RescalingStreamTaskNetworkInput;
 import org.apache.flink.streaming.runtime.streamrecord.StreamElementSerializer;
 import org.apache.flink.streaming.runtime.tasks.StreamTask;
-import org.apache.flink.util.FlinkRuntimeException;
 
 /**
  * The records that follow the current one in the network buffer which one input of a task is
@@ -27,24 +26,28 @@ import org.apache.flink.util.FlinkRuntimeException;
  * on the task's thread.
  */
 final class UpcomingRecords<K> {
-  private static final Field TASK = field(RuntimeEnvironment.class, "containingTask");
-  private static final Field INVOKABLE = field(Task.class, "invokable");
-  private static final Field PROCESSOR = field(StreamTask.class, "inputProcessor");
-  private static final Field PROCESSORS =
-      field(StreamMultipleInputProcessor.class, "inputProcessors");
-  private static final Field INPUT = field(StreamOneInputProcessor.class, "input");
-  private static final Field SERIALIZER =
-      field(AbstractStreamTaskNetworkInput.class, "inputSerializer");
-  private static final Field READER =
-      field(AbstractStreamTaskNetworkInput.class, "currentRecordDeserializer");
-  private static final Field OLD_CHANNEL =
-      field(recoveryClass("DemultiplexingRecordDeserializer"), "currentVirtualChannel");
-  private static final Field OLD_CHANNELS_READER = field(OLD_CHANNEL.getType(), "deserializer");
-  private static final Field BUFFER =
-      field(SpillingAdaptiveSpanningRecordDeserializer.class, "nonSpanningWrapper");
-  private static final Field SEGMENT = field(BUFFER.getType(), "segment");
-  private static final Field POSITION = field(BUFFER.getType(), "position");
-  private static final Field LIMIT = field(BUFFER.getType(), "limit");
+  private static final PrivateField TASK =
+      new PrivateField(RuntimeEnvironment.class, "containingTask");
+  private static final PrivateField INVOKABLE = new PrivateField(Task.class, "invokable");
+  private static final PrivateField PROCESSOR =
+      new PrivateField(StreamTask.class, "inputProcessor");
+  private static final PrivateField PROCESSORS =
+      new PrivateField(StreamMultipleInputProcessor.class, "inputProcessors");
+  private static final PrivateField INPUT =
+      new PrivateField(StreamOneInputProcessor.class, "input");
+  private static final PrivateField SERIALIZER =
+      new PrivateField(AbstractStreamTaskNetworkInput.class, "inputSerializer");
+  private static final PrivateField READER =
+      new PrivateField(AbstractStreamTaskNetworkInput.class, "currentRecordDeserializer");
+  private static final PrivateField OLD_CHANNEL =
+      new PrivateField(recoveryClass("DemultiplexingRecordDeserializer"), "currentVirtualChannel");
+  private static final PrivateField OLD_CHANNELS_READER =
+      new PrivateField(OLD_CHANNEL.type(), "deserializer");
+  private static final PrivateField BUFFER =
+      new PrivateField(SpillingAdaptiveSpanningRecordDeserializer.class, "nonSpanningWrapper");
+  private static final PrivateField SEGMENT = new PrivateField(BUFFER.type(), "segment");
+  private static final PrivateField POSITION = new PrivateField(BUFFER.type(), "position");
+  private static final PrivateField LIMIT = new PrivateField(BUFFER.type(), "limit");
 
   private final Object processor;
   private final KeySelector<Object, K> selector;
@@ -72,10 +75,10 @@ final class UpcomingRecords<K> {
         || !config.getOperatorID().toHexString().equals(operatorId)) {
       return List.of();
     }
-    var all = read(PROCESSOR, read(INVOKABLE, read(TASK, environment)));
+    var all = PROCESSOR.get(INVOKABLE.get(TASK.get(environment)));
     var processors =
         all instanceof StreamMultipleInputProcessor
-            ? (Object[]) read(PROCESSORS, all)
+            ? (Object[]) PROCESSORS.get(all)
             : new Object[] {all};
     var userCode = environment.getUserCodeClassLoader().asClassLoader();
     return IntStream.range(0, processors.length)
@@ -94,11 +97,11 @@ final class UpcomingRecords<K> {
     if (reader == null) {
       return false;
     }
-    var buffer = read(BUFFER, reader);
-    int at = (int) read(POSITION, buffer);
-    if (at < position || read(SEGMENT, buffer) != segment || (int) read(LIMIT, buffer) != limit) {
-      segment = (MemorySegment) read(SEGMENT, buffer);
-      limit = (int) read(LIMIT, buffer);
+    var buffer = BUFFER.get(reader);
+    int at = (int) POSITION.get(buffer);
+    if (at < position || SEGMENT.get(buffer) != segment || (int) LIMIT.get(buffer) != limit) {
+      segment = (MemorySegment) SEGMENT.get(buffer);
+      limit = (int) LIMIT.get(buffer);
       seenUntil = at;
     }
     position = at;
@@ -107,20 +110,23 @@ final class UpcomingRecords<K> {
 
   /** What deserializes the present buffer. Null between buffers, and for a chained source. */
   private Object reader() {
-    var input = read(INPUT, processor);
-    var reader = input instanceof AbstractStreamTaskNetworkInput ? read(READER, input) : null;
+    var input = INPUT.get(processor);
+    var reader = input instanceof AbstractStreamTaskNetworkInput ? READER.get(input) : null;
     // After a rescale, the records that an unaligned checkpoint has saved come by their old
     // channels.
     return reader != null && input instanceof RescalingStreamTaskNetworkInput
-        ? read(OLD_CHANNELS_READER, read(OLD_CHANNEL, reader))
+        ? OLD_CHANNELS_READER.get(OLD_CHANNEL.get(reader))
         : reader;
   }
 
-  /** Gives the keys of the next records, {@code most} at most. Each starts with its length. */
+  /**
+   * Gives the keys of the next records, {@code most} at most. Each record starts with its length. A
+   * selector may reuse its key's object.
+   */
   @SuppressWarnings("unchecked")
   void take(long most, Consumer<K> keys) {
     if (serializer == null) {
-      var records = (TypeSerializer<Object>) read(SERIALIZER, read(INPUT, processor));
+      var records = (TypeSerializer<Object>) SERIALIZER.get(INPUT.get(processor));
       serializer = new StreamElementSerializer<>(records.duplicate());
     }
     var bytes = new byte[limit - position];
@@ -138,7 +144,9 @@ final class UpcomingRecords<K> {
         }
       }
     } catch (Exception e) {
-      throw new FlinkRuntimeException("could not find the key of a record", e);
+      // This is only a hint. If the record is bad, the task fails when it comes to it.
+      seenUntil = limit;
+      return;
     }
     seenUntil = position + in.getPosition();
   }
@@ -146,23 +154,5 @@ final class UpcomingRecords<K> {
   private static Class<?> recoveryClass(String name) {
     var sibling = RescalingStreamTaskNetworkInput.class;
     return Class.forName(sibling.getModule(), sibling.getPackageName() + "." + name);
-  }
-
-  private static Field field(Class<?> owner, String name) {
-    try {
-      var field = owner.getDeclaredField(name);
-      field.setAccessible(true);
-      return field;
-    } catch (NoSuchFieldException e) {
-      throw new IllegalStateException("Tidemark does not support this version of Flink", e);
-    }
-  }
-
-  private static Object read(Field field, Object owner) {
-    try {
-      return field.get(owner);
-    } catch (IllegalAccessException e) {
-      throw new IllegalStateException(e);
-    }
   }
 }

@@ -1,0 +1,92 @@
+package dev.tidemark.flink;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.flink.api.common.state.v2.ValueStateDescriptor;
+import org.apache.flink.runtime.state.v2.internal.InternalValueState;
+import org.apache.flink.streaming.api.operators.AsyncTimerServices;
+import org.apache.flink.streaming.api.operators.InternalTimer;
+import org.apache.flink.streaming.api.operators.InternalTimerServiceImpl;
+import org.apache.flink.streaming.api.operators.Triggerable;
+import org.apache.flink.streaming.runtime.tasks.TestProcessingTimeService;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Timers fire as on RocksDB, though a record of their key is in flight and every read misses. */
+class AsyncTimersTest implements Triggerable<Integer, String> {
+  private static final int KEY = 5;
+
+  @AutoClose private final TestJob job = new TestJob();
+  private final TestProcessingTimeService clock = new TestProcessingTimeService();
+  private final List<Long> fired = new ArrayList<>();
+  private AsyncSubtask subtask;
+  private InternalValueState<Integer, String, Integer> value;
+  private InternalTimerServiceImpl<Integer, String> timers;
+  private int reads;
+
+  @BeforeEach
+  void restore() throws Exception {
+    var first = job.sync();
+    new Sample(first).write(1);
+    subtask = job.async(job.checkpoint(first, 1));
+    value = subtask.state(new ValueStateDescriptor<>("plain value", Integer.class));
+    timers = AsyncTimerServices.start(subtask.backend, subtask.controller, clock, this);
+  }
+
+  private void afterAMiss(Runnable callback) {
+    value.setCurrentNamespace("unread " + reads++);
+    value.asyncValue().thenAccept(none -> callback.run());
+  }
+
+  @Override
+  public void onEventTime(InternalTimer<Integer, String> timer) {
+    fired.add(timer.getTimestamp());
+    if (timer.getTimestamp() == 10) {
+      afterAMiss(
+          () -> {
+            timers.registerEventTimeTimer("", 15);
+            timers.deleteEventTimeTimer("", 20);
+          });
+    }
+  }
+
+  @Override
+  public void onProcessingTime(InternalTimer<Integer, String> timer) {
+    fired.add(timer.getTimestamp());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTimersCallbackAddsAndDeletesTimersThatAreDue(boolean isRecordInFlight) {
+    subtask.record(
+        KEY, () -> List.of(10, 20, 30).forEach(it -> timers.registerEventTimeTimer("", it)));
+    if (isRecordInFlight) {
+      subtask.record(KEY, () -> afterAMiss(() -> {}));
+    }
+    subtask.controller.processNonRecord(() -> timers.advanceWatermark(Long.MAX_VALUE), null);
+    assertEquals(List.of(10L, 15L, 30L), fired);
+  }
+
+  @Test
+  void aProcessingTimeTimerDoesNotFireAfterARecordHasDeletedIt() throws Exception {
+    subtask.record(KEY, () -> timers.registerProcessingTimeTimer("", 10));
+    subtask.record(
+        KEY,
+        () ->
+            afterAMiss(
+                () -> {
+                  timers.deleteProcessingTimeTimer("", 10);
+                  timers.registerProcessingTimeTimer("", 20);
+                }));
+    for (long now : List.of(10L, 20L)) {
+      clock.setCurrentTime(now);
+      subtask.drain();
+    }
+    assertEquals(List.of(20L), fired);
+  }
+}

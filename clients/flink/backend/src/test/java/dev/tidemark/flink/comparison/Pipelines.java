@@ -1,0 +1,242 @@
+package dev.tidemark.flink.comparison;
+
+import java.io.Serializable;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.StreamSupport;
+import org.apache.flink.api.common.state.StateTtlConfig;
+import org.apache.flink.api.common.state.ValueStateDescriptor;
+import org.apache.flink.api.common.typeinfo.TypeInformation;
+import org.apache.flink.api.common.typeinfo.Types;
+import org.apache.flink.api.java.functions.KeySelector;
+import org.apache.flink.api.java.tuple.Tuple1;
+import org.apache.flink.streaming.api.datastream.DataStream;
+import org.apache.flink.streaming.api.datastream.KeyedStream;
+import org.apache.flink.streaming.api.functions.KeyedProcessFunction;
+import org.apache.flink.streaming.api.functions.co.ProcessJoinFunction;
+import org.apache.flink.streaming.api.functions.sink.v2.DiscardingSink;
+import org.apache.flink.streaming.api.functions.windowing.ProcessWindowFunction;
+import org.apache.flink.streaming.api.windowing.assigners.SlidingEventTimeWindows;
+import org.apache.flink.streaming.api.windowing.assigners.TumblingEventTimeWindows;
+import org.apache.flink.streaming.api.windowing.triggers.Trigger;
+import org.apache.flink.streaming.api.windowing.triggers.TriggerResult;
+import org.apache.flink.streaming.api.windowing.windows.TimeWindow;
+import org.apache.flink.table.api.DataTypes;
+import org.apache.flink.table.api.Schema;
+import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
+import org.apache.flink.table.connector.ChangelogMode;
+import org.apache.flink.types.Row;
+import org.apache.flink.types.RowKind;
+import org.apache.flink.util.Collector;
+
+/**
+ * The job that is compared: each kind of keyed operator that Flink runs on async state.
+ *
+ * @param hasTtl whether the counts have a TTL, which never ends
+ * @param version that of the counts' serializer
+ */
+record Pipelines(boolean isAsync, boolean hasTtl, int version) implements Serializable {
+  /** How often each row was emitted, less its retractions. Each starts with its pipeline's name. */
+  static final Map<String, Long> OUTPUT = new ConcurrentHashMap<>();
+
+  private static final ThreadLocal<Tuple1<Long>> REUSED_KEY = ThreadLocal.withInitial(Tuple1::new);
+  private static final TypeInformation<Tuple1<Long>> BOXED_KEY = Types.TUPLE(Types.LONG);
+  private static final Duration WINDOW = Duration.ofMillis(400);
+
+  private static final String WINDOWED =
+      "SELECT card, window_end, SUM(id) FROM TABLE(%s(TABLE p, DESCRIPTOR(ts), INTERVAL '0.1' SECOND, INTERVAL '0.4' SECOND)) GROUP BY card, window_start, window_end";
+  private static final String TUMBLED =
+      "(SELECT * FROM TABLE(TUMBLE(TABLE p, DESCRIPTOR(ts), INTERVAL '0.4' SECOND)))";
+  private static final String FIRST =
+      "SELECT card, id FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY card ORDER BY %s) AS place FROM p) WHERE place <= %d";
+  private static final Map<String, String> QUERIES =
+      Map.of(
+          "sql-join",
+              "SELECT p.id, t.total FROM p JOIN (SELECT card, SUM(id) AS total FROM p GROUP BY card) t ON p.card = t.card",
+          "sql-hop", WINDOWED.formatted("HOP"),
+          "sql-cumulate", WINDOWED.formatted("CUMULATE"),
+          "sql-window-join",
+              "SELECT a.id, b.id AS other FROM %s a JOIN %s b ON a.card = b.card AND a.window_start = b.window_start AND a.window_end = b.window_end"
+                  .formatted(TUMBLED, TUMBLED),
+          "sql-top-1", FIRST.formatted("id DESC", 1),
+          "sql-top-3", FIRST.formatted("amount DESC, id", 3),
+          "sql-deduplicate", FIRST.formatted("ts DESC", 1));
+
+  void addTo(DataStream<Long> payments) {
+    addWindows(payments);
+    addFunctions(payments);
+    addQueries(payments);
+  }
+
+  private <T, K> KeyedStream<T, K> inApi(KeyedStream<T, K> keyed) {
+    return isAsync ? keyed.enableAsyncState() : keyed;
+  }
+
+  private KeyedStream<Long, Long> byCard(DataStream<Long> payments) {
+    return inApi(payments.keyBy(Payments::card, Types.LONG));
+  }
+
+  private void addWindows(DataStream<Long> payments) {
+    var sliding = SlidingEventTimeWindows.of(WINDOW, WINDOW.dividedBy(4));
+    collect("sliding", byCard(payments).window(sliding).reduce(Long::sum));
+
+    collect(
+        "purging",
+        byCard(payments)
+            .window(TumblingEventTimeWindows.of(WINDOW))
+            .trigger(new PurgeHalfWay())
+            .process(new ListAll()));
+  }
+
+  private void addFunctions(DataStream<Long> payments) {
+    collect("reduce", byCard(payments).reduce(Long::sum));
+    collect(
+        "interval-join",
+        byCard(payments)
+            .intervalJoin(byCard(payments))
+            .between(Duration.ZERO, WINDOW)
+            .process(new Pair()));
+    KeySelector<Long, Tuple1<Long>> reusing =
+        payment -> {
+          REUSED_KEY.get().f0 = Payments.card(payment);
+          return REUSED_KEY.get();
+        };
+    collect(
+        "reused-key", inApi(payments.keyBy(reusing, BOXED_KEY)).process(new Count(this, false)));
+    // On async state, Flink itself fails a job that changes its key.
+    collect(
+        "changed-key",
+        inApi(payments.keyBy(it -> Tuple1.of(Payments.card(it)), BOXED_KEY))
+            .process(new Count(this, !isAsync)));
+  }
+
+  private void addQueries(DataStream<Long> payments) {
+    var tables = StreamTableEnvironment.create(payments.getExecutionEnvironment());
+    tables
+        .getConfig()
+        .set("table.exec.async-state.enabled", String.valueOf(isAsync))
+        .set("table.optimizer.agg-phase-strategy", "ONE_PHASE")
+        .set("table.exec.rank.topn-cache-size", "2");
+    var schema =
+        Schema.newBuilder()
+            .columnByMetadata("ts", DataTypes.TIMESTAMP_LTZ(3), "rowtime")
+            .watermark("ts", "SOURCE_WATERMARK()");
+    tables.createTemporaryView("numbers", payments, schema.build());
+    tables.executeSql(
+        "CREATE VIEW p AS SELECT f0 AS id, ts, MOD(f0 * 7919, 1009) AS amount, MOD(f0 * f0, IF(MOD(f0, 5) = 0, 41, 601)) AS card FROM numbers");
+    new TreeMap<>(QUERIES)
+        .forEach(
+            (name, query) ->
+                collect(
+                    name,
+                    tables.toChangelogStream(
+                        tables.sqlQuery(query), Schema.newBuilder().build(), ChangelogMode.all())));
+  }
+
+  private static <T> void collect(String name, DataStream<T> results) {
+    results
+        .map(
+            result -> {
+              long times = 1;
+              if (result instanceof Row row) {
+                times =
+                    List.of(RowKind.INSERT, RowKind.UPDATE_AFTER).contains(row.getKind()) ? 1 : -1;
+                row.setKind(RowKind.INSERT);
+              }
+              return OUTPUT.merge(name + " " + result, times, Long::sum);
+            },
+            Types.LONG)
+        .sinkTo(new DiscardingSink<>());
+  }
+
+  /** Counts each card's payments. It may mask the key's object between its read and its write. */
+  private static final class Count extends KeyedProcessFunction<Tuple1<Long>, Long, String> {
+    private static final long serialVersionUID = 1;
+    private final Pipelines job;
+    private final boolean masks;
+
+    Count(Pipelines job, boolean masks) {
+      this.job = job;
+      this.masks = masks;
+    }
+
+    @Override
+    public void processElement(Long payment, Context context, Collector<String> out)
+        throws Exception {
+      UnaryOperator<Long> next =
+          count -> {
+            out.collect(payment + " " + context.getCurrentKey() + " " + count);
+            if (masks) {
+              context.getCurrentKey().f0 = -1L;
+            }
+            return count == null ? 1 : count + 1;
+          };
+      var counts = new CountSerializer(job.version);
+      var ttl = StateTtlConfig.newBuilder(Duration.ofDays(1)).build();
+      if (job.isAsync) {
+        var descriptor =
+            new org.apache.flink.api.common.state.v2.ValueStateDescriptor<>("count", counts);
+        if (job.hasTtl) {
+          descriptor.enableTimeToLive(ttl);
+        }
+        var count = getRuntimeContext().getState(descriptor);
+        count.asyncValue().thenAccept(old -> count.asyncUpdate(next.apply(old)));
+      } else {
+        var descriptor = new ValueStateDescriptor<>("count", counts);
+        if (job.hasTtl) {
+          descriptor.enableTimeToLive(ttl);
+        }
+        var count = getRuntimeContext().getState(descriptor);
+        count.update(next.apply(count.value()));
+      }
+    }
+  }
+
+  private static final class ListAll extends ProcessWindowFunction<Long, String, Long, TimeWindow> {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public void process(Long card, Context context, Iterable<Long> all, Collector<String> out) {
+      var payments = StreamSupport.stream(all.spliterator(), false).toList();
+      out.collect(card + " " + context.window() + " " + payments);
+    }
+  }
+
+  private static final class Pair extends ProcessJoinFunction<Long, Long, String> {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public void processElement(Long left, Long right, Context context, Collector<String> out) {
+      out.collect(left + " " + right);
+    }
+  }
+
+  /** Fires and purges half way and at the end, when many windows are empty. */
+  private static final class PurgeHalfWay extends Trigger<Long, TimeWindow> {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public TriggerResult onElement(
+        Long payment, long time, TimeWindow window, TriggerContext context) {
+      context.registerEventTimeTimer((window.getStart() + window.getEnd()) / 2);
+      return TriggerResult.CONTINUE;
+    }
+
+    @Override
+    public TriggerResult onEventTime(long time, TimeWindow window, TriggerContext context) {
+      return TriggerResult.FIRE_AND_PURGE;
+    }
+
+    @Override
+    public TriggerResult onProcessingTime(long time, TimeWindow window, TriggerContext context) {
+      return TriggerResult.CONTINUE;
+    }
+
+    @Override
+    public void clear(TimeWindow window, TriggerContext context) {}
+  }
+}
