@@ -123,8 +123,6 @@ final class SubtaskState<K> {
     savepointsAreCanonical = settings.savepointsAreCanonical();
     catalog = new Catalog(stores, parameters.getTtlTimeProvider());
 
-    long restored =
-        Math.max(0, environment.getTaskStateManager().getRestoreCheckpointId().orElse(0L));
     var ids = SnapshotIds.of(parameters.getJobID(), settings);
     var handles = parameters.getStateHandles().stream().filter(Objects::nonNull).toList();
     var userCode = environment.getUserCodeClassLoader().asClassLoader();
@@ -134,14 +132,16 @@ final class SubtaskState<K> {
     var tag =
         SnapshotIds.of(parameters.getJobID(), new Settings(environment.getJobConfiguration()));
     var lock = new NameLock(stores.config(), stores.names.job(), parameters.getJobID(), tag);
-    lock.acquire(environment.getTaskInfo().getAttemptNumber() > 0);
+    lock.acquire(
+        environment.getTaskInfo().getAttemptNumber() > 0,
+        environment.getTaskStateManager().getRestoreCheckpointId().isPresent());
     lock.keep(environment.getUserCodeClassLoader());
     keys =
         isCanonical
             ? new CanonicalRestore<>(catalog, parameters.getKeySerializer(), maxParallelism)
                 .restore(handles, keyGroups, userCode)
             : checkpoint.restore(parameters.getKeySerializer(), stores, catalog);
-    checkpointer = new Checkpointer<>(stores, catalog, keys, ids, restored, resources);
+    checkpointer = new Checkpointer<>(stores, catalog, keys, ids, resources);
     addMetrics(parameters.getMetricGroup().addGroup(TidemarkStateBackend.NAME));
   }
 

@@ -84,7 +84,8 @@ public final class TidemarkStateBackend extends AbstractStateBackend implements 
       StateBackend.KeyedStateBackendParameters<K> parameters) throws IOException {
     startCheck.admitTask();
     if (rocksDb != null) {
-      return ((AbstractStateBackend) rocksDb).createKeyedStateBackend(parameters);
+      var backend = ((AbstractStateBackend) rocksDb).createKeyedStateBackend(parameters);
+      return settings.savepointsAreCanonical() ? new RocksDbKeyedBackend<>(backend) : backend;
     }
     var metrics = parameters.getMetricGroup();
     var latencies = latencyTrackingConfigBuilder.setMetricGroup(metrics).build();

@@ -68,6 +68,15 @@ class CanonicalSavepointTest {
     assertEquals(expected, new Sample(rocksDb.sync(back)).read());
   }
 
+  @Test
+  void aSyncOperatorLeavesRocksDbByANativeSavepoint() throws Exception {
+    var origin = rocksDb.sync();
+    var expected = new Sample(origin).write(1).read();
+    var savepoint =
+        TestJob.snapshot(origin, 1, SavepointType.savepoint(SavepointFormatType.NATIVE));
+    assertEquals(expected, new Sample(job.sync(savepoint)).read());
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aCheckpointOfRocksDbIsRefusedWithAdvice(boolean isIncremental) throws Exception {

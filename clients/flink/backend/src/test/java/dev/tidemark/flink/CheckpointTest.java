@@ -12,10 +12,7 @@ import dev.tidemark.flink.config.TidemarkOptions;
 import java.util.ArrayList;
 import java.util.Set;
 import java.util.concurrent.RunnableFuture;
-import org.apache.flink.core.execution.SavepointFormatType;
 import org.apache.flink.runtime.checkpoint.CheckpointType;
-import org.apache.flink.runtime.checkpoint.SavepointType;
-import org.apache.flink.runtime.checkpoint.SnapshotType;
 import org.apache.flink.runtime.state.AbstractKeyedStateBackend;
 import org.apache.flink.runtime.state.IncrementalRemoteKeyedStateHandle;
 import org.apache.flink.runtime.state.KeyedStateHandle;
@@ -27,8 +24,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CheckpointTest {
-  private static final SnapshotType NATIVE = SavepointType.savepoint(SavepointFormatType.NATIVE);
-
   @AutoClose private final TestJob job = new TestJob();
   private final AbstractKeyedStateBackend<Integer> subtask = job.sync();
   private final Sample sample = new Sample(subtask);
@@ -123,18 +118,17 @@ class CheckpointTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aRestoreUnderANewNameOrWithOtherShardsCopiesTheRows(boolean renames) throws Exception {
-    job.config.set(TidemarkOptions.NATIVE_SAVEPOINTS, TidemarkOptions.NativeSavepoints.SNAPSHOT);
     var origin = job.sync();
     var rows = new Sample(origin).write(1).write(2);
-    var savepoint = snapshot(origin, 1, NATIVE);
+    var original = job.checkpoint(origin, 1);
     var expected = rows.write(3).read();
     if (renames) {
       job.config.set(TidemarkOptions.JOB, DevCluster.newJob());
     } else {
       job.config.set(TidemarkOptions.SHARDS, 3);
     }
-    var copy = job.checkpoint(job.sync(savepoint), 2);
-    savepoint.discardState();
+    var copy = job.checkpoint(job.sync(original), 2);
+    original.discardState();
     assertEquals(snapshotsOf(copy), job.storedSnapshots());
     assertEquals(expected, new Sample(job.sync(copy)).write(3).read());
   }

@@ -89,14 +89,14 @@ class NameLockTest {
     }
     assertThrows(
         NameLock.InUseException.class,
-        () -> new NameLock(config, name, "a waiting job").acquire(true));
+        () -> new NameLock(config, name, "a waiting job").acquire(true, true));
   }
 
   @Test
   @Execution(ExecutionMode.CONCURRENT)
   void aNewJobOutwaitsTheLockOfOneThatHasCrashed() throws Exception {
     var config = DevCluster.shared().config(Settings.MIN_MEMORY_BYTES);
-    new NameLock(config, job.config.get(TidemarkOptions.JOB), "a dead job").acquire(false);
+    new NameLock(config, job.config.get(TidemarkOptions.JOB), "a dead job").acquire(false, false);
     var subtask = job.sync();
     var expected = new Sample(subtask).write(1).read();
     assertEquals(expected, new Sample(job.sync(job.checkpoint(subtask, 1))).read());
@@ -124,7 +124,8 @@ class NameLockTest {
       for (long forgottenMs : new long[] {0, 4000}) {
         var refusal =
             new FutureTask<>(
-                () -> assertThrows(NameLock.InUseException.class, () -> waiting.acquire(true)));
+                () ->
+                    assertThrows(NameLock.InUseException.class, () -> waiting.acquire(true, true)));
         running.tryLock().join();
         new Thread(refusal).start();
         if (forgottenMs > 0) {
@@ -154,5 +155,18 @@ class NameLockTest {
       var onlooker = new JobLock(client, name, "an onlooker");
       DevCluster.await("the renewals", () -> own.holder().equals(onlooker.unlock().join()));
     }
+  }
+
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
+  void aRefusedJobTakesOverLaterOnlyIfItHasState() throws Exception {
+    var config = DevCluster.shared().config(Settings.MIN_MEMORY_BYTES);
+    var second = new NameLock(config, job.config.get(TidemarkOptions.JOB), "a second job");
+    job.sync();
+    assertThrows(NameLock.InUseException.class, () -> second.acquire(false, false));
+    job.end();
+    TestJob.assertFails("submit it again", () -> second.acquire(true, false));
+    second.acquire(true, true);
+    second.acquire(true, false);
   }
 }

@@ -7,24 +7,32 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.flink.config.TidemarkOptions;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.time.DayOfWeek;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.apache.flink.api.common.serialization.SerializerConfigImpl;
 import org.apache.flink.api.common.state.ListStateDescriptor;
 import org.apache.flink.api.common.state.MapStateDescriptor;
 import org.apache.flink.api.common.state.State;
 import org.apache.flink.api.common.state.StateDescriptor;
 import org.apache.flink.api.common.state.StateTtlConfig;
 import org.apache.flink.api.common.state.ValueStateDescriptor;
+import org.apache.flink.api.common.typeinfo.TypeInformation;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.api.common.typeutils.base.EnumSerializer;
 import org.apache.flink.api.common.typeutils.base.IntSerializer;
+import org.apache.flink.api.common.typeutils.base.LongSerializer;
 import org.apache.flink.api.common.typeutils.base.StringSerializer;
+import org.apache.flink.api.java.typeutils.runtime.PojoSerializer;
 import org.apache.flink.api.java.typeutils.runtime.ValueSerializer;
 import org.apache.flink.core.memory.DataInputView;
 import org.apache.flink.runtime.state.AbstractKeyedStateBackend;
 import org.apache.flink.runtime.state.KeyGroupRangeAssignment;
+import org.apache.flink.runtime.state.internal.InternalKvState;
 import org.apache.flink.runtime.testutils.statemigration.TestType;
 import org.apache.flink.types.StringValue;
 import org.junit.jupiter.api.AutoClose;
@@ -203,6 +211,35 @@ class SchemaChangeTest {
         assertEquals(30, ((Refund) state(restored, RIGHT, events).get().iterator().next()).days);
       }
     }
+  }
+
+  @Test
+  void aSubclassThatOnlyOneSubtaskHasMetKeepsItsFieldsOverAScaleIn() throws Exception {
+    // A job whose class had the fields of Refund in another order.
+    var config = new SerializerConfigImpl();
+    var earlier = (PojoSerializer<Event>) TypeInformation.of(Event.class).createSerializer(config);
+    var fields = new Field[] {Refund.class.getField("days"), Refund.class.getField("amount")};
+    var types = new TypeSerializer<?>[] {LongSerializer.INSTANCE, IntSerializer.INSTANCE};
+    var subclasses = PojoSerializer.class.getDeclaredField("subclassSerializerCache");
+    subclasses.setAccessible(true);
+    var left = job.sync(0, 2);
+    var right = job.sync(1, 2);
+    var last = new ValueStateDescriptor<>("last", earlier);
+    state(left, LEFT, last).update(new Payment());
+    var ofRight = state(right, RIGHT, last);
+    subclasses.set(
+        ((InternalKvState<?, ?, ?>) ofRight).getValueSerializer(),
+        new HashMap<>(
+            Map.of(Refund.class, new PojoSerializer<>(Refund.class, types, fields, config))));
+    var refund = new Refund();
+    refund.days = 30;
+    ofRight.update(refund);
+
+    var joined = job.sync(job.checkpoint(left, 1), job.checkpoint(right, 1));
+    assertEquals(
+        30,
+        ((Refund) state(joined, RIGHT, new ValueStateDescriptor<>("last", Event.class)).value())
+            .days);
   }
 
   @Test

@@ -2,22 +2,16 @@ package dev.tidemark.flink;
 
 import static dev.tidemark.flink.TestJob.snapshotsOf;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.tidemark.client.Client;
 import dev.tidemark.client.DevCluster;
-import dev.tidemark.flink.cluster.CheckpointFolder;
 import dev.tidemark.flink.cluster.Releases;
-import dev.tidemark.flink.cluster.SnapshotIds;
-import dev.tidemark.flink.cluster.SnapshotPath;
-import dev.tidemark.flink.cluster.SnapshotSweeper;
-import dev.tidemark.flink.config.Settings;
 import dev.tidemark.flink.config.TidemarkOptions;
+import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.RunnableFuture;
 import org.apache.flink.api.common.JobID;
 import org.apache.flink.configuration.CheckpointingOptions;
@@ -25,10 +19,17 @@ import org.apache.flink.configuration.Configuration;
 import org.apache.flink.core.execution.SavepointFormatType;
 import org.apache.flink.runtime.checkpoint.CheckpointOptions;
 import org.apache.flink.runtime.checkpoint.CheckpointType;
+import org.apache.flink.runtime.checkpoint.Checkpoints;
+import org.apache.flink.runtime.checkpoint.OperatorState;
+import org.apache.flink.runtime.checkpoint.OperatorSubtaskState;
 import org.apache.flink.runtime.checkpoint.SavepointType;
 import org.apache.flink.runtime.checkpoint.SnapshotType;
+import org.apache.flink.runtime.checkpoint.metadata.CheckpointMetadata;
+import org.apache.flink.runtime.jobgraph.OperatorID;
 import org.apache.flink.runtime.state.AbstractKeyedStateBackend;
+import org.apache.flink.runtime.state.CheckpointStorageAccess;
 import org.apache.flink.runtime.state.CheckpointStorageLocation;
+import org.apache.flink.runtime.state.CompletedCheckpointStorageLocation;
 import org.apache.flink.runtime.state.KeyedStateHandle;
 import org.apache.flink.runtime.state.SnapshotResult;
 import org.apache.flink.util.InstantiationUtil;
@@ -48,19 +49,30 @@ class SweepTest {
   private AbstractKeyedStateBackend<Integer> subtask;
   private int number;
 
+  /** Null until the next checkpoint, which makes one as a new JobManager does. */
+  private CheckpointStorageAccess jobManager;
+
   /** The JobManager's side of the checkpoint or savepoint that was begun last. */
   private CheckpointStorageLocation pending;
 
   /** A checkpoint that the JobManager has completed. */
-  private record Completed(KeyedStateHandle handle, Path metadata, Object rows) {
+  private record Completed(
+      KeyedStateHandle handle, CompletedCheckpointStorageLocation location, Object rows) {
     /** The JobManager discards it, and dies before a release is durable. */
     void forget() throws Exception {
-      Files.delete(metadata);
+      location.getMetadataHandle().discardState();
     }
 
     void discard() throws Exception {
       forget();
       handle.discardState();
+      location.disposeStorageLocation();
+    }
+
+    void moveTo(Path archive) throws Exception {
+      Files.move(
+          Path.of(new org.apache.flink.core.fs.Path(location.getExternalPointer()).getPath()),
+          archive);
     }
   }
 
@@ -80,31 +92,48 @@ class SweepTest {
   /** Does what the JobManager and the task do before the asynchronous part. */
   private RunnableFuture<SnapshotResult<KeyedStateHandle>> begin(SnapshotType type)
       throws Exception {
-    var storage = job.backend().createCheckpointStorage(job.id);
+    if (jobManager == null) {
+      jobManager = job.backend().createCheckpointStorage(job.id);
+    }
     number++;
     pending =
         type.isSavepoint()
-            ? storage.initializeLocationForSavepoint(number, folder.toUri().toString())
-            : storage.initializeLocationForCheckpoint(number);
+            ? jobManager.initializeLocationForSavepoint(number, folder.toUri().toString())
+            : jobManager.initializeLocationForCheckpoint(number);
     var reference = pending.getLocationReference();
-    var streams = storage.resolveCheckpointStorageLocation(number, reference);
+    var streams = jobManager.resolveCheckpointStorageLocation(number, reference);
     return subtask.snapshot(number, 0, streams, new CheckpointOptions(type, reference));
   }
 
   private Completed checkpoint() throws Exception {
     var handle = unreported();
-    var metadata = folder.resolve("my checkpoints/%s/chk-%d/_metadata".formatted(job.id, number));
-    Files.createFile(metadata);
+    CompletedCheckpointStorageLocation location;
+    try (var out = pending.createMetadataOutputStream()) {
+      var operator = new OperatorState(null, null, new OperatorID(), 1, TestJob.KEY_GROUPS);
+      operator.putState(0, OperatorSubtaskState.builder().setManagedKeyedState(handle).build());
+      Checkpoints.storeCheckpointMetadata(
+          new CheckpointMetadata(number, List.of(operator), List.of()), out);
+      // As Flink stores it for high availability.
+      location = InstantiationUtil.clone(out.closeAndFinalizeCheckpoint());
+    }
     job.complete(subtask, number, handle);
     Releases.flush();
-    return new Completed(handle, metadata, new Sample(subtask).read());
+    return new Completed(handle, location, new Sample(subtask).read());
   }
 
   private KeyedStateHandle nativeSavepoint() throws Exception {
     return TestJob.finish(begin(NATIVE));
   }
 
+  /** Ends the job's subtasks and its JobManager. */
+  private void end() throws Exception {
+    job.end();
+    jobManager = null;
+  }
+
+  /** Under a new JobManager. */
   private void restore(Completed checkpoint) throws Exception {
+    jobManager = null;
     subtask = job.sync(checkpoint.handle);
     assertEquals(checkpoint.rows, new Sample(subtask).read());
   }
@@ -122,7 +151,9 @@ class SweepTest {
 
   @Test
   void theFirstCheckpointAfterACrashReleasesWhatWasLostAndNothingElse() throws Exception {
+    job.config.set(CheckpointingOptions.CREATE_CHECKPOINT_SUB_DIR, false);
     var ofAnotherJob = unreported();
+    end();
     job.replaceWith(new JobID());
     subtask = job.sync();
     var forgotten = checkpoint();
@@ -154,10 +185,66 @@ class SweepTest {
   }
 
   @Test
+  void aRetainedCheckpointThatWasMovedOutlivesASweep() throws Exception {
+    var archived = checkpoint();
+    var latest = checkpoint();
+    archived.moveTo(folder.resolve("archive"));
+    restore(latest);
+    checkpoint();
+    restore(archived);
+  }
+
+  @Test
+  void aCheckpointStaysIfItsJobManagerCrashedRightAfterWritingItsMetadata() throws Exception {
+    var restored = checkpoint();
+    var written = unreported();
+    Files.createFile(
+        folder.resolve("my checkpoints/%s/chk-%d/_metadata".formatted(job.id, number)));
+    restore(restored);
+    assertEquals(snapshotsOf(restored.handle, written, checkpoint().handle), job.storedSnapshots());
+  }
+
+  @Test
+  void noFileOutlastsTheJobsCheckpoints() throws Exception {
+    var restored = checkpoint();
+    unreported();
+    restore(restored);
+    unreported();
+    pending.disposeOnFailure();
+    checkpoint().discard();
+    restored.discard();
+    assertEquals(Set.of(), job.storedSnapshots());
+    var own = folder.resolve("my checkpoints/" + job.id).toFile();
+    DevCluster.await("the marks to go", () -> own.listFiles(File::isFile).length == 0);
+  }
+
+  @Test
+  void aCopyOfASavepointOfSnapshotsOutlivesIt() throws Exception {
+    var expected = new Sample(subtask).write(1).read();
+    var savepoint = nativeSavepoint();
+    var copy = InstantiationUtil.clone(savepoint);
+    savepoint.discardState();
+    Releases.flush();
+    assertEquals(expected, new Sample(job.sync(copy)).read());
+  }
+
+  @Test
+  void aClaimedCheckpointTakesTheSnapshotsOfARemovedOperatorWithIt() throws Exception {
+    var pointer = checkpoint().location.getExternalPointer();
+    var claimed =
+        job.backend()
+            .createCheckpointStorage(job.replaceWith(new JobID()))
+            .resolveCheckpoint(pointer);
+    claimed.getMetadataHandle().discardState();
+    claimed.disposeStorageLocation();
+    assertEquals(Set.of(), job.storedSnapshots());
+  }
+
+  @Test
   void disposingOfOneRetainedCheckpointLeavesTheOthers() throws Exception {
     var older = checkpoint();
     var newer = checkpoint();
-    job.end();
+    end();
     newer.discard();
     assertEquals(snapshotsOf(older.handle), job.storedSnapshots());
     restore(older);
@@ -171,7 +258,7 @@ class SweepTest {
     job.complete(subtask, number, second);
     Releases.flush();
     var aborted = unreported();
-    job.end();
+    end();
     aborted.discardState();
     assertEquals(snapshotsOf(first, second), job.storedSnapshots());
   }
@@ -181,7 +268,7 @@ class SweepTest {
     var first = checkpoint();
     var last = checkpoint();
     first.discard();
-    job.end();
+    end();
     subtask = job.sync();
     var unfinished = unreported();
     last.discard();
@@ -196,7 +283,7 @@ class SweepTest {
     var latest = checkpoint();
     first.discard();
     older.discard();
-    job.end();
+    end();
     var mount = folder.resolve("my checkpoints");
     var away = Files.move(mount, folder.resolve("away"));
     Releases.flush();
@@ -211,10 +298,10 @@ class SweepTest {
     var first = checkpoint();
     var last = checkpoint();
     first.discard();
-    job.end();
+    end();
     subtask = job.sync();
     var acknowledged = unreported();
-    job.end();
+    end();
     last.discard();
     assertEquals(snapshotsOf(acknowledged), job.storedSnapshots());
   }
@@ -222,24 +309,14 @@ class SweepTest {
   @Test
   void aLateSweepSparesThePendingCheckpointOfTheNextSubmission() throws Exception {
     number = 10;
-    var retained = checkpoint();
-    job.end();
+    var retained = unreported();
+    var late = pending;
+    end();
     subtask = job.sync();
     number = 0;
     var unfinished = unreported();
-
-    var settings = new Settings(job.config);
-    var path = new org.apache.flink.core.fs.Path(retained.metadata.getParent().getParent().toUri());
-    var sweeper =
-        new SnapshotSweeper(new CheckpointFolder(path), SnapshotIds.of(job.id, settings), 0);
-    var snapshots = new ArrayList<SnapshotPath>();
-    for (var snapshot : snapshotsOf(retained.handle)) {
-      snapshots.add(SnapshotPath.parse(snapshot));
-    }
-    try (var client = new Client(settings.client(Settings.MIN_MEMORY_BYTES))) {
-      assertTrue(sweeper.sweepBefore(client, 11, snapshots));
-    }
-    assertEquals(snapshotsOf(retained.handle, unfinished), job.storedSnapshots());
+    late.createMetadataOutputStream().closeAndFinalizeCheckpoint();
+    assertEquals(snapshotsOf(retained, unfinished), job.storedSnapshots());
   }
 
   @Test
@@ -257,9 +334,8 @@ class SweepTest {
   @Test
   void aJobThatStartsFromAMovedCheckpointOfItsOwnIdLeavesIt() throws Exception {
     var moved = checkpoint();
-    job.end();
-    Files.move(moved.metadata, folder.resolve("_metadata"));
-    job.setRestoredCheckpoint(number);
+    end();
+    moved.moveTo(folder.resolve("archive"));
     restore(moved);
     assertEquals(snapshotsOf(moved.handle, checkpoint().handle), job.storedSnapshots());
   }
@@ -278,7 +354,7 @@ class SweepTest {
     var last = checkpoint();
     var savepoint = nativeSavepoint();
     unreported();
-    job.end();
+    end();
     pending.disposeOnFailure();
     assertEquals(snapshotsOf(last.handle, savepoint), job.storedSnapshots());
     last.discard();
@@ -326,7 +402,7 @@ class SweepTest {
     new Sample(subtask).write(1);
     nativeSavepoint();
     var aborted = pending;
-    job.end();
+    end();
     subtask = job.sync();
     number = 0;
     var expected = new Sample(subtask).write(2).read();
@@ -340,6 +416,7 @@ class SweepTest {
   void aSavepointIsNotSweptThoughTheJobManagerTookItForCanonical() throws Exception {
     var last = checkpoint();
     job.config.removeConfig(TidemarkOptions.NATIVE_SAVEPOINTS);
+    jobManager = null;
     var savepoint = nativeSavepoint();
     restore(last);
     assertEquals(snapshotsOf(last.handle, savepoint, checkpoint().handle), job.storedSnapshots());
@@ -355,7 +432,7 @@ class SweepTest {
     var last = checkpoint();
     forgotten.forget();
     var lost = unreported();
-    job.end();
+    end();
     last.discard();
     assertEquals(snapshotsOf(forgotten.handle, lost), job.storedSnapshots());
   }
@@ -369,7 +446,7 @@ class SweepTest {
     var lost = nativeSavepoint();
     restore(restored);
     var last = checkpoint();
-    job.end();
+    end();
     restored.discard();
     last.discard();
     assertEquals(snapshotsOf(lost), job.storedSnapshots());

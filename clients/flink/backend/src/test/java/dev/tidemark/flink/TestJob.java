@@ -55,6 +55,7 @@ import org.apache.flink.runtime.state.SharedStateRegistryImpl;
 import org.apache.flink.runtime.state.SnapshotResult;
 import org.apache.flink.runtime.state.Snapshotable;
 import org.apache.flink.runtime.state.StateBackend;
+import org.apache.flink.runtime.state.TestTaskStateManager;
 import org.apache.flink.runtime.state.memory.MemCheckpointStreamFactory;
 import org.apache.flink.runtime.util.TestingUserCodeClassLoader;
 import org.apache.flink.streaming.api.operators.StreamOperatorStateHandler;
@@ -125,6 +126,11 @@ public final class TestJob implements AutoCloseable {
     Mockito.doReturn(new TaskInfoImpl("task", KEY_GROUPS, subtask, parallelism, 0))
         .when(environment)
         .getTaskInfo();
+    var states = Mockito.spy(new TestTaskStateManager());
+    Mockito.doReturn(Optional.of(1L).filter(number -> handles.length > 0))
+        .when(states)
+        .getRestoreCheckpointId();
+    Mockito.doReturn(states).when(environment).getTaskStateManager();
     var own =
         Stream.of(handles)
             .map(it -> it.getIntersection(keyGroups))
@@ -142,13 +148,6 @@ public final class TestJob implements AutoCloseable {
         new Gauges(),
         own,
         new CloseableRegistry());
-  }
-
-  /** Later subtasks are told that their handles are of this checkpoint. */
-  void setRestoredCheckpoint(long number) {
-    var states = Mockito.spy(environment.getTaskStateManager());
-    Mockito.doReturn(Optional.of(number)).when(states).getRestoreCheckpointId();
-    Mockito.doReturn(states).when(environment).getTaskStateManager();
   }
 
   /** The only subtask. */

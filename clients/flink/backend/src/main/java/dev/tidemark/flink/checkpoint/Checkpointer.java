@@ -1,11 +1,9 @@
 package dev.tidemark.flink.checkpoint;
 
-import dev.tidemark.flink.cluster.CheckpointFolder;
 import dev.tidemark.flink.cluster.ChosenId;
 import dev.tidemark.flink.cluster.Releases;
 import dev.tidemark.flink.cluster.SnapshotIds;
 import dev.tidemark.flink.cluster.SnapshotPath;
-import dev.tidemark.flink.cluster.SnapshotSweeper;
 import dev.tidemark.flink.store.Shard;
 import dev.tidemark.flink.store.SnapshotSet;
 import dev.tidemark.flink.store.Stores;
@@ -29,32 +27,25 @@ public final class Checkpointer<K> {
   private final Catalog catalog;
   private final TypeSerializer<K> keys;
   private final SnapshotIds ids;
-  private final long restored;
   private final CloseableRegistry onClose;
 
-  private record Taken(CheckpointFolder folder, List<SnapshotPath> snapshots) {}
-
   /** The checkpoints whose outcome is unknown. */
-  private final NavigableMap<Long, Taken> unconfirmed = new TreeMap<>();
+  private final NavigableMap<Long, List<SnapshotPath>> unconfirmed = new TreeMap<>();
 
   private long checkpointedBytes;
 
-  /** Whether the snapshots that earlier attempts have lost were found. */
-  private volatile boolean hasSwept;
+  private boolean hasSwept;
 
-  /** {@code restored} is the checkpoint's number, or 0 for none. */
   public Checkpointer(
       Stores stores,
       Catalog catalog,
       TypeSerializer<K> keys,
       SnapshotIds ids,
-      long restored,
       CloseableRegistry onClose) {
     this.stores = stores;
     this.catalog = catalog;
     this.keys = keys;
     this.ids = ids;
-    this.restored = restored;
     this.onClose = onClose;
   }
 
@@ -74,7 +65,7 @@ public final class Checkpointer<K> {
     long newBytes = stores.writtenBytes() - checkpointedBytes;
     if (!isSavepoint) {
       checkpointedBytes += newBytes;
-      unconfirmed.put(checkpoint, new Taken(CheckpointFolder.of(streams), snapshots.paths()));
+      unconfirmed.put(checkpoint, snapshots.paths());
     }
     var handle = new HandleWriter(stores, checkpoint, metadata, newBytes);
     return PendingSnapshot.start(snapshots, handle, streams, onClose);
@@ -83,28 +74,18 @@ public final class Checkpointer<K> {
   public void onComplete(long checkpoint) {
     var taken = unconfirmed.get(checkpoint);
     unconfirmed.headMap(checkpoint, true).clear();
-    if (taken == null || taken.snapshots.isEmpty()) {
+    if (taken == null) {
       return;
     }
     // The mark is for external readers: no restore depends on it.
-    taken.snapshots.forEach(it -> stores.snapshots().markComplete(it.partition(), it.id(), false));
-    if (!hasSwept && taken.folder != null) {
-      sweepBefore(checkpoint, taken);
+    taken.forEach(it -> stores.snapshots().markComplete(it.partition(), it.id(), false));
+    // A completed checkpoint shows that this attempt is no zombie.
+    if (!hasSwept) {
+      hasSwept = true;
+      stores
+          .shards()
+          .forEach(it -> Releases.releaseTemporary(stores.config(), it.id, it.partition.epoch()));
     }
-  }
-
-  private void sweepBefore(long completed, Taken taken) {
-    // The tag is the JobManager's, whose settings may differ from this process's.
-    var chosen = SnapshotIds.containing(taken.snapshots.get(0).id());
-    var sweeper = new SnapshotSweeper(taken.folder, chosen, restored);
-    Releases.sweep(
-        stores.config(),
-        stores.names.job(),
-        client -> {
-          if (!hasSwept && sweeper.sweepBefore(client, completed, taken.snapshots)) {
-            hasSwept = true;
-          }
-        });
   }
 
   public void onAbort(long checkpoint) {

@@ -14,26 +14,19 @@ import org.apache.flink.runtime.state.filesystem.FsCheckpointStorageLocation;
  * Flink's record of a job's checkpoints. It writes {@code chk-N/_metadata} there to complete one,
  * and deletes that to discard it.
  */
-public record CheckpointFolder(Path path) {
+record CheckpointFolder(Path path) {
   /** That of a checkpoint's streams. Null if the JobManager keeps checkpoints in its memory. */
-  public static CheckpointFolder of(CheckpointStreamFactory streams) {
+  static CheckpointFolder of(CheckpointStreamFactory streams) {
     return streams instanceof FsCheckpointStorageLocation location
         ? new CheckpointFolder(location.getMetadataFilePath().getParent().getParent())
         : null;
   }
 
-  boolean has(long checkpoint) throws IOException {
-    return path.getFileSystem().exists(metadata(checkpoint));
-  }
-
   /** Flink's local file system would take a file that it fails to look up for absent. */
   boolean lacks(long checkpoint) throws IOException {
+    var metadata = new Path(new Path(path, CHECKPOINT_DIR_PREFIX + checkpoint), METADATA_FILE_NAME);
     return path.getFileSystem() instanceof LocalFileSystem local
-        ? Files.notExists(local.pathToFile(metadata(checkpoint)).toPath())
-        : !has(checkpoint);
-  }
-
-  private Path metadata(long checkpoint) {
-    return new Path(new Path(path, CHECKPOINT_DIR_PREFIX + checkpoint), METADATA_FILE_NAME);
+        ? Files.notExists(local.pathToFile(metadata).toPath())
+        : !path.getFileSystem().exists(metadata);
   }
 }

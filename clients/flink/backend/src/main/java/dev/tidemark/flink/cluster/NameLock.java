@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -38,8 +37,20 @@ public record NameLock(ClientConfig config, String name, String flinkJob) {
   /** The locks that this process renews, each with the signal to stop. */
   private static final Map<NameLock, CountDownLatch> KEPT = new ConcurrentHashMap<>();
 
-  /** The locks that this process was refused, and has not had since. */
-  private static final Set<NameLock> REFUSED = ConcurrentHashMap.newKeySet();
+  /** The other jobs that this process has met since it last had each lock. */
+  private static final Map<NameLock, Rival> RIVALS = new ConcurrentHashMap<>();
+
+  /** Another holder, and when it was first and last seen. */
+  private record Rival(String holder, long firstNanos, long lastNanos) {
+    Rival then(Rival later) {
+      return holder.equals(later.holder) ? new Rival(holder, firstNanos, later.lastNanos) : later;
+    }
+
+    /** The lock of a job that has crashed would have ended. */
+    boolean wasRunning() {
+      return lastNanos - firstNanos > JobLock.LIFETIME.toNanos();
+    }
+  }
 
   /** Jobs of two Flink clusters may have one id, but then not one tag. */
   public NameLock(ClientConfig config, String name, JobID job, SnapshotIds ids) {
@@ -52,7 +63,7 @@ public record NameLock(ClientConfig config, String name, String flinkJob) {
 
     private InUseException(String name, String holder) {
       super(
-          "tidemark.job \"%s\" is in use by %s. Stop that job, or give this one another tidemark.job"
+          "tidemark.job \"%s\" is in use by %s. Stop that job, or give this one another tidemark.job. If this one has no state, submit it again"
               .formatted(name, holder));
     }
   }
@@ -61,28 +72,49 @@ public record NameLock(ClientConfig config, String name, String flinkJob) {
    * Waits for a job that is ending or has crashed, and throws if it goes on running.
    *
    * @param isRetry an earlier attempt may have been refused
+   * @param isRestored the subtask starts from a checkpoint or a savepoint
    */
-  public void acquire(boolean isRetry) throws InUseException {
+  public void acquire(boolean isRetry, boolean isRestored) throws InUseException {
+    if (!isRetry) {
+      // An earlier submission may have had the same id.
+      RIVALS.remove(this);
+    }
+    // One that was submitted by mistake keeps restarting. It must not take over, with no state, as
+    // soon as the running job loses its TaskManagers.
+    var rival = RIVALS.get(this);
+    boolean isDuplicate =
+        !isRestored && !KEPT.containsKey(this) && rival != null && rival.wasRunning();
     try (var shared = new SharedClient(config)) {
       var holder = isRetry ? holder(shared.client) : tryLock(shared.client);
-      holder = holder.equals(flinkJob) ? tryLock(shared.client) : takeOver(shared.client);
       if (!holder.equals(flinkJob)) {
-        REFUSED.add(this);
+        // Another subtask may have state after all. To fail too soon would end that one's wait.
+        holder =
+            lastingHolder(
+                shared.client,
+                isDuplicate
+                    ? JobLock.LIFETIME.multipliedBy(2)
+                    : rival != null ? JobLock.LIFETIME : MIN_FREE_TIME);
+      }
+      if (holder.isEmpty() && isDuplicate) {
+        holder = rival.holder;
+      } else if (holder.isEmpty() || holder.equals(flinkJob)) {
+        holder = tryLock(shared.client);
+      }
+      if (!holder.equals(flinkJob)) {
         throw new InUseException(name, holder);
       }
-      REFUSED.remove(this);
+      RIVALS.remove(this);
     }
   }
 
   /**
-   * Takes the name once it has stayed free, or this job has it. Returns who has it then, or when
-   * the time to wait for another job is up.
+   * Waits until the name has stayed free, and then returns "". Otherwise returns this job if it has
+   * the name, or another that still has it when the time is up.
    *
    * <p>A node that restarts forgets its locks. So only the time in which nodes answer counts, and a
    * job that knows of a running one leaves that a whole lifetime to renew its lock.
    */
-  private String takeOver(Client client) {
-    var freeTime = REFUSED.contains(this) ? JobLock.LIFETIME : MIN_FREE_TIME;
+  private String lastingHolder(Client client, Duration freeTime) {
     long start = System.nanoTime();
     var free = Duration.ZERO;
     while (true) {
@@ -92,10 +124,14 @@ public record NameLock(ClientConfig config, String name, String flinkJob) {
           Duration.ofNanos(Math.min(System.nanoTime() - asked, MAX_ANSWER_TIME.toNanos()));
       free = holder.isEmpty() ? free.plus(POLL_INTERVAL).plus(answerTime) : Duration.ZERO;
       if (holder.equals(flinkJob) || free.compareTo(freeTime) > 0) {
-        return tryLock(client);
-      }
-      if (!holder.isEmpty() && asked - start > MAX_WAIT.toNanos()) {
         return holder;
+      }
+      if (!holder.isEmpty()) {
+        // The times err towards a shorter span.
+        RIVALS.merge(this, new Rival(holder, System.nanoTime(), asked), Rival::then);
+        if (asked - start > MAX_WAIT.toNanos()) {
+          return holder;
+        }
       }
       Futures.await(Clock.SYSTEM.after(POLL_INTERVAL.toNanos()));
     }
@@ -144,11 +180,8 @@ public record NameLock(ClientConfig config, String name, String flinkJob) {
   /** Returns who has the name. Once another job has had it, this one waits like any other. */
   private String renew(Client client, String lastHolder) {
     try {
-      if (lastHolder.equals(flinkJob)) {
-        return tryLock(client);
-      }
-      REFUSED.add(this);
-      return takeOver(client);
+      var holder = lastHolder.equals(flinkJob) ? "" : lastingHolder(client, JobLock.LIFETIME);
+      return holder.isEmpty() ? tryLock(client) : holder;
     } catch (Failure unanswered) {
       return lastHolder;
     }

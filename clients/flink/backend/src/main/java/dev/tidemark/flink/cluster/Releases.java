@@ -3,9 +3,13 @@ package dev.tidemark.flink.cluster;
 import dev.tidemark.client.Client;
 import dev.tidemark.client.ClientConfig;
 import dev.tidemark.client.Failure;
+import dev.tidemark.client.Snapshots;
+import dev.tidemark.client.Wire;
 import dev.tidemark.flink.config.Settings;
-import java.io.IOException;
+import dev.tidemark.flink.config.TidemarkOptions;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -13,13 +17,14 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
 import org.apache.flink.util.ExceptionUtils;
 import org.apache.flink.util.ShutdownHookUtil;
 import org.apache.flink.util.concurrent.ExecutorThreadFactory;
 import org.apache.flink.util.concurrent.FutureUtils;
-import org.apache.flink.util.function.ThrowingConsumer;
+import org.apache.flink.util.function.RunnableWithException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,38 +73,77 @@ public final class Releases {
   }
 
   /** The same in all partitions of the job, for one who does not know which have the snapshot. */
-  static void releaseEverywhere(ClientConfig nodes, String job, long id) {
+  static void releaseEverywhere(Settings settings, long id) {
+    var nodes = settings.client(Settings.MIN_MEMORY_BYTES);
+    var job = settings.get(TidemarkOptions.JOB);
     enqueue(nodes, job, id).repeat();
     LATER.execute(enqueue(nodes, job, id)::repeat);
   }
 
   private static Task enqueue(ClientConfig nodes, String job, long id) {
     return new Task(
-        nodes,
+        id,
         "the snapshots %016x of %s".formatted(id, job),
-        client ->
-            client
-                .snapshots()
-                .partitions(job)
+        () ->
+            call(nodes, snapshots -> snapshots.partitions(job))
                 .thenAcceptAsync(
                     all -> all.forEach(it -> release(nodes, new SnapshotPath(it, id))), SWEEPS));
   }
 
   private static Task enqueue(ClientConfig nodes, SnapshotPath path) {
     return new Task(
-        nodes,
+        path.id(),
         path.toString(),
-        client -> client.snapshots().release(path.partition(), path.id(), true));
+        () -> call(nodes, snapshots -> snapshots.release(path.partition(), path.id(), true)));
+  }
+
+  /** Those that owners before {@code epoch} took only to read them. No handle names one. */
+  public static void releaseTemporary(ClientConfig nodes, Wire.Partition partition, long epoch) {
+    Consumer<Wire.Snapshot> sweep =
+        it -> {
+          if (SnapshotIds.isTemporary(it.getId()) && it.getEpoch() < epoch) {
+            release(nodes, new SnapshotPath(partition, it.getId()));
+          }
+        };
+    new Task(
+            Snapshots.EMPTY,
+            "the temporary snapshots of " + Client.show(partition),
+            () ->
+                call(nodes, snapshots -> snapshots.list(partition))
+                    .thenAcceptAsync(all -> all.forEach(sweep), SWEEPS))
+        .repeat();
+  }
+
+  private static <T> CompletableFuture<T> call(
+      ClientConfig nodes, Function<Snapshots, CompletableFuture<T>> request) {
+    // It must not keep a job's own client, with all its memory, after the job's end.
+    var shared =
+        new SharedClient(
+            new ClientConfig(
+                nodes.seeds(),
+                Settings.MIN_MEMORY_BYTES,
+                nodes.hedgeAfter(),
+                nodes.timeout(),
+                nodes.credentials()));
+    return request.apply(shared.client.snapshots()).whenComplete((done, thrown) -> shared.close());
   }
 
   /** Runs it on another thread. If it throws, it is repeated like a release. */
-  public static void sweep(
-      ClientConfig nodes, String job, ThrowingConsumer<Client, IOException> sweep) {
-    new Task(
-            nodes,
-            "the lost snapshots of " + job,
-            client -> FutureUtils.runAsync(() -> sweep.accept(client), SWEEPS))
-        .repeat();
+  static void repeat(String subject, RunnableWithException step) {
+    new Task(Snapshots.EMPTY, subject, () -> FutureUtils.runAsync(step, SWEEPS)).repeat();
+  }
+
+  /**
+   * The same, once no release of this id is unconfirmed. Never, if it waits for one that is given
+   * up.
+   */
+  static void afterReleases(long id, String subject, RunnableWithException step) {
+    UNCONFIRMED.stream()
+        .filter(task -> task.id == id)
+        .findAny()
+        .ifPresentOrElse(
+            task -> task.confirmed.thenRun(() -> afterReleases(id, subject, step)),
+            () -> repeat(subject, step));
   }
 
   /** A job may just have ended, and Flink may not even have begun to discard its checkpoints. */
@@ -112,33 +156,28 @@ public final class Releases {
 
   /** Tries to make all releases so far durable, and waits for that. */
   public static void flush() {
-    var first = Set.copyOf(UNCONFIRMED);
-    confirmAll(first.stream());
-    // Those that the first have added.
-    confirmAll(UNCONFIRMED.stream().filter(task -> !first.contains(task)));
-  }
-
-  private static void confirmAll(Stream<Task> tasks) {
-    tasks.map(Task::confirm).toList().forEach(CompletableFuture::join);
+    var tried = new HashSet<Task>();
+    // Some add others.
+    for (var next = List.copyOf(UNCONFIRMED); !next.isEmpty(); ) {
+      tried.addAll(next);
+      next.stream().map(Task::confirm).toList().forEach(CompletableFuture::join);
+      next = UNCONFIRMED.stream().filter(task -> !tried.contains(task)).toList();
+    }
   }
 
   private static final class Task {
+    /** What it releases, or {@link Snapshots#EMPTY}. */
+    private final long id;
+
     private final String subject;
-    private final ClientConfig config;
-    private final Function<Client, CompletableFuture<Void>> attempt;
+    private final Supplier<CompletableFuture<Void>> attempt;
+    private final CompletableFuture<Void> confirmed = new CompletableFuture<>();
     private final AtomicInteger refusals = new AtomicInteger();
 
-    Task(ClientConfig nodes, String subject, Function<Client, CompletableFuture<Void>> attempt) {
+    Task(long id, String subject, Supplier<CompletableFuture<Void>> attempt) {
+      this.id = id;
       this.subject = subject;
       this.attempt = attempt;
-      // It must not keep a job's own client, with all its memory, after the job's end.
-      config =
-          new ClientConfig(
-              nodes.seeds(),
-              Settings.MIN_MEMORY_BYTES,
-              nodes.hedgeAfter(),
-              nodes.timeout(),
-              nodes.credentials());
       UNCONFIRMED.add(this);
       hasReleased = true;
     }
@@ -150,10 +189,8 @@ public final class Releases {
     }
 
     CompletableFuture<Void> confirm() {
-      return CompletableFuture.completedFuture(config)
-          .thenApply(SharedClient::new)
-          .thenCompose(
-              shared -> attempt.apply(shared.client).whenComplete((done, thrown) -> shared.close()))
+      return CompletableFuture.completedFuture(attempt)
+          .thenCompose(Supplier::get)
           .handle((done, thrown) -> thrown)
           .thenAccept(this::settle);
     }
@@ -166,6 +203,9 @@ public final class Releases {
       boolean isRefused = cause instanceof Failure failure && failure.isFatal();
       if (cause == null || (isRefused && refusals.incrementAndGet() >= MAX_REFUSALS)) {
         UNCONFIRMED.remove(this);
+      }
+      if (cause == null) {
+        confirmed.complete(null);
       }
     }
   }

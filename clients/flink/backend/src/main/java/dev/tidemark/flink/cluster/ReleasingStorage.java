@@ -1,7 +1,6 @@
 package dev.tidemark.flink.cluster;
 
 import dev.tidemark.flink.config.Settings;
-import dev.tidemark.flink.config.TidemarkOptions;
 import java.io.IOException;
 import java.util.List;
 import org.apache.flink.runtime.state.CheckpointMetadataOutputStream;
@@ -16,31 +15,43 @@ import org.apache.flink.runtime.state.CompletedCheckpointStorageLocation;
 import org.apache.flink.runtime.state.StreamStateHandle;
 
 /**
- * The job's checkpoint storage, with one addition. When the JobManager gives up a checkpoint or a
- * savepoint, it deletes that one's whole folder, with the files that no subtask lived to report.
- * This releases its snapshots at the same moment.
+ * The job's checkpoint storage, which also frees snapshots. When the JobManager gives up a
+ * checkpoint or a savepoint, it deletes that one's whole folder, with the files that no subtask
+ * lived to report. This releases its snapshots at the same moment.
  *
  * <p>Nothing is inferred: the id is drawn for that one attempt, which Flink says has failed.
  */
-public record ReleasingStorage(CheckpointStorageAccess files, Settings settings, SnapshotIds ids)
-    implements CheckpointStorageAccess {
+public final class ReleasingStorage implements CheckpointStorageAccess {
+  private final CheckpointStorageAccess files;
+  private final Settings settings;
+  private final SnapshotIds ids;
+  private final SnapshotSweeper sweeper;
+
+  public ReleasingStorage(CheckpointStorageAccess files, Settings settings, SnapshotIds ids) {
+    this.files = files;
+    this.settings = settings;
+    this.ids = ids;
+    sweeper = new SnapshotSweeper(settings, ids);
+  }
+
   @Override
   public CheckpointStorageLocation initializeLocationForCheckpoint(long checkpoint)
       throws IOException {
-    return location(files.initializeLocationForCheckpoint(checkpoint), ids.next(checkpoint));
+    ReleaseTargets.addRunning(settings, ids);
+    var location = files.initializeLocationForCheckpoint(checkpoint);
+    var folder = CheckpointFolder.of(location);
+    long id = ids.next(checkpoint);
+    return new Location(location, id, folder == null ? null : sweeper.onBegin(folder, id));
   }
 
   @Override
   public CheckpointStorageLocation initializeLocationForSavepoint(long checkpoint, String folder)
       throws IOException {
-    return location(
-        files.initializeLocationForSavepoint(checkpoint, folder),
-        settings.savepointsAreCanonical() ? SnapshotIds.temporary() : SnapshotIds.forSavepoint());
-  }
-
-  private Location location(CheckpointStorageLocation folder, long id) {
     ReleaseTargets.addRunning(settings, ids);
-    return new Location(folder, settings, id);
+    return new Location(
+        files.initializeLocationForSavepoint(checkpoint, folder),
+        settings.savepointsAreCanonical() ? SnapshotIds.temporary() : SnapshotIds.forSavepoint(),
+        null);
   }
 
   @Override
@@ -62,7 +73,7 @@ public record ReleasingStorage(CheckpointStorageAccess files, Settings settings,
 
   @Override
   public CompletedCheckpointStorageLocation resolveCheckpoint(String pointer) throws IOException {
-    return files.resolveCheckpoint(pointer);
+    return new CompletedLocation.Restored(files.resolveCheckpoint(pointer));
   }
 
   @Override
@@ -80,8 +91,19 @@ public record ReleasingStorage(CheckpointStorageAccess files, Settings settings,
     return files.createTaskOwnedCheckpointStateToolset();
   }
 
-  private record Location(CheckpointStorageLocation folder, Settings settings, long id)
-      implements CheckpointStorageLocation {
+  private final class Location implements CheckpointStorageLocation {
+    private final CheckpointStorageLocation folder;
+    private final long id;
+
+    /** Null for a savepoint, and for a checkpoint in the JobManager's memory. */
+    private final ReleaseMark mark;
+
+    Location(CheckpointStorageLocation folder, long id, ReleaseMark mark) {
+      this.folder = folder;
+      this.id = id;
+      this.mark = mark;
+    }
+
     @Override
     public CheckpointStorageLocationReference getLocationReference() {
       return new ChosenId(id, folder.getLocationReference()).toReference();
@@ -89,14 +111,19 @@ public record ReleasingStorage(CheckpointStorageAccess files, Settings settings,
 
     @Override
     public void disposeOnFailure() throws IOException {
-      Releases.releaseEverywhere(
-          settings.client(Settings.MIN_MEMORY_BYTES), settings.get(TidemarkOptions.JOB), id);
+      Releases.releaseEverywhere(settings, id);
+      if (mark != null) {
+        mark.deleteAfterReleases();
+      }
       folder.disposeOnFailure();
     }
 
     @Override
     public CheckpointMetadataOutputStream createMetadataOutputStream() throws IOException {
-      return folder.createMetadataOutputStream();
+      var metadata = folder.createMetadataOutputStream();
+      return mark == null
+          ? metadata
+          : new CheckpointCompletion(metadata, mark, sweeper::onComplete);
     }
 
     @Override

@@ -8,12 +8,16 @@ import org.apache.flink.core.fs.FSDataOutputStream;
 import org.apache.flink.core.fs.FileStatus;
 import org.apache.flink.core.fs.FileSystem;
 import org.apache.flink.core.fs.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Turns Flink's delete of a checkpoint's file into the release of a snapshot. Flink's metadata can
  * hold only its own kinds of handle, so each snapshot poses as a file. It has no bytes to read.
  */
 final class SnapshotFileSystem extends FileSystem {
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotFileSystem.class);
+
   private final URI root;
 
   SnapshotFileSystem(URI root) {
@@ -22,9 +26,18 @@ final class SnapshotFileSystem extends FileSystem {
 
   @Override
   public boolean delete(Path path, boolean recursive) throws IOException {
-    var snapshot = SnapshotPath.parse(path.toString());
-    ReleaseTargets.of(snapshot).forEach(nodes -> Releases.release(nodes, snapshot));
+    discard(SnapshotPath.parse(path.toString()));
     return true;
+  }
+
+  /** Flink lets users copy a savepoint, and nothing tells whether this was its last copy. */
+  static void discard(SnapshotPath snapshot) {
+    if (SnapshotIds.isOfSavepoint(snapshot.id())) {
+      LOG.info(
+          "Keeping {} for the savepoint's copies. `tidemark snapshot delete` frees it.", snapshot);
+    } else {
+      ReleaseTargets.of(snapshot).forEach(nodes -> Releases.release(nodes, snapshot));
+    }
   }
 
   @Override

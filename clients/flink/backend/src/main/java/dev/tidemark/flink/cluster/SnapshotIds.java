@@ -27,7 +27,9 @@ public record SnapshotIds(int jobTag) {
     return new SnapshotIds((int) (hash >>> (Long.SIZE - TAG_BITS)));
   }
 
-  /** A random id with the number 0, which no sweep releases. */
+  /**
+   * A random id with the number 0, which only an operator releases once its savepoint is complete.
+   */
   public static long forSavepoint() {
     return Snapshots.newId() & ~(NUMBER_MASK << RANDOM_BITS) | 1;
   }
@@ -35,6 +37,10 @@ public record SnapshotIds(int jobTag) {
   /** A random id for a snapshot that only its taker reads, and that no handle ever names. */
   public static long temporary() {
     return Snapshots.newId() | TEMPORARY << RANDOM_BITS;
+  }
+
+  static boolean isOfSavepoint(long id) {
+    return number(id) == 0;
   }
 
   static boolean isTemporary(long id) {
@@ -50,16 +56,11 @@ public record SnapshotIds(int jobTag) {
     return new SnapshotIds((int) (id >>> (Long.SIZE - TAG_BITS)));
   }
 
-  /** A number that does not fit is written as 0. */
+  /** A number that does not fit starts again at 1. */
   public long next(long checkpoint) {
-    long number = checkpoint < 0 || checkpoint >= TEMPORARY ? 0 : checkpoint;
+    long number = Math.floorMod(checkpoint - 1, TEMPORARY - 1) + 1;
     long random = ThreadLocalRandom.current().nextLong(1, 1L << RANDOM_BITS);
     return ((long) jobTag << NUMBER_BITS | number) << RANDOM_BITS | random;
-  }
-
-  /** The number of the checkpoint that took the snapshot. 0 if it is not one of this job's. */
-  long checkpoint(long id) {
-    return equals(containing(id)) ? number(id) : 0;
   }
 
   @Override

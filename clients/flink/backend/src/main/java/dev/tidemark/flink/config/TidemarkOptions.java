@@ -22,7 +22,7 @@ public final class TidemarkOptions {
   public enum NativeSavepoints {
     /**
      * Taken and restored as fast as a checkpoint, so use it for large state. It is not the default
-     * since Flink lets users copy a savepoint, and disposing of one copy would end all: see
+     * since Flink lets users copy a savepoint, so only an operator can free its snapshots: see
      * journal/flink-checkpoints.md.
      */
     SNAPSHOT,

@@ -7,11 +7,18 @@ import dev.tidemark.example.Wait;
 import dev.tidemark.example.flink.payments.PaymentSource;
 import dev.tidemark.example.flink.payments.PaymentsJob;
 import dev.tidemark.example.flink.payments.Workload;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.flink.configuration.CheckpointingOptions;
@@ -21,12 +28,11 @@ import org.apache.flink.configuration.StateRecoveryOptions;
 import org.apache.flink.core.execution.RecoveryClaimMode;
 import org.apache.flink.core.execution.SavepointFormatType;
 import org.apache.flink.runtime.execution.ExecutionState;
-import org.apache.flink.util.SerializedThrowable;
 import org.apache.flink.util.function.ThrowingRunnable;
 
 /**
  * Runs the payments job under faults. Every read is checked as it happens, every card's count at
- * the end, and then that the bucket has no snapshot left.
+ * the end, and then that the bucket has no snapshot left but those of savepoints.
  */
 final class Audit {
   /** In each round they come alone, in a random order, and then each with a kill right after it. */
@@ -45,7 +51,8 @@ final class Audit {
     /** The TaskManagers die, and then any process while the restore opens the partitions. */
     KILL_IN_RESTORE,
     /**
-     * Another job starts with the same {@code tidemark.job}. It must fail, and this one must not.
+     * Another job starts with the same {@code tidemark.job}. It must be refused, and this one must
+     * go on.
      */
     SECOND_JOB,
     /** All nodes and TaskManagers, and the JobManager. */
@@ -58,6 +65,8 @@ final class Audit {
   }
 
   private static final String NATIVE_SAVEPOINTS = "tidemark.native-savepoints";
+  private static final Pattern SNAPSHOT =
+      Pattern.compile("tidemark://[\\w.-]+/[\\w.-]+/\\d+/(\\p{XDigit}{16})");
   private static final int MAX_PAUSE_MS = 2000;
 
   private static final List<Fault> KILLS =
@@ -70,6 +79,10 @@ final class Audit {
   private final Options options;
   private final Random random;
   private final Workload workload;
+
+  /** The ids that savepoints name. They must stay, since a savepoint may have copies. */
+  private final Set<String> ofSavepoints = new HashSet<>();
+
   private Backend backend = Backend.TIDEMARK;
   private int parallelism = 4;
   private FlinkJob job;
@@ -125,8 +138,16 @@ final class Audit {
     // Its exit waits for all releases.
     cluster.jobManager.stop();
     var left = cluster.snapshots();
-    check(left.isEmpty(), "snapshots are left:\n" + String.join("\n", left));
-    System.out.println("No snapshot is left in the bucket.");
+    check(
+        left.stream()
+            .map(line -> line.split(" ")[0])
+            .collect(Collectors.toSet())
+            .equals(ofSavepoints),
+        "the savepoints' snapshots are "
+            + ofSavepoints
+            + ", but these are left:\n"
+            + String.join("\n", left));
+    System.out.println("Only the savepoints' snapshots are left in the bucket.");
   }
 
   /** A new job loses its TaskManagers in a checkpoint, and is cancelled before it recovers. */
@@ -183,7 +204,12 @@ final class Audit {
   }
 
   /** The job claims the savepoint, so Flink discards it in time. */
-  private static Configuration from(String savepoint) {
+  private Configuration from(String savepoint) throws IOException {
+    var metadata = Path.of(new org.apache.flink.core.fs.Path(savepoint).getPath(), "_metadata");
+    SNAPSHOT
+        .matcher(Files.readString(metadata, StandardCharsets.ISO_8859_1))
+        .results()
+        .forEach(it -> ofSavepoints.add(it.group(1)));
     return new Configuration()
         .set(StateRecoveryOptions.SAVEPOINT_PATH, savepoint)
         .set(StateRecoveryOptions.RESTORE_MODE, RecoveryClaimMode.CLAIM);
@@ -270,10 +296,12 @@ final class Audit {
       job.rescale(--parallelism);
     }
     var second = start(new Configuration(), 1, false);
+    job.await(
+        "the second job's refusal",
+        () -> second.hasFailedWith("is in use by the Flink job " + job.id()));
+    check(second.checkpointsMsSince(0).isEmpty(), "the second job has run");
+    cluster.rest.cancel(second.id()).get();
     job.await("the second job's end", second::hasEnded);
-    var failure = cluster.rest.requestJobResult(second.id()).get().getSerializedThrowable();
-    var cause = failure.map(SerializedThrowable::getFullStringifiedStackTrace).orElse("");
-    check(cause.contains("is in use by the Flink job " + job.id()), "it has ended with: " + cause);
   }
 
   private void visitRocksDb() throws Exception {

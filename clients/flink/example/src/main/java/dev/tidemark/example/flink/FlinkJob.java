@@ -31,6 +31,7 @@ import org.apache.flink.runtime.checkpoint.CheckpointFailureReason;
 import org.apache.flink.runtime.execution.ExecutionState;
 import org.apache.flink.runtime.jobgraph.JobResourceRequirements;
 import org.apache.flink.runtime.rest.messages.EmptyRequestBody;
+import org.apache.flink.runtime.rest.messages.JobExceptionsHeaders;
 import org.apache.flink.runtime.rest.messages.checkpoints.CheckpointingStatisticsHeaders;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.util.ExceptionUtils;
@@ -102,6 +103,17 @@ record FlinkJob(FlinkCluster cluster, JobID id) {
     return ask(cluster.rest.getJobDetails(id)).stream()
         .flatMap(details -> details.getJobVertexInfos().stream())
         .anyMatch(vertex -> vertex.getTasksPerState().getOrDefault(state, 0) > 0);
+  }
+
+  /** Whether the cause of one of its restarts has these words. */
+  boolean hasFailedWith(String words) {
+    var headers = JobExceptionsHeaders.getInstance();
+    var parameters = headers.getUnresolvedMessageParameters();
+    parameters.jobPathParameter.resolve(id);
+    return ask(cluster.rest.sendRequest(headers, parameters, EmptyRequestBody.getInstance()))
+        .stream()
+        .flatMap(all -> all.getExceptionHistory().getEntries().stream())
+        .anyMatch(it -> it.getStacktrace().contains(words));
   }
 
   void checkAnswers() throws IOException {

@@ -1,0 +1,128 @@
+package dev.tidemark.flink.cluster;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.apache.flink.core.fs.FSDataInputStream;
+import org.apache.flink.runtime.checkpoint.Checkpoints;
+import org.apache.flink.runtime.state.CompletedCheckpointStorageLocation;
+import org.apache.flink.runtime.state.IncrementalRemoteKeyedStateHandle;
+import org.apache.flink.runtime.state.PhysicalStateHandleID;
+import org.apache.flink.runtime.state.StreamStateHandle;
+
+/**
+ * Where a completed checkpoint is, and what else must happen when Flink discards it. With high
+ * availability Flink stores these by Java's serialization, so their names and fields must stay.
+ */
+interface CompletedLocation extends CompletedCheckpointStorageLocation {
+  CompletedCheckpointStorageLocation files();
+
+  void deleteMetadata() throws Exception;
+
+  @Override
+  default String getExternalPointer() {
+    return files().getExternalPointer();
+  }
+
+  @Override
+  default StreamStateHandle getMetadataHandle() {
+    return new MetadataFile(this);
+  }
+
+  /** One of the job's own checkpoints. */
+  record Own(CompletedCheckpointStorageLocation files, ReleaseMark mark)
+      implements CompletedLocation {
+    @Override
+    public void deleteMetadata() throws Exception {
+      try {
+        mark.write();
+      } finally {
+        // Flink releases the snapshots in any case, so it must not look restorable.
+        files.getMetadataHandle().discardState();
+      }
+    }
+
+    @Override
+    public void disposeStorageLocation() throws IOException {
+      mark.deleteAfterReleases();
+      files.disposeStorageLocation();
+    }
+  }
+
+  /**
+   * The one that the job was started from, which Flink discards only if the job claims it. Flink
+   * drops the handles of operators that the job no longer has, so they are read again.
+   */
+  record Restored(CompletedCheckpointStorageLocation files) implements CompletedLocation {
+    @Override
+    public void deleteMetadata() throws Exception {
+      List<SnapshotPath> snapshots;
+      try {
+        snapshots = snapshots();
+      } finally {
+        files.getMetadataHandle().discardState();
+      }
+      snapshots.forEach(SnapshotFileSystem::discard);
+    }
+
+    private List<SnapshotPath> snapshots() throws IOException {
+      var snapshots = new ArrayList<SnapshotPath>();
+      try (var in = new DataInputStream(files.getMetadataHandle().openInputStream())) {
+        var paths =
+            Checkpoints.loadCheckpointMetadata(
+                    in, getClass().getClassLoader(), getExternalPointer())
+                .getOperatorStates()
+                .stream()
+                .flatMap(operator -> operator.getStates().stream())
+                .flatMap(subtask -> subtask.getManagedKeyedState().stream())
+                .filter(IncrementalRemoteKeyedStateHandle.class::isInstance)
+                .flatMap(it -> ((IncrementalRemoteKeyedStateHandle) it).getPrivateState().stream())
+                .map(file -> file.getLocalPath())
+                .filter(path -> path.startsWith(SnapshotPath.SCHEME + ":"));
+        for (var path : paths.toList()) {
+          snapshots.add(SnapshotPath.parse(path));
+        }
+      }
+      return snapshots;
+    }
+
+    @Override
+    public void disposeStorageLocation() throws IOException {
+      files.disposeStorageLocation();
+    }
+  }
+
+  /** Flink's own handle of {@code _metadata}, but for its discard. */
+  record MetadataFile(CompletedLocation checkpoint) implements StreamStateHandle {
+    private StreamStateHandle file() {
+      return checkpoint.files().getMetadataHandle();
+    }
+
+    @Override
+    public void discardState() throws Exception {
+      checkpoint.deleteMetadata();
+    }
+
+    @Override
+    public FSDataInputStream openInputStream() throws IOException {
+      return file().openInputStream();
+    }
+
+    @Override
+    public Optional<byte[]> asBytesIfInMemory() {
+      return file().asBytesIfInMemory();
+    }
+
+    @Override
+    public PhysicalStateHandleID getStreamStateHandleID() {
+      return file().getStreamStateHandleID();
+    }
+
+    @Override
+    public long getStateSize() {
+      return file().getStateSize();
+    }
+  }
+}
