@@ -23,13 +23,17 @@ import org.apache.flink.api.common.state.StateTtlConfig;
 import org.apache.flink.api.common.state.ValueStateDescriptor;
 import org.apache.flink.api.common.typeinfo.TypeInformation;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
+import org.apache.flink.api.common.typeutils.TypeSerializerSchemaCompatibility;
+import org.apache.flink.api.common.typeutils.TypeSerializerSnapshot;
 import org.apache.flink.api.common.typeutils.base.EnumSerializer;
 import org.apache.flink.api.common.typeutils.base.IntSerializer;
 import org.apache.flink.api.common.typeutils.base.LongSerializer;
 import org.apache.flink.api.common.typeutils.base.StringSerializer;
+import org.apache.flink.api.common.typeutils.base.TypeSerializerSingleton;
 import org.apache.flink.api.java.typeutils.runtime.PojoSerializer;
 import org.apache.flink.api.java.typeutils.runtime.ValueSerializer;
 import org.apache.flink.core.memory.DataInputView;
+import org.apache.flink.core.memory.DataOutputView;
 import org.apache.flink.runtime.state.AbstractKeyedStateBackend;
 import org.apache.flink.runtime.state.KeyGroupRangeAssignment;
 import org.apache.flink.runtime.state.internal.InternalKvState;
@@ -71,6 +75,101 @@ class SchemaChangeTest {
       if (hasChanged) {
         in.readShort();
       }
+    }
+  }
+
+  /** Writes euros in version 1, and cents in version 2. */
+  public static final class Money extends TypeSerializerSingleton<Integer> {
+    private static final long serialVersionUID = 1;
+    private final int version;
+
+    Money(int version) {
+      this.version = version;
+    }
+
+    @Override
+    public void serialize(Integer cents, DataOutputView out) throws IOException {
+      out.writeInt(version == 1 ? cents / 100 : cents);
+    }
+
+    @Override
+    public Integer deserialize(DataInputView in) throws IOException {
+      return in.readInt() * (version == 1 ? 100 : 1);
+    }
+
+    @Override
+    public Integer deserialize(Integer reuse, DataInputView in) throws IOException {
+      return deserialize(in);
+    }
+
+    @Override
+    public boolean isImmutableType() {
+      return true;
+    }
+
+    @Override
+    public Integer createInstance() {
+      return 0;
+    }
+
+    @Override
+    public Integer copy(Integer from) {
+      return from;
+    }
+
+    @Override
+    public Integer copy(Integer from, Integer reuse) {
+      return from;
+    }
+
+    @Override
+    public void copy(DataInputView in, DataOutputView out) throws IOException {
+      out.writeInt(in.readInt());
+    }
+
+    @Override
+    public int getLength() {
+      return Integer.BYTES;
+    }
+
+    @Override
+    public TypeSerializerSnapshot<Integer> snapshotConfiguration() {
+      var snapshot = new MoneySnapshot();
+      snapshot.label = version;
+      snapshot.ofRows = version;
+      return snapshot;
+    }
+  }
+
+  /** Only its version tells the format. */
+  public static final class MoneySnapshot implements TypeSerializerSnapshot<Integer> {
+    private int label = 2;
+    private int ofRows;
+
+    @Override
+    public int getCurrentVersion() {
+      return label;
+    }
+
+    @Override
+    public void writeSnapshot(DataOutputView out) {}
+
+    @Override
+    public void readSnapshot(int version, DataInputView in, ClassLoader userCode) {
+      ofRows = version;
+    }
+
+    @Override
+    public TypeSerializer<Integer> restoreSerializer() {
+      return new Money(ofRows);
+    }
+
+    @Override
+    public TypeSerializerSchemaCompatibility<Integer> resolveSchemaCompatibility(
+        TypeSerializerSnapshot<Integer> old) {
+      return ((MoneySnapshot) old).ofRows == ofRows
+          ? TypeSerializerSchemaCompatibility.compatibleAsIs()
+          : TypeSerializerSchemaCompatibility.compatibleAfterMigration();
     }
   }
 
@@ -240,6 +339,18 @@ class SchemaChangeTest {
         30,
         ((Refund) state(joined, RIGHT, new ValueStateDescriptor<>("last", Event.class)).value())
             .days);
+  }
+
+  @Test
+  void aStateThatIsSavedBeforeItsFirstUseIsStillMigrated() throws Exception {
+    var subtask = job.sync();
+    state(subtask, 1, new ValueStateDescriptor<>("price", new Money(1))).update(500);
+    var idle = job.sync(job.checkpoint(subtask, 1));
+    for (var saved : List.of(job.checkpoint(idle, 2), TestJob.canonicalSavepoint(idle))) {
+      assertEquals(
+          500,
+          state(job.sync(saved), 1, new ValueStateDescriptor<>("price", new Money(2))).value());
+    }
   }
 
   @Test

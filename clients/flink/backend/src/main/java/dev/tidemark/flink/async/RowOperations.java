@@ -6,6 +6,7 @@ import dev.tidemark.client.ReadBatch;
 import dev.tidemark.client.Row;
 import dev.tidemark.client.RowIterator;
 import dev.tidemark.flink.rows.Codec;
+import dev.tidemark.flink.rows.LongMapKeys;
 import dev.tidemark.flink.rows.Shape;
 import dev.tidemark.flink.table.Catalog;
 import dev.tidemark.flink.table.StateTable;
@@ -133,8 +134,10 @@ final class RowOperations {
         case LIST_ADD -> append(List.of(encode(argument)));
         case LIST_ADD_ALL -> append(encodeAll(argument));
         case LIST_UPDATE -> clearThen(append(encodeAll(argument)));
-        case MAP_GET -> Step.get(partition, rowKey(argument), RowOperations.this::decodeIfVisible);
-        case MAP_CONTAINS -> Step.get(partition, rowKey(argument), RowOperations.this::isVisible);
+        case MAP_GET ->
+            Step.get(partition, storedKey(argument), RowOperations.this::decodeIfVisible);
+        case MAP_CONTAINS ->
+            Step.get(partition, storedKey(argument), RowOperations.this::isVisible);
         case MAP_PUT ->
             Step.write(put(rowKey(((Tuple2<?, ?>) argument).f0), ((Tuple2<?, ?>) argument).f1));
         case MAP_PUT_ALL -> putAll((Map<?, ?>) argument);
@@ -151,6 +154,10 @@ final class RowOperations {
 
     private byte[] rowKey(Object mapKey) {
       return codec.key(prefix, mapKeys, mapKey);
+    }
+
+    private byte[] storedKey(Object mapKey) {
+      return LongMapKeys.storedKey(rowKey(mapKey));
     }
 
     /** In this API, writing null removes a value or a map's entry. */
@@ -281,7 +288,8 @@ final class RowOperations {
     }
 
     @SuppressWarnings("serial")
-    private Object item(StateRequestType type, Row row) {
+    private Object item(StateRequestType type, Row stored) {
+      var row = LongMapKeys.expand(stored);
       if (type == StateRequestType.MAP_ITER_VALUE) {
         return decode(row.value);
       }

@@ -35,7 +35,8 @@ record Metadata<K>(
 
   /** Call it on the task's thread. */
   static <K> Metadata<K> of(Stores stores, Catalog catalog, TypeSerializer<K> keys) {
-    var schemas = catalog.schemas();
+    var schemas =
+        catalog.names().stream().flatMap(name -> catalog.schemasToSave(name).stream()).toList();
     var serializers =
         new KeyedBackendSerializationProxy<>(
             keys, schemas.stream().map(Schema::meta).toList(), false);

@@ -50,11 +50,19 @@ public final class Codec {
   public <T> T readValue(Shape shape, TypeSerializer<T> serializer, byte[] value) {
     return value == null || shape.isNull(value)
         ? null
-        : read(serializer, value, shape.valueOffset());
+        : read(
+            serializer,
+            value,
+            shape.valueOffset(),
+            shape == Shape.MAP ? LongMapKeys.valueEnd(value) : value.length);
   }
 
   public <T> T read(TypeSerializer<T> serializer, byte[] bytes, int from) {
-    in.setBuffer(bytes, from, bytes.length - from);
+    return read(serializer, bytes, from, bytes.length);
+  }
+
+  private <T> T read(TypeSerializer<T> serializer, byte[] bytes, int from, int to) {
+    in.setBuffer(bytes, from, to - from);
     try {
       return serializer.deserialize(in);
     } catch (IOException e) {

@@ -1,5 +1,6 @@
 package dev.tidemark.flink.rows;
 
+import dev.tidemark.client.Row;
 import org.apache.flink.api.common.state.StateDescriptor;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.api.common.typeutils.base.ListSerializer;
@@ -12,7 +13,10 @@ public enum Shape {
   VALUE,
   /** A row for each element. Its key ends with the offset of its write. */
   LIST,
-  /** A row for each entry. Its value starts with a byte that is 1 for null. */
+  /**
+   * A row for each entry. Its value starts with a byte that is 1 for null. See also {@link
+   * LongMapKeys}.
+   */
   MAP,
   /** A row for each timer, with an empty value. */
   QUEUE;
@@ -36,7 +40,12 @@ public enum Shape {
 
   /** Whether the row is a map's entry with the value null. */
   public boolean isNull(byte[] value) {
-    return this == MAP && value[0] != 0;
+    return this == MAP && (value[0] & 1) != 0;
+  }
+
+  /** A stored row as it was written. */
+  public Row expand(Row stored) {
+    return this == MAP ? LongMapKeys.expand(stored) : stored;
   }
 
   /** The serializer of one row's value, from that of the whole state. */

@@ -80,8 +80,10 @@ final class CanonicalEntries implements KeyValueStateIterator {
 
   private Row take() {
     var row = ahead;
+    var shape = tables.get(state).shape;
     do {
-      ahead = rows.hasNext() ? schemas.get(state).convert(keyGroup, rows.next()) : null;
+      ahead =
+          rows.hasNext() ? schemas.get(state).convert(keyGroup, shape.expand(rows.next())) : null;
     } while (ahead != null && ahead.value == null);
     return row;
   }

@@ -2,6 +2,7 @@ package dev.tidemark.flink.sync;
 
 import dev.tidemark.client.Range;
 import dev.tidemark.client.Row;
+import dev.tidemark.flink.rows.LongMapKeys;
 import dev.tidemark.flink.rows.Shape;
 import dev.tidemark.flink.store.Shard;
 import dev.tidemark.flink.table.Catalog;
@@ -34,7 +35,7 @@ final class SyncMapState<K, N, U, V> extends SyncState<K, N, Map<U, V>>
    * Absent keys are left to the filter, or a set of ids would be fetched whole to look for each.
    */
   private byte[] read(U key) {
-    var value = shard().get(rowKey(key));
+    var value = shard().get(LongMapKeys.storedKey(rowKey(key)));
     if (value != null) {
       noteRead();
     }
@@ -114,7 +115,7 @@ final class SyncMapState<K, N, U, V> extends SyncState<K, N, Map<U, V>>
 
           @Override
           public T next() {
-            last = new StoredEntry(keyGroup, prefix.length, rows.next());
+            last = new StoredEntry(keyGroup, prefix.length, LongMapKeys.expand(rows.next()));
             return part.apply(last);
           }
 
@@ -182,7 +183,8 @@ final class SyncMapState<K, N, U, V> extends SyncState<K, N, Map<U, V>>
   @Override
   byte[] query(Shard shard, byte[] prefix) {
     var out = new ByteArrayOutputStream();
-    for (var row : new PagedRows(shard, prefix).toList()) {
+    for (var stored : new PagedRows(shard, prefix).toList()) {
+      var row = LongMapKeys.expand(stored);
       out.write(row.key, prefix.length, row.key.length - prefix.length);
       out.write(row.value, 0, Shape.MAP.isNull(row.value) ? 1 : row.value.length);
     }

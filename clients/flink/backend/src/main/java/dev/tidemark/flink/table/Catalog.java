@@ -63,9 +63,11 @@ public final class Catalog {
     return state == null ? restored.getOrDefault(name, List.of()) : List.of(schema(state.meta));
   }
 
-  /** Those of all states. */
-  public List<Schema> schemas() {
-    return names().stream().flatMap(name -> schemas(name).stream()).toList();
+  /** The same, fit to be written to a checkpoint or a savepoint. */
+  public List<Schema> schemasToSave(String name) {
+    return registered.containsKey(name)
+        ? schemas(name)
+        : schemas(name).stream().map(Schema::renewed).toList();
   }
 
   private Schema schema(RegisteredStateMetaInfoBase meta) {

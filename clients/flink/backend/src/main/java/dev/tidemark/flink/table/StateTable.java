@@ -3,6 +3,7 @@ package dev.tidemark.flink.table;
 import dev.tidemark.client.Failure;
 import dev.tidemark.client.RecordPacker;
 import dev.tidemark.client.Row;
+import dev.tidemark.flink.rows.LongMapKeys;
 import dev.tidemark.flink.rows.RowKeys;
 import dev.tidemark.flink.rows.Shape;
 import dev.tidemark.flink.store.Shard;
@@ -72,6 +73,10 @@ public final class StateTable {
 
   /** A null value deletes. */
   public void put(int keyGroup, byte[] key, byte[] value) {
+    if (shape == Shape.MAP) {
+      value = LongMapKeys.storedValue(key, value);
+      key = LongMapKeys.storedKey(key);
+    }
     try {
       shard(keyGroup).put(key, value, expires ? store.timestamp(keyGroup, now()) : 0);
     } catch (Failure e) {
@@ -114,6 +119,7 @@ public final class StateTable {
   public Stream<Row> rows(int keyGroup) {
     var pages = shard(keyGroup).partition.pages(RowKeys.range(keyGroup, id));
     return Stream.iterate(pages.next(), Objects::nonNull, last -> pages.next())
-        .flatMap(List::stream);
+        .flatMap(List::stream)
+        .map(shape::expand);
   }
 }
