@@ -3,6 +3,8 @@
 
 use std::path::{Path, PathBuf};
 
+use tidemark_input::{quotable_path, read_text};
+
 use crate::Error;
 
 /// What some files held at one moment, or why they could not be read.
@@ -12,7 +14,7 @@ pub(crate) struct FileContents(Vec<(PathBuf, Result<String, String>)>);
 impl FileContents {
     pub(crate) fn read(paths: Vec<PathBuf>) -> Self {
         let read = |path: PathBuf| {
-            let text = tidemark_input::read_text(&path).map_err(|error| error.to_string());
+            let text = read_text(&path).map_err(|error| error.to_string());
             (path, text)
         };
         Self(paths.into_iter().map(read).collect())
@@ -35,6 +37,6 @@ impl FileContents {
             Some((_, Err(why))) => Err(why.clone()),
             None => Err("it was not read".into()),
         };
-        parsed.map_err(|why| Error(format!("cannot use {}: {why}", path.display())))
+        parsed.map_err(|why| Error(format!("cannot use {}: {why}", quotable_path(path))))
     }
 }

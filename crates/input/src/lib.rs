@@ -39,6 +39,25 @@ pub fn variable(name: &str) -> Option<String> {
     (!value.is_empty()).then_some(value)
 }
 
+/// The names of all environment variables.
+pub fn variable_names() -> impl Iterator<Item = String> {
+    std::env::vars_os().filter_map(|(name, _)| name.into_string().ok())
+}
+
+/// A path as an error may name it. People give a token or a key where the path of its file belongs, so
+/// one that leads nowhere is not quoted if it has a long run of letters and digits.
+pub fn quotable_path(path: &Path) -> String {
+    const SHORTEST_SECRET_CHARS: usize = 32;
+    let text = path.to_string_lossy();
+    let mut runs = text.split(|it: char| !it.is_ascii_alphanumeric() && it != '+');
+    let is_like_secret =
+        text.contains("-----BEGIN") || runs.any(|run| run.len() >= SHORTEST_SECRET_CHARS);
+    if is_like_secret && !path.exists() {
+        return "a path that looks like a token or a key, and not like the name of its file".into();
+    }
+    text.into()
+}
+
 /// A path, in which a leading `~` is the home folder.
 pub fn parse_path(text: &str) -> Result<PathBuf, Refused> {
     let text = text.trim();
@@ -74,12 +93,14 @@ pub fn parse_address(text: &str) -> Result<String, Refused> {
     is_address.then(|| text.into()).ok_or(Refused(why))
 }
 
-/// An availability zone's name, in lower case so that two spellings are one zone. Blank is no zone.
+/// An availability zone's name, in lower case so that two spellings are one zone.
 pub fn parse_zone(text: &str) -> Result<String, Refused> {
     let text = text.trim();
     let is_name = text.bytes().all(|it| it.is_ascii_alphanumeric() || b"-._".contains(&it));
-    let why = "a zone's name has up to 63 letters, digits, '-', '.' and '_', as in us-east-1a";
-    (is_name && text.len() <= 63).then(|| text.to_ascii_lowercase()).ok_or(Refused(why))
+    let why = "a zone's name has 1 to 63 letters, digits, '-', '.' and '_', as in us-east-1a";
+    (is_name && (1..=63).contains(&text.len()))
+        .then(|| text.to_ascii_lowercase())
+        .ok_or(Refused(why))
 }
 
 /// On or off, in any of the usual words.
@@ -96,10 +117,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_zone_is_trimmed_and_lowercased_and_an_unexpanded_variable_is_refused() {
+    fn a_zone_is_trimmed_and_lowercased_and_a_blank_or_an_unexpanded_variable_is_refused() {
         assert_eq!(parse_zone(" US-East-1a\r"), Ok("us-east-1a".into()));
-        assert_eq!(parse_zone(" "), Ok(String::new()));
-        assert!(["$(ZONE)", "a,b", &"z".repeat(64)].iter().all(|it| parse_zone(it).is_err()));
+        assert!(
+            ["", " ", "$(ZONE)", "a,b", &"z".repeat(64)].iter().all(|it| parse_zone(it).is_err())
+        );
     }
 
     #[test]

@@ -10,6 +10,7 @@ use rdkafka::config::RDKafkaLogLevel;
 use rdkafka::consumer::BaseConsumer;
 use rdkafka::error::KafkaError;
 use rdkafka::producer::{FutureProducer, ProducerContext, ThreadedProducer};
+use rdkafka::types::RDKafkaConfRes;
 use tidemark_client::LogError;
 
 use crate::blocking_calls::Disposable;
@@ -92,6 +93,7 @@ impl KafkaConfig {
 
     /// Its log is queued, and tells why connections fail.
     pub(crate) fn admin(&self) -> Result<Disposable<AdminClient<DefaultClientContext>>, LogError> {
+        self.check_values()?;
         self.check_mechanism()?;
         let mut config = self.admin_config(READ_COMMITTED);
         config.set("enabled_events", LOG_EVENTS.to_string()).set_log_level(RDKafkaLogLevel::Info);
@@ -102,6 +104,20 @@ impl KafkaConfig {
         &self,
     ) -> Result<Disposable<AdminClient<DefaultClientContext>>, LogError> {
         self.admin_config(READ_UNCOMMITTED).create().map(Disposable::new).map_err(refusal)
+    }
+
+    /// With several properties on one line, a password is part of a value that brokers and librdkafka quote.
+    fn check_values(&self) -> Result<(), LogError> {
+        let is_login = |it: &str| it.starts_with("sasl.") || it.starts_with("ssl.");
+        for (name, value) in &self.properties {
+            let mut before_signs = value.rsplit('=').skip(1).map(str::trim_end);
+            if before_signs.any(|it| it.rsplit([' ', '\t', ',', ';']).next().is_some_and(is_login))
+            {
+                let why = "its value holds another property; give each a line of its own";
+                return Err(LogError::Invalid(format!("the property {name} is wrong: {why}")));
+            }
+        }
+        Ok(())
     }
 
     /// librdkafka takes OAUTHBEARER, and then waits for ever for a token that nobody gives it.
@@ -181,8 +197,14 @@ impl KafkaConfig {
 
 fn refusal(error: KafkaError) -> LogError {
     LogError::Invalid(match error {
-        // Its own message would show the value.
-        KafkaError::ClientConfig(_, why, name, _) => format!("the property {name} is wrong: {why}"),
+        // Its reason quotes the value, in which more than one word may be a secret.
+        KafkaError::ClientConfig(code, why, name, value) => {
+            let is_one_word =
+                value.bytes().all(|it| it.is_ascii_alphanumeric() || b"-_".contains(&it));
+            let is_unknown = code == RDKafkaConfRes::RD_KAFKA_CONF_UNKNOWN;
+            let why = if is_one_word || is_unknown { &why } else { "librdkafka refuses its value" };
+            format!("the property {name} is wrong: {why}")
+        }
         error => error.to_string(),
     })
 }

@@ -5,6 +5,7 @@ mod credential_refresh;
 mod credentials;
 mod default_disk_cache;
 mod dev;
+mod foreign_answers;
 mod harness;
 mod job;
 mod old_formats;

@@ -72,6 +72,11 @@ fn mistakes(head: &str) -> Option<String> {
         () if has("no-swaps") && header(head, "if-match").is_some() => {
             refusal(412, "PreconditionFailed")
         }
+        () if has("echo-page") => answer(502, "", &format!("<p>Cannot handle {head}</p>")),
+        () if has("echo-error") => {
+            let line = head.lines().next().unwrap();
+            answer(503, "", &format!("<Error><Code>Busy</Code><Message>{line}</Message></Error>"))
+        }
         () if has("console") => answer(200, "content-type: text/html\r\n", "<html>"),
         _ => None,
     }
@@ -131,6 +136,23 @@ async fn a_node_that_waits_for_storage_says_why() {
     let nobody = format!("http://{}/{BUCKET}", closed.address);
     assert_waits(front.node(0, &nobody, ""), "Connection refused").await;
     assert_waits(front.node(0, "http://{here}/console", ""), "not from storage").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_error_of_storage_quotes_a_signature_a_password_or_a_key() {
+    let front = Front::start(|head| mistakes(head)).await;
+    let signature = "AZURE_STORAGE_ACCOUNT_KEY= AZURE_STORAGE_SAS_TOKEN=sig=s3cret%2B&sv=1";
+    for (url, variables, cause) in [
+        ("az://echo-page", signature, "got 502"),
+        ("az://echo-error", signature, "got 503 Busy GET /echo-error"),
+        ("s3://echo-page", "AWS_ENDPOINT_URL=http://dummy:s3cret@{here}", "got 502"),
+    ] {
+        let spec = front.node(0, url, variables);
+        assert_waits(spec.clone(), cause).await;
+        assert!(!log(&spec).contains("s3cret"), "{}", log(&spec));
+    }
+    let key = r#"GOOGLE_SERVICE_ACCOUNT={"private_key":"s3cret"}"#;
+    assert_stops(front.node(0, "gs://bucket", key), "from $GOOGLE_SERVICE_ACCOUNT").await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

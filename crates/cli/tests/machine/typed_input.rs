@@ -91,6 +91,25 @@ async fn a_command_refuses_a_doubtful_value_by_name() {
 }
 
 #[tokio::test]
+async fn a_secret_in_the_wrong_place_is_not_quoted() {
+    let dir = TempDir::new().unwrap();
+    let token = format!("tidemark_s3cret{}", "0".repeat(58));
+    let status = ["status", "--nodes", "127.0.0.1:1"];
+    let (_, said) = run(dir.path(), &[("TIDEMARK_TOKEN_FILE", &token)], &status).await;
+    assert!(said.contains("looks like a token") && !said.contains("s3cret"), "{said}");
+    for line in [
+        "security.protocol=SASL_PLAINTEXT sasl.password=s3cret",
+        "sasl.mechanism=PLAIN,sasl.password = s3cret",
+        "security.protocol=SSL password s3cret",
+    ] {
+        fs::write(dir.path().join("kafka"), line).unwrap();
+        let position = ["position", "job", "--kafka", "127.0.0.1:1", "--kafka-config", "kafka"];
+        let (_, said) = run(dir.path(), &[], &position).await;
+        assert!(said.contains("is wrong") && !said.contains("s3cret"), "{said}");
+    }
+}
+
+#[tokio::test]
 async fn an_empty_variable_is_unset_and_a_switch_takes_the_usual_words() {
     let dir = TempDir::new().unwrap();
     let names = ["ADVERTISE", "CONFIG", "KEYRING", "TLS_CA", "LEASE", "INSECURE", "LOG_FORMAT"];

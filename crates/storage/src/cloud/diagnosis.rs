@@ -7,19 +7,11 @@ use object_store::client::{HttpError, HttpErrorKind};
 use object_store::{HeaderMap, RetryError};
 
 use super::providers::Provider;
+use super::redaction::{plain_words, redact};
 use crate::Error;
 use crate::constants::QUOTED_CHARS;
 
-/// Whether this is what working storage answers: success, a failed condition, or a range beyond the end.
-pub(super) fn is_ordinary(status: u16, headers: &HeaderMap) -> bool {
-    let is_web_page = || {
-        header(headers, "content-type").is_some_and(|kind| kind.starts_with("text/html"))
-            && !headers.contains_key("etag")
-    };
-    matches!(status, 304 | 412 | 416) || (matches!(status, 200..300) && !is_web_page())
-}
-
-/// An answer that is not [ordinary](is_ordinary).
+/// An answer that does not confirm its request.
 pub(super) struct Answer<'a> {
     pub provider: Provider,
     pub status: u16,
@@ -34,9 +26,10 @@ impl Answer<'_> {
         let code = header(headers, "x-ms-error-code").or_else(|| element(body, "Code"));
         let region = header(headers, "x-amz-bucket-region").or_else(|| element(body, "Region"));
         let details = || {
-            let text = if code.is_some() { element(body, "Message") } else { Some(body) };
-            let words = code.into_iter().chain(text).flat_map(str::split_whitespace);
-            let said = Vec::from_iter(words).join(" ");
+            let said = match code {
+                Some(code) => redact(&format!("{code} {}", element(body, "Message").unwrap_or(""))),
+                None => plain_words(body),
+            };
             format!("{} got {status} {said:.QUOTED_CHARS$}", request_line()).trim_end().to_owned()
         };
         let refused = |cause: &str| Error::Refused(format!("{cause} ({})", details()));
@@ -49,7 +42,7 @@ impl Answer<'_> {
             (404, "NoSuchBucket" | "ContainerNotFound", _) => {
                 refused("there is no such bucket: create it, or correct the URL")
             }
-            (200..300 | 404, ..) => {
+            (200..300 | 304 | 404 | 412 | 416, ..) => {
                 unavailable("the answer is not from storage: check the URL, and any proxy")
             }
             (409, "BlobAlreadyExists" | "ConditionalRequestConflict" | "OperationAborted", _)
@@ -143,20 +136,20 @@ fn causes(error: Cause<'_>) -> impl Iterator<Item = Cause<'_>> {
 }
 
 fn root_cause(error: Cause<'_>) -> String {
-    causes(error).last().unwrap_or(error).to_string()
+    redact(&causes(error).last().unwrap_or(error).to_string())
 }
 
 fn with_root_cause(error: Cause<'_>) -> String {
-    let (text, cause) = (error.to_string(), root_cause(error));
+    let (text, cause) = (redact(&error.to_string()), root_cause(error));
     if text.contains(&cause) { text } else { format!("{text}: {cause}") }
 }
 
-fn header<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
+pub(super) fn header<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
     headers.get(name)?.to_str().ok()
 }
 
 /// The text of the first such element in an XML error.
-fn element<'a>(xml: &'a str, name: &str) -> Option<&'a str> {
+pub(super) fn element<'a>(xml: &'a str, name: &str) -> Option<&'a str> {
     let (_, rest) = xml.split_once(&format!("<{name}>"))?;
     Some(rest.split_once('<')?.0.trim()).filter(|text| !text.is_empty())
 }

@@ -13,7 +13,9 @@ use tidemark_env::{Env, Instant};
 
 use super::connection_pool::{ConnectionPool, Liveness};
 use super::diagnosis::{self, Answer};
+use super::operation::{Operation, status_if_unmet};
 use super::providers::Provider;
+use super::redaction::redact;
 use crate::constants::{WRITE_INTERVAL, WRITE_LIMIT_REMEMBERED};
 
 /// Makes the HTTP clients of one bucket.
@@ -59,18 +61,18 @@ impl HttpService for Service {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let Http { env, provider, write_limit_ends, .. } = &self.http;
         let (method, uri) = (request.method().clone(), request.uri().clone());
-        let request_line = || {
-            let is_listing = uri.query().is_some_and(|query| query.contains("list"));
-            let verb = if is_listing { "LIST" } else { method.as_str() };
-            // No query, since it may hold a signature.
-            let (scheme, host) = (uri.scheme_str().unwrap_or_default(), uri.authority());
-            format!("{verb} {scheme}://{}{}", host.map_or("", |host| host.as_str()), uri.path())
-        };
+        let (operation, status_if_unmet) = (Operation::of(&request), status_if_unmet(&request));
+        let verb = if operation == Operation::List { "LIST" } else { method.as_str() };
+        let request_line = || redact(&format!("{verb} {uri}"));
         let fail = |error| HttpError::new(HttpErrorKind::Unknown, error);
         let unanswered = |error| fail(diagnosis::of_no_answer(&request_line(), &error));
         let response = self.pool.send(request).await.map_err(unanswered)?;
         let status = response.status().as_u16();
-        if diagnosis::is_ordinary(status, response.headers()) {
+        let is_success = response.status().is_success();
+        // An object is streamed, since its reader may find it too large.
+        let is_object =
+            operation == Operation::Read && operation.is_confirmed_by(response.headers(), "");
+        if (is_success && is_object) || Some(status) == status_if_unmet {
             return Ok(response);
         }
         if status == 429 && method == "PUT" {
@@ -80,7 +82,9 @@ impl HttpService for Service {
         let body = body.bytes().await.map_err(unanswered)?;
         let (headers, text) = (&head.headers, &*String::from_utf8_lossy(&body));
         let answer = Answer { provider: *provider, status, headers, body: text };
-        match answer.diagnose(request_line) {
+        let is_confirmed = is_success && operation.is_confirmed_by(headers, text);
+        let failure = if is_confirmed { None } else { answer.diagnose(request_line) };
+        match failure {
             Some(error) => Err(fail(error)),
             None => Ok(HttpResponse::from_parts(head, body.into())),
         }

@@ -1,8 +1,9 @@
 //! S3, GCS and Azure, through the `object_store` crate.
 //!
 //! `providers` reads the URL and the variables. `credential_refresh` renews the keys in the background,
-//! which may come from an `aws_profile`. Requests go through `http` to a `connection_pool`, and
-//! `diagnosis` names the cause of each failure.
+//! which may come from an `aws_profile`. Requests go through `http` to a `connection_pool`.
+//! `operation` tells storage's own answers from others, and `diagnosis` names the cause of each failure,
+//! after `redaction`.
 
 mod aws_profile;
 mod connection_pool;
@@ -10,7 +11,9 @@ mod credential_refresh;
 mod diagnosis;
 mod etag_quoting;
 mod http;
+mod operation;
 mod providers;
+mod redaction;
 
 use std::ops::Range;
 use std::sync::{Arc, Once};
@@ -86,7 +89,7 @@ impl Cloud {
             let clients = (0..io.storage_threads()).map(client).collect::<Result<_, AnyError>>()?;
             Ok(Self::new(clients, io.clone(), location.provider, http))
         };
-        open().map_err(|error| OpenError(error.to_string()))
+        open().map_err(|error| OpenError(redaction::redact(&error.to_string())))
     }
 
     /// An empty bucket in this process's memory, for tests.

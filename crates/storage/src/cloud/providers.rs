@@ -8,7 +8,7 @@ use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
 use object_store::path::Path;
 use object_store::{Certificate, ClientConfigKey, ClientOptions, ObjectStore, RetryConfig};
 use tidemark_env::Env;
-use tidemark_input::{read_text, variable};
+use tidemark_input::{read_text, variable, variable_names};
 use url::Url;
 
 use super::aws_profile;
@@ -208,7 +208,6 @@ fn is_plain(endpoint: Option<String>) -> Result<bool, AnyError> {
 
 /// The [variables](variable) with this prefix that `object_store` knows.
 fn settings<Key: FromStr>(prefix: &str) -> impl Iterator<Item = (Key, String)> {
-    let names = std::env::vars_os().filter_map(|(name, _)| name.into_string().ok());
-    let names = names.filter(move |name| name.starts_with(prefix));
+    let names = variable_names().filter(move |name| name.starts_with(prefix));
     names.filter_map(|name| Some((name.to_ascii_lowercase().parse().ok()?, variable(&name)?)))
 }

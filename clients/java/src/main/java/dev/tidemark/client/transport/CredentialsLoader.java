@@ -30,6 +30,9 @@ public final class CredentialsLoader {
   private static final String BYTE_ORDER_MARK = "\uFEFF";
   private static final String TOKEN_PREFIX = "tidemark_";
 
+  /** What people give in place of a path, and no error may quote. */
+  private static final Pattern SECRET = Pattern.compile("-----BEGIN|[\\p{Alnum}+]{32}");
+
   /** The start of a token from {@code tidemark token add}, which has 64 digits. */
   private static final Pattern CUT_TOKEN = Pattern.compile(TOKEN_PREFIX + "[0-9a-f]{0,63}");
 
@@ -142,6 +145,9 @@ public final class CredentialsLoader {
   private static <T> T read(String setting, Path file, Parser<T> parser) throws IOException {
     if (file == null) {
       return null;
+    }
+    if (SECRET.matcher(file.toString()).find() && !Files.exists(file)) {
+      throw new IOException(setting + " looks like a token or a key: give the path of its file");
     }
     String why;
     try {

@@ -69,6 +69,16 @@ class CredentialsTest {
   }
 
   @Test
+  void aTokenInPlaceOfItsFileIsNotQuoted() throws Exception {
+    var token = Files.readString(SECRETS.resolve("admin.token")).strip();
+    var thrown = assertThrows(Exception.class, () -> new TestOwner(withToken(Path.of(token)), job));
+    assertTrue(thrown.getMessage().contains("looks like a token"), thrown::getMessage);
+    for (Throwable each = thrown; each != null; each = each.getCause()) {
+      assertEquals(-1, each.toString().indexOf(token));
+    }
+  }
+
+  @Test
   void aBadTokenIsFinalAndItsFileIsReadAgain() throws Exception {
     var token = Files.writeString(SECRETS.resolve(job), "wrong\n");
     var id = Wire.Partition.newBuilder().setJob(job).setStore("s").build();
