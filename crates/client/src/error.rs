@@ -117,6 +117,10 @@ impl From<CallError> for Error {
                 | Reason::UnknownSnapshot,
             ) => Self::Invalid(message),
             Some(Reason::Fenced) => Self::Fenced(message),
+            // Nodes before format 3 call a later format corrupt, and a drop would take their word.
+            Some(Reason::Corrupt) if message.contains("its format is unknown") => {
+                Self::Invalid(format!("upgrade the node, and drop nothing: {message}"))
+            }
             Some(Reason::Corrupt | Reason::Mismatch) => Self::Corrupt(message),
             Some(Reason::Denied) => Self::Denied(message),
             _ => Self::Retry(message),
@@ -140,5 +144,22 @@ impl From<LogError> for Error {
 impl From<Invalid> for Error {
     fn from(invalid: Invalid) -> Self {
         Self::Invalid(invalid.to_string())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_protocol::Refusal;
+
+    use super::*;
+
+    #[test]
+    fn a_manifest_that_is_too_new_for_an_earlier_releases_node_is_not_corrupt() {
+        let is_corrupt = |why: &str| {
+            let refusal = Refusal::new(Reason::Corrupt, format!("manifests/a/b/0: {why}"));
+            matches!(CallError::Refused(refusal.into()).into(), Error::Corrupt(_))
+        };
+        assert!(is_corrupt("a checksum does not match"));
+        assert!(!is_corrupt("its format is unknown to this version of Tidemark"));
     }
 }

@@ -3,15 +3,18 @@
 //! It is the first byte of the placement, so a node that is too old cannot read that, and does not
 //! join. An empty *marker* object repeats it outside `cluster/`, for when the placement is lost. No node uses a
 //! format before its marker is written.
+//!
+//! Release 0.1.0 reads no marker, so it may replace a lost placement with one of format 1. The first member
+//! that knows better raises that again, and ends the leases of those who are too old.
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_protocol::{Format, Reason, Refusal};
-use tidemark_storage::{Error, Storage};
+use tidemark_storage::{Error, Storage, Swap};
 
 use crate::cluster_state::Shared;
 use crate::constants::MAX_LEASE_READS_IN_FLIGHT;
-use crate::format::decode;
+use crate::format::{decode, encode};
 use crate::lease::{self, Lease, MemberId};
 use crate::overlapping_retry::{if_found, retry_until_available};
 use crate::placement::{self, Placement};
@@ -75,28 +78,32 @@ impl Shared {
         }
         loop {
             let is_sound = self.refresh().await;
-            let (present, tag) = {
+            let (present, tag, is_marked) = {
                 let state = self.state.read();
                 if !is_sound || state.is_lost || state.index.is_none() {
                     let why = "this node is no member, or the placement is lost";
                     return Err(Refusal::new(Reason::Unavailable, why));
                 }
-                (state.placement.clone(), state.tag.clone())
+                (state.placement.clone(), state.tag.clone(), state.format >= wanted)
             };
             if Format::new(present.marked_format) >= wanted {
                 return Ok(());
             }
             let (version, nonce) = (present.version.saturating_add(1), self.env.random());
             let next = Placement { version, nonce, ..(*present).clone() };
+            let older = self.older_nodes(&present, wanted).await.map_err(unavailable)?;
             let next = if present.format() < wanted {
-                let older = self.older_nodes(&present, wanted).await.map_err(unavailable)?;
-                if !older.is_empty() {
-                    return Err(too_old(&older, wanted));
+                if !is_marked && !older.is_empty() {
+                    return Err(too_old(&Vec::from_iter(older.into_iter().map(|it| it.1)), wanted));
                 }
                 // An older node that has taken a lease since the listing is barred for good.
                 Placement { format_number: wanted.number(), admits_from: version, ..next }
             } else {
                 tracing::info!("raising the cluster's format to {}", present.format());
+                for (id, address) in older {
+                    tracing::warn!("{address} is too old for this bucket; ending its lease");
+                    self.end_renewals(id).await.map_err(unavailable)?;
+                }
                 write_marker(&self.storage, present.format()).await.map_err(unavailable)?;
                 next.with_format(present.format())
             };
@@ -107,9 +114,42 @@ impl Shared {
         }
     }
 
-    /// The addresses of the members, and of the nodes that wait to join, that cannot read `format`. A
+    /// Raises the placement's format whenever it is below a marker.
+    pub async fn keep_marked_format(&self) {
+        loop {
+            self.wait_for(|state| {
+                state.index.is_some() && Format::new(state.placement.marked_format) < state.format
+            })
+            .await;
+            let marked = self.state.read().format;
+            if self.raise_format(marked).await.is_err() {
+                self.env.sleep(self.config.lease / 4).await;
+            }
+        }
+    }
+
+    /// Rewrites a member's lease, so that its next renewal loses. The planner then waits the lease out.
+    async fn end_renewals(&self, id: MemberId) -> Result<(), Error> {
+        let path = id.path();
+        let mut found = if_found(self.storage.get(&path).await)?;
+        while let Some(object) = found {
+            let Ok(lease) = decode::<Lease>(&object.bytes) else { break };
+            let rewritten = encode(&Lease { nonce: self.env.random(), ..lease });
+            found = match self.storage.swap(&path, Some(&object.tag), rewritten).await? {
+                Swap::Won(_) => None,
+                Swap::Lost(renewed) => renewed,
+            };
+        }
+        Ok(())
+    }
+
+    /// The members, and the nodes that wait to join, with their addresses, that cannot read `format`. A
     /// member without a readable lease counts too.
-    async fn older_nodes(&self, present: &Placement, format: Format) -> Result<Vec<String>, Error> {
+    async fn older_nodes(
+        &self,
+        present: &Placement,
+        format: Format,
+    ) -> Result<Vec<(MemberId, String)>, Error> {
         let listed = self.storage.list(lease::FOLDER).await?;
         let listed = listed.iter().filter_map(|object| MemberId::from_path(&object.path));
         let waiting = listed.filter(|&id| present.index_of(id).is_none() && !present.is_barred(id));
@@ -117,11 +157,12 @@ impl Shared {
         let nodes: Vec<_> = members.chain(waiting.map(|id| (id, None))).collect();
         let address_if_older = |(id, address): (MemberId, Option<String>)| async move {
             let object = if_found(self.storage.get(&id.path()).await)?;
-            Ok(match object.and_then(|object| decode::<Lease>(&object.bytes).ok()) {
+            let address = match object.and_then(|object| decode::<Lease>(&object.bytes).ok()) {
                 Some(lease) if lease.revoked && address.is_none() => None,
                 Some(lease) => (lease.newest_format() < format).then_some(lease.address),
                 None => address,
-            })
+            };
+            Ok(address.map(|address| (id, address)))
         };
         let readings = stream::iter(nodes).map(address_if_older);
         let older: Vec<_> = readings.buffered(MAX_LEASE_READS_IN_FLIGHT).try_collect().await?;

@@ -90,9 +90,9 @@ impl Member {
                     shared.renew_now.notify_one();
                     std::future::pending().await
                 };
-                let read_format_markers = async {
+                let keep_format = async {
                     shared.read_format_markers().await;
-                    std::future::pending().await
+                    shared.keep_marked_format().await
                 };
                 tokio::select! {
                     biased;
@@ -102,7 +102,7 @@ impl Member {
                     () = Planner::new(&shared).run() => {}
                     () = review::run(&shared, &*host) => {}
                     () = time_drain => {}
-                    () = read_format_markers => {}
+                    () = keep_format => {}
                 }
                 shared.update(|state| (state.left, state.planning) = (true, false));
             }
@@ -121,14 +121,16 @@ impl Member {
     }
 
     /// Whether it has taken its share: a peer reached it long enough ago for all primaries to know, it
-    /// has no trouble, and no slot is moving to it.
+    /// has no trouble, and no slot is moving to it. A move waits for room that a small disk may never have,
+    /// so moves count only for as long as a drain would wait for them.
     pub fn has_its_share(&self) -> bool {
         let Shared { env, config, state, .. } = &*self.shared;
         let state = state.read();
-        let is_known = |since| env.now() - since >= config.lease.mul_f64(INTRODUCTION_SHARE);
-        self.shared.proven_since(&state).is_some_and(is_known)
-            && self.trouble() == wire::Trouble::None
-            && state.placement.slots.iter().all(|slot| slot.target() != state.index)
+        let Some(since) = self.shared.proven_since(&state) else { return false };
+        let is_target = state.placement.slots.iter().any(|slot| slot.target() == state.index);
+        let introduction = config.lease.mul_f64(INTRODUCTION_SHARE);
+        let wait = if is_target { config.drain_timeout.max(introduction) } else { introduction };
+        env.now() - since >= wait && self.trouble() == wire::Trouble::None
     }
 
     /// Why the node should have no tasks.

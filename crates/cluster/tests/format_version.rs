@@ -3,10 +3,13 @@
 #[allow(dead_code)]
 mod world;
 
+use std::time::Duration;
+
 use bytes::Bytes;
+use futures::FutureExt;
 use tidemark_cluster::{Config, Stored, examine_placement};
 use tidemark_protocol::{Format, Refusal};
-use tidemark_storage::Storage;
+use tidemark_storage::{Storage, Swap};
 use world::World;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -152,4 +155,32 @@ async fn a_node_does_not_replace_the_lost_placement_of_a_later_format() {
     world.run(20).await;
     assert!(!world.store.lock().objects.contains_key(PLACEMENT));
     assert_eq!(examine_placement(&storage).await, Ok(Stored::Unknown));
+}
+
+/// As after a node of 0.1.0 has replaced a lost placement. It goes on renewing its lease.
+#[tokio::test(start_paused = true)]
+async fn a_placement_below_the_marker_is_raised_and_a_member_that_is_too_old_loses_its_tasks() {
+    let mut world = of_format_1(1).await;
+    make_old(&mut world, 2).await;
+    let (storage, env) = (storage(&world), world.env.clone());
+    let path = format!("cluster/leases/{}", world.members()[2]);
+    storage.put("formats/2", Bytes::new()).await.unwrap();
+    let renewals = world.env.spawn(async move {
+        let tidemark_storage::Object { bytes, mut tag } = storage.get(&path).await.unwrap();
+        loop {
+            // The last value of a field counts, and the first field is the nonce.
+            let fields = [&bytes[..bytes.len() - 8], &[9], &env.random().to_le_bytes()].concat();
+            let renewed = [&fields[..], &xxh3_64(&fields).to_le_bytes()].concat();
+            match storage.swap(&path, Some(&tag), renewed.into()).await.unwrap() {
+                Swap::Won(next) => tag = next,
+                Swap::Lost(_) => return,
+            }
+            env.sleep(Duration::from_millis(800)).await;
+        }
+    });
+    world.start(1);
+    world.run(20).await;
+    assert!(renewals.now_or_never().is_some(), "the old node still has its lease");
+    world.nodes.remove(2);
+    assert_format(&world, Format::V2);
 }

@@ -1,12 +1,18 @@
 //! The client that operators' commands and the status page call nodes with.
 
+use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::select_ok;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use tidemark_env::Env;
 use tidemark_protocol::wire::{self, reply, request};
+use tidemark_protocol::{Reason, Refusal};
 use tidemark_rpc::{CallError, Lane, Network, Peers};
+
+use crate::collect_reports::{cluster, members};
+use crate::constants::OTHER_SEEDS_PATIENCE;
 
 /// Asks a cluster about itself.
 pub struct AdminClient {
@@ -48,18 +54,54 @@ impl AdminClient {
         }
     }
 
-    /// The first of the seeds to answer.
-    pub(crate) async fn any_node(&self, job: &str) -> Result<&str, CallError> {
-        if self.seeds.is_empty() {
-            return Err(no_address());
-        }
+    /// A node that can speak for the bucket. Any other may be too old to read it, or have another.
+    pub(crate) async fn any_member(&self, job: &str) -> Result<MemberAddress<'_>, CallError> {
         let request = wire::Report { job: job.into(), ..wire::Report::default() };
-        let asked = self.seeds.iter().map(|seed| {
-            let report = self.report(0, seed, request.clone());
-            Box::pin(async move { report.await.map(|_| seed.as_str()) })
+        let ask = async |address| (address, self.report(0, address, request.clone()).await);
+        let asked: FuturesUnordered<_> = self.seeds.iter().map(String::as_str).map(ask).collect();
+        let mut failures = Vec::new();
+        let mut members = asked.filter_map(|(address, report)| {
+            let member = report.and_then(|report| MemberAddress::of(address, &report));
+            ready(member.map_err(|error| failures.push(error)).ok())
         });
-        select_ok(asked).await.map(|(seed, _)| seed)
+        let Some(first) = members.next().await else { return Err(most_telling(failures)) };
+        let others = members.take_until(self.env.sleep(OTHER_SEEDS_PATIENCE));
+        let others: Vec<_> = others.collect().await;
+        match others.iter().find(|other| other.cluster != first.cluster) {
+            None => Ok(first),
+            Some(other) => {
+                let (one, other) = (first.address, other.address);
+                let why =
+                    format!("{one} and {other} are of different clusters; name the nodes of one");
+                Err(CallError::Refused(Refusal::new(Reason::Invalid, why).into()))
+            }
+        }
     }
+}
+
+/// A seed that has joined a cluster.
+#[derive(Clone, Copy)]
+pub(crate) struct MemberAddress<'a> {
+    pub cluster: u64,
+    pub address: &'a str,
+}
+
+impl<'a> MemberAddress<'a> {
+    /// A node that is too old for the cluster's format takes the placement for lost, and its lease ends.
+    fn of(address: &'a str, report: &wire::NodeReport) -> Result<Self, CallError> {
+        let has_lease = report.status.as_ref().is_some_and(|status| status.lease_running);
+        if has_lease && members(report).any(|member| *member == report.address) {
+            return Ok(Self { cluster: cluster(report), address });
+        }
+        let why = format!("{address} is not a member of its cluster now; see `tidemark status`");
+        Err(CallError::Refused(Refusal::new(Reason::Unavailable, why).into()))
+    }
+}
+
+/// A refusal says more than a seed that is down.
+pub(crate) fn most_telling(failures: impl IntoIterator<Item = CallError>) -> CallError {
+    let telling = failures.into_iter().max_by_key(|it| matches!(it, CallError::Refused(_)));
+    telling.unwrap_or_else(no_address)
 }
 
 pub(crate) fn no_address() -> CallError {

@@ -7,7 +7,7 @@ use futures::stream::FuturesUnordered;
 use tidemark_protocol::wire::{self, JobReport, NodeReport, NodeStatus};
 use tidemark_rpc::CallError;
 
-use crate::admin_client::no_address;
+use crate::admin_client::most_telling;
 use crate::{AdminClient, Detail, Overview};
 
 #[derive(Default)]
@@ -97,9 +97,7 @@ fn conclude(
     let rank =
         |it: &&NodeStatus| (!it.members.is_empty(), leases[&it.cluster], it.placement_version);
     let Some(newest) = statuses().max_by_key(rank).cloned() else {
-        // A refusal says more than a seed that is down.
-        let telling = failures.into_values().max_by_key(|it| matches!(it, CallError::Refused(_)));
-        return Err(telling.unwrap_or_else(no_address));
+        return Err(most_telling(failures.into_values()));
     };
     let mut silent: BTreeSet<_> = failures.into_keys().collect();
     // A node that has not joined is shown, unless it has taken a member's address.

@@ -78,3 +78,6 @@ pub(crate) const MAX_CONCURRENT_PEEKS: usize = 256;
 
 /// How long a node has to read every lease and to write the placement, beyond the usual timeout.
 pub(crate) const RAISE_FORMAT_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// How long a command waits for the other seeds once one has answered, to see that all are of one cluster.
+pub(crate) const OTHER_SEEDS_PATIENCE: Duration = Duration::from_millis(250);

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tidemark_protocol::wire::{self, NodeReport, request};
+use tidemark_protocol::{Reason, Refusal};
 use tidemark_rpc::CallError;
 use tokio::net::TcpStream;
 
@@ -22,6 +23,10 @@ pub struct Drain<'a> {
 
 fn primary_partitions(report: &NodeReport) -> u32 {
     report.jobs.iter().filter_map(|job| job.health).map(|health| health.partitions).sum()
+}
+
+fn is_draining(report: &NodeReport) -> bool {
+    report.status.as_ref().is_some_and(|status| status.draining)
 }
 
 fn placement_version(report: &NodeReport) -> Option<u64> {
@@ -78,7 +83,16 @@ impl Drain<'_> {
         loop {
             match self.admin.report(0, self.address, wire::Report::default()).await {
                 // Whatever supervises it has started it again.
-                Ok(report) if report.uptime_s < last.uptime_s => return Ok(()),
+                Ok(report)
+                    if report.uptime_s < last.uptime_s
+                        || is_draining(&last) && !is_draining(&report) =>
+                {
+                    if primary_partitions(&last) == 0 && is_draining(&last) {
+                        return Ok(());
+                    }
+                    let why = "it has restarted before it was seen to finish, and serves again";
+                    return Err(CallError::Refused(Refusal::new(Reason::Unavailable, why).into()));
+                }
                 Ok(report) => {
                     progress(primary_partitions(&report));
                     (last, heard) = (report, env.now());

@@ -77,7 +77,7 @@ impl AdminClient {
         &self,
         partition: &PartitionId,
     ) -> Result<SnapshotListing, CallError> {
-        let node = self.any_node(partition.task.job.as_str()).await?;
+        let node = self.any_member(partition.task.job.as_str()).await?;
         let peeked = self.peek(node, partition.clone(), true).await?;
         Ok(SnapshotListing::new(vec![peeked], self.env.wall_clock_ms()))
     }

@@ -10,8 +10,8 @@ use tidemark_protocol::{Invalid, Name, PartitionId, Reason, Refusal};
 use tidemark_rpc::CallError;
 
 use crate::AdminClient;
-use crate::admin_client::not_a_node;
-use crate::collect_reports::{cluster, members};
+use crate::admin_client::{MemberAddress, not_a_node};
+use crate::collect_reports::members;
 use crate::constants::{MAX_CONCURRENT_PEEKS, REPORT_TIMEOUT, STORAGE_CALL_TIMEOUT};
 
 /// One store, as its manifests have it.
@@ -114,10 +114,12 @@ impl AdminClient {
         progress: impl Fn(usize, usize),
     ) -> Result<Vec<Peeked>, CallError> {
         let job = job.map_or("", Name::as_str);
-        let (node, list) = (self.any_node(job).await?, wire::List { job: job.into() });
-        let reply = self.call(0, node, request::Body::List(list), STORAGE_CALL_TIMEOUT).await?;
+        let (node, list) = (self.any_member(job).await?, wire::List { job: job.into() });
+        let reply = self
+            .call(node.cluster, node.address, request::Body::List(list), STORAGE_CALL_TIMEOUT)
+            .await?;
         let reply::Body::Listing(wire::Listing { stores: mut listed }) = reply else {
-            return Err(not_a_node(node));
+            return Err(not_a_node(node.address));
         };
         listed.retain(|listed| wanted(&listed.store));
         let partitions = listed.iter().flat_map(|listed| {
@@ -133,7 +135,11 @@ impl AdminClient {
             let folder = format!("/{id}/");
             let witness =
                 reports.iter().find(|it| it.corrupt.iter().any(|it| it.contains(&folder)));
-            self.peek(witness.map_or(node, |it| &it.address), id, with_snapshots)
+            self.peek(
+                witness.map_or(node, |it| MemberAddress { address: &it.address, ..node }),
+                id,
+                with_snapshots,
+            )
         });
         let peeks = peeks.buffered(MAX_CONCURRENT_PEEKS).enumerate();
         peeks
@@ -145,28 +151,28 @@ impl AdminClient {
     /// Of those members of the cluster of `node` that answer soon.
     async fn members_reports(
         &self,
-        node: &str,
+        node: MemberAddress<'_>,
         job: &str,
     ) -> Result<Vec<wire::NodeReport>, CallError> {
         let request = wire::Report { job: job.into(), ..wire::Report::default() };
-        let first = self.report(0, node, request.clone()).await?;
+        let first = self.report(node.cluster, node.address, request.clone()).await?;
         let asked = members(&first).map(|member| {
-            self.env.timeout(REPORT_TIMEOUT, self.report(cluster(&first), member, request.clone()))
+            self.env.timeout(REPORT_TIMEOUT, self.report(node.cluster, member, request.clone()))
         });
         Ok(join_all(asked).await.into_iter().flatten().flatten().collect())
     }
 
     pub(crate) async fn peek(
         &self,
-        node: &str,
+        node: MemberAddress<'_>,
         partition: PartitionId,
         snapshots: bool,
     ) -> Result<Peeked, CallError> {
         let peek =
             request::Body::Peek(wire::Peek { partition: Some(partition.to_wire()), snapshots });
-        match self.call(0, node, peek, STORAGE_CALL_TIMEOUT).await {
+        match self.call(node.cluster, node.address, peek, STORAGE_CALL_TIMEOUT).await {
             Ok(reply::Body::Description(description)) => Ok((partition, Some(description))),
-            Ok(_) => Err(not_a_node(node)),
+            Ok(_) => Err(not_a_node(node.address)),
             Err(CallError::Refused(it)) if it.reason() == Reason::Corrupt => Ok((partition, None)),
             Err(error) => Err(error),
         }

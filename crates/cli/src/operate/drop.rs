@@ -73,7 +73,7 @@ pub async fn run(
     }
     let bar = progress("dropping", Some(partitions.len() as u64));
     let drop = async |partition| {
-        match with_snapshots.contains(partition) {
+        match snapshots == Some(Snapshots::Delete) || with_snapshots.contains(partition) {
             true => client.drop_store_and_snapshots(partition).await,
             false => client.drop_store(partition).await,
         }

@@ -145,16 +145,35 @@ async fn drain_waits_for_the_node_to_leave_and_asks_before_it_takes_the_last() {
     assert!(world.cluster.nodes[1].wait().await.success());
 }
 
+async fn until_draining(world: &World) {
+    let is_draining = async || {
+        let ran = world.run("status --json").await;
+        if ran.out.contains("\"draining\"") { Ok(()) } else { Err(ran) }
+    };
+    eventually("the drain begins", is_draining).await;
+}
+
+#[tokio::test]
+async fn drain_does_not_take_a_crash_and_a_restart_for_a_departure() {
+    let (world, _task) = filled(1).await;
+    let node = &world.cluster.nodes[0];
+    world.cluster.s3[0].pause();
+    let restart = async {
+        until_draining(&world).await;
+        node.kill().await;
+        world.cluster.s3[0].resume();
+        node.restart().await.unwrap();
+    };
+    let drain = format!("drain {} --yes", node.address());
+    tokio::join!(world.run(&drain), restart).0.expect(4, "it has restarted");
+}
+
 /// Drains the first node, which cannot finish without storage, and then loses all nodes.
 async fn drain_and_lose_sight(node_count: usize, lose: impl AsyncFn(&Process)) {
     let (world, _task) = filled(node_count).await;
     world.set_outage(Some(Outage::Refuse)).await;
     let lose_all = async {
-        let is_draining = async || {
-            let ran = world.run("status --json").await;
-            if ran.out.contains("\"draining\"") { Ok(()) } else { Err(ran) }
-        };
-        eventually("the drain begins", is_draining).await;
+        until_draining(&world).await;
         for node in &world.cluster.nodes {
             lose(node).await;
         }
@@ -215,4 +234,28 @@ async fn bash_completes_commands_and_flags() {
         let ran = run(Command::new("bash").args(["-c", script, BINARY]).args(typed), "").await;
         assert_eq!(ran.out, offered, "{ran:?}");
     }
+}
+
+#[tokio::test]
+async fn stores_believes_no_seed_that_has_no_lease_and_none_of_two_clusters() {
+    let ((world, _task), other) = tokio::join!(filled(1), World::start(1, ""));
+    let both = format!("stores fraud --nodes {},{}", other.address(0), world.address(0));
+    let is_refused = async || {
+        let ran = world.run(&both).await;
+        if ran.err.contains("of different clusters") { Ok(()) } else { Err(ran) }
+    };
+    eventually("both answer in time", is_refused).await;
+
+    // To a node that is too old for the cluster's format, the placement looks like this.
+    let storage = other.cluster.storage();
+    storage.put("cluster/placement", "unreadable".into()).await.unwrap();
+    for lease in storage.list("cluster/leases").await.unwrap() {
+        storage.put(&lease.path, "ended".into()).await.unwrap();
+    }
+    let is_out = async || {
+        let ran = other.run("stores").await;
+        if ran.err.contains("not a member") { Ok(()) } else { Err(ran) }
+    };
+    eventually("it has left its cluster", is_out).await;
+    world.run(&both).await.expect(0, "cards");
 }
