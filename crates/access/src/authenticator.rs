@@ -92,6 +92,9 @@ impl Authenticator {
 
     /// Does the TLS handshake, if TLS is on. The caller must set a timeout.
     pub async fn accept(&self, socket: TcpStream) -> io::Result<Socket> {
+        if let Some(keyring) = &self.0.keyring {
+            Box::pin(keyring.catch_up()).await;
+        }
         socket.set_nodelay(true)?;
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&socket)

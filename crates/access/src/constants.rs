@@ -46,6 +46,8 @@ pub(crate) const HTTP_READ_BURST_BYTES: u64 = 128 << 10;
 /// How often the files are polled. A change applies once two polls in a row agree, so a
 /// half-written file is never used.
 pub(crate) const RELOAD_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// If the keyring was last confirmed this long ago, a new connection waits for a reload, at most as long again.
+pub(crate) const RELOAD_OVERDUE: Duration = Duration::from_secs(1);
 /// The longest token. A generated one has 73 bytes; the rest is for tokens made elsewhere.
 pub(crate) const MAX_TOKEN_BYTES: usize = 512;
 /// Out of memory, a connection whose buffers grow by more than this at once is evicted, whoever's it

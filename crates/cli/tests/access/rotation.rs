@@ -53,6 +53,20 @@ async fn a_job_and_the_nodes_go_on_while_their_tokens_are_replaced() {
 }
 
 #[tokio::test]
+async fn a_node_that_wakes_knows_a_token_that_was_added_during_its_pause() {
+    let world = World::start(1, "").await;
+    world.cluster.nodes[0].pause();
+    let late = world.make_token("late", "job", "write").await;
+    let wake = async {
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        world.cluster.nodes[0].resume();
+    };
+    let address = world.address();
+    let (mut stream, ()) = tokio::join!(Stream::open(Transport::Frames, &address, &late), wake);
+    stream.admitted().await.unwrap();
+}
+
+#[tokio::test]
 async fn a_revoked_token_stops_working_on_calls_that_are_open_already() {
     let world = World::start(1, "").await;
     let doomed = world.token("doomed", "job", "admin").await;
