@@ -90,6 +90,8 @@ impl FailureDetector {
             .collect();
         for Listed { path, etag, .. } in listing {
             if let Some(id) = MemberId::from_path(&path) {
+                // Azure has quotes around the ETag of a GET, and none in a listing.
+                let etag = etag.map(|etag| etag.trim_matches('"').to_owned());
                 found.entry(id).or_default().0 = Some(etag);
             }
         }

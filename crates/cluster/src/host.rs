@@ -51,6 +51,8 @@ pub struct TaskReport {
 pub struct Room {
     /// It has refused one, and has had no room since.
     pub is_full: bool,
+    /// It is full, but its standbys can give way to more primaries.
+    pub has_standbys_to_evict: bool,
     /// Tasks that wait because it cannot load them as their primary.
     pub refused: Vec<TaskId>,
 }

@@ -119,6 +119,9 @@ pub(crate) struct Lease {
     /// While it fills its disk for reads: how much each of its slots still lacks, in percent. Empty at format 1.
     #[prost(btree_map = "uint32, uint32", tag = "28")]
     pub unfilled: BTreeMap<u32, u32>,
+    /// It is `full`, but its standbys can give way to more primaries.
+    #[prost(bool, tag = "29")]
+    pub has_standbys_to_evict: bool,
 }
 
 impl Lease {

@@ -134,6 +134,7 @@ impl Renewer<'_> {
             is_unproven,
             reaches_a_peer,
             full: room.is_full,
+            has_standbys_to_evict: room.has_standbys_to_evict,
             refused: BTreeSet::from_iter(refused).into_iter().collect(),
             nonce: env.random(),
             address: config.address.clone(),

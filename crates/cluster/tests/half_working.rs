@@ -4,6 +4,9 @@
 #[expect(dead_code, reason = "the rest is for other tests")]
 mod world;
 
+#[path = "half_working/several_faults.rs"]
+mod several_faults;
+
 use std::time::Duration;
 
 use futures::FutureExt;

@@ -7,7 +7,7 @@ mod world;
 use std::time::Duration;
 
 use futures::FutureExt;
-use world::World;
+use world::{Ailments, World};
 
 async fn three_zones(seed: u64) -> World {
     let mut world = World::new(seed);
@@ -103,4 +103,76 @@ async fn every_task_of_a_lost_zone_has_a_warm_standby_and_goes_back_when_the_zon
         assert!(world.longest_stall() < Duration::from_secs(7));
         world.assert_settled();
     }
+}
+
+async fn without_zones(seed: u64, nodes: usize) -> World {
+    let mut world = World::new(seed);
+    (world.restart_timeout, world.slots) = (Duration::from_secs(600), 120);
+    world.start(nodes);
+    world.run(5).await;
+    world.open(24);
+    world.run(20).await;
+    world
+}
+
+/// As SIGTERM does. Says whether the node has left.
+fn stop(world: &World, node: usize) -> bool {
+    world.nodes[node].member.expect_restart();
+    world.nodes[node].member.drain().now_or_never().is_some()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_restarts_at_a_new_address_takes_its_own_place_and_not_a_dead_nodes() {
+    for seed in 0..6 {
+        let mut world = without_zones(seed, 4).await;
+        world.nodes.pop();
+        world.run(20).await;
+        stop(&world, 2);
+        world.run(10).await;
+        world.nodes.pop();
+        world.start(1);
+        world.run(30).await;
+        world.assert_settled();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replacement_that_joins_while_the_old_node_is_stopping_takes_its_place() {
+    let mut world = without_zones(1, 3).await;
+    world.nodes[0].stays_cold = true;
+    stop(&world, 2);
+    world.run(2).await;
+    world.start(1);
+    world.run(3).await;
+    assert!(!stop(&world, 2));
+    world.nodes[0].stays_cold = false;
+    world.run(10).await;
+    assert!(stop(&world, 2));
+    world.nodes.remove(2);
+    world.run(20).await;
+    world.assert_settled();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restart_does_not_wait_for_a_standby_that_is_slow() {
+    let mut world = without_zones(1, 3).await;
+    world.ail(1, Ailments { disk_delay: Duration::from_millis(20), ..Ailments::default() });
+    world.run(30).await;
+    let before = routes(&world);
+    stop(&world, 2);
+    run_without_copies(&mut world, 10, &before).await;
+    assert!(stop(&world, 2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_is_back_and_never_gets_warm_has_its_share_after_the_drain_timeout() {
+    let mut world = without_zones(1, 3).await;
+    let address = world.nodes.remove(2).address;
+    world.run(15).await;
+    world.start_at(address);
+    world.nodes[2].stays_cold = true;
+    world.run(20).await;
+    assert!(!world.nodes[2].member.has_its_share());
+    world.run(40).await;
+    assert!(world.nodes[2].member.has_its_share());
 }

@@ -39,7 +39,7 @@ pub struct Listed {
     pub path: String,
     /// The object's size.
     pub size_bytes: u64,
-    /// Changes whenever the contents do. Compare it only with other listings.
+    /// Changes whenever the contents do. It may lack the quotes that a [`Tag`] has.
     pub etag: Option<String>,
 }
 

@@ -26,14 +26,15 @@ pub struct Requests {
     pub failures: u64,
 }
 
-/// How the uploads have fared: the PUTs that have a body and no condition.
+/// How the uploads have fared: the PUTs of files, and the swaps of accounts' objects in each folder. A flush
+/// needs every kind, so this is of the kind that has fared worst.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Uploads {
     /// For how long every one has failed. One that is only slow does not count until it times out.
     pub failing_for: Duration,
     /// When the latest of those began. It may have failed for a fault that has ended since.
     pub tried_ago: Duration,
-    /// When one last succeeded.
+    /// How long ago both a file and a swap had last succeeded.
     pub succeeded_ago: Option<Duration>,
 }
 
@@ -56,6 +57,8 @@ struct State {
     writes: Silence,
     /// Also among the `writes`.
     uploads: UploadState,
+    /// The same for swaps, by their top folder.
+    swaps: BTreeMap<String, UploadState>,
     /// Counted apart from accounts and outages: a bucket that refuses only deletes stops no job.
     failed_deletes: u64,
     refusal_logged_at: Option<Instant>,
@@ -85,6 +88,7 @@ enum Kind {
     Get,
     Put,
     Upload,
+    Swap,
     List,
 }
 
@@ -111,12 +115,15 @@ impl MeteredBucket {
 
     /// As of now.
     pub fn uploads(&self) -> Uploads {
-        let (now, uploads) = (self.env.now(), &self.state.lock().uploads);
-        let since = uploads.failing_since(now);
+        let (now, state) = (self.env.now(), self.state.lock());
+        let kinds = state.swaps.values().chain([&state.uploads]);
+        let worst = kinds.filter_map(|it| Some((it.failing_since(now)?, it.tried))).min();
+        let swapped = state.swaps.values().map(|it| it.succeeded).max();
+        let succeeded = swapped.into_iter().fold(state.uploads.succeeded, Ord::min);
         Uploads {
-            failing_for: since.map_or(Duration::ZERO, |since| now - since),
-            tried_ago: since.map_or(Duration::ZERO, |since| now - uploads.tried.max(since)),
-            succeeded_ago: uploads.succeeded.map(|at| now - at),
+            failing_for: worst.map_or(Duration::ZERO, |(since, _)| now - since),
+            tried_ago: worst.map_or(Duration::ZERO, |(since, tried)| now - tried.max(since)),
+            succeeded_ago: succeeded.map(|at| now - at),
         }
     }
 
@@ -131,7 +138,7 @@ impl MeteredBucket {
         path: &str,
         request: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
-        let mut attempt = Attempt::begin(self, kind, (self.account_of)(path).unwrap_or_default());
+        let mut attempt = Attempt::begin(self, kind, path);
         let result = request.await;
         attempt.outcome = Some(match &result {
             Err(Error::Unavailable(why) | Error::Refused(why)) => Err(why.clone()),
@@ -155,6 +162,14 @@ impl MeteredBucket {
 impl State {
     fn account(&mut self, name: &str) -> &mut Requests {
         self.accounts.entry(name.into()).or_default()
+    }
+
+    fn uploads(&mut self, kind: Kind, path: &str) -> Option<&mut UploadState> {
+        match kind {
+            Kind::Upload => Some(&mut self.uploads),
+            Kind::Swap => Some(self.swaps.entry(path.split('/').next()?.into()).or_default()),
+            Kind::Get | Kind::Put | Kind::List => None,
+        }
     }
 
     fn silence(&mut self, kind: Kind) -> &mut Silence {
@@ -200,25 +215,27 @@ struct Attempt<'a> {
     metered: &'a MeteredBucket,
     kind: Kind,
     account: &'a str,
+    path: &'a str,
     began: Instant,
     outcome: Option<Result<(), String>>,
 }
 
 impl<'a> Attempt<'a> {
-    fn begin(metered: &'a MeteredBucket, kind: Kind, account: &'a str) -> Self {
+    fn begin(metered: &'a MeteredBucket, kind: Kind, path: &'a str) -> Self {
+        let account = (metered.account_of)(path).unwrap_or_default();
         let (began, mut state) = (metered.env.now(), metered.state.lock());
         let requests = state.account(account);
         requests.gets += u64::from(kind == Kind::Get);
         requests.puts += u64::from(kind != Kind::Get);
-        if kind == Kind::Upload {
-            state.uploads.begin(began);
+        if let Some(uploads) = state.uploads(kind, path) {
+            uploads.begin(began);
         }
         let silence = state.silence(kind);
         if silence.length(began).is_zero() {
             silence.since = Some(began);
         }
         silence.in_flight += 1;
-        Self { metered, kind, account, began, outcome: None }
+        Self { metered, kind, account, path, began, outcome: None }
     }
 }
 
@@ -228,8 +245,8 @@ impl Drop for Attempt<'_> {
         let timed_out = (now - self.began >= ATTEMPT_TIMEOUT).then(|| Err("no answer".into()));
         let outcome = self.outcome.take().or(timed_out);
         state.account(self.account).failures += u64::from(matches!(outcome, Some(Err(_))));
-        if self.kind == Kind::Upload {
-            state.uploads.end(self.began, now, outcome.as_ref().map(Result::is_ok));
+        if let Some(uploads) = state.uploads(self.kind, self.path) {
+            uploads.end(self.began, now, outcome.as_ref().map(Result::is_ok));
         }
         let silence = state.silence(self.kind);
         (silence.in_flight, silence.last_ended) = (silence.in_flight - 1, now);
@@ -270,8 +287,11 @@ impl Bucket for MeteredBucket {
     }
 
     async fn put(&self, path: &str, bytes: Bytes, condition: Condition<'_>) -> Result<Tag, Error> {
-        let is_upload = matches!(condition, Condition::None) && !bytes.is_empty();
-        let kind = if is_upload { Kind::Upload } else { Kind::Put };
+        let kind = match condition {
+            Condition::None if !bytes.is_empty() => Kind::Upload,
+            Condition::Absent | Condition::Is(_) if (self.account_of)(path).is_some() => Kind::Swap,
+            _ => Kind::Put,
+        };
         self.count(kind, path, self.bucket.put(path, bytes, condition)).await
     }
 
@@ -344,6 +364,18 @@ mod tests {
         metered.env.sleep(SECOND).await;
         let succeeded = Uploads { succeeded_ago: Some(SECOND), ..Uploads::default() };
         assert_eq!(metered.uploads(), succeeded);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn uploads_fail_while_the_swaps_in_one_folder_do_though_all_other_writes_work() {
+        let (storage, metered) = metered();
+        let hanging = metered.count::<()>(Kind::Swap, "manifests/1", std::future::pending());
+        metered.env.timeout(ATTEMPT_TIMEOUT, hanging).await.unwrap_err();
+        storage.put("files/1", "file".into()).await.unwrap();
+        storage.swap("fences/1", None, "fence".into()).await.unwrap();
+        assert_eq!(metered.uploads().failing_for, ATTEMPT_TIMEOUT);
+        storage.swap("manifests/1", None, "manifest".into()).await.unwrap();
+        assert_eq!(metered.uploads().failing_for, Duration::ZERO);
     }
 
     #[tokio::test(start_paused = true)]

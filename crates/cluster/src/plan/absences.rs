@@ -6,6 +6,7 @@
 //!
 //! If both of a slot's nodes restart, they take turns: the second leaves once the first is back.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -77,10 +78,10 @@ pub(super) fn next_absences(
         let has_left_unplanned = lease.revoked && !lease.draining;
         if has_left_unplanned || lease.is_restarting && may_wait {
             // Its time starts only once it has left.
-            absences.retain(|absence| absence.id != member.id.random);
+            let known = absences.extract_if(.., |absence| absence.id == member.id.random).last();
             absences.push(Absence {
                 id: member.id.random,
-                address: member.address.clone(),
+                address: known.map_or_else(|| member.address.clone(), |known| known.address),
                 zone: member.zone.clone(),
                 left_ms: if may_wait { lease.restart_timeout_ms } else { 0 },
                 is_planned: lease.is_restarting,
@@ -105,13 +106,18 @@ pub(super) fn next_absences(
 }
 
 /// A node with a new address takes the place of an absent one of its zone. It may be the same machine,
-/// and if not, it is the right one to load those slots.
+/// and if not, it is the right one to load those slots. The place of a node that is still stopping counts too.
+/// Slots that wait without a standby come first, and then the latest absence.
 fn inherit(absences: &mut [Absence], new: &MemberEntry, present: &Placement, all: &[MemberEntry]) {
     let is_among = |all: &[MemberEntry], address: &str| all.iter().any(|it| it.address == address);
     let is_known = is_among(&present.members, &new.address)
         || absences.iter().any(|absence| absence.address == new.address);
-    let is_vacant = |it: &&mut Absence| it.zone == new.zone && !is_among(all, &it.address);
-    if !is_known && let Some(absence) = absences.iter_mut().find(is_vacant) {
+    let holder = |it: &Absence| all.iter().rfind(|member| member.address == it.address);
+    let is_vacant = |it: &&mut Absence| {
+        it.zone == new.zone && holder(it).is_none_or(|member| member.id.random == it.id)
+    };
+    let rank = |it: &&mut Absence| (it.is_replaced, holder(it).is_some(), Reverse(it.left_ms));
+    if !is_known && let Some(absence) = absences.iter_mut().filter(is_vacant).min_by_key(rank) {
         absence.address = new.address.clone();
     }
 }
@@ -267,13 +273,13 @@ impl Step<'_> {
     /// The same for a slot with another standby, which it keeps until the node that is back is warm.
     fn move_back(&self, reservation: Reservation, slot: &mut Slot) -> Option<Reservation> {
         if let Some(member) = self.returned(reservation).filter(|_| slot.moving.is_none()) {
+            let phase =
+                if reservation.as_primary { Phase::WarmingPrimary } else { Phase::WarmingStandby };
             let fits =
-                self.round_robin.are_apart(slot.primary, member) && !self.full[member as usize];
+                self.round_robin.are_apart(slot.primary, member) && self.has_room(member, phase);
             if slot.standby == Some(member) || !fits {
                 return None;
             }
-            let phase =
-                if reservation.as_primary { Phase::WarmingPrimary } else { Phase::WarmingStandby };
             slot.moving = Some(Move::new(member, phase, self.version));
         }
         Some(Reservation { is_replaced: true, ..reservation })

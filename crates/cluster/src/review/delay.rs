@@ -18,7 +18,12 @@ impl RecentDelay {
     }
 
     pub fn mean(&self) -> Duration {
-        self.0.iter().sum::<Duration>() / DELAY_SAMPLES as u32
+        self.mean_within(Duration::MAX)
+    }
+
+    /// The mean, with no sample counting for more than `limit`.
+    pub fn mean_within(&self, limit: Duration) -> Duration {
+        self.0.iter().map(|&sample| sample.min(limit)).sum::<Duration>() / DELAY_SAMPLES as u32
     }
 
     pub fn median(&self) -> Duration {

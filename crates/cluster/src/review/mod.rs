@@ -142,15 +142,26 @@ async fn probe_loop(shared: &Shared, host: &dyn Host) {
     }
 }
 
-/// The members on either side of this node, or of the placement's end if it is no member.
+/// The members on either side of this node, or of the placement's end if it is no member. Those in trouble
+/// do not count toward their number, so that a node within a failing zone comes to hear from a sound one.
 fn neighbours(shared: &Shared) -> Vec<MemberEntry> {
+    let in_trouble = shared.review.lock().members_in_trouble();
     let state = shared.state.read();
     let Some(placement) = state.own_placement() else { return Vec::new() };
     let (before, after) = placement.members.split_at(state.index.unwrap_or(0) as usize);
     let is_other = |it: &&MemberEntry| !["", &shared.config.address].contains(&&*it.address);
-    let mut ring = after.iter().chain(before).filter(is_other).cloned();
-    let mut nearest: Vec<_> = ring.by_ref().take(NEIGHBOURS_EACH_WAY).collect();
-    nearest.extend(ring.rev().take(NEIGHBOURS_EACH_WAY));
+    let mut ring = after.iter().chain(before).filter(is_other);
+    let mut nearest = Vec::new();
+    for step in [Iterator::next, DoubleEndedIterator::next_back] {
+        let mut sound = 0;
+        while sound < NEIGHBOURS_EACH_WAY
+            && let Some(member) = step(&mut ring)
+        {
+            let member: &MemberEntry = member;
+            sound += usize::from(!in_trouble.contains(&member.id.random));
+            nearest.push(member.clone());
+        }
+    }
     nearest
 }
 

@@ -33,6 +33,9 @@ pub(crate) struct Review {
     /// See [`Evidence::may_be_one_stripe`].
     pub(super) may_be_one_stripe: bool,
     storage: RecentDelay,
+    /// What each peer in `heard` has said of its storage, at the same samples. One with a shorter lease
+    /// forgets an outage sooner than this node does.
+    peers_storage: BTreeMap<(String, u64), RecentDelay>,
     disk: RecentDelay,
     uploads: Uploads,
     peer_uploads: PeerUploads,
@@ -63,11 +66,22 @@ impl Review {
         self.heard.iter().map(|((address, _), (_, probe))| (address, probe.trouble()))
     }
 
+    /// The members that have told of a trouble lately.
+    pub(super) fn members_in_trouble(&self) -> BTreeSet<u64> {
+        let told = self.heard.values().map(|(_, says)| says);
+        told.filter(|says| says.trouble() != Trouble::None).map(|says| says.member).collect()
+    }
+
     /// Samples the node's own delays, and forgets what is old. Called once a period.
     pub(super) fn sample(&mut self, now: Instant, uploads: Uploads, limits: Limits) {
         let timers = [&self.placement_reads, &self.renewals, &self.heartbeats];
         let slowest = timers.map(|timer| timer.delay(now)).into_iter().max().unwrap_or_default();
-        self.storage.add(slowest.min(limits.storage_timeout));
+        self.storage.add(slowest);
+        self.peers_storage.retain(|peer, _| self.heard.contains_key(peer));
+        for (peer, (_, says)) in &self.heard {
+            let told = Duration::from_micros(says.storage_peak_us);
+            self.peers_storage.entry(peer.clone()).or_default().add(told);
+        }
         self.disk.add(self.disk_read.unwrap_or_default());
         self.uploads = uploads;
         let succeeded = self.heard.values().filter_map(|(heard, says)| {
@@ -157,11 +171,13 @@ impl Review {
     ) {
         let own = Probe { member: member.unwrap_or(u64::MAX), ..self.message(0) };
         let is_member = |says: &Probe| members.iter().any(|it| it.id.random == says.member);
-        let fresh = self.heard.values().filter(|(heard, _)| now - *heard < limits.heard_for);
+        let fresh = self.heard.iter().filter(|(_, (heard, _))| now - *heard < limits.heard_for);
         let witnesses: Vec<_> = fresh
-            .filter(|(_, says)| is_member(says) && !is_failure(says.trouble()))
-            .map(|(_, says)| Witness {
+            .filter(|(_, (_, says))| is_member(says) && !is_failure(says.trouble()))
+            .map(|(peer, (_, says))| Witness {
                 says,
+                storage: (self.peers_storage.get(peer).map_or(Duration::ZERO, RecentDelay::peak))
+                    .max(Duration::from_micros(says.storage_peak_us)),
                 answers_in: self.watched.get(&says.member).map_or(Duration::MAX, RecentDelay::mean),
             })
             .collect();
@@ -171,7 +187,7 @@ impl Review {
         let evidence = Evidence {
             limits,
             own: &own,
-            storage: self.storage.mean(),
+            storage: self.storage.mean_within(limits.storage_timeout),
             witnesses,
             is_cut_off,
             has_failed_alone: self.has_failed_alone,

@@ -1,5 +1,8 @@
 //! The rule by which a node is judged: a delay counts only if it is long in itself, and several times
 //! as long as that of the other nodes. So a fault that hits all alike is nobody's trouble. No I/O.
+//!
+//! For a failure, one witness that is well is enough: tasks cannot commit here, and could there. For
+//! slowness most must agree, since the others have to carry the load.
 
 use std::time::Duration;
 
@@ -31,6 +34,8 @@ pub(super) struct Witness<'a> {
     pub says: &'a Probe,
     /// How long it takes to answer this node.
     pub answers_in: Duration,
+    /// Its longest delay with storage, over the time of this node's own mean.
+    pub storage: Duration,
 }
 
 /// Whether a node with this trouble can serve nothing, not even as a standby.
@@ -54,20 +59,18 @@ fn is_outlier(delay: Duration, limit: Duration, others: Duration) -> bool {
 impl Evidence<'_> {
     /// The worst trouble that shows now.
     pub fn verdict(&self) -> Trouble {
-        let Limits { no_answers, no_storage, slow_storage, .. } = self.limits;
-        let waits_for_storage =
-            |limit| self.is_behind_most(self.storage, limit, |says| Some(says.storage_peak_us));
+        let Limits { no_storage, slow_storage, .. } = self.limits;
+        let is_faster = |limit, it: &Witness| is_outlier(self.storage, limit, it.storage);
         let disk = micros(self.own.disk_us.unwrap_or(0));
+        let has_faster_disk =
+            |it: &Witness| Some(is_outlier(disk, SLOW_DELAY, micros(it.says.disk_us?)));
         [
-            (
-                self.is_cut_off || self.answers_later_than(no_answers, self.own.load == 0),
-                Trouble::Unreachable,
-            ),
-            (waits_for_storage(no_storage), Trouble::StorageFails),
+            (self.is_cut_off || self.is_unreachable(), Trouble::Unreachable),
+            (self.witnesses.iter().any(|it| is_faster(no_storage, it)), Trouble::StorageFails),
             (self.uploads_fail() && !self.may_be_one_stripe, Trouble::UploadsFail),
-            (self.answers_later_than(SLOW_DELAY, false), Trouble::SlowAnswers),
-            (self.is_behind_most(disk, SLOW_DELAY, |says| says.disk_us), Trouble::SlowDisk),
-            (waits_for_storage(slow_storage), Trouble::SlowStorage),
+            (self.answers_slowly(), Trouble::SlowAnswers),
+            (self.most_say(has_faster_disk), Trouble::SlowDisk),
+            (self.most_say(|it| Some(is_faster(slow_storage, it))), Trouble::SlowStorage),
         ]
         .into_iter()
         .find_map(|(applies, trouble)| applies.then_some(trouble))
@@ -81,46 +84,51 @@ impl Evidence<'_> {
         self.own.load > most.max(TASK_LOAD).saturating_mul(BUSIER_PERCENT) / 100
     }
 
-    /// Every witness must say so. Then a partition that leaves each side two nodes moves nothing, and
-    /// a node that is not an outlier always remains.
-    ///
-    /// A witness that reaches no other node may be at fault itself. Its word counts only if this node
-    /// `has_nothing_to_lose`, and does reach it.
-    fn answers_later_than(&self, limit: Duration, has_nothing_to_lose: bool) -> bool {
-        let mut seeing = self.witnesses.iter().filter(|it| it.says.seen_member == self.own.member);
-        let finds_it_late = |witness: &Witness| {
-            let others = witness.says.seen_others_us.map_or(witness.answers_in, micros);
-            let others = if has_nothing_to_lose { others.min(witness.answers_in) } else { others };
-            is_outlier(micros(witness.says.seen_us), limit, others)
-        };
-        seeing.next().is_some_and(finds_it_late) && seeing.all(finds_it_late)
+    /// The witnesses that probe this node.
+    fn watchers(&self) -> impl Iterator<Item = &Witness<'_>> {
+        self.witnesses.iter().filter(|it| it.says.seen_member == self.own.member)
     }
 
-    /// For a delay that each node measures of itself, if it has that `measure`.
-    fn is_behind_most(
-        &self,
-        own: Duration,
-        limit: Duration,
-        measure: impl Fn(&Probe) -> Option<u64>,
-    ) -> bool {
-        self.most_say(|says| Some(is_outlier(own, limit, micros(measure(says)?))))
+    /// No watcher may reach it. Then a partition that leaves each side two nodes moves nothing. And one of
+    /// them must be in working order: it reaches another node, or answers this one.
+    fn is_unreachable(&self) -> bool {
+        let limit = self.limits.no_answers;
+        let is_working = |it: &Witness| {
+            is_outlier(micros(it.says.seen_us), limit, it.sees_others_in().min(it.answers_in))
+        };
+        self.watchers().all(|it| micros(it.says.seen_us) >= limit)
+            && self.watchers().any(is_working)
+    }
+
+    /// Every watcher must say so, and then a node that is not an outlier always remains.
+    fn answers_slowly(&self) -> bool {
+        let finds_it_slow =
+            |it: &Witness| is_outlier(micros(it.says.seen_us), SLOW_DELAY, it.sees_others_in());
+        self.watchers().next().is_some() && self.watchers().all(finds_it_slow)
     }
 
     /// Uploads may be rare, so only a peer whose upload has succeeded since shows that they can.
     fn uploads_fail(&self) -> bool {
         let failing = micros(self.own.uploads_failing_us);
+        let has_uploaded = |Witness { says, .. }: &Witness| {
+            says.uploads_failing_us == 0
+                && says.uploaded_ago_us.is_some_and(|ago_us| micros(ago_us) < failing / 2)
+        };
         failing >= self.limits.no_uploads
             && self.has_failed_alone
-            && self.most_say(|says| match (says.uploads_failing_us, says.uploaded_ago_us) {
-                (0, Some(ago_us)) => (micros(ago_us) < failing / 2).then_some(true),
-                (0, None) => None,
-                _ => Some(false),
-            })
+            && self.witnesses.iter().any(has_uploaded)
     }
 
     /// Whether over half of the witnesses that `vote` at all vote yes.
-    fn most_say(&self, vote: impl Fn(&Probe) -> Option<bool>) -> bool {
-        let votes = self.witnesses.iter().filter_map(|witness| vote(witness.says));
+    fn most_say(&self, vote: impl Fn(&Witness) -> Option<bool>) -> bool {
+        let votes = self.witnesses.iter().filter_map(vote);
         votes.map(|is_yes| if is_yes { 1 } else { -1 }).sum::<i32>() > 0
+    }
+}
+
+impl Witness<'_> {
+    /// How long the fastest of its other peers takes to answer it. If it has none, its own answers stand in.
+    fn sees_others_in(&self) -> Duration {
+        self.says.seen_others_us.map_or(self.answers_in, micros)
     }
 }

@@ -23,6 +23,8 @@ pub struct Faults {
     /// This many GETs in a hundred fail.
     pub failing_reads_percent: u64,
     pub listing_delay: Duration,
+    /// Listings and GETs differ in the quotes around ETags, as on Azure.
+    pub quotes_differ: bool,
     /// Reads of the placement fail, and all else works.
     pub placement_hidden: bool,
     pub answer_delay: Duration,
@@ -143,10 +145,11 @@ impl Bucket for Link {
         if !delay.is_zero() {
             self.env.sleep(delay).await;
         }
-        let line = |(path, object): (&String, &Object)| Listed {
+        let quote = if self.faults.lock().quotes_differ { "\"" } else { "" };
+        let line = move |(path, object): (&String, &Object)| Listed {
             path: path.clone(),
             size_bytes: object.bytes.len() as u64,
-            etag: object.tag.etag.clone(),
+            etag: object.tag.etag.as_ref().map(|etag| format!("{quote}{etag}{quote}")),
         };
         let list = move |store: &mut Store| {
             Ok(store

@@ -141,15 +141,15 @@ impl Registry {
         let is_primary = matches!(role, Role::Primary(_));
         // The job's other new ones may have yet to take theirs.
         let has_room = self.has_room(&task.job, unknown.of_job(&task.job) + 1);
-        let is_barred = self.shortage.lock().bars_standbys(&task.job);
-        let is_barred = is_barred && !self.is_to_serve(task);
+        let is_to_serve = self.is_to_serve(task);
         let mut shortage = self.shortage.lock();
-        if has_room && !is_barred && !shortage.yields(&task.job, is_primary) {
+        let is_barred = !is_to_serve && shortage.bars_standbys(&task.job);
+        if has_room && !is_barred && !shortage.yields(&task.job, is_to_serve) {
             return Ok(());
         }
         if role != Role::None {
             shortage.is_full |= self.is_full();
-            shortage.note_refused(task, is_primary && asker == Asker::Owner);
+            shortage.note_refused(task, is_to_serve && asker == Asker::Owner);
         }
         // An owner that is told to wait would never look for the node that has room.
         Err(match member.filter(|_| !is_primary) {
@@ -218,7 +218,7 @@ impl Registry {
     }
 
     /// Whether the placement makes this node the task's primary, or the target of its move.
-    fn is_to_serve(&self, task: &TaskId) -> bool {
+    pub(super) fn is_to_serve(&self, task: &TaskId) -> bool {
         self.member.get().and_then(Weak::upgrade).is_some_and(|member| {
             matches!(member.role(task), Role::Primary(_))
                 || member.move_target(task).is_some_and(|target| target == self.address)
@@ -301,10 +301,7 @@ impl Registry {
     /// Standbys go first, and of either kind the least recently used. The owner of an evicted primary
     /// sends its tail again.
     fn evict_yielding(&self) -> usize {
-        let Some(member) = self.member.get().and_then(Weak::upgrade) else { return 0 };
-        let with_role = |replica: Arc<Replica>| {
-            (matches!(member.role(&replica.id.task), Role::Primary(_)), replica)
-        };
+        let with_role = |replica: Arc<Replica>| (self.is_to_serve(&replica.id.task), replica);
         let mut replicas: Vec<_> = self.all().into_iter().map(with_role).collect();
         {
             let shortage = self.shortage.lock();

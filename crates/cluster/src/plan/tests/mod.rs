@@ -689,3 +689,18 @@ fn a_move_for_balance_whose_target_stays_cold_is_called_off() {
     model.plan();
     assert_eq!(model.placement.slots[number], Slot { moving: None, ..before });
 }
+
+#[test]
+fn a_slot_that_lacks_memory_goes_to_a_full_member_only_if_its_standbys_can_give_way() {
+    let mut model = Model::new(3, 60);
+    model.loads.fill(TASK_LOAD);
+    model.settle();
+    let number = model.placement.primary_slots(0).next().unwrap().0;
+    (0..3).for_each(|member| model.lease(member).full = true);
+    model.lease(0).refused = vec![number];
+    for (has_standbys_to_evict, primary) in [(false, 0), (true, 2)] {
+        model.lease(2).has_standbys_to_evict = has_standbys_to_evict;
+        model.settle();
+        assert_eq!(model.placement.slots[number as usize].primary, primary);
+    }
+}
