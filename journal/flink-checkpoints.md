@@ -3,6 +3,8 @@
 **The problem.** A Flink job has no changelog that could be the write-ahead log. It may restore any retained checkpoint, at any parallelism. And only its JobManager
 knows when a checkpoint is no longer needed, which it says by deleting files.
 
+**Later.** [Marks](flink-release-marks.md) have replaced the sweep of checkpoints, [no error ends a job](flink-failures.md), and Flink's delete [never releases a savepoint](bugs/one-copy-of-a-savepoint-ends-all.md).
+
 ## A checkpoint is a snapshot of fixed shards
 
 | option | against it |

@@ -186,6 +186,7 @@ class SweepTest {
 
   @Test
   void aRetainedCheckpointThatWasMovedOutlivesASweep() throws Exception {
+    checkpoint().discard();
     var archived = checkpoint();
     var latest = checkpoint();
     archived.moveTo(folder.resolve("archive"));

@@ -1,0 +1,13 @@
+# A checkpoint before a state's first use labelled its old rows as new
+
+t2-11, and lead 1 of the report on c591417b's Flink. Found by an independent tester (a model). Fixed.
+
+**How it showed.** A job's own serializer told its format by its snapshot's version. After two restores, 500 cents were read as 5.
+
+**Cause.** The snapshot that had been read was written again, under the present version of its class.
+
+**Fix.** As RocksDB does, the backend restores the serializer and takes a new snapshot of that. If it cannot be restored, the old one is written as before.
+
+**Test.** `aStateThatIsSavedBeforeItsFirstUseIsStillMigrated`.
+
+**Cost.** None.

@@ -1,0 +1,20 @@
+# What proves that a Flink checkpoint is gone?
+
+**The problem.** A JobManager that crashes leaves the snapshots of pending and half-discarded checkpoints. [The sweep](flink-checkpoints.md) found them by their missing `_metadata`, and so destroyed a checkpoint that a user had moved.
+
+| option | against it |
+| --- | --- |
+| Let swept snapshots expire after some days. | The same loss, later. |
+| Sweep only within one submission, by epochs in the handle. | It still takes an older retained checkpoint that is moved while the job runs. |
+| Spare snapshots that are marked complete. | That mark comes up to a minute late, or never. And every crash in a discard would leak. |
+| Take an empty `chk-N` folder as proof. | S3 has no empty folders. |
+| A file inside `chk-N`, which moves with it | `flink savepoint --dispose` could no longer delete the folder. |
+| **A file beside the checkpoints, while one is pending or being discarded** | Two PUTs and two DELETEs for each checkpoint, against three PUTs for each shard. |
+
+The JobManager writes `tidemark-release-ID` when a checkpoint begins. It deletes that after `_metadata` is written, and before Flink counts the checkpoint as complete. It writes it again before it deletes `_metadata`,
+and deletes it once the releases are durable. So a retained checkpoint never has a mark, wherever it is.
+
+A new JobManager lists the marks of its job at its first checkpoint, and releases their snapshots in all partitions once one has completed. That also reaches partitions whose subtask has finished, which the subtasks' sweep passed over.
+Subtasks now sweep only temporary snapshots.
+
+The price beside the requests: with high availability, Flink stores two of our classes with each completed checkpoint. So a running job's JobManager cannot go back to the released jar.
