@@ -13,6 +13,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .bytes(".")
         // They would make every request or reply larger.
         .boxed(".tidemark.v1.Reply.body.report")
+        .boxed(".tidemark.v1.Reply.body.description")
         .boxed(".tidemark.v1.Reply.body.probe")
         .boxed(".tidemark.v1.Request.body.probe")
         .boxed(".tidemark.v1.Request.body.relay")

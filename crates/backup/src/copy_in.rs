@@ -121,10 +121,11 @@ impl Copier {
     ) -> Result<(), Error> {
         let to = TaskId { job: job.clone(), index: from.task.index }.partition(from.store.clone());
         let (image, found) = (&self.from.images[&from], client.describe_from_memory(&to).await?);
-        if found.exists && found.changelog_id != changelog.bytes() {
+        let is_reserved = ChangelogId::new(&found.changelog_id)?.is_reserved();
+        if found.exists && !is_reserved && found.changelog_id != changelog.bytes() {
             return Err(Error::Invalid(format!("{to} exists, and is not of this clone")));
         }
-        // An owner that came too early has left it at offset 0.
+        // An owner that found it dropped has left it at offset 0.
         if found.exists && found.applied > 0 {
             self.progress.done_bytes.fetch_add(size_bytes(&image.files()), Relaxed);
             return Ok(());

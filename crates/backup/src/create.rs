@@ -148,8 +148,7 @@ impl SnapshotTaker<'_> {
                 return Ok(parts);
             }
             let is_late = self.env.now() >= deadline;
-            match self.take_at_rest(&stores, label, log_turns, is_late && self.allows_behind).await
-            {
+            match self.take_at_rest(&stores, label, log_turns, is_late).await {
                 Ok(rest) => return Ok(parts.into_iter().chain(rest).collect()),
                 Err(Error::Fenced(_) | Error::Reopen(_)) if !is_late => {}
                 Err(Error::Fenced(why)) => {
@@ -212,19 +211,20 @@ impl SnapshotTaker<'_> {
                 try_join_all(stores.iter().map(|it| self.client.describe_from_memory(it))).await?;
             self.cut_at_rest(stores, &found).await
         };
-        if check.await.is_err() {
+        if !check.await.is_ok_and(|cut| cut.obstacle.is_empty()) {
             drop(turn);
             std::future::pending().await
         }
     }
 
-    /// Fails as `Fenced` if the stores are behind the log or move, unless it `accepts_any` state.
+    /// Fails as `Fenced` if the stores are behind the log or move, or are ahead of their input. Once it
+    /// `is_late` it takes the last, which are enough for a backup, and any if it `allows_behind`.
     async fn take_at_rest(
         &self,
         stores: &[PartitionId],
         label: &wire::SnapshotLabel,
         log_turns: &Semaphore,
-        accepts_any: bool,
+        is_late: bool,
     ) -> Result<Parts, Error> {
         let turn = log_turns.acquire().await;
         let found =
@@ -234,8 +234,11 @@ impl SnapshotTaker<'_> {
             return Err(Error::absent(store, found));
         }
         let cut = match self.cut_at_rest(stores, &found).await {
-            Err(Error::Fenced(why)) if accepts_any => {
+            Err(Error::Fenced(why)) if is_late && self.allows_behind => {
                 wire::Cut { obstacle: format!("when it was taken, {why}"), ..Default::default() }
+            }
+            Ok(cut) if !cut.obstacle.is_empty() && !is_late => {
+                return Err(Error::Fenced(cut.obstacle));
             }
             cut => cut?,
         };
@@ -269,7 +272,16 @@ impl SnapshotTaker<'_> {
         let checks =
             stores.iter().zip(found).map(|(store, found)| self.check_unwritten(store, found));
         try_join_all(checks).await?;
-        cut.ok_or_else(|| Error::Fenced("its log cannot tell its input position".into()))
+        let unknown = || Error::Fenced("its log cannot tell its input position".into());
+        let mut cut = cut.ok_or_else(unknown)?;
+        if self.log.may_be_ahead(stores, found, &cut).await? {
+            cut.obstacle = format!(
+                "{} may have had rows of input that it had not committed. Take a snapshot after its \
+                 next commit",
+                stores[0].task
+            );
+        }
+        Ok(cut)
     }
 
     async fn check_at_end(

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_client::{Client, Error};
-use tidemark_protocol::{Name, PartitionId, SnapshotId, TaskId, wire};
+use tidemark_protocol::{Name, PartitionId, SnapshotId, wire};
 
 use crate::constants::MAX_CONCURRENT_REQUESTS;
 use crate::target::Target;
@@ -106,38 +106,6 @@ impl JobSnapshot {
             .iter()
             .filter_map(|(partition, it)| Some((partition.clone(), SnapshotId::new(it.id)?)));
         for_all(ids.map(restore).collect()).await.map(drop)
-    }
-
-    /// Fails unless it can be cloned as `job`: that must be new, or an unfinished clone of it, and the token an admin's.
-    /// Returns true if only its changelogs can tell: a clone that was started early has replayed some stores from those.
-    pub async fn check_clone(&self, client: &Client, job: &Name) -> Result<bool, Error> {
-        self.check_cut()?;
-        let in_job = |job: &Name, it: &PartitionId| {
-            TaskId { job: job.clone(), index: it.task.index }.partition(it.store.clone())
-        };
-        let check = async |partition: PartitionId| {
-            let origin = self.parts.get(&in_job(&self.job, &partition)).map(|it| it.id);
-            let found = client.describe_from_memory(&partition).await?;
-            let is_other =
-                found.exists && found.applied > 0 && Some(found.opened_at_snapshot) != origin;
-            Ok(is_other.then_some(origin.is_some() && found.opened_at_snapshot == 0))
-        };
-        let listed = client.partitions(job).await?;
-        let may_be_replayed = for_all(listed.into_iter().map(check).collect()).await?;
-        if *job == self.job || may_be_replayed.contains(&Some(false)) {
-            return Err(Error::Invalid(format!("the job {job} exists: give the clone a new name")));
-        }
-        // A piece without an offer changes nothing, and shows a missing right before anything is made in the log.
-        for (partition, part) in self.parts.iter().take(1) {
-            let (id, piece) = (
-                SnapshotId::new(part.id).expect("it has an id"),
-                wire::FilePiece { file: u32::MAX, ..Default::default() },
-            );
-            client
-                .add_snapshot(&in_job(job, partition), id, wire::add_snapshot::Step::Piece(piece))
-                .await?;
-        }
-        Ok(may_be_replayed.contains(&Some(true)))
     }
 
     /// Fails, and says why, unless a new job can start from it.

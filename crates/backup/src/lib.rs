@@ -9,6 +9,7 @@
 mod bucket;
 mod catalog;
 mod census;
+mod clone_stores;
 mod constants;
 mod copier;
 mod copy_in;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use tidemark_client::{Client, Error};
 use tidemark_limits::ByteSemaphore;
-use tidemark_protocol::{Name, PartitionId, SNAPSHOT_PIECE_BYTES, SnapshotId};
+use tidemark_protocol::{Name, PartitionId, SNAPSHOT_PIECE_BYTES, SnapshotId, wire};
 use tidemark_tree::{ImageFile, SnapshotImage};
 
 use crate::bucket::{BackupBucket, corrupt, file_path, image_path};
@@ -80,6 +80,12 @@ impl OpenSnapshot {
     /// What it is.
     pub fn snapshot(&self) -> &JobSnapshot {
         &self.snapshot
+    }
+
+    /// The inputs of its cuts. A clone's `origin` gets them as they are left.
+    pub fn inputs_mut(&mut self) -> impl Iterator<Item = &mut wire::InputOffset> {
+        let parts = self.snapshot.parts.values_mut();
+        parts.filter_map(|it| it.label.as_mut()?.cut.as_mut()).flat_map(|cut| &mut cut.inputs)
     }
 
     /// Leaves out the partitions that are not `wanted`.

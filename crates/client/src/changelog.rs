@@ -48,6 +48,17 @@ pub trait Changelog: Send + Sync + 'static {
         Ok(None)
     }
 
+    /// Whether the `stores` of one task number, as they were `found` at their logs' ends, may have rows of input
+    /// that follows the `cut`. That can be so if their job commits its input apart from its writes.
+    async fn may_be_ahead(
+        &self,
+        _stores: &[PartitionId],
+        _found: &[wire::Description],
+        _cut: &wire::Cut,
+    ) -> Result<bool, LogError> {
+        Ok(false)
+    }
+
     /// For a partition with retention whose log is compacted all the same, since its keys hold their
     /// rows' timestamps. A replay then gives rows other ages, so that only those are sure to be
     /// there whose own timestamps have not expired.

@@ -66,7 +66,7 @@ impl Shared {
         body: request::Body,
     ) -> Result<wire::Description, Error> {
         match self.router(task).request(body, self.config.timeout, IfBusy::Wait).await? {
-            reply::Body::Description(description) => Ok(description),
+            reply::Body::Description(description) => Ok(*description),
             _ => Err(Error::malformed("it is not a description")),
         }
     }

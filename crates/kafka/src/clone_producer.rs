@@ -13,7 +13,9 @@ use tidemark_protocol::Name;
 
 use crate::KafkaLog;
 use crate::blocking_calls::{Disposable, invalid, log_error};
+use crate::changelog::Topic;
 use crate::clone_topics::PlainRecord;
+use crate::producer::batch_bytes;
 
 pub(crate) struct CloneProducer {
     log: KafkaLog,
@@ -21,11 +23,18 @@ pub(crate) struct CloneProducer {
 }
 
 impl CloneProducer {
-    /// Fences all earlier ones for `work`, which begins with the clone's name.
-    pub(crate) async fn fence(log: &KafkaLog, work: &str) -> Result<Self, LogError> {
+    /// Fences all earlier ones for `work`, which begins with the clone's name. It may write many rows to the
+    /// `changelogs`.
+    pub(crate) async fn fence(
+        log: &KafkaLog,
+        work: &str,
+        changelogs: &[Topic],
+    ) -> Result<Self, LogError> {
         let id = format!("{work}-clone");
+        // Rows that do not compress come out a little larger.
+        let batch_bytes = batch_bytes(log, changelogs).await?.div_ceil(2);
         let producer = log.call(move |shared| {
-            let producer = shared.config.bulk_producer(&id)?;
+            let producer = shared.config.bulk_producer(&id, batch_bytes)?;
             producer.init_transactions(shared.config.timeout).map_err(log_error)?;
             Ok(Arc::new(producer))
         });

@@ -18,14 +18,19 @@ use crate::constants::{CLONE_BATCH_BYTES, CLONE_BATCH_ROWS};
 impl CloneLogs {
     /// Whether the snapshot's rows belong in them.
     pub fn take_rows(&self) -> bool {
-        self.take_rows
+        self.stores.values().all(|(log, _)| log.takes_rows)
+    }
+
+    /// Whether the clone's job has been started, and so may no longer be at the snapshot.
+    pub fn has_run(&self) -> bool {
+        self.has_run
     }
 
     /// Whether the changelog of `partition` has yet to get [its rows](Self::write_rows).
     pub async fn lacks_rows(&self, partition: &PartitionId) -> Result<bool, LogError> {
         let (topic, index) = (self.stores[&partition.store].1.clone(), partition.task.index);
         let bounds = self.log.call(move |shared| shared.bounds(&topic, index));
-        Ok(self.take_rows && bounds.await?.0 < AFTER_MARKS)
+        Ok(self.take_rows() && bounds.await?.0 < AFTER_MARKS)
     }
 
     /// The changelog for the clone of `partition`, and the offset at which that has the snapshot's rows. Once it
@@ -33,11 +38,11 @@ impl CloneLogs {
     pub async fn seal(&self, partition: &PartitionId) -> Result<(ChangelogId, Offset), LogError> {
         let ((log, topic), index) = (&self.stores[&partition.store], partition.task.index);
         let id = ChangelogId::new(&topic.id).map_err(invalid)?;
-        if !self.take_rows {
+        if !self.take_rows() {
             return Ok((id, AFTER_MARKS));
         }
         self.fence(partition).await?;
-        let (topic, mark) = (topic.clone(), Some(log.mark.clone().into_bytes()));
+        let (topic, mark) = (topic.clone(), Some(log.mark().into_bytes()));
         self.log
             .call(move |shared| {
                 let (start, end) = shared.bounds(&topic, index)?;
@@ -81,8 +86,9 @@ impl CloneLogs {
     }
 
     async fn fence(&self, partition: &PartitionId) -> Result<CloneProducer, LogError> {
-        let (topic, index) = (&self.stores[&partition.store].1.name, partition.task.index);
-        CloneProducer::fence(&self.log, &format!("{topic}-{index}")).await
+        let (topic, index) = (&self.stores[&partition.store].1, partition.task.index);
+        let work = format!("{}-{index}", topic.name);
+        CloneProducer::fence(&self.log, &work, std::slice::from_ref(topic)).await
     }
 
     async fn commit(
@@ -103,9 +109,14 @@ impl CloneLogs {
         Ok(producer.commit().await?)
     }
 
+    /// Fails if the input has lost records that the clone must read, while the command ran.
+    pub async fn check_inputs(&self) -> Result<(), LogError> {
+        self.inputs.check_records(&self.log, &self.clone).await
+    }
+
     /// Turns log compaction on, once all rows are written.
     pub async fn finish(&self) -> Result<(), LogError> {
-        for (store, (log, _)) in self.stores.iter().filter(|_| self.take_rows) {
+        for (store, (log, _)) in self.stores.iter().filter(|_| self.take_rows()) {
             let first = TaskId { job: self.clone.clone(), index: 0 }.partition(store.clone());
             if self.log.delete_retention(&first).await?.is_none() {
                 self.log.configure_as_model(log).await?;

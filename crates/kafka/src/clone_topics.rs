@@ -15,17 +15,20 @@ use rdkafka::error::RDKafkaErrorCode;
 use rdkafka::message::{Header, OwnedHeaders};
 use rdkafka::producer::FutureRecord;
 use tidemark_client::LogError;
-use tidemark_protocol::{Name, Offset, PartitionId, wire};
+use tidemark_protocol::{Name, Offset, PartitionId};
 
 use crate::blocking_calls::{coded_error, invalid, log_error, retry_async, within};
 use crate::changelog::{Shared, Topic};
+use crate::clone_inputs::CloneInputs;
 use crate::constants::MAX_CONCURRENT_POSITION_READS;
 use crate::librdkafka_ffi::Polled;
 use crate::positions::replicas;
 use crate::{KafkaLog, StoreFormat};
 
-/// A mark's header. That names the snapshot, and its place in the job that it is of.
+/// A mark's header.
 const MARK: &std::ffi::CStr = c"tidemark-clone-origin";
+/// How that header ends in a changelog that gets the snapshot's rows.
+const WITH_ROWS: &str = " rows";
 /// A mark's key. To a window or session store its end is the time 0, so a late mark moves no stream time.
 const MARK_KEY: &[u8] = b"tidemark-clone-origin\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0";
 /// Where a clone's changelog starts.
@@ -37,8 +40,25 @@ pub(crate) const AFTER_MARKS: Offset = Offset(2);
 pub(crate) struct ClonedLog {
     /// The original job's.
     pub(crate) model: Topic,
-    name: String,
-    pub(crate) mark: String,
+    pub(crate) name: String,
+    /// Names the snapshot, and its place in the job that it is of.
+    origin: String,
+    /// Those of Kafka Streams do, unless an earlier release has made them without.
+    pub(crate) takes_rows: bool,
+}
+
+impl ClonedLog {
+    /// For the store of the `first` partition, whose snapshot has this `id`.
+    pub(crate) fn new(clone: &Name, first: &PartitionId, id: u64, model: Topic) -> Self {
+        let store = model.format.name_in_job(first.store.as_str()).unwrap_or_default();
+        let (name, origin) = (model.format.topic(clone, store), format!("{first} {id:016x}"));
+        Self { takes_rows: model.format != StoreFormat::Plain, model, name, origin }
+    }
+
+    /// What the header of each record says that the command writes.
+    pub(crate) fn mark(&self) -> String {
+        format!("{}{}", self.origin, if self.takes_rows { WITH_ROWS } else { "" })
+    }
 }
 
 /// The changelogs of a clone that is being made.
@@ -46,19 +66,22 @@ pub struct CloneLogs {
     pub(crate) log: KafkaLog,
     pub(crate) clone: Name,
     pub(crate) stores: BTreeMap<Name, (ClonedLog, Topic)>,
-    pub(crate) take_rows: bool,
+    pub(crate) inputs: CloneInputs,
+    pub(crate) has_run: bool,
 }
 
 /// What a topic has that is to be a changelog of the clone.
-enum Found {
+pub(crate) enum Found {
     Nothing,
-    OwnMarks,
-    /// Any marks have expired, so only another changelog can tell whose it is.
+    OwnMarks {
+        with_rows: bool,
+    },
+    /// Any marks are gone, so only another changelog or the cluster can tell whose it is.
     Trimmed,
 }
 
-fn not_of_this_clone(log: &ClonedLog) -> LogError {
-    invalid(format!("{} exists, and is not of a clone of this snapshot with these flags", log.name))
+pub(crate) fn not_of_this_clone(log: &ClonedLog) -> LogError {
+    invalid(format!("{} exists, and is not of a clone of this snapshot", log.name))
 }
 
 /// Whether a second command has written it, perhaps after a pause and into a running job's log. Marks need
@@ -73,120 +96,60 @@ pub(crate) type PlainRecord<'a> = FutureRecord<'a, [u8], [u8]>;
 
 /// One that tells whose clone it is. It still needs a key and a value.
 pub(crate) fn marked_record(log: &ClonedLog, index: u32) -> PlainRecord<'_> {
-    let header = Header { key: MARK.to_str().unwrap_or_default(), value: Some(&log.mark) };
+    let header = Header { key: MARK.to_str().unwrap_or_default(), value: Some(&log.mark()) };
     let headers = OwnedHeaders::new().insert(header);
     FutureRecord::to(&log.name).partition(index.cast_signed()).headers(headers)
 }
 
 impl KafkaLog {
-    /// Makes the changelogs of the new job `clone`, and gives it the input positions of a snapshot. It finishes
-    /// what an earlier call has begun. Those of Kafka Streams are to get the snapshot's rows, unless it `skips_rows`.
-    /// If the job `has_stores` already, it fails unless an earlier call has begun.
-    pub async fn prepare_clone(
-        &self,
-        clone: &Name,
-        parts: &BTreeMap<PartitionId, wire::Snapshot>,
-        skips_rows: bool,
-        has_stores: bool,
-    ) -> Result<CloneLogs, LogError> {
-        let takes_rows = |model: &Topic| !skips_rows && model.format != StoreFormat::Plain;
-        let (mut logs, mut is_begun, mut trimmed) = (BTreeMap::new(), false, None);
-        for (partition, part) in parts {
-            if !logs.contains_key(&partition.store) {
-                let (model, store) = (self.topic(partition).await?, &partition.store);
-                if parts.keys().filter(|it| it.store == *store).count() != model.partitions as usize
-                {
-                    return Err(invalid(format!(
-                        "the snapshot lacks some partitions of {}",
-                        model.name
-                    )));
-                }
-                let name = model
-                    .format
-                    .topic(clone, model.format.name_in_job(store.as_str()).unwrap_or_default());
-                let rows = if takes_rows(&model) { " rows" } else { "" };
-                let mark = format!("{partition} {:016x}{rows}", part.id);
-                let log = ClonedLog { model, name, mark };
-                match retry_async(self.shared.config.timeout, || self.check_unused(&log)).await? {
-                    Found::Nothing => {}
-                    Found::OwnMarks => is_begun = true,
-                    Found::Trimmed => trimmed = Some(not_of_this_clone(&log)),
-                }
-                logs.insert(store.clone(), log);
-            }
-        }
-        let is_of_rust = logs.values().any(|log| log.model.format == StoreFormat::Plain);
-        if has_stores && !is_begun {
-            return Err(invalid(format!("the job {clone} exists: give the clone a new name")));
-        } else if !is_begun {
-            trimmed.map_or(Ok(()), Err)?;
-            self.check_inputs(clone, is_of_rust, parts).await?;
-        }
-        let take_rows = logs.values().all(|log| takes_rows(&log.model));
-        let topics = try_join_all(logs.values().map(|log| self.make(log, take_rows))).await?;
-        match is_of_rust {
-            true => self.set_positions(clone, &topics, parts).await?,
-            false => self.set_offsets(clone, &topics, parts).await?,
-        }
-        let stores =
-            logs.into_iter().zip(topics).map(|((store, log), topic)| (store, (log, topic)));
-        Ok(CloneLogs {
-            log: self.clone(),
-            clone: clone.clone(),
-            stores: stores.collect(),
-            take_rows,
+    /// Whether the changelog has had any record but the command's own.
+    pub(crate) async fn is_written_by_job(&self, log: &ClonedLog) -> Result<bool, LogError> {
+        let Some(topic) = self.find(&log.name).await? else { return Ok(false) };
+        let partitions = (0..topic.partitions).map(|index| (topic.clone(), index));
+        self.any(partitions.collect(), |shared, (topic, index)| {
+            let (start, end) = shared.bounds(&topic, index)?;
+            let last = shared.last_record(&topic, index, start.max(AFTER_MARKS)..end, |it| {
+                (!is_late_mark(it)).then(|| it.header(MARK).is_none())
+            });
+            // Records that are gone may have been the job's.
+            Ok(last?.unwrap_or(start > AFTER_MARKS))
         })
-    }
-
-    /// Whether the clone has written to any of its changelogs. Late marks do not count.
-    pub(crate) async fn has_run(&self, topics: &[Topic]) -> Result<bool, LogError> {
-        for topic in topics {
-            let ends = (0..).zip(self.all_bounds(topic).await?).map(|(index, it)| (index, it.1));
-            for (index, end) in ends.filter(|&(_, end)| end > AFTER_MARKS) {
-                let topic = topic.clone();
-                let ends_with_mark = self.call(move |shared| {
-                    let (start, decided) = shared.bounds(&topic, index)?;
-                    Ok(start < end
-                        && decided == end
-                        && shared.mark_at(&topic, index, Offset(end.0 - 1), end)?.is_some())
-                });
-                if !ends_with_mark.await? {
-                    return Ok(true);
-                }
-            }
-        }
-        Ok(false)
+        .await
     }
 
     /// Fails if the topic is another job's, or another clone's.
-    async fn check_unused(&self, log: &ClonedLog) -> Result<Found, LogError> {
+    pub(crate) async fn find_marks(&self, log: &ClonedLog) -> Result<Found, LogError> {
         let Some(topic) = self.find(&log.name).await? else { return Ok(Found::Nothing) };
         if topic.partitions != log.model.partitions {
             return Err(not_of_this_clone(log));
         }
-        let written =
-            (0..).zip(self.all_bounds(&topic).await?).filter(|(_, (_, end))| *end > Offset::ZERO);
-        match written.min_by_key(|(_, (start, _))| *start) {
-            None => Ok(Found::Nothing),
-            Some((index, (start, end))) => {
-                let mark = self.call(move |shared| shared.mark_at(&topic, index, start, end));
-                let mark = mark.await.map_err(|error| match error {
-                    // Another command has just trimmed its first mark.
-                    LogError::Lost(why) => LogError::Unavailable(why),
-                    other => other,
-                })?;
-                match mark.as_deref() == Some(log.mark.as_bytes()) {
-                    true => Ok(Found::OwnMarks),
-                    false if start > KEPT_MARK => Ok(Found::Trimmed),
-                    false => Err(not_of_this_clone(log)),
+        let (bounds, mut found) = (self.all_bounds(&topic).await?, Found::Nothing);
+        for (index, (start, end)) in (0..).zip(bounds).filter(|(_, it)| it.1 > Offset::ZERO) {
+            let topic = topic.clone();
+            let mark = self.call(move |shared| shared.mark_at(&topic, index, start, end));
+            let mark = mark.await.map_err(|error| match error {
+                // Another command has just trimmed its first mark.
+                LogError::Lost(why) => LogError::Unavailable(why),
+                other => other,
+            })?;
+            match mark.as_deref().map(|it| it.strip_prefix(log.origin.as_bytes())) {
+                Some(Some(rest)) => {
+                    return Ok(Found::OwnMarks { with_rows: rest == WITH_ROWS.as_bytes() });
                 }
+                None if start > KEPT_MARK => found = Found::Trimmed,
+                _ => return Err(not_of_this_clone(log)),
             }
         }
+        Ok(found)
     }
 
-    async fn make(&self, log: &ClonedLog, takes_rows: bool) -> Result<Topic, LogError> {
-        let config = &self.shared.config;
-        let topic = retry_async(config.timeout, || self.find_or_create(log)).await?;
+    /// Makes the topic and writes its marks, as far as no earlier call has.
+    pub(crate) async fn make_changelog(&self, log: &ClonedLog) -> Result<Topic, LogError> {
+        let (config, takes_rows) = (&self.shared.config, log.takes_rows);
+        // Kafka trims no topic that is only compacted, so it gets its real settings later.
+        let kept =
+            [("cleanup.policy", "delete"), ("retention.ms", "-1"), ("retention.bytes", "-1")];
+        let topic = self.find_or_create(&log.name, &log.model, &kept).await?;
         let bounds = self.all_bounds(&topic).await?;
         if bounds.iter().any(|&(_, end)| end > AFTER_MARKS) {
             let is_whole = bounds.iter().all(|&(start, _)| start >= KEPT_MARK);
@@ -197,7 +160,7 @@ impl KafkaLog {
         }
         // To RocksDB a late mark is a record like any other, so it had better be a delete. But log compaction
         // would remove a delete, so a mark that is to stay needs a value.
-        let payload = (!takes_rows).then_some(log.mark.as_bytes());
+        let payload = (!takes_rows).then_some(log.origin.as_bytes());
         let mark = |index| PlainRecord { payload, ..marked_record(log, index).key(MARK_KEY) };
         let untrimmed = (0..).zip(&bounds).filter(|(_, (start, _))| *start < KEPT_MARK);
         let untrimmed = Vec::from_iter(untrimmed.map(|(index, _)| index));
@@ -228,28 +191,40 @@ impl KafkaLog {
         }
     }
 
-    /// Kafka trims no topic that is only compacted, so it gets its real settings later.
-    async fn find_or_create(&self, log: &ClonedLog) -> Result<Topic, LogError> {
-        if let Some(topic) = self.find(&log.name).await? {
+    /// A new topic is as its `model`, but for the `changed` settings.
+    pub(crate) async fn find_or_create(
+        &self,
+        name: &str,
+        model: &Topic,
+        changed: &[(&str, &str)],
+    ) -> Result<Topic, LogError> {
+        retry_async(self.shared.config.timeout, || self.try_to_create(name, model, changed)).await
+    }
+
+    async fn try_to_create(
+        &self,
+        name: &str,
+        model: &Topic,
+        changed: &[(&str, &str)],
+    ) -> Result<Topic, LogError> {
+        if let Some(topic) = self.find(name).await? {
             return Ok(topic);
         }
-        let (Shared { admin, config, .. }, model) = (&*self.shared, log.model.name.clone());
+        let (Shared { admin, config, .. }, model_name) = (&*self.shared, model.name.clone());
         let replicas =
-            TopicReplication::Fixed(self.call(move |shared| replicas(shared, &model)).await?);
-        let new = NewTopic::new(&log.name, log.model.partitions.cast_signed(), replicas);
-        let own = self.own_settings(&log.model.name).await?;
+            TopicReplication::Fixed(self.call(move |shared| replicas(shared, &model_name)).await?);
+        let new = NewTopic::new(name, model.partitions.cast_signed(), replicas);
+        let own = self.own_settings(&model.name).await?;
         let own = own.iter().map(|(name, value)| (name.as_str(), value.as_str()));
-        let kept =
-            [("cleanup.policy", "delete"), ("retention.ms", "-1"), ("retention.bytes", "-1")];
-        let settings = BTreeMap::from_iter(own.chain(kept));
+        let settings = BTreeMap::from_iter(own.chain(changed.iter().copied()));
         let new = settings.into_iter().fold(new, |new, (name, value)| new.set(name, value));
         let outcome =
             within(config.timeout, admin.create_topics([&new], &config.admin_options())).await?;
         Err(match outcome.map_err(log_error)?.pop() {
             Some(Err((_, code))) if code != RDKafkaErrorCode::TopicAlreadyExists => {
-                coded_error(code, format!("cannot make {}: {code}", log.name))
+                coded_error(code, format!("cannot make {name}: {code}"))
             }
-            _ => LogError::Unavailable(format!("Kafka has yet to show {}", log.name)),
+            _ => LogError::Unavailable(format!("Kafka has yet to show {name}")),
         })
     }
 

@@ -16,6 +16,7 @@ use tidemark_client::LogError;
 use crate::blocking_calls::Disposable;
 use crate::constants::{FETCH_WAIT, LOOKUP_ATTEMPTS};
 use crate::librdkafka_ffi::LOG_EVENTS;
+use crate::property_names::{check_aliases, usual_name};
 
 /// Defaults that the user's properties may override. Each keeps a reader from idling, or bounds its
 /// memory.
@@ -58,9 +59,16 @@ impl KafkaConfig {
         Self { properties, timeout: Duration::from_secs(30) }
     }
 
+    /// Adds those of the `properties` that it does not have, under any of their names.
+    pub fn add_defaults(&mut self, mut properties: BTreeMap<String, String>) {
+        let has = |name: &str| self.properties.keys().any(|it| usual_name(it) == usual_name(name));
+        properties.retain(|name, _| !has(name));
+        self.properties.extend(properties);
+    }
+
     /// The user's properties come over `defaults`, and `fixed` over those.
     fn layered(&self, defaults: &[(&str, &str)], fixed: &[(&str, &str)]) -> ClientConfig {
-        let given = self.properties.iter().map(|(name, value)| (&name[..], &value[..]));
+        let given = self.properties.iter().map(|(name, value)| (usual_name(name), &value[..]));
         let mut config = ClientConfig::new();
         config.set("client.id", "tidemark").set("allow.auto.create.topics", "false");
         // Otherwise it spins while all brokers are down. Its errors are logged by the wrapper too.
@@ -95,6 +103,7 @@ impl KafkaConfig {
     pub(crate) fn admin(&self) -> Result<Disposable<AdminClient<DefaultClientContext>>, LogError> {
         self.check_values()?;
         self.check_mechanism()?;
+        check_aliases(&self.properties)?;
         let mut config = self.admin_config(READ_COMMITTED);
         config.set("enabled_events", LOG_EVENTS.to_string()).set_log_level(RDKafkaLogLevel::Info);
         config.create().map(Disposable::new).map_err(refusal)
@@ -168,9 +177,11 @@ impl KafkaConfig {
     pub(crate) fn bulk_producer(
         &self,
         transactional_id: &str,
+        batch_bytes: u64,
     ) -> Result<Disposable<FutureProducer>, LogError> {
         let fixed = [("transactional.id", transactional_id)];
-        let defaults = [LARGEST_RECORD, ("compression.type", "lz4")];
+        let batch_bytes = batch_bytes.to_string();
+        let defaults = [LARGEST_RECORD, ("compression.type", "lz4"), ("batch.size", &batch_bytes)];
         self.layered(&defaults, &fixed).create().map(Disposable::new).map_err(refusal)
     }
 
@@ -207,4 +218,23 @@ fn refusal(error: KafkaError) -> LogError {
         }
         error => error.to_string(),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_alias_competes_with_the_brokers_or_with_a_fixed_property() {
+        let mut config = KafkaConfig::new("127.0.0.1:1");
+        let file = [("metadata.broker.list", "127.0.0.1:2"), ("topic.auto.offset.reset", "end")];
+        config.add_defaults(file.map(|(name, value)| (name.into(), value.into())).into());
+        let client = config.layered(&[], &CONSUMER_FIXED);
+        assert_eq!(file.map(|(name, _)| client.get(name)), [None, None]);
+        assert_eq!(client.get("bootstrap.servers"), Some("127.0.0.1:1"));
+        assert_eq!(client.get("auto.offset.reset"), Some("error"));
+
+        config.properties.insert(file[0].0.into(), file[0].1.into());
+        assert!(config.admin().is_err_and(|it| it.to_string().contains("are one property")));
+    }
 }

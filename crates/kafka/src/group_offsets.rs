@@ -1,14 +1,27 @@
 //! Reads and commits a consumer group's offsets. Their metadata holds our checkpoints and input
 //! positions.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rdkafka::TopicPartitionList;
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::error::KafkaError;
 use tidemark_client::LogError;
+use tidemark_protocol::wire::InputOffset;
 
 use crate::blocking_calls::retry_for;
+
+/// By topic and partition.
+pub(crate) type Offsets = BTreeMap<(String, u32), InputOffset>;
+
+pub(crate) fn place(input: &InputOffset) -> (String, u32) {
+    (input.topic.clone(), input.partition)
+}
+
+pub(crate) fn by_place(inputs: Vec<InputOffset>) -> Offsets {
+    inputs.into_iter().map(|it| (place(&it), it)).collect()
+}
 
 /// Adds an offset to those that are to be committed.
 pub(crate) fn add_offset(

@@ -1,35 +1,26 @@
-//! Tells where a job is in its input, for a named snapshot, and whether a new job could start from there.
-//!
-//! Each task takes its snapshot at a commit of its own. Together those are a consistent cut of the job only if
-//! no record is on its way between tasks, and if all logged state is in the snapshot.
+//! Tells where a job is in its input, for a named snapshot.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_client::LogError;
 use tidemark_protocol::wire::{self, InputOffset};
-use tidemark_protocol::{Name, Offset, PartitionId, TaskId};
+use tidemark_protocol::{Offset, PartitionId, TaskId};
 
 use crate::blocking_calls::{invalid, retry_async};
-use crate::changelog::Shared;
+use crate::changelog::{Shared, Topic};
 use crate::constants::MAX_CONCURRENT_POSITION_READS;
-use crate::group_offsets::committed;
+use crate::group_offsets::{Offsets, by_place, committed};
+use crate::job_topology::JobTopology;
 use crate::librdkafka_ffi::group_offsets;
 use crate::positions::{Found, SavedPosition, positions_name};
 use crate::{KafkaLog, StoreFormat};
 
-/// How the names end of the topics through which Kafka Streams sends records from task to task.
-const INTERNAL_TOPICS: [&str; 3] =
-    ["-repartition", "-subscription-registration-topic", "-subscription-response-topic"];
-/// The same for a join on a foreign key that has no name.
-const UNNAMED_JOIN: &str = "-KTABLE-FK-JOIN-SUBSCRIPTION-";
-
-type Parts = BTreeMap<PartitionId, wire::Snapshot>;
-
-/// Whether `topic` is named as one through which `job` sends records from task to task.
-pub(crate) fn is_internal(job: &Name, topic: &str) -> bool {
-    topic.starts_with(&format!("{job}-"))
-        && (topic.contains(UNNAMED_JOIN) || INTERNAL_TOPICS.iter().any(|it| topic.ends_with(it)))
+/// The topic of a Kafka Streams store.
+pub(crate) fn changelog_of(store: &PartitionId) -> String {
+    StoreFormat::KeyValue.topic(&store.task.job, StoreFormat::name_in_any_job(&store.store))
 }
 
 impl KafkaLog {
@@ -37,40 +28,8 @@ impl KafkaLog {
     pub async fn job_inputs(&self, partition: &PartitionId) -> Result<Vec<InputOffset>, LogError> {
         match self.topic(partition).await?.format {
             StoreFormat::Plain => Ok(Vec::new()),
-            _ => self.group_offsets(partition.task.job.as_str()).await,
+            _ => Ok(self.group_offsets(partition.task.job.as_str()).await?.into_values().collect()),
         }
-    }
-
-    /// Completes the cuts of a job's snapshot, with the offsets of the tasks that have no store, and with any reason
-    /// why it cannot be cloned. `before` are the [job's inputs](Self::job_inputs) from before it was taken.
-    pub async fn complete_cuts(
-        &self,
-        before: Vec<InputOffset>,
-        parts: &mut Parts,
-    ) -> Result<(), LogError> {
-        let Some(first) = parts.keys().next() else { return Ok(()) };
-        if self.topic(first).await?.format == StoreFormat::Plain {
-            return Ok(());
-        }
-        let job = &first.task.job;
-        let obstacle = match self.local_store(job, parts).await? {
-            None => self.records_between_tasks(job, &before).await?,
-            found => found,
-        };
-        let mut cuts =
-            Vec::from_iter(parts.values_mut().filter_map(|it| it.label.as_mut()?.cut.as_mut()));
-        let place = |input: &InputOffset| (input.topic.clone(), input.partition);
-        let known = BTreeSet::from_iter(cuts.iter().flat_map(|cut| &cut.inputs).map(place));
-        // They are dealt out, so that no manifest grows much.
-        for (input, turn) in
-            before.into_iter().filter(|it| !known.contains(&place(it))).zip((0..cuts.len()).cycle())
-        {
-            cuts[turn].inputs.push(input);
-        }
-        if let Some(obstacle) = obstacle {
-            cuts.iter_mut().for_each(|cut| cut.obstacle.clone_from(&obstacle));
-        }
-        Ok(())
     }
 
     /// See [`Changelog::input_position`](tidemark_client::Changelog::input_position).
@@ -85,7 +44,8 @@ impl KafkaLog {
             return Ok(wire::Cut { position, ..Default::default() });
         }
         let all = self.group_offsets(task.job.as_str()).await?;
-        let topics = Vec::from_iter(BTreeSet::from_iter(all.into_iter().map(|input| input.topic)));
+        let topics =
+            Vec::from_iter(BTreeSet::from_iter(all.into_values().map(|input| input.topic)));
         let TaskId { job, index: partition } = task.clone();
         // Unlike the list of all offsets, this waits for the offsets of a transaction that is being committed.
         let found = self.call(move |shared| {
@@ -96,94 +56,115 @@ impl KafkaLog {
                 shared.config.timeout,
             )
         });
-        let input = |(topic, offset, metadata)| InputOffset { topic, partition, offset, metadata };
+        let input = |(topic, offset, metadata)| InputOffset {
+            topic,
+            partition,
+            offset,
+            metadata,
+            ..Default::default()
+        };
         Ok(wire::Cut {
             inputs: found.await?.into_iter().map(input).collect(),
             ..Default::default()
         })
     }
 
-    pub(crate) async fn group_offsets(&self, group: &str) -> Result<Vec<InputOffset>, LogError> {
-        let ask = || {
-            let group = group.to_owned();
-            self.call(move |it| {
-                group_offsets(it.admin.inner(), &group, it.config.attempt_timeout())
-            })
+    /// See [`Changelog::may_be_ahead`](tidemark_client::Changelog::may_be_ahead).
+    pub(crate) async fn may_be_ahead_of_cut(
+        &self,
+        stores: &[PartitionId],
+        found: &[wire::Description],
+        cut: &wire::Cut,
+    ) -> Result<bool, LogError> {
+        let (index, offsets) = (stores[0].task.index, by_place(cut.inputs.clone()));
+        let Some(topology) = JobTopology::declared(found.iter().map(|it| &*it.topology), &offsets)
+        else {
+            let inputs = cut.inputs.iter().map(|it| it.topic.clone()).collect();
+            return Ok(self.has_unread(inputs, Some(index), &offsets).await?
+                && self.has_plain_last_record(stores).await?);
         };
-        let mut offsets = retry_async(self.shared.config.timeout, ask).await?;
-        offsets.sort_by(|a, b| (&a.topic, a.partition).cmp(&(&b.topic, b.partition)));
-        Ok(offsets)
-    }
-
-    /// Tells of a changelog of the job that the snapshot does not have in full.
-    async fn local_store(&self, job: &Name, parts: &Parts) -> Result<Option<String>, LogError> {
-        for (store, partitions) in self.stores(job, StoreFormat::KeyValue).await? {
-            let count =
-                parts.keys().filter(|it| StoreFormat::name_in_any_job(&it.store) == store).count();
-            if count == 0 && !self.is_of_longer_job(job, &store).await? {
-                let topic = StoreFormat::KeyValue.topic(job, &store);
-                return Ok(Some(format!(
-                    "the store {store} stays local. If it is no longer used, delete {topic}"
-                )));
-            } else if (1..partitions as usize).contains(&count) {
-                return Ok(Some(format!(
-                    "it has {count} of the {partitions} partitions of {store}"
-                )));
-            }
-        }
-        Ok(None)
-    }
-
-    /// The changelog of `JOB`'s store `b-c` may as well be that of the store `c` of `JOB-b`, such as a clone.
-    async fn is_of_longer_job(&self, job: &Name, store: &str) -> Result<bool, LogError> {
-        for (hyphen, _) in store.match_indices('-') {
-            if !self.group_offsets(&format!("{job}-{}", &store[..hyphen])).await?.is_empty() {
+        for (store, found) in stores.iter().zip(found).filter(|_| !topology.is_transactional) {
+            let changelog = self.topic(store).await?;
+            let own = topology.subtopologies.iter();
+            let own = own.filter(|it| it.changelogs.contains(&changelog.name));
+            let inputs = own.flat_map(|it| it.inputs.clone()).collect();
+            if !cut.inputs.iter().any(|it| was_committed_with(it, &changelog, found))
+                && self.has_unread(inputs, Some(index), &offsets).await?
+            {
                 return Ok(true);
             }
         }
         Ok(false)
     }
 
-    async fn records_between_tasks(
-        &self,
-        job: &Name,
-        before: &[InputOffset],
-    ) -> Result<Option<String>, LogError> {
-        let after = self.group_offsets(job.as_str()).await?;
-        if let Some(new) = after.iter().find(|new| !before.iter().any(|it| it.topic == new.topic)) {
-            return Ok(Some(format!("the job began to read {} while it was taken", new.topic)));
-        }
-        for (name, partitions) in self.topics_of(job).await? {
-            let topic = format!("{job}-{name}");
-            let is_read = after.iter().any(|it| it.topic == topic);
-            if !is_internal(job, &topic) || !is_read && self.is_of_longer_job(job, &name).await? {
-                continue;
-            }
-            if after != before || self.has_unread((&topic, partitions), &after).await? {
-                return Ok(Some(format!(
-                    "records may have been on their way through {topic}. Take a snapshot once the job has \
-                     read all of that, and has no input"
-                )));
-            }
-        }
-        Ok(None)
+    pub(crate) async fn group_offsets(&self, group: &str) -> Result<Offsets, LogError> {
+        let ask = || {
+            let group = group.to_owned();
+            self.call(move |it| {
+                group_offsets(it.admin.inner(), &group, it.config.attempt_timeout())
+            })
+        };
+        retry_async(self.shared.config.timeout, ask).await.map(by_place)
     }
 
-    /// Whether the topic has records that follow the committed `offsets`, or an open transaction.
-    async fn has_unread(
+    /// Whether the topics have records that follow the committed `offsets`, or an open transaction: in any
+    /// partition, or in the `only` one.
+    pub(crate) async fn has_unread(
         &self,
-        (topic, partitions): (&str, u32),
-        offsets: &[InputOffset],
+        topics: BTreeSet<String>,
+        only: Option<u32>,
+        offsets: &Offsets,
     ) -> Result<bool, LogError> {
-        let check = |index| {
-            let read = offsets.iter().find(|it| it.topic == topic && it.partition == index);
-            let (topic, read) = (topic.to_owned(), Offset(read.map_or(0, |it| it.offset)));
-            self.call(move |shared| shared.has_records_from(topic, index, read))
-        };
-        let checks =
-            stream::iter(0..partitions).map(check).buffer_unordered(MAX_CONCURRENT_POSITION_READS);
-        checks.try_any(std::future::ready).await
+        let mut unread = Vec::new();
+        for name in topics {
+            let Some(topic) = self.find(&name).await? else { continue };
+            for index in (0..topic.partitions).filter(|&it| only.is_none_or(|only| only == it)) {
+                let read = offsets.get(&(name.clone(), index)).map_or(0, |it| it.offset);
+                unread.push((topic.clone(), index, Offset(read)));
+            }
+        }
+        self.any(unread, |shared, (topic, index, read)| {
+            shared.has_records_from(&topic, index, read)
+        })
+        .await
     }
+
+    /// The position of a job in a partition that has no record, whatever the job has read before.
+    pub(crate) async fn start_if_empty(
+        &self,
+        topic: &Topic,
+        partition: u32,
+    ) -> Result<Option<InputOffset>, LogError> {
+        let topic = topic.clone();
+        self.call(move |shared| {
+            let (Offset(offset), _) = shared.bounds(&topic, partition)?;
+            let is_empty = !shared.has_records_from(&topic, partition, Offset(offset))?;
+            let topic = topic.name;
+            Ok(is_empty.then(|| InputOffset { topic, partition, offset, ..Default::default() }))
+        })
+        .await
+    }
+
+    /// Whether the blocking `check` holds for any of the `items`. It runs for many at once.
+    pub(crate) async fn any<T: Send + 'static>(
+        &self,
+        items: Vec<T>,
+        check: fn(&Shared, T) -> Result<bool, LogError>,
+    ) -> Result<bool, LogError> {
+        let checks =
+            Vec::from_iter(items.into_iter().map(|it| self.call(move |log| check(log, it))));
+        let outcomes = stream::iter(checks).buffer_unordered(MAX_CONCURRENT_POSITION_READS);
+        outcomes.try_any(std::future::ready).await
+    }
+}
+
+/// Whether `input` was committed when the `store` was as it is now. The Java client's `CommittedEnds` puts a key
+/// and an end for each store last in the metadata.
+fn was_committed_with(input: &InputOffset, changelog: &Topic, store: &wire::Description) -> bool {
+    let key = u128::from_be_bytes(changelog.id) as u64 ^ store.incarnation;
+    let entry = [key, store.applied].map(u64::to_be_bytes).concat();
+    let metadata = BASE64_STANDARD.decode(&input.metadata).unwrap_or_default();
+    metadata.rchunks_exact(entry.len()).any(|it| it == entry)
 }
 
 impl Shared {
@@ -203,11 +184,10 @@ impl Shared {
         }
     }
 
-    fn has_records_from(&self, topic: String, index: u32, from: Offset) -> Result<bool, LogError> {
-        let Some(topic) = self.describe(topic, StoreFormat::KeyValue)? else { return Ok(false) };
-        let (start, decided) = self.bounds(&topic, index)?;
-        let (_, written) = self.bounds_for(self.uncommitted_admin.inner(), &topic, index)?;
+    fn has_records_from(&self, topic: &Topic, index: u32, from: Offset) -> Result<bool, LogError> {
+        let (start, decided) = self.bounds(topic, index)?;
+        let (_, written) = self.bounds_for(self.uncommitted_admin.inner(), topic, index)?;
         Ok(decided < written
-            || self.first_record(&topic, index, from.max(start)..decided, |_| ())?.is_some())
+            || self.first_record(topic, index, from.max(start)..decided, |_| ())?.is_some())
     }
 }

@@ -5,12 +5,16 @@
 //! `positions`. An [`Importer`] fills the store from them. `checkpoints` records when a store
 //! last caught up, since log compaction removes old tombstones, and `last_deletes` keeps their stream time.
 //! `topic_settings` reads what brokers say of a topic, and `connection_failures` names a refused login.
-//! `job_inputs` reads the input offsets for a named snapshot. A clone gets `clone_topics`, `clone_inputs` and `clone_rows`.
+//! `job_inputs` reads the input offsets for a named snapshot, and `job_cut` holds them against the `job_topology`.
+//! By its `clone_plan`, a clone gets `clone_inputs`, `clone_topics` and `clone_rows`.
 
 mod blocking_calls;
 mod changelog;
 mod checkpoints;
 mod clone_inputs;
+mod clone_offsets;
+mod clone_plan;
+mod clone_positions;
 mod clone_producer;
 mod clone_rows;
 mod clone_topics;
@@ -22,7 +26,9 @@ mod earlier_positions;
 mod elections;
 mod group_offsets;
 mod import;
+mod job_cut;
 mod job_inputs;
+mod job_topology;
 mod last_deletes;
 mod librdkafka_ffi;
 mod position_admin;
@@ -30,6 +36,7 @@ mod position_rules;
 mod positions;
 mod producer;
 mod producer_events;
+mod property_names;
 mod store_format;
 mod topic_discovery;
 mod topic_settings;
@@ -37,6 +44,8 @@ mod upgrade;
 mod zombie_records;
 
 pub use crate::changelog::KafkaLog;
+pub use crate::clone_offsets::input_of_clone;
+pub use crate::clone_plan::ClonePlan;
 pub use crate::clone_topics::CloneLogs;
 pub use crate::config::KafkaConfig;
 pub use crate::import::{Importer, Outcome, Progress};

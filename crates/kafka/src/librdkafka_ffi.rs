@@ -199,9 +199,45 @@ pub(crate) fn group_offsets(
                 partition: entry.partition.cast_unsigned(),
                 offset,
                 metadata: String::from_utf8_lossy(metadata).into(),
+                ..Default::default()
             }));
         }
         Ok(offsets)
+    }
+}
+
+/// Whether a consumer group has members. One of `group.protocol=streams` is described as if it had none.
+pub(crate) fn group_has_members(
+    client: &Client<impl ClientContext>,
+    group: &str,
+    timeout: Duration,
+) -> Result<bool, LogError> {
+    let silent = || LogError::Unavailable(format!("Kafka did not describe the group {group}"));
+    let name = CString::new(group).map_err(|error| LogError::Invalid(error.to_string()))?;
+    // SAFETY: as in `describe_topic`.
+    unsafe {
+        let (mut names, client_pointer) = ([name.as_ptr()], client.native_ptr());
+        let send = |queue| {
+            c::rd_kafka_DescribeConsumerGroups(
+                client_pointer,
+                names.as_mut_ptr(),
+                1,
+                ptr::null(),
+                queue,
+            )
+        };
+        let event = reply_to(client, send, timeout)?.ok_or_else(silent)?;
+        let (result, mut count) =
+            (c::rd_kafka_event_DescribeConsumerGroups_result(event.0.as_ptr()), 0);
+        let groups = c::rd_kafka_DescribeConsumerGroups_result_groups(result, &mut count);
+        let found = (count == 1).then(|| *groups).ok_or_else(silent)?;
+        match c::rd_kafka_error_code(c::rd_kafka_ConsumerGroupDescription_error(found)).into() {
+            RDKafkaErrorCode::NoError => {
+                Ok(c::rd_kafka_ConsumerGroupDescription_member_count(found) > 0)
+            }
+            RDKafkaErrorCode::GroupIdNotFound => Ok(false),
+            code => Err(coded_error(code, format!("the group {group}: {code}"))),
+        }
     }
 }
 

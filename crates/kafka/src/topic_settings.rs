@@ -56,6 +56,10 @@ impl TopicSettings {
         self.is_on(UNCLEAN_ELECTIONS)
     }
 
+    pub(crate) fn is_compacted(&self) -> bool {
+        self.get("cleanup.policy").is_some_and(|it| it.contains("compact"))
+    }
+
     /// Whether old records may be in tiered storage.
     fn is_tiered(&self) -> bool {
         self.is_on("remote.storage.enable")
@@ -72,7 +76,7 @@ impl TopicSettings {
         let tombstones_ms = self.limit("delete.retention.ms", default_ms)?;
         Ok(CleanupPolicy {
             delete_retention: tombstones_ms
-                .filter(|_| cleanup.contains("compact"))
+                .filter(|_| self.is_compacted())
                 .map(Duration::from_millis),
             expires: cleanup.contains("delete"),
             retention: self.limit("retention.ms", None)?.map(Duration::from_millis),

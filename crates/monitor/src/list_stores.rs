@@ -171,7 +171,7 @@ impl AdminClient {
         let peek =
             request::Body::Peek(wire::Peek { partition: Some(partition.to_wire()), snapshots });
         match self.call(node.cluster, node.address, peek, STORAGE_CALL_TIMEOUT).await {
-            Ok(reply::Body::Description(description)) => Ok((partition, Some(description))),
+            Ok(reply::Body::Description(description)) => Ok((partition, Some(*description))),
             Ok(_) => Err(not_a_node(node.address)),
             Err(CallError::Refused(it)) if it.reason() == Reason::Corrupt => Ok((partition, None)),
             Err(error) => Err(error),

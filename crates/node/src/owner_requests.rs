@@ -33,6 +33,9 @@ impl OwnerRequests {
     pub async fn open(&self, request: wire::Open) -> Result<wire::Description, Refusal> {
         let mut open = CheckedOpen::from_wire(&request)?;
         open.has_streams_rows &= self.claimer.member.format() >= Format::V2;
+        if self.claimer.member.format() < Format::V3 {
+            open.topology.clear();
+        }
         let mut primary = self.primary(request.partition.as_ref()).await?;
         // An operator may have put a manifest in place that needs no replay, and an idle primary has not seen it.
         if open_and_drop::has_lost_rows(&primary, &open) {

@@ -168,13 +168,9 @@ impl tidemark_rpc::Session for Session {
             }
             Request::ListFilters(it) => reply(Reply::FilterList, list_filters(node, it)),
             Request::ReadFilter(it) => reply(Reply::FilterPage, read_filter(node, it)),
-            Request::Open(it) => {
-                reply(Reply::Description, async move { node.owner.open(it).await })
-            }
+            Request::Open(it) => reply(described, async move { node.owner.open(it).await }),
             Request::LockJob(it) => reply(Reply::JobLock, ready(lock_job(&node, it))),
-            Request::Describe(it) => {
-                reply(Reply::Description, async move { node.owner.describe(it).await })
-            }
+            Request::Describe(it) => reply(described, async move { node.owner.describe(it).await }),
             Request::DropStore(it) => {
                 reply(|()| DONE, async move { node.owner.drop_store(it).await })
             }
@@ -193,9 +189,7 @@ impl tidemark_rpc::Session for Session {
                 reply(|()| DONE, async move { node.orphans.delete_orphans(it).await })
             }
             Request::List(it) => reply(Reply::Listing, async move { node.lister.list(it).await }),
-            Request::Peek(it) => {
-                reply(Reply::Description, async move { node.lister.peek(it).await })
-            }
+            Request::Peek(it) => reply(described, async move { node.lister.peek(it).await }),
             Request::Report(it) => reply(
                 |it: wire::NodeReport| Reply::Report(it.into()),
                 node.reporter.clone().answer(it),
@@ -240,11 +234,13 @@ fn answer_about_snapshot(node: Arc<Handlers>, request: request::Body) -> Pending
         Request::ReadSnapshot(it) => {
             reply(Reply::SnapshotBytes, async move { node.snapshots.read(it).await })
         }
-        Request::Restore(it) => {
-            reply(Reply::Description, async move { node.snapshots.restore(it).await })
-        }
+        Request::Restore(it) => reply(described, async move { node.snapshots.restore(it).await }),
         _ => unreachable!("it is not about a snapshot"),
     }
+}
+
+fn described(description: wire::Description) -> wire::reply::Body {
+    wire::reply::Body::Description(description.into())
 }
 
 fn reply<T>(

@@ -29,10 +29,11 @@ pub(crate) struct SnapshotRequests {
 impl SnapshotRequests {
     pub async fn take(&self, request: wire::TakeSnapshot) -> Result<wire::SnapshotState, Refusal> {
         let wire::TakeSnapshot { partition, id, label, step } = request;
-        let (label, step) =
+        let (mut label, step) =
             label.zip(step).ok_or_else(|| Invalid::new("it lacks a label or a step"))?;
         check_label(&label)?;
         let (primary, id) = self.primary(partition, id).await?;
+        fit_label(&mut label, self.claimer.member.format());
         self.note_lifetime(&primary, &label);
         let snapshot = match step {
             take_snapshot::Step::AskOwnerMs(wait_ms) => {
@@ -74,7 +75,8 @@ impl SnapshotRequests {
         let add = async {
             match step {
                 add_snapshot::Step::Offer(offer) => {
-                    self.offer(&primary, check_offer(id, offer)?).await
+                    self.offer(&primary, check_offer(id, offer, self.claimer.member.format())?)
+                        .await
                 }
                 add_snapshot::Step::Piece(piece) => {
                     primary.writer.copier().write(id, &piece).await.map_err(refusal)?;
@@ -132,16 +134,30 @@ impl SnapshotRequests {
     }
 }
 
-fn check_offer(id: SnapshotId, offer: wire::SnapshotOffer) -> Result<SnapshotOffer, Invalid> {
+/// Leaves out what a cluster of this `format` cannot store.
+fn fit_label(label: &mut wire::SnapshotLabel, format: Format) {
+    let inputs = label.cut.iter_mut().flat_map(|cut| &mut cut.inputs);
+    inputs.filter(|_| format < Format::V3).for_each(|input| input.topic_id.clear());
+}
+
+fn check_offer(
+    id: SnapshotId,
+    mut offer: wire::SnapshotOffer,
+    format: Format,
+) -> Result<SnapshotOffer, Invalid> {
     offer.label.as_ref().map_or(Ok(()), check_label)?;
     let image = SnapshotImage::parse(&PartitionId::from_wire(offer.source.as_ref())?, offer.image)
         .map_err(|problem| Invalid::new(format!("the snapshot's image is corrupt: {problem}")))?;
-    let meta = match Offset(offer.offset) {
+    let mut meta = match Offset(offer.offset) {
         Offset::ZERO => image.snapshot().meta.clone(),
         offset => {
             on_new_log(&image.snapshot().meta, ChangelogId::new(&offer.changelog_id)?, offset)
         }
     };
+    if format < Format::V3 {
+        meta.topology.clear();
+    }
+    offer.label.iter_mut().for_each(|label| fit_label(label, format));
     // Only a part of a named snapshot. External readers would take any other for the owner's latest.
     let is_complete = offer.label.as_ref().is_some_and(|label| label.partitions > 0);
     Ok(SnapshotOffer { id, meta, label: offer.label.map(Arc::new), is_complete, image })
@@ -158,6 +174,7 @@ fn on_new_log(meta: &PartitionMeta, changelog: ChangelogId, offset: Offset) -> P
         ready_at: Offset::ZERO,
         ceiling: None,
         compacted_until: Offset::ZERO,
+        topology: Bytes::new(),
         ..meta.clone()
     }
 }

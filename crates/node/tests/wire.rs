@@ -162,7 +162,7 @@ impl Rig {
         let reply::Body::Description(description) = self.call(body).await? else {
             panic!("not a description")
         };
-        Ok(description)
+        Ok(*description)
     }
 
     async fn describe(&self) -> Result<wire::Description, Refusal> {

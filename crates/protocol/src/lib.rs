@@ -1,6 +1,7 @@
 //! The types that all of Tidemark shares, the protocol's limits, and the gRPC schema.
 
 mod activity_totals;
+mod clone_stage;
 mod format_version;
 mod grpc_codec;
 mod health_totals;
@@ -23,6 +24,7 @@ mod streams_rows;
 mod timestamp_ceiling;
 mod trouble;
 
+pub use crate::clone_stage::CloneStage;
 pub use crate::format_version::Format;
 pub use crate::grpc_codec::{Parcel, UNCOUNTED_MESSAGE_BYTES, sum_fields};
 pub use crate::ids::{Epoch, Generation, Incarnation, LogEpoch, Offset, Timestamp};

@@ -23,9 +23,7 @@ impl KafkaArgs {
         let Some(servers) = &self.kafka else { return Ok(None) };
         let mut config = KafkaConfig::new(servers);
         if let Some(path) = &self.kafka_config {
-            for (name, value) in properties(path)? {
-                config.properties.entry(name).or_insert(value);
-            }
+            config.add_defaults(properties(path)?);
         }
         Ok(Some(KafkaLog::new(config)?))
     }

@@ -4,17 +4,16 @@ use std::collections::BTreeMap;
 use std::process::ExitCode;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tidemark_backup::{CLONE_ORIGIN, Copier, LogStart, Target};
+use tidemark_backup::{CLONE_ORIGIN, Copier, JobSnapshot, LogStart, Target};
 use tidemark_client::{Client, Error};
 use tidemark_env::Env;
-use tidemark_kafka::CloneLogs;
+use tidemark_kafka::{CloneLogs, KafkaLog, input_of_clone};
 use tidemark_protocol::{Name, PartitionId};
 
 use super::snapshot_copy::{copy, copy_error, open};
 use crate::connect::{KafkaArgs, NodeArgs};
 use crate::console_io::{Output, progress, waiting};
 use crate::constants::CLONED_LOGS_AT_ONCE;
-use crate::exit_code::log_work_error;
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("changelog").required(true))]
@@ -28,12 +27,6 @@ pub struct Args {
     /// The bucket that has the snapshot's backup [default: the snapshot is in the cluster]
     #[arg(long, value_name = "URL")]
     from: Option<String>,
-    // Saves the time and the room that all rows take in Kafka. Off since nothing can stop Streams from filling
-    // RocksDB from such a changelog. For tests, and rollbacks that cannot wait. See journal/backups-and-clones.md.
-    /// Do not write the rows to a Kafka Streams clone's changelogs. That is far faster, but if the
-    /// clone is ever switched to RocksDB, it loses them without an error
-    #[arg(long)]
-    never_on_rocksdb: bool,
     #[command(flatten)]
     output: Output,
     #[command(flatten)]
@@ -44,22 +37,19 @@ pub struct Args {
 
 #[tokio::main]
 pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let Args { job, snapshot, clone, from, never_on_rocksdb, output, kafka, nodes } = args;
+    let Args { job, snapshot, clone, from, output, kafka, nodes } = args;
     let (client, log) = (nodes.client()?, kafka.connect()?.expect("the parser requires --kafka"));
     let source =
         open(&client, from.as_deref(), &Target::Stores(job.clone(), None), &snapshot).await?;
-    let has_stores =
-        source.snapshot().check_clone(&client, &clone).await.map_err(log_work_error)?;
-    let spinner = waiting("making the changelogs");
-    let logs =
-        log.prepare_clone(&clone, &source.snapshot().parts, never_on_rocksdb, has_stores).await;
-    let logs = logs.map_err(|error| log_work_error(error.into()))?;
-    drop(spinner);
+    let logs = make_logs(&client, &log, source.snapshot(), &clone).await.map_err(copy_error)?;
     let copier = Copier::new(&Env::system(), source);
     let starts = log_rows(&copier, (&client, &clone), &logs).await.map_err(copy_error)?;
-    let source = copier.into_source();
+    let mut source = copier.into_source();
+    source.inputs_mut().for_each(|input| *input = input_of_clone(input, &job, &clone));
     let copied =
         copy(source, async |copier| copier.clone_to(&client, &clone, &starts).await).await?;
+    logs.check_inputs().await.map_err(|error| copy_error(error.into()))?;
+    let state = if logs.has_run() { "has run since it was cloned" } else { "is ready to start" };
     let advice = match logs.take_rows() {
         true => String::new(),
         false => {
@@ -67,12 +57,23 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
     };
     output.print(&copied.facts(), || {
-        format!(
-            "{clone} is ready to start from snapshot {snapshot} of {job}: {}{advice}",
-            copied.text()
-        )
+        format!("{clone} {state} from snapshot {snapshot} of {job}: {}{advice}", copied.text())
     })?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// Checks the name and the input, keeps the clone's tasks from starting, and then makes what it needs in Kafka.
+async fn make_logs(
+    client: &Client,
+    log: &KafkaLog,
+    snapshot: &JobSnapshot,
+    clone: &Name,
+) -> Result<CloneLogs, Error> {
+    let _spinner = waiting("making the changelogs");
+    let stage = snapshot.clone_stage(client, clone).await?;
+    let plan = log.plan_clone(clone, &snapshot.parts, stage).await?;
+    snapshot.reserve_clone(client, clone).await?;
+    Ok(plan.make().await?)
 }
 
 /// Writes the snapshot's rows to the changelogs that are to have them. Returns where each partition's clone starts.

@@ -1,6 +1,5 @@
 //! `tidemark clone`. `RollbackTest` does the same with a real Kafka Streams job.
 
-use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -14,23 +13,25 @@ use rdkafka::consumer::{BaseConsumer, CommitMode, Consumer};
 use rdkafka::message::{Header, OwnedHeaders};
 use rdkafka::producer::{BaseRecord, FutureProducer, FutureRecord, Producer};
 use rdkafka::{ClientConfig, TopicPartitionList};
+use tidemark_backup::{Census, JobSnapshot, Target};
 use tidemark_client::{
     Changelog, Error, PartitionId, Range, Row, Store, StoreSpec, Task, TaskId, Timestamp,
 };
+use tidemark_kafka::CloneLogs;
 use tokio::task::block_in_place;
 
 use crate::fixture::{TIMEOUT, World, Writer, eventually};
 
-const COMPACTED: [(&str, &str); 2] =
+pub const COMPACTED: [(&str, &str); 2] =
     [("cleanup.policy", "compact"), ("delete.retention.ms", "7200000")];
 
-async fn open(world: &World, job: &str) -> Result<Task, Error> {
+pub async fn open(world: &World, job: &str) -> Result<Task, Error> {
     let specs =
         [StoreSpec::new("cards"), StoreSpec::new("seen").retention(Duration::from_secs(60))];
     world.client.open(TaskId::new(job, 0)?, Arc::new(world.log.clone()), &specs).await
 }
 
-async fn write(task: &mut Task, key: &str, position: u64) {
+pub async fn write(task: &mut Task, key: &str, position: u64) {
     for store in [Store(0), Store(1)] {
         task.put(store, key.as_bytes(), b"paid", Timestamp(position)).unwrap();
     }
@@ -38,7 +39,7 @@ async fn write(task: &mut Task, key: &str, position: u64) {
     task.flush().await.unwrap();
 }
 
-async fn assert_has(task: &mut Task, position: u64, keys: &str) {
+pub async fn assert_has(task: &mut Task, position: u64, keys: &str) {
     assert_eq!(task.position(), Some(position));
     for (store, key) in [Store(0), Store(1)]
         .into_iter()
@@ -90,24 +91,32 @@ async fn wake(world: &World, paused: &Writer) {
     let position = BaseRecord::to("copy-tidemark-positions").key("position").payload("7");
     paused.producer.send(position).unwrap();
     assert!(block_in_place(|| paused.producer.commit_transaction(TIMEOUT)).is_err());
-
-    let mut config = ClientConfig::new();
-    config.set("bootstrap.servers", world.broker.address().to_string());
-    let (name, producer) = ("tidemark-clone-origin", config.create::<FutureProducer>().unwrap());
-    let key = format!("{name}{}", "\0".repeat(16));
-    let headers = OwnedHeaders::new().insert(Header { key: name, value: Some("") });
-    let mark = FutureRecord::to("copy-cards-tidemark").key(&key).payload("").headers(headers);
-    producer.send(mark, TIMEOUT).await.unwrap();
+    send_mark(world, "copy-cards-tidemark", "").await;
 }
 
-fn commit(world: &World, group: &str, topic: &str, offset: i64) {
+async fn send_mark(world: &World, topic: &str, origin: &str) {
+    let name = "tidemark-clone-origin";
+    let key = format!("{name}{}", "\0".repeat(16));
+    let headers = OwnedHeaders::new().insert(Header { key: name, value: Some(origin) });
+    let mark = FutureRecord::to(topic).key(key.as_str()).payload(origin).headers(headers);
+    send_plain(world, mark).await;
+}
+
+/// In no transaction.
+pub async fn send_plain(world: &World, record: FutureRecord<'_, str, str>) {
+    let mut config = ClientConfig::new();
+    config.set("bootstrap.servers", world.broker.address().to_string());
+    config.create::<FutureProducer>().unwrap().send(record, TIMEOUT).await.unwrap();
+}
+
+pub fn commit(world: &World, group: &str, topic: &str, offset: i64) {
     let mut config = ClientConfig::new();
     config.set("bootstrap.servers", world.broker.address().to_string()).set("group.id", group);
     let (consumer, offsets): (BaseConsumer, _) = (config.create().unwrap(), at(topic, offset));
     block_in_place(|| consumer.commit(&offsets, CommitMode::Sync)).unwrap();
 }
 
-fn at(topic: &str, offset: i64) -> TopicPartitionList {
+pub fn at(topic: &str, offset: i64) -> TopicPartitionList {
     let mut list = TopicPartitionList::new();
     list.add_partition_offset(topic, 0, rdkafka::Offset::Offset(offset)).unwrap();
     list
@@ -133,11 +142,12 @@ pub async fn a_clone_is_refused_where_the_snapshot_is_no_cut_of_a_streams_job(wo
 
     commit(world, "uncut", repartition, 2);
     world.succeed("snapshot create uncut drained", "took").await;
-    world.succeed("clone uncut drained recut --never-on-rocksdb", "recut is ready").await;
+    begin_a_clone_without_rows(world, &counts, "drained", "recut-counts-changelog").await;
+    world.succeed("clone uncut drained recut", "recut is ready").await;
     let cloned = "recut/counts/0".parse().unwrap();
     assert_eq!(world.stored(&cloned).await, writer.rows);
     world.exit_with(1, "rebuild recut/counts/0", "no longer covers").await;
-    world.exit_with(1, "clone uncut drained recut", "with these flags").await;
+    world.succeed("clone uncut drained recut", "Its changelogs lack those rows").await;
 
     world.create("uncut-rocks-changelog", &COMPACTED).await;
     world.succeed("snapshot create uncut mixed", "took").await;
@@ -147,6 +157,16 @@ pub async fn a_clone_is_refused_where_the_snapshot_is_no_cut_of_a_streams_job(wo
     eventually(|| async { world.admin.delete_records(&at(input, 2), &options).await.is_ok() })
         .await;
     world.exit_with(1, "clone uncut drained third", "which Kafka no longer has").await;
+}
+
+/// Leaves the marks of an earlier release's `clone --never-on-rocksdb`.
+async fn begin_a_clone_without_rows(world: &World, from: &PartitionId, name: &str, topic: &str) {
+    let snapshots = world.client.snapshots(from).await.unwrap();
+    let id = snapshots.iter().find(|it| it.is_named(name)).unwrap().id;
+    world.create(topic, &[]).await;
+    for _ in 0..2 {
+        send_mark(world, topic, &format!("{from} {id:016x}")).await;
+    }
 }
 
 pub async fn a_streams_clones_changelog_has_all_its_rows(world: &World) {
@@ -184,20 +204,32 @@ pub async fn a_streams_clones_changelog_has_all_its_rows(world: &World) {
         world.succeed(&command, "copied 0 files").await;
         assert_eq!(world.stored(&cloned).await, writer.rows);
     }
+    world.exit_with(2, "clone logged first rowless --never-on-rocksdb", "unexpected").await;
     world.exit_with(1, "clone relogged origin logged", "exists").await;
     a_paused_clone_writes_nothing_after_another_has_finished(world, &counts).await;
+}
+
+async fn first_snapshot(world: &World, job: &str) -> JobSnapshot {
+    let target: Target = job.parse().unwrap();
+    let census = Census::take(&world.client, target.job()).await.unwrap();
+    census.snapshot(&target, &"first".parse().unwrap()).unwrap().unwrap()
+}
+
+/// The command's first steps.
+async fn make_logs(world: &World, snapshot: &JobSnapshot, clone: &str) -> Result<CloneLogs, Error> {
+    let clone = clone.parse()?;
+    let stage = snapshot.clone_stage(&world.client, &clone).await?;
+    let plan = world.log.plan_clone(&clone, &snapshot.parts, stage).await?;
+    snapshot.reserve_clone(&world.client, &clone).await?;
+    Ok(plan.make().await?)
 }
 
 async fn a_paused_clone_writes_nothing_after_another_has_finished(
     world: &World,
     counts: &PartitionId,
 ) {
-    let parts = [(counts.clone(), world.client.snapshots(counts).await.unwrap().remove(0))].into();
-    let logs = world
-        .log
-        .prepare_clone(&"relogged.twice".parse().unwrap(), &parts, false, false)
-        .await
-        .unwrap();
+    let snapshot = first_snapshot(world, "logged").await;
+    let logs = make_logs(world, &snapshot, "relogged.twice").await.unwrap();
     let late_row =
         || Ok(Row { key: "late".into(), value: [&1i64.to_be_bytes()[..], b"old"].concat().into() });
     let after_a_pause = stream::once(async {
@@ -233,16 +265,11 @@ async fn a_clone_that_is_paused_at_any_step_changes_no_row_and_no_position() {
     let mut task = open(world, "paused").await.unwrap();
     write(&mut task, "good", 7).await;
     world.succeed("snapshot create paused first", "in 2 partitions").await;
-    let mut parts = BTreeMap::new();
-    for partition in ["paused/cards/0", "paused/seen/0"].map(|it| it.parse().unwrap()) {
-        let snapshot = world.client.snapshots(&partition).await.unwrap().remove(0);
-        parts.insert(partition, snapshot);
-    }
+    let snapshot = first_snapshot(world, "paused").await;
 
     let has_ended_within = async |wakes| {
         let job = format!("woken{wakes}");
-        let name = job.parse().unwrap();
-        let mut paused = pin!(world.log.prepare_clone(&name, &parts, false, false));
+        let mut paused = pin!(make_logs(world, &snapshot, &job));
         if pause_after(wakes, paused.as_mut()).await {
             return true;
         }

@@ -605,7 +605,7 @@ async fn an_import_that_finds_another_filling_the_store_is_fenced() {
     let (world, partition) = (World::new(|_| {}), PartitionId::new("job", "store", 0).unwrap());
     let moving = wire::Description { incarnation: 1, applied: 5, durable: 3, ..Default::default() };
     let is_open = |body: &Body| matches!(body, Body::Open(_));
-    world.nodes.script(once(is_open, Cue::Reply(reply::Body::Description(moving))));
+    world.nodes.script(once(is_open, Cue::Reply(reply::Body::Description(moving.into()))));
     let extent = world.log.extent(&partition).await.unwrap();
     let import = world.client.import(&partition, Settings::default(), &extent, None).await;
     assert!(matches!(import, Err(Error::Fenced(_))), "{:?}", import.err());
@@ -714,7 +714,7 @@ async fn a_trimmed_log_does_not_cover_an_empty_store_of_an_earlier_version() {
         let (world, partition) = (World::new(|_| {}), PartitionId::new("job", "store", 0).unwrap());
         let empty = wire::Description { exists: true, store_id, ..Default::default() };
         world.nodes.script(move |_, body| match body {
-            Body::Describe(_) => Cue::Reply(reply::Body::Description(empty.clone())),
+            Body::Describe(_) => Cue::Reply(reply::Body::Description(empty.clone().into())),
             _ => Cue::Serve,
         });
         world.log.state.lock().start = Offset(start);
@@ -728,7 +728,7 @@ async fn an_open_refuses_a_node_that_gives_its_stores_no_id() {
     let world = World::new(|_| {});
     let nameless = wire::Description { epoch: 1, incarnation: 1, ..Default::default() };
     world.nodes.script(move |_, body| match body {
-        Body::Open(_) => Cue::Reply(reply::Body::Description(nameless.clone())),
+        Body::Open(_) => Cue::Reply(reply::Body::Description(nameless.clone().into())),
         _ => Cue::Serve,
     });
     let refused = world.open().await.map(drop);
@@ -748,7 +748,7 @@ async fn an_operators_word_is_given_again_if_an_open_has_come_between() {
         match body {
             Body::Open(_) if opens == 1 => Cue::Refuse(Reason::Fenced),
             Body::Open(_) | Body::Describe(_) => {
-                Cue::Reply(reply::Body::Description(empty.clone()))
+                Cue::Reply(reply::Body::Description(empty.clone().into()))
             }
             _ => Cue::Serve,
         }

@@ -19,7 +19,6 @@ pub const FIRST: &str = "first";
 pub const SECOND: &str = "second";
 
 /// What becomes of one request.
-#[expect(clippy::large_enum_variant, reason = "a test has only a few")]
 pub enum Cue {
     Serve,
     /// It is never looked at.
@@ -143,7 +142,7 @@ impl State {
             durable,
             ..Default::default()
         };
-        reply::Body::Description(description)
+        reply::Body::Description(description.into())
     }
 
     fn read(&self, read: &wire::Read) -> reply::Body {

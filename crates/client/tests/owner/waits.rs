@@ -76,7 +76,7 @@ async fn a_read_that_no_live_node_answers_gives_up_after_its_timeout() {
 async fn so_does_a_refresh_of_a_partition_that_its_node_cannot_load() {
     let world = World::new(|config| config.timeout = Duration::from_secs(3));
     let unloaded =
-        reply::Body::Description(Description { is_unloaded: true, ..Default::default() });
+        reply::Body::Description(Description { is_unloaded: true, ..Default::default() }.into());
     world.nodes.script(move |_, body| match body {
         Body::Describe(_) => Cue::Reply(unloaded.clone()),
         _ => Cue::Serve,

@@ -19,7 +19,8 @@ pub(super) fn restored(
     if rows.without_log {
         return Err(has_no_log());
     }
-    let present = || predecessor.into_iter().chain([before]).filter(|it| it.exists());
+    let is_store = |it: &&PartitionMeta| it.exists() && !it.changelog.is_reserved();
+    let present = || predecessor.into_iter().chain([before]).filter(is_store);
     if present().any(|it| (&it.changelog, it.settings) != (&rows.changelog, rows.settings)) {
         let why = "the snapshot is of another changelog than the store, or has other settings; \
                    to give the present rows up, drop the store first";

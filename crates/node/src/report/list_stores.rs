@@ -117,6 +117,7 @@ impl StoreLister {
             is_put_back: meta.is_put_back,
             compacted_until: meta.compacted_until.0,
             has_streams_rows: meta.has_streams_rows,
+            topology: Default::default(),
             expects_marker: meta.expects_marker == Some(true),
             expects_no_marker: meta.expects_marker == Some(false),
             damaged_file: String::new(),

@@ -60,7 +60,7 @@ async fn open(
     };
     loop {
         match node.session().answer(request::Body::Open(open.clone())).await {
-            Ok(reply::Body::Description(opened)) => return opened,
+            Ok(reply::Body::Description(opened)) => return *opened,
             _ => env.sleep(Duration::from_millis(100)).await,
         }
     }

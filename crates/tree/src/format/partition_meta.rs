@@ -1,3 +1,4 @@
+use bytes::Bytes;
 use tidemark_protocol::{
     Ceiling, ChangelogId, Epoch, Format, Incarnation, LogEpoch, Offset, Settings, SnapshotId,
     Timestamp, wire,
@@ -56,6 +57,8 @@ pub struct PartitionMeta {
     pub last_snapshot: Option<SnapshotId>,
     /// An open has said that the rows are those of Kafka Streams. Only tools use that.
     pub has_streams_rows: bool,
+    /// What the last owner has declared of its job, as a [`wire::Topology`]. Only tools use that.
+    pub topology: Bytes,
 }
 
 /// The records that must be replayed to give back the rows of a partition that was dropped, or restored
@@ -106,7 +109,11 @@ impl PartitionMeta {
             opened_at_snapshot,
             last_snapshot,
             has_streams_rows,
+            ref topology,
         } = *self;
+        if !topology.is_empty() {
+            return Format::V3;
+        }
         let knows_of_snapshots = opened_at_snapshot.or(last_snapshot).is_some();
         match without_log
             || expired_before > Timestamp::ZERO

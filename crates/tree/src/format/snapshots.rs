@@ -143,6 +143,8 @@ impl Snapshot {
             stored_bytes: 0,
             own_bytes: 0,
             label: self.label.as_deref().cloned(),
+            topology: self.meta.topology.clone(),
+            owned: self.meta.owned,
             without_log: self.meta.without_log,
         }
     }

@@ -65,6 +65,8 @@ pub(super) struct StoredMeta {
     expects_marker: bool,
     #[prost(bool, tag = 28)]
     has_streams_rows: bool,
+    #[prost(bytes = "bytes", tag = 29)]
+    topology: Bytes,
 }
 
 impl StoredMeta {
@@ -94,6 +96,7 @@ impl StoredMeta {
             compacted_until: meta.compacted_until.0,
             without_log: meta.without_log,
             has_streams_rows: meta.has_streams_rows,
+            topology: meta.topology,
             expired_before: meta.expired_before.0,
             opened_at_snapshot: SnapshotId::number_or_zero(meta.opened_at_snapshot),
             last_snapshot: SnapshotId::number_or_zero(meta.last_snapshot),
@@ -126,6 +129,8 @@ impl StoredMeta {
             compacted_until: Offset(self.compacted_until),
             without_log: self.without_log,
             has_streams_rows: self.has_streams_rows,
+            // A copy, so that the manifest's bytes are freed.
+            topology: Bytes::copy_from_slice(&self.topology),
             expired_before: Timestamp(self.expired_before),
             opened_at_snapshot: SnapshotId::new(self.opened_at_snapshot),
             last_snapshot: SnapshotId::new(self.last_snapshot),

@@ -164,7 +164,7 @@ impl Stream {
         }
         match (call, body) {
             (Call::Open { store_ref, log_end }, reply::Body::Description(description)) => {
-                let &wire::Description { epoch, incarnation, applied, durable, .. } = description;
+                let wire::Description { epoch, incarnation, applied, durable, .. } = **description;
                 let stream_time_ms = Some(description.stream_time_ms);
                 let state = Observation { incarnation, applied, durable, stream_time_ms };
                 worker

@@ -88,7 +88,7 @@ impl NodeUnderTest {
             }))
             .await
         {
-            Ok(reply::Body::Description(description)) => description,
+            Ok(reply::Body::Description(description)) => *description,
             _ => wire::Description::default(),
         }
     }

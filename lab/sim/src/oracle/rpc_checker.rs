@@ -218,12 +218,10 @@ impl CheckedSession {
         }
         let Some((partition, arrival)) = arrival else { return };
         let mut facts = world.facts.of(partition);
-        if let Ok(
-            reply::Body::Progress(wire::Progress { durable, .. })
-            | reply::Body::Description(wire::Description { durable, .. }),
-        ) = answer
-        {
-            facts.note_reported(node, Offset(*durable));
+        match answer {
+            Ok(reply::Body::Progress(it)) => facts.note_reported(node, Offset(it.durable)),
+            Ok(reply::Body::Description(it)) => facts.note_reported(node, Offset(it.durable)),
+            _ => {}
         }
         let verdict = match (request, answer) {
             (request::Body::Append(append), _) => {

@@ -42,7 +42,6 @@ class RollbackTest {
   /** The count of all time, and that of the window. */
   private static final int OUTPUTS_PER_PAYMENT = 2;
 
-  private static final String NO_ROWS = " --never-on-rocksdb";
   private static final String MARK = "tidemark-clone-origin";
   private static final int SOUND = 1;
   private static final int BROKEN = 100;
@@ -54,10 +53,10 @@ class RollbackTest {
     try (var cluster = newCluster()) {
       List<Callable<Void>> stories =
           List.of(
-              new Story(cluster, "once", StreamsConfig.EXACTLY_ONCE_V2, ""),
-              new Story(cluster, "fast.once", StreamsConfig.EXACTLY_ONCE_V2, NO_ROWS),
-              new Story(cluster, "least", StreamsConfig.AT_LEAST_ONCE, ""),
-              new Story(cluster, "fast.least", StreamsConfig.AT_LEAST_ONCE, NO_ROWS));
+              new Story(cluster, "once", StreamsConfig.EXACTLY_ONCE_V2, true),
+              new Story(cluster, "fast.once", StreamsConfig.EXACTLY_ONCE_V2, false),
+              new Story(cluster, "least", StreamsConfig.AT_LEAST_ONCE, true),
+              new Story(cluster, "fast.least", StreamsConfig.AT_LEAST_ONCE, false));
       for (var story : threads.invokeAll(stories)) {
         story.get();
       }
@@ -69,7 +68,7 @@ class RollbackTest {
   @Test
   void aCloneThatGoesBackToRocksDbHasItsFirstRows() throws Exception {
     try (var cluster = newCluster()) {
-      var story = new Story(cluster, "back", StreamsConfig.EXACTLY_ONCE_V2, "");
+      var story = new Story(cluster, "back", StreamsConfig.EXACTLY_ONCE_V2, true);
       var output = story.outputOfASecondPaymentToACloneOnRocksDb();
       assertEquals(List.of("card: 2", "card: 2"), output);
     }
@@ -84,7 +83,7 @@ class RollbackTest {
     private final LocalCluster cluster;
     private final String job;
     private final String guarantee;
-    private final String cloneFlags;
+    private final boolean hasRows;
     private final String input;
     private final String clone;
     private final String neverBroken;
@@ -96,8 +95,8 @@ class RollbackTest {
     private KafkaProducer<String, String> producer;
     private long payments;
 
-    Story(LocalCluster cluster, String job, String guarantee, String cloneFlags) {
-      this.cloneFlags = cloneFlags;
+    Story(LocalCluster cluster, String job, String guarantee, boolean hasRows) {
+      this.hasRows = hasRows;
       this.cluster = cluster;
       this.job = job;
       this.guarantee = guarantee;
@@ -121,14 +120,18 @@ class RollbackTest {
         try (var bad = start(job, BROKEN)) {
           payAndAwait(job);
         }
-        String command = "clone %s before %s".formatted(job, clone) + cloneFlags;
+        String command = "clone %s before %s".formatted(job, clone);
+        if (!hasRows) {
+          beginACloneWithoutRows();
+        }
         cluster.operate(command).result();
         var from = cluster.offsets(clone);
         try (var mended = start(clone, SOUND)) {
           payAndAwait(clone);
         }
         assertTrue(deaths.isEmpty(), deaths::toString);
-        writeTheMarkOfAPausedCommand();
+        // That of a command which was paused.
+        writeMark(clone + "-counts-changelog", 1, job);
         loseAPartitionAndRebuildIt(command);
         var rows = cluster.operateOnNodes("scan " + clone + "/counts/1 --prefix tidemark").result();
         assertFalse(rows.toString().contains(MARK), rows::toString);
@@ -167,9 +170,32 @@ class RollbackTest {
       return new KafkaProducer<>(brokers, new StringSerializer(), new StringSerializer());
     }
 
-    private void writeTheMarkOfAPausedCommand() throws Exception {
-      var mark = new ProducerRecord<>(clone + "-counts-changelog", 1, MARK + "\0".repeat(16), job);
-      mark.headers().add(MARK, new byte[1]);
+    /** Leaves the changelogs as an earlier release's {@code --never-on-rocksdb} began them. */
+    private void beginACloneWithoutRows() throws Exception {
+      cluster.operate("clone %s before model.%<s".formatted(job)).result();
+      for (var ending : List.of("-counts-changelog", "-hours-changelog")) {
+        String origin = markOf("model." + job + ending).replace(" rows", "");
+        cluster.create(clone + ending, TASKS, Map.of());
+        for (int mark = 0; mark < 2 * TASKS; mark++) {
+          writeMark(clone + ending, mark / 2, origin);
+        }
+      }
+    }
+
+    private String markOf(String topic) {
+      Map<String, Object> config =
+          Map.of("bootstrap.servers", cluster.kafka, "auto.offset.reset", "earliest");
+      try (var consumer =
+          new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
+        consumer.assign(List.of(new TopicPartition(topic, 0)));
+        var first = consumer.poll(Duration.ofMinutes(2)).iterator().next();
+        return Utils.utf8(first.headers().lastHeader(MARK).value());
+      }
+    }
+
+    private void writeMark(String topic, int task, String origin) throws Exception {
+      var mark = new ProducerRecord<>(topic, task, MARK + "\0".repeat(16), origin);
+      mark.headers().add(MARK, Utils.utf8(origin));
       producer.send(mark).get();
     }
 
@@ -177,7 +203,7 @@ class RollbackTest {
     @SuppressWarnings("try")
     private void loseAPartitionAndRebuildIt(String cloneCommand) throws Exception {
       cluster.operateOnNodes("drop " + clone + "/counts/1 --yes --snapshots delete").result();
-      if (cloneCommand.endsWith(NO_ROWS)) {
+      if (!hasRows) {
         try (var stopping = start(clone, SOUND)) {
           Wait.until("the clone to stop", () -> deaths.containsKey(clone));
         }

@@ -5,6 +5,7 @@ import dev.tidemark.streams.assignment.InstanceZone;
 import dev.tidemark.streams.changelog.KafkaChangelogs;
 import dev.tidemark.streams.config.JobSettings;
 import dev.tidemark.streams.fencing.EpochGuard;
+import dev.tidemark.streams.internals.JobTopology;
 import dev.tidemark.streams.internals.StreamsVersion;
 import dev.tidemark.streams.internals.TopologyInternals;
 import dev.tidemark.streams.migration.BuiltStores;
@@ -177,6 +178,10 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
       contexts.worker.unloggedSubtopologies = settings.wipesFolders() ? unlogged : Set.of();
       var topology = TopologyInternals.ofConsumer(consumerConfig);
       moves = topology == null ? null : new StoreMoves(contexts.worker, topology, stores);
+      if (topology != null) {
+        contexts.worker.changelogs.topology =
+            new JobTopology(topology, settings.transactional())::declaration;
+      }
     }
     contexts.worker.threads = threads;
     var context = contexts.newContext();

@@ -1,5 +1,6 @@
 package dev.tidemark.streams.changelog;
 
+import com.google.protobuf.ByteString;
 import dev.tidemark.client.Client;
 import dev.tidemark.streams.config.JobSettings;
 import dev.tidemark.streams.rows.FutureTimestampLimit;
@@ -30,6 +31,9 @@ public final class ChangelogAccess {
    * may try that. See {@code RemoteTimedStore.checkKept}.
    */
   public final Map<TopicPartition, Integer> replayAttempts = new ConcurrentHashMap<>();
+
+  /** Gives what each open declares of the job. */
+  public volatile Supplier<ByteString> topology = () -> ByteString.EMPTY;
 
   public ChangelogAccess(
       Client client, Changelogs log, JobSettings settings, Supplier<Replay.Deadline> openDeadline) {

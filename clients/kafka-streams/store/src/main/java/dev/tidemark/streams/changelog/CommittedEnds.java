@@ -14,7 +14,8 @@ import org.apache.kafka.streams.processor.internals.TopicPartitionMetadata;
 
 /**
  * How far a task's changelogs went at one commit, kept in the metadata of its input offsets. The
- * next owner need then not believe a leader that was deposed and does not know it.
+ * next owner need then not believe a leader that was deposed and does not know it. By them {@code
+ * tidemark snapshot create} also tells whether a task has written since its last commit.
  *
  * <p>The ends follow Streams' own bytes, where Streams passes over them. So a job that goes back to
  * RocksDB drops them at its next commit.

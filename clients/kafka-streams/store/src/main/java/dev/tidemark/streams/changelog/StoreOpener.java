@@ -84,6 +84,7 @@ public record StoreOpener(
     var open = Wire.Open.newBuilder().setPartition(id);
     open.setLogStart(extent.start()).setLogEnd(extent.end());
     open.setIsCompacted(extent.forgetsDeletes()).setHasStreamsRows(true);
+    open.setTopology(access.topology.get());
     open.setChangelogId(changelogId).setAfterEpoch(found.getEpoch());
     open.setSettings(fits ? found.getSettings() : spec.settings());
     var partition = access.client.open(open.build(), counters);

@@ -1,0 +1,248 @@
+package dev.tidemark.example;
+
+import static org.apache.kafka.streams.StreamsConfig.AT_LEAST_ONCE;
+import static org.apache.kafka.streams.StreamsConfig.COMMIT_INTERVAL_MS_CONFIG;
+import static org.apache.kafka.streams.StreamsConfig.PROCESSING_GUARANTEE_CONFIG;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.tidemark.streams.Tidemark;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.Serdes;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.kafka.streams.KafkaStreams;
+import org.apache.kafka.streams.StreamsBuilder;
+import org.apache.kafka.streams.StreamsConfig;
+import org.apache.kafka.streams.kstream.EmitStrategy;
+import org.apache.kafka.streams.kstream.KStream;
+import org.apache.kafka.streams.kstream.Materialized;
+import org.apache.kafka.streams.kstream.TimeWindows;
+import org.apache.kafka.streams.processor.StateStore;
+import org.apache.kafka.streams.state.Stores;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** A real job declares its topology, and by that its clone is exact or refused. */
+@SuppressWarnings("try")
+class CloneCutTest {
+  private static final long MINUTE_MS = 60_000;
+  private static final long START_MS = (System.currentTimeMillis() / MINUTE_MS - 30) * MINUTE_MS;
+
+  private static LocalCluster cluster;
+  private static KafkaProducer<String, String> producer;
+
+  private final Map<String, List<String>> outputs = new ConcurrentHashMap<>();
+
+  /** Builds a job, and gives its output. */
+  private interface Shape extends Function<StreamsBuilder, KStream<?, ?>> {}
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    var plan = LocalCluster.Plan.small(1, "group.initial.rebalance.delay.ms=0", "");
+    cluster = new LocalCluster(Path.of("target"), plan);
+    Map<String, Object> brokers = Map.of("bootstrap.servers", cluster.kafka);
+    producer = new KafkaProducer<>(brokers, new StringSerializer(), new StringSerializer());
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    producer.close();
+    cluster.close();
+  }
+
+  @Test
+  void aCloneEmitsNoWindowAgainBehindARepartitionTopic() throws Exception {
+    Shape shape =
+        builder ->
+            builder.<String, String>stream("in.final")
+                .groupBy((key, value) -> key)
+                .windowedBy(TimeWindows.ofSizeWithNoGrace(Duration.ofMinutes(1)))
+                .emitStrategy(EmitStrategy.onWindowClose())
+                .count(retainedForAnHour())
+                .toStream((window, count) -> window.key());
+    create("in.final", "first", "second");
+    try (var job = start("final", shape, Map.of())) {
+      awaitOutput("final", "first=1");
+    }
+    assertEquals("", obstacle("final", "before"));
+    cluster.operate("clone final before final2").result();
+    send("in.final", "third", 2);
+    try (var clone = start("final2", shape, Map.of())) {
+      assertEquals(List.of("second=1"), awaitOutput("final2", "second=1"));
+    }
+  }
+
+  @Test
+  void withoutTransactionsOnlyRowsThatGoWithTheirOffsetsAreCloned() throws Exception {
+    Shape shape = builder -> count(builder, "in.least");
+    Map<String, Object> settings =
+        Map.of(PROCESSING_GUARANTEE_CONFIG, AT_LEAST_ONCE, COMMIT_INTERVAL_MS_CONFIG, 600_000);
+    create("in.least", "card");
+    try (var job = start("least", shape, settings)) {
+      awaitOutput("least", "card=1");
+    }
+    send("in.least", "card", 1);
+    assertEquals("", obstacle("least", "stopped"));
+    cluster.operate("clone least stopped least2").result();
+    try (var clone = start("least2", shape, settings)) {
+      assertEquals(List.of("card=2"), awaitOutput("least2", "card=2"));
+    }
+
+    // As if that run had crashed before its commit.
+    var first = cluster.admin.listConsumerGroupOffsets("least").partitionsToOffsetAndMetadata();
+    commit("least2", first.get());
+    assertObstacle("least2", "input that it had not committed");
+  }
+
+  @Test
+  void aLocalStoreIsAnObstacleWhateverElseHasItsNameOrItsRows() throws Exception {
+    var local = Stores.persistentKeyValueStore("alerts-sent");
+    Shape shape =
+        builder -> count(builder, "in.local").groupByKey().count(Materialized.as(local)).toStream();
+    create("in.local", "card");
+    runUntil("local", shape, Map.of(), 1);
+    commit("local-alerts", Map.of(new TopicPartition("in.local", 0), new OffsetAndMetadata(1)));
+    assertObstacle("local", "the store alerts-sent stays local");
+    cluster.operate("import local --store alerts-sent").result();
+    assertTrue(obstacle("local", "imported").contains("the store alerts-sent stays local"));
+  }
+
+  @Test
+  void soIsATableWhoseChangelogIsItsSource() throws Exception {
+    Shape shape =
+        builder ->
+            count(builder, "in.table")
+                .leftJoin(builder.table("limits", Materialized.as("limits")), (n, limit) -> limit);
+    create("limits", "card");
+    create("in.table", "card");
+    runUntil("table", shape, Map.of(StreamsConfig.TOPOLOGY_OPTIMIZATION_CONFIG, "all"), 2);
+    assertObstacle("table", "has limits as its changelog");
+  }
+
+  @Test
+  void soIsARecordInATopicThatTheJobBothWritesAndReads() throws Exception {
+    Shape shape =
+        builder -> {
+          builder.stream("in.loop").to("through");
+          return count(builder, "through");
+        };
+    create("through");
+    create("in.loop", "card");
+    runUntil("loop", shape, Map.of(), 2);
+    assertEquals("", obstacle("loop", "drained"));
+    send("through", "card", 1);
+    assertObstacle("loop", "on their way through through");
+  }
+
+  @Test
+  void aFormerInputIsLeftOut() throws Exception {
+    Shape shape = builder -> count(builder, "in.former");
+    create("in.former", "card");
+    create("notes", "note");
+    runUntil("former", builder -> count(builder, "in.former", "notes"), Map.of(), 2);
+    send("in.former", "card", 1);
+    runUntil("former", shape, Map.of(), 3);
+    send("notes", "note", 1);
+    var trim = Map.of(new TopicPartition("notes", 0), RecordsToDelete.beforeOffset(2));
+    cluster.admin.deleteRecords(trim).all().get();
+    assertEquals("", obstacle("former", "before"));
+    cluster.operate("clone former before former2").result();
+    assertEquals(Map.of(0, 2L), cluster.offsets("former2"));
+  }
+
+  private static KStream<String, Long> count(StreamsBuilder builder, String... inputs) {
+    var byKey = builder.<String, String>stream(List.of(inputs)).groupByKey();
+    return byKey.count(Materialized.as("counts")).toStream();
+  }
+
+  private static <S extends StateStore> Materialized<String, Long, S> retainedForAnHour() {
+    return Materialized.<String, Long, S>as("minutes").withRetention(Duration.ofHours(1));
+  }
+
+  /** With a record for each key, a minute apart. */
+  private static void create(String topic, String... keys) throws Exception {
+    cluster.create(topic, 1, Map.of());
+    for (int minute = 0; minute < keys.length; minute++) {
+      send(topic, keys[minute], minute);
+    }
+  }
+
+  private static void send(String topic, String key, int minute) throws Exception {
+    producer.send(new ProducerRecord<>(topic, 0, START_MS + minute * MINUTE_MS, key, "")).get();
+  }
+
+  /** Kafka takes it once the group has no member. */
+  private static void commit(String group, Map<TopicPartition, OffsetAndMetadata> offsets)
+      throws Exception {
+    Wait.until(
+        "the group " + group + " to be empty",
+        () -> {
+          var done = cluster.admin.alterConsumerGroupOffsets(group, offsets).all();
+          return done.toCompletionStage().handle((any, e) -> e == null).toCompletableFuture().get();
+        });
+  }
+
+  /** Takes a snapshot, and says why it cannot be cloned. */
+  private static String obstacle(String job, String name) throws Exception {
+    var taken = cluster.operate("snapshot create %s %s --timeout 10s".formatted(job, name));
+    return String.join("", taken.result().lines().filter(it -> it.contains("cloned")).toList());
+  }
+
+  private static void assertObstacle(String job, String expected) throws Exception {
+    String obstacle = obstacle(job, "refused");
+    assertTrue(obstacle.contains(expected), obstacle);
+  }
+
+  private List<String> awaitOutput(String job, String last) throws Exception {
+    Wait.until(job + " to emit " + last, () -> outputs.get(job).contains(last));
+    return outputs.get(job);
+  }
+
+  /** Until the sum of its committed offsets is that high. */
+  private void runUntil(String id, Shape shape, Map<String, Object> settings, long offsets)
+      throws Exception {
+    try (var job = start(id, shape, settings)) {
+      Wait.until(
+          id + " to commit",
+          () -> {
+            var all = cluster.admin.listConsumerGroupOffsets(id).partitionsToOffsetAndMetadata();
+            return all.get().values().stream().mapToLong(it -> it.offset()).sum() >= offsets;
+          });
+    }
+  }
+
+  private KafkaStreams start(String id, Shape shape, Map<String, Object> settings) {
+    var builder = new StreamsBuilder();
+    var output = outputs.computeIfAbsent(id, any -> new CopyOnWriteArrayList<>());
+    shape.apply(builder).foreach((key, value) -> output.add(key + "=" + value));
+    var props = new Properties();
+    props.put(StreamsConfig.APPLICATION_ID_CONFIG, id);
+    props.put(StreamsConfig.BOOTSTRAP_SERVERS_CONFIG, cluster.kafka);
+    props.put(PROCESSING_GUARANTEE_CONFIG, StreamsConfig.EXACTLY_ONCE_V2);
+    props.put(StreamsConfig.DEFAULT_KEY_SERDE_CLASS_CONFIG, Serdes.StringSerde.class);
+    props.put(StreamsConfig.DEFAULT_VALUE_SERDE_CLASS_CONFIG, Serdes.StringSerde.class);
+    props.put(StreamsConfig.STATE_DIR_CONFIG, cluster.dir.resolve("state-" + id).toString());
+    props.put(StreamsConfig.STATESTORE_CACHE_MAX_BYTES_CONFIG, 0);
+    props.put("session.timeout.ms", 6000);
+    props.put("heartbeat.interval.ms", 500);
+    props.put(StreamsConfig.InternalConfig.EMIT_INTERVAL_MS_KSTREAMS_WINDOWED_AGGREGATION, 0L);
+    props.putAll(settings);
+    Tidemark.configure(props, cluster.nodeAddresses());
+    var streams = new KafkaStreams(builder.build(props), props);
+    streams.start();
+    return streams;
+  }
+}

@@ -1,0 +1,198 @@
+//! A clone is exact or refused, whatever has become of its input, and however often the command is run.
+
+use futures::future::join_all;
+use rdkafka::admin::{AdminOptions, NewPartitions};
+use rdkafka::producer::FutureRecord;
+use tidemark_client::{Error, PartitionId};
+use tokio::task::block_in_place;
+
+use crate::clones::{COMPACTED, assert_has, at, commit, open, send_plain, write};
+use crate::fixture::{TIMEOUT, World, eventually};
+
+/// With these properties a command stops as a killed one would: before its first transaction, or before its marks.
+const NO_TRANSACTIONS: &str = "transaction.timeout.ms=999999999";
+const NO_MARKS: &str = "linger.ms=40000";
+
+/// A stopped Streams job, with the `rows` in its store `counts`. It has read one of the two records of `in.JOB`.
+async fn streams_job(world: &World, job: &str, rows: &[(String, Option<&str>)]) {
+    let (input, counts) = (format!("in.{job}"), format!("{job}-counts-changelog"));
+    world.create(&counts, &[COMPACTED[0], ("max.message.bytes", "20000")]).await;
+    world.create(&input, &[]).await;
+    world.writer(&input).commit(&[("a", Some("1")), ("b", Some("2"))]);
+    let mut writer = world.writer(&counts);
+    writer.commit(&[("a", Some("1"))]);
+    rows.chunks(10).for_each(|rows| writer.commit(rows));
+    world.end(&format!("{job}/counts/0").parse().unwrap(), &writer).await;
+    world.succeed(&format!("import {job} --store counts"), "").await;
+    commit(world, job, &input, 1);
+}
+
+/// The same with a drained repartition topic, and the snapshot `first`.
+async fn regrouping_job(world: &World, job: &str) {
+    streams_job(world, job, &[]).await;
+    world.create(&format!("{job}-by-card-repartition"), &[]).await;
+    world.succeed(&format!("snapshot create {job} first"), "took").await;
+}
+
+/// A stopped Rust job at position 7.
+async fn rust_job(world: &World, job: &str) {
+    for store in ["cards", "seen"] {
+        world.create(&format!("{job}-{store}-tidemark"), &[]).await;
+    }
+    write(&mut open(world, job).await.unwrap(), "good", 7).await;
+}
+
+async fn interrupt(world: &World, command: &str, property: &str) {
+    let file = world.dir.path().join(command.replace(' ', "-"));
+    std::fs::write(&file, property).unwrap();
+    let (succeeded, said) =
+        world.run(&format!("{command} --kafka-config {}", file.display())).await;
+    assert!(!succeeded, "{said}");
+}
+
+async fn add_partition(world: &World, topic: &str) {
+    let (more, options) = (NewPartitions::new(topic, 2), AdminOptions::new());
+    world.admin.create_partitions([&more], &options).await.unwrap().remove(0).unwrap();
+    let bounds = || {
+        world.admin.inner().fetch_metadata(Some(topic), TIMEOUT)?;
+        world.admin.inner().fetch_watermarks(topic, 1, TIMEOUT)
+    };
+    eventually(|| async { block_in_place(bounds).is_ok() }).await;
+}
+
+pub async fn no_task_opens_before_its_clone_is_ready(world: &World) {
+    rust_job(world, "eager").await;
+    world.succeed("snapshot create eager first", "took").await;
+    interrupt(world, "clone eager first eager2", NO_MARKS).await;
+    let early = open(world, "eager2").await.err();
+    let is_told = |why: &String| why.contains("run its `tidemark clone` again");
+    assert!(matches!(&early, Some(Error::Corrupt(why)) if is_told(why)), "{early:?}");
+    world.succeed("clone eager first eager2", "is ready").await;
+    assert_has(&mut open(world, "eager2").await.unwrap(), 7, "good").await;
+}
+
+pub async fn a_clone_whose_job_has_read_input_too_early_is_refused(world: &World) {
+    regrouping_job(world, "rushed").await;
+    interrupt(world, "clone rushed first rushed2", NO_TRANSACTIONS).await;
+    // As a task without a store does.
+    commit(world, "rushed2", "in.rushed", 2);
+    world.exit_with(1, "clone rushed first rushed2", "it has read in.rushed").await;
+}
+
+pub async fn a_clone_is_not_made_again_over_what_it_has_written(world: &World) {
+    regrouping_job(world, "again").await;
+    let check = async |(clone, topic): (&str, &str)| {
+        let (command, options) = (format!("clone again first {clone}"), AdminOptions::new());
+        world.succeed(&command, "is ready").await;
+        world.writer(topic).commit(&[("a", Some("2"))]);
+        eventually(|| async { world.run(&command).await.1.contains("has run since") }).await;
+        let counts: PartitionId = format!("{clone}/counts/0").parse().unwrap();
+        world.client.drop_store_and_snapshots(&counts).await.unwrap();
+        world.admin.delete_groups(&[clone], &options).await.unwrap().remove(0).unwrap();
+        world.exit_with(1, &command, &format!("it has written to {topic}")).await;
+    };
+    let cases = [("again2", "again2-counts-changelog"), ("again3", "again3-by-card-repartition")];
+    join_all(cases.map(check)).await;
+}
+
+pub async fn a_second_command_checks_the_input_again(world: &World) {
+    regrouping_job(world, "slow").await;
+    world.succeed("clone slow first slow2", "is ready").await;
+    world.succeed("clone slow2 origin slow3", "is ready").await;
+    let inputs = world.log.job_inputs(&"slow3/counts/0".parse().unwrap()).await.unwrap();
+    let inputs = Vec::from_iter(inputs.iter().map(|it| (it.topic.as_str(), it.offset)));
+    assert_eq!(inputs, [("in.slow", 1), ("slow3-by-card-repartition", 0)]);
+    world.admin.delete_records(&at("in.slow", 2), &AdminOptions::new()).await.unwrap();
+    world.exit_with(1, "clone slow first slow2", "which Kafka no longer has").await;
+}
+
+pub async fn an_input_that_was_made_anew_is_refused(world: &World) {
+    regrouping_job(world, "remade").await;
+    world.admin.delete_topics(&["in.remade"], &AdminOptions::new()).await.unwrap();
+    world.create("in.remade", &[]).await;
+    world.writer("in.remade").commit(&[("c", Some("3")), ("d", Some("4"))]);
+    world.exit_with(1, "clone remade first remade2", "it was made anew").await;
+}
+
+pub async fn an_input_partition_without_an_offset_starts_at_its_first_record_or_is_refused(
+    world: &World,
+) {
+    streams_job(world, "quiet", &[]).await;
+    add_partition(world, "in.quiet").await;
+    world.succeed("snapshot create quiet empty", "took").await;
+    // This key goes to the new partition.
+    world.writer("in.quiet").commit(&[("a", Some("1"))]);
+    world.succeed("clone quiet empty quiet2", "is ready").await;
+    let inputs = world.log.job_inputs(&"quiet2/counts/0".parse().unwrap()).await.unwrap();
+    assert_eq!(Vec::from_iter(inputs.iter().map(|it| it.offset)), [1, 0]);
+
+    world.succeed("snapshot create quiet unread", "took").await;
+    world.exit_with(1, "clone quiet unread quiet3", "the job has no offset for it").await;
+}
+
+pub async fn a_job_whose_offsets_have_expired_is_not_cloned(world: &World) {
+    streams_job(world, "lapsed", &[]).await;
+    world.admin.delete_groups(&["lapsed"], &AdminOptions::new()).await.unwrap().remove(0).unwrap();
+    world.succeed("snapshot create lapsed first", "took").await;
+    world.exit_with(1, "clone lapsed first lapsed2", "no input offsets").await;
+}
+
+pub async fn rows_that_may_be_ahead_of_their_offsets_are_not_cloned(world: &World) {
+    streams_job(world, "unsaved", &[]).await;
+    send_plain(world, FutureRecord::to("unsaved-counts-changelog").key("b").payload("1")).await;
+    world.succeed("import unsaved --store counts", "").await;
+    world.succeed("snapshot create unsaved crashed --timeout 10s", "took").await;
+    world.exit_with(1, "clone unsaved crashed unsaved2", "input that it had not committed").await;
+    commit(world, "unsaved", "in.unsaved", 2);
+    world.succeed("snapshot create unsaved idle", "took").await;
+    world.succeed("clone unsaved idle unsaved2", "is ready").await;
+}
+
+pub async fn a_rust_job_is_not_cloned_without_one_of_its_stores(world: &World) {
+    rust_job(world, "halved").await;
+    world.client.drop_store(&"halved/seen/0".parse().unwrap()).await.unwrap();
+    world.succeed("snapshot create halved first", "took").await;
+    world.exit_with(1, "clone halved first halved2", "halved-seen-tidemark").await;
+}
+
+pub async fn a_clone_is_known_though_its_first_partition_is_empty(world: &World) {
+    let (input, counts) = ("in.sparse", "sparse-counts-changelog");
+    world.create(counts, &COMPACTED).await;
+    add_partition(world, counts).await;
+    let (mut writer, second) = (world.writer(counts), "sparse/counts/1".parse().unwrap());
+    writer.commit(&[("a", Some("1"))]);
+    world.end(&second, &writer).await;
+    world.create(input, &[]).await;
+    commit(world, "sparse", input, 0);
+    world.succeed("import sparse --store counts", "").await;
+    world.succeed("snapshot create sparse first", "took").await;
+    world.succeed("clone sparse first sparse2", "is ready").await;
+    let cloned = ["sparse2/counts/0", "sparse2/counts/1"].map(|it| it.parse().unwrap());
+    for partition in &cloned {
+        world.client.drop_store_and_snapshots(partition).await.unwrap();
+    }
+    world.succeed("clone sparse first sparse2", "is ready").await;
+    assert_eq!(world.stored(&cloned[1]).await, writer.rows);
+}
+
+pub async fn a_clone_is_mended_though_another_partition_was_restored(world: &World) {
+    rust_job(world, "patched").await;
+    let url = world.cluster.storage_url();
+    world.succeed("snapshot create patched first", "took").await;
+    world.succeed("clone patched first patched2", "is ready").await;
+    world.succeed(&format!("backup patched2 origin --to {url}"), "backed up").await;
+    world.succeed(&format!("restore patched2/seen origin --yes --from {url}"), "restored").await;
+    world.client.drop_store_and_snapshots(&"patched2/cards/0".parse().unwrap()).await.unwrap();
+    world.succeed("clone patched first patched2", "is ready").await;
+    assert_has(&mut open(world, "patched2").await.unwrap(), 7, "good").await;
+}
+
+pub async fn a_clones_batches_fit_its_changelogs_limit(world: &World) {
+    let noise = |_| String::from_iter(std::iter::repeat_with(fastrand::alphanumeric).take(1000));
+    let values = Vec::from_iter((0..100).map(noise));
+    let rows = values.iter().enumerate().map(|(key, it)| (key.to_string(), Some(it.as_str())));
+    streams_job(world, "narrow", &Vec::from_iter(rows)).await;
+    world.succeed("snapshot create narrow first", "took").await;
+    world.succeed("clone narrow first narrow2", "is ready").await;
+    world.succeed("verify narrow2", "101 rows").await;
+}
