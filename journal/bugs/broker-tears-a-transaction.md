@@ -14,3 +14,5 @@ The brokers' logs are not detailed enough to show that. We have seen it once, on
 The output is in the log twice whatever a store does. RocksDB is restored from the same changelogs.
 
 **Test.** `aTransactionThatKafkaTearsCountsItsInputTwice` is expected to fail. It tears a transaction by hand. The cell was not run again.
+
+**Later:** the second copy comes only when the next owner runs, and [that one now stops](torn-transaction-counts-input-twice.md).

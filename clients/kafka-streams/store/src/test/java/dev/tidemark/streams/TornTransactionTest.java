@@ -13,8 +13,10 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import org.apache.kafka.clients.admin.AbortTransactionSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.Topology;
@@ -92,7 +94,51 @@ class TornTransactionTest {
     return records.map(ConsumerRecord::value).reduce(null, (earlier, later) -> later);
   }
 
-  /** Expected to fail: see docs/known-issues.md. RocksDB has the same wrong count. */
+  @Test
+  void afterItsFirstCommitATaskStopsUntilAnOperatorHasSetTheOffset() throws Exception {
+    var job = DevCluster.newJob();
+    var out = job + "-out";
+    Broker.create(1, job, out);
+    var props =
+        Instance.onTidemark(
+            job, Map.of("default.client.supplier", Tearing.class, "statestore.cache.max.bytes", 0));
+    try (var instance = new Instance(counting(job, out), props)) {
+      for (var key : List.of("whole", "torn")) {
+        TEARS_NEXT_COMMIT.set(key.equals("torn"));
+        Broker.PRODUCER.send(new ProducerRecord<>(job, key, ""));
+        instance.await(key, () -> lastValue(out, key) != null);
+      }
+    }
+    // A thread that dies does not leave its group.
+    props.put("session.timeout.ms", 6000);
+    Broker.PRODUCER.send(new ProducerRecord<>(job, "next", ""));
+    try (var instance = new Instance(counting(job, out), props)) {
+      DevCluster.await("a stop", () -> instance.death != null || lastValue(out, "next") != null);
+      assertEquals("1", lastValue(out, "torn"));
+      UnsupportedSettingsTest.assertSays("for offset 1 of " + job + "-0", instance.death);
+    }
+    DevCluster.await(
+        "an empty group",
+        () ->
+            Broker.ADMIN
+                .describeConsumerGroups(List.of(job))
+                .all()
+                .get()
+                .get(job)
+                .members()
+                .isEmpty());
+    var past = Map.of(new TopicPartition(job, 0), new OffsetAndMetadata(2));
+    Broker.ADMIN.alterConsumerGroupOffsets(job, past).all().get();
+    try (var instance = new Instance(counting(job, out), props)) {
+      instance.await("the next record", () -> lastValue(out, "next") != null);
+    }
+    assertEquals("1", lastValue(out, "torn"));
+  }
+
+  /**
+   * Expected to fail: see docs/known-issues.md. It is the task's first, so the group looks like one
+   * that an operator has deleted. RocksDB has the same wrong count.
+   */
   @Test
   void aTransactionThatKafkaTearsCountsItsInputTwice() {
     assertEquals("2", count(Instance::onRocksDb));

@@ -9,15 +9,18 @@ import dev.tidemark.client.Failure.Kind;
 import dev.tidemark.client.Partition;
 import dev.tidemark.client.RecordPacker;
 import dev.tidemark.streams.fencing.FencedProducer;
+import dev.tidemark.streams.fencing.InputHeader;
 import dev.tidemark.streams.fencing.WriterHeader;
 import dev.tidemark.streams.fencing.ZombieRecords;
 import dev.tidemark.streams.rows.RowLayout;
 import java.util.Arrays;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.streams.processor.api.RecordMetadata;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,6 +52,9 @@ public final class SegmentCommitter {
 
   private int sends;
 
+  /** Whether a record of the open transaction has an {@link InputHeader}. */
+  private boolean hasNamedInput;
+
   /** Where the open transaction's segment starts. */
   private long sendsFrom;
 
@@ -76,6 +82,14 @@ public final class SegmentCommitter {
 
   private static long digest(byte[] key, byte[] value) {
     return ((long) Arrays.hashCode(key) << 24) + (value == null ? 1 : value.length);
+  }
+
+  /** With transactions, names the {@code input} of each one's first record that has any. */
+  public ProducerRecord<byte[], byte[]> withInput(
+      ProducerRecord<byte[], byte[]> record, Supplier<RecordMetadata> input) {
+    var cause = owned.transactional && !hasNamedInput ? input.get() : null;
+    hasNamedInput |= cause != null;
+    return cause == null ? record : new InputHeader(cause.topic(), cause.offset()).addTo(record);
   }
 
   /** The next record as it is to be sent. */
@@ -219,6 +233,7 @@ public final class SegmentCommitter {
       hasLogged = true;
       zombies.noteWriter(zombies.own);
       sends = 0;
+      hasNamedInput = false;
       logEnd.markerDue = owned.transactional;
       logEnd.noteActive();
     }

@@ -91,14 +91,10 @@ public final class SegmentFeeder {
    * Fails the partition if it does not go with the input {@code offsets} that its task starts from.
    */
   public void checkStart(Map<TopicPartition, OffsetAndMetadata> offsets) {
-    long end = Math.max(next(), opened.end());
-    long committedEnd = CommittedEnds.find(offsets.values(), this).orElse(end);
-    if (end < committedEnd) {
-      var why =
-          "%s seems to end at offset %d, but the job has committed it up to %d. Its leader may be cut off from Kafka's controller. If those records are lost for good, drop the store to replay what is left"
-              .formatted(changelog, end, committedEnd);
-      owned.log.forgetLeaders();
-      partition.fail(new Failure(Failure.Kind.REOPEN, why));
+    try {
+      CommittedEnds.find(offsets.values(), this).ifPresent(new StartCheck(owned, offsets)::run);
+    } catch (Failure failure) {
+      partition.fail(failure);
     }
   }
 

@@ -33,8 +33,17 @@ public record WriterHeader(int log, long since, long epoch, long expected) {
     return new WriterHeader(log, since, epoch, offset);
   }
 
-  /** A copy of {@code record} with this header, since Streams may share the record's own. */
   public ProducerRecord<byte[], byte[]> addTo(ProducerRecord<byte[], byte[]> record, String name) {
+    var first = Varints.encode(since, false);
+    var second = Varints.encode(epoch, false);
+    var third = Varints.encode(expected - since, true);
+    var value = ByteBuffer.allocate(Integer.BYTES + first.length + second.length + third.length);
+    return withHeader(record, name, value.putInt(log).put(first).put(second).put(third).array());
+  }
+
+  /** A copy of {@code record}, since Streams may share the record's own headers. */
+  static ProducerRecord<byte[], byte[]> withHeader(
+      ProducerRecord<byte[], byte[]> record, String name, byte[] value) {
     var copy =
         new ProducerRecord<>(
             record.topic(),
@@ -43,11 +52,7 @@ public record WriterHeader(int log, long since, long epoch, long expected) {
             record.key(),
             record.value(),
             List.of(record.headers().toArray()));
-    var first = Varints.encode(since, false);
-    var second = Varints.encode(epoch, false);
-    var third = Varints.encode(expected - since, true);
-    var value = ByteBuffer.allocate(Integer.BYTES + first.length + second.length + third.length);
-    copy.headers().add(name, value.putInt(log).put(first).put(second).put(third).array());
+    copy.headers().add(name, value);
     return copy;
   }
 

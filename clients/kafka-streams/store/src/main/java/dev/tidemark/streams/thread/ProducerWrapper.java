@@ -145,11 +145,11 @@ public final class ProducerWrapper extends ForwardingProxy<Producer<byte[], byte
     for (var listener : threadContext.listeners) {
       callback = listener.sending(record, feeder == null ? null : store, callback);
     }
-    return feeder == null
-        ? inner.send(record, callback)
-        : feeder
-            .producer(inner)
-            .send(feeder.commits.withWriter(record), feeder.commits.sending(record, callback));
+    if (feeder == null) {
+      return inner.send(record, callback);
+    }
+    var named = feeder.commits.withWriter(feeder.commits.withInput(record, store::input));
+    return feeder.producer(inner).send(named, feeder.commits.sending(record, callback));
   }
 
   private static boolean isStopped(ThreadContext threadContext) {
