@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.DevCluster;
 import dev.tidemark.streams.thread.ThreadContext;
+import dev.tidemark.streams.thread.WriteLimiter;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -131,6 +132,23 @@ class UncommittedWritesTest {
       var reopened = next.start(newStore());
       assertEquals(1, reopened.get("saved").length);
       assertNull(reopened.get("k0"));
+    }
+  }
+
+  @Test
+  void soItDoesWithMoreDirectMemoryThanHalfTheHeap() {
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    Map<String, Object> settings = Map.of(TidemarkConfig.MEMORY_BYTES, heapBytes / 2 + (16 << 20));
+    try (var thread = new FakeStreamThread(job, new MemoryChangelog(), settings)) {
+      var store = thread.start(newStore());
+      // Only the limiter hears of these, which spares the test's own heap.
+      var writes = thread.threadContext.listener(WriteLimiter.class);
+      var record = new ProducerRecord<>("t", new byte[1], new byte[1 << 20]);
+      for (long bytes = 0; bytes <= heapBytes / 2; bytes += 2 << 20) {
+        writes.sending(record, thread.ownership(), null);
+      }
+      var thrown = assertThrows(StreamsException.class, () -> store.put("k", new byte[1]));
+      UnsupportedSettingsTest.assertSays("more than a transaction can hold", thrown);
     }
   }
 

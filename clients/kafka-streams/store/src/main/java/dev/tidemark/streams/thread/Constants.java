@@ -34,6 +34,9 @@ public final class Constants {
    */
   static final long OPEN_WRITES_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 3;
 
+  /** Uncommitted writes are on the heap, so for them the worker's memory counts only up to this. */
+  static final long MAX_OPEN_WRITES_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 2;
+
   /** Between two polls, a thread fills its indexes for this long, and one page more. */
   static final long INDEX_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 

@@ -1,5 +1,6 @@
 package dev.tidemark.streams.thread;
 
+import static dev.tidemark.streams.thread.Constants.MAX_OPEN_WRITES_HEAP_BYTES;
 import static dev.tidemark.streams.thread.Constants.OPEN_WRITES_HEAP_BYTES;
 
 import dev.tidemark.client.Client;
@@ -25,6 +26,9 @@ public final class WorkerContext implements AutoCloseable {
 
   /** How many stream threads share the memory. */
   public volatile int threads = 1;
+
+  /** The memory of which uncommitted writes get their share. */
+  final long writeMemoryBytes;
 
   /** Uncommitted writes beyond this fail. Tests lower it. */
   public long maxOpenBytes;
@@ -56,7 +60,8 @@ public final class WorkerContext implements AutoCloseable {
     client = new Client(settings.client(), retries);
     changelogs = new ChangelogAccess(client, log, settings, () -> new PollDeadline(settings));
 
-    maxOpenBytes = Math.max(settings.client().memoryBytes(), OPEN_WRITES_HEAP_BYTES);
+    writeMemoryBytes = Math.min(settings.client().memoryBytes(), MAX_OPEN_WRITES_HEAP_BYTES);
+    maxOpenBytes = Math.max(writeMemoryBytes, OPEN_WRITES_HEAP_BYTES);
   }
 
   @Override

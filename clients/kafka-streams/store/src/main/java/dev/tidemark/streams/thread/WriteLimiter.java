@@ -46,7 +46,7 @@ public final class WriteLimiter implements ThreadListener {
   }
 
   private long shareBytes() {
-    return worker.client.config().memoryBytes() / OPEN_WRITES_SHARE / worker.threads;
+    return worker.writeMemoryBytes / OPEN_WRITES_SHARE / worker.threads;
   }
 
   @Override
