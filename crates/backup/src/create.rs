@@ -235,6 +235,10 @@ impl SnapshotTaker<'_> {
         }
         let cut = match self.cut_at_rest(stores, &found).await {
             Err(Error::Fenced(why)) if is_late && self.allows_behind => {
+                try_join_all(
+                    stores.iter().zip(&found).map(|(it, found)| self.check_no_gap(it, found)),
+                )
+                .await?;
                 wire::Cut { obstacle: format!("when it was taken, {why}"), ..Default::default() }
             }
             Ok(cut) if !cut.obstacle.is_empty() && !is_late => {
@@ -296,6 +300,24 @@ impl SnapshotTaker<'_> {
             )));
         }
         check_reaches(store, found, extent.end)
+    }
+
+    /// A store that is behind is worth a snapshot only if its log can bring it up to date.
+    async fn check_no_gap(
+        &self,
+        store: &PartitionId,
+        found: &wire::Description,
+    ) -> Result<(), Error> {
+        let extent = self.log.extent(store).await?;
+        let needed = if found.applied > 0 { extent.intact_from } else { extent.start() };
+        if Offset(found.applied + u64::from(found.expects_marker)) < needed {
+            return Err(Error::Retry(format!(
+                "{store} is at offset {}, but its log is whole only from {needed}, so its snapshot could \
+                 never be opened. Start the job first",
+                found.applied
+            )));
+        }
+        Ok(())
     }
 
     /// An open transaction counts too: its offsets may show before its marker does.

@@ -141,6 +141,7 @@ impl Reader {
             packed: true,
             queries: Bytes::new(),
             skip_cold: false,
+            is_cut_off: false,
             max_dead_rows: MAX_DEAD_ROWS,
             job: task.job.as_str().into(),
             task: task.index,

@@ -11,6 +11,7 @@ const READ: u8 = 0;
 const BIND: u8 = 1;
 const FREE: u8 = 2;
 const SKIP_COLD: u8 = 1;
+const IS_CUT_OFF: u8 = 2;
 
 /// Stands for a partition's name on one connection.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,6 +48,8 @@ pub struct ReadHeader {
     pub cluster: u64,
     /// If any query has a result without object storage, those that need it get none.
     pub skip_cold: bool,
+    /// The owner cannot reach its primary, so a standby must not send it there.
+    pub is_cut_off: bool,
     /// If not 0, a page may end in a delete after passing this many dead rows.
     pub max_dead_rows: u32,
 }
@@ -182,7 +185,9 @@ impl ReadHeader {
         entries.reserve(Self::packed_bytes(stores.len(), queries.len()));
         put_fixed::<{ Self::BYTES }>(entries, |fixed| {
             fixed.put_u8(READ);
-            fixed.put_u8(if self.skip_cold { SKIP_COLD } else { 0 });
+            fixed.put_u8(
+                u8::from(self.skip_cold) * SKIP_COLD + u8::from(self.is_cut_off) * IS_CUT_OFF,
+            );
             fixed.put_u16_le(stores.len().try_into().expect("a read has few stores"));
             fixed.put_u32_le(queries.len().try_into().expect("a read is far below 4 GiB"));
             fixed.put_u64_le(self.id);
@@ -210,11 +215,12 @@ impl<'a> ReadRef<'a> {
             id: fixed.get_u64_le(),
             cluster: fixed.get_u64_le(),
             max_dead_rows: fixed.get_u32_le(),
-            skip_cold: flags == SKIP_COLD,
+            skip_cold: flags & SKIP_COLD != 0,
+            is_cut_off: flags & IS_CUT_OFF != 0,
         };
         let stores = take_list(entries, stores)?;
         let queries = entries.split_off(..query_bytes as usize)?;
-        (flags <= SKIP_COLD).then_some(Self { header, stores, queries })
+        (flags <= SKIP_COLD | IS_CUT_OFF).then_some(Self { header, stores, queries })
     }
 
     /// A query names one by its position here.

@@ -1,6 +1,6 @@
 //! Wraps an owner's request for its way through the standby, and unwraps it.
 
-use crate::wire::{Append, Partition, Relay, relay, request};
+use crate::wire::{Append, Partition, Relay, UpdateSnapshots, relay, request};
 use crate::{Invalid, PartitionId, TaskId};
 
 impl Relay {
@@ -12,6 +12,9 @@ impl Relay {
             request::Body::Open(it) => relay::Body::Open(it),
             request::Body::Append(it) => relay::Body::Append(it),
             request::Body::Watch(it) => relay::Body::Watch(it),
+            request::Body::UpdateSnapshots(it) if it.only_without_log => {
+                relay::Body::UpdateSnapshots(it)
+            }
             other => return Err(other.into()),
         };
         Ok(Self { body: Some(body), is_passed_on: false })
@@ -25,6 +28,10 @@ impl Relay {
             relay::Body::Open(it) => request::Body::Open(it),
             relay::Body::Append(it) => request::Body::Append(it),
             relay::Body::Watch(it) => request::Body::Watch(it),
+            // Any other release takes an admin's token, and a relay only a writer's.
+            relay::Body::UpdateSnapshots(it) => {
+                request::Body::UpdateSnapshots(UpdateSnapshots { only_without_log: true, ..it })
+            }
         })
     }
 
@@ -51,6 +58,7 @@ impl Relay {
             relay::Body::Open(it) => it.partition.as_ref(),
             relay::Body::Append(it) => it.partition.as_ref(),
             relay::Body::Watch(it) => it.partition.as_ref(),
+            relay::Body::UpdateSnapshots(it) => it.partition.as_ref(),
         }
     }
 }

@@ -87,6 +87,7 @@ impl TaskRead {
             stores: self.stores.iter().map(store).collect(),
             queries: self.queries.clone(),
             skip_cold: self.header.skip_cold,
+            is_cut_off: self.header.is_cut_off,
             max_dead_rows: self.header.max_dead_rows,
             ..Default::default()
         }

@@ -93,3 +93,5 @@ pub(crate) const SILENCE: Duration = Duration::from_secs(30);
 /// Seeds take turns with these: as the client has it, pages that end early, and as an older client has it.
 pub(crate) const MAX_DEAD_ROWS: [Option<u32>; 7] =
     [None, Some(1), None, Some(2), None, Some(5), Some(0)];
+/// No wall clock shows less. Stream time begins at 0, and a client refuses a write that is ahead of its clock.
+pub(crate) const WALL_CLOCK_ORIGIN: Duration = Duration::from_secs(24 * 3600);

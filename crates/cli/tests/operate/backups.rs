@@ -72,6 +72,15 @@ async fn a_stopped_task_whose_stores_lack_its_last_commit_is_taken_only_if_that_
         .await
         .expect(3, "no snapshot");
     world.create("pay second --timeout 3s --allow-behind").await.expect(0, "cannot be cloned");
+
+    // But not once its log has lost what it lacks.
+    let (seen, log) = (
+        PartitionId::new("pay", "seen", 0).unwrap(),
+        LogClient::new([world.cluster.logs[0].address().to_string()]),
+    );
+    let end = tidemark_client::Changelog::extent(&log, &seen).await.unwrap().end;
+    log.trim(&seen, end).await.unwrap();
+    world.create("pay third --timeout 1s --allow-behind").await.expect(4, "could never be opened");
 }
 
 #[tokio::test]

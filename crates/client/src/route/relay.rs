@@ -1,6 +1,6 @@
 //! The way round a primary that this client cannot reach, and its standby can.
 //!
-//! Reads need none, since the standby answers them. Opens and segments are relayed. No task moves for
+//! Reads need none, since the standby answers them. Opens, segments, marks and releases are relayed. No task moves for
 //! this, since the fault may be the client's own.
 
 use std::pin::pin;

@@ -160,7 +160,7 @@ impl Router {
     }
 
     /// The standby, if requests for `primary` must go through it.
-    fn relay_to(&self, primary: &Arc<Node>) -> Option<Arc<Node>> {
+    pub(crate) fn relay_to(&self, primary: &Arc<Node>) -> Option<Arc<Node>> {
         let route = primary.reach.is_cut_off().then(|| self.route())?;
         self.check_reach();
         route.standby.clone().filter(|_| route.is_primary(primary))
@@ -195,7 +195,12 @@ impl Router {
             // Boxed, to keep the future of the usual case small.
             match wire::Relay::of(body) {
                 Ok(relay) => Box::pin(self.nodes.relay(standby, lane, relay, limit)).await,
-                Err(body) => Box::pin(self.nodes.call(primary, lane, *body, limit)).await,
+                Err(body) => {
+                    let is_for_any =
+                        matches!(*body, request::Body::Peek(_) | request::Body::List(_));
+                    let node = if is_for_any { standby } else { primary };
+                    Box::pin(self.nodes.call(node, lane, *body, limit)).await
+                }
             }
         };
         let give_up = async {
@@ -221,6 +226,10 @@ impl Router {
                 true
             }
             CallError::Refused(refusal) => {
+                // The standby may have sent a read back to a primary that only this client cannot reach.
+                if self.route().primary.as_ref().is_some_and(|primary| primary.is_suspect()) {
+                    self.check_reach();
+                }
                 matches!(
                     refusal.reason(),
                     Reason::Unavailable | Reason::Behind | Reason::WrongCluster

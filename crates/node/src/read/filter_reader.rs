@@ -57,7 +57,7 @@ impl FilterReader {
                 let replica = sources.registry.named(partition.as_ref())?;
                 let (incarnation, at_least) = (Incarnation(incarnation), Offset(at_least));
                 let floor = OwnerFloor { incarnation, at_least, ..Default::default() };
-                work(sources.durable_state(&replica, floor, &[]).await?.view).await
+                work(sources.durable_state(&replica, floor, None).await?.view).await
             })
             .await
         };

@@ -26,6 +26,7 @@ pub(crate) struct ReadRequest<'a> {
     pub(super) ranges: usize,
     pub(super) wait: Duration,
     pub(super) skip_cold: bool,
+    pub(super) is_cut_off: bool,
     pub(super) dead_rows: DeadRows,
 }
 
@@ -61,6 +62,7 @@ impl<'a> ReadRequest<'a> {
             ranges: 0,
             wait: Duration::ZERO,
             skip_cold: read.header.skip_cold,
+            is_cut_off: read.header.is_cut_off,
             dead_rows: dead_rows(read.header.max_dead_rows),
         };
         request.counted()
@@ -96,6 +98,7 @@ impl<'a> ReadRequest<'a> {
             ranges: 0,
             wait: Duration::from_millis(read.wait_ms.into()).min(MAX_WAIT),
             skip_cold: read.skip_cold && !are_listed,
+            is_cut_off: read.is_cut_off,
             dead_rows: dead_rows(if read.packed || !are_listed { read.max_dead_rows } else { 0 }),
         };
         request.counted()

@@ -75,7 +75,7 @@ impl Sources {
             let source = views.get(store.view, &replica.id, self.env.now())?;
             if source.offset < at_least { Err(behind(source.offset, at_least)) } else { Ok(source) }
         } else if store.is_owners() {
-            self.durable_state(&replica, store.floor, &read.queries).await
+            self.durable_state(&replica, store.floor, Some(read)).await
         } else {
             Box::pin(async {
                 let mut primary = self.claimer.primary(&replica, IfCorrupt::Refuse).await?;
@@ -96,14 +96,17 @@ impl Sources {
         &self,
         replica: &Replica,
         owner: OwnerFloor,
-        queries: &[u8],
+        read: Option<&ReadRequest<'_>>,
     ) -> Result<Source, Refusal> {
-        self.gate.admit(replica, queries).await?;
+        let is_cut_off = read.is_some_and(|read| read.is_cut_off);
+        self.gate.admit(replica, read.map_or(&[], |read| &read.queries), is_cut_off).await?;
         if let Ok(source) = check_view(replica.tree.view(), owner) {
             return Ok(source);
         }
         // This replica may just be behind, so only the manifest in storage can fence the owner.
-        Box::pin(self.gate.refuse_if_primary_alive(&replica.id.task)).await?;
+        if !is_cut_off {
+            Box::pin(self.gate.refuse_if_primary_alive(&replica.id.task)).await?;
+        }
         self.counters.reads_behind.add(1);
         let view = Box::pin(replica.tree.refresh()).await;
         let view = view.inspect_err(|error| self.registry.note_failure(&replica.id.task, error));

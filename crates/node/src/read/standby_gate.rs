@@ -1,7 +1,8 @@
 //! Decides whether a standby serves an owner's read, or sends it back to the primary.
 //!
 //! A standby that is cold or behind refuses reads while the primary is alive: they would take longer
-//! here, and use up the node's rate of GETs.
+//! here, and use up the node's rate of GETs. It serves an owner that says it is cut off, and one that keeps repeating
+//! a read, since a primary may answer probes and no reads.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -41,17 +42,22 @@ impl StandbyGate {
         Self { env, member, probe, waker, own_address, warmth, silent: Mutex::default() }
     }
 
-    pub(super) async fn admit(&self, replica: &Replica, queries: &[u8]) -> Result<(), Refusal> {
+    pub(super) async fn admit(
+        &self,
+        replica: &Replica,
+        queries: &[u8],
+        is_cut_off: bool,
+    ) -> Result<(), Refusal> {
         let (tree, task) = (&replica.tree, &replica.id.task);
         if tree.is_awake() {
             return Ok(());
         }
         // While GETs queue, retries prove nothing: the primary is probably waiting for GETs too.
-        let is_cut_off = replica.cold_reads.lock().note(self.env.now(), key_hash(queries))
+        let gets_no_answer = replica.cold_reads.lock().note(self.env.now(), key_hash(queries))
             && !tree.storage_gets_are_queued();
         self.waker.note_cold_read();
         let role = self.member.role(task);
-        if is_cut_off || matches!(role, Role::Primary(_)) {
+        if is_cut_off || gets_no_answer || matches!(role, Role::Primary(_)) {
             return Ok(());
         }
         // The owner has seen a newer placement, so this node would probe the wrong primary.

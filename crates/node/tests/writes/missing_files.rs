@@ -76,3 +76,14 @@ async fn no_offset_to_trim_to_is_given_while_a_file_is_missing_or_known_to_be_co
         assert_eq!(offsets().await, [1, 1]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_snapshot_is_taken_of_a_partition_that_is_known_to_lack_a_file() {
+    let rig = Rig::new().await.with_named_snapshot(0).await;
+    rig.damage(&rig.file_paths().await[0], true).await;
+    let label = Some(wire::SnapshotLabel { name: "next".into(), ..Default::default() });
+    let step = Some(wire::take_snapshot::Step::At(wire::Accept { epoch: 1, offset: 1 }));
+    let take = wire::TakeSnapshot { partition: partition(), id: 1, label, step };
+    let outcome = rig.crash().await.call(request::Body::TakeSnapshot(take.into())).await;
+    assert_eq!(reason(outcome), Some(Reason::Corrupt));
+}

@@ -62,14 +62,14 @@ impl Rig {
         self.open(3, log_end).await.epoch
     }
 
-    async fn drop_for_replay(&self, log_start: u64) {
+    async fn drop_for_replay(&self, log_start: u64) -> Option<Reason> {
         let drop = wire::DropStore {
             partition: partition(),
             incarnation: self.describe().await.unwrap().incarnation,
             log_start: Some(log_start),
             ..Default::default()
         };
-        self.call(request::Body::DropStore(drop)).await.unwrap();
+        reason(self.call(request::Body::DropStore(drop)).await)
     }
 
     pub(super) async fn damage(&self, path: &str, is_deleted: bool) {
@@ -149,7 +149,7 @@ async fn a_restored_store_that_its_trimmed_log_covers_is_replayed_and_not_put_ba
     for (log_start, is_put_back) in [(1, false), (2, true)] {
         let rig = Rig::new().await.with_named_snapshot(0).await;
         assert_eq!(rig.restore(ID, rig.rebuild(&["a", "a", "b"], None).await).await, None);
-        rig.drop_for_replay(log_start).await;
+        assert_eq!(rig.drop_for_replay(log_start).await, None);
         _ = rig.open_with(4, wire::Open { log_start, log_end: 3, ..Default::default() }).await;
         rig.sleep(1).await;
         let now = rig.describe().await.unwrap();
@@ -168,7 +168,7 @@ async fn the_rows_of_an_unfinished_rebuild_are_given_up_only_for_a_sound_predece
         {
             rig.damage(path, true).await;
         }
-        rig.drop_for_replay(0).await;
+        assert_eq!(rig.drop_for_replay(0).await, None);
         rig.append(segment(rig.open(4, 3).await.epoch, 0, 2, &["a", "b"], 1)).await;
         let refusal = rig.restore(ID, rig.open(5, 3).await.epoch).await;
         let expected = if is_damaged { (Some(Reason::Corrupt), 2) } else { (None, 1) };
@@ -194,8 +194,31 @@ async fn readers_wait_for_the_replay_after_a_restore_if_the_log_is_compacted() {
 async fn a_reader_waits_through_a_drop_that_a_replay_follows() {
     let rig = Rig::new().await.with_named_snapshot(0).await;
     let rebuild = async {
-        rig.drop_for_replay(0).await;
+        assert_eq!(rig.drop_for_replay(0).await, None);
         rig.append(segment(rig.open(2, 2).await.epoch, 0, 2, &["a", "b"], 1)).await
     };
     assert_eq!(reason(tokio::join!(biased; rig.read_at(2), rebuild).0), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_import_may_fall_behind_its_log_unless_it_was_restored() {
+    for (is_restored, refusal) in [(false, None), (true, Some(Reason::Mismatch))] {
+        let (rig, proof) = (Rig::new().await, Some(Proof::Import(wire::Done {})));
+        rig.call(request::Body::Open(wire::Open {
+            partition: partition(),
+            proof,
+            ..Default::default()
+        }))
+        .await
+        .unwrap();
+        rig.append(segment(0, 0, 1, &["a"], 1)).await;
+        let label = Some(wire::SnapshotLabel { name: "name".into(), ..Default::default() });
+        let step = Some(wire::take_snapshot::Step::At(wire::Accept { epoch: 0, offset: 1 }));
+        let take = wire::TakeSnapshot { partition: partition(), id: ID, label, step };
+        rig.call(request::Body::TakeSnapshot(take.into())).await.unwrap();
+        if is_restored {
+            assert_eq!(rig.restore(ID, 0).await, None);
+        }
+        assert_eq!(rig.drop_for_replay(5).await, refusal);
+    }
 }

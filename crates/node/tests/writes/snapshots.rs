@@ -359,7 +359,14 @@ async fn a_snapshot_of_a_partition_with_a_log_is_not_for_an_owner_to_open_or_rel
     rig.sleep(1).await;
     let release =
         wire::UpdateSnapshots { release: vec![1], only_without_log: true, ..Default::default() };
-    assert_eq!(rig.update(release).await, Some(Reason::Denied));
+    assert_eq!(rig.update(release.clone()).await, Some(Reason::Denied));
+    let as_admin =
+        wire::UpdateSnapshots { partition: partition(), only_without_log: false, ..release };
+    let relay = wire::Relay {
+        body: Some(wire::relay::Body::UpdateSnapshots(as_admin)),
+        is_passed_on: true,
+    };
+    assert_eq!(reason(rig.call(request::Body::Relay(relay.into())).await), Some(Reason::Denied));
     assert_eq!(reason(rig.open_at(EMPTY, 0).await), Some(Reason::Mismatch));
     rig.drop_store(opened.incarnation).await;
     assert_eq!(reason(rig.open_at(Start::Snapshot(1), 0).await), Some(Reason::Mismatch));

@@ -28,8 +28,9 @@ fn hex(bytes: Option<&[u8]>) -> String {
 }
 
 fn show_read(read: ReadRef<'_>, text: &mut String) -> std::fmt::Result {
-    let ReadHeader { id, cluster, skip_cold, max_dead_rows } = read.header;
-    writeln!(text, "read {id} {cluster} {skip_cold} {max_dead_rows}")?;
+    let ReadHeader { id, cluster, skip_cold, max_dead_rows, is_cut_off } = read.header;
+    let cut_off = if is_cut_off { " cut-off" } else { "" };
+    writeln!(text, "read {id} {cluster} {skip_cold} {max_dead_rows}{cut_off}")?;
     for (Handle(handle), OwnerFloor { incarnation, at_least, stream_time }) in read.stores() {
         writeln!(text, "store {handle} {incarnation} {at_least} {stream_time}")?;
     }

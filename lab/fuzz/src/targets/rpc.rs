@@ -200,7 +200,8 @@ impl NodeUnderTest {
         handle.pack_bind(&PartitionId::new("job", TARGET, 1).unwrap(), &mut entries);
         for id in 0..random.u64(1..4) {
             let (skip_cold, max_dead_rows) = (random.bool(), random.u32(..3));
-            let header = ReadHeader { id, cluster: 0, skip_cold, max_dead_rows };
+            let header =
+                ReadHeader { id, cluster: 0, skip_cold, max_dead_rows, is_cut_off: id % 2 == 0 };
             header.pack([store].into_iter(), &queries, &mut entries);
         }
         handle.pack_free(&mut entries);

@@ -8,6 +8,7 @@ use futures::future::BoxFuture;
 use tidemark_env::{Env, Instant, Platform, Pool};
 
 use crate::constants::SHORTEST_SLEEP;
+use crate::constants::WALL_CLOCK_ORIGIN;
 use crate::machine::executor::ProcessState;
 use crate::machine::{Clock, Executor};
 
@@ -103,7 +104,7 @@ impl Platform for Process {
 
     /// It drifts and jumps with the monotonic clock.
     fn wall_clock_ms(&self) -> u64 {
-        (Platform::now(self) - Instant::default()).as_millis() as u64
+        (WALL_CLOCK_ORIGIN + (Platform::now(self) - Instant::default())).as_millis() as u64
     }
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {

@@ -132,6 +132,28 @@ class HalfWorkingTest {
     checkAsAnotherWorker();
   }
 
+  /** The standby refuses as one does that is cold or behind. */
+  @Test
+  void anOwnerThatOnlyReadsFindsOutThatItIsCutOffAndSaysSo() {
+    save(owner);
+    var passing = standby.listener.handler;
+    standby.listener.handler =
+        request ->
+            request.hasRead() && !request.getRead().getIsCutOff()
+                ? ScriptedNode.refuse(Reason.UNAVAILABLE)
+                : passing.apply(request);
+    proxies.cutOff(primary.listener.address);
+    checkEveryKey(owner);
+  }
+
+  @Test
+  void snapshotsAreReleasedAndListedThroughTheStandby() {
+    primary.listener.close();
+    var snapshots = owner.client.snapshots();
+    snapshots.release(owner.partition.state.id, 1, true).join();
+    assertTrue(snapshots.list(owner.partition.state.id).join().isEmpty());
+  }
+
   @Test
   void anOwnerThatRelaysIsFencedLikeAnyOther() {
     proxies.cutOff(primary.listener.address);

@@ -37,11 +37,12 @@ final class PackedTranslator {
   }
 
   private Request read(ByteBuffer entry) {
-    int queryBytes = entry.position(entry.position() + 3).getInt();
+    boolean isCutOff = (entry.get() & 2) != 0;
+    int queryBytes = entry.position(entry.position() + 2).getInt();
     var request = Request.newBuilder().setId(entry.getLong()).setCluster(entry.getLong());
     var read = request.getReadBuilder().setPacked(true).setMaxDeadRows(entry.getInt());
     var partition = handles.get(entry.getShort());
-    read.setJob(partition.getJob()).setTask(partition.getTask());
+    read.setJob(partition.getJob()).setTask(partition.getTask()).setIsCutOff(isCutOff);
     var store = read.addStoresBuilder().setStore(partition.getStore());
     store
         .setIncarnation(entry.getLong())

@@ -121,7 +121,7 @@ public final class RoundTrips {
   private PackedRead request(QueryList read) {
     owner.check();
     return new PackedRead(
-        owner.id, owner.incarnation, owner.tail.floor, maxDeadRows.getAsInt(), read);
+        owner.id, owner.incarnation, owner.tail.floor, maxDeadRows.getAsInt(), read, false);
   }
 
   /** False if the floor has passed the answer. Needs the lock. */

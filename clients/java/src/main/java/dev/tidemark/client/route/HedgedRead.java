@@ -235,7 +235,12 @@ public final class HedgedRead {
     Call(Node node, Outbox outbox) {
       this.node = node;
       repliesSeen = node.liveness.replies();
-      reply = node.read(lane, request.get(), outbox);
+      var read = request.get();
+      boolean isRelay =
+          route.primary() != null
+              && node != route.primary()
+              && router.relayTo(route.primary()) == node;
+      reply = node.read(lane, isRelay ? read.cutOff() : read, outbox);
     }
 
     /** Silence is counted in ticks, so a pause of the JVM counts as one at most. */

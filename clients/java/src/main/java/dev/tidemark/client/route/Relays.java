@@ -22,8 +22,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The way round a primary that this client cannot reach, and its standby can.
  *
- * <p>Reads need none, since the standby answers them. Opens and segments are relayed. No task moves
- * for this, since the fault may be the client's own.
+ * <p>Reads need none, since the standby answers them. Opens, segments, marks and releases are
+ * relayed. No task moves for this, since the fault may be the client's own.
  */
 final class Relays {
   private static final Logger LOG = LoggerFactory.getLogger(Relays.class);
@@ -93,7 +93,8 @@ final class Relays {
       Node primary, Node standby, Lane lane, Request.Builder request, long limitNanos) {
     var relay = standby == null ? null : wrap(request);
     if (relay == null) {
-      return primary.call(lane, request, limitNanos);
+      boolean isForAny = request.hasPeek() || request.hasList();
+      return (standby != null && isForAny ? standby : primary).call(lane, request, limitNanos);
     }
     var sent = standby.call(lane, Request.newBuilder().setRelay(relay), limitNanos);
     var reply =
@@ -117,6 +118,7 @@ final class Relays {
       case OPEN -> Relay.newBuilder().setOpen(request.getOpen());
       case APPEND -> Relay.newBuilder().setAppend(request.getAppend());
       case WATCH -> Relay.newBuilder().setWatch(request.getWatch());
+      case UPDATE_SNAPSHOTS -> Relay.newBuilder().setUpdateSnapshots(request.getUpdateSnapshots());
       default -> null;
     };
   }

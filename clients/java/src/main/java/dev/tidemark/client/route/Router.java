@@ -224,7 +224,7 @@ public final class Router {
   }
 
   /** The standby, if requests for {@code primary} must go through it. Otherwise null. */
-  private Node relayTo(Node primary) {
+  Node relayTo(Node primary) {
     var known = route;
     if (known.primary != primary || !nodes.relays.isCutOff(primary)) {
       return null;
@@ -265,7 +265,9 @@ public final class Router {
         && learn(error.refusal.getRoute())) {
       return CompletableFuture.completedFuture(null);
     }
-    if (error.refusal == null) {
+    // The standby may have sent a read back to a primary that only this client cannot reach.
+    var primary = route.primary;
+    if (error.refusal == null || (primary != null && primary.liveness.suspect)) {
       checkReach();
     }
     var paused = clock.after(backoff.nextNanos());

@@ -11,6 +11,7 @@ final class PackedEntries {
   private static final byte READ = 0;
   private static final byte BIND = 1;
   private static final byte NO_FLAGS = 0;
+  private static final byte IS_CUT_OFF = 2;
   private static final int BIND_FIELD_BYTES = 9;
   private static final int READ_FIELD_BYTES = 54;
 
@@ -28,7 +29,8 @@ final class PackedEntries {
     short handle = handleOf(read.partition());
     var queries = read.queries().packed;
     var entry = payload.withRoom(sizeOf(read));
-    entry.put(READ).put(NO_FLAGS).putShort((short) 1).putInt(queries.length());
+    entry.put(READ).put(read.isCutOff() ? IS_CUT_OFF : NO_FLAGS);
+    entry.putShort((short) 1).putInt(queries.length());
     entry.putLong(id).putLong(cluster).putInt(read.maxDeadRows());
     // No stream time, since an open iterator still shows the rows that have expired meanwhile.
     entry.putShort(handle).putLong(read.incarnation()).putLong(read.atLeast()).putLong(0);

@@ -28,7 +28,9 @@ class PackedReadsTest {
     var partition = Wire.Partition.newBuilder().setJob("job").setStore("rows").setTask(task);
     entries.payload.clear();
     entries.add(
-        1, 0, new PackedRead(partition.build(), 1, 0, 0, new QueryList().addKey(bytes("6b6579"))));
+        1,
+        0,
+        new PackedRead(partition.build(), 1, 0, 0, new QueryList().addKey(bytes("6b6579")), false));
     return Arrays.copyOf(entries.payload.array(), entries.payload.length());
   }
 
