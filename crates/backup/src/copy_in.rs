@@ -93,6 +93,7 @@ impl Copier {
         partition: PartitionId,
     ) -> Result<(), Error> {
         let image = &self.from.images[&partition];
+        self.drop_if_corrupt(client, &partition).await?;
         let transfer =
             Transfer { client, from: &partition, to: &partition, id: image.snapshot().id };
         if image.snapshot().meta.without_log {
@@ -103,6 +104,27 @@ impl Copier {
         self.add_temporary(&transfer).await?;
         client.restore(&partition, transfer.id).await?;
         transfer.release().await
+    }
+
+    /// No snapshot can be added to a corrupt manifest. After an operator's own drop, a running job would begin
+    /// with what its log has left, and write wrong rows over the restored ones.
+    async fn drop_if_corrupt(&self, client: &Client, partition: &PartitionId) -> Result<(), Error> {
+        match client.snapshots(partition).await {
+            Err(Error::Corrupt(_)) => {}
+            sound => return sound.map(drop),
+        }
+        // The drop deletes the partition's files, so the backup must have proved sound.
+        let image = &self.from.images[partition];
+        let check = async |file: ImageFile| {
+            let bytes = self.from.read(partition, &file).await?;
+            self.verify(&file, &bytes).await.map_err(|it| self.from.corrupt(partition, &file, it))
+        };
+        self.for_each_file(image.files(), check).await?;
+        self.progress.done_bytes.fetch_sub(size_bytes(&image.files()), Relaxed);
+        match &image.snapshot().meta {
+            meta if meta.without_log => client.drop_store(partition).await,
+            meta => client.drop_for_restore(partition, &meta.changelog, meta.log_start).await,
+        }
     }
 
     async fn add_temporary(&self, transfer: &Transfer<'_>) -> Result<(), Error> {

@@ -13,7 +13,7 @@ use tidemark_protocol::{
 };
 use tokio::sync::{mpsc, oneshot, watch};
 
-use crate::constants::{FIRST_SCAN_ROWS, MAX_PENDING_SNAPSHOTS, MAX_SCAN_ROWS};
+use crate::constants::{FIRST_SCAN_ROWS, MAX_SCAN_ROWS};
 use crate::future_timestamps::{TimeLimit, is_repeated};
 use crate::owner::{Command, Ending, OpenTask};
 use crate::owner_state::{Owner, State};
@@ -317,8 +317,7 @@ impl Task {
         self.start_snapshot(position, id).await?.await
     }
 
-    /// As [`Task::snapshot`], but the task can go on meanwhile, and take further snapshots. It blocks first
-    /// while 16 are not durable yet.
+    /// As [`Task::snapshot`], but the task can go on meanwhile, and take further snapshots.
     pub async fn start_snapshot(
         &mut self,
         position: u64,
@@ -328,9 +327,6 @@ impl Task {
         if let Some(store) = owner.stores.iter().find(|store| store.format < Format::V2) {
             owner.client.require_format(&store.id, Format::V2, "a snapshot").await?;
         }
-        // Each takes a flush, so an outage must not let them pile up.
-        let has_room = |it: &Partition| it.tail.snapshots.count() < MAX_PENDING_SNAPSHOTS;
-        owner.until(|state| state.partitions.iter().all(has_room)).await?;
         let committed = self.start_commit_with(position, Some(id)).await?;
         let is_durable =
             move |state: &State| !state.partitions.iter().any(|it| it.tail.snapshots.contains(id));

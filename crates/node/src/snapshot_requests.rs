@@ -14,7 +14,7 @@ use tidemark_tree::{Offered, PartitionMeta, SnapshotImage, SnapshotOffer};
 use crate::constants::SNAPSHOT_COPY_TIMEOUT;
 use crate::corruption_log::CorruptionLog;
 use crate::expiry_times::ExpiryTimes;
-use crate::primary::{PrimaryPartition, State, check_label, restore};
+use crate::primary::{PrimaryPartition, State, check_label, restore, undo_restore};
 use crate::refusals::{refusal, with_storage_timeout};
 use crate::registry::{Claimer, IfCorrupt, Registry};
 
@@ -110,7 +110,10 @@ impl SnapshotRequests {
 
     pub async fn restore(&self, request: wire::Restore) -> Result<wire::Description, Refusal> {
         let (primary, id) = self.primary(request.partition, request.id).await?;
-        restore(&primary, id, Epoch(request.after_epoch)).await
+        match request.undo {
+            true => undo_restore(&primary, id, Epoch(request.after_epoch)).await,
+            false => restore(&primary, id, Epoch(request.after_epoch)).await,
+        }
     }
 
     fn note_lifetime(&self, primary: &PrimaryPartition, label: &wire::SnapshotLabel) {

@@ -238,6 +238,8 @@ pub const MODEST_MANIFEST_BYTES: u64 = 16 << 20;
 
 /// A claim waits this long for the listing that shows missing SSTs, and then leaves that to later.
 pub const CLAIM_LISTING_TIMEOUT: Duration = Duration::from_secs(5);
+/// Without a listing, it looks for this many of its files at a time.
+pub const FILES_FOUND_AT_ONCE: usize = 16;
 /// A commit that has taken this long may have outlasted a takeover and a restore, so it reads the fence
 /// again. So does one of a file this old, beforehand. A later primary writes the fence before it deletes an orphan.
 pub const SLOW_COMMIT: Duration = Duration::from_secs(2);

@@ -115,20 +115,22 @@ impl SnapshotCopier {
         }
     }
 
-    /// Reads and checks every file of one of the partition's snapshots, and of its predecessor if that is asked
-    /// for. `None` while that goes on: ask again.
+    /// Reads and checks every file of one of the partition's snapshots, of its predecessor, or of both. `None` while
+    /// that goes on: ask again.
     pub async fn check(
         &self,
-        id: SnapshotId,
+        snapshot: Option<SnapshotId>,
         with_predecessor: bool,
     ) -> Result<Option<CheckedFiles<'_>>, Error> {
-        let kept = self.manifest.version().kept.clone();
-        let files = {
-            let own = kept.snapshots.ssts_of(kept.snapshots.get(id).ok_or(Error::Outdated)?);
-            let others =
-                kept.predecessor.iter().filter(|_| with_predecessor).flat_map(|it| it.ssts());
-            own.chain(others).cloned().collect()
-        };
+        let (kept, mut files) = (self.manifest.version().kept.clone(), Vec::new());
+        if let Some(id) = snapshot {
+            files.extend(
+                kept.snapshots.ssts_of(kept.snapshots.get(id).ok_or(Error::Outdated)?).cloned(),
+            );
+        }
+        if let Some(predecessor) = kept.predecessor.filter(|_| with_predecessor) {
+            files.extend(predecessor.ssts().cloned());
+        }
         self.checks.poll(&self.manifest.io, files).await
     }
 

@@ -166,6 +166,29 @@ async fn an_empty_cluster_is_restored_from_a_backup_and_the_log() {
     old.run("get pay/cards/0 second").await.expect(0, "paid");
 }
 
+#[tokio::test]
+async fn a_corrupt_manifest_is_replaced_by_a_backup_once_that_has_proved_sound() {
+    let world = World::start(1, "").await;
+    world.pay(1, "first").await;
+    world.create("pay first").await.expect(0, "took");
+    world
+        .run(&format!("backup pay first --to {}", world.backup_url()))
+        .await
+        .expect(0, "backed up");
+    let (storage, manifest, file) =
+        (world.cluster.storage(), "manifests/pay/cards/0", &world.backup_files().await[0]);
+    let sound = storage.get(file).await.unwrap().bytes;
+    storage.put(manifest, "rotten".into()).await.unwrap();
+    storage.put(file, vec![7; sound.len()].into()).await.unwrap();
+
+    let restore = format!("restore pay/cards first --yes --from {}", world.backup_url());
+    world.run(&restore).await.expect(5, file);
+    assert_eq!(storage.get(manifest).await.unwrap().bytes, "rotten");
+    storage.put(file, sound).await.unwrap();
+    world.run(&restore).await.expect(0, "restored 1 partition");
+    world.run("get pay/cards/0 first").await.expect(0, "paid");
+}
+
 /// The fixture is what `tidemark backup pay first` wrote after `pay(1, "first")`, with `+` for `/` in its paths.
 #[tokio::test]
 async fn a_backup_of_the_first_format_is_restored_whole() {

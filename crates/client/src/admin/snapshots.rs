@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_protocol::wire::{self, add_snapshot, reply, request, take_snapshot};
-use tidemark_protocol::{Name, PartitionId, Reason, SnapshotId, TaskId};
+use tidemark_protocol::{ChangelogId, Name, Offset, PartitionId, Reason, SnapshotId, TaskId};
 
 use crate::constants::{RETRIES, SNAPSHOT_UPDATE_WAIT};
 use crate::error::reason;
@@ -93,6 +93,17 @@ impl Client {
         outcome.map_err(|error| error.in_doubt(partition, "restored"))
     }
 
+    /// Drops a partition that is about to be restored. Until then an open stops, unless its `changelog` still has
+    /// every record from `log_start` on.
+    pub async fn drop_for_restore(
+        &self,
+        partition: &PartitionId,
+        changelog: &ChangelogId,
+        log_start: Offset,
+    ) -> Result<(), Error> {
+        self.drop_with(partition, None, Some((changelog, log_start))).await
+    }
+
     async fn send_restore(
         &self,
         partition: &PartitionId,
@@ -104,7 +115,8 @@ impl Client {
         let mut paused = Duration::ZERO;
         while paused < self.0.config.timeout {
             let (named, after_epoch) = (Some(partition.to_wire()), found.epoch);
-            let restore = wire::Restore { partition: named, id: id.number(), after_epoch };
+            let restore =
+                wire::Restore { partition: named, id: id.number(), after_epoch, undo: false };
             match self.0.description(&partition.task, request::Body::Restore(restore)).await {
                 // By an open, or by this request if its reply was lost.
                 Err(Error::Fenced(_)) => {}

@@ -30,8 +30,8 @@ impl PendingSnapshots {
         Self { pending: VecDeque::new(), last_durable }
     }
 
-    pub(crate) fn count(&self) -> usize {
-        self.pending.len()
+    pub(crate) fn is_empty(&self) -> bool {
+        self.pending.is_empty()
     }
 
     pub(crate) fn contains(&self, id: SnapshotId) -> bool {

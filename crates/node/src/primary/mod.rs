@@ -30,7 +30,7 @@ pub(crate) use self::ingest::{CheckedAppend, Ingest, MemoryPressure};
 pub(crate) use self::named_snapshots::check_label;
 pub(crate) use self::open_rules::{CheckedDrop, CheckedOpen};
 pub(crate) use self::partition::{PrimaryPartition, State};
-pub(crate) use self::restore::restore;
+pub(crate) use self::restore::{restore, undo_restore};
 pub(crate) use self::snapshots::CheckedUpdate;
 pub(crate) use self::term::TermRunner;
 pub(crate) use self::upload::spill_unfinished;

@@ -4,9 +4,10 @@
 //! them has been read.
 
 use tidemark_protocol::{Epoch, Offset, Reason, Refusal, SnapshotId, wire};
-use tidemark_tree::{Error, PartitionMeta};
+use tidemark_tree::{Error, PartitionMeta, View};
 
 use super::open_and_drop::{begin, check_set_aside, description, name_partition, new_store_id};
+use super::open_rules::put_back;
 use super::restore_rules::restored;
 use super::{PrimaryPartition, State};
 use crate::constants::{OPEN_TIMEOUT, RESTORE_EPOCH_LEAP};
@@ -29,17 +30,19 @@ pub(crate) async fn restore(
     after_epoch: Epoch,
 ) -> Result<wire::Description, Refusal> {
     let first = plan(primary, &*primary.leased_state()?, id, after_epoch)?;
-    let files =
-        primary.writer.copier().check(id, first.relies_on_predecessor).await.map_err(refusal)?;
+    let files = primary
+        .writer
+        .copier()
+        .check(Some(id), first.relies_on_predecessor)
+        .await
+        .map_err(refusal)?;
     let epoch = {
         let mut state = primary.leased_state()?;
         // This comes first, since a release would explain a missing file.
         let Plan { meta, relies_on_predecessor } = plan(primary, &state, id, after_epoch)?;
-        let Some(files) = files.filter(|_| relies_on_predecessor == first.relies_on_predecessor)
-        else {
-            let why = format!("the files of snapshot {id} are still being checked");
-            return Err(Refusal::new(Reason::Busy, why));
-        };
+        let files = files
+            .filter(|_| relies_on_predecessor == first.relies_on_predecessor)
+            .ok_or_else(still_checking)?;
         files
             .require_sound()
             .map_err(|error| refuse_damage(primary, &error, relies_on_predecessor))?;
@@ -47,6 +50,47 @@ pub(crate) async fn restore(
         begin(primary, &mut state, meta);
         epoch
     };
+    until_durable(primary, epoch).await
+}
+
+/// Gives a partition that was restored to snapshot `id` its later rows back, if it still keeps those and they are sound.
+pub(crate) async fn undo_restore(
+    primary: &PrimaryPartition,
+    id: SnapshotId,
+    after_epoch: Epoch,
+) -> Result<wire::Description, Refusal> {
+    let files = primary.writer.copier().check(None, true).await.map_err(refusal)?;
+    let epoch = {
+        let (mut state, view) = (primary.leased_state()?, primary.writer.view());
+        let before = as_described(&state, after_epoch)?;
+        let later = view.as_ref().and_then(View::predecessor).filter(|kept| {
+            kept.exists() && kept.offset > before.offset && before.opened_at_snapshot == Some(id)
+        });
+        let Some(later) = later else { return Ok(description(primary, &state)) };
+        files.ok_or_else(still_checking)?.require_sound().map_err(refusal)?;
+        let meta = put_back(before, later);
+        let epoch = meta.epoch;
+        begin(primary, &mut state, meta);
+        epoch
+    };
+    until_durable(primary, epoch).await
+}
+
+fn as_described(state: &State, after_epoch: Epoch) -> Result<&PartitionMeta, Refusal> {
+    if state.offsets.applied().epoch != after_epoch || !state.offsets.is_settled() {
+        return Err(Refusal::new(Reason::Fenced, "it has been opened since it was described"));
+    }
+    Ok(state.offsets.applied())
+}
+
+fn still_checking() -> Refusal {
+    Refusal::new(Reason::Busy, "its files are still being checked")
+}
+
+async fn until_durable(
+    primary: &PrimaryPartition,
+    epoch: Epoch,
+) -> Result<wire::Description, Refusal> {
     let durable = |state: &mut State, late| match (state.offsets.durable().epoch >= epoch, late) {
         (true, _) => Ok(Some(description(primary, state))),
         (false, false) => Ok(None),
@@ -62,10 +106,7 @@ fn plan(
     id: SnapshotId,
     after_epoch: Epoch,
 ) -> Result<Plan, Refusal> {
-    let before = state.offsets.applied();
-    if before.epoch != after_epoch || !state.offsets.is_settled() {
-        return Err(Refusal::new(Reason::Fenced, "it has been opened since it was described"));
-    }
+    let before = as_described(state, after_epoch)?;
     let view = primary.writer.view().filter(|_| !state.snapshots.is_releasing(id));
     let Some((view, snapshot)) = view.as_ref().and_then(|it| Some((it, it.snapshot(id)?))) else {
         return Err(state.refuse_snapshot(&primary.id, id));

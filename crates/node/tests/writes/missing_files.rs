@@ -1,7 +1,8 @@
 //! A partition whose manifest names a file that storage does not have.
 
-use tidemark_protocol::Reason;
 use tidemark_protocol::wire::{self, reply, request};
+use tidemark_protocol::{PartitionId, Reason};
+use tidemark_tree::SnapshotImage;
 
 use crate::{Rig, partition, reason, segment};
 
@@ -86,4 +87,18 @@ async fn no_snapshot_is_taken_of_a_partition_that_is_known_to_lack_a_file() {
     let take = wire::TakeSnapshot { partition: partition(), id: 1, label, step };
     let outcome = rig.crash().await.call(request::Body::TakeSnapshot(take.into())).await;
     assert_eq!(reason(outcome), Some(Reason::Corrupt));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_partition_is_taken_over_while_listings_fail_and_a_missing_file_is_found_all_the_same() {
+    for (is_missing, refusal) in [(false, None), (true, Some(Reason::Corrupt))] {
+        let rig = Rig::with_faulty_files(|it| it.fails_listings = true).await;
+        let rig = rig.with_named_snapshot(0).await;
+        let id = PartitionId::from_wire(partition().as_ref()).unwrap();
+        let image = SnapshotImage::parse(&id, rig.read_snapshot(None).await).unwrap();
+        if is_missing {
+            rig.damage(&image.files()[0].path(&id), true).await;
+        }
+        assert_eq!(rig.crash().await.append(segment(1, 1, 2, &["b"], 1)).await, refusal);
+    }
 }

@@ -2,6 +2,7 @@
 
 mod ceiling;
 mod early_flushes;
+mod faulty_files;
 mod floods;
 mod handovers;
 mod large_segments;

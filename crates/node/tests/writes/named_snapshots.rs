@@ -25,7 +25,7 @@ impl Rig {
         self
     }
 
-    async fn read_snapshot(&self, file: Option<u32>) -> Bytes {
+    pub(super) async fn read_snapshot(&self, file: Option<u32>) -> Bytes {
         let read = wire::ReadSnapshot { partition: partition(), id: ID, file, offset: 0 };
         match self.call(request::Body::ReadSnapshot(read)).await {
             Ok(reply::Body::SnapshotBytes(bytes)) => bytes,
@@ -65,6 +65,7 @@ impl Rig {
                 partition: partition(),
                 id,
                 after_epoch,
+                undo: false,
             }))
             .await,
         )

@@ -1,46 +1,14 @@
 //! What a restore checks before it gives up the present rows, and what it leaves for the next open.
 
-use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use tidemark_env::Env;
 use tidemark_protocol::wire::open::{Proof, Start};
 use tidemark_protocol::wire::{self, request};
 use tidemark_protocol::{Reason, Refusal};
-use tidemark_storage::{Bucket, Cloud, Condition, Error, Listed, Object, Storage, Tag};
 
 use super::named_snapshots::ID;
 use super::snapshots::EMPTY;
 use crate::{Rig, partition, reason, segment};
-
-/// Takes a second and a half to read a file.
-struct SlowFiles(Env, Cloud);
-
-#[async_trait::async_trait]
-impl Bucket for SlowFiles {
-    async fn get(&self, path: &str, unless: Option<&Tag>) -> Result<Object, Error> {
-        self.1.get(path, unless).await
-    }
-
-    async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes, Error> {
-        self.0.sleep(Duration::from_millis(1500)).await;
-        self.1.get_range(path, range).await
-    }
-
-    async fn put(&self, path: &str, bytes: Bytes, condition: Condition<'_>) -> Result<Tag, Error> {
-        self.1.put(path, bytes, condition).await
-    }
-
-    async fn list(&self, prefix: &str) -> Result<Vec<Listed>, Error> {
-        self.1.list(prefix).await
-    }
-
-    async fn delete(&self, paths: &[String]) -> Result<(), Error> {
-        self.1.delete(paths).await
-    }
-}
 
 impl Rig {
     async fn open_with(
@@ -105,9 +73,8 @@ async fn a_restore_to_a_damaged_snapshot_changes_nothing() {
 
 #[tokio::test(start_paused = true)]
 async fn the_check_of_a_snapshots_files_outlasts_its_request() {
-    let env = Env::seeded(1);
-    let bucket = Arc::new(SlowFiles(env.clone(), Cloud::in_memory(env.clone())));
-    let rig = Rig::start(env.clone(), Storage::new(env, bucket)).await.with_named_snapshot(0).await;
+    let rig = Rig::with_faulty_files(|it| it.read_delay = Duration::from_millis(1500)).await;
+    let rig = rig.with_named_snapshot(0).await;
     assert_eq!([rig.restore(ID, 1).await, rig.restore(ID, 1).await], [Some(Reason::Busy), None]);
 }
 

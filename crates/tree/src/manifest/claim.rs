@@ -214,16 +214,14 @@ async fn check_files(
     let is_late = is_restored && has_copies
         || fence.stored.lineage.has_overtaken(&found.lineage, found.version);
     let listing = list_files(&io.resources, &io.paths);
-    // A folder full of orphans may take longer than a claim has, and only a primary can empty it. Its
-    // SSTs then count as missing until a listing has ended.
+    // Listings may fail, and a folder full of orphans may take longer than a claim has, though only a primary can
+    // empty it. Its SSTs then count as missing until they are found.
     let listed = match is_late {
         true => listing.await?,
-        false => io
-            .resources
-            .env
-            .timeout(CLAIM_LISTING_TIMEOUT, listing)
-            .await
-            .unwrap_or(Ok(Vec::new()))?,
+        false => {
+            let listed = io.resources.env.timeout(CLAIM_LISTING_TIMEOUT, listing).await;
+            listed.ok().and_then(Result::ok).unwrap_or_default()
+        }
     };
     versions.note_later_files(&listed, generation);
     let missing = unlisted(found.ssts().filter(|file| !copies.contains_key(&file.id())), &listed);

@@ -7,12 +7,16 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
+use futures::future::try_join_all;
 use tokio::sync::Mutex;
 
 use super::fetch::list_files;
+use crate::constants::{CLAIM_LISTING_TIMEOUT, FILES_FOUND_AT_ONCE};
 use crate::error::Error;
 use crate::format::{SstId, SstMeta};
+use crate::resources::Priority;
 use crate::row_cache::SuperVersion;
+use crate::sst::PartitionIo;
 
 #[derive(Default)]
 pub struct MissingFiles {
@@ -38,18 +42,37 @@ impl MissingFiles {
         self.has_any.store(!ids.is_empty(), SeqCst);
     }
 
-    /// Lists the folder again, and fails if the `current` version still names one. That is read under the
+    /// Looks for them again, and fails if the `current` version still names one. That is read under the
     /// lock, since an older one may lack the files that were noted last.
     pub async fn check(&self, current: impl FnOnce() -> Arc<SuperVersion>) -> Result<(), Error> {
         let (mut ids, version) = (self.ids.lock().await, current());
         let io = &version.io;
         *ids = &*ids & &version.file_ids();
         if !ids.is_empty() {
-            list_files(&io.resources, &io.paths).await?.iter().for_each(|id| _ = ids.remove(id));
+            let listing = list_files(&io.resources, &io.paths);
+            match io.resources.env.timeout(CLAIM_LISTING_TIMEOUT, listing).await {
+                Ok(Ok(listed)) => listed.iter().for_each(|id| _ = ids.remove(id)),
+                _ => remove_readable(io, &mut ids).await?,
+            }
         }
         self.has_any.store(!ids.is_empty(), SeqCst);
         ids.first().map_or(Ok(()), |&id| Err(Error::missing(&io.paths.file(id))))
     }
+}
+
+/// Does without a listing, at a GET for each file. It stops at the first that is missing.
+async fn remove_readable(io: &PartitionIo, ids: &mut BTreeSet<SstId>) -> Result<(), Error> {
+    let find = async |id: SstId| {
+        io.get_permit(Priority::Warming).await?;
+        let path = io.paths.file(id);
+        let first_byte = io.resources.storage.get_range(&path, 0..1, || async { true }).await;
+        first_byte.map(|_| id).map_err(|error| Error::from_storage(&path, error))
+    };
+    while !ids.is_empty() {
+        let some = Vec::from_iter(ids.iter().take(FILES_FOUND_AT_ONCE).map(|&id| find(id)));
+        try_join_all(some).await?.iter().for_each(|id| _ = ids.remove(id));
+    }
+    Ok(())
 }
 
 /// Those of `files` that are not `listed`.

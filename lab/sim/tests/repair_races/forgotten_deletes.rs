@@ -219,6 +219,24 @@ async fn an_operators_word_counts_for_no_copy_of_the_store() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_operators_word_keeps_the_rows_from_before_a_restore_that_cannot_be_finished() {
+    let (world, log) = crashed(Duration::ZERO).await;
+    let (id, delete) =
+        (tidemark_protocol::SnapshotId::new(1).unwrap(), world.log.state.lock().records.pop());
+    log.open(&world).await.unwrap().snapshot(0, id).await.unwrap();
+    world.log.state.lock().records.extend(delete);
+    log.open(&world).await.unwrap().flush().await.unwrap();
+    world.env.sleep(RETENTION).await;
+    log.forget(&[2]);
+    world.log.state.lock().trim_to(2);
+
+    world.client.restore(&world.partition, id).await.unwrap();
+    assert!(log.open(&world).await.is_err_and(|it| it.to_string().contains("--keep-rows")));
+    world.client.keep_rows(&world.partition, &log).await.unwrap();
+    assert_right(&mut log.open(&world).await.unwrap()).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_recent_backup_is_taken_up_although_it_is_behind_the_checkpoint() {
     let (world, log) = crashed(Duration::ZERO).await;
     let backup = world.storage.get("manifests/job/store/0").await.unwrap().bytes;

@@ -72,7 +72,7 @@ async fn a_snapshot_that_is_refused_after_its_commit_does_not_say_that_nothing_c
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_task_that_starts_snapshots_faster_than_storage_takes_them_is_only_slowed_down() {
+async fn a_task_that_starts_snapshots_faster_than_storage_takes_them_gets_them_all() {
     let world = World::with_put_delay(SLOW / 10).await;
     let mut task = world.open_at(0, 0).await.unwrap();
     let (started, pending) = futures::channel::mpsc::unbounded();
