@@ -3,14 +3,14 @@
 //! The floor never waits for a move target, so the target may be below it all through its warm-up.
 //! But a release ends the flushes, and then one manifest update is enough to catch up. Until the
 //! target has answered, the placement still names this node, which goes on serving the owner's reads.
-//! A target that is still downloading files is asked again, for as long as it makes progress.
+//! A target that is still downloading files is asked again for some seconds, since segments wait meanwhile.
 
 use tidemark_env::Env;
 use tidemark_protocol::wire::{Follow, reply, request};
 use tidemark_rpc::Lane;
 
 use super::PrimaryPartition;
-use crate::constants::{HANDOVER_POLL_INTERVAL, HANDOVER_STALL_TIMEOUT, HANDOVER_TIMEOUT};
+use crate::constants::{HANDOVER_POLL_INTERVAL, HANDOVER_TIMEOUT, LONGEST_HANDOVER};
 use crate::membership::Membership;
 
 pub(super) async fn hand_over(
@@ -33,7 +33,7 @@ pub(super) async fn hand_over(
         last: true,
         heat_report: Default::default(),
     });
-    let (mut least_bytes, mut progressed) = (u64::MAX, env.now());
+    let began = env.now();
     while member.released_to(&primary.id.task).as_ref() == Some(move_target) {
         let lacking_bytes = match member
             .call(move_target, Lane::Bulk, follow.clone(), HANDOVER_TIMEOUT)
@@ -46,10 +46,8 @@ pub(super) async fn hand_over(
                 break;
             }
         };
-        if lacking_bytes < least_bytes {
-            (least_bytes, progressed) = (lacking_bytes, env.now());
-        } else if env.now() - progressed >= HANDOVER_STALL_TIMEOUT {
-            tracing::info!(partition = %primary.id, move_target, lacking_bytes, "handing over to a node whose downloads have stalled");
+        if env.now() - began >= LONGEST_HANDOVER {
+            tracing::info!(partition = %primary.id, move_target, lacking_bytes, "handing over to a node that still lacks files");
             break;
         }
         env.sleep(HANDOVER_POLL_INTERVAL).await;

@@ -2,15 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tidemark_env::Env;
 use tidemark_node::{Config, Node};
-use tidemark_protocol::wire;
+use tidemark_protocol::wire::{self, reply, request};
 use tidemark_rpc::{Broken, Network, Service, Session, exchange};
 use tidemark_storage::Storage;
 
@@ -31,16 +31,60 @@ impl Network for Nodes {
     }
 }
 
+/// As [`Nodes`], but from a handover's first request on, the target always lacks a byte less than before.
+struct EndlessDownload(Arc<Nodes>);
+
+impl Network for EndlessDownload {
+    fn connect(
+        &self,
+        address: &str,
+        requests: BoxStream<'static, wire::Requests>,
+    ) -> BoxStream<'static, Result<wire::Replies, Broken>> {
+        let lacking_bytes = Arc::new(AtomicU64::new(0));
+        let begun = lacking_bytes.clone();
+        let requests = requests.inspect(move |batch| {
+            let is_last =
+                |it: &wire::Request| matches!(&it.body, Some(request::Body::Follow(it)) if it.last);
+            if batch.requests.iter().any(is_last) {
+                _ = begun.compare_exchange(0, 1 << 30, Relaxed, Relaxed);
+            }
+        });
+        let slow_down = move |mut batch: wire::Replies| {
+            for reply in batch.replies.iter_mut().filter(|_| lacking_bytes.load(Relaxed) > 0) {
+                if let Some(reply::Body::Followed(it)) = &mut reply.body {
+                    (it.warm, it.lacking_bytes) = (false, lacking_bytes.fetch_sub(1, Relaxed));
+                }
+            }
+            batch
+        };
+        self.0.connect(address, requests.boxed()).map_ok(slow_down).boxed()
+    }
+}
+
 /// The first is the primary of a partition that has a file, and the second its standby.
 async fn pair(env: &Env, link: &Arc<SharedLink>, disks: [Arc<MemoryCache>; 2]) -> [Rig; 2] {
+    pair_on(env, link, disks, |nodes| nodes).await
+}
+
+async fn pair_on(
+    env: &Env,
+    link: &Arc<SharedLink>,
+    disks: [Arc<MemoryCache>; 2],
+    wrap: fn(Arc<Nodes>) -> Arc<dyn Network>,
+) -> [Rig; 2] {
     let network = Arc::new(Nodes(env.clone(), Mutex::default()));
     let start = async |address: &str, disk: &Arc<MemoryCache>| {
         let mut config = Config::new(address.into());
         (config.cluster.slots, config.flush_bytes) = (1, 1);
         let (storage, ledger) =
             (Storage::new(env.clone(), link.clone()), config.tree.ledger.clone());
-        let node =
-            Node::start(env.clone(), storage.clone(), Some(disk.clone()), network.clone(), config);
+        let node = Node::start(
+            env.clone(),
+            storage.clone(),
+            Some(disk.clone()),
+            wrap(network.clone()),
+            config,
+        );
         let node = node.await.unwrap();
         network.1.lock().insert(address.into(), node.session());
         env.sleep(Duration::from_secs(20)).await;
@@ -92,6 +136,25 @@ async fn a_handover_waits_for_the_download_of_the_last_flush() {
         let cached_bytes: usize = disks[1].files().values().map(|file| file.len()).sum();
         assert!(cached_bytes as u64 >= status.metrics["stored_bytes"], "after {delay_ms} ms");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn but_not_for_a_download_that_goes_on_and_on() {
+    let mut longest = Duration::ZERO;
+    for delay_ms in (0..1000).step_by(100) {
+        let env = &Env::seeded(1);
+        let disks = [(); 2].map(|()| Arc::new(MemoryCache::new(1 << 30)));
+        let link = SharedLink::new(env, 1 << 30);
+        let [first, second] = pair_on(env, &link, disks, |it| Arc::new(EndlessDownload(it))).await;
+        let began = env.now();
+        first.node.drain();
+        env.sleep(Duration::from_millis(delay_ms)).await;
+        link.range_latency_ms.store(1000, Relaxed);
+        first.append(random_row(env, 1, 1..2, 1000)).await;
+        until_primary(&second).await;
+        longest = longest.max(env.now() - began);
+    }
+    assert!((10..20).contains(&longest.as_secs()), "{longest:?}");
 }
 
 #[tokio::test(start_paused = true)]
