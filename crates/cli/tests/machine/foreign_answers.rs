@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use tidemark_env::Env;
-use tidemark_storage::{Bucket, Cloud, Condition, Error};
+use tidemark_storage::{Bucket, Cloud, Condition, Error, Tag};
 
 use crate::storage_front::{Front, answer};
 
@@ -53,4 +53,16 @@ async fn a_proxys_page_ends_no_listing() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_proxys_page_confirms_no_delete() {
     assert_no_page_confirms(async |it: &Cloud| it.delete(&["a/b".into()]).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_a_304_says_that_an_object_is_unchanged() {
+    let status = |head: &mut String| answer(if head.contains("/409 ") { 409 } else { 412 }, "", "");
+    let front = Front::start(status).await;
+    let bucket = Cloud::open(&front.url(), Env::system()).unwrap();
+    let known = Tag { etag: Some("\"1\"".into()), version: None };
+    for path in ["409", "412"] {
+        let result = bucket.get(path, Some(&known)).await;
+        assert!(matches!(result, Err(Error::Unavailable(_))), "{path}: {result:?}");
+    }
 }

@@ -6,6 +6,7 @@ use std::io;
 use object_store::client::{HttpError, HttpErrorKind};
 use object_store::{HeaderMap, RetryError};
 
+use super::operation::Operation;
 use super::providers::Provider;
 use super::redaction::{plain_words, redact};
 use crate::Error;
@@ -14,6 +15,7 @@ use crate::constants::QUOTED_CHARS;
 /// An answer that does not confirm its request.
 pub(super) struct Answer<'a> {
     pub provider: Provider,
+    pub operation: Operation,
     pub status: u16,
     pub headers: &'a HeaderMap,
     pub body: &'a str,
@@ -22,7 +24,7 @@ pub(super) struct Answer<'a> {
 impl Answer<'_> {
     /// `None` if the object is absent, or another write has won.
     pub fn diagnose(&self, request_line: impl Fn() -> String) -> Option<Error> {
-        let Self { provider, status, headers, body } = *self;
+        let Self { provider, operation, status, headers, body } = *self;
         let code = header(headers, "x-ms-error-code").or_else(|| element(body, "Code"));
         let region = header(headers, "x-amz-bucket-region").or_else(|| element(body, "Region"));
         let details = || {
@@ -46,7 +48,11 @@ impl Answer<'_> {
                 unavailable("the answer is not from storage: check the URL, and any proxy")
             }
             (409, "BlobAlreadyExists" | "ConditionalRequestConflict" | "OperationAborted", _)
-            | (409, "", _) => return None,
+            | (409, "", _)
+                if operation == Operation::Write =>
+            {
+                return None;
+            }
             (300..400, _, Some(region))
             | (
                 400,

@@ -81,7 +81,7 @@ impl HttpService for Service {
         let (head, body) = response.into_parts();
         let body = body.bytes().await.map_err(unanswered)?;
         let (headers, text) = (&head.headers, &*String::from_utf8_lossy(&body));
-        let answer = Answer { provider: *provider, status, headers, body: text };
+        let answer = Answer { provider: *provider, operation, status, headers, body: text };
         let is_confirmed = is_success && operation.is_confirmed_by(headers, text);
         let failure = if is_confirmed { None } else { answer.diagnose(request_line) };
         match failure {
