@@ -105,3 +105,56 @@ async fn listings_that_are_slow_now_and_then_and_quote_etags_otherwise_do_not_hi
     }
     assert_eq!(world.primaries(), [6; 2]);
 }
+
+/// Gives `node` a lasting fault. Says whether its tasks can then no longer commit, and whether its uploads fail.
+fn break_node(world: &mut World, node: usize) -> (bool, bool) {
+    let (kind, link) = (world.env.random() % 8, world.nodes[node].link.clone());
+    match kind {
+        0 => world.ail(node, slow_disk()),
+        1 => world.ail(node, Ailments { answer_delay: ms(800), ..Ailments::default() }),
+        2 => *link.faults.lock() = slow_storage(600),
+        3 => *link.faults.lock() = slow_storage(1800),
+        4 => link.faults.lock().reads_fail = true,
+        5 => world.ail(node, unreachable()),
+        6 => _ = world.nodes[node].paused.send_replace(true),
+        _ => {}
+    }
+    (kind >= 3, kind == 7)
+}
+
+/// `SEEDS=1000` runs more.
+#[tokio::test(start_paused = true)]
+async fn under_two_or_three_random_faults_every_task_comes_to_a_node_that_works() {
+    for seed in 0..std::env::var("SEEDS").map_or(30, |it| it.parse().unwrap()) {
+        println!("seed {seed}");
+        let mut world = World::new(seed);
+        (world.slots, world.zones) = (24, [0, 3][seed as usize % 2]);
+        let nodes = 3 + seed as usize % 5;
+        world.start(nodes);
+        world.run(5).await;
+        world.open(12);
+        world.run(5).await;
+        let (mut failing, mut without_uploads) = (Vec::new(), Vec::new());
+        let first = world.env.random() as usize % nodes;
+        for node in (first..).map(|it| it % nodes).take(3.min(nodes - 1)) {
+            let (fails, loses_uploads) = break_node(&mut world, node);
+            failing.extend(fails.then_some(node));
+            without_uploads.extend(loses_uploads.then_some(node));
+            fail_uploads(&world, &without_uploads);
+            world.run([0, 2, 25][world.env.random() as usize % 3]).await;
+        }
+        world.run(RECOVERY_S).await;
+        // A slow node may be handing a task over at any one moment.
+        let mut has_committed = [false; 12];
+        for _ in 0..5 {
+            for (task, has_committed) in world.tasks.iter().zip(&mut has_committed) {
+                let is_there =
+                    |&node: &usize| world.nodes[node].address == task.writers.last().unwrap().0;
+                *has_committed |= task.stalled.is_zero() && !failing.iter().any(is_there);
+            }
+            world.run(1).await;
+        }
+        let troubles = Vec::from_iter(world.nodes.iter().map(|node| node.member.trouble()));
+        assert_eq!(has_committed, [true; 12], "{failing:?}, {troubles:?}, {:?}", world.primaries());
+    }
+}
