@@ -21,8 +21,8 @@ either what was chosen or a target that was missed.
 
 [early-measurements](early-measurements.md) keeps the figures that the manual no longer gives, and [before-the-first-release](before-the-first-release.md) its notes on unreleased builds.
 
-**Bugs** that a review of `c677d2f` found, and those found while they were fixed, have a file each in [bugs](bugs), named by the symptom.
-[cost-of-the-fixes](cost-of-the-fixes.md) adds them up.
+**Bugs** that the reviews of `c677d2f` and `c591417b` found, and those found while they were fixed, have a file each in [bugs](bugs), named by the symptom.
+[cost-of-the-fixes](cost-of-the-fixes.md) adds up those of the first. Every author, reviewer and tester that an entry speaks of was a model.
 
 ## The design
 

@@ -81,7 +81,7 @@ A warm-up that meets a corrupt cache disk can log the *object* as corrupt. That 
 ## The runs on the second design
 
 Someone who wrote none of the store checked all that came after ea0c063, and repeated that on the last commit. **The simulation found two wrong answers, and two things that stuck.**
-The same person fixed them, so nobody else has reviewed those fixes. No run of chaos or of the audit showed any of them.
+The same model fixed them, so nobody else has reviewed those fixes. No run of chaos or of the audit showed any of them.
 
 | seeds | commit | what was wrong | since |
 | --- | --- | --- | --- |
@@ -225,13 +225,13 @@ broker's answer to its commit as fatal. Only Kafka's code was on the stack, so t
 All 51 kinds of fault struck. Of 34 drains none timed out, and the longest took about 63 s. After a last loss of power and a wipe, `verify` found that 30 partitions
 agreed with their logs, and 18 had been trimmed.
 
-The same eight ran on ccbdc2e, the commit before, as seeds 950001 to 950008. Another person ran those, and compared the list above with the documents anew. They found no violation. But
+The same eight ran on ccbdc2e, the commit before, as seeds 950001 to 950008. Another model ran those, and compared the list above with the documents anew. They found no violation. But
 with 120 tasks, recovery's first step took 87 s there and 59 s here, against 25 to 49 before. In 960002 a node with no disk was at its budget of GETs all that time. The machine
 was also busier than before, but a regression is not ruled out.
 
 ## The runs on fecd049
 
-A release build, run by a second person who wrote none of the store. Each seed ran once. The first five shared
+A release build, run by a second model, which wrote none of the store. Each seed ran once. The first five shared
 8 cores, three at a time.
 
 | seed | how | seconds | faults | checked | violations |
@@ -283,7 +283,7 @@ After those on 4f3d55e, [the fuzzer](fuzzing.md#the-last-run) led to one more fi
 
 ## Tests that were changed
 
-The first person read each change to a test from 2e44860 to 4f3d55e. **No fault test got weaker.** No test or assertion was
+The first model read each change to a test from 2e44860 to 4f3d55e. **No fault test got weaker.** No test or assertion was
 removed, no scenario changed, and all mutants still apply.
 
 | change | as strict? |
@@ -293,7 +293,7 @@ removed, no scenario changed, and all mutants still apply.
 | The Java tests' `Instance` can replace a dead thread. | Yes. Only one new test asks for that. |
 | All the others | Yes. They add cases, or follow a move or a change of an interface. |
 
-The changes to chaos and the audit are that reviewer's own. The second person read those, and the harness's and the fuzzer's, up to
+The changes to chaos and the audit are that reviewer's own. The second model read those, and the harness's and the fuzzer's, up to
 fecd049. **No check was removed or loosened, but one moment was no longer struck:** a kill late in a drain. The gaps that this review
 found have [since been closed](#tightened-after-the-runs-on-fecd049).
 
@@ -313,7 +313,7 @@ gave up its lease in order.
 
 ## Tightened after the runs on fecd049
 
-A third person closed those four gaps. The store did not change. The runs up to fecd049 had the looser checks, and those since have these.
+A third model closed those four gaps. The store did not change. The runs up to fecd049 had the looser checks, and those since have these.
 
 | gap | now | seen to work |
 | --- | --- | --- |

@@ -4,7 +4,7 @@ Someone who wrote none of the fixes checked [the list of promises](promises.md),
 stand-in was a process of its own. Each seed was drawn at random and run once, and every run is here. Fixes were still
 landing, so the runs are on several commits. The machine's load was 150 to 260 on 32 cores, so the rates are low: chaos was limited to 30,000 operations a second.
 
-No run lost an update or gave a wrong answer. A second person [repeated the check](#the-check-again-after-the-last-fixes) after the last fixes, and a third [went where they had not](#the-third-check).
+No run lost an update or gave a wrong answer. A second model [repeated the check](#the-check-again-after-the-last-fixes) after the last fixes, and a third [went where they had not](#the-third-check).
 [A fourth](#the-fourth-check) and [a fifth](#the-fifth-check-after-the-last-fixes) followed as more fixes landed. [The latest](promises.md#the-twelfth-check) is beside the list.
 
 ## The runs
@@ -229,7 +229,7 @@ Later changes were read by another developer, who had written none of them:
 
 ## The third check
 
-A third person, who also wrote none of the code, repeated the runs and wrote cases for what the others had left out: 20 of the 22 unchecked promises, and most of the 23 that
+A third model, which also wrote none of the code, repeated the runs and wrote cases for what the others had left out: 20 of the 22 unchecked promises, and most of the 23 that
 the documents had gained (P148 to P170). Those cases follow the guide and the repair page word for word, on real brokers. Fixes landed meanwhile, so the runs are on five commits.
 Seeds were fresh, but for two cases that were mended and run again, and every run is here. The machine's load was 30 to 120.
 
@@ -303,7 +303,7 @@ the upgrade asks more than it did. Neither touches how a history is judged.
 
 ## The fourth check
 
-A fourth person, who wrote none of the code, put the project's checks, the recorder, its cases and the scripts of the known bugs into one set of runs, and added cases. Fixes were still landing,
+A fourth model, which wrote none of the code, put the project's checks, the recorder, its cases and the scripts of the known bugs into one set of runs, and added cases. Fixes were still landing,
 so the set ran on three commits. Each seed was drawn at random, though the scripts, the Java tests and most cases use none. The machine's load was 120 to 780 on 32 cores.
 
 Of 295 runs, 269 held, 25 failed, and one was cut off. None lost a row or gave a wrong answer. The table has those that held, of those that ran.
