@@ -36,8 +36,6 @@ pub(crate) const SLOW_READ_SHARE: f64 = 0.01;
 pub(crate) const MIN_SLOW_READS: u64 = 10;
 /// A job is named as a likely cause of slow reads if it takes this many cores of a node, and more than all others.
 pub(crate) const NOISY_CORES: f64 = 0.5;
-/// Stream time is reported if it is this far ahead of the clock: the clients' default limit.
-pub(crate) const AHEAD_MS: u64 = 3_600_000;
 /// Only this many are shown, the worst first.
 pub(crate) const MAX_FINDINGS: usize = 20;
 /// A finding lists this many nodes or jobs, and counts the rest.

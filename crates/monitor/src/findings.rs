@@ -8,7 +8,7 @@ use tidemark_protocol::wire::{Activity, Health, JobReport, NodeReport};
 
 use crate::collect_reports::{ClusterReports, members};
 use crate::constants::{
-    AHEAD_MS, COLD_MS, DEBT_RUNS, FAILING_DELETES_MS, FAILURE_SHARE, IDLE_REPLAY_MS, MAX_FINDINGS,
+    COLD_MS, DEBT_RUNS, FAILING_DELETES_MS, FAILURE_SHARE, IDLE_REPLAY_MS, MAX_FINDINGS,
     MIN_FAILURES, MIN_MISSES, MISS_SHARE, NAMED_STORE_SHARE, SLOW_FLUSH_MS, STALL_MS,
 };
 use crate::humanize::{Names, percent, time};
@@ -38,7 +38,7 @@ pub struct Finding {
 /// A partition's worst problem, as a short label.
 pub(crate) fn trouble(health: &Health, clock_ms: u64) -> Option<&'static str> {
     let troubles = [
-        (health.stream_time_ms.saturating_sub(clock_ms) > AHEAD_MS, "future time"),
+        (health.is_ahead_until_ms() > clock_ms, "future time"),
         (health.blocked_ms >= STALL_MS, "full tail"),
         (health.write_stall_ms >= STALL_MS, "write stall"),
         (health.flushing_ms >= SLOW_FLUSH_MS, "slow flush"),
@@ -283,9 +283,9 @@ impl<'a> List<'a> {
     /// Names the job's partition that is furthest ahead. The others show in the list of partitions.
     fn stream_time(&mut self, parts: &[(&NodeReport, &JobReport)]) {
         let times = parts.iter().filter_map(|(_, it)| Some((it.health?, it.latest.as_ref()?)));
-        let Some((health, id)) = times.max_by_key(|(it, _)| it.stream_time_ms) else { return };
+        let Some((health, id)) = times.max_by_key(|(it, _)| it.is_ahead_until_ms()) else { return };
         let ahead_ms = health.stream_time_ms.saturating_sub(self.collected.clock_ms);
-        if ahead_ms > AHEAD_MS {
+        if health.is_ahead_until_ms() > self.collected.clock_ms {
             let (id, ahead) = (format!("{}/{}/{}", id.job, id.store, id.task), time(ahead_ms));
             let effect = "so its older rows have expired and newer ones will not";
             let cure = format!("run `tidemark rebuild {id} --timestamp-ceiling now`");

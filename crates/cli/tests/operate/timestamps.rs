@@ -98,3 +98,13 @@ async fn a_store_that_one_timestamp_has_emptied_is_repaired_as_documented_and_go
         assert_eq!(ceiling().await, first);
     }
 }
+
+#[tokio::test]
+async fn status_names_a_store_that_a_lead_of_under_an_hour_has_emptied() {
+    let world = World::start(1, "").await;
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let mut task =
+        open(&world, Config { max_timestamp_ahead: Duration::MAX, ..world.config() }).await;
+    save(&mut task, "bad", now + 30 * MINUTE_MS).await.unwrap();
+    world.run("status fraud").await.expect(7, "critical: stream time of fraud/seen/0 is ");
+}

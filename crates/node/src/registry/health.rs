@@ -146,6 +146,7 @@ impl HealthTracker {
             blocked_ms: age_ms(backlog.blocked_since).unwrap_or(0),
             flushing_ms: age_ms(observed.flushing.map(|(_, since)| since)).unwrap_or(0),
             cold_ms: age_ms(observed.cold_since).unwrap_or(0),
+            retention_ms: view.meta().settings.retention_ms,
             stream_time_ms: stream_time.unwrap_or_default().0,
             replay_idle_ms: age_ms(observed.replaying.map(|(_, since)| since)).unwrap_or(0),
         };

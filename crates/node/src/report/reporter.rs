@@ -57,7 +57,7 @@ impl Reporter {
             let job = jobs.entry(id.task.job.clone()).or_default();
             let (sum, health) =
                 (job.health.get_or_insert_default(), report.health.unwrap_or_default());
-            if health.stream_time_ms > sum.stream_time_ms {
+            if health.is_ahead_until_ms() > sum.is_ahead_until_ms() {
                 job.latest = Some(id.to_wire());
             }
             *sum += &health;
