@@ -6,7 +6,7 @@ t1-2 of c591417b. Found by an independent tester (a model).
 
 **Cause.** The page was taken for the object, and no swap can be made without an ETag.
 
-**Fix.** A read needs an ETag, and no type unless a header of the provider comes with it. See [the rule](web-page-confirms-an-upload.md).
+**Fix.** A read needs an ETag, and a header of the provider if its type is that of a page. See [the rule](web-page-confirms-an-upload.md).
 
 **Test.** `a_proxys_page_is_no_object`.
 

@@ -6,7 +6,7 @@ operate-2 of c591417b. Found by the review of c591417b.
 
 **Cause.** Any answer with an ETag counted as storage's own.
 
-**Fix.** `storage/cloud/operation.rs` says what storage answers to each kind of request. A write has no body. A typed answer needs a header of the provider. A failed condition counts only if the request had one. Anything else is no answer, so the write may have landed, and is sent again.
+**Fix.** `storage/cloud/operation.rs` says what storage answers to each kind of request. A write has no body. An answer in text, JSON or XML needs a header of the provider. A failed condition counts only if the request had one. Anything else is no answer, so the write may have landed, and is sent again.
 
 **Test.** `a_proxys_page_confirms_no_upload_and_no_swap`, `a_proxys_page_confirms_no_delete`.
 

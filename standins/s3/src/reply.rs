@@ -28,7 +28,9 @@ pub struct Reply {
 
 impl Reply {
     pub fn empty(status: StatusCode) -> Self {
-        Self { head: Response::builder().status(status), first: Bytes::new(), rest: None }
+        // As S3 does, by which a client can tell its answers from a proxy's.
+        let head = Response::builder().status(status).header("x-amz-request-id", "0");
+        Self { head, first: Bytes::new(), rest: None }
     }
 
     pub fn text(status: StatusCode, content_type: &str, text: String) -> Self {

@@ -66,3 +66,17 @@ async fn only_a_304_says_that_an_object_is_unchanged() {
         assert!(matches!(result, Err(Error::Unavailable(_))), "{path}: {result:?}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_object_that_a_tool_has_put_back_with_a_type_is_read() {
+    for kind in ["application/x-www-form-urlencoded", "text/plain"] {
+        let add_type = move |head: &mut String| {
+            *head = head.replacen("\r\n", &format!("\r\ncontent-type: {kind}\r\n"), 1);
+            None
+        };
+        let front = Front::start(add_type).await;
+        let bucket = Cloud::open(&front.url(), Env::system()).unwrap();
+        bucket.put("a", Bytes::from("row"), Condition::None).await.unwrap();
+        assert_eq!(bucket.get("a", None).await.unwrap().bytes, "row");
+    }
+}

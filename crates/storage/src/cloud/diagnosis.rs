@@ -29,6 +29,8 @@ impl Answer<'_> {
         let region = header(headers, "x-amz-bucket-region").or_else(|| element(body, "Region"));
         let details = || {
             let said = match code {
+                // It may be an object after all, with rows in it.
+                _ if operation == Operation::Read && status < 300 => String::new(),
                 Some(code) => redact(&format!("{code} {}", element(body, "Message").unwrap_or(""))),
                 None => plain_words(body),
             };

@@ -32,9 +32,9 @@ impl Operation {
     /// Whether an answer with a status of success is storage's own. The `body` of a read is not looked at.
     pub fn is_confirmed_by(self, headers: &HeaderMap, body: &str) -> bool {
         let kind = header(headers, "content-type").unwrap_or_default().to_ascii_lowercase();
-        // Tidemark gives its objects no type. GCS calls an empty body HTML, and other servers guess a type.
-        let is_untyped = kind.is_empty() || kind.contains("octet-stream");
-        let is_from_storage = is_untyped || has_providers_header(headers);
+        // Storage has these types too: GCS calls an empty body HTML, and a tool that copies an object may guess one.
+        let is_like_a_page = ["text/", "json", "xml"].iter().any(|part| kind.contains(part));
+        let is_from_storage = !is_like_a_page || has_providers_header(headers);
         match self {
             Self::Read => is_from_storage && headers.contains_key("etag") && !kind.contains("html"),
             Self::Write => is_from_storage && body.is_empty(),
