@@ -43,10 +43,7 @@ public final class RecordPacker {
 
   public static void check(byte[] key, byte[] value) {
     check("key", key.length, MAX_KEY_BYTES);
-    checkValue(value);
-  }
 
-  public static void checkValue(byte[] value) {
     check("value", value == null ? 0 : value.length, MAX_VALUE_BYTES);
   }
 

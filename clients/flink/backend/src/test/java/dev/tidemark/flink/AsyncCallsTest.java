@@ -5,10 +5,13 @@ import static org.junit.jupiter.api.Assertions.assertIterableEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.flink.api.common.functions.AggregateFunction;
+import org.apache.flink.api.common.state.StateTtlConfig;
 import org.apache.flink.api.common.state.v2.AggregatingState;
 import org.apache.flink.api.common.state.v2.AggregatingStateDescriptor;
 import org.apache.flink.api.common.state.v2.ListState;
@@ -25,6 +28,8 @@ import org.apache.flink.util.function.ThrowingRunnable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A call has the same effect whether it hits the cache or misses. */
 class AsyncCallsTest {
@@ -91,6 +96,24 @@ class AsyncCallsTest {
             entries.remove();
           }
           assertIterableEquals(List.of(7), map.values());
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBlockingPutStoresNullAndAnAsyncOneRemoves(boolean hasTtl) throws Exception {
+    var descriptor = new MapStateDescriptor<>("set", Integer.class, Void.class);
+    if (hasTtl) {
+      descriptor.enableTimeToLive(StateTtlConfig.newBuilder(Duration.ofDays(1)).build());
+    }
+    MapState<Integer, Void> set = subtask.state(descriptor);
+    run(
+        () -> {
+          set.put(1, null);
+          set.putAll(Collections.singletonMap(2, null));
+          assertTrue(set.contains(1));
+          set.asyncPut(1, null);
+          assertIterableEquals(List.of(2), set.keys());
         });
   }
 

@@ -1,8 +1,10 @@
 package dev.tidemark.flink.async;
 
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
+import org.apache.flink.api.java.tuple.Tuple2;
 import org.apache.flink.runtime.asyncprocessing.StateRequestType;
 import org.apache.flink.runtime.state.v2.AbstractMapState;
 
@@ -13,6 +15,18 @@ import org.apache.flink.runtime.state.v2.AbstractMapState;
 final class PagingMapState<K, N, U, V> extends AbstractMapState<K, N, U, V> {
   PagingMapState(CallHandler<K, N> handler, TypeSerializer<V> values) {
     super(handler, values);
+  }
+
+  @Override
+  public void put(U key, V value) {
+    handleRequestSync(StateRequestType.MAP_PUT, Tuple2.of(key, RowOperations.keepNull(value)));
+  }
+
+  @Override
+  public void putAll(Map<U, V> map) {
+    var entries = new HashMap<U, Object>(map);
+    entries.replaceAll((key, value) -> RowOperations.keepNull(value));
+    handleRequestSync(StateRequestType.MAP_PUT_ALL, entries);
   }
 
   @Override

@@ -39,6 +39,9 @@ final class RowOperations {
   /** Asks to replace a value, which may be null, with a function of it. */
   record Modify<V>(Function<V, V> function) {}
 
+  /** In place of a map's value: stores null, where null itself would remove the entry. */
+  private static final Object STORED_NULL = new Object();
+
   private final StateTable table;
   private final BatchExecutor executor;
   private final TypeSerializer<Object> values;
@@ -89,9 +92,15 @@ final class RowOperations {
     };
   }
 
-  private byte[] encode(Object value) {
-    var stored = hasTtl && value != null ? new TtlValue<>(value, table.now()) : value;
-    return table.checkSize(codec.value(table.shape, values, stored));
+  /** A blocking call stores a null value in a map, as on RocksDB. */
+  static Object keepNull(Object value) {
+    return value == null ? STORED_NULL : value;
+  }
+
+  private byte[] encode(Object argument) {
+    var value = argument == STORED_NULL ? null : argument;
+    var stored = hasTtl && argument != null ? new TtlValue<>(value, table.now()) : value;
+    return codec.value(table.shape, values, stored);
   }
 
   private boolean isVisible(byte[] value) {
@@ -163,6 +172,7 @@ final class RowOperations {
     /** In this API, writing null removes a value or a map's entry. */
     private Runnable put(byte[] key, Object value) {
       var bytes = value == null ? null : encode(value);
+      table.checkSize(key, bytes);
       return () -> table.put(keyGroup, key, bytes);
     }
 
@@ -190,6 +200,7 @@ final class RowOperations {
     }
 
     private Step append(List<byte[]> elements) {
+      elements.forEach(element -> table.checkSize(prefix, element));
       return Step.write(() -> elements.forEach(element -> table.append(keyGroup, prefix, element)));
     }
 
@@ -300,7 +311,7 @@ final class RowOperations {
       return new AbstractMap.SimpleEntry<>(key, decode(row.value)) {
         @Override
         public Object setValue(Object value) {
-          writeNow(row.key, value);
+          writeNow(row.key, keepNull(value));
           return super.setValue(value);
         }
       };

@@ -27,7 +27,7 @@ public final class PrefetchedState<N> {
   PrefetchedState(Catalog.KeyedState<N, ?> state, TypeSerializer<?> keySerializer) {
     table = state.table();
     namespaces = state.namespaces();
-    keys = new KeyCodec<>(table.id, table.shape, keySerializer, namespaces);
+    keys = new KeyCodec<>(table.id, table.shape, keySerializer, namespaces.duplicate());
   }
 
   /** Call it for each read that blocks the task, and that a prefetch could answer. */

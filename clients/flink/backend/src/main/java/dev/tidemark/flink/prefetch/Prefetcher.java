@@ -21,6 +21,9 @@ import org.apache.flink.streaming.api.operators.TimerSerializer;
  * Fetches the state of an operator's next records in one round trip, where each would otherwise
  * wait for its own. It takes the states that recent records have read, and rests while all reads
  * hit the cache.
+ *
+ * <p>PyFlink serves state on its own threads while the task's thread fires timers. So this has a
+ * lock, and shares no serializer with either.
  */
 public final class Prefetcher<K> {
   /**
@@ -36,6 +39,7 @@ public final class Prefetcher<K> {
   private final TypeSerializer<K> keys;
   private final KeyGroupRange keyGroups;
   private final int maxParallelism;
+  private final Thread taskThread = Thread.currentThread();
   private final Codec codec = new Codec();
   private final Map<String, PrefetchedState<?>> states = new HashMap<>();
 
@@ -51,13 +55,13 @@ public final class Prefetcher<K> {
       StateBackend.KeyedStateBackendParameters<K> subtask, Stores stores, TypeSerializer<K> keys) {
     inputs = UpcomingRecords.of(subtask.getEnv(), stores.names.operator());
     counters = stores.counters;
-    this.keys = keys;
+    this.keys = keys.duplicate();
     keyGroups = subtask.getKeyGroupRange();
     maxParallelism = subtask.getNumberOfKeyGroups();
   }
 
   /** Returns what must be told of the state's reads. */
-  public <N> PrefetchedState<N> add(Catalog.KeyedState<N, ?> state) {
+  public synchronized <N> PrefetchedState<N> add(Catalog.KeyedState<N, ?> state) {
     var added = new PrefetchedState<>(state, keys);
     states.put(state.table().name, added);
     return added;
@@ -65,7 +69,8 @@ public final class Prefetcher<K> {
 
   /** Call it with the next elements of a queue of timers, shortly before they fire. */
   @SuppressWarnings("unchecked")
-  public void onTimers(int keyGroup, TypeSerializer<?> elements, Supplier<List<?>> upcoming) {
+  public synchronized void onTimers(
+      int keyGroup, TypeSerializer<?> elements, Supplier<List<?>> upcoming) {
     if (elements instanceof TimerSerializer<?, ?> serializer) {
       var timers = new ArrayList<PrefetchedState.Timer>();
       for (var timer : (List<InternalTimer<K, ?>>) upcoming.get()) {
@@ -82,7 +87,10 @@ public final class Prefetcher<K> {
    * Call it before each record is processed. Returns whether it has run the job's key selector,
    * which may have overwritten the object of the {@code current} key.
    */
-  public boolean onRecord(SerializedKey current) {
+  public synchronized boolean onRecord(SerializedKey current) {
+    if (Thread.currentThread() != taskThread) {
+      return false;
+    }
     if (++records == RECORDS_PER_CHOICE) {
       choose();
     }

@@ -12,7 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.function.Consumer;
 
-/** One open partition. Only the task's thread writes. */
+/** One open partition. In PyFlink, one thread writes its states while another writes its timers. */
 public final class Shard {
   /** How often a write that waits for memory checks whether its partition has failed. */
   private static final Duration FAILURE_CHECK_INTERVAL = Duration.ofMillis(100);
@@ -37,7 +37,7 @@ public final class Shard {
   }
 
   /** Waits while the TaskManager's tails are full. A null value deletes. */
-  public void put(byte[] key, byte[] value, long timestamp) {
+  public synchronized void put(byte[] key, byte[] value, long timestamp) {
     while (memory.isFull()) {
       check();
       memory.awaitRoom(FAILURE_CHECK_INTERVAL);

@@ -56,10 +56,10 @@ final class SyncListState<K, N, E> extends SyncState<K, N, List<E>>
 
   /** All before any is written, so that a bad element changes nothing. */
   private List<byte[]> serialize(List<E> list) {
-    return list.stream()
-        .map(element -> codec.value(Shape.LIST, elements, element))
-        .map(table::checkSize)
-        .toList();
+    var values = list.stream().map(element -> codec.value(Shape.LIST, elements, element)).toList();
+    var prefix = prefix();
+    values.forEach(value -> table.checkSize(prefix, value));
+    return values;
   }
 
   private void append(List<byte[]> values) {

@@ -8,6 +8,7 @@ import dev.tidemark.flink.store.Shard;
 import dev.tidemark.flink.table.Catalog;
 import java.io.ByteArrayOutputStream;
 import java.util.AbstractMap;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.function.Function;
@@ -60,7 +61,11 @@ final class SyncMapState<K, N, U, V> extends SyncState<K, N, Map<U, V>>
   @Override
   public void putAll(Map<U, V> map) {
     if (map != null) {
-      map.forEach(this::put);
+      var rows = new ArrayList<Row>();
+      map.forEach(
+          (key, value) -> rows.add(Row.of(rowKey(key), codec.value(Shape.MAP, mapValues, value))));
+      rows.forEach(row -> table.checkSize(row.key, row.value));
+      rows.forEach(row -> table.put(keyGroup(), row.key, row.value));
     }
   }
 
@@ -127,12 +132,16 @@ final class SyncMapState<K, N, U, V> extends SyncState<K, N, Map<U, V>>
         };
   }
 
-  /** It deserializes only what is asked for, and writes changes through. */
+  /**
+   * It deserializes only what is asked for, and writes changes through. It keeps its value once it
+   * is removed, since Flink's SQL operators read that afterwards.
+   */
   private final class StoredEntry implements Map.Entry<U, V> {
     private final int keyGroup;
     private final int keyStart;
     private final byte[] rowKey;
     private byte[] rowValue;
+    private boolean isRemoved;
     private U key;
     private V value;
 
@@ -164,9 +173,10 @@ final class SyncMapState<K, N, U, V> extends SyncState<K, N, Map<U, V>>
     }
 
     void write(byte[] next) {
-      Preconditions.checkState(rowValue != null, "the entry has been removed");
+      Preconditions.checkState(!isRemoved, "the entry has been removed");
       table.put(keyGroup, rowKey, next);
-      rowValue = next;
+      isRemoved = next == null;
+      rowValue = isRemoved ? rowValue : next;
     }
 
     @Override

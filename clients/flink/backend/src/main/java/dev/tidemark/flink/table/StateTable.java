@@ -84,16 +84,13 @@ public final class StateTable {
     }
   }
 
-  /**
-   * Returns {@code value} if a row can hold it. A call checks all its values before it writes any.
-   */
-  public byte[] checkSize(byte[] value) {
+  /** Throws unless a row can hold them. A call checks all its rows before it writes any. */
+  public void checkSize(byte[] key, byte[] value) {
     try {
-      RecordPacker.checkValue(value);
+      RecordPacker.check(key, value);
     } catch (Failure e) {
       throw notWritten(e);
     }
-    return value;
   }
 
   private FlinkRuntimeException notWritten(Failure cause) {

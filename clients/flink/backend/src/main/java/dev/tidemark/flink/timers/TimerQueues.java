@@ -36,6 +36,8 @@ public final class TimerQueues {
       KeyGroupedInternalPriorityQueue<T> open(
           Catalog.Queue<T> queue, KeyGroupRange keyGroups, int maxParallelism, Upcoming upcoming) {
     var table = queue.table();
+    // It has the backend's key serializer, which PyFlink uses on other threads.
+    var own = new Catalog.Queue<>(table, queue.elements().duplicate());
     var batch = new ReadBatch();
     var firstPages = new HashMap<Integer, Supplier<ReadBatch.Page>>();
     for (int keyGroup : keyGroups) {
@@ -50,7 +52,7 @@ public final class TimerQueues {
         (left, right) -> left.comparePriorityTo(right),
         (keyGroup, total, keys, order) ->
             new KeyGroupTimers<>(
-                queue, keyGroup, capacity, firstPages.remove(keyGroup).get(), upcoming),
+                own, keyGroup, capacity, firstPages.remove(keyGroup).get(), upcoming),
         keyGroups,
         maxParallelism) {
       @Override
