@@ -13,6 +13,7 @@ import dev.tidemark.client.route.Futures;
 import dev.tidemark.client.route.Retry;
 import dev.tidemark.client.route.Router;
 import dev.tidemark.client.transport.CallError;
+import dev.tidemark.client.transport.Node;
 import dev.tidemark.client.transport.Node.Lane;
 import java.util.ArrayList;
 import java.util.List;
@@ -140,6 +141,9 @@ public final class ExternalReader {
     /** Null until it has come. */
     Answer first;
 
+    /** The node that has the view. It serves that for a while after it has given the task up. */
+    private volatile Node node;
+
     private boolean isPinned;
 
     View(Lane lane) {
@@ -167,13 +171,19 @@ public final class ExternalReader {
       var read = StoredRows.read(client, id, store);
       // Half, so that the node's refusal can say how far behind it is.
       read.setWaitMs((int) TimeUnit.NANOSECONDS.toMillis(leftNanos / 2));
-      var reply = router.call(lane, Request.newBuilder().setRead(read), leftNanos, 0);
-      return first == null ? reply : reply.exceptionallyCompose(this::unlessLost);
+      var request = Request.newBuilder().setRead(read);
+      return first == null
+          ? router.call(lane, request, leftNanos, 0, primary -> node = primary)
+          : node.call(lane, request, leftNanos).exceptionallyCompose(this::unlessLost);
     }
 
-    /** No retry brings a view back. */
+    /** No retry brings a view back, and it ends with its connection. */
     private CompletableFuture<Reply> unlessLost(Throwable thrown) {
-      boolean isLost = CallError.of(thrown).reason() == Reason.VIEW_LOST;
+      var reason = CallError.of(thrown).reason();
+      boolean isLost =
+          CallError.of(thrown).refusal == null
+              || reason == Reason.VIEW_LOST
+              || reason == Reason.NOT_PRIMARY;
       return CompletableFuture.failedFuture(isLost ? lost() : thrown);
     }
 
@@ -187,8 +197,7 @@ public final class ExternalReader {
       if (isPinned) {
         isPinned = false;
         var unpin = Wire.Unpin.newBuilder().setView(first.getView());
-        router.call(
-            lane, Request.newBuilder().setUnpin(unpin), client.config.timeout().toNanos(), 0);
+        node.call(lane, Request.newBuilder().setUnpin(unpin), client.config.timeout().toNanos());
       }
     }
   }

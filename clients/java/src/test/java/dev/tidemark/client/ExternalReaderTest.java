@@ -85,6 +85,26 @@ class ExternalReaderTest {
   }
 
   @Test
+  void aScanGoesOnWhileItsPrimaryLeaves() {
+    try (var cluster = new DevCluster("--nodes=2", "--", "--threads=2");
+        var owner = owner(cluster)) {
+      setAll(owner, "v");
+      var router = owner.partition.router;
+      var rows = reader(owner, KEYS.size()).scan(Range.ALL, false).value();
+      var leaving = router.route().primary();
+      cluster.signalNode("TERM", leaving.address);
+      DevCluster.await(
+          "another primary",
+          () -> {
+            router.refresh();
+            var primary = router.route().primary();
+            return primary != null && primary != leaving;
+          });
+      assertEquals(KEYS.size(), rows.toList().size());
+    }
+  }
+
+  @Test
   void aScanFailsIfItsPrimaryIsLostAndCanThenStartAgain() {
     try (var cluster = new DevCluster("--nodes=2", "--", "--threads=2");
         var owner = owner(cluster)) {

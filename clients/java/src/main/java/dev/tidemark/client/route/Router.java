@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Finds one task's primary, and follows it when it moves. Only {@link #await} blocks. */
@@ -169,15 +170,20 @@ public final class Router {
 
   /** The same, for a request that the primary may keep for {@code dueNanos}. */
   public CompletableFuture<Reply> call(Request.Builder request, long limitNanos, long dueNanos) {
-    return call(Lane.BULK, request, limitNanos, dueNanos);
+    return call(Lane.BULK, request, limitNanos, dueNanos, primary -> {});
   }
 
-  /** The same on either connection. */
+  /** The same on either connection. {@code sendingTo} is told which node gets it. */
   public CompletableFuture<Reply> call(
-      Lane lane, Request.Builder request, long limitNanos, long dueNanos) {
+      Lane lane,
+      Request.Builder request,
+      long limitNanos,
+      long dueNanos,
+      Consumer<Node> sendingTo) {
     var result = new CompletableFuture<Reply>();
     var known = route.primary;
     if (known != null) {
+      sendingTo.accept(known);
       send(known, lane, request, limitNanos, dueNanos, result);
       return result;
     }
@@ -187,6 +193,7 @@ public final class Router {
         (none, thrown) -> {
           var primary = route.primary;
           if (primary != null) {
+            sendingTo.accept(primary);
             Futures.failOnThrow(
                 result, () -> send(primary, lane, request, limitNanos, dueNanos, result));
           } else if (thrown != null) {
