@@ -20,10 +20,12 @@ import dev.tidemark.client.transport.ConfigCheck;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
@@ -44,6 +46,11 @@ public final class Client implements AutoCloseable {
   private final NodeDirectory nodes;
   private final Map<Locate, Router> routers = new ConcurrentHashMap<>();
 
+  /** Its own among those of the budget. Closed ones are dropped when the next opens. */
+  private final Set<PartitionState> partitions = ConcurrentHashMap.newKeySet();
+
+  private final AtomicBoolean isClosed = new AtomicBoolean();
+
   /** Tests lower it, since their stores are small. */
   volatile int maxDeadRows = MAX_DEAD_ROWS;
 
@@ -59,20 +66,41 @@ public final class Client implements AutoCloseable {
 
   /** The same, with all its timeouts and pauses on {@code clock}. */
   public Client(ClientConfig config, BooleanSupplier retries, Clock clock) {
+    this(
+        config,
+        retries,
+        clock,
+        new PagePool(config.memoryBytes()),
+        new MemoryBudget(config.memoryBytes(), clock));
+  }
+
+  /** Shares the memory of a client that is open, in place of what {@code config} asks for. */
+  public Client(ClientConfig config, Client other) {
+    this(config, () -> false, other.clock, other.pages.share(), other.memory);
+  }
+
+  private Client(
+      ClientConfig config,
+      BooleanSupplier retries,
+      Clock clock,
+      PagePool pages,
+      MemoryBudget memory) {
     this.clock = clock;
     this.config = config;
     this.retries = retries;
-    pages = new PagePool(config.memoryBytes());
-    memory = new MemoryBudget(config.memoryBytes(), clock);
-    nodes = new NodeDirectory(config, clock);
+    this.pages = pages;
+    this.memory = memory;
+    try {
+      nodes = new NodeDirectory(config, clock);
+    } catch (RuntimeException e) {
+      pages.close();
+      throw e;
+    }
   }
 
-  /**
-   * Throws if an address, a file or the memory cannot work, so that a job can stop at its start.
-   */
+  /** Throws if an address or a file cannot work, so that a job can stop at its start. */
   public static void check(ClientConfig config) {
     ConfigCheck.check(config);
-    PagePool.checkLimit(config.memoryBytes());
   }
 
   public ClientConfig config() {
@@ -81,6 +109,14 @@ public final class Client implements AutoCloseable {
 
   public MemoryBudget memory() {
     return memory;
+  }
+
+  /** Raises the budget, for all clients that share it. Throws unless the JVM has room. */
+  public void growMemory(long moreBytes) {
+    synchronized (pages) {
+      pages.grow(moreBytes);
+      memory.setBudgetBytes(memory.budgetBytes() + moreBytes);
+    }
   }
 
   /** The cluster's random id, which changes when all its nodes restart. 0 before any answer. */
@@ -145,6 +181,8 @@ public final class Client implements AutoCloseable {
           Failure.Kind.INVALID, "its node is older than Tidemark 0.1.0: upgrade the nodes first");
     }
     var partition = new Partition(this, id, opened, counters);
+    partitions.removeIf(state -> state.failure() != null);
+    partitions.add(partition.state);
     partition.start();
     return partition;
   }
@@ -255,7 +293,10 @@ public final class Client implements AutoCloseable {
 
   @Override
   public void close() {
-    memory.closeAll();
+    if (isClosed.getAndSet(true)) {
+      return;
+    }
+    partitions.forEach(PartitionState::close);
     pages.close();
     sender.shutdown();
     nodes.close();

@@ -51,6 +51,10 @@ public record ClientConfig(
     this(seeds, memoryBytes, hedgeAfter, timeout, credentials, segmentDelay, null);
   }
 
+  public ClientConfig withMemoryBytes(long bytes) {
+    return new ClientConfig(seeds, bytes, hedgeAfter, timeout, credentials, segmentDelay, readZone);
+  }
+
   public ClientConfig withReadZone(String zone) {
     return new ClientConfig(
         seeds, memoryBytes, hedgeAfter, timeout, credentials, segmentDelay, zone);

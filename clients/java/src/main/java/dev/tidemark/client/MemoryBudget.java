@@ -33,15 +33,13 @@ public final class MemoryBudget {
 
     /** Moves its cache's clock hand by 1/{@code share} of what would empty the cache. */
     void evict(int share);
-
-    void close();
   }
 
   private final Clock clock;
-  private final long budgetBytes;
+  private volatile long budgetBytes;
 
   /** What full tails leave. */
-  private final long reserveBytes;
+  private volatile long reserveBytes;
 
   private final List<User> partitions = new CopyOnWriteArrayList<>();
   private final AtomicLong usedBytes = new AtomicLong();
@@ -57,6 +55,14 @@ public final class MemoryBudget {
 
   MemoryBudget(long budgetBytes, Clock clock) {
     this.clock = clock;
+    setBudgetBytes(budgetBytes);
+  }
+
+  public long budgetBytes() {
+    return budgetBytes;
+  }
+
+  void setBudgetBytes(long budgetBytes) {
     this.budgetBytes = budgetBytes;
     reserveBytes = Math.min(Math.max(budgetBytes / 4, MIN_CACHE_BYTES), budgetBytes / 2);
   }
@@ -253,9 +259,5 @@ public final class MemoryBudget {
         evicting.unlock();
       }
     }
-  }
-
-  void closeAll() {
-    partitions.forEach(User::close);
   }
 }

@@ -70,9 +70,17 @@ class DirectMemoryTest {
   @Test
   void aBudgetBeyondTheJvmsLimitIsRefusedWithTheFlagToSet() {
     var config = DevCluster.shared().config(1L << 40);
-    var message = assertThrows(Failure.class, () -> Client.check(config)).getMessage();
+    var message = assertThrows(Failure.class, () -> new Client(config)).getMessage();
     assertTrue(message.contains("-XX:MaxDirectMemorySize=1048608m"), message);
-    assertThrows(Failure.class, () -> new Client(config));
+  }
+
+  @Test
+  void clientsThatFitOnlyOneAtATimeAreNotOpenTogether() {
+    var config = DevCluster.shared().config(Runtime.getRuntime().maxMemory() * 2 / 3);
+    try (var first = new Client(config)) {
+      assertThrows(Failure.class, () -> new Client(first.config()));
+    }
+    new Client(config).close();
   }
 
   /** Kafka Streams gives a write its timestamp only as it logs it. */

@@ -4,6 +4,7 @@ import dev.tidemark.flink.checkpoint.CheckpointRestore;
 import dev.tidemark.flink.checkpoint.Checkpointer;
 import dev.tidemark.flink.cluster.ChosenId;
 import dev.tidemark.flink.cluster.NameLock;
+import dev.tidemark.flink.cluster.SharedClient;
 import dev.tidemark.flink.cluster.SnapshotIds;
 import dev.tidemark.flink.config.Settings;
 import dev.tidemark.flink.config.Shards;
@@ -21,6 +22,7 @@ import java.util.concurrent.RunnableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.configuration.IllegalConfigurationException;
+import org.apache.flink.configuration.MemorySize;
 import org.apache.flink.configuration.TaskManagerOptions;
 import org.apache.flink.core.fs.CloseableRegistry;
 import org.apache.flink.metrics.MetricGroup;
@@ -81,7 +83,9 @@ final class SubtaskState<K> {
         throw new IllegalConfigurationException(
             "set tidemark.zone for each TaskManager, and not for the job");
       }
-      var config = settings.client(memoryBytes(settings, parameters.getEnv())).withReadZone(zone);
+      var client = client(settings, zone, parameters.getEnv());
+      resources.registerCloseable(client::close);
+      var config = client.client.config();
       var stores = new Stores(config, names, layout, parameters.getEnv()::failExternally);
       resources.registerCloseable(stores);
       return new SubtaskState<>(settings, parameters, stores, resources);
@@ -93,7 +97,7 @@ final class SubtaskState<K> {
     }
   }
 
-  private static long memoryBytes(Settings settings, Environment environment) {
+  private static SharedClient client(Settings settings, String zone, Environment environment) {
     var wanted = settings.get(TidemarkOptions.MEMORY);
     var offHeap =
         environment
@@ -105,7 +109,9 @@ final class SubtaskState<K> {
           "tidemark.memory is %s, so %s must be at least that, but is %s. Tidemark uses no managed memory, so you can take it from there",
           wanted, TaskManagerOptions.TASK_OFF_HEAP_MEMORY.key(), offHeap.get());
     }
-    return wanted.getBytes();
+    return SharedClient.forState(
+        settings.client(wanted.getBytes()).withReadZone(zone),
+        offHeap.orElse(MemorySize.MAX_VALUE).getBytes());
   }
 
   private SubtaskState(

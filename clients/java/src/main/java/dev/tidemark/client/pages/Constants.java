@@ -11,8 +11,5 @@ final class Constants {
   /** Direct memory is taken from the JVM this much at a time. */
   static final int SLAB_BYTES = 4 << 20;
 
-  /** Sockets need direct memory too. They are left this much, or as much as a smaller budget. */
-  static final long SPARE_DIRECT_BYTES = 32 << 20;
-
   private Constants() {}
 }

@@ -4,12 +4,9 @@ import static dev.tidemark.client.pages.Constants.MAX_PAGE_BYTES;
 import static dev.tidemark.client.pages.Constants.MIN_PAGES;
 import static dev.tidemark.client.pages.Constants.MIN_PAGE_BYTES;
 import static dev.tidemark.client.pages.Constants.SLAB_BYTES;
-import static dev.tidemark.client.pages.Constants.SPARE_DIRECT_BYTES;
 
-import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.tidemark.client.ClientConfig;
-import dev.tidemark.client.Failure;
-import java.lang.management.ManagementFactory;
+import dev.tidemark.client.DirectMemory;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayDeque;
@@ -38,32 +35,28 @@ public final class PagePool {
   /** How many more direct pages it may take from the JVM. */
   private long pagesLeft;
 
-  private boolean isClosed;
+  private final DirectMemory reserved;
+
+  /** The clients that have yet to close it. */
+  private int users = 1;
 
   public PagePool(long budgetBytes) {
-    checkLimit(budgetBytes);
+    reserved = new DirectMemory(budgetBytes);
     long fittingBytes = Long.highestOneBit(budgetBytes / MIN_PAGES);
     pageBytes = (int) Math.max(MIN_PAGE_BYTES, Math.min(fittingBytes, MAX_PAGE_BYTES));
     pagesLeft = budgetBytes / pageBytes;
   }
 
-  /** Throws unless the JVM's limit on direct memory has room for the budget. */
-  public static void checkLimit(long budgetBytes) {
-    var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-    long setBytes =
-        jvm == null ? 0 : Long.parseLong(jvm.getVMOption("MaxDirectMemorySize").getValue());
-    long limitBytes = setBytes > 0 ? setBytes : Runtime.getRuntime().maxMemory();
-    long spareBytes = Math.min(budgetBytes, SPARE_DIRECT_BYTES);
-    if (budgetBytes > limitBytes - spareBytes) {
-      throw new Failure(
-          Failure.Kind.INVALID,
-          "%s needs %d MiB of direct memory and sockets need some more, but the JVM allows %d MiB. Lower the setting, or start the JVM with -XX:MaxDirectMemorySize=%dm or more"
-              .formatted(
-                  ClientConfig.MEMORY_BYTES,
-                  budgetBytes >> 20,
-                  limitBytes >> 20,
-                  (budgetBytes + spareBytes - 1 >>> 20) + 1));
-    }
+  /** Returns itself, for one more client. */
+  public synchronized PagePool share() {
+    users++;
+    return this;
+  }
+
+  /** Throws unless the JVM has room for it. */
+  public synchronized void grow(long moreBytes) {
+    reserved.add(moreBytes);
+    pagesLeft += moreBytes / pageBytes;
   }
 
   /** A page with any contents. */
@@ -97,15 +90,20 @@ public final class PagePool {
   }
 
   synchronized void give(Page page) {
-    if (page.buffer.isDirect() && !isClosed) {
+    if (page.buffer.isDirect() && users > 0) {
       free.push(page);
     }
   }
 
-  /** Lets go of all pages. The JVM frees them when it next collects, or needs direct memory. */
+  /**
+   * The last user lets go of all pages. The JVM frees them when it next collects, or needs direct
+   * memory.
+   */
   public synchronized void close() {
-    isClosed = true;
-    pagesLeft = 0;
-    free.clear();
+    if (--users == 0) {
+      pagesLeft = 0;
+      free.clear();
+      reserved.close();
+    }
   }
 }

@@ -316,7 +316,6 @@ public final class PartitionState implements MemoryBudget.User {
     return failure;
   }
 
-  @Override
   public void close() {
     fail(new Failure(Failure.Kind.REOPEN, this + " is closed"));
   }

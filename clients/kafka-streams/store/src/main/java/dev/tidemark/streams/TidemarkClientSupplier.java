@@ -1,5 +1,6 @@
 package dev.tidemark.streams;
 
+import dev.tidemark.client.DirectMemory;
 import dev.tidemark.streams.assignment.CaughtUpSubscription;
 import dev.tidemark.streams.assignment.InstanceZone;
 import dev.tidemark.streams.changelog.KafkaChangelogs;
@@ -16,7 +17,6 @@ import dev.tidemark.streams.thread.ConsumerWrapper;
 import dev.tidemark.streams.thread.ProducerWrapper;
 import dev.tidemark.streams.thread.RestoreConsumerWrapper;
 import dev.tidemark.streams.thread.ThreadContext;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
@@ -57,6 +57,8 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
   /** Null until the instance's first thread is made. */
   private Set<Integer> unloggedSubtopologies;
 
+  private FetchMemory fetches;
+  private DirectMemory reservedForFetches;
   private StreamThreads contexts;
   private int threads;
 
@@ -77,6 +79,7 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
     config = new TidemarkConfig(props);
     config.checkClient();
     config.checkStreams();
+    fetches = new FetchMemory(config.originals(), config.client.memoryBytes());
     settings = config.settings();
     UnloggedStores.refuseKeptRows(settings.stateFolder());
     if (!config.isTransactional()) {
@@ -121,7 +124,7 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
   @Override
   public synchronized Consumer<byte[], byte[]> getRestoreConsumer(Map<String, Object> props) {
     // Without transactions of its own, Streams would restore the aborted records of earlier ones.
-    var committed = new HashMap<>(props);
+    var committed = fetches.limit(props);
     committed.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
     var consumer = clients.getRestoreConsumer(committed);
     restoreConfig = committed;
@@ -134,7 +137,8 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
   public Consumer<byte[], byte[]> getConsumer(Map<String, Object> props) {
     var changed =
         CaughtUpSubscription.configure(props, unloggedSubtopologies(props), TidemarkAssignor.class);
-    return wrapMainConsumer(clients.getConsumer(InstanceZone.configure(changed)), props);
+    return wrapMainConsumer(
+        clients.getConsumer(fetches.limit(InstanceZone.configure(changed))), props);
   }
 
   private synchronized Set<Integer> unloggedSubtopologies(Map<String, Object> consumerConfig) {
@@ -175,6 +179,7 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
               restoreConfig,
               config.client.timeout());
       contexts = new StreamThreads(config, log);
+      reservedForFetches = new DirectMemory(fetches.bytes);
       contexts.worker.unloggedSubtopologies = settings.wipesFolders() ? unlogged : Set.of();
       var topology = TopologyInternals.ofConsumer(consumerConfig);
       moves = topology == null ? null : new StoreMoves(contexts.worker, topology, stores);
@@ -193,6 +198,7 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
 
   private synchronized void leave() {
     if (--threads == 0) {
+      reservedForFetches.close();
       contexts.worker.close();
     } else {
       contexts.worker.threads = threads;
@@ -201,6 +207,6 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
 
   @Override
   public Consumer<byte[], byte[]> getGlobalConsumer(Map<String, Object> props) {
-    return clients.getGlobalConsumer(props);
+    return clients.getGlobalConsumer(fetches.limit(props));
   }
 }

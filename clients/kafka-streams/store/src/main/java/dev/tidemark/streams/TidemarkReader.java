@@ -41,7 +41,8 @@ public final class TidemarkReader implements AutoCloseable {
     var config = new TidemarkConfig(settings);
     config.checkClient();
     job = TidemarkConfig.job(settings);
-    client = new Client(config.client);
+    // It caches nothing.
+    client = new Client(config.client.withMemoryBytes(0));
   }
 
   /** A store by its name in the topology. {@code partitions} is how many its changelog has. */

@@ -2,7 +2,8 @@ package dev.tidemark.flink.cluster;
 
 import dev.tidemark.client.Client;
 import dev.tidemark.client.ClientConfig;
-import dev.tidemark.flink.config.Settings;
+import dev.tidemark.client.MemoryBudget;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,8 +29,11 @@ public final class SharedClient implements AutoCloseable {
     final Set<SharedClient> uses = new HashSet<>();
     SharedClient lastClosed;
 
-    Entry(ClientConfig config) {
-      client = new Client(config);
+    /** One that only releases snapshots takes none of its memory. */
+    boolean hasState;
+
+    Entry(Client client) {
+      this.client = client;
     }
 
     void closeIfIdle() {
@@ -44,14 +48,46 @@ public final class SharedClient implements AutoCloseable {
 
   public SharedClient(ClientConfig config) {
     synchronized (ENTRIES) {
-      // One that only releases snapshots needs none of their memory.
-      if (!ENTRIES.containsKey(config) && config.memoryBytes() > Settings.MIN_MEMORY_BYTES) {
-        List.copyOf(ENTRIES.values()).forEach(Entry::closeIfIdle);
-      }
-      entry = ENTRIES.computeIfAbsent(config, Entry::new);
+      entry = ENTRIES.computeIfAbsent(config, absent -> new Entry(new Client(config)));
       entry.uses.add(this);
       client = entry.client;
     }
+  }
+
+  /** For a subtask's state. The memory of all such clients stays within {@code offHeapBytes}. */
+  public static SharedClient forState(ClientConfig config, long offHeapBytes) {
+    synchronized (ENTRIES) {
+      if (!ENTRIES.containsKey(config)) {
+        List.copyOf(ENTRIES.values()).forEach(Entry::closeIfIdle);
+        ENTRIES.put(config, new Entry(newClient(config, offHeapBytes)));
+      }
+      ENTRIES.get(config).hasState = true;
+      return new SharedClient(config);
+    }
+  }
+
+  /**
+   * Jobs that differ only in their memory share the largest that any has asked for. Others get
+   * their own while there is room, so that one cluster's outage cannot fill another's.
+   */
+  private static Client newClient(ClientConfig config, long offHeapBytes) {
+    var others = ENTRIES.values().stream().filter(it -> it.hasState).map(it -> it.client).toList();
+    var budgets = others.stream().map(Client::memory).distinct();
+    long freeBytes = offHeapBytes - budgets.mapToLong(MemoryBudget::budgetBytes).sum();
+    long wantedBytes = config.memoryBytes();
+    var host =
+        others.stream()
+            .filter(it -> it.config().withMemoryBytes(wantedBytes).equals(config))
+            .findAny();
+    if (host.isEmpty() && wantedBytes > freeBytes) {
+      host = others.stream().max(Comparator.comparingLong(it -> it.memory().budgetBytes()));
+    }
+    if (host.isEmpty()) {
+      return new Client(config);
+    }
+    long moreBytes = Math.min(wantedBytes - host.get().memory().budgetBytes(), freeBytes);
+    host.get().growMemory(Math.max(0, moreBytes));
+    return new Client(config, host.get());
   }
 
   @Override
