@@ -44,8 +44,8 @@ final class FetchMemory {
       setBytes += each == null ? 0 : (long) each * threads;
       unset += each == null ? threads : 0;
     }
-    // Half is left for a global store's consumer, and for threads and instances that come later.
-    long roomBytes = (DirectMemory.freeBytes() - cacheBytes - setBytes) / 2 / Math.max(1, unset);
+    // Most is left for a global store's consumer, and for threads and instances that come later.
+    long roomBytes = (DirectMemory.freeBytes() - cacheBytes - setBytes) / 4 / Math.max(1, unset);
     fittingBytes = (int) Math.max(MIN_FETCH_BYTES, Math.min(roomBytes, DEFAULT_FETCH_MAX_BYTES));
     bytes = setBytes + unset * fittingBytes;
     try {

@@ -8,6 +8,7 @@ import static org.apache.kafka.common.config.ConfigDef.Range.atLeast;
 import dev.tidemark.client.Client;
 import dev.tidemark.client.ClientConfig;
 import dev.tidemark.client.Credentials;
+import dev.tidemark.client.DirectMemory;
 import dev.tidemark.client.Failure;
 import dev.tidemark.streams.assignment.InstanceZone;
 import dev.tidemark.streams.config.JobSettings;
@@ -89,6 +90,7 @@ public final class TidemarkConfig extends AbstractConfig {
   static final String STREAMS_PROTOCOL_CONSUMER = "dev.tidemark.streams.StreamsProtocolConsumer";
 
   private static final long HEAP_SHARE_BYTES = Runtime.getRuntime().maxMemory() / 4;
+  private static final long MIN_DEFAULT_MEMORY_BYTES = 8 << 20;
 
   private static final ConfigDef DEFINITIONS =
       new ConfigDef()
@@ -164,11 +166,17 @@ public final class TidemarkConfig extends AbstractConfig {
     client =
         new ClientConfig(
             nodes,
-            getLong(MEMORY_BYTES),
+            originals().containsKey(MEMORY_BYTES) ? getLong(MEMORY_BYTES) : defaultMemoryBytes(),
             hedgeAfter,
             timeout,
             credentials(),
             Duration.ofMillis(getLong(SEGMENT_DELAY_MS)));
+  }
+
+  /** Each further instance in a JVM gets less, so that none is refused for the default's sake. */
+  private static long defaultMemoryBytes() {
+    return Math.min(
+        HEAP_SHARE_BYTES, Math.max(MIN_DEFAULT_MEMORY_BYTES, DirectMemory.freeBytes() / 3));
   }
 
   /** An empty setting of ours is unset, as when a template has no value for it. */

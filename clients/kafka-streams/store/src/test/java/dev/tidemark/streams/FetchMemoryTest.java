@@ -41,8 +41,8 @@ class FetchMemoryTest {
 
   @Test
   void fetchesAreLoweredOnlyIfTheyWouldNotFit() {
-    assertEquals(50, fetchMib(400, Map.of()));
-    assertEquals(5, fetchMib(40, Map.of()));
+    assertEquals(50, fetchMib(400, Map.of("num.stream.threads", 1)));
+    assertEquals(5, fetchMib(80, Map.of()));
   }
 
   @Test
