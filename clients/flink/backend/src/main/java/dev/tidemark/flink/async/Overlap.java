@@ -3,6 +3,7 @@ package dev.tidemark.flink.async;
 import java.util.List;
 import org.apache.flink.runtime.asyncprocessing.RecordContext;
 import org.apache.flink.runtime.state.StateBackend;
+import org.apache.flink.runtime.taskmanager.RuntimeEnvironment;
 import org.apache.flink.streaming.api.graph.StreamConfig;
 import org.apache.flink.streaming.api.operators.InternalTimer;
 
@@ -36,7 +37,8 @@ public final class Overlap {
     var description = subtask.getOperatorIdentifier();
     var environment = subtask.getEnv();
     isSafe = SAFE_OPERATORS.stream().anyMatch(name -> description.startsWith(name + "_"));
-    if (environment.getExecutionConfig().isObjectReuseEnabled()) {
+    if (environment instanceof RuntimeEnvironment
+        && environment.getExecutionConfig().isObjectReuseEnabled()) {
       // Within a chain, the operator before may overwrite a record that is still in flight.
       var head = new StreamConfig(environment.getTaskConfiguration()).getOperatorID();
       isSafe &= description.contains(head.toHexString());
