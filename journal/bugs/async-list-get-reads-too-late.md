@@ -1,0 +1,13 @@
+# An async list's `get()` took effect after a later `clear()`
+
+state-15 of c591417b. Found by the review of c591417b. Fixed.
+
+**How it showed.** `get()`, `clear()` and then a loop gave none of 100 elements.
+
+**Cause.** Flink's `get()` reads only when it is iterated.
+
+**Fix.** It reads at the call. For an empty list it now gives null, as RocksDB does and Flink's reference says. A map's blocking `entries`, `keys` and `values` stay views that read when they are iterated, since RocksDB's are.
+
+**Test.** `aListIsReadWhenGetIsCalled`.
+
+**Cost.** A job that calls the blocking `get()` must check for null.
