@@ -10,4 +10,4 @@ state-3 of c591417b. Found by the review of c591417b. Fixed.
 
 **Test.** `anIteratorDoesNotShowAClearThatFollowsItsCall`, `anIteratorDoesNotMeetTheEntriesThatItMoves`. `AsyncModelTest` no longer avoids such writes.
 
-**Cost.** Pages after the first 256 entries block the task. Rows that are overwritten ahead of an open iterator are on the heap until it has passed them.
+**Cost.** Pages after the first 256 entries block the task. Rows that are overwritten ahead of an open iterator are on the heap until it has passed them, [up to a limit](unread-iterator-fills-the-heap.md).

@@ -1,13 +1,13 @@
 # A chain of async reads overflowed the stack
 
-state-5 of c591417b. Found by the review of c591417b. Fixed.
+state-5 of c591417b. Found by the review of c591417b, and again in timers (f2-4) by an independent tester (a model) after the first fix. Fixed.
 
 **How it showed.** `StackOverflowError` after 1,275 cached reads, each in the last one's callback.
 
 **Cause.** A hit gives a completed future, whose callback runs on the caller's stack.
 
-**Fix.** Every 64th call of a record looks at the stack. Beyond 1,024 frames, its answer comes as mail. A plain count would also have deferred calls in a wide loop.
+**Fix.** Every 64th call of a record looks at the stack. Once that has grown by 512 frames, its answer comes as mail. In timers and [operators that wait](../flink-overlap.md), it comes when the record's own code has returned, before the next starts. A plain count would also have deferred calls in a wide loop.
 
-**Test.** `aLongChainOfCachedReadsDoesNotOverflowTheStack`.
+**Test.** `aLongChainOfCachedReadsDoesNotOverflowTheStack`, `aTimersLongChainOfReadsEndsBeforeTheNextTimer`.
 
-**Cost.** Timers and [operators that wait](../flink-overlap.md) never defer. Such a chain overflows there, as on RocksDB, and now on a cold cache too.
+**Cost.** A walk of the stack for every 64 calls of one record.

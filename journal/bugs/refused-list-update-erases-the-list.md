@@ -8,6 +8,6 @@ t2-12, and lead 5 of the report on state, of c591417b. Found by an independent t
 
 **Fix.** A call checks all its rows before it writes any, in both APIs, and for `addAll` and `putAll` too.
 
-**Test.** `anUpdateWithAnElementThatIsTooLargeLeavesTheListAsItWas`, `aPutAllWithAKeyThatIsTooLongWritesNothing`.
+**Test.** `anUpdateWithAnElementThatIsTooLargeLeavesTheListAsItWas`, `aPutAllWithAValueThatIsTooLargeWritesNothing`.
 
 **Cost.** None.

@@ -17,6 +17,11 @@ public interface RowIterator extends Iterator<Row>, AutoCloseable {
     return List.of();
   }
 
+  /** What a cursor keeps of old rows, so as not to show the writes that were made ahead of it. */
+  default long preservedBytes() {
+    return 0;
+  }
+
   /** Reads all that are left. */
   default List<Row> toList() {
     var rows = new ArrayList<Row>();

@@ -4,7 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.flink.api.common.state.v2.StateFuture;
 import org.apache.flink.api.common.state.v2.ValueStateDescriptor;
+import org.apache.flink.core.state.StateFutureUtils;
 import org.apache.flink.runtime.state.v2.internal.InternalValueState;
 import org.apache.flink.streaming.api.operators.AsyncTimerServices;
 import org.apache.flink.streaming.api.operators.InternalTimer;
@@ -46,7 +48,9 @@ class AsyncTimersTest implements Triggerable<Integer, String> {
   @Override
   public void onEventTime(InternalTimer<Integer, String> timer) {
     fired.add(timer.getTimestamp());
-    if (timer.getTimestamp() == 10) {
+    if (timer.getTimestamp() == 1) {
+      readInAChain(10_000);
+    } else if (timer.getTimestamp() == 10) {
       afterAMiss(
           () -> {
             timers.registerEventTimeTimer("", 15);
@@ -58,6 +62,21 @@ class AsyncTimersTest implements Triggerable<Integer, String> {
   @Override
   public void onProcessingTime(InternalTimer<Integer, String> timer) {
     fired.add(timer.getTimestamp());
+  }
+
+  private StateFuture<Void> readInAChain(int links) {
+    if (links == 0) {
+      timers.registerEventTimeTimer("", 2);
+      return StateFutureUtils.completedVoidFuture();
+    }
+    return value.asyncValue().thenCompose(none -> readInAChain(links - 1));
+  }
+
+  @Test
+  void aTimersLongChainOfReadsEndsBeforeTheNextTimer() {
+    subtask.record(KEY, () -> List.of(1, 3).forEach(it -> timers.registerEventTimeTimer("", it)));
+    subtask.controller.processNonRecord(() -> timers.advanceWatermark(Long.MAX_VALUE), null);
+    assertEquals(List.of(1L, 2L, 3L), fired);
   }
 
   @ParameterizedTest

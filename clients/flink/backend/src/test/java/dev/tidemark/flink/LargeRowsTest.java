@@ -71,6 +71,25 @@ class LargeRowsTest {
   }
 
   @Test
+  void iteratorsThatAreNotReadKeepOnlySoManyOverwrittenRows() throws Exception {
+    var subtask = job.async();
+    MapState<Integer, byte[]> map =
+        subtask.state(new MapStateDescriptor<>("map", Integer.class, byte[].class));
+    subtask.record(
+        1,
+        () -> {
+          IntStream.range(0, 30).forEach(key -> map.put(key, new byte[MIB]));
+          var unread = IntStream.range(0, 20).mapToObj(at -> map.keys().iterator()).toList();
+          long before = heapBytes();
+          map.clear();
+          assertTrue(heapBytes() - before < Runtime.getRuntime().maxMemory() / 4);
+          TestJob.assertFails(
+              "Finish the iteration",
+              () -> unread.forEach(keys -> keys.forEachRemaining(key -> {})));
+        });
+  }
+
+  @Test
   void readsInFlightStopWhileNoCallbackTakesTheirAnswers() throws Exception {
     int keys = 96;
     var descriptor = new ValueStateDescriptor<>("value", byte[].class);

@@ -47,8 +47,8 @@ class SyncCallsTest {
   }
 
   @Test
-  void aPutAllWithAKeyThatIsTooLongWritesNothing() throws Exception {
-    var entries = new TreeMap<>(Map.of("short", "", "x".repeat(20_000), ""));
+  void aPutAllWithAValueThatIsTooLargeWritesNothing() throws Exception {
+    var entries = new TreeMap<>(Map.of("short", "", "x", "x".repeat(9 << 20)));
     TestJob.assertFails("the state map", () -> map.putAll(entries));
     assertTrue(map.isEmpty());
   }

@@ -93,7 +93,8 @@ final class ScanCursor implements RowIterator {
     }
   }
 
-  long preservedBytes() {
+  @Override
+  public long preservedBytes() {
     return beforeBytes;
   }
 

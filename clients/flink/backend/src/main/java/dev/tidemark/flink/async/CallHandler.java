@@ -67,11 +67,15 @@ final class CallHandler<K, N> implements StateRequestHandler {
   public <I, O> InternalAsyncFuture<O> handleRequest(
       State state, StateRequestType type, I argument) {
     var context = context();
+    var record = records.calls(context);
     if (!overlap.allows(context)) {
-      return InternalAsyncFutureUtils.completedFuture(handleRequestSync(state, type, argument));
+      O result = handleRequestSync(state, type, argument);
+      return record.isStackDeep()
+          ? record.answerAtEnd(result)
+          : InternalAsyncFutureUtils.completedFuture(result);
     }
     var operation = plan(state, type, argument);
-    operation.needsNewStack = records.calls(context).isStackDeep();
+    operation.needsNewStack = record.isStackDeep();
     if (RecordsInFlight.holdsKey(context)) {
       executor.submit(operation);
     }

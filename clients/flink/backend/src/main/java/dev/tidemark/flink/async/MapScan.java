@@ -40,11 +40,7 @@ final class MapScan implements Iterable<Object> {
     return new Iterator<>() {
       @Override
       public boolean hasNext() {
-        if (rows.hasNext()) {
-          return true;
-        }
-        rows.close();
-        return false;
+        return rows.hasNext();
       }
 
       @Override

@@ -1,22 +1,30 @@
 package dev.tidemark.flink.async;
 
-import dev.tidemark.client.RowIterator;
 import dev.tidemark.flink.rows.SerializedKey;
 import java.util.ArrayList;
+import java.util.LinkedList;
 import java.util.List;
+import java.util.Queue;
+import java.util.stream.Stream;
 import org.apache.flink.api.common.state.v2.State;
+import org.apache.flink.core.asyncprocessing.AsyncFutureImpl;
+import org.apache.flink.core.asyncprocessing.InternalAsyncFuture;
+import org.apache.flink.util.ExceptionUtils;
+import org.apache.flink.util.function.ThrowingRunnable;
 
 /** What the calls of one record or timer share, until its last callback has run. */
 final class RecordCalls {
-  /** A default stack holds about five times as many. */
-  private static final int MAX_STACK_FRAMES = 1024;
+  /** How far a record's stack may grow beyond its first check. A default one holds about 5,000. */
+  private static final int MAX_ADDED_FRAMES = 512;
 
   private static final int CALLS_PER_STACK_CHECK = 64;
 
   final SerializedKey key;
   private final List<Lane> lanes = new ArrayList<>();
-  private final List<RowIterator> cursors = new ArrayList<>();
+  final OpenCursors cursors = new OpenCursors();
+  private final Queue<ThrowingRunnable<?>> lastCallbacks = new LinkedList<>();
   private int uncheckedCalls;
+  private long firstFrames;
 
   RecordCalls(SerializedKey key) {
     this.key = key;
@@ -41,21 +49,31 @@ final class RecordCalls {
     if (++uncheckedCalls < CALLS_PER_STACK_CHECK) {
       return false;
     }
-    boolean isDeep =
-        StackWalker.getInstance()
-            .walk(frames -> frames.skip(MAX_STACK_FRAMES).findAny().isPresent());
+    long frames = StackWalker.getInstance().walk(Stream::count);
+    firstFrames = firstFrames == 0 ? frames : firstFrames;
+    boolean isDeep = frames > firstFrames + MAX_ADDED_FRAMES;
     // A deep call may have no callback, so the next is checked too.
     uncheckedCalls = isDeep ? CALLS_PER_STACK_CHECK : 0;
     return isDeep;
   }
 
-  /** Flink never closes an iterator. */
-  RowIterator closeAtEnd(RowIterator cursor) {
-    cursors.add(cursor);
-    return cursor.onClose(() -> cursors.remove(cursor));
+  /**
+   * For a record that waits in its calls: a future whose callbacks run in {@link #end}. That is
+   * once its stack has unwound, and still before the next record or timer.
+   */
+  <T> InternalAsyncFuture<T> answerAtEnd(T result) {
+    var future =
+        new AsyncFutureImpl<T>(
+            lastCallbacks::add,
+            (message, thrown) -> lastCallbacks.add(() -> ExceptionUtils.rethrow(thrown, message)));
+    lastCallbacks.add(() -> future.complete(result));
+    return future;
   }
 
   void end() {
-    cursors.forEach(RowIterator::close);
+    while (!lastCallbacks.isEmpty()) {
+      ThrowingRunnable.unchecked(lastCallbacks.remove()).run();
+    }
+    cursors.closeAll();
   }
 }

@@ -173,7 +173,12 @@ final class RowOperations {
     private Runnable put(byte[] key, Object value) {
       var bytes = value == null ? null : encode(value);
       table.checkSize(key, bytes);
-      return () -> table.put(keyGroup, key, bytes);
+      return () -> write(key, bytes);
+    }
+
+    private void write(byte[] key, byte[] value) {
+      table.put(keyGroup, key, value);
+      record.cursors.limitPreservedRows();
     }
 
     @SuppressWarnings("unchecked")
@@ -218,7 +223,7 @@ final class RowOperations {
     }
 
     private void delete(Row row) {
-      table.put(keyGroup, row.key, null);
+      write(row.key, null);
     }
 
     private Step clearThen(Step next) {
@@ -287,11 +292,9 @@ final class RowOperations {
       var rest =
           first.rest() == null
               ? RowIterator.of(List.of())
-              : record.closeAtEnd(partition.range(first.rest(), false));
+              : record.cursors.add(partition.range(first.rest(), false));
       var parts = new ArrayDeque<>(List.of(RowIterator.of(first.rows()), rest));
-      return RowIterator.concat(parts::poll)
-          .filter(row -> isVisible(row.value))
-          .onClose(rest::close);
+      return RowIterator.concat(parts::poll).filter(row -> isVisible(row.value));
     }
 
     private void writeNow(byte[] key, Object value) {

@@ -71,14 +71,17 @@ public final class StateTable {
                 now()));
   }
 
+  private Row stored(byte[] key, byte[] value) {
+    return shape == Shape.MAP
+        ? Row.of(LongMapKeys.storedKey(key), LongMapKeys.storedValue(key, value))
+        : Row.of(key, value);
+  }
+
   /** A null value deletes. */
   public void put(int keyGroup, byte[] key, byte[] value) {
-    if (shape == Shape.MAP) {
-      value = LongMapKeys.storedValue(key, value);
-      key = LongMapKeys.storedKey(key);
-    }
+    var row = stored(key, value);
     try {
-      shard(keyGroup).put(key, value, expires ? store.timestamp(keyGroup, now()) : 0);
+      shard(keyGroup).put(row.key, row.value, expires ? store.timestamp(keyGroup, now()) : 0);
     } catch (Failure e) {
       throw notWritten(e);
     }
@@ -86,8 +89,9 @@ public final class StateTable {
 
   /** Throws unless a row can hold them. A call checks all its rows before it writes any. */
   public void checkSize(byte[] key, byte[] value) {
+    var row = stored(key, value);
     try {
-      RecordPacker.check(key, value);
+      RecordPacker.check(row.key, row.value);
     } catch (Failure e) {
       throw notWritten(e);
     }
