@@ -10,7 +10,7 @@ use super::open_and_drop::{begin, check_set_aside, description, name_partition, 
 use super::open_rules::put_back;
 use super::restore_rules::restored;
 use super::{PrimaryPartition, State};
-use crate::constants::{OPEN_TIMEOUT, RESTORE_EPOCH_LEAP};
+use crate::constants::{OPEN_TIMEOUT, RESTORE_EPOCH_LEAP, RESTORE_EPOCH_STEP};
 use crate::refusals::refusal;
 
 const FINISH_REPLAY: &str = "an unfinished replay has passed the snapshot, and may have the only sound \
@@ -112,7 +112,9 @@ fn plan(
         return Err(state.refuse_snapshot(&primary.id, id));
     };
     check_set_aside(primary, &PartitionMeta::default(), Reason::Mismatch)?;
-    let leap = RESTORE_EPOCH_LEAP + primary.env.random() % RESTORE_EPOCH_LEAP;
+    let steps = RESTORE_EPOCH_LEAP + primary.env.random() % RESTORE_EPOCH_LEAP;
+    let opens = before.epoch.next().0.wrapping_sub(snapshot.meta.epoch.0);
+    let leap = steps * RESTORE_EPOCH_STEP + opens % RESTORE_EPOCH_STEP;
     let mut meta = restored(before, view.predecessor(), snapshot, leap)
         .map_err(|refusal| name_partition(primary, refusal))?;
     // An owner notes in the log that the store of this id was empty just now. That is not true of the later

@@ -50,6 +50,17 @@ impl Rig {
     }
 }
 
+/// The Kafka Streams client makes its producer's id and epoch of those bits.
+#[tokio::test(start_paused = true)]
+async fn the_low_bits_of_the_epoch_count_on_through_a_restores_leap() {
+    let rig = Rig::new().await.with_named_snapshot(0).await;
+    let before = rig.rebuild(&["a"], None).await;
+    assert_eq!(rig.restore(ID, before).await, None);
+    let leap = rig.describe().await.unwrap().epoch - before;
+    assert!(leap > 1 << 21, "{leap}");
+    assert_eq!(leap % (1 << 16), 1);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_restore_to_a_damaged_snapshot_changes_nothing() {
     for (keys, is_deleted) in [(&["a", "b"][..], false), (&["a", "b"], true), (&["a"], true)] {

@@ -117,6 +117,13 @@ class FenceGapsTest {
     assertEquals("refused", log(zombie, Duration.ZERO));
   }
 
+  @Test
+  void soItIsAfterARestoreHasMadeTheStoresEpochLeap() {
+    var zombie = open(CLUSTER, 1);
+    assertEquals("taken", log(open(CLUSTER, (1L << 38) + 3), Duration.ZERO));
+    assertEquals("refused", log(zombie, Duration.ZERO));
+  }
+
   /** Expected to fail: see docs/known-issues.md. The broker has no record to go by. */
   @Test
   void soItIsIfTheChangelogWasTrimmedToItsEndBeforeThat() throws Exception {

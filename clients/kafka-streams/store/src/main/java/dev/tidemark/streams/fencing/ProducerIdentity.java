@@ -13,6 +13,9 @@ import java.util.Map;
 public record ProducerIdentity(long id, short epoch) {
   private static final int OWNERS_PER_ID = (Short.MAX_VALUE + 1) / PRODUCER_EPOCHS_PER_OWNER;
 
+  /** A restore makes a store's epoch leap by a multiple of this, which must not change the id. */
+  private static final long RESTORE_EPOCH_STEP = 1 << 16;
+
   /**
    * No two owners may get the same, or the broker could take one's record for a repeat of the
    * other's. Two clusters issue the same store epochs, so the id depends on the {@code cluster}.
@@ -21,7 +24,7 @@ public record ProducerIdentity(long id, short epoch) {
    *     has the task
    */
   public static ProducerIdentity of(long cluster, long storeEpoch, Map<Long, Integer> written) {
-    long id = FIRST_PRODUCER_ID + (cluster >>> 3) + storeEpoch / OWNERS_PER_ID;
+    long id = FIRST_PRODUCER_ID + (cluster >>> 3) + storeEpoch % RESTORE_EPOCH_STEP / OWNERS_PER_ID;
     short epoch = (short) (storeEpoch % OWNERS_PER_ID * PRODUCER_EPOCHS_PER_OWNER);
     // The store's epochs have started over, as they do if its folder in the bucket is deleted.
     while (written.getOrDefault(id, -1) >= epoch) {
