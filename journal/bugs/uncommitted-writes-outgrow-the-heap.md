@@ -1,6 +1,6 @@
 # With much direct memory, uncommitted writes filled the heap
 
-Lead 3 of the report streams of c591417b. Found by the review of c591417b. Fixed.
+Lead 3 of the report streams of c591417b, and t2-14. Found by the review of c591417b, and by an independent tester (a model). Fixed.
 
 **How it showed.** A job had a heap of 160 MiB, `tidemark.memory.bytes` of 2 GiB, and a backlog that wrote 300 MB within one commit interval. It died of `OutOfMemoryError`, with no output.
 

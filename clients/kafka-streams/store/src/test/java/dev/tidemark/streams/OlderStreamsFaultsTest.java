@@ -1,6 +1,7 @@
 package dev.tidemark.streams;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.DevCluster;
 import dev.tidemark.streams.thread.ThreadContext;
@@ -9,11 +10,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.streams.KafkaStreams;
+import org.apache.kafka.streams.StreamsBuilder;
+import org.apache.kafka.streams.kstream.Repartitioned;
 import org.apache.kafka.streams.processor.TimestampExtractor;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,6 +63,48 @@ class OlderStreamsFaultsTest {
   @ValueSource(strings = {"1000", "100"})
   void aPartitionIsResumedThoughRecordsOfItsFullBufferWereSkipped(String full) throws Exception {
     assertEquals("1000 records", OlderStreams.run("3.9.0", SkippedRecords.class, full));
+  }
+
+  /** Gives the start of a repartition topic, less the offset that the job has committed. */
+  public record PurgeWhileHeld(List<String> args) implements Callable<String> {
+    @Override
+    public String call() throws Exception {
+      var job = DevCluster.newJob();
+      Broker.create(1, job);
+      var tails = new FullTails();
+      var records = new AtomicInteger();
+      var builder = new StreamsBuilder();
+      builder.<String, String>stream(job)
+          .repartition(Repartitioned.as("r"))
+          .peek(
+              (key, value) -> {
+                if (records.incrementAndGet() == 10) {
+                  tails.attach();
+                  tails.fill();
+                }
+              })
+          .groupByKey()
+          .count();
+      IntStream.range(0, 200)
+          .forEach(at -> Broker.PRODUCER.send(new ProducerRecord<>(job, "k", "")));
+      Broker.PRODUCER.flush();
+      var props = Instance.onTidemark(job, FullTails.SETTINGS);
+      props.putAll(Map.of("repartition.purge.interval.ms", 0, "statestore.cache.max.bytes", 0));
+      try (var instance = new Instance(builder.build(), props)) {
+        FullTails.awaitPolls(instance);
+      }
+      var topic = new TopicPartition(job + "-r-repartition", 0);
+      var start =
+          Broker.ADMIN.listOffsets(Map.of(topic, OffsetSpec.earliest())).partitionResult(topic);
+      var offsets = Broker.ADMIN.listConsumerGroupOffsets(job).partitionsToOffsetAndMetadata();
+      return "" + (start.get().offset() - offsets.get().get(topic).offset());
+    }
+  }
+
+  @Test
+  void noRecordThatAHeldTaskHasBufferedIsPurged() throws Exception {
+    long lost = Long.parseLong(OlderStreams.run("3.9.0", PurgeWhileHeld.class));
+    assertTrue(lost <= 0, lost + " offsets");
   }
 
   private static void addThread(Instance instance) {

@@ -2,6 +2,7 @@ package dev.tidemark.streams;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidemark.client.DevCluster;
@@ -140,6 +141,21 @@ class StoreMovesTest {
     setRow(null);
     assertEquals("null", ask(joining(false, on("Tidemark"))));
     // Log compaction too would remove both records.
+    trimChangelog();
+    assertEquals("null", ask(joining(false, on("RocksDB"))));
+  }
+
+  /** Expected to fail: see docs/known-issues.md. Nothing of ours runs in that restore. */
+  @Test
+  void aJobGoesBackToRocksDbWithTheRowsThatItsChangelogWasTrimmedOf() throws Exception {
+    assertEquals("1", ask(counting(true, on("Tidemark"))));
+    trimChangelog();
+    var count = ask(counting(true, on("RocksDB")));
+    var failure = assertThrows(AssertionError.class, () -> assertEquals("2", count));
+    UnsupportedSettingsTest.assertSays("but was: <1>", failure);
+  }
+
+  private void trimChangelog() throws Exception {
     var changelog = new TopicPartition(job + "-s-changelog", 0);
     Broker.set(ConfigResource.Type.TOPIC, changelog.topic(), "cleanup.policy", "compact,delete");
     var all = Map.of(changelog, RecordsToDelete.beforeOffset(-1));
@@ -153,6 +169,5 @@ class StoreMovesTest {
                 .handle((none, error) -> error == null)
                 .toCompletableFuture()
                 .get());
-    assertEquals("null", ask(joining(false, on("RocksDB"))));
   }
 }
