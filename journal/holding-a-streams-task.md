@@ -15,11 +15,14 @@ a join [missed rows](bugs/join-misses-rows-after-a-pause.md), and threads [stopp
 
 **The rules.**
 
-- `position` leaves out buffered records, and a lag of 0 goes by an end that is at most 500 ms old (`InputProgress`). Neither asks why a task stood still.
+- `position` leaves out buffered records, and a lag of 0 goes by an end that is at most 500 ms older than the records that wait for it (`InputProgress`). Neither asks why a task stood still.
 - A poll that Streams would not have made brings no input. Every other poll does, unless the gate is shut (`TaskHolds`).
 - The gate stops input and wall-clock punctuators together.
 
-**A wrong guess.** The first version paused only the partitions with buffered records in a forced poll. `aSlowThreadHandsATaskOverInTheMiddleOfAPollAndLosesNoInput` then saw input pile up
+**Wrong guesses.** The first version paused only the partitions with buffered records in a forced poll. `aSlowThreadHandsATaskOverInTheMiddleOfAPollAndLosesNoInput` then saw input pile up
 for the other tasks of a slow thread, which Streams would not have polled.
+
+The first lag went by the newest end. On a thread whose every round takes over 500 ms, an input that keeps getting older timestamps then never had a lag of 0, and the other input starved.
+A record now waits only for what the other input had when it was polled (`aRecordDoesNotWaitForWhatItsOtherInputHasGotSinceItWasPolled`).
 
 **The cost.** Polling ahead gained about a tenth of a backlog's throughput, by [noisy figures](kafka-payments.md#polling-ahead). That was not measured again.

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -28,6 +29,7 @@ import org.apache.kafka.streams.kstream.Materialized;
 import org.apache.kafka.streams.processor.PunctuationType;
 import org.apache.kafka.streams.processor.api.ContextualProcessor;
 import org.apache.kafka.streams.processor.api.ProcessorContext;
+import org.apache.kafka.streams.processor.api.ProcessorSupplier;
 import org.apache.kafka.streams.processor.api.Record;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -129,6 +131,43 @@ class HeldTasksTest {
           IntStream.range(0, RECORDS).mapToObj(String::valueOf).toList(),
           awaitOutput(instance, RECORDS));
     }
+  }
+
+  /** In each of the thread's slow rounds, the first input gets a record with an old timestamp. */
+  @Test
+  void aRecordDoesNotWaitForWhatItsOtherInputHasGotSinceItWasPolled() {
+    var rounds = new AtomicInteger();
+    var isProcessed = new AtomicBoolean();
+    hooks.process = (store, record) -> isProcessed.compareAndSet(false, record.key().equals("2"));
+    hooks.punctuate =
+        store -> {
+          rounds.incrementAndGet();
+          // The fetch that is under way takes the first, and the next poll only that.
+          send(first, 1);
+          Broker.PRODUCER.flush();
+          Utils.sleep(550);
+          send(first, 1);
+          Broker.PRODUCER.flush();
+        };
+    var topology =
+        hooks
+            .topology(second, out)
+            .addSource("other", first)
+            .addProcessor(
+                "joined",
+                (ProcessorSupplier<String, String, Void, Void>)
+                    () ->
+                        new ContextualProcessor<>() {
+                          @Override
+                          public void process(Record<String, String> record) {}
+                        },
+                "other");
+    try (var instance = start(topology.connectProcessorAndStateStores("joined", "s"))) {
+      instance.await("a round", () -> rounds.get() > 0);
+      send(second, 2);
+      instance.await("the record", () -> isProcessed.get() || rounds.get() > 20);
+    }
+    assertTrue(isProcessed.get(), "not in 20 rounds");
   }
 
   @Test

@@ -122,26 +122,23 @@ public final class KafkaChangelogs implements Changelogs {
   }
 
   private void reconnect() {
+    var old = admin;
     try {
-      // Calls that are under way may end first.
-      replaceClients(clients.getAdmin(BootstrapServers.withBrokers(ownAdminConfig, brokers())))
-          .close(timeout);
+      admin = clients.getAdmin(BootstrapServers.withBrokers(ownAdminConfig, brokers()));
     } catch (Failure | KafkaException e) {
       LOG.warn("Cannot connect to Kafka anew", e);
+      return;
     } finally {
       isReconnecting.set(false);
     }
-  }
-
-  /** Returns the admin client that is no longer needed. */
-  private synchronized Admin replaceClients(Admin next) {
-    if (closed) {
-      return next;
+    // Calls that are under way end first, which must not hold up the next attempt.
+    synchronized (this) {
+      closeConsumer();
+      if (closed) {
+        admin.close(Duration.ZERO);
+      }
     }
-    closeConsumer();
-    var old = admin;
-    admin = next;
-    return old;
+    old.close(timeout);
   }
 
   @Override

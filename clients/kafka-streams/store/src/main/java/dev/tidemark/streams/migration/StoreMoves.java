@@ -141,6 +141,13 @@ public final class StoreMoves {
     }
     var behind = TopologyInternals.tablesOf(topology, read).filter(newStores::contains).toList();
     BuiltStores.take();
+    if (!worker
+        .changelogs
+        .log
+        .existing(behind.stream().map(settings::changelog).toList())
+        .isEmpty()) {
+      throw new Failure(Failure.Kind.RETRY, "another instance has just started the job");
+    }
     if (!behind.isEmpty()) {
       throw new StreamsException(
           "The tables %s would start empty: they have no changelog, and the job has already read a part of their topics. Has topology.optimization been turned off? Turn it on again, or reset the job's offsets of those topics with kafka-consumer-groups"

@@ -146,7 +146,7 @@ public final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte
         && !threadContext.deadline.isStopping()) {
       records = pollOnce(WAIT_STEP);
     }
-    progress.notePoll();
+    progress.notePoll(records.partitions());
     // A rebalance within the poll may have lost a task or a transaction.
     threadContext.checkRejoin();
     writes.review(gate.isFillingIndex());

@@ -1,7 +1,7 @@
 package dev.tidemark.streams.thread;
 
+import static dev.tidemark.streams.changelog.Constants.WARN_EVERY_NANOS;
 import static dev.tidemark.streams.thread.Constants.INPUT_END_AGE_NANOS;
-import static dev.tidemark.streams.thread.Constants.WAIT_STEP;
 
 import dev.tidemark.streams.changelog.Changelogs;
 import java.util.HashMap;
@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthorizationException;
@@ -18,17 +17,26 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The ends of one thread's inputs, read again when they have grown old. The admin client asks,
- * since the consumer's request would wait behind its fetch.
+ * How far each input of a join went when the join's other inputs were last polled. Their records
+ * must wait for that much. To wait for later records too could starve them on a slow thread.
+ *
+ * <p>The admin client asks, since the consumer's request would wait behind its fetch.
  */
 final class InputEnds {
   private static final Logger LOG = LoggerFactory.getLogger(InputEnds.class);
 
+  private record Request(long askedAt, CompletableFuture<OptionalLong> end) {
+    boolean isOld() {
+      return end.isDone() && System.nanoTime() - askedAt >= INPUT_END_AGE_NANOS;
+    }
+  }
+
   private final Changelogs kafka;
   private final Supplier<List<TopicPartition>> inputs;
-  private final Map<TopicPartition, CompletableFuture<OptionalLong>> answers = new HashMap<>();
-  private final AtomicBoolean hasWarned = new AtomicBoolean();
-  private long askedAt;
+  private final Map<TopicPartition, Request> requests = new HashMap<>();
+  private final Map<TopicPartition, Long> othersPolledAt = new HashMap<>();
+  private final Map<TopicPartition, Long> awaited = new HashMap<>();
+  private volatile long quietUntil = System.nanoTime();
 
   /** All the {@code inputs} are asked for together. */
   InputEnds(Changelogs kafka, Supplier<List<TopicPartition>> inputs) {
@@ -36,23 +44,51 @@ final class InputEnds {
     this.inputs = inputs;
   }
 
-  /** Empty while its leader has not answered. */
-  OptionalLong recent(TopicPartition input) {
-    if (!answers.containsKey(input) || System.nanoTime() - askedAt >= INPUT_END_AGE_NANOS) {
-      ask();
-    }
-    return answers.get(input).getNow(OptionalLong.empty());
+  void noteOtherInputPolled(TopicPartition input) {
+    othersPolledAt.put(input, System.nanoTime());
+    awaited.remove(input);
   }
 
-  private void ask() {
-    askedAt = System.nanoTime();
-    answers.values().removeIf(CompletableFuture::isDone);
-    var wanted = inputs.get().stream().filter(input -> !answers.containsKey(input)).toList();
+  /** Null while its leader has not answered. */
+  Long awaited(TopicPartition input) {
+    if (isDue(input)) {
+      ask(inputs.get().stream().filter(this::isDue).toList());
+    }
+    takeAnswer(input);
+    return awaited.get(input);
+  }
+
+  private boolean isDue(TopicPartition input) {
+    return !requests.containsKey(input) || requests.get(input).isOld();
+  }
+
+  /**
+   * A later answer is lower only if the log was truncated, and the first may then never be reached.
+   */
+  private void takeAnswer(TopicPartition input) {
+    var request = requests.get(input);
+    if (request != null
+        && othersPolledAt.getOrDefault(input, request.askedAt) - request.askedAt
+            < INPUT_END_AGE_NANOS) {
+      request
+          .end
+          .getNow(OptionalLong.empty())
+          .ifPresent(end -> awaited.merge(input, end, Math::min));
+    }
+  }
+
+  private void ask(List<TopicPartition> due) {
+    due.forEach(this::takeAnswer);
+    long now = System.nanoTime();
     kafka
-        .decidedEnds(wanted)
-        .forEach((input, end) -> answers.put(input, end.handle(this::read).toCompletableFuture()));
-    CompletableFuture.allOf(wanted.stream().map(answers::get).toArray(CompletableFuture[]::new))
-        .completeOnTimeout(null, WAIT_STEP.toNanos(), TimeUnit.NANOSECONDS)
+        .decidedEnds(due)
+        .forEach(
+            (input, end) ->
+                requests.put(
+                    input, new Request(now, end.handle(this::read).toCompletableFuture())));
+    CompletableFuture.allOf(
+            due.stream().map(input -> requests.get(input).end).toArray(CompletableFuture[]::new))
+        .completeOnTimeout(null, INPUT_END_AGE_NANOS, TimeUnit.NANOSECONDS)
         .join();
   }
 
@@ -60,15 +96,14 @@ final class InputEnds {
     if (thrown == null) {
       return OptionalLong.of(end);
     }
-    if (!(thrown.getCause() instanceof AuthorizationException)) {
-      return OptionalLong.empty();
-    }
-    // To wait would never end, so the consumer's own lag has to do.
-    if (!hasWarned.getAndSet(true)) {
+    if (System.nanoTime() - quietUntil >= 0) {
+      quietUntil = System.nanoTime() + WARN_EVERY_NANOS;
       LOG.warn(
-          "Joins may miss rows after a pause: the admin client needs Describe on the job's input",
-          thrown);
+          "The admin client cannot read the end of an input, which keeps joins in order", thrown);
     }
-    return OptionalLong.of(0);
+    // Without the right to Describe it a wait would never end, so the consumer's own lag has to do.
+    return thrown.getCause() instanceof AuthorizationException
+        ? OptionalLong.of(0)
+        : OptionalLong.empty();
   }
 }

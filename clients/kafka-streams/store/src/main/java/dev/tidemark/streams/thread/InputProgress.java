@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -28,10 +29,17 @@ final class InputProgress {
     ends = new InputEnds(kafka, this::joinedInputs);
   }
 
-  void notePoll() {
+  void notePoll(Set<TopicPartition> polled) {
     tasks.clear();
     TaskInternals.running()
         .forEach(task -> task.task().inputPartitions().forEach(input -> tasks.put(input, task)));
+    polled.stream()
+        .filter(this::isJoined)
+        .flatMap(
+            input ->
+                tasks.get(input).task().inputPartitions().stream()
+                    .filter(other -> !other.equals(input)))
+        .forEach(ends::noteOtherInputPolled);
   }
 
   /** Null if Streams has no record of {@code input} in its buffer. */
@@ -65,11 +73,12 @@ final class InputProgress {
     if (lag.orElse(1) > 0 || !isJoined(input) || !tasks.get(input).task().hasRecordsQueued()) {
       return lag;
     }
-    var end = ends.recent(input);
+    var end = ends.awaited(input);
+    if (end == null) {
+      return OptionalLong.empty();
+    }
     try {
-      return end.isEmpty()
-          ? end
-          : OptionalLong.of(Math.max(0, end.getAsLong() - consumer.position(input, Duration.ZERO)));
+      return OptionalLong.of(Math.max(0, end - consumer.position(input, Duration.ZERO)));
     } catch (TimeoutException e) {
       // The consumer is checking its position with a new leader.
       return OptionalLong.empty();
