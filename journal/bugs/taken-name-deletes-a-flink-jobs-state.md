@@ -6,8 +6,8 @@ flink-3 of c591417b. Found by the review of c591417b. Fixed.
 
 **Cause.** Each subtask judged by its own handles whether the job owned state, and ended the job if not.
 
-**Fix.** [No error ends a job](../flink-failures.md). A second job without state keeps restarting, but its TaskManagers never take the name once they have seen the first one run.
+**Fix.** [No error ends a job](../flink-failures.md). A second job without state of its own keeps restarting, but its TaskManagers never take the name once they have seen the first one run.
 
 **Test.** `aJobWhoseNameWasTakenWhileItWasDownKeepsItsCheckpointAndTriesAgain`, `aRefusedJobTakesOverLaterOnlyIfItHasState`.
 
-**Cost.** A second job holds its slots until it is cancelled. One from an unclaimed savepoint now waits for the name too.
+**Cost.** A second job holds its slots until it is cancelled.

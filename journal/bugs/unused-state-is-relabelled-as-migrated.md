@@ -6,7 +6,7 @@ t2-11, and lead 1 of the report on c591417b's Flink. Found by an independent tes
 
 **Cause.** The snapshot that had been read was written again, under the present version of its class.
 
-**Fix.** As RocksDB does, the backend restores the serializer and takes a new snapshot of that. If it cannot be restored, the old one is written as before.
+**Fix.** The snapshot is written and read back. Only if that changes the serializer that it restores, a new snapshot of the right one is saved. To do that always, as RocksDB does, [broke Avro](unused-avro-state-is-relabelled.md).
 
 **Test.** `aStateThatIsSavedBeforeItsFirstUseIsStillMigrated`.
 

@@ -127,20 +127,18 @@ final class SubtaskState<K> {
     maxParallelism = parameters.getNumberOfKeyGroups();
     compression = AbstractStateBackend.getCompressionDecorator(environment.getExecutionConfig());
     savepointsAreCanonical = settings.savepointsAreCanonical();
-    catalog = new Catalog(stores, parameters.getTtlTimeProvider());
-
-    var ids = SnapshotIds.of(parameters.getJobID(), settings);
-    var handles = parameters.getStateHandles().stream().filter(Objects::nonNull).toList();
     var userCode = environment.getUserCodeClassLoader().asClassLoader();
+    catalog = new Catalog(stores, parameters.getTtlTimeProvider(), userCode);
+
+    var handles = parameters.getStateHandles().stream().filter(Objects::nonNull).toList();
     boolean isCanonical = handles.stream().anyMatch(SavepointKeyedStateHandle.class::isInstance);
     var checkpoint = new CheckpointRestore<K>(isCanonical ? List.of() : handles, userCode);
     // Only what the JobManager sends is the same on all TaskManagers.
-    var tag =
+    var ids =
         SnapshotIds.of(parameters.getJobID(), new Settings(environment.getJobConfiguration()));
-    var lock = new NameLock(stores.config(), stores.names.job(), parameters.getJobID(), tag);
-    lock.acquire(
-        environment.getTaskInfo().getAttemptNumber() > 0,
-        environment.getTaskStateManager().getRestoreCheckpointId().isPresent());
+    var lock = new NameLock(stores.config(), stores.names.job(), parameters.getJobID(), ids);
+    boolean ownsState = settings.claimsSavepoint || checkpoint.wasTakenBy(ids);
+    lock.acquire(environment.getTaskInfo().getAttemptNumber() > 0, ownsState);
     lock.keep(environment.getUserCodeClassLoader());
     keys =
         isCanonical

@@ -169,4 +169,23 @@ class NameLockTest {
     second.acquire(true, true);
     second.acquire(true, false);
   }
+
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
+  void aSavepointThatItDoesNotClaimIsNoStateOfItsOwn() throws Exception {
+    var second = job.id;
+    var earlier = job.sync();
+    var expected = new Sample(earlier).write(1).read();
+    var savepoint = TestJob.canonicalSavepoint(earlier);
+    var own = job.checkpoint(earlier, 1);
+    var first = job.replaceWith(new JobID());
+    job.sync();
+
+    job.id = second;
+    assertWaitsFor(first, savepoint);
+    job.end();
+    job.attempt++;
+    assertWaitsFor(first, savepoint);
+    assertEquals(expected, new Sample(job.sync(own)).read());
+  }
 }

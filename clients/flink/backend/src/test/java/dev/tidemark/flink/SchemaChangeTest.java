@@ -42,6 +42,8 @@ import org.apache.flink.types.StringValue;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore that changes a state's serializers gives every row, or fails and changes nothing. */
 class SchemaChangeTest {
@@ -82,6 +84,9 @@ class SchemaChangeTest {
   public static final class Money extends TypeSerializerSingleton<Integer> {
     private static final long serialVersionUID = 1;
     private final int version;
+
+    /** If set, it names version 2 whatever it reads, as Avro's restored serializer does. */
+    private boolean namesThePresent;
 
     Money(int version) {
       this.version = version;
@@ -135,14 +140,15 @@ class SchemaChangeTest {
     @Override
     public TypeSerializerSnapshot<Integer> snapshotConfiguration() {
       var snapshot = new MoneySnapshot();
-      snapshot.label = version;
-      snapshot.ofRows = version;
+      snapshot.ofRows = namesThePresent ? 2 : version;
+      snapshot.label = snapshot.ofRows;
       return snapshot;
     }
   }
 
-  /** Only its version tells the format. */
+  /** Only its version tells the format. Unless it is like Avro's, it is written again as 2. */
   public static final class MoneySnapshot implements TypeSerializerSnapshot<Integer> {
+    static volatile boolean isLikeAvro;
     private int label = 2;
     private int ofRows;
 
@@ -157,11 +163,14 @@ class SchemaChangeTest {
     @Override
     public void readSnapshot(int version, DataInputView in, ClassLoader userCode) {
       ofRows = version;
+      label = isLikeAvro ? version : 2;
     }
 
     @Override
     public TypeSerializer<Integer> restoreSerializer() {
-      return new Money(ofRows);
+      var restored = new Money(ofRows);
+      restored.namesThePresent = isLikeAvro;
+      return restored;
     }
 
     @Override
@@ -341,8 +350,10 @@ class SchemaChangeTest {
             .days);
   }
 
-  @Test
-  void aStateThatIsSavedBeforeItsFirstUseIsStillMigrated() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStateThatIsSavedBeforeItsFirstUseIsStillMigrated(boolean isLikeAvro) throws Exception {
+    MoneySnapshot.isLikeAvro = isLikeAvro;
     var subtask = job.sync();
     state(subtask, 1, new ValueStateDescriptor<>("price", new Money(1))).update(500);
     var idle = job.sync(job.checkpoint(subtask, 1));

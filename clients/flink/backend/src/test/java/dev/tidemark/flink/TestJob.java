@@ -19,7 +19,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.RunnableFuture;
@@ -55,7 +54,6 @@ import org.apache.flink.runtime.state.SharedStateRegistryImpl;
 import org.apache.flink.runtime.state.SnapshotResult;
 import org.apache.flink.runtime.state.Snapshotable;
 import org.apache.flink.runtime.state.StateBackend;
-import org.apache.flink.runtime.state.TestTaskStateManager;
 import org.apache.flink.runtime.state.memory.MemCheckpointStreamFactory;
 import org.apache.flink.runtime.util.TestingUserCodeClassLoader;
 import org.apache.flink.streaming.api.operators.StreamOperatorStateHandler;
@@ -73,6 +71,7 @@ public final class TestJob implements AutoCloseable {
   final AtomicLong clock = new AtomicLong(1_000_000);
   private final SharedStateRegistry sharedState = new SharedStateRegistryImpl();
   JobID id = new JobID();
+  int attempt;
   private final MockEnvironment environment = Mockito.spy(MockEnvironment.builder().build());
   final Configuration taskManagerConfig = environment.getTaskManagerInfo().getConfiguration();
 
@@ -123,14 +122,9 @@ public final class TestJob implements AutoCloseable {
     var keyGroups =
         KeyGroupRangeAssignment.computeKeyGroupRangeForOperatorIndex(
             KEY_GROUPS, parallelism, subtask);
-    Mockito.doReturn(new TaskInfoImpl("task", KEY_GROUPS, subtask, parallelism, 0))
+    Mockito.doReturn(new TaskInfoImpl("task", KEY_GROUPS, subtask, parallelism, attempt))
         .when(environment)
         .getTaskInfo();
-    var states = Mockito.spy(new TestTaskStateManager());
-    Mockito.doReturn(Optional.of(1L).filter(number -> handles.length > 0))
-        .when(states)
-        .getRestoreCheckpointId();
-    Mockito.doReturn(states).when(environment).getTaskStateManager();
     var own =
         Stream.of(handles)
             .map(it -> it.getIntersection(keyGroups))

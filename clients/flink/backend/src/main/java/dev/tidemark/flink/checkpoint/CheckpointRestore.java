@@ -2,6 +2,7 @@ package dev.tidemark.flink.checkpoint;
 
 import dev.tidemark.client.Snapshots;
 import dev.tidemark.client.Wire;
+import dev.tidemark.flink.cluster.SnapshotIds;
 import dev.tidemark.flink.cluster.SnapshotPath;
 import dev.tidemark.flink.config.Shards;
 import dev.tidemark.flink.rows.RowKeys;
@@ -49,6 +50,11 @@ public final class CheckpointRestore<K> {
       }
       sources.add(new Source<>(metadata, snapshots));
     }
+  }
+
+  /** Whether it is a checkpoint of the job with these ids, and not a savepoint. */
+  public boolean wasTakenBy(SnapshotIds ids) {
+    return sources.stream().anyMatch(it -> it.metadata.owner().equals(ids));
   }
 
   /**

@@ -57,7 +57,7 @@ public final class Checkpointer<K> {
     if (catalog.names().isEmpty()) {
       return DoneFuture.of(SnapshotResult.empty());
     }
-    var metadata = Metadata.of(stores, catalog, keys);
+    var metadata = Metadata.of(stores, catalog, keys, isSavepoint ? SnapshotIds.NONE : ids);
     var shards = stores.shards();
     shards.forEach(Shard::check);
     long ownId = isSavepoint ? SnapshotIds.forSavepoint() : ids.next(checkpoint);

@@ -1,5 +1,6 @@
 package dev.tidemark.flink.checkpoint;
 
+import dev.tidemark.flink.cluster.SnapshotIds;
 import dev.tidemark.flink.config.Shards;
 import dev.tidemark.flink.store.StoreNames;
 import dev.tidemark.flink.store.Stores;
@@ -17,11 +18,16 @@ import org.apache.flink.runtime.state.KeyGroupRange;
 import org.apache.flink.runtime.state.KeyGroupRangeAssignment;
 import org.apache.flink.runtime.state.KeyedBackendSerializationProxy;
 
-/** A handle's meta stream: all that a restore needs beside the snapshots. It is stored data. */
+/**
+ * A handle's meta stream: all that a restore needs beside the snapshots. It is stored data.
+ *
+ * @param owner those of the job whose checkpoint it is. None for a savepoint.
+ */
 record Metadata<K>(
     StoreNames names,
     Shards layout,
     Map<Integer, Long> retentionsMs,
+    SnapshotIds owner,
     List<Schema> schemas,
     KeyedBackendSerializationProxy<K> serializers) {
   /** "TDMK". */
@@ -34,13 +40,15 @@ record Metadata<K>(
       KeyGroupRange.of(0, KeyGroupRangeAssignment.UPPER_BOUND_MAX_PARALLELISM - 1);
 
   /** Call it on the task's thread. */
-  static <K> Metadata<K> of(Stores stores, Catalog catalog, TypeSerializer<K> keys) {
+  static <K> Metadata<K> of(
+      Stores stores, Catalog catalog, TypeSerializer<K> keys, SnapshotIds owner) {
     var schemas =
         catalog.names().stream().flatMap(name -> catalog.schemasToSave(name).stream()).toList();
     var serializers =
         new KeyedBackendSerializationProxy<>(
             keys, schemas.stream().map(Schema::meta).toList(), false);
-    return new Metadata<>(stores.names, stores.layout, stores.retentionsMs(), schemas, serializers);
+    return new Metadata<>(
+        stores.names, stores.layout, stores.retentionsMs(), owner, schemas, serializers);
   }
 
   void write(DataOutputView out) throws IOException {
@@ -56,6 +64,7 @@ record Metadata<K>(
       out.writeInt(store.getKey());
       out.writeLong(store.getValue());
     }
+    out.writeInt(owner.jobTag());
     serializers.write(out);
     for (var schema : schemas) {
       write(schema.keyGroups(), out);
@@ -92,10 +101,7 @@ record Metadata<K>(
     for (int left = in.readInt(); left > 0; left--) {
       retentionsMs.put(in.readInt(), in.readLong());
     }
-    if (version == 1) {
-      // The tag of the job that took it.
-      in.readInt();
-    }
+    var owner = new SnapshotIds(in.readInt());
     var serializers = new KeyedBackendSerializationProxy<K>(userCode);
     serializers.read(in);
     var schemas = new ArrayList<Schema>();
@@ -103,7 +109,7 @@ record Metadata<K>(
       schemas.add(
           new Schema(readKeyGroups(in), meta, in.readBoolean(), version > 1 && in.readBoolean()));
     }
-    return new Metadata<>(names, layout, retentionsMs, schemas, serializers);
+    return new Metadata<>(names, layout, retentionsMs, owner, schemas, serializers);
   }
 
   static IOException foreign() {

@@ -63,7 +63,7 @@ public record NameLock(ClientConfig config, String name, String flinkJob) {
 
     private InUseException(String name, String holder) {
       super(
-          "tidemark.job \"%s\" is in use by %s. Stop that job, or give this one another tidemark.job. If this one has no state, submit it again"
+          "tidemark.job \"%s\" is in use by %s. Stop that job, or give this one another tidemark.job. If this one has no checkpoint yet, submit it again"
               .formatted(name, holder));
     }
   }
@@ -72,28 +72,25 @@ public record NameLock(ClientConfig config, String name, String flinkJob) {
    * Waits for a job that is ending or has crashed, and throws if it goes on running.
    *
    * @param isRetry an earlier attempt may have been refused
-   * @param isRestored the subtask starts from a checkpoint or a savepoint
+   * @param ownsState the subtask starts from its job's own checkpoint, or from one that it claims
    */
-  public void acquire(boolean isRetry, boolean isRestored) throws InUseException {
+  public void acquire(boolean isRetry, boolean ownsState) throws InUseException {
     if (!isRetry) {
       // An earlier submission may have had the same id.
       RIVALS.remove(this);
     }
-    // One that was submitted by mistake keeps restarting. It must not take over, with no state, as
-    // soon as the running job loses its TaskManagers.
+    // One that was submitted by mistake keeps restarting. It must not take over, with old state or
+    // none, as soon as the running job loses its TaskManagers.
     var rival = RIVALS.get(this);
     boolean isDuplicate =
-        !isRestored && !KEPT.containsKey(this) && rival != null && rival.wasRunning();
+        !ownsState && !KEPT.containsKey(this) && rival != null && rival.wasRunning();
     try (var shared = new SharedClient(config)) {
       var holder = isRetry ? holder(shared.client) : tryLock(shared.client);
       if (!holder.equals(flinkJob)) {
         // Another subtask may have state after all. To fail too soon would end that one's wait.
-        holder =
-            lastingHolder(
-                shared.client,
-                isDuplicate
-                    ? JobLock.LIFETIME.multipliedBy(2)
-                    : rival != null ? JobLock.LIFETIME : MIN_FREE_TIME);
+        var freeTime =
+            rival == null ? MIN_FREE_TIME : JobLock.LIFETIME.multipliedBy(isDuplicate ? 2 : 1);
+        holder = lastingHolder(shared.client, freeTime);
       }
       if (holder.isEmpty() && isDuplicate) {
         holder = rival.holder;

@@ -13,6 +13,9 @@ import org.apache.flink.api.common.JobID;
  * random, since numbers repeat after a restore by hand. Two numbers are no checkpoint's.
  */
 public record SnapshotIds(int jobTag) {
+  /** Equals no job's. */
+  public static final SnapshotIds NONE = new SnapshotIds(-1);
+
   private static final int TAG_BITS = 24;
   private static final int NUMBER_BITS = 26;
   private static final int RANDOM_BITS = Long.SIZE - TAG_BITS - NUMBER_BITS;

@@ -18,6 +18,7 @@ import org.apache.flink.configuration.IllegalConfigurationException;
 import org.apache.flink.configuration.MemorySize;
 import org.apache.flink.configuration.ReadableConfig;
 import org.apache.flink.configuration.StateRecoveryOptions;
+import org.apache.flink.core.execution.RecoveryClaimMode;
 
 /** The {@link TidemarkOptions} of a job or a process. */
 public final class Settings implements Serializable {
@@ -34,8 +35,14 @@ public final class Settings implements Serializable {
   /** What the job was started from by hand, or null. */
   public final String savepointPath;
 
+  /** Whether the job was started from a savepoint that Flink is to discard. */
+  public final boolean claimsSavepoint;
+
   public Settings(ReadableConfig config) {
     savepointPath = config.get(StateRecoveryOptions.SAVEPOINT_PATH);
+    claimsSavepoint =
+        savepointPath != null
+            && config.get(StateRecoveryOptions.RESTORE_MODE) == RecoveryClaimMode.CLAIM;
     checkpointDirectory = config.get(CheckpointingOptions.CHECKPOINTS_DIRECTORY);
     hasFolderForEachJob = config.get(CheckpointingOptions.CREATE_CHECKPOINT_SUB_DIR);
     config

@@ -30,11 +30,13 @@ public final class Catalog {
 
   private final Stores stores;
   private final TtlTimeProvider clock;
+  private final ClassLoader userCode;
   private final Map<Integer, String> namesById = new TreeMap<>();
   private final Map<String, List<Schema>> restored = new HashMap<>();
   private final Map<String, Registered> registered = new HashMap<>();
 
-  public Catalog(Stores stores, TtlTimeProvider clock) {
+  public Catalog(Stores stores, TtlTimeProvider clock, ClassLoader userCode) {
+    this.userCode = userCode;
     this.stores = stores;
     this.clock = clock;
   }
@@ -67,7 +69,7 @@ public final class Catalog {
   public List<Schema> schemasToSave(String name) {
     return registered.containsKey(name)
         ? schemas(name)
-        : schemas(name).stream().map(Schema::renewed).toList();
+        : schemas(name).stream().map(it -> it.toSave(userCode)).toList();
   }
 
   private Schema schema(RegisteredStateMetaInfoBase meta) {

@@ -13,7 +13,6 @@ import org.apache.flink.api.common.typeutils.base.ListSerializerSnapshot;
 import org.apache.flink.api.common.typeutils.base.MapSerializerSnapshot;
 import org.apache.flink.runtime.state.KeyGroupRange;
 import org.apache.flink.runtime.state.RegisteredKeyValueStateBackendMetaInfo;
-import org.apache.flink.runtime.state.RegisteredStateMetaInfoBase;
 import org.apache.flink.runtime.state.metainfo.StateMetaInfoSnapshot;
 import org.apache.flink.runtime.state.ttl.TtlAwareSerializerSnapshot;
 import org.apache.flink.runtime.state.ttl.TtlStateFactory;
@@ -47,21 +46,9 @@ public record Schema(
     return new Schema(keyGroups.getIntersection(others), meta, hasTtl, isUnparsed);
   }
 
-  /**
-   * With new snapshots of the serializers that wrote its rows. One that was read would be written
-   * under the present version of its class, and so label old rows as new.
-   */
-  Schema renewed() {
-    try {
-      return new Schema(
-          keyGroups,
-          RegisteredStateMetaInfoBase.fromMetaInfoSnapshot(meta).snapshot(),
-          hasTtl,
-          isUnparsed);
-    } catch (RuntimeException classesAreGone) {
-      // A state that the job has given up must not fail its checkpoints.
-      return this;
-    }
+  /** For one that was restored. See {@link RestoredMeta}. */
+  Schema toSave(ClassLoader userCode) {
+    return new Schema(keyGroups, RestoredMeta.toSave(meta, userCode), hasTtl, isUnparsed);
   }
 
   public Schema asUnparsed() {

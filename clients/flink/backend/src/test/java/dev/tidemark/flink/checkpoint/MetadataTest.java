@@ -2,6 +2,7 @@ package dev.tidemark.flink.checkpoint;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import dev.tidemark.flink.cluster.SnapshotIds;
 import dev.tidemark.flink.store.StoreNames;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,6 +23,7 @@ class MetadataTest {
     assertEquals(new StoreNames("fraud", "score"), metadata.names());
     assertEquals(4, metadata.layout().groupsPerShard());
     assertEquals(Map.of(StoreNames.MAIN, 0L, schema.storeId(), 60_000L), metadata.retentionsMs());
+    assertEquals(new SnapshotIds(77), metadata.owner());
     assertEquals(KeyGroupRange.of(8, 15), schema.keyGroups());
     assertEquals("count", schema.meta().getName());
     assertEquals(
