@@ -15,6 +15,7 @@ use crate::Config;
 use crate::constants::MAX_POLLS_PER_S;
 use crate::format::UNKNOWN_FORMAT;
 use crate::lease::MemberId;
+use crate::lease_time::LeaseTime;
 use crate::overlapping_retry::{if_found, retry_until_available};
 use crate::placement::{self, Placement};
 use crate::review::{Limits, RequestTimer, Review};
@@ -72,7 +73,7 @@ pub(crate) struct ClusterState {
     pub cluster: Option<u64>,
     /// The member that it expects to found a cluster, while the placement is not its own.
     pub founder: Option<MemberId>,
-    pub lease_ends: Instant,
+    pub lease_ends: LeaseTime,
     /// When every stripe had last taken a heartbeat, if storage has several.
     pub last_heartbeat: Option<Instant>,
     /// The node is the primary or the target of a slot that is being moved.

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::{OptionFuture, join};
-use tidemark_env::Instant;
 use tidemark_protocol::Format;
 use tidemark_protocol::wire::Trouble;
 use tidemark_storage::{Swap, Tag};
@@ -13,6 +12,7 @@ use crate::cluster_state::{ClusterState, Shared};
 use crate::constants::{LEASE_VALID_SHARE, MAX_PROBATION_DOUBLINGS};
 use crate::format::encode;
 use crate::lease::{Lease, MemberId, whole_ms};
+use crate::lease_time::LeaseTime;
 use crate::load::LoadTracker;
 use crate::overlapping_retry::retry_until_available;
 use crate::review::{Limits, RequestTimer, is_failure};
@@ -56,7 +56,7 @@ struct Renewer<'a> {
 
 impl Renewer<'_> {
     async fn run(mut self) {
-        let Shared { env, storage, state, renew_now, .. } = self.shared;
+        let Shared { env, storage, state, renew_now, config, .. } = self.shared;
         let (mut extending, mut next_write) = (None, env.now());
         while !self.is_over(&state.read()) {
             if stripe_heartbeat::is_late(self.shared) {
@@ -68,7 +68,8 @@ impl Renewer<'_> {
                 env.sleep_until(next_write).await;
             }
             let lease = self.next_lease();
-            let sent = env.now();
+            let (sent, ends) =
+                (env.now(), LeaseTime::after(env, config.lease.mul_f64(LEASE_VALID_SHARE)));
             next_write = sent + storage.write_interval();
             if !join(self.write(&lease), OptionFuture::from(extending.take())).await.0 {
                 tracing::warn!(member = %self.id, "the lease was revoked; joining again");
@@ -76,7 +77,7 @@ impl Renewer<'_> {
             }
             // After a lapse this takes a request. If that delayed the next renewal, then on slow
             // storage the lease would have lapsed again each time.
-            let mut extend = Box::pin(Self::extend(self.shared, self.id, sent));
+            let mut extend = Box::pin(Self::extend(self.shared, self.id, ends));
             if env.timeout(sent + self.period() - env.now(), &mut extend).await.is_err() {
                 extending = Some(extend);
                 continue;
@@ -174,13 +175,12 @@ impl Renewer<'_> {
         true
     }
 
-    /// Lets the lease run from `sent`, when the renewal that has just won was first sent.
-    async fn extend(shared: &Shared, id: MemberId, sent: Instant) {
-        let Shared { env, config, state, .. } = shared;
-        let ends = sent + config.lease.mul_f64(LEASE_VALID_SHARE);
+    /// Lets the lease run until it `ends`, which counts from when the renewal that has just won was first sent.
+    async fn extend(shared: &Shared, id: MemberId, ends: LeaseTime) {
+        let Shared { env, state, .. } = shared;
         {
             let mut state = state.write();
-            if env.now() < state.lease_ends {
+            if state.lease_ends.is_ahead(env) {
                 state.lease_ends = ends;
                 return;
             }
@@ -193,7 +193,7 @@ impl Renewer<'_> {
     }
 
     fn step_down(&self) {
-        self.shared.update(|state| (state.id, state.lease_ends) = (None, Instant::default()));
+        self.shared.update(|state| (state.id, state.lease_ends) = (None, LeaseTime::default()));
     }
 
     /// Halved during a move, which waits for the primary to report that the target is warm.

@@ -29,6 +29,7 @@ mod host;
 mod lease;
 mod lease_renewal;
 mod lease_survey;
+mod lease_time;
 mod load;
 mod member;
 mod overlapping_retry;

@@ -329,7 +329,7 @@ impl Member {
     }
 
     fn lease_runs(&self, state: &ClusterState) -> bool {
-        self.shared.env.now() < state.lease_ends
+        state.lease_ends.is_ahead(&self.shared.env)
     }
 }
 

@@ -576,3 +576,14 @@ async fn a_thousand_nodes_even_out_a_hundred_thousand_partitions_with_few_reques
     assert!(heaviest_percent <= 120 && most_gets <= 7000);
     world.assert_settled();
 }
+
+/// So it looks to a virtual machine that wakes from a pause in which its monotonic clock stood still.
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_wall_clock_has_passed_its_lease_serves_nothing_until_it_has_renewed() {
+    let mut world = World::running(1, 3, 12).await;
+    let members = world.members();
+    *world.nodes[0].wall_clock_lead_ms.lock() = 60_000;
+    assert!(!world.nodes[0].member.status().lease_running);
+    world.run(3).await;
+    assert_eq!((world.members(), world.primaries()), (members, vec![4; 3]));
+}

@@ -113,6 +113,11 @@ impl Forest {
         inspect::summarize_durable(&self.resources, &Paths::new(partition)).await
     }
 
+    /// The files that the present rows do not need, and that a snapshot or an earlier state does.
+    pub async fn kept_files(&self, partition: PartitionId) -> Result<Vec<FileSummary>, Error> {
+        inspect::kept_files(&self.resources, &Paths::new(partition)).await
+    }
+
     /// The path of a file that has some of the rows of `summary`, and that storage does not list.
     pub async fn find_missing_file(
         &self,

@@ -178,6 +178,16 @@ pub async fn find_missing_file(
     Ok(with_manifest(resources, &paths, still_named).await?.flatten().map(|id| paths.file(id)))
 }
 
+/// See [`Forest::kept_files`](crate::Forest::kept_files).
+pub async fn kept_files(resources: &Resources, paths: &Paths) -> Result<Vec<FileSummary>, Error> {
+    let list = |manifest: Manifest| {
+        let mut seen = BTreeSet::from_iter(manifest.current_files().map(SstMeta::id));
+        let kept = manifest.kept.ssts().filter(|file| seen.insert(file.id()));
+        kept.map(|file| summarize(paths, file)).collect()
+    };
+    Ok(with_manifest(resources, paths, list).await?.unwrap_or_default())
+}
+
 async fn with_manifest<T>(
     resources: &Resources,
     paths: &Paths,

@@ -11,6 +11,8 @@ mod fixture;
 mod forgotten_deletes;
 #[path = "repair_races/long_transactions.rs"]
 mod long_transactions;
+#[path = "repair_races/open_bugs.rs"]
+mod open_bugs;
 #[path = "repair_races/owners_snapshots.rs"]
 mod owners_snapshots;
 #[path = "repair_races/second_backups.rs"]

@@ -43,13 +43,22 @@ pub async fn run(Args { object, bucket, output }: Args) -> anyhow::Result<ExitCo
         if summary.version == 0 {
             return Err(Exit::Absent.because(format!("{partition} was never opened")));
         }
-        let facts = manifest_facts(&partition, &summary, durable);
+        // As in `stores`, since the log may be trimmed up to this offset.
+        let missing = forest.find_missing_file(partition.clone(), summary.clone()).await?;
+        let durable = if missing.is_some() { Offset::ZERO } else { durable };
+        let mut facts = manifest_facts(&partition, &summary, durable);
+        facts.push(("missing_file", json!(missing)));
+        let kept = forest.kept_files(partition.clone()).await?;
         let listed =
             |files: &Vec<_>| Value::from_iter(files.iter().map(file_facts).map(Value::from_iter));
         let runs = ("runs", summary.runs.iter().map(listed).collect());
-        let all = facts.iter().cloned().chain([runs, ("hot_set", listed(&summary.hot_set))]);
+        let all = facts.iter().cloned().chain([
+            runs,
+            ("hot_set", listed(&summary.hot_set)),
+            ("kept", listed(&kept)),
+        ]);
         output.print(&Value::from_iter(all), || {
-            format!("{}\n\n{}", lines(&facts), files(&summary))
+            format!("{}\n\n{}", lines(&facts), files(&summary, &kept))
         })?;
     }
     Ok(ExitCode::SUCCESS)
@@ -101,14 +110,16 @@ fn lines(facts: &Facts) -> String {
     facts.iter().map(line).collect::<Vec<_>>().join("\n")
 }
 
-fn files(summary: &ManifestSummary) -> String {
+fn files(summary: &ManifestSummary, kept: &[FileSummary]) -> String {
     let runs =
-        (1..).zip(&summary.runs).map(|(number, files): (u32, _)| (number.to_string(), files));
-    let rows = runs.chain([("hot set".into(), &summary.hot_set)]).flat_map(|(run, files)| {
-        files.iter().map(move |file| {
-            let (rows, tombstones) = (file.rows.to_string(), file.tombstones.to_string());
-            [run.clone(), file.path.clone(), size(file.size_bytes), rows, tombstones]
-        })
-    });
+        (1..).zip(&summary.runs).map(|(number, files): (u32, _)| (number.to_string(), &files[..]));
+    let rows = runs
+        .chain([("hot set".into(), &summary.hot_set[..]), ("kept".into(), kept)])
+        .flat_map(|(run, files)| {
+            files.iter().map(move |file| {
+                let (rows, tombstones) = (file.rows.to_string(), file.tombstones.to_string());
+                [run.clone(), file.path.clone(), size(file.size_bytes), rows, tombstones]
+            })
+        });
     table(["run", "file", "size", "rows", "tombstones"], 2, rows)
 }

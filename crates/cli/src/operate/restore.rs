@@ -41,15 +41,24 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         );
         confirmation.ask(&warning, "restore").map(|()| partitions)
     };
+    // An error speaks of one partition, and may say that nothing has changed.
+    let stopped = |partitions: usize| {
+        move |error: anyhow::Error| match partitions {
+            1 => error,
+            _ => error.context("some of the partitions may be restored already"),
+        }
+    };
     let (partitions, mut facts, copied) = if from.is_some() {
         let backup = open(&client, from.as_deref(), &target, &name).await?;
         let partitions = confirm(backup.snapshot().parts.len())?;
-        let copied = copy(backup, async |copier| copier.restore(&client).await).await?;
+        let copied = copy(backup, async |copier| copier.restore(&client).await)
+            .await
+            .map_err(stopped(partitions))?;
         (partitions, copied.facts(), format!(": {}", copied.text()))
     } else {
         let snapshot = find(&client, &target, &name).await?;
         let (partitions, _spinner) = (confirm(snapshot.parts.len())?, waiting("restoring"));
-        snapshot.restore(&client).await.map_err(log_work_error)?;
+        snapshot.restore(&client).await.map_err(log_work_error).map_err(stopped(partitions))?;
         (partitions, json!({}), String::new())
     };
     facts["partitions"] = partitions.into();

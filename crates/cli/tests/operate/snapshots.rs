@@ -2,7 +2,7 @@
 
 use tidemark_client::{Client, SnapshotId, Store, StoreSpec, TaskId, Timestamp};
 
-use crate::World;
+use crate::{World, eventually};
 
 const FIRST: &str = "00000000000000a1";
 const SECOND: &str = "00000000000000b2";
@@ -119,4 +119,31 @@ async fn a_read_of_a_snapshot_has_the_partitions_that_were_dropped_since() {
     world.run(&scan).await.expect(1, "lacks pay/cards/0");
     world.run("drop pay/seen/0 --yes --snapshots keep").await.expect(0, "dropped");
     world.run("scan pay/seen").await.expect(1, "partition 0 was never opened or was dropped");
+}
+
+#[tokio::test]
+async fn commands_tell_a_damaged_file_of_the_present_rows_from_one_that_only_a_snapshot_has() {
+    let world = World::start(3, "").await;
+    let (client, partition) = (Client::new(world.config()), "pay/cards/0".parse().unwrap());
+    let mut task = world.open(&client, "pay", 0, &["cards"]).await;
+    task.put(Store(0), b"key", b"value", Timestamp::ZERO).unwrap();
+    task.snapshot(1, FIRST.parse().unwrap()).await.unwrap();
+    drop(task);
+    let path = world.json("inspect pay/cards/0").await["runs"][0][0]["path"].clone();
+    let file = path.as_str().unwrap();
+    world.cluster.storage().put(file, "rotten".into()).await.unwrap();
+    // Only the node that has met the file knows, and tasks still move in a new cluster.
+    let after_verify = async |command: &str, words: &str| {
+        eventually(words, async || {
+            client.verify_on_nodes(&partition).await.unwrap_err();
+            let ran = world.run(command).await;
+            if ran.out.contains(words) { Ok(()) } else { Err(ran) }
+        })
+        .await;
+    };
+    after_verify("stores pay", &format!("{file} is corrupt or missing: trim no more")).await;
+
+    client.drop_store(&partition).await.unwrap();
+    after_verify("status", &format!("restore snapshot {FIRST} from its backup")).await;
+    assert_eq!(world.json("inspect pay/cards/0").await["kept"][0]["path"], path);
 }

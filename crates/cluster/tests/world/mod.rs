@@ -25,6 +25,7 @@ pub const WARMING: Duration = Duration::from_secs(3);
 struct Machine {
     env: Env,
     clock_rate: f64,
+    wall_clock_lead_ms: Arc<Mutex<u64>>,
     paused: watch::Receiver<bool>,
 }
 
@@ -34,7 +35,7 @@ impl Platform for Machine {
     }
 
     fn wall_clock_ms(&self) -> u64 {
-        self.env.wall_clock_ms()
+        self.env.wall_clock_ms() + *self.wall_clock_lead_ms.lock()
     }
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
@@ -109,6 +110,7 @@ pub struct Node {
     pub member: Arc<Member>,
     pub link: Arc<Link>,
     pub paused: watch::Sender<bool>,
+    pub wall_clock_lead_ms: Arc<Mutex<u64>>,
     pub storage_gets_queued: bool,
     /// As a follower it never catches up.
     pub stays_cold: bool,
@@ -199,7 +201,13 @@ impl World {
         let percent = 100 - self.drift_percent + self.env.random() % 2 * 2 * self.drift_percent;
         let (env, clock_rate) = (self.env.clone(), percent as f64 / 100.0);
         let reports = Arc::new(Reports::default());
-        let env = Env::new(Arc::new(Machine { env, clock_rate, paused: paused.subscribe() }));
+        let wall_clock_lead_ms = Arc::<Mutex<u64>>::default();
+        let env = Env::new(Arc::new(Machine {
+            env,
+            clock_rate,
+            wall_clock_lead_ms: wall_clock_lead_ms.clone(),
+            paused: paused.subscribe(),
+        }));
         let storage = Storage::new(env.clone(), bucket);
         let config = Config { slots: self.slots, ..Config::new(address.clone()) };
         let zone = address.bytes().last().and_then(|last| last.checked_rem(self.zones));
@@ -223,6 +231,7 @@ impl World {
             member,
             link,
             paused,
+            wall_clock_lead_ms,
             storage_gets_queued: false,
             stays_cold: false,
             reports,

@@ -23,12 +23,12 @@ pub(super) fn restored(
     let present = || predecessor.into_iter().chain([before]).filter(is_store);
     if present().any(|it| (&it.changelog, it.settings) != (&rows.changelog, rows.settings)) {
         let why = "the snapshot is of another changelog than the store, or has other settings; \
-                   to give the present rows up, drop the store first";
+                   to give the present rows up, stop the job and drop the store first";
         return Err(Refusal::new(Reason::Mismatch, why));
     }
     if present().filter_map(|it| it.ceiling).any(|ceiling| !obeys(rows, ceiling)) {
         let why = "the snapshot is from before the store got its timestamp ceiling, and lacks the rows \
-                   that this has brought back; use a later one, or drop the store to give those up";
+                   that this has brought back; use a later one, or stop the job and drop the store to give those up";
         return Err(Refusal::new(Reason::Mismatch, why));
     }
     // The log may have lost the records between the two. So later rows stay until the replay has passed them.
