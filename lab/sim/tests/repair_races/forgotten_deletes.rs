@@ -236,6 +236,19 @@ async fn an_operators_word_keeps_the_rows_from_before_a_restore_that_cannot_be_f
     assert_right(&mut log.open(&world).await.unwrap()).await;
 }
 
+/// Expected to fail: see docs/known-issues.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the deleted row is back")]
+async fn an_operators_word_brings_no_deleted_row_back() {
+    let (world, log) = crashed(Duration::ZERO).await;
+    world.env.sleep(RETENTION).await;
+    log.forget(&[2]);
+    world.log.state.lock().trim_to(2);
+    world.client.keep_rows(&world.partition, &log).await.unwrap();
+    let found = log.open(&world).await.unwrap().get(Store(0), b"gone").await.unwrap();
+    assert_eq!(found, None, "the deleted row is back");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_recent_backup_is_taken_up_although_it_is_behind_the_checkpoint() {
     let (world, log) = crashed(Duration::ZERO).await;
