@@ -6,7 +6,7 @@ This is core-5 of c591417b. Found by the review of c591417b.
 
 **Cause.** The new offsets began at 0, below the kept snapshots', and readers compared bare offsets.
 
-**Fix.** An open begins at the highest offset of any snapshot. After a drop it begins above them, and notes that as `ready_at`. Readers get no snapshot below that, unless the store was opened at it.
+**Fix.** An open begins at the highest offset of any snapshot. After a drop it begins above them, and notes that as `ready_at`. Readers get no snapshot below that. An open at a kept snapshot lowers it again for good: our first fix did so only until the next open (f1-4).
 
 **Test.** `external_readers_get_no_snapshot_of_a_dropped_store_unless_it_is_opened_there`.
 

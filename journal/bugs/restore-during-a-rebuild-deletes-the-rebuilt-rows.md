@@ -10,4 +10,4 @@ This is t1-1 of c591417b. Found by an independent tester (a model).
 
 **Test.** `the_rows_of_an_unfinished_rebuild_are_given_up_only_for_a_sound_predecessor`.
 
-**Cost.** The replay must be finished first, or the store dropped. A second `rebuild` still gives those rows up, if a trim lands just after its check of the log.
+**Cost.** The replay must be finished first, or the store dropped.

@@ -8,15 +8,15 @@ use tidemark_env::{Env, Instant};
 use tidemark_protocol::{PartitionId, Refusal};
 use tidemark_tree::Error;
 
-use crate::constants::{CORRUPTION_TTL, MAX_CORRUPT_PARTITIONS};
+use crate::constants::{CORRUPTION_TTL, MAX_CORRUPT_OBJECTS, MAX_CORRUPT_PARTITIONS};
 use crate::membership::Membership;
 use crate::refusals::refusal;
 
 pub(crate) struct CorruptionLog {
     env: Env,
     member: Weak<Membership>,
-    /// Each partition's latest corrupt object, and when it was met.
-    latest: Mutex<BTreeMap<PartitionId, (Instant, String)>>,
+    /// Each partition's corrupt objects, the latest last, and when that was met.
+    latest: Mutex<BTreeMap<PartitionId, (Instant, Vec<String>)>>,
 }
 
 impl CorruptionLog {
@@ -39,10 +39,15 @@ impl CorruptionLog {
         {
             let (now, mut latest) = (self.env.now(), self.latest.lock());
             latest.retain(|_, (met, _)| now - *met < CORRUPTION_TTL);
-            if (latest.len() < MAX_CORRUPT_PARTITIONS || latest.contains_key(&partition))
-                && latest.insert(partition, (now, object.clone())).is_none()
-            {
-                tracing::error!(object, problem, "an object is corrupt");
+            if latest.len() < MAX_CORRUPT_PARTITIONS || latest.contains_key(&partition) {
+                let (met, objects) = latest.entry(partition).or_insert_with(|| {
+                    tracing::error!(object, problem, "an object is corrupt");
+                    (now, Vec::new())
+                });
+                *met = now;
+                objects.retain(|it| it != object);
+                objects.truncate(MAX_CORRUPT_OBJECTS - 1);
+                objects.push(object.clone());
             }
         }
     }
@@ -51,14 +56,23 @@ impl CorruptionLog {
         self.latest.lock().remove(partition);
     }
 
-    pub fn object_of(&self, partition: &PartitionId) -> Option<String> {
-        let (met, object) = self.latest.lock().get(partition).cloned()?;
-        (self.env.now() - met < CORRUPTION_TTL).then_some(object)
+    /// For one that has been found sound again.
+    pub fn forget_object(&self, object: &str) {
+        self.latest.lock().retain(|_, (_, objects)| {
+            objects.retain(|it| it != object);
+            !objects.is_empty()
+        });
     }
 
+    pub fn objects_of(&self, partition: &PartitionId) -> Vec<String> {
+        let found = self.latest.lock().get(partition).cloned();
+        found.filter(|(met, _)| self.env.now() - *met < CORRUPTION_TTL).unwrap_or_default().1
+    }
+
+    /// The latest of each partition.
     pub fn recent_objects(&self) -> Vec<String> {
         let (now, latest) = (self.env.now(), self.latest.lock());
         let recent = latest.values().filter(|(met, _)| now - *met < CORRUPTION_TTL);
-        recent.map(|(_, object)| object.clone()).collect()
+        recent.filter_map(|(_, objects)| objects.last().cloned()).collect()
     }
 }

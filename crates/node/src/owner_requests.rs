@@ -132,7 +132,7 @@ impl OwnerRequests {
             Ok(primary) if !request.refresh && !request.from_memory => {
                 self.check_files(&primary).await?;
                 Box::pin(self.check_reported_file(&primary)).await?;
-                open_and_drop::describe(&primary)
+                open_and_drop::describe_for_trim(&primary)
             }
             primary => open_and_drop::describe(&*primary?),
         }
@@ -219,14 +219,14 @@ impl OwnerRequests {
 
     /// Fails if a read or a `verify` has found one of the present files corrupt or missing, and it still is.
     async fn check_reported_file(&self, primary: &PrimaryPartition) -> Result<(), Refusal> {
-        let reported = self.corruption.object_of(&primary.id).zip(primary.writer.view());
-        if let Some((path, view)) =
-            reported.filter(|(path, view)| view.files().any(|it| it == path))
-        {
+        let Some(view) = primary.writer.view() else { return Ok(()) };
+        let mut reported = self.corruption.objects_of(&primary.id);
+        reported.retain(|path| view.files().any(|it| it == path));
+        for path in reported {
             let check =
                 async { view.verify_file(&path).await.map_err(|it| self.corruption.refuse(it)) };
             with_storage_timeout(&self.env, CLAIM_TIMEOUT, check).await?;
-            self.corruption.forget(&primary.id);
+            self.corruption.forget_object(&path);
         }
         Ok(())
     }

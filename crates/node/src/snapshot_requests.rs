@@ -112,7 +112,7 @@ impl SnapshotRequests {
         let (primary, id) = self.primary(request.partition, request.id).await?;
         match request.undo {
             true => undo_restore(&primary, id, Epoch(request.after_epoch)).await,
-            false => restore(&primary, id, Epoch(request.after_epoch)).await,
+            false => restore(&primary, &self.corruption, id, Epoch(request.after_epoch)).await,
         }
     }
 
@@ -161,8 +161,9 @@ fn check_offer(
         meta.topology.clear();
     }
     offer.label.iter_mut().for_each(|label| fit_label(label, format));
-    // Only a part of a named snapshot. External readers would take any other for the owner's latest.
-    let is_complete = offer.label.as_ref().is_some_and(|label| label.partitions > 0);
+    // A temporary copy is no part of a named snapshot, and so takes no name.
+    let is_complete =
+        offer.label.as_ref().map_or(image.snapshot().is_complete, |label| label.partitions > 0);
     Ok(SnapshotOffer { id, meta, label: offer.label.map(Arc::new), is_complete, image })
 }
 

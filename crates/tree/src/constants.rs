@@ -437,7 +437,9 @@ pub const COPY_BUFFER_WAIT: Duration = Duration::from_secs(1);
 pub const INCOMING_FILE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Its finished files stay for this long, so that a command that is run again need not send them.
 pub const INCOMING_SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(5 * 60);
-/// A request waits this long for a check of many files, and is then told to come again.
-pub const FILE_CHECK_WAIT: Duration = Duration::from_secs(1);
+/// A restore waits this long for the check of its files, and is then told to come again.
+pub const RESTORE_CHECK_WAIT: Duration = Duration::from_secs(1);
+/// An offer waits for most of a command's timeout, since a command may make only a few offers.
+pub const OFFER_CHECK_WAIT: Duration = Duration::from_secs(20);
 /// The outcome of such a check is forgotten if no request has taken it by then.
 pub const FILE_CHECK_TTL: Duration = Duration::from_secs(10);

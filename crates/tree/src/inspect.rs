@@ -149,7 +149,8 @@ pub async fn summarize_durable(
             true => manifest.offset_if_undone(),
             false => manifest.offset(),
         };
-        (summary_of(paths, manifest), durable)
+        let limit = manifest.meta.as_ref().map(PartitionMeta::trim_limit).unwrap_or_default();
+        (summary_of(paths, manifest), durable.min(limit))
     };
     Ok(with_manifest(resources, paths, summarize).await?.unwrap_or_default())
 }

@@ -13,7 +13,10 @@ use parking_lot::Mutex;
 use tidemark_env::{Env, Pool, Spawned};
 use tidemark_protocol::{SNAPSHOT_PIECE_BYTES, SnapshotId, wire};
 
-use crate::constants::{COPY_BUFFER_WAIT, INCOMING_FILE_TIMEOUT, INCOMING_SNAPSHOT_TIMEOUT};
+use crate::constants::{
+    COPY_BUFFER_WAIT, INCOMING_FILE_TIMEOUT, INCOMING_SNAPSHOT_TIMEOUT, OFFER_CHECK_WAIT,
+    RESTORE_CHECK_WAIT,
+};
 use crate::error::Error;
 use crate::format::{
     PartitionMeta, RunInfo, SnapshotChanges, SnapshotImage, SstId, SstMeta, verify_file,
@@ -131,7 +134,7 @@ impl SnapshotCopier {
         if let Some(predecessor) = kept.predecessor.filter(|_| with_predecessor) {
             files.extend(predecessor.ssts().cloned());
         }
-        self.checks.poll(&self.manifest.io, files).await
+        self.checks.poll(&self.manifest.io, files, RESTORE_CHECK_WAIT).await
     }
 
     /// If the partition has a snapshot of this id, that must be the same one.
@@ -177,7 +180,7 @@ impl SnapshotCopier {
         let mut own = self.manifest.version().kept.snapshots.ssts().to_vec();
         let indexes: BTreeMap<_, _> = own.iter().filter_map(index_of).collect();
         own.retain(|file| indexes.contains_key(&file.id()));
-        let checked = self.checks.poll(&self.manifest.io, own).await?;
+        let checked = self.checks.poll(&self.manifest.io, own, OFFER_CHECK_WAIT).await?;
         Ok(checked.map(|it| it.into_damage().into_keys().map(|id| (id, indexes[&id])).collect()))
     }
 
@@ -332,6 +335,14 @@ impl WholeCopy {
                 ..SnapshotChanges::default()
             };
             snapshots = snapshots.with(*id, now_ms, meta.clone(), &runs).updated(&changes);
+            // External readers get the last complete one, so a copy takes the place that it had. One that is
+            // ahead of the store is of another history, and comes first.
+            let time = |meta: &PartitionMeta| (meta.epoch, meta.offset);
+            let is_ahead =
+                base.meta.as_ref().is_some_and(|it| it.exists() && time(it) < time(meta));
+            snapshots.move_last_before(|it| {
+                meta.without_log && (is_ahead || time(&it.meta) > time(meta))
+            });
         }
         // Only a manifest with metadata has a view.
         let mut next = base.next(Some(base.meta.clone().unwrap_or_default()), base.runs.clone());

@@ -11,6 +11,7 @@ use super::open_rules::put_back;
 use super::restore_rules::restored;
 use super::{PrimaryPartition, State};
 use crate::constants::{OPEN_TIMEOUT, RESTORE_EPOCH_LEAP, RESTORE_EPOCH_STEP};
+use crate::corruption_log::CorruptionLog;
 use crate::refusals::refusal;
 
 const FINISH_REPLAY: &str = "an unfinished replay has passed the snapshot, and may have the only sound \
@@ -26,6 +27,7 @@ struct Plan {
 /// The epoch that it names makes a late copy of the request harmless.
 pub(crate) async fn restore(
     primary: &PrimaryPartition,
+    corruption: &CorruptionLog,
     id: SnapshotId,
     after_epoch: Epoch,
 ) -> Result<wire::Description, Refusal> {
@@ -45,6 +47,7 @@ pub(crate) async fn restore(
             .ok_or_else(still_checking)?;
         files
             .require_sound()
+            .inspect_err(|error| corruption.note(error))
             .map_err(|error| refuse_damage(primary, &error, relies_on_predecessor))?;
         let epoch = meta.epoch;
         begin(primary, &mut state, meta);

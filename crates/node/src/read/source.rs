@@ -184,10 +184,10 @@ fn durable_snapshot(
     };
     let found =
         view.as_ref().and_then(|view| Some((view, view.snapshots().iter().rfind(is_wanted)?)));
-    let is_of_dropped_store = |now: &PartitionMeta, snapshot: &Snapshot| {
-        snapshot.meta.offset < now.ready_at && now.opened_at_snapshot != Some(snapshot.id)
-    };
-    let found = found.filter(|(view, it)| named.is_some() || !is_of_dropped_store(view.meta(), it));
+    // Any other is of a store that was dropped, or is a copy from another history.
+    let is_of_store =
+        |now: &PartitionMeta, it: &Snapshot| (now.ready_at..=now.offset).contains(&it.meta.offset);
+    let found = found.filter(|(view, it)| named.is_some() || is_of_store(view.meta(), it));
     match (found, named) {
         (Some((view, Snapshot { id, meta, .. })), _) if meta.offset >= at_least => {
             let (view, snapshot, offset, epoch) =

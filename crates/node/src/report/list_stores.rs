@@ -62,7 +62,7 @@ impl StoreLister {
         summary: ManifestSummary,
     ) -> Result<Option<String>, Refusal> {
         let has_rows = |path: &String| summary.runs.iter().flatten().any(|it| it.path == *path);
-        if let Some(path) = self.corruption.object_of(&partition).filter(has_rows) {
+        if let Some(path) = self.corruption.objects_of(&partition).into_iter().find(has_rows) {
             return Ok(Some(path));
         }
         let finding = self.forest.find_missing_file(partition, summary).map_err(refusal);

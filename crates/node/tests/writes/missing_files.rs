@@ -6,6 +6,16 @@ use tidemark_tree::SnapshotImage;
 
 use crate::{Rig, partition, reason, segment};
 
+impl Rig {
+    /// By `Describe` and by `Peek`. A refusal counts as 0.
+    pub(super) async fn offsets_to_trim_to(&self) -> [u64; 2] {
+        let durable = async |body| self.description(body).await.map_or(0, |it| it.durable);
+        let describe = wire::Describe { partition: partition(), ..Default::default() };
+        let peek = wire::Peek { partition: partition(), snapshots: false };
+        [durable(request::Body::Describe(describe)).await, durable(request::Body::Peek(peek)).await]
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn opens_and_segments_are_refused_until_a_missing_file_is_put_back_or_the_store_is_dropped() {
     for is_put_back in [true, false] {
@@ -63,18 +73,9 @@ async fn no_offset_to_trim_to_is_given_while_a_file_is_missing_or_known_to_be_co
         let rig = rig.crash().await;
         assert_eq!(rig.keys_at(0).await, Err(Reason::Corrupt));
 
-        let durable = async |body| rig.description(body).await.map_or(0, |it| it.durable);
-        let offsets = async || {
-            let describe = wire::Describe { partition: partition(), ..Default::default() };
-            let peek = wire::Peek { partition: partition(), snapshots: false };
-            [
-                durable(request::Body::Describe(describe)).await,
-                durable(request::Body::Peek(peek)).await,
-            ]
-        };
-        assert_eq!(offsets().await, [0, 0]);
+        assert_eq!(rig.offsets_to_trim_to().await, [0, 0]);
         rig.storage.put(&path, bytes).await.unwrap();
-        assert_eq!(offsets().await, [1, 1]);
+        assert_eq!(rig.offsets_to_trim_to().await, [1, 1]);
     }
 }
 

@@ -200,3 +200,39 @@ async fn an_import_may_fall_behind_its_log_unless_it_was_restored() {
         assert_eq!(rig.drop_for_replay(5).await, refusal);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_log_may_be_trimmed_no_further_until_a_replay_has_ended() {
+    let rig = Rig::new().await.with_named_snapshot(0).await;
+    rig.rebuild(&["a", "b"], None).await;
+    assert_eq!(rig.drop_for_replay(0).await, None);
+    for (end, limit) in [(1, 0), (2, 2)] {
+        rig.append(segment(rig.open(4 * end, 2).await.epoch, end - 1, end, &["a"], 1)).await;
+        assert_eq!(rig.open(4 * end + 1, 2).await.durable, end);
+        assert_eq!(rig.offsets_to_trim_to().await, [limit; 2]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_once_a_restore_has_found_a_present_file_corrupt_whatever_is_found_next() {
+    let rig = Rig::new().await.with_named_snapshot(0).await;
+    let epoch = rig.rebuild(&["a"], None).await;
+    rig.append(wire::Append { snapshot: 1, ..segment(epoch, 1, 1, &[], 0) }).await;
+    for path in rig.file_paths().await {
+        rig.damage(&path, false).await;
+    }
+    for snapshot in [1, ID] {
+        assert_eq!(rig.restore(snapshot, epoch).await, Some(Reason::Corrupt));
+        assert_eq!(rig.offsets_to_trim_to().await, [0, 0]);
+    }
+}
+
+/// Expected to fail: see docs/known-issues.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the node has forgotten it")]
+async fn a_corrupt_file_holds_the_trim_back_through_a_restart() {
+    let rig = Rig::new().await.with_named_snapshot(0).await;
+    rig.damage(&rig.file_paths().await[0], false).await;
+    assert_eq!(rig.restore(ID, 1).await, Some(Reason::Corrupt));
+    assert_eq!(rig.crash().await.offsets_to_trim_to().await, [0, 0], "the node has forgotten it");
+}

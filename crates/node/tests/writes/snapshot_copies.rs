@@ -105,13 +105,27 @@ async fn a_copy_is_refused_if_another_snapshot_has_its_id_or_its_name() {
 #[tokio::test(start_paused = true)]
 async fn a_copy_of_an_older_snapshot_does_not_take_external_readers_back() {
     let rig = Rig::new().await;
-    let mut owner = rig.open_at(EMPTY, 0).await.unwrap();
-    owner.snapshot("a", 1, 1).await;
-    let backup = rig.back_up(1).await;
-    owner.snapshot("b", 1, 2).await;
-    rig.mark_complete(2).await;
-    rig.release(1, true).await;
-    assert_eq!((rig.copy_in(1, &backup).await, rig.keys_at(0).await), (Ok(1), Ok("ab".into())));
+    for (keys, id) in [("a", 1), ("ab", 2), ("abc", 3)] {
+        rig.open_at(EMPTY, 0).await.unwrap().snapshot(keys, 1, id).await;
+        rig.mark_complete(id.min(2)).await;
+    }
+    // Each comes back with the mark and the place that it had.
+    for id in [2, 1, 3] {
+        let backup = rig.back_up(id).await;
+        rig.release(id, true).await;
+        assert_eq!(
+            (rig.copy_in(id, &backup).await, rig.keys_at(0).await),
+            (Ok(1), Ok("ab".into()))
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_offer_waits_for_a_check_that_takes_seconds() {
+    let rig =
+        Rig::with_faulty_files(|it| it.read_delay = std::time::Duration::from_millis(1500)).await;
+    rig.open_at(EMPTY, 0).await.unwrap().snapshot("a", 1, 1).await;
+    assert_eq!(rig.copy_in(2, &rig.back_up(1).await).await, Ok(1));
 }
 
 #[tokio::test(start_paused = true)]

@@ -426,7 +426,8 @@ async fn external_readers_get_no_snapshot_of_a_dropped_store_unless_it_is_opened
         assert_eq!(rig.keys_at(0).await, keys);
     }
     rig.open_at(EMPTY, 0).await.unwrap().snapshot("", 1, 2).await;
-    assert_eq!(rig.keys_at(0).await, Err(Reason::Behind));
+    rig.open_at(Start::Snapshot(2), 0).await.unwrap();
+    assert_eq!(rig.keys_at(0).await, Ok("abc".into()));
     rig.mark_complete(2).await;
     assert_eq!(rig.keys_at(0).await, Ok("".into()));
 }

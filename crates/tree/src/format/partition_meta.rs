@@ -151,6 +151,11 @@ impl PartitionMeta {
         self.replay.map(|replay| replay.start).or(own)
     }
 
+    /// How far its log may be trimmed. The rows of an unfinished replay do not count, since another drop gives them up.
+    pub fn trim_limit(&self) -> Offset {
+        self.replay.map_or(self.offset, |replay| replay.start.min(self.offset))
+    }
+
     /// Whether the partition was opened, and not dropped since.
     pub fn exists(&self) -> bool {
         self.incarnation != Incarnation::ZERO && !self.dropped

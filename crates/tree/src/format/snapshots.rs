@@ -252,6 +252,13 @@ impl Snapshots {
         repack(list, &Vec::from_iter(&self.files), &[])
     }
 
+    /// Moves the last one, which is a copy, in front of the first that `is_later`.
+    pub fn move_last_before(&mut self, is_later: impl Fn(&Snapshot) -> bool) {
+        if let Some(place) = self.list.iter().position(is_later) {
+            self.list[place..].rotate_right(1);
+        }
+    }
+
     /// With the `copies` in place of the files that they were made of.
     pub fn with_copies(&self, copies: &BTreeMap<SstId, &SstMeta>) -> Self {
         let files = self.files.iter().map(|file| copies.get(&file.id()).map_or(file, |copy| copy));

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -9,7 +10,7 @@ use tidemark_env::{Pool, Spawned};
 use tokio::sync::watch;
 
 use super::{PartitionIo, Sst};
-use crate::constants::{FILE_CHECK_TTL, FILE_CHECK_WAIT, FILES_VERIFIED_AT_ONCE};
+use crate::constants::{FILE_CHECK_TTL, FILES_VERIFIED_AT_ONCE};
 use crate::error::Error;
 use crate::format::{SstId, SstMeta};
 
@@ -42,11 +43,12 @@ pub struct CheckedFiles<'a> {
 }
 
 impl FileChecks {
-    /// Begins to check `files`, unless that is under way, and waits a moment. `None` if it goes on: ask again.
+    /// Begins to check `files`, unless that is under way, and waits for `wait` at most. `None` if it goes on: ask again.
     pub async fn poll(
         &self,
         io: &Arc<PartitionIo>,
         files: Vec<SstMeta>,
+        wait: Duration,
     ) -> Result<Option<CheckedFiles<'_>>, Error> {
         let (env, ids) = (&io.resources.env, Vec::from_iter(files.iter().map(SstMeta::id)));
         let mut stage = {
@@ -62,7 +64,7 @@ impl FileChecks {
             checks.entry(ids.clone()).or_insert_with(begin).stage.clone()
         };
         let done = async { _ = stage.wait_for(|it| matches!(it, Stage::Done(_))).await };
-        _ = env.timeout(FILE_CHECK_WAIT, done).await;
+        _ = env.timeout(wait, done).await;
         match stage.borrow().clone() {
             Stage::Reading => Ok(None),
             Stage::Stalled(error) => Err(error),
