@@ -135,7 +135,8 @@ final class SubtaskState<K> {
     var checkpoint = new CheckpointRestore<K>(isCanonical ? List.of() : handles, userCode);
     // Only what the JobManager sends is the same on all TaskManagers.
     var ids =
-        SnapshotIds.of(parameters.getJobID(), new Settings(environment.getJobConfiguration()));
+        SnapshotIds.ofSubmission(
+            parameters.getJobID(), new Settings(environment.getJobConfiguration()));
     var lock = new NameLock(stores.config(), stores.names.job(), parameters.getJobID(), ids);
     boolean ownsState = settings.claimsSavepoint || checkpoint.wasTakenBy(ids);
     lock.acquire(environment.getTaskInfo().getAttemptNumber() > 0, ownsState);

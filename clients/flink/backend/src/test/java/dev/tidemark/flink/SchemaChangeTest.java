@@ -22,11 +22,13 @@ import org.apache.flink.api.common.state.StateDescriptor;
 import org.apache.flink.api.common.state.StateTtlConfig;
 import org.apache.flink.api.common.state.ValueStateDescriptor;
 import org.apache.flink.api.common.typeinfo.TypeInformation;
+import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.api.common.typeutils.TypeSerializerSchemaCompatibility;
 import org.apache.flink.api.common.typeutils.TypeSerializerSnapshot;
 import org.apache.flink.api.common.typeutils.base.EnumSerializer;
 import org.apache.flink.api.common.typeutils.base.IntSerializer;
+import org.apache.flink.api.common.typeutils.base.ListSerializer;
 import org.apache.flink.api.common.typeutils.base.LongSerializer;
 import org.apache.flink.api.common.typeutils.base.StringSerializer;
 import org.apache.flink.api.common.typeutils.base.TypeSerializerSingleton;
@@ -228,6 +230,23 @@ class SchemaChangeTest {
         state(subtask, 1, withTtl(new MapStateDescriptor<>("seen", Long.class, Void.class)))
             .contains(5L));
     assertTrue(state(job.sync(job.checkpoint(subtask, 2)), 1, plain).contains(5L));
+  }
+
+  @Test
+  void aValueThatIsAListGainsAndLosesATtl() throws Exception {
+    var plain = new ValueStateDescriptor<>("days", new ListSerializer<>(earlierDays()));
+    var subtask = job.sync();
+    state(subtask, 1, plain).update(List.of(DayOfWeek.MONDAY));
+    int number = 0;
+    for (boolean hasTtl : new boolean[] {false, true, false}) {
+      subtask = job.sync(job.checkpoint(subtask, ++number));
+      var days = new ValueStateDescriptor<>("days", Types.LIST(Types.ENUM(DayOfWeek.class)));
+      assertEquals(
+          List.of(DayOfWeek.MONDAY), state(subtask, 1, hasTtl ? withTtl(days) : days).value());
+    }
+    var changed = job.sync(job.checkpoint(subtask, ++number));
+    var texts = withTtl(new ValueStateDescriptor<>("days", Types.LIST(Types.STRING)));
+    assertFails("is incompatible", () -> state(changed, 1, texts));
   }
 
   @Test

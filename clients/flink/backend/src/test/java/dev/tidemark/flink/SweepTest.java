@@ -16,6 +16,7 @@ import java.util.concurrent.RunnableFuture;
 import org.apache.flink.api.common.JobID;
 import org.apache.flink.configuration.CheckpointingOptions;
 import org.apache.flink.configuration.Configuration;
+import org.apache.flink.configuration.StateRecoveryOptions;
 import org.apache.flink.core.execution.SavepointFormatType;
 import org.apache.flink.runtime.checkpoint.CheckpointOptions;
 import org.apache.flink.runtime.checkpoint.CheckpointType;
@@ -203,6 +204,17 @@ class SweepTest {
         folder.resolve("my checkpoints/%s/chk-%d/_metadata".formatted(job.id, number)));
     restore(restored);
     assertEquals(snapshotsOf(restored.handle, written, checkpoint().handle), job.storedSnapshots());
+  }
+
+  @Test
+  void aRestoreByHandReleasesWhatWasPendingUnderTheSameNumber() throws Exception {
+    var restored = checkpoint();
+    unreported();
+    end();
+    number--;
+    job.config.set(StateRecoveryOptions.SAVEPOINT_PATH, restored.location.getExternalPointer());
+    restore(restored);
+    assertEquals(snapshotsOf(restored.handle, checkpoint().handle), job.storedSnapshots());
   }
 
   @Test

@@ -123,7 +123,7 @@ public final class ReleasingStorage implements CheckpointStorageAccess {
       var metadata = folder.createMetadataOutputStream();
       return mark == null
           ? metadata
-          : new CheckpointCompletion(metadata, mark, sweeper::onComplete);
+          : new CheckpointCompletion(metadata, mark, () -> sweeper.onComplete(id));
     }
 
     @Override

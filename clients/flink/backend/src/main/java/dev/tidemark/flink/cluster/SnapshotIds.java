@@ -24,7 +24,15 @@ public record SnapshotIds(int jobTag) {
 
   /** A job's id is not enough: Flink's application mode gives every submission the same one. */
   public static SnapshotIds of(JobID job, Settings settings) {
-    var identity = job + " " + settings.checkpointFolder(job) + " " + settings.savepointPath;
+    return hash(job + " " + settings.checkpointFolder(job));
+  }
+
+  /** Also tells apart two submissions of one job from different savepoints. */
+  public static SnapshotIds ofSubmission(JobID job, Settings settings) {
+    return hash(job + " " + settings.checkpointFolder(job) + " " + settings.savepointPath);
+  }
+
+  private static SnapshotIds hash(String identity) {
     long hash =
         UUID.nameUUIDFromBytes(identity.getBytes(StandardCharsets.UTF_8)).getMostSignificantBits();
     return new SnapshotIds((int) (hash >>> (Long.SIZE - TAG_BITS)));

@@ -40,16 +40,22 @@ final class SnapshotSweeper {
   }
 
   /** Does not wait. */
-  synchronized void onComplete() {
+  synchronized void onComplete(long id) {
     earlier.forEach(
         mark ->
-            Releases.repeat("the lost snapshots %016x".formatted(mark.id()), () -> sweep(mark)));
+            Releases.repeat(
+                "the lost snapshots %016x".formatted(mark.id()),
+                () -> sweep(mark, SnapshotIds.number(id))));
     earlier = List.of();
   }
 
-  private void sweep(ReleaseMark mark) throws IOException {
+  private void sweep(ReleaseMark mark, long completed) throws IOException {
+    long number = SnapshotIds.number(mark.id());
+    // Numbers repeat after a restore by hand. That metadata is then the new checkpoint's.
+    boolean lacksMetadata =
+        number == completed || new CheckpointFolder(mark.folder()).lacks(number);
     // In this order: one that has completed and was moved since the listing has no mark any more.
-    if (new CheckpointFolder(mark.folder()).lacks(SnapshotIds.number(mark.id())) && mark.exists()) {
+    if (lacksMetadata && mark.exists()) {
       Releases.releaseEverywhere(settings, mark.id());
     }
     mark.deleteAfterReleases();

@@ -54,9 +54,7 @@ final class MigrationPlan<N, V> {
       String name, TypeSerializer<V> wanted, List<Schema> schemas) throws StateMigrationException {
     TypeSerializer<V> chosen = null;
     for (var schema : schemas) {
-      var fit =
-          new RegisteredKeyValueStateBackendMetaInfo<N, V>(schema.meta())
-              .updateStateSerializer(wanted);
+      var fit = schema.fit(wanted);
       if (fit.isIncompatible()) {
         throw new StateMigrationException(
             "the new serializer of the state %s (%s) is incompatible with the one that wrote it"

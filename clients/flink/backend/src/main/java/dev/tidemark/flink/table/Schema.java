@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
+import org.apache.flink.api.common.typeutils.TypeSerializerSchemaCompatibility;
 import org.apache.flink.api.common.typeutils.TypeSerializerSnapshot;
 import org.apache.flink.api.common.typeutils.base.ListSerializerSnapshot;
 import org.apache.flink.api.common.typeutils.base.MapSerializerSnapshot;
@@ -15,6 +16,7 @@ import org.apache.flink.runtime.state.KeyGroupRange;
 import org.apache.flink.runtime.state.RegisteredKeyValueStateBackendMetaInfo;
 import org.apache.flink.runtime.state.metainfo.StateMetaInfoSnapshot;
 import org.apache.flink.runtime.state.ttl.TtlAwareSerializerSnapshot;
+import org.apache.flink.runtime.state.ttl.TtlAwareSerializerSnapshotWrapper;
 import org.apache.flink.runtime.state.ttl.TtlStateFactory;
 
 /**
@@ -68,6 +70,31 @@ public record Schema(
   @SuppressWarnings("unchecked")
   <V> TypeSerializerSnapshot<V> values() {
     return (TypeSerializerSnapshot<V>) stateSerializer(meta);
+  }
+
+  /** Whether the whole state's new serializer reads its rows, with or without a TTL. */
+  <V> TypeSerializerSchemaCompatibility<V> fit(TypeSerializer<V> wanted) {
+    if (Shape.of(meta) != Shape.VALUE
+        || hasTtl == wanted instanceof TtlStateFactory.TtlSerializer) {
+      return new RegisteredKeyValueStateBackendMetaInfo<Object, V>(meta)
+          .updateStateSerializer(wanted);
+    }
+    // Flink would take a value that is a list or a map for a state with a TTL in each element.
+    return withoutTtl(wanted.snapshotConfiguration())
+            .resolveSchemaCompatibility(withoutTtl(values()))
+            .isIncompatible()
+        ? TypeSerializerSchemaCompatibility.incompatible()
+        : TypeSerializerSchemaCompatibility.compatibleAfterMigration();
+  }
+
+  /** In Flink's wrapper, which a stored one may have already. */
+  @SuppressWarnings("unchecked")
+  private static TypeSerializerSnapshot<Object> withoutTtl(TypeSerializerSnapshot<?> value) {
+    if (value instanceof TtlStateFactory.TtlSerializerSnapshot<?> timeAndValue) {
+      return withoutTtl(timeAndValue.getNestedSerializerSnapshots()[1]);
+    }
+    return new TtlAwareSerializerSnapshotWrapper<>((TypeSerializerSnapshot<Object>) value)
+        .getTtlAwareSerializerSnapshot();
   }
 
   /** Null for a queue. */
