@@ -102,7 +102,7 @@ impl Forest {
         inspect::summarize_manifest(&self.resources, &Paths::new(partition)).await
     }
 
-    /// That manifest, or an empty one, and the offset up to which the log may be trimmed.
+    /// That manifest, or an empty one, and the offset up to which its rows are durable.
     ///
     /// After a restore by hand, the manifest may be a late write whose files are about to be deleted. Until a
     /// claim has copied those, the log must keep their records.

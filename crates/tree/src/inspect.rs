@@ -50,6 +50,11 @@ pub struct FileSummary {
 }
 
 impl ManifestSummary {
+    /// How far the log may be trimmed, if so much is `durable`.
+    pub fn trim_limit(&self, durable: Offset) -> Offset {
+        self.meta.as_ref().map_or(Offset::ZERO, PartitionMeta::trim_limit).min(durable)
+    }
+
     /// The files of its runs, and then the parts of its hot set.
     pub fn files(&self) -> impl Iterator<Item = &FileSummary> {
         self.runs.iter().flatten().chain(&self.hot_set)
@@ -149,8 +154,7 @@ pub async fn summarize_durable(
             true => manifest.offset_if_undone(),
             false => manifest.offset(),
         };
-        let limit = manifest.meta.as_ref().map(PartitionMeta::trim_limit).unwrap_or_default();
-        (summary_of(paths, manifest), durable.min(limit))
+        (summary_of(paths, manifest), durable)
     };
     Ok(with_manifest(resources, paths, summarize).await?.unwrap_or_default())
 }

@@ -45,7 +45,7 @@ pub async fn run(Args { object, bucket, output }: Args) -> anyhow::Result<ExitCo
         }
         // As in `stores`, since the log may be trimmed up to this offset.
         let missing = forest.find_missing_file(partition.clone(), summary.clone()).await?;
-        let durable = if missing.is_some() { Offset::ZERO } else { durable };
+        let durable = if missing.is_some() { Offset::ZERO } else { summary.trim_limit(durable) };
         let mut facts = manifest_facts(&partition, &summary, durable);
         facts.push(("missing_file", json!(missing)));
         let kept = forest.kept_files(partition.clone()).await?;

@@ -93,7 +93,7 @@ impl StoreLister {
             incarnation: meta.incarnation.0,
             store_id: meta.store_id,
             applied: meta.offset.0,
-            durable: durable.0,
+            durable: summary.trim_limit(durable).0,
             stream_time_ms: meta.stream_time.0,
             settings: Some(meta.wire_settings()),
             changelog_id: meta.changelog.bytes().clone(),
