@@ -6,8 +6,8 @@ This is t3-9 of c591417b. Found by an independent tester (a model).
 
 **Cause.** A predecessor was put back only for a trim.
 
-**Fix.** `--keep-rows` first has the primary check the predecessor's files, and put it back if they are sound.
+**Fix.** A Rust owner that can neither resume nor replay, and `--keep-rows`, first have the primary check the predecessor's files, and put it back if they are sound.
 
-**Test.** `an_operators_word_keeps_the_rows_from_before_a_restore_that_cannot_be_finished`.
+**Test.** `an_operators_word_keeps_the_rows_from_before_a_restore_that_cannot_be_finished`, `so_does_an_open_by_itself`.
 
-**Cost.** The job still stops until that command is run. After a restore it takes an admin's token.
+**Cost.** That takes an admin's token. A Streams job, or one without such a token, still stops until the command is run.

@@ -179,6 +179,28 @@ impl Shared {
         Ok(())
     }
 
+    /// Undoes an unfinished restore, if the rows from before it are sound, and describes the store then.
+    ///
+    /// The rows from before a restore have the deletes that the snapshot lacks, and its replay would give them up.
+    pub(crate) async fn with_later_rows(
+        &self,
+        partition: &PartitionId,
+        store: wire::Description,
+    ) -> Result<wire::Description, Error> {
+        if store.opened_at_snapshot == 0 || !store.can_be_put_back {
+            return Ok(store);
+        }
+        let (id, after_epoch) = (store.opened_at_snapshot, store.epoch);
+        let undo =
+            wire::Restore { partition: Some(partition.to_wire()), id, after_epoch, undo: true };
+        match self.description(&partition.task, request::Body::Restore(undo)).await {
+            Err(Error::Corrupt(_)) => Ok(store),
+            outcome => {
+                outcome.map_err(|error| error.in_doubt(partition, "given its later rows back"))
+            }
+        }
+    }
+
     /// Sends a request about the node itself, once.
     pub(crate) async fn ask_node(
         &self,

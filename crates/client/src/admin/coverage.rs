@@ -99,7 +99,7 @@ impl Client {
         }
         let extent = log.extent_with(partition, Offset(store.durable)).await?;
         check_log(partition, &store, Offset(store.durable), &extent)?;
-        let store = self.with_later_rows(partition, store).await?;
+        let store = self.0.with_later_rows(partition, store).await?;
         let (time, delete_retention) =
             (wall_clock(&self.0.env), log.delete_retention(partition).await?);
         let store = match delete_retention.is_some() || store.compacted_until > 0 {
@@ -112,26 +112,6 @@ impl Client {
         let checkpoint = Checkpoint { store: (&store).into(), offset, time, delete_retention };
         log.save_checkpoint(partition, checkpoint).await?;
         Ok(durable)
-    }
-
-    /// The rows from before a restore have the deletes that the snapshot lacks, and its replay would give them up.
-    async fn with_later_rows(
-        &self,
-        partition: &PartitionId,
-        store: wire::Description,
-    ) -> Result<wire::Description, Error> {
-        if store.opened_at_snapshot == 0 || !store.can_be_put_back {
-            return Ok(store);
-        }
-        let (id, after_epoch) = (store.opened_at_snapshot, store.epoch);
-        let undo =
-            wire::Restore { partition: Some(partition.to_wire()), id, after_epoch, undo: true };
-        match self.0.description(&partition.task, request::Body::Restore(undo)).await {
-            Err(Error::Corrupt(_)) => Ok(store),
-            outcome => {
-                outcome.map_err(|error| error.in_doubt(partition, "given its later rows back"))
-            }
-        }
     }
 
     /// So that a checkpoint for this store does not count for a copy of its bucket, or for a backup.

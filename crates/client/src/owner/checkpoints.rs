@@ -80,6 +80,14 @@ pub(super) async fn start_over(
         "{id} has been behind for so long that it may lack deletes which its log has forgotten"
     );
     if !covered {
+        match client.with_later_rows(id, store.clone()).await {
+            Ok(now) if now.incarnation != store.incarnation => {
+                tracing::warn!("{problem}: its restore is undone");
+                return Ok(());
+            }
+            Ok(_) | Err(Error::Denied(_)) => {}
+            Err(error) => return Err(error),
+        }
         return Err(Error::Corrupt(format!(
             "{problem}, and the log no longer covers it. To go on with any such rows, run \
              `tidemark rebuild {id} --keep-rows`"

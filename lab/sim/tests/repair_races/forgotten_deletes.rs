@@ -220,6 +220,18 @@ async fn an_operators_word_counts_for_no_copy_of_the_store() {
 
 #[tokio::test(start_paused = true)]
 async fn an_operators_word_keeps_the_rows_from_before_a_restore_that_cannot_be_finished() {
+    let (world, log) = restored_to_before_a_forgotten_delete().await;
+    world.client.keep_rows(&world.partition, &log).await.unwrap();
+    assert_right(&mut log.open(&world).await.unwrap()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_does_an_open_by_itself() {
+    let (world, log) = restored_to_before_a_forgotten_delete().await;
+    assert_right(&mut log.open(&world).await.unwrap()).await;
+}
+
+async fn restored_to_before_a_forgotten_delete() -> (World, SilentLog) {
     let (world, log) = crashed(Duration::ZERO).await;
     let (id, delete) =
         (tidemark_protocol::SnapshotId::new(1).unwrap(), world.log.state.lock().records.pop());
@@ -231,9 +243,7 @@ async fn an_operators_word_keeps_the_rows_from_before_a_restore_that_cannot_be_f
     world.log.state.lock().trim_to(2);
 
     world.client.restore(&world.partition, id).await.unwrap();
-    assert!(log.open(&world).await.is_err_and(|it| it.to_string().contains("--keep-rows")));
-    world.client.keep_rows(&world.partition, &log).await.unwrap();
-    assert_right(&mut log.open(&world).await.unwrap()).await;
+    (world, log)
 }
 
 /// Expected to fail: see docs/known-issues.md.
