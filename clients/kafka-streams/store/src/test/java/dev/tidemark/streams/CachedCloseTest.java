@@ -19,7 +19,6 @@ import org.apache.kafka.streams.state.ValueAndTimestamp;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A {@code close} writes three rows to a record cache, which forwards to closed processors. */
 class CachedCloseTest {
@@ -57,11 +56,13 @@ class CachedCloseTest {
     public String call() {
       var job = DevCluster.newJob();
       var out = job + "-out";
-      Broker.create(1, job, out);
+      Broker.create(1, job, job + "-other", out);
       var builder = new StreamsBuilder();
       var input = builder.<String, String>stream(job);
-      var counts =
-          input.groupByKey().count(Materialized.as("s")).toStream().mapValues(count -> "" + count);
+      var table = input.groupByKey().count(Materialized.as("s"));
+      var other = builder.<String, String>table(job + "-other");
+      // The DSL's join has a close of its own.
+      var counts = table.leftJoin(other, (count, none) -> "" + count).toStream();
       (args.get(2).equals("own") ? counts.process(FreesItsResources::new) : counts).to(out);
       input.process(SavesThreeRows::new, "s");
       Map<String, Object> settings =
@@ -95,10 +96,11 @@ class CachedCloseTest {
     assertEquals("kxyz kxyz", OlderStreams.run(version, Story.class, "Tidemark", guarantee, "dsl"));
   }
 
+  /** A transaction takes all of a close or nothing. */
   @ParameterizedTest
-  @ValueSource(strings = {"exactly_once_v2", "at_least_once"})
-  void aProcessorWhoseOwnCloseHasRunGetsNoneOfThem(String guarantee) {
-    assertEquals("kxyz k", new Story(List.of("Tidemark", guarantee, "own")).call());
+  @CsvSource({"exactly_once_v2,k k", "at_least_once,kxyz k"})
+  void aProcessorOfTheJobsWhoseOwnCloseHasRunGetsNoneOfThem(String guarantee, String keys) {
+    assertEquals(keys, new Story(List.of("Tidemark", guarantee, "own")).call());
   }
 
   @Test

@@ -136,7 +136,7 @@ public final class ExactlyOnce implements ThreadListener {
     try {
       thread.stores.suspendedTasks().forEach(task -> task.task().flush());
       fence.handOver(TaskInternals::commitRunning);
-    } catch (TimeoutException | TaskCorruptedException e) {
+    } catch (TimeoutException | TaskCorruptedException | TaskMigratedException e) {
       LOG.warn("Cannot commit the last writes of the revoked tasks", e);
       thread.mustRejoin = true;
     }

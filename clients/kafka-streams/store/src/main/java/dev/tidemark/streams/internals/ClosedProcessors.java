@@ -56,8 +56,11 @@ public final class ClosedProcessors {
     }
   }
 
-  /** If it has none, as most of the DSL's, it works after a close as it did before. */
+  /** Whether it has a {@code close} of the job's, which may free what it needs for a record. */
   public static boolean hasOwnClose(Object processor) {
+    if (DslCalls.isOfDsl(processor)) {
+      return false;
+    }
     try {
       var declaring = processor.getClass().getMethod("close").getDeclaringClass();
       return declaring != Processor.class && declaring != FixedKeyProcessor.class;

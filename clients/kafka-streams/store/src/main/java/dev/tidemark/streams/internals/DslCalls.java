@@ -16,6 +16,13 @@ public final class DslCalls {
 
   private final Map<ProcessorNode<?, ?, ?, ?>, Boolean> isOperator = new HashMap<>();
 
+  /** Those that transform do not count: they run the job's own code, with the job's stores. */
+  static boolean isOfDsl(Object processor) {
+    var name = processor.getClass().getName();
+    return name.startsWith("org.apache.kafka.streams.kstream.internals.")
+        && !name.contains("Transform");
+  }
+
   /** With no {@code node}, a commit is flushing what the store's processors have cached. */
   public boolean isByOperator(ProcessorNode<?, ?, ?, ?> node) {
     return node == null

@@ -2,17 +2,12 @@ package dev.tidemark.streams.internals;
 
 import java.util.HashSet;
 import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
 import org.apache.kafka.streams.processor.internals.ProcessorNode;
 import org.apache.kafka.streams.processor.internals.ProcessorTopology;
 import org.apache.kafka.streams.state.KeyValueStore;
 
 /** Finds the processors of a task that can keep a committed record, and pass it on later. */
 public final class RecordBuffers {
-  /** Those that transform run the job's own code, with the job's stores. */
-  private static final Pattern DSL_OPERATOR =
-      Pattern.compile("org\\.apache\\.kafka\\.streams\\.kstream\\.internals\\.(?!.*Transform).*");
-
   private final ProcessorTopology topology;
   private final UnaryOperator<Object> unwrap;
 
@@ -50,8 +45,6 @@ public final class RecordBuffers {
   }
 
   private boolean isOfDsl(ProcessorNode<?, ?, ?, ?> node) {
-    return TaskInternals.processorOf(node)
-        .map(processor -> unwrap.apply(processor).getClass().getName())
-        .allMatch(DSL_OPERATOR.asMatchPredicate());
+    return TaskInternals.processorOf(node).map(unwrap).allMatch(DslCalls::isOfDsl);
   }
 }

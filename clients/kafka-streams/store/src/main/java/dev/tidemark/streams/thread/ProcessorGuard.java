@@ -127,6 +127,11 @@ final class ProcessorGuard<K, V, L, W>
     if (isAbandoned) {
       throw new TaskMigratedException("Tidemark gave the task up while it was starting");
     }
+    if (takesNoRecords && store.threadContext.worker.settings.transactional()) {
+      // The row must not commit without its consequences. No handler of the job's gets this one.
+      throw new TaskMigratedException(
+          inner.getClass().getName() + " has closed, and cannot take what a later close writes");
+    }
     if (takesNoRecords && !hasWarned) {
       hasWarned = true;
       LOG.warn(
