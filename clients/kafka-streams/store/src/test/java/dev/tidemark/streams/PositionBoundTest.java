@@ -95,6 +95,7 @@ class PositionBoundTest {
         instance.await("the rows", () -> Broker.committed(job + "-out").size() == 3);
         instance.await("the start", () -> instance.streams.state() == KafkaStreams.State.RUNNING);
         assertEquals("blocked", Story.answer(instance, "beside", job, 2));
+        assertEquals("open", Story.answer(instance, "s", job, 0));
         assertEquals("NOT_UP_TO_BOUND", Story.answer(instance, "s", job, 2));
       }
     }

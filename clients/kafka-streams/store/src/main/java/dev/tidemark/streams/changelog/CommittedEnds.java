@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -21,7 +22,7 @@ import org.apache.kafka.streams.processor.internals.TopicPartitionMetadata;
  * RocksDB drops them at its next commit.
  */
 public final class CommittedEnds {
-  /** A store's {@link #key}, and its end. */
+  /** A store's {@link #key} and its end, or its {@link #positionKey} and its position. */
   private static final int ENTRY_BYTES = 2 * Long.BYTES;
 
   /** A version, the partition's time, and the number of the processors' entries. */
@@ -30,9 +31,12 @@ public final class CommittedEnds {
   private CommittedEnds() {}
 
   /**
-   * For a commit, once Kafka has acknowledged its records. As many are added as there is room for.
+   * For a commit, once Kafka has acknowledged its records. As many entries are added as fit.
+   *
+   * @param positions the last record of this input that has reached a store, if that may be behind
    */
-  public static OffsetAndMetadata addTo(OffsetAndMetadata offset, List<SegmentFeeder> stores) {
+  public static OffsetAndMetadata addTo(
+      OffsetAndMetadata offset, List<SegmentFeeder> stores, Map<SegmentFeeder, Long> positions) {
     var bytes = ByteBuffer.allocate(MAX_OFFSET_METADATA_BYTES / 4 * 3);
     var streams = streamsPart(offset.metadata());
     if (streams.length > bytes.remaining()) {
@@ -42,6 +46,9 @@ public final class CommittedEnds {
     stores.stream()
         .limit(bytes.remaining() / ENTRY_BYTES)
         .forEach(store -> bytes.putLong(key(store)).putLong(store.commits.loggedEnd()));
+    positions.entrySet().stream()
+        .limit(bytes.remaining() / ENTRY_BYTES)
+        .forEach(it -> bytes.putLong(positionKey(it.getKey())).putLong(it.getValue()));
     var metadata =
         Base64.getEncoder().encodeToString(Arrays.copyOf(bytes.array(), bytes.position()));
     return new OffsetAndMetadata(offset.offset(), offset.leaderEpoch(), metadata);
@@ -49,12 +56,29 @@ public final class CommittedEnds {
 
   /** The highest that any of a task's {@code offsets} has for {@code store}. */
   static OptionalLong find(Collection<OffsetAndMetadata> offsets, SegmentFeeder store) {
+    return find(offsets, key(store));
+  }
+
+  /**
+   * The last record of an input that had reached {@code store} at the commit of this {@code
+   * offset}.
+   */
+  public static OptionalLong findPosition(OffsetAndMetadata offset, SegmentFeeder store) {
+    return find(List.of(offset), positionKey(store));
+  }
+
+  /** A store that is made anew from its changelog has the same position. */
+  private static long positionKey(SegmentFeeder store) {
+    return store.opened.id().getMostSignificantBits();
+  }
+
+  private static OptionalLong find(Collection<OffsetAndMetadata> offsets, long wanted) {
     var ends = LongStream.builder();
     for (var offset : offsets) {
       for (var entries = entries(offset); entries.remaining() >= ENTRY_BYTES; ) {
         long key = entries.getLong();
         long end = entries.getLong();
-        if (key == key(store)) {
+        if (key == wanted) {
           ends.add(end);
         }
       }

@@ -54,18 +54,27 @@ public final class OwnedStores {
   /** Adds {@link CommittedEnds} to the input {@code offsets} of a commit. */
   public void addEnds(Map<TopicPartition, OffsetAndMetadata> offsets) {
     var byInput = new HashMap<TopicPartition, List<SegmentFeeder>>();
+    var positions = new HashMap<TopicPartition, Map<SegmentFeeder, Long>>();
     for (var store : all) {
       var feeder = store.openFeeder();
       var task = TaskInternals.of(store.context);
-      if (feeder != null && task.isPresent()) {
-        for (var input : task.get().task().inputPartitions()) {
-          byInput.computeIfAbsent(input, none -> new ArrayList<>()).add(feeder);
+      if (feeder == null || task.isEmpty()) {
+        continue;
+      }
+      for (var input : task.get().task().inputPartitions()) {
+        byInput.computeIfAbsent(input, none -> new ArrayList<>()).add(feeder);
+        var position = store.positionToCommit(input);
+        if (position != null) {
+          positions.computeIfAbsent(input, none -> new HashMap<>()).put(feeder, position);
         }
       }
     }
     byInput.forEach(
         (input, stores) ->
-            offsets.computeIfPresent(input, (same, at) -> CommittedEnds.addTo(at, stores)));
+            offsets.computeIfPresent(
+                input,
+                (same, at) ->
+                    CommittedEnds.addTo(at, stores, positions.getOrDefault(input, Map.of()))));
   }
 
   /** The tasks of these stores that the group has revoked. */

@@ -10,6 +10,7 @@ import dev.tidemark.client.Failure;
 import dev.tidemark.client.Failure.Kind;
 import dev.tidemark.client.PartitionCounters;
 import dev.tidemark.client.Wire;
+import dev.tidemark.streams.changelog.CommittedEnds;
 import dev.tidemark.streams.changelog.SegmentFeeder;
 import dev.tidemark.streams.changelog.StoreOpener;
 import dev.tidemark.streams.internals.RecordBuffers;
@@ -84,6 +85,7 @@ public final class StoreOwnership {
    */
   private volatile Map<TopicPartition, OffsetAndMetadata> startOffsets = Map.of();
 
+  private boolean isBehindBuffer;
   private volatile boolean closed;
   private volatile Failure failedRead;
 
@@ -130,16 +132,26 @@ public final class StoreOwnership {
     if (open != null) {
       open.checkStart(offsets);
     }
-    if (open != null
-        && open.replay.hasRestoreEnded()
-        && !new RecordBuffers(task, ProcessorGuard::unwrap).comeBefore(spec.name())) {
+    isBehindBuffer = new RecordBuffers(task, ProcessorGuard::unwrap).comeBefore(spec.name());
+    if (open != null && open.replay.hasRestoreEnded()) {
       offsets.forEach(
           (input, next) -> {
             if (next != null && next.offset() > 0) {
-              position.withComponent(input.topic(), input.partition(), next.offset() - 1);
+              var last =
+                  isBehindBuffer
+                      ? CommittedEnds.findPosition(next, open)
+                      : OptionalLong.of(next.offset() - 1);
+              last.ifPresent(it -> position.withComponent(input.topic(), input.partition(), it));
             }
           });
     }
+  }
+
+  /** Null if it has none, or the next owner can tell it from the input's offset. */
+  Long positionToCommit(TopicPartition input) {
+    return isBehindBuffer
+        ? position.getPartitionPositions(input.topic()).get(input.partition())
+        : null;
   }
 
   /** Empty until the task has restored the store, and for a standby. */
