@@ -12,4 +12,4 @@ known-9 of c591417b. Found by the review of c591417b. Fixed wherever the rows, o
 
 **Cost.** Those changes are refused until the operator undoes them, or gives the rows up. Each start makes one or two more requests to Kafka.
 
-**Left open.** An instance with a new disk cannot see another one's unlogged rows, nor that a table's changelog is a leftover from before its optimization.
+**Left open.** An instance with a new disk cannot see another one's unlogged rows, nor that a table's changelog is a leftover from before its optimization. `anInstanceWithANewDiskKeepsTheRowsOfAStoreWhoseLoggingIsTurnedOn` is expected to fail.

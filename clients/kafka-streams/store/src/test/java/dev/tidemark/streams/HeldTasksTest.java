@@ -5,8 +5,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidemark.client.DevCluster;
+import dev.tidemark.streams.internals.ForwardingProxy;
 import dev.tidemark.streams.internals.StreamsVersion;
 import dev.tidemark.streams.thread.ConsumerWrapper;
+import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
@@ -14,14 +16,21 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsResult;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.internals.KafkaFutureImpl;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.Topology;
@@ -31,6 +40,7 @@ import org.apache.kafka.streams.processor.api.ContextualProcessor;
 import org.apache.kafka.streams.processor.api.ProcessorContext;
 import org.apache.kafka.streams.processor.api.ProcessorSupplier;
 import org.apache.kafka.streams.processor.api.Record;
+import org.apache.kafka.streams.processor.internals.DefaultKafkaClientSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -168,6 +178,47 @@ class HeldTasksTest {
       instance.await("the record", () -> isProcessed.get() || rounds.get() > 20);
     }
     assertTrue(isProcessed.get(), "not in 20 rounds");
+  }
+
+  /** Its admin clients get each offset later than a thread waits for it. */
+  public static final class FarBrokers extends DefaultKafkaClientSupplier {
+    @Override
+    public Admin getAdmin(Map<String, Object> config) {
+      return new ForwardingProxy<>(super.getAdmin(config)) {
+        @Override
+        public Object invoke(Object proxy, Method method, Object[] args) throws Throwable {
+          var result = forward(method, args);
+          if (!(result instanceof ListOffsetsResult offsets)) {
+            return result;
+          }
+          var later = CompletableFuture.delayedExecutor(600, TimeUnit.MILLISECONDS);
+          var delayed = new HashMap<TopicPartition, KafkaFuture<ListOffsetsResultInfo>>();
+          for (var asked : ((Map<?, ?>) args[0]).keySet()) {
+            var answer = new KafkaFutureImpl<ListOffsetsResultInfo>();
+            offsets
+                .partitionResult((TopicPartition) asked)
+                .toCompletionStage()
+                .handleAsync(
+                    (end, error) ->
+                        error == null ? answer.complete(end) : answer.completeExceptionally(error),
+                    later);
+            delayed.put((TopicPartition) asked, answer);
+          }
+          return new ListOffsetsResult(delayed);
+        }
+      }.as(Admin.class);
+    }
+  }
+
+  @Test
+  void aJoinGoesOnThoughEachEndTakesLongToCome() {
+    settings.putAll(Map.of("default.client.supplier", FarBrokers.class, "max.task.idle.ms", 1000));
+    var builder = new StreamsBuilder();
+    builder.stream(List.of(first, second)).to(out);
+    send(first, 1);
+    try (var instance = start(builder.build())) {
+      assertEquals(List.of("1"), awaitOutput(instance, 1));
+    }
   }
 
   @Test

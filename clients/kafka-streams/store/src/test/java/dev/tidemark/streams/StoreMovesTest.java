@@ -6,19 +6,28 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidemark.client.DevCluster;
+import dev.tidemark.streams.internals.ForwardingProxy;
 import dev.tidemark.streams.internals.StreamsVersion;
+import java.lang.reflect.Method;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeTopicsResult;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.internals.KafkaFutureImpl;
 import org.apache.kafka.common.utils.Bytes;
 import org.apache.kafka.streams.KafkaStreams;
 import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.kstream.Materialized;
+import org.apache.kafka.streams.processor.internals.DefaultKafkaClientSupplier;
 import org.apache.kafka.streams.state.KeyValueStore;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -108,8 +117,66 @@ class StoreMovesTest {
   @Test
   void soDoesToTurnItOff() {
     assertEquals("1", ask(counting(true, on("Tidemark"))));
-    assertStops("turn its logging on again", counting(false, on("Tidemark")));
+    assertStops("rows that it has in Tidemark", counting(false, on("Tidemark")));
     assertEquals("2", ask(counting(true, on("Tidemark"))));
+  }
+
+  @Test
+  void soDoesToOptimizeATableThatIsInTidemark() {
+    setRow("row");
+    assertEquals("row", ask(joining(false, on("Tidemark"))));
+    assertStops("rows that it has in Tidemark", joining(true, on("Tidemark")));
+  }
+
+  /** Expected to fail: see docs/known-issues.md. The store looks like one that is new. */
+  @Test
+  void anInstanceWithANewDiskKeepsTheRowsOfAStoreWhoseLoggingIsTurnedOn() {
+    assertEquals("1", ask(counting(false, on("RocksDB"))));
+    useNewDisk();
+    var count = ask(counting(true, on("Tidemark")));
+    var failure = assertThrows(AssertionError.class, () -> assertEquals("2", count));
+    UnsupportedSettingsTest.assertSays("but was: <1>", failure);
+  }
+
+  @Test
+  void aJobMayGainATableOfAStreamThatItAlreadyReads() {
+    assertEquals("1", ask(counting(true, on("Tidemark"))));
+    var builder = new StreamsBuilder();
+    var input = builder.<String, String>stream(job);
+    input
+        .groupByKey()
+        .count(Materialized.as("s"))
+        .toStream()
+        .mapValues(count -> "" + count)
+        .to(out);
+    input.toTable(Materialized.as("new"));
+    assertEquals("2", ask(new Instance(builder.build(), on("Tidemark"))));
+  }
+
+  /** Kafka refuses to describe a topic without that right, even if there is no such topic. */
+  public static final class NoRightToChangelogs extends DefaultKafkaClientSupplier {
+    @Override
+    public Admin getAdmin(Map<String, Object> config) {
+      return new ForwardingProxy<>(super.getAdmin(config)) {
+        @Override
+        public Object invoke(Object proxy, Method method, Object[] args) throws Throwable {
+          if (method.getName().equals("describeTopics")
+              && args[0] instanceof List<?> topics
+              && topics.toString().endsWith("-changelog]")) {
+            var refused = new KafkaFutureImpl<TopicDescription>();
+            refused.completeExceptionally(new TopicAuthorizationException("on purpose"));
+            return new DescribeTopicsResult(null, Map.of((String) topics.get(0), refused)) {};
+          }
+          return forward(method, args);
+        }
+      }.as(Admin.class);
+    }
+  }
+
+  @Test
+  void aStoreWithLoggingOffNeedsNoRightToAChangelog() {
+    settings.put("default.client.supplier", NoRightToChangelogs.class);
+    assertEquals("1", ask(counting(false, on("Tidemark"))));
   }
 
   @Test
@@ -126,7 +193,7 @@ class StoreMovesTest {
   @Test
   void aTableDoesNotGoBackToAChangelogThatItHasLeft() {
     setRow("old");
-    assertEquals("old", ask(joining(false, on("Tidemark"))));
+    assertEquals("old", ask(joining(false, on("RocksDB"))));
     setRow("new");
     assertEquals("new", ask(joining(true, on("Tidemark"))));
     assertStops("without the rows in", joining(false, on("Tidemark")));

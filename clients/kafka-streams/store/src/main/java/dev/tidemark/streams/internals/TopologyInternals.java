@@ -61,6 +61,8 @@ public final class TopologyInternals {
     return job.describe().subtopologies().stream()
         .map(subtopology -> job.buildSubtopology(subtopology.id()))
         .flatMap(built -> built.sourceTopics().stream().filter(topics::contains).map(built::source))
+        // A source with other children is a stream, whose new table begins with its next record.
+        .filter(source -> source.children().size() == 1)
         .<ProcessorNode<?, ?, ?, ?>>flatMap(source -> source.children().stream())
         .filter(
             node ->

@@ -18,7 +18,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.streams.errors.StreamsException;
 import org.apache.kafka.streams.processor.internals.InternalTopologyBuilder;
 import org.slf4j.Logger;
@@ -37,7 +37,7 @@ public final class StoreMoves {
   private final JobSettings settings;
   private final InternalTopologyBuilder topology;
   private final Set<String> remote = new TreeSet<>();
-  private final Set<String> unlogged = new TreeSet<>();
+  private final Set<String> local = new TreeSet<>();
 
   /** Null until a thread has polled. */
   private CompletableFuture<Void> outcome;
@@ -53,11 +53,11 @@ public final class StoreMoves {
       var changelog = TopologyInternals.changelogOf(topology, store);
       if (settings.changelog(store).equals(changelog)) {
         remote.add(store);
-      } else if (changelog == null && topology.stateStores().containsKey(store)) {
-        unlogged.add(store);
+      } else if (topology.stateStores().containsKey(store)) {
+        local.add(store);
       }
     }
-    settings.acceptedLoss().forEach(unlogged::remove);
+    settings.acceptedLoss().forEach(local::remove);
   }
 
   /** Keeps {@code thread} from its first poll until this has passed. */
@@ -98,12 +98,24 @@ public final class StoreMoves {
   }
 
   private void check() {
-    var changelogs = Stream.concat(remote.stream(), unlogged.stream()).map(settings::changelog);
-    var existing = worker.changelogs.log.existing(changelogs.toList());
+    var existing =
+        worker.changelogs.log.existing(remote.stream().map(settings::changelog).toList());
     Predicate<String> hasChangelog = store -> existing.contains(settings.changelog(store));
     remote.forEach(store -> checkNoLocalRows(store, hasChangelog.test(store)));
     checkNoTableIsBehind(remote.stream().filter(hasChangelog.negate()).toList());
-    unlogged.stream().filter(hasChangelog).forEach(this::checkNotInTidemark);
+    local.stream().filter(this::hasOldChangelog).forEach(this::checkNotInTidemark);
+  }
+
+  /** A job needs no right to a changelog that it does not use. */
+  private boolean hasOldChangelog(String store) {
+    try {
+      return !worker.changelogs.log.existing(List.of(settings.changelog(store))).isEmpty();
+    } catch (Failure failure) {
+      if (failure.getCause() instanceof AuthorizationException) {
+        return false;
+      }
+      throw failure;
+    }
   }
 
   private void checkNoLocalRows(String store, boolean hasChangelog) {
@@ -150,7 +162,7 @@ public final class StoreMoves {
     }
     if (!behind.isEmpty()) {
       throw new StreamsException(
-          "The tables %s would start empty: they have no changelog, and the job has already read a part of their topics. Has topology.optimization been turned off? Turn it on again, or reset the job's offsets of those topics with kafka-consumer-groups"
+          "The tables %s would start empty: they have no changelog, and the job has already read a part of their topics. Has topology.optimization been turned off? Then turn it on again. To read those topics again, which repeats all that follows from them, reset their offsets. To start empty, create the tables' changelogs"
               .formatted(behind));
     }
   }
@@ -161,8 +173,8 @@ public final class StoreMoves {
       var found = worker.client.describeFromMemory(id.build());
       if (found.getExists() && found.getOwned()) {
         throw new StreamsException(
-            "The store %s has logging off, so it would be local, and lack the rows that it has in Tidemark. To keep them, turn its logging on again. To give them up, run `tidemark drop %s/%s`"
-                .formatted(store, id.getJob(), id.getStore()));
+            "The store %s would be local, without the rows that it has in Tidemark. Has its logging been turned off, or topology.optimization on? To keep them, change that back. To give them up, run `tidemark drop %s/%s`, and delete the topic %s, which would grow stale"
+                .formatted(store, id.getJob(), id.getStore(), settings.changelog(store)));
       }
     }
   }
