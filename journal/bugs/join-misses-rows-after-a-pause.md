@@ -6,10 +6,10 @@ streams-2 of c591417b. Found by the review of c591417b. Fixed.
 
 **Cause.** The consumer's lag goes by the last fetch that it has come to. After a pause it hands out one partition's whole fetch first, and still says 0 for the other. Any slow stretch does the same, as a read that waits for a failover.
 
-**Fix.** A task with several inputs and a buffered record is told a lag of 0 only by an end that was asked for at most 500 ms before the other inputs were polled (`InputProgress.lag`, `InputEnds`). The rule does not ask why the thread was away.
+**Fix.** A task with several inputs and a buffered record is told a lag of 0 only by an end that was asked for at most 500 ms before the other inputs were polled (`InputProgress.lag`, `InputEnds`). The rule does not ask why the thread was away. After a pause of our own, however short, only an end from after it counts.
 
 **Test.** `afterAPauseATaskTakesItsInputsInTheOrderOfTheirTimestamps`.
 
-**Cost.** A thread that joins makes up to two `ListOffsets` calls a second, and waits for each, for at most 500 ms. Such a task now waits while the leader of one of its inputs is away. An admin client that may not describe the input gets a warning, and the old behaviour.
+**Cost.** A thread that joins makes up to two `ListOffsets` calls a second and one after each pause, and waits for each, for at most 500 ms. Such a task now waits while the leader of one of its inputs is away. An admin client that may not describe the input gets a warning, and the old behaviour.
 
 **Left open.** A record that reached its topic less than 500 ms before the poll can still be passed, as on RocksDB. `max.task.idle.ms` is for that.

@@ -312,8 +312,13 @@ class OutageTest {
 
   /** One poll's records write eight times the memory, and a punctuator goes on without any. */
   @ParameterizedTest
-  @ValueSource(strings = {"exactly_once_v2", "at_least_once"})
-  void whileStorageIsAwayAJobStopsWritingAndKeepsItsTasks(String guarantee) {
+  @CsvSource({
+    "exactly_once_v2,full",
+    "at_least_once,full",
+    "exactly_once_v2,exhausted",
+    "at_least_once,exhausted"
+  })
+  void whileStorageIsAwayAJobStopsWritingAndKeepsItsTasks(String guarantee, String level) {
     int memoryBytes = 1 << 20;
     int valueBytes = 16 << 10;
     createTopics(1);
@@ -337,6 +342,11 @@ class OutageTest {
       }
       isWriting.set(true);
       instance.await("full tails", memory.join()::isFull);
+      // Only the tails of another thread, which has yet to poll, can then exhaust the memory.
+      int othersBytes = level.equals("exhausted") ? memoryBytes / 4 : 0;
+      FullTails.awaitPolls(instance);
+      memory.join().addTailBytes(othersBytes);
+      assertTrue(othersBytes == 0 || memory.join().isExhausted());
       // This rises only in a poll.
       long blockedMs = instance.total("blocked-ms-total");
       instance.await(
@@ -346,6 +356,8 @@ class OutageTest {
       long tailBytes = instance.total("tail-bytes");
       assertTrue(tailBytes < memoryBytes, tailBytes + " bytes");
       assertEquals(State.RUNNING, instance.streams.state());
+
+      memory.join().addTailBytes(-othersBytes);
       isWriting.set(false);
       dev.signalStorage("CONT");
       awaitOutput(instance);

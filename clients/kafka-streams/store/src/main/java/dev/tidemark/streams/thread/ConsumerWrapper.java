@@ -205,6 +205,9 @@ public final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte
       boolean takesInput = admitsInput && !isForced;
       withAssignment(() -> pause(takesInput ? turns.skipped(inner) : inner.assignment()));
       var records = inner.poll(isForced || gate.isFillingIndex() ? Duration.ZERO : timeout);
+      if (!takesInput) {
+        progress.notePause();
+      }
       threadContext.deadline.notePoll();
       threadContext.polled(records, inner.groupMetadata().memberId());
       return records;

@@ -34,8 +34,12 @@ final class InputEnds {
   private final Changelogs kafka;
   private final Supplier<List<TopicPartition>> inputs;
   private final Map<TopicPartition, Request> requests = new HashMap<>();
-  private final Map<TopicPartition, Long> othersPolledAt = new HashMap<>();
+
+  /** An end that was asked for before this time is too old for the records that wait for it. */
+  private final Map<TopicPartition, Long> neededSince = new HashMap<>();
+
   private final Map<TopicPartition, Long> awaited = new HashMap<>();
+  private long pausedAt = System.nanoTime();
   private volatile long quietUntil = System.nanoTime();
 
   /** All the {@code inputs} are asked for together. */
@@ -44,8 +48,14 @@ final class InputEnds {
     this.inputs = inputs;
   }
 
+  /** A poll has brought no input by our choice, while the consumer's own lags have grown old. */
+  void notePause() {
+    pausedAt = System.nanoTime();
+  }
+
   void noteOtherInputPolled(TopicPartition input) {
-    othersPolledAt.put(input, System.nanoTime());
+    long now = System.nanoTime();
+    neededSince.put(input, now - Math.min(INPUT_END_AGE_NANOS, now - pausedAt));
     awaited.remove(input);
   }
 
@@ -59,7 +69,12 @@ final class InputEnds {
   }
 
   private boolean isDue(TopicPartition input) {
-    return !requests.containsKey(input) || requests.get(input).isOld();
+    var request = requests.get(input);
+    return request == null || request.isOld() || (request.end.isDone() && !serves(request, input));
+  }
+
+  private boolean serves(Request request, TopicPartition input) {
+    return request.askedAt - neededSince.getOrDefault(input, request.askedAt) >= 0;
   }
 
   /**
@@ -67,9 +82,7 @@ final class InputEnds {
    */
   private void takeAnswer(TopicPartition input) {
     var request = requests.get(input);
-    if (request != null
-        && othersPolledAt.getOrDefault(input, request.askedAt) - request.askedAt
-            < INPUT_END_AGE_NANOS) {
+    if (request != null && serves(request, input)) {
       request
           .end
           .getNow(OptionalLong.empty())

@@ -29,6 +29,10 @@ final class InputProgress {
     ends = new InputEnds(kafka, this::joinedInputs);
   }
 
+  void notePause() {
+    ends.notePause();
+  }
+
   void notePoll(Set<TopicPartition> polled) {
     tasks.clear();
     TaskInternals.running()
