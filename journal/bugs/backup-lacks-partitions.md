@@ -8,6 +8,6 @@
 
 **Fix.** `backup/census` accounts for every partition of a command's target, and names one that lacks the snapshot. `backup` takes a store or a partition too. Its catalog then lists what it lacks, so that a restore of the job is refused until that is added.
 
-**Test.** `a_backup_lacks_a_partition_only_if_its_target_does_and_it_can_grow`.
+**Test.** `a_backup_lacks_a_partition_only_if_its_target_does_and_it_can_grow`. The first fix also refused a whole checkpoint beside a partition that its job no longer uses: `a_complete_checkpoint_needs_no_partition_that_its_job_has_left_behind`.
 
-**Cost.** If a job has partitions that never took that id, it is backed up by store or by partition. A task that has never opened is still unknown.
+**Cost.** If tasks draw ids of their own, or a job leaves partitions out of a snapshot that it has not marked complete, it is backed up by store or by partition. A task that has never opened is still unknown.

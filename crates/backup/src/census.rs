@@ -56,17 +56,7 @@ impl Census {
                 }
             }
         }
-        // Only a label tells how many partitions took the snapshot. Without one, a partition that was dropped
-        // counts as given up by the job, unless its store goes on above it.
-        let is_labelled = parts.values().any(|it| it.label.is_some());
-        let last_tasks = BTreeMap::from_iter(parts.keys().map(|it| (&it.store, it.task.index)));
-        let may_belong = |(partition, found): &(&PartitionId, &wire::Description)| {
-            let is_gap = last_tasks.get(&partition.store) > Some(&partition.task.index);
-            is_labelled || found.exists || found.has_predecessor || is_gap
-        };
-        let expected = self.sound.iter().filter(may_belong).map(|(partition, _)| partition);
-        let lacking = expected.chain(self.corrupt.keys()).filter(|it| !parts.contains_key(it));
-        let lacking = BTreeSet::from_iter(lacking.cloned());
+        let lacking = self.lacking(&parts);
         let found = JobSnapshot::of(parts, lacking)?;
         let is_needed = |partition| {
             target.contains(partition) && found.as_ref().is_none_or(|it| it.lacks(partition))
@@ -75,6 +65,31 @@ impl Census {
             return Err(error.clone());
         }
         found.map_or(Ok(None), |it| it.within(target))
+    }
+
+    /// The partitions that may belong with these `parts`. Only a label tells how many there are. Without one, each
+    /// partition counts unless it shows that it took no part.
+    fn lacking(&self, parts: &Parts) -> BTreeSet<PartitionId> {
+        let id = parts.values().find(|it| it.label.is_none()).map(|it| it.id);
+        let is_complete = parts.values().any(|it| it.is_complete);
+        let last_tasks = BTreeMap::from_iter(parts.keys().map(|it| (&it.store, it.task.index)));
+        let earlier = BTreeSet::from_iter(parts.iter().flat_map(|(partition, part)| {
+            self.sound[partition].snapshots.iter().map(|it| it.id).take_while(|&it| it != part.id)
+        }));
+        let may_belong = |(partition, found): &(&PartitionId, &wire::Description)| {
+            let Some(id) = id else { return true };
+            if !found.exists && !found.has_predecessor {
+                // The job has given it up, unless its store goes on above it.
+                return last_tasks.get(&partition.store) > Some(&partition.task.index);
+            }
+            // Once the job has marked it complete, no task has yet to take it. One that has released it
+            // has come at least as far.
+            !is_complete
+                || [found.last_snapshot, found.opened_at_snapshot].contains(&id)
+                || found.snapshots.iter().any(|it| !earlier.contains(&it.id))
+        };
+        let expected = self.sound.iter().filter(may_belong).map(|(partition, _)| partition);
+        expected.chain(self.corrupt.keys()).filter(|it| !parts.contains_key(it)).cloned().collect()
     }
 }
 

@@ -63,7 +63,11 @@ impl OpenSnapshot {
             let image = bytes.and_then(|bytes| SnapshotImage::parse(&partition, bytes));
             Ok((partition, image.map_err(|problem| corrupt(&path, problem))?))
         };
-        let catalog = bucket.catalog(target.job(), name).await?;
+        let mut catalog = bucket.catalog(target.job(), name).await?;
+        // An id may lack its leading zeros.
+        if let (true, Ok(id)) = (catalog.0.is_empty(), name.as_str().parse::<SnapshotId>()) {
+            catalog = bucket.catalog(target.job(), &Name::new(&id.to_string())?).await?;
+        }
         let wanted = catalog.images().filter(|(partition, _)| target.contains(partition));
         let images = BTreeMap::from_iter(for_all(wanted.map(read).collect()).await?);
         let parts =

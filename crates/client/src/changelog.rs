@@ -39,6 +39,16 @@ pub trait Changelog: Send + Sync + 'static {
         Ok(None)
     }
 
+    /// Whether a replay of `extent` reads every record that the partition has had, but for those that log
+    /// compaction has removed.
+    async fn is_untrimmed(
+        &self,
+        _partition: &PartitionId,
+        extent: &Extent,
+    ) -> Result<bool, LogError> {
+        Ok(extent.replay_from == Some(Offset::ZERO))
+    }
+
     /// Where the partition's task is in its input, after every transaction that any of its partitions showed before this
     /// call. Fences nobody. `None` for a log that cannot tell, whose idle tasks then have no named snapshot.
     async fn input_position(

@@ -6,7 +6,10 @@
 //! A command that was paused must not write old rows once the job runs. So rows are written in transactions, by a
 //! producer that has seen the mark after it fenced all others. And each command fences once more after the trim.
 
+use std::ffi::CStr;
+
 use futures::{Stream, TryStreamExt};
+use rdkafka::message::Header;
 use tidemark_client::{Changelog, Error, LogError, Row};
 use tidemark_protocol::{ChangelogId, KeyRange, Offset, PartitionId, TaskId};
 
@@ -14,6 +17,20 @@ use crate::blocking_calls::{invalid, retry_async};
 use crate::clone_producer::CloneProducer;
 use crate::clone_topics::{AFTER_MARKS, CloneLogs, marked_record};
 use crate::constants::{CLONE_BATCH_BYTES, CLONE_BATCH_ROWS};
+use crate::librdkafka_ffi::Polled;
+
+/// Each row has this header, with its topic's id. A mirror copies headers, and has other offsets.
+pub(crate) const ROW_OF: &CStr = c"tidemark-clone-row";
+/// librdkafka replaces a time of 0 with the present. So such a row is written with 1 ms, and this header.
+const TIME_ZERO: &CStr = c"tidemark-clone-time";
+
+/// The time of a record in a Kafka Streams changelog.
+pub(crate) fn time_of(record: &Polled<'_>) -> i64 {
+    match record.timestamp() {
+        1 if record.header(TIME_ZERO).is_some() => 0,
+        time => time,
+    }
+}
 
 impl CloneLogs {
     /// Whether the snapshot's rows belong in them.
@@ -97,13 +114,19 @@ impl CloneLogs {
         partition: &PartitionId,
         rows: Vec<Row>,
     ) -> Result<(), Error> {
-        let ((log, _), index) = (&self.stores[&partition.store], partition.task.index);
+        let ((log, topic), index) = (&self.stores[&partition.store], partition.task.index);
         producer.begin()?;
         for row in rows {
             let (key, value, time) = log.model.format.record(&row.key, &row.value)?;
-            // librdkafka replaces a time of 0 with the present.
-            let time = if time == 0 { 1 } else { time };
-            let record = marked_record(log, index).key(&key[..]).payload(value).timestamp(time);
+            let mut record = marked_record(log, index).key(&key[..]).payload(value);
+            let header =
+                |key: &'static CStr, value| Header { key: key.to_str().unwrap_or_default(), value };
+            let mut headers = record.headers.take().unwrap_or_default();
+            headers = headers.insert(header(ROW_OF, Some(&topic.id[..])));
+            if time == 0 {
+                headers = headers.insert(header(TIME_ZERO, Some(b"0")));
+            }
+            let record = record.headers(headers).timestamp(if time == 0 { 1 } else { time });
             producer.send(record)?;
         }
         Ok(producer.commit().await?)

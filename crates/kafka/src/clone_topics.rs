@@ -20,6 +20,7 @@ use tidemark_protocol::{Name, Offset, PartitionId};
 use crate::blocking_calls::{coded_error, invalid, log_error, retry_async, within};
 use crate::changelog::{Shared, Topic};
 use crate::clone_inputs::CloneInputs;
+use crate::clone_rows::ROW_OF;
 use crate::constants::MAX_CONCURRENT_POSITION_READS;
 use crate::librdkafka_ffi::Polled;
 use crate::positions::replicas;
@@ -113,6 +114,18 @@ impl KafkaLog {
             });
             // Records that are gone may have been the job's.
             Ok(last?.unwrap_or(start > AFTER_MARKS))
+        })
+        .await
+    }
+
+    /// Whether a command has written a clone's rows to the topic. Then the first two offsets of each partition
+    /// had only marks.
+    pub(crate) async fn has_rows_of_a_clone(&self, topic: &Topic) -> Result<bool, LogError> {
+        let partitions = (0..topic.partitions).map(|index| (topic.clone(), index));
+        self.any(partitions.collect(), |shared, (topic, index)| {
+            let (start, end) = shared.bounds(&topic, index)?;
+            let is_of_topic = |it: &Polled<'_>| it.header(ROW_OF) == Some(&topic.id);
+            Ok(shared.first_record(&topic, index, start..end, is_of_topic)? == Some(true))
         })
         .await
     }

@@ -1,17 +1,24 @@
 //! A clone is exact or refused, whatever has become of its input, and however often the command is run.
 
 use futures::future::join_all;
+use futures::stream;
 use rdkafka::admin::{AdminOptions, NewPartitions};
 use rdkafka::producer::FutureRecord;
-use tidemark_client::{Error, PartitionId};
+use tidemark_client::{Changelog, Error, Offset, PartitionId, Row, SnapshotId, SnapshotUpdate};
 use tokio::task::block_in_place;
 
-use crate::clones::{COMPACTED, assert_has, at, commit, open, send_plain, write};
+use crate::clones::{
+    COMPACTED, assert_has, at, commit, first_snapshot, make_logs, open, send_plain, write,
+};
 use crate::fixture::{TIMEOUT, World, eventually};
 
 /// With these properties a command stops as a killed one would: before its first transaction, or before its marks.
 const NO_TRANSACTIONS: &str = "transaction.timeout.ms=999999999";
 const NO_MARKS: &str = "linger.ms=40000";
+
+fn counts_of(job: &str) -> PartitionId {
+    PartitionId::new(job, "counts", 0).unwrap()
+}
 
 /// A stopped Streams job, with the `rows` in its store `counts`. It has read one of the two records of `in.JOB`.
 async fn streams_job(world: &World, job: &str, rows: &[(String, Option<&str>)]) {
@@ -22,7 +29,7 @@ async fn streams_job(world: &World, job: &str, rows: &[(String, Option<&str>)]) 
     let mut writer = world.writer(&counts);
     writer.commit(&[("a", Some("1"))]);
     rows.chunks(10).for_each(|rows| writer.commit(rows));
-    world.end(&format!("{job}/counts/0").parse().unwrap(), &writer).await;
+    world.end(&counts_of(job), &writer).await;
     world.succeed(&format!("import {job} --store counts"), "").await;
     commit(world, job, &input, 1);
 }
@@ -195,4 +202,42 @@ pub async fn a_clones_batches_fit_its_changelogs_limit(world: &World) {
     world.succeed("snapshot create narrow first", "took").await;
     world.succeed("clone narrow first narrow2", "is ready").await;
     world.succeed("verify narrow2", "101 rows").await;
+}
+
+pub async fn a_clone_that_has_lost_a_file_is_rebuilt(world: &World) {
+    regrouping_job(world, "frail").await;
+    world.succeed("clone frail first frail2", "is ready").await;
+    let storage = world.cluster.storage();
+    let files = storage.list("files").await.unwrap();
+    let file = files.iter().find(|it| it.path.contains("/frail2/")).unwrap();
+    storage.put(&file.path, "noise".into()).await.unwrap();
+    world.exit_with(5, "verify frail2", "FAILED").await;
+    world.succeed("rebuild frail2/counts/0", "").await;
+    let origin = world.client.snapshots(&counts_of("frail2")).await.unwrap().remove(0);
+    let release = SnapshotUpdate {
+        release: Vec::from_iter(SnapshotId::new(origin.id)),
+        ..Default::default()
+    };
+    world.client.update_snapshots(&counts_of("frail2"), &release).await.unwrap();
+    world.succeed("verify frail2", "1 rows").await;
+
+    storage.put("manifests/frail2/counts/0", "noise".into()).await.unwrap();
+    world.succeed("rebuild frail2/counts/0", "").await;
+    world.succeed("verify frail2", "1 rows").await;
+}
+
+pub async fn a_clones_row_keeps_a_time_of_zero(world: &World) {
+    regrouping_job(world, "timeless").await;
+    let snapshot = first_snapshot(world, "timeless").await;
+    let logs = make_logs(world, &snapshot, "timeless2").await.unwrap();
+    let row = Row { key: "a".into(), value: vec![0; 9].into() };
+    logs.write_rows(&counts_of("timeless"), stream::iter([Ok(row.clone())])).await.unwrap();
+    let partition = counts_of("timeless2");
+    let extent = world.log.extent_with(&partition, Offset(4)).await.unwrap();
+    eventually(|| async {
+        let read = world.log.read(&partition, extent.intact_from, extent.end, 1).await.unwrap();
+        let first = read.records.iter().next();
+        first.inspect(|it| assert_eq!(it.value, Some(&row.value[..]))).is_some()
+    })
+    .await;
 }

@@ -209,14 +209,18 @@ pub async fn a_streams_clones_changelog_has_all_its_rows(world: &World) {
     a_paused_clone_writes_nothing_after_another_has_finished(world, &counts).await;
 }
 
-async fn first_snapshot(world: &World, job: &str) -> JobSnapshot {
+pub async fn first_snapshot(world: &World, job: &str) -> JobSnapshot {
     let target: Target = job.parse().unwrap();
     let census = Census::take(&world.client, target.job()).await.unwrap();
     census.snapshot(&target, &"first".parse().unwrap()).unwrap().unwrap()
 }
 
 /// The command's first steps.
-async fn make_logs(world: &World, snapshot: &JobSnapshot, clone: &str) -> Result<CloneLogs, Error> {
+pub async fn make_logs(
+    world: &World,
+    snapshot: &JobSnapshot,
+    clone: &str,
+) -> Result<CloneLogs, Error> {
     let clone = clone.parse()?;
     let stage = snapshot.clone_stage(&world.client, &clone).await?;
     let plan = world.log.plan_clone(&clone, &snapshot.parts, stage).await?;

@@ -1,6 +1,8 @@
 //! `tidemark snapshot create`, `backup` and `restore`.
 
-use tidemark_client::{Client, Error, PartitionId, Store, StoreSpec, TaskId, Timestamp};
+use tidemark_client::{
+    Client, Error, PartitionId, SnapshotId, SnapshotUpdate, Store, StoreSpec, TaskId, Timestamp,
+};
 use tidemark_harness::BUCKET;
 use tidemark_log::LogClient;
 use tidemark_s3::Faults;
@@ -310,4 +312,29 @@ async fn a_name_that_a_dropped_store_has_kept_is_refused() {
     world.run("drop pay/cards --yes --snapshots keep").await.expect(0, "dropped");
     world.run("snapshot delete pay/seen nightly --yes").await.expect(0, "deleted");
     world.create("pay nightly").await.expect(1, "has kept a snapshot named nightly");
+}
+
+#[tokio::test]
+async fn a_complete_checkpoint_needs_no_partition_that_its_job_has_left_behind() {
+    let world = World::start(1, "").await;
+    let (client, stores) = (Client::new(world.config()), [(StoreSpec::new("cards"), None)]);
+    let id = |number| SnapshotId::new(number).unwrap();
+    let partition = |index| PartitionId::new("bare", "cards", index).unwrap();
+    for (index, last) in [(0, 3), (1, 3), (2, 1), (3, 0)] {
+        let open = client.open_without_log(partition(index).task, &stores);
+        let mut task = open.await.unwrap();
+        for number in 1..=last {
+            task.snapshot(0, id(number)).await.unwrap();
+        }
+    }
+    let backup = format!("backup bare 2 --to {}", world.backup_url());
+    world.run(&backup).await.expect(1, "lacks bare/cards/2 and 1 more");
+    let complete = SnapshotUpdate { complete: vec![id(2)], ..Default::default() };
+    client.update_snapshots(&partition(0), &complete).await.unwrap();
+    world.run(&backup).await.expect(0, "in 2 partitions");
+    let release = SnapshotUpdate { release: vec![id(2)], ..Default::default() };
+    client.update_snapshots(&partition(1), &release).await.unwrap();
+    world.run(&backup).await.expect(1, "lacks bare/cards/1:");
+    let restore = format!("restore bare 2 --yes --from {}", world.backup_url());
+    world.run(&restore).await.expect(0, "restored 2 partitions");
 }

@@ -47,7 +47,7 @@ impl Client {
                     is_covered(&self.0, log, (partition, store), &extent, next).await?
                 }
             }
-            None => extent.replay_from == Some(Offset::ZERO),
+            None => log.is_untrimmed(partition, &extent).await?,
         };
         if covered {
             let has_predecessor = store.is_some_and(|store| store.has_predecessor);

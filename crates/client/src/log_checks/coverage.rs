@@ -24,7 +24,7 @@ pub(crate) async fn is_covered(
     (settings, ceiling): (Settings, Option<Timestamp>),
 ) -> Result<bool, Error> {
     let start = match extent.replay_from {
-        Some(start) if start > Offset::ZERO => start,
+        Some(start) if !log.is_untrimmed(partition, extent).await? => start,
         start => return Ok(start.is_some()),
     };
     let key_time = log.key_time(partition).await?;

@@ -12,10 +12,15 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.admin.RemoveMembersFromConsumerGroupOptions;
+import org.apache.kafka.clients.consumer.ConsumerInterceptor;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -161,6 +166,74 @@ class CloneCutTest {
     assertEquals("", obstacle("former", "before"));
     cluster.operate("clone former before former2").result();
     assertEquals(Map.of(0, 2L), cluster.offsets("former2"));
+  }
+
+  @Test
+  void aRowOfTheTimeZeroStaysSoInACloneThatIsReplayed() throws Exception {
+    Shape shape = builder -> count(builder, "in.zero");
+    create("in.zero");
+    producer.send(new ProducerRecord<>("in.zero", 0, 0L, "card", "")).get();
+    runUntil("zero", shape, Map.of(), 1);
+    assertEquals("", obstacle("zero", "before"));
+    cluster.operate("clone zero before zero2").result();
+    cluster.operate("verify zero2").result();
+    cluster.operateOnNodes("drop zero2 --yes --snapshots delete").result();
+    send("in.zero", "other", 0);
+    runUntil("zero2", shape, Map.of(), 2);
+    cluster.operate("verify zero2").result();
+  }
+
+  @Test
+  void aTaskThatHasLeftItsGroupGivesNoSnapshotWithANewerOwnersOffsets() throws Exception {
+    Shape shape = builder -> count(builder, "in.frozen");
+    var settings =
+        Map.<String, Object>of(
+            "main.consumer.interceptor.classes",
+            List.of(Freezer.class),
+            PROCESSING_GUARANTEE_CONFIG,
+            AT_LEAST_ONCE,
+            COMMIT_INTERVAL_MS_CONFIG,
+            100);
+    create("in.frozen", "first");
+    try (var job = start("frozen", shape, settings)) {
+      Freezer.FROZEN.get(2, TimeUnit.MINUTES);
+      // As an instance on RocksDB would take the task over, and count a second record.
+      var all = new RemoveMembersFromConsumerGroupOptions();
+      cluster.admin.removeMembersFromConsumerGroup("frozen", all).all().get();
+      send("in.frozen", "second", 1);
+      producer.send(new ProducerRecord<>("frozen-counts-changelog", "second", "12345678")).get();
+      commit("frozen", Map.of(new TopicPartition("in.frozen", 0), new OffsetAndMetadata(2)));
+      var command = cluster.operate("snapshot create frozen woken --timeout 2m");
+      // For the request to reach the task.
+      Wait.pause(Duration.ofSeconds(2));
+      Freezer.WOKEN.complete(null);
+      command.result();
+    }
+    var rows = cluster.operateOnNodes("scan frozen/counts --snapshot woken").result();
+    assertTrue(rows.contains("second"), rows);
+  }
+
+  /** Holds a stream thread just after its first commit. */
+  public static final class Freezer implements ConsumerInterceptor<byte[], byte[]> {
+    static final CompletableFuture<Void> FROZEN = new CompletableFuture<>();
+    static final CompletableFuture<Void> WOKEN = new CompletableFuture<>();
+
+    @Override
+    public void onCommit(Map<TopicPartition, OffsetAndMetadata> offsets) {
+      FROZEN.complete(null);
+      WOKEN.completeOnTimeout(null, 2, TimeUnit.MINUTES).join();
+    }
+
+    @Override
+    public ConsumerRecords<byte[], byte[]> onConsume(ConsumerRecords<byte[], byte[]> records) {
+      return records;
+    }
+
+    @Override
+    public void configure(Map<String, ?> settings) {}
+
+    @Override
+    public void close() {}
   }
 
   private static KStream<String, Long> count(StreamsBuilder builder, String... inputs) {

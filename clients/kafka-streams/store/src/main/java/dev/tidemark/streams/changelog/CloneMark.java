@@ -14,6 +14,8 @@ final class CloneMark {
   private static final String HEADER = "tidemark-clone-origin";
   private static final byte[] KEY = (HEADER + "\0".repeat(16)).getBytes(StandardCharsets.UTF_8);
 
+  private static final String TIME_ZERO = "tidemark-clone-time";
+
   private CloneMark() {}
 
   static boolean is(ConsumerRecord<byte[], byte[]> record) {
@@ -25,6 +27,12 @@ final class CloneMark {
     return Arrays.equals(record.key(), KEY)
         && record.offset() > OFFSET
         && record.headers().lastHeader(HEADER) != null;
+  }
+
+  /** The command cannot write a record's time of 0, so it writes 1 and a header. */
+  static long timeOf(ConsumerRecord<byte[], byte[]> record) {
+    boolean isZero = record.timestamp() == 1 && record.headers().lastHeader(TIME_ZERO) != null;
+    return isZero ? 0 : record.timestamp();
   }
 
   static boolean begins(Changelogs log, TopicPartition changelog) {

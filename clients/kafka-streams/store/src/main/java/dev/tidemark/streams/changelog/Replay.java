@@ -6,6 +6,7 @@ import dev.tidemark.client.Partition;
 import dev.tidemark.client.RecordPacker;
 import dev.tidemark.streams.fencing.ZombieRecords;
 import dev.tidemark.streams.rows.RowLayout;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.function.Predicate;
@@ -189,11 +190,13 @@ public final class Replay {
           repair.holdIfOverwritten(start);
         } else if (!owned.isVoid(record)) {
           var key = owned.layout.rowKey(record.key());
-          var value =
-              stamped ? record.value() : RowLayout.stamp(record.timestamp(), record.value());
+          long time = CloneMark.timeOf(record);
+          var value = stamped ? record.value() : RowLayout.stamp(time, record.value());
+          if (time != record.timestamp()) {
+            ByteBuffer.wrap(value).putLong(time);
+          }
           long timestamp =
-              partition.applyCeiling(
-                  record.offset(), owned.layout.rowTimestamp(key, record.timestamp()));
+              partition.applyCeiling(record.offset(), owned.layout.rowTimestamp(key, time));
           owned.timeLimit.checkLogged(partition, record.offset(), timestamp);
           checkSize(record.offset(), key, value);
           partition.put(key, value, timestamp);

@@ -78,15 +78,16 @@ public final class WantedSnapshots implements ThreadListener {
     }
   }
 
-  /**
-   * If the offsets are already a newer owner's, that one has opened the stores, which then refuse.
-   */
   private void answer(TaskInternals task, List<SegmentFeeder> feeders, long request) {
     feeders.forEach(feeder -> answered.put(feeder, request));
     var cut = Wire.Cut.newBuilder().setRequest(request);
     feeders.forEach(feeder -> cut.addStores(feeder.partition.id().getStore()));
     var offsets =
         thread.consumer.committed(task.task().inputPartitions(), SNAPSHOT_OFFSETS_TIMEOUT);
+    // Otherwise those may be a newer owner's. One that runs on RocksDB has fenced no store.
+    if (!thread.worker.changelogs.log.hasMember(thread.member)) {
+      return;
+    }
     offsets.forEach(
         (input, at) -> {
           if (at != null) {
