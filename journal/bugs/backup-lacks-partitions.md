@@ -10,4 +10,4 @@
 
 **Test.** `a_backup_lacks_a_partition_only_if_its_target_does_and_it_can_grow`. The first fix also refused a whole checkpoint beside a partition that its job no longer uses: `a_complete_checkpoint_needs_no_partition_that_its_job_has_left_behind`.
 
-**Cost.** If tasks draw ids of their own, or a job leaves partitions out of a snapshot that it has not marked complete, it is backed up by store or by partition. A task that has never opened is still unknown.
+**Cost.** If tasks draw ids of their own, or a job leaves partitions out of a snapshot that it has not marked complete, the operator must [give their number](snapshot-by-id-has-no-count.md). A task that has never opened is still unknown.

@@ -11,11 +11,16 @@ use tidemark_protocol::{Name, PartitionId, wire};
 use crate::job_snapshot::{JobSnapshot, Parts, for_all};
 use crate::target::Target;
 
+/// The drop of a corrupt manifest restarts its epoch above this. No count of opens comes near it.
+const EPOCH_AFTER_A_LOSS: u64 = 1 << 38;
+
 /// The manifests of all partitions that a job has or had.
 pub struct Census {
     /// With their snapshots. Dropped partitions are among them.
     sound: BTreeMap<PartitionId, wire::Description>,
     corrupt: BTreeMap<PartitionId, Error>,
+    /// How many partitions took the snapshot, if the operator has said so. It stands in for a label.
+    pub taken_in: Option<usize>,
 }
 
 impl Census {
@@ -25,7 +30,7 @@ impl Census {
             found @ (Ok(_) | Err(Error::Corrupt(_))) => Ok((partition, found)),
             Err(error) => Err(error),
         };
-        let mut census = Self { sound: BTreeMap::new(), corrupt: BTreeMap::new() };
+        let mut census = Self { sound: BTreeMap::new(), corrupt: BTreeMap::new(), taken_in: None };
         let listed = client.partitions(job).await?;
         for (partition, found) in for_all(listed.into_iter().map(peek).collect()).await? {
             match found {
@@ -56,7 +61,14 @@ impl Census {
                 }
             }
         }
-        let lacking = self.lacking(&parts);
+        let lacking = match self.taken_in {
+            Some(count) if count != parts.len() => {
+                let why = format!("snapshot {name} is in {} partitions, not {count}", parts.len());
+                return Err(Error::Invalid(why));
+            }
+            Some(_) if parts.values().all(|it| it.label.is_none()) => BTreeSet::new(),
+            _ => self.lacking(&parts),
+        };
         let found = JobSnapshot::of(parts, lacking)?;
         let is_needed = |partition| {
             target.contains(partition) && found.as_ref().is_none_or(|it| it.lacks(partition))
@@ -79,8 +91,9 @@ impl Census {
         let may_belong = |(partition, found): &(&PartitionId, &wire::Description)| {
             let Some(id) = id else { return true };
             if !found.exists && !found.has_predecessor {
-                // The job has given it up, unless its store goes on above it.
-                return last_tasks.get(&partition.store) > Some(&partition.task.index);
+                // The job has given it up, unless its store goes on above it, or its manifest was lost.
+                return found.epoch >= EPOCH_AFTER_A_LOSS
+                    || last_tasks.get(&partition.store) > Some(&partition.task.index);
             }
             // Once the job has marked it complete, no task has yet to take it. One that has released it
             // has come at least as far.

@@ -64,9 +64,13 @@ impl JobSnapshot {
             }
             _ => return Ok(()),
         };
+        let if_all = match labelled {
+            Some(_) => String::new(),
+            None => format!(". If its job took it in no others, give --partitions {count}"),
+        };
         refuse(format!(
             "has {count} of its {} partitions{which}: it was not finished, or has partly been \
-             deleted. To use what it has, name one store or partition",
+             deleted. To use what it has, name one store or partition{if_all}",
             labelled.unwrap_or(count + self.left_out.len())
         ))
     }

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use tidemark_backup::Target;
 use tidemark_protocol::Name;
 
-use super::snapshot_copy::{copy, open, open_bucket};
+use super::snapshot_copy::{TakenIn, copy, open, open_bucket};
 use crate::connect::NodeArgs;
 use crate::console_io::{Output, some};
 
@@ -20,15 +20,19 @@ pub struct Args {
     #[arg(long, value_name = "URL")]
     to: String,
     #[command(flatten)]
+    taken_in: TakenIn,
+    #[command(flatten)]
     output: Output,
     #[command(flatten)]
     nodes: NodeArgs,
 }
 
 #[tokio::main]
-pub async fn run(Args { target, snapshot, to, output, nodes }: Args) -> anyhow::Result<ExitCode> {
+pub async fn run(
+    Args { target, snapshot, to, taken_in, output, nodes }: Args,
+) -> anyhow::Result<ExitCode> {
     let bucket = open_bucket(&to)?;
-    let from = open(&nodes.client()?, None, &target, &snapshot).await?;
+    let from = open(&nodes.client()?, None, &target, &snapshot, taken_in).await?;
     let partitions = from.snapshot().parts.len() as u64;
     let copied = copy(from, async |copier| copier.back_up(&bucket).await).await?;
     let (mut facts, count) = (copied.facts(), some(partitions, "partition"));

@@ -10,7 +10,7 @@ use tidemark_env::Env;
 use tidemark_kafka::{CloneLogs, KafkaLog, input_of_clone};
 use tidemark_protocol::{Name, PartitionId};
 
-use super::snapshot_copy::{copy, copy_error, open};
+use super::snapshot_copy::{TakenIn, copy, copy_error, open};
 use crate::connect::{KafkaArgs, NodeArgs};
 use crate::console_io::{Output, progress, waiting};
 use crate::constants::CLONED_LOGS_AT_ONCE;
@@ -39,8 +39,14 @@ pub struct Args {
 pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let Args { job, snapshot, clone, from, output, kafka, nodes } = args;
     let (client, log) = (nodes.client()?, kafka.connect()?.expect("the parser requires --kafka"));
-    let source =
-        open(&client, from.as_deref(), &Target::Stores(job.clone(), None), &snapshot).await?;
+    let source = open(
+        &client,
+        from.as_deref(),
+        &Target::Stores(job.clone(), None),
+        &snapshot,
+        TakenIn::default(),
+    )
+    .await?;
     let logs = make_logs(&client, &log, source.snapshot(), &clone).await.map_err(copy_error)?;
     let copier = Copier::new(&Env::system(), source);
     let starts = log_rows(&copier, (&client, &clone), &logs).await.map_err(copy_error)?;

@@ -6,7 +6,7 @@ use serde_json::json;
 use tidemark_backup::Target;
 use tidemark_protocol::Name;
 
-use super::snapshot_copy::{copy, find, open};
+use super::snapshot_copy::{TakenIn, copy, find, open};
 use crate::connect::NodeArgs;
 use crate::console_io::{Confirmation, Output, some, waiting};
 use crate::exit_code::log_work_error;
@@ -22,6 +22,8 @@ pub struct Args {
     #[arg(long, value_name = "URL")]
     from: Option<String>,
     #[command(flatten)]
+    taken_in: TakenIn,
+    #[command(flatten)]
     confirmation: Confirmation,
     #[command(flatten)]
     output: Output,
@@ -31,7 +33,7 @@ pub struct Args {
 
 #[tokio::main]
 pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let Args { target, snapshot: name, from, confirmation, output, nodes } = args;
+    let Args { target, snapshot: name, from, taken_in, confirmation, output, nodes } = args;
     let client = nodes.client()?;
     let confirm = |partitions: usize| {
         let warning = format!(
@@ -49,14 +51,14 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
     };
     let (partitions, mut facts, copied) = if from.is_some() {
-        let backup = open(&client, from.as_deref(), &target, &name).await?;
+        let backup = open(&client, from.as_deref(), &target, &name, taken_in).await?;
         let partitions = confirm(backup.snapshot().parts.len())?;
         let copied = copy(backup, async |copier| copier.restore(&client).await)
             .await
             .map_err(stopped(partitions))?;
         (partitions, copied.facts(), format!(": {}", copied.text()))
     } else {
-        let snapshot = find(&client, &target, &name).await?;
+        let snapshot = find(&client, &target, &name, taken_in).await?;
         let (partitions, _spinner) = (confirm(snapshot.parts.len())?, waiting("restoring"));
         snapshot.restore(&client).await.map_err(log_work_error).map_err(stopped(partitions))?;
         (partitions, json!({}), String::new())

@@ -22,9 +22,30 @@ pub fn open_bucket(url: &str) -> Result<BackupBucket> {
     Ok(BackupBucket::new(&env, Arc::new(cloud)))
 }
 
-pub async fn find(client: &Client, target: &Target, name: &Name) -> Result<JobSnapshot> {
-    let census = Census::take(client, target.job()).await.map_err(log_work_error)?;
-    find_in(&census, target, name)
+/// What the operator knows of a snapshot that has no label.
+#[derive(clap::Args, Clone, Copy, Default)]
+pub struct TakenIn {
+    /// For a snapshot in the cluster that is named by its id: how many partitions of the job took it
+    /// [default: all that may have]
+    #[arg(long, value_name = "N")]
+    partitions: Option<usize>,
+}
+
+impl TakenIn {
+    pub async fn census(self, client: &Client, job: &Name) -> Result<Census> {
+        let mut census = Census::take(client, job).await.map_err(log_work_error)?;
+        census.taken_in = self.partitions;
+        Ok(census)
+    }
+}
+
+pub async fn find(
+    client: &Client,
+    target: &Target,
+    name: &Name,
+    taken_in: TakenIn,
+) -> Result<JobSnapshot> {
+    find_in(&taken_in.census(client, target.job()).await?, target, name)
 }
 
 pub fn find_in(census: &Census, target: &Target, name: &Name) -> Result<JobSnapshot> {
@@ -38,9 +59,10 @@ pub async fn open(
     url: Option<&str>,
     target: &Target,
     name: &Name,
+    taken_in: TakenIn,
 ) -> Result<OpenSnapshot> {
     let Some(url) = url else {
-        return OpenSnapshot::in_cluster(client, find(client, target, name).await?)
+        return OpenSnapshot::in_cluster(client, find(client, target, name, taken_in).await?)
             .await
             .map_err(log_work_error);
     };

@@ -329,6 +329,8 @@ async fn a_complete_checkpoint_needs_no_partition_that_its_job_has_left_behind()
     }
     let backup = format!("backup bare 2 --to {}", world.backup_url());
     world.run(&backup).await.expect(1, "lacks bare/cards/2 and 1 more");
+    world.run(&format!("{backup} --partitions 3")).await.expect(1, "in 2 partitions, not 3");
+    world.run("scan bare/cards --snapshot 2 --partitions 2").await.expect(0, "in 2 partitions");
     let complete = SnapshotUpdate { complete: vec![id(2)], ..Default::default() };
     client.update_snapshots(&partition(0), &complete).await.unwrap();
     world.run(&backup).await.expect(0, "in 2 partitions");
@@ -337,4 +339,16 @@ async fn a_complete_checkpoint_needs_no_partition_that_its_job_has_left_behind()
     world.run(&backup).await.expect(1, "lacks bare/cards/1:");
     let restore = format!("restore bare 2 --yes --from {}", world.backup_url());
     world.run(&restore).await.expect(0, "restored 2 partitions");
+}
+
+#[tokio::test]
+async fn a_last_partition_whose_manifest_was_lost_is_missed() {
+    let world = World::start(1, "").await;
+    world.checkpoint(0, "paid").await;
+    world.cluster.storage().put("manifests/bare/cards/1", "noise".into()).await.unwrap();
+    world.run("drop bare/cards/1 --yes --snapshots keep").await.expect(0, "dropped");
+    let (url, whole) = (world.backup_url(), "1 partition");
+    world.run(&format!("backup bare 1 --to {url}")).await.expect(1, "lacks bare/cards/1");
+    world.run(&format!("backup bare 1 --to {url} --partitions 1")).await.expect(0, whole);
+    world.run(&format!("restore bare 1 --yes --from {url}")).await.expect(0, whole);
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
-use tidemark_backup::{Census, Target};
+use tidemark_backup::Target;
 use tidemark_client::{
     At, Client, Error, KeyRange, Offset, PartitionId, Range, Reader, Row, SnapshotId,
 };
@@ -17,7 +17,7 @@ use crate::connect::NodeArgs;
 use crate::constants::PARTITIONS_READ_AT_ONCE;
 use crate::exit_code::Exit;
 use crate::flag_values::parse_duration;
-use crate::operate::snapshot_copy::find_in;
+use crate::operate::snapshot_copy::{TakenIn, find_in};
 
 #[derive(clap::Args)]
 pub struct StoreArgs {
@@ -33,6 +33,8 @@ pub struct StoreArgs {
     /// Read this snapshot, in place of the present state
     #[arg(long, value_name = "NAME")]
     snapshot: Option<Name>,
+    #[command(flatten)]
+    taken_in: TakenIn,
     /// What kind of store it is [default: by its name and its rows; plain for one partition]
     #[arg(long)]
     layout: Option<Layout>,
@@ -96,7 +98,7 @@ impl StoreArgs {
         name: &str,
         snapshot: &Name,
     ) -> Result<StoreSummary> {
-        let census = Census::take(client, job).await?;
+        let census = self.taken_in.census(client, job).await?;
         let found = census.having(snapshot).map(|it| (it.0.store.to_string(), it)).collect();
         let (partition, found) = self.choose(name, found)?.unzip();
         let store = partition.map_or_else(|| Name::new(name), |it| Ok(it.store.clone()))?;

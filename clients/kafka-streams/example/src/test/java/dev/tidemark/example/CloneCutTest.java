@@ -19,8 +19,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.RemoveMembersFromConsumerGroupOptions;
-import org.apache.kafka.clients.consumer.ConsumerInterceptor;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -34,7 +32,12 @@ import org.apache.kafka.streams.kstream.EmitStrategy;
 import org.apache.kafka.streams.kstream.KStream;
 import org.apache.kafka.streams.kstream.Materialized;
 import org.apache.kafka.streams.kstream.TimeWindows;
+import org.apache.kafka.streams.processor.PunctuationType;
 import org.apache.kafka.streams.processor.StateStore;
+import org.apache.kafka.streams.processor.api.ContextualProcessor;
+import org.apache.kafka.streams.processor.api.Processor;
+import org.apache.kafka.streams.processor.api.ProcessorContext;
+import org.apache.kafka.streams.processor.api.Record;
 import org.apache.kafka.streams.state.Stores;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -185,55 +188,73 @@ class CloneCutTest {
 
   @Test
   void aTaskThatHasLeftItsGroupGivesNoSnapshotWithANewerOwnersOffsets() throws Exception {
-    Shape shape = builder -> count(builder, "in.frozen");
-    var settings =
-        Map.<String, Object>of(
-            "main.consumer.interceptor.classes",
-            List.of(Freezer.class),
-            PROCESSING_GUARANTEE_CONFIG,
-            AT_LEAST_ONCE,
-            COMMIT_INTERVAL_MS_CONFIG,
-            100);
+    var freezer = new Freezer();
+    Shape shape = builder -> count(builder, "in.frozen").process(freezer::processor);
     create("in.frozen", "first");
-    try (var job = start("frozen", shape, settings)) {
-      Freezer.FROZEN.get(2, TimeUnit.MINUTES);
+    Map<String, Object> own = Map.of("bootstrap.servers", cluster.kafka, "transactional.id", "new");
+    Map<String, Object> slowToNotice =
+        Map.of(
+            "heartbeat.interval.ms",
+            10_000,
+            "session.timeout.ms",
+            45_000,
+            COMMIT_INTERVAL_MS_CONFIG,
+            300_000,
+            "producer.transaction.timeout.ms",
+            600_000);
+    try (var newer = new KafkaProducer<>(own, new StringSerializer(), new StringSerializer());
+        var job = start("frozen", shape, slowToNotice)) {
+      newer.initTransactions();
+      cluster.await("frozen", 1);
+      freezer.isDue = true;
+      freezer.frozen.get(2, TimeUnit.MINUTES);
       // As an instance on RocksDB would take the task over, and count a second record.
       var all = new RemoveMembersFromConsumerGroupOptions();
       cluster.admin.removeMembersFromConsumerGroup("frozen", all).all().get();
       send("in.frozen", "second", 1);
-      producer.send(new ProducerRecord<>("frozen-counts-changelog", "second", "12345678")).get();
+      newer.beginTransaction();
+      newer.send(new ProducerRecord<>("frozen-counts-changelog", "second", "12345678")).get();
       commit("frozen", Map.of(new TopicPartition("in.frozen", 0), new OffsetAndMetadata(2)));
       var command = cluster.operate("snapshot create frozen woken --timeout 2m");
       // For the request to reach the task.
       Wait.pause(Duration.ofSeconds(2));
-      Freezer.WOKEN.complete(null);
+      freezer.woken.complete(null);
+      // A process that was frozen whole would not have seen that record by now either.
+      Wait.pause(Duration.ofSeconds(1));
+      newer.commitTransaction();
       command.result();
     }
     var rows = cluster.operateOnNodes("scan frozen/counts --snapshot woken").result();
     assertTrue(rows.contains("second"), rows);
   }
 
-  /** Holds a stream thread just after its first commit. */
-  public static final class Freezer implements ConsumerInterceptor<byte[], byte[]> {
-    static final CompletableFuture<Void> FROZEN = new CompletableFuture<>();
-    static final CompletableFuture<Void> WOKEN = new CompletableFuture<>();
+  /** Holds a stream thread between two records. */
+  private static final class Freezer {
+    final CompletableFuture<Void> frozen = new CompletableFuture<>();
+    final CompletableFuture<Void> woken = new CompletableFuture<>();
+    volatile boolean isDue;
 
-    @Override
-    public void onCommit(Map<TopicPartition, OffsetAndMetadata> offsets) {
-      FROZEN.complete(null);
-      WOKEN.completeOnTimeout(null, 2, TimeUnit.MINUTES).join();
+    Processor<String, Long, String, Long> processor() {
+      return new ContextualProcessor<>() {
+        @Override
+        public void init(ProcessorContext<String, Long> context) {
+          super.init(context);
+          context.schedule(Duration.ofMillis(10), PunctuationType.WALL_CLOCK_TIME, now -> hold());
+        }
+
+        @Override
+        public void process(Record<String, Long> record) {
+          context().commit();
+        }
+      };
     }
 
-    @Override
-    public ConsumerRecords<byte[], byte[]> onConsume(ConsumerRecords<byte[], byte[]> records) {
-      return records;
+    private void hold() {
+      if (isDue) {
+        frozen.complete(null);
+        woken.completeOnTimeout(null, 2, TimeUnit.MINUTES).join();
+      }
     }
-
-    @Override
-    public void configure(Map<String, ?> settings) {}
-
-    @Override
-    public void close() {}
   }
 
   private static KStream<String, Long> count(StreamsBuilder builder, String... inputs) {
