@@ -164,7 +164,7 @@ async fn drain_does_not_take_a_crash_and_a_restart_for_a_departure() {
         world.cluster.s3[0].resume();
         node.restart().await.unwrap();
     };
-    let drain = format!("drain {} --yes", node.address());
+    let drain = format!("drain {} --yes --wait 2m", node.address());
     tokio::join!(world.run(&drain), restart).0.expect(4, "it has restarted");
 }
 
