@@ -10,4 +10,4 @@ operate-4 of c591417b. Found by the review of c591417b.
 
 **Test.** `stores_believes_no_seed_that_has_no_lease_and_none_of_two_clusters`.
 
-**Cost.** A seed that hangs costs each listing 250 ms. Listings fail while no seed has a lease.
+**Cost.** A seed that hangs costs each listing 250 ms. Listings wait, up to their timeout, while no seed has a lease.

@@ -54,8 +54,24 @@ impl AdminClient {
         }
     }
 
-    /// A node that can speak for the bucket. Any other may be too old to read it, or have another.
+    /// A node that can speak for the bucket. Any other may be too old to read it, or have another. A seed
+    /// that answers may be about to join, so it is waited for.
     pub(crate) async fn any_member(&self, job: &str) -> Result<MemberAddress<'_>, CallError> {
+        let began = self.env.now();
+        loop {
+            match self.member_among_seeds(job).await {
+                Err(CallError::Refused(it))
+                    if it.reason() == Reason::Unavailable
+                        && self.env.now() - began < self.timeout =>
+                {
+                    self.env.sleep(OTHER_SEEDS_PATIENCE).await;
+                }
+                found => return found,
+            }
+        }
+    }
+
+    async fn member_among_seeds(&self, job: &str) -> Result<MemberAddress<'_>, CallError> {
         let request = wire::Report { job: job.into(), ..wire::Report::default() };
         let ask = async |address| (address, self.report(0, address, request.clone()).await);
         let asked: FuturesUnordered<_> = self.seeds.iter().map(String::as_str).map(ask).collect();

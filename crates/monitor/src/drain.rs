@@ -29,6 +29,12 @@ fn is_draining(report: &NodeReport) -> bool {
     report.status.as_ref().is_some_and(|status| status.draining)
 }
 
+/// A node that drains never joins again. Its uptime alone would not tell, if it had only just started.
+fn has_restarted(last: &NodeReport, report: &NodeReport) -> bool {
+    let member = |it: &NodeReport| it.status.as_ref().map(|status| status.member.clone());
+    report.uptime_s < last.uptime_s || !is_draining(report) && member(report) != member(last)
+}
+
 fn placement_version(report: &NodeReport) -> Option<u64> {
     report.status.as_ref().map(|status| status.placement_version)
 }
@@ -83,10 +89,7 @@ impl Drain<'_> {
         loop {
             match self.admin.report(0, self.address, wire::Report::default()).await {
                 // Whatever supervises it has started it again.
-                Ok(report)
-                    if report.uptime_s < last.uptime_s
-                        || is_draining(&last) && !is_draining(&report) =>
-                {
+                Ok(report) if has_restarted(&last, &report) => {
                     if primary_partitions(&last) == 0 && is_draining(&last) {
                         return Ok(());
                     }

@@ -158,14 +158,17 @@ async fn drain_does_not_take_a_crash_and_a_restart_for_a_departure() {
     let (world, _task) = filled(1).await;
     let node = &world.cluster.nodes[0];
     world.cluster.s3[0].pause();
-    let restart = async {
-        until_draining(&world).await;
-        node.kill().await;
-        world.cluster.s3[0].resume();
-        node.restart().await.unwrap();
-    };
-    let drain = format!("drain {} --yes --wait 2m", node.address());
-    tokio::join!(world.run(&drain), restart).0.expect(4, "it has restarted");
+    let args = ["drain", &world.address(0), "--yes", "--wait", "2m"];
+    let drain = Process::start(world.cluster.spec.process("drain", args)).await.unwrap();
+    until_draining(&world).await;
+    // Or it might see the port closed, and then the last node has indeed left.
+    drain.pause();
+    node.kill().await;
+    world.cluster.s3[0].resume();
+    node.restart().await.unwrap();
+    drain.resume();
+    assert_eq!(drain.wait().await.code(), Some(4), "{}", drain.log_end());
+    assert!(drain.log_end().contains("cannot tell whether"), "{}", drain.log_end());
 }
 
 /// Drains the first node, which cannot finish without storage, and then loses all nodes.
@@ -253,7 +256,7 @@ async fn stores_believes_no_seed_that_has_no_lease_and_none_of_two_clusters() {
         storage.put(&lease.path, "ended".into()).await.unwrap();
     }
     let is_out = async || {
-        let ran = other.run("stores").await;
+        let ran = other.run("stores --timeout 1s").await;
         if ran.err.contains("not a member") { Ok(()) } else { Err(ran) }
     };
     eventually("it has left its cluster", is_out).await;
