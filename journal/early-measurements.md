@@ -627,3 +627,15 @@ has been through its stores:
 That is 45 to 64 times sooner. After a kill the assignment itself comes `session.timeout.ms` later, and a
 transaction that was open must time out too; in this run none seems to have been. The command begins with an import of those
 5 GB, in one partition, which took 135 to 150 s.
+
+## Experimental compaction pacing
+
+Against RocksDB, for each core, a build with it had 1.60 in `peak`, 0.89 in `spread`, and in `shapes` a median of 1.30 and a worst of 0.86.
+
+## Of 0.1.0 or before, on shared machines
+
+| `tidemark bench` | target | measured |
+| --- | --- | --- |
+| `peak --scale 0.05 --against slatedb --rate 15000` | 2.5 times | 2.85, 2.78, **2.48** |
+| `compaction-debt --scale 0.25`: read p99 | 10 ms | 5.8, 5.7, 5.8 |
+| `outage --scale 0.25`: steady again after | 60 s | 12, 13, 12 |
