@@ -13,7 +13,13 @@ missing. ForSt has the same faults. A warm cache hid them, so our tests had pass
 | Wait everywhere | A job's own async functions are the main use, and are safe. |
 | **Overlap only in a list of safe operators** | Chosen. `Overlap` has the list. |
 
-Those that wait get the prefetch of sync operators, so they lose their lead over those and little more. That was not measured.
+**Cost.** Those that wait get the prefetch of sync operators. These are seconds for a whole job of 100,000 records, with its start, in two runs. It had 16 MiB, four cores and a node on loopback, at a load of 22 to 72.
+The noise is as large as the differences. A node that is further away should cost more, and was not tried.
+
+| query | async, c591417b | async, now | sync, now |
+| --- | --- | --- | --- |
+| a join with a group aggregate | 20; 22 | 21; 29 | 21; 25 |
+| `HOP` | 30; 33 | 23; 42 | 20; 37 |
 
 **The audit,** by reading Flink 2.3.0. Of these classes, 2.2.0 differs only in some that wait.
 

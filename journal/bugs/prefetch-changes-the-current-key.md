@@ -8,6 +8,6 @@ state-16 of c591417b. Found by the review of c591417b. Fixed.
 
 **Fix.** Each key is serialized as it is selected. If a look-ahead has changed the current key's object, that is made anew from its bytes. On async state, where such a selector failed the job, each record gets a copy. A selector that throws in a look-ahead now only ends that.
 
-**Test.** `theOutputEqualsRocksDbsThroughRandomRestores`, whose pipeline reused-key had 174 wrong rows. Without the fix its sync case fails only if a buffer has enough records.
+**Test.** `theOutputEqualsRocksDbsThroughRandomRestores`, whose pipeline reused-key had 174 wrong rows.
 
 **Cost.** One copy of each mutable key on async state.
