@@ -6,8 +6,8 @@ f2-5. Found by an independent tester (a model) in [an earlier fix](taken-name-de
 
 **Cause.** A refused job no longer ends, and any restored job could take a free name.
 
-**Fix.** Only a job that restores its own checkpoint, or claims one, takes over from a job that it has seen running.
+**Fix.** Only a job that restores its own checkpoint, or claims one, takes the name after a refusal. At first each TaskManager remembered that, and so forgot it just when both jobs lost theirs. Now the JobManager does, in a global aggregate.
 
-**Test.** `aSavepointThatItDoesNotClaimIsNoStateOfItsOwn`.
+**Test.** `aSavepointThatItDoesNotClaimIsNoStateOfItsOwn`. The audit's second job also outlives all TaskManagers.
 
-**Cost.** Only a TaskManager remembers that. A duplicate that moves to a new one [can still take a free name](second-flink-job-takes-the-name-of-one-that-is-down.md).
+**Cost.** One call to the JobManager at each restart. A duplicate whose JobManager fails over forgets the refusal, and [can still take a free name](second-flink-job-takes-the-name-of-one-that-is-down.md).

@@ -6,6 +6,6 @@ known-46 of c591417b. Found by the review of c591417b. Open.
 
 **Cause.** Only TaskManagers renew the lock.
 
-**What was weighed.** The JobManager could renew it, but Flink tells a backend there nothing of a job's end, so the name would never be free again. To refuse a job without state while the name has snapshots would also refuse a new start beside retained checkpoints, which the manual allows. What is built: a job without state that has seen the first one run never takes over from that TaskManager.
+**What was weighed.** The JobManager could renew it, but Flink tells a backend there nothing of a job's end, so the name would never be free again. To refuse a job without state while the name has snapshots would also refuse a new start beside retained checkpoints, which the manual allows. What is built: a job without state of its own that was refused does not take over, as long as its JobManager lives.
 
 **Test.** `aJobWhoseNameWasTakenWhileItWasDownKeepsItsCheckpointAndTriesAgain` shows it.

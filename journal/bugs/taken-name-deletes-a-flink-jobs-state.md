@@ -6,7 +6,7 @@ flink-3 of c591417b. Found by the review of c591417b. Fixed.
 
 **Cause.** Each subtask judged by its own handles whether the job owned state, and ended the job if not.
 
-**Fix.** [No error ends a job](../flink-failures.md). A second job without state of its own keeps restarting, but its TaskManagers never take the name once they have seen the first one run.
+**Fix.** [No error ends a job](../flink-failures.md). A second job without state of its own keeps restarting, but does not take the name once it was refused.
 
 **Test.** `aJobWhoseNameWasTakenWhileItWasDownKeepsItsCheckpointAndTriesAgain`, `aRefusedJobTakesOverLaterOnlyIfItHasState`.
 

@@ -6,7 +6,7 @@ flink-6 of c591417b, and lead 5 of its report. Found by the review of c591417b. 
 
 **Cause.** A node forgets its locks, and the time without answers counted as time in which the name was free. A job that had once seen another holder also never renewed again.
 
-**Fix.** A slow answer counts for at most 300 ms. A process that has seen another holder needs the name free for a lock's whole lifetime. Renewals go on under the same rule.
+**Fix.** A slow answer counts for at most 300 ms. A job that was refused needs the name free for a lock's whole lifetime. Renewals go on under the same rule.
 
 **Test.** `aWaitingJobDoesNotGetANameThatANodeHasForgottenForSomeSeconds`, `aRunningJobGetsItsNameBackFromOneThatTookItAndDied`.
 

@@ -3,6 +3,7 @@ package dev.tidemark.flink;
 import dev.tidemark.flink.checkpoint.CheckpointRestore;
 import dev.tidemark.flink.checkpoint.Checkpointer;
 import dev.tidemark.flink.cluster.ChosenId;
+import dev.tidemark.flink.cluster.LastRefusal;
 import dev.tidemark.flink.cluster.NameLock;
 import dev.tidemark.flink.cluster.SharedClient;
 import dev.tidemark.flink.cluster.SnapshotIds;
@@ -139,7 +140,10 @@ final class SubtaskState<K> {
             parameters.getJobID(), new Settings(environment.getJobConfiguration()));
     var lock = new NameLock(stores.config(), stores.names.job(), parameters.getJobID(), ids);
     boolean ownsState = settings.claimsSavepoint || checkpoint.wasTakenBy(ids);
-    lock.acquire(environment.getTaskInfo().getAttemptNumber() > 0, ownsState);
+    lock.acquire(
+        environment.getTaskInfo().getAttemptNumber() > 0,
+        ownsState,
+        new LastRefusal(environment::getGlobalAggregateManager));
     lock.keep(environment.getUserCodeClassLoader());
     keys =
         isCanonical

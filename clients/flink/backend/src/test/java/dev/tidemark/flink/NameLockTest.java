@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import dev.tidemark.client.Client;
 import dev.tidemark.client.DevCluster;
 import dev.tidemark.client.JobLock;
+import dev.tidemark.flink.cluster.LastRefusal;
 import dev.tidemark.flink.cluster.NameLock;
 import dev.tidemark.flink.config.Settings;
 import dev.tidemark.flink.config.TidemarkOptions;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 /** Two Flink jobs with one {@code tidemark.job}. The tests mostly wait, so they run at once. */
 class NameLockTest {
   @AutoClose private final TestJob job = new TestJob();
+  private final LastRefusal ofAnotherJob = new LastRefusal(() -> job.jobManager(new JobID(0, 1)));
 
   private void assertWaitsFor(JobID holder, KeyedStateHandle... handles) {
     TestJob.assertFails("is in use by the Flink job " + holder, () -> job.sync(handles));
@@ -89,14 +91,15 @@ class NameLockTest {
     }
     assertThrows(
         NameLock.InUseException.class,
-        () -> new NameLock(config, name, "a waiting job").acquire(true, true));
+        () -> new NameLock(config, name, "a waiting job").acquire(true, true, ofAnotherJob));
   }
 
   @Test
   @Execution(ExecutionMode.CONCURRENT)
   void aNewJobOutwaitsTheLockOfOneThatHasCrashed() throws Exception {
     var config = DevCluster.shared().config(Settings.MIN_MEMORY_BYTES);
-    new NameLock(config, job.config.get(TidemarkOptions.JOB), "a dead job").acquire(false, false);
+    new NameLock(config, job.config.get(TidemarkOptions.JOB), "a dead job")
+        .acquire(false, false, ofAnotherJob);
     var subtask = job.sync();
     var expected = new Sample(subtask).write(1).read();
     assertEquals(expected, new Sample(job.sync(job.checkpoint(subtask, 1))).read());
@@ -125,7 +128,9 @@ class NameLockTest {
         var refusal =
             new FutureTask<>(
                 () ->
-                    assertThrows(NameLock.InUseException.class, () -> waiting.acquire(true, true)));
+                    assertThrows(
+                        NameLock.InUseException.class,
+                        () -> waiting.acquire(true, true, ofAnotherJob)));
         running.tryLock().join();
         new Thread(refusal).start();
         if (forgottenMs > 0) {
@@ -163,11 +168,13 @@ class NameLockTest {
     var config = DevCluster.shared().config(Settings.MIN_MEMORY_BYTES);
     var second = new NameLock(config, job.config.get(TidemarkOptions.JOB), "a second job");
     job.sync();
-    assertThrows(NameLock.InUseException.class, () -> second.acquire(false, false));
+    assertThrows(NameLock.InUseException.class, () -> second.acquire(false, false, ofAnotherJob));
     job.end();
-    TestJob.assertFails("submit it again", () -> second.acquire(true, false));
-    second.acquire(true, true);
-    second.acquire(true, false);
+    // Its own settings make it a lock that this process has never met, as on a new TaskManager.
+    var moved = new NameLock(config.withReadZone("b"), second.name(), second.flinkJob());
+    TestJob.assertFails("submit it again", () -> moved.acquire(true, false, ofAnotherJob));
+    second.acquire(true, true, ofAnotherJob);
+    second.acquire(true, false, ofAnotherJob);
   }
 
   @Test

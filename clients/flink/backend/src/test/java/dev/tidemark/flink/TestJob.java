@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.RunnableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -27,6 +28,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.flink.api.common.JobID;
 import org.apache.flink.api.common.TaskInfoImpl;
+import org.apache.flink.api.common.functions.AggregateFunction;
 import org.apache.flink.api.common.state.CheckpointListener;
 import org.apache.flink.api.common.typeutils.base.IntSerializer;
 import org.apache.flink.configuration.Configuration;
@@ -55,6 +57,7 @@ import org.apache.flink.runtime.state.SnapshotResult;
 import org.apache.flink.runtime.state.Snapshotable;
 import org.apache.flink.runtime.state.StateBackend;
 import org.apache.flink.runtime.state.memory.MemCheckpointStreamFactory;
+import org.apache.flink.runtime.taskexecutor.GlobalAggregateManager;
 import org.apache.flink.runtime.util.TestingUserCodeClassLoader;
 import org.apache.flink.streaming.api.operators.StreamOperatorStateHandler;
 import org.apache.flink.util.Disposable;
@@ -80,6 +83,7 @@ public final class TestJob implements AutoCloseable {
 
   private final List<Disposable> backends = new ArrayList<>();
 
+  private final Map<JobID, Object> aggregates = new ConcurrentHashMap<>();
   private final Map<String, Gauge<?>> gauges = new HashMap<>();
 
   /** What a TaskManager runs once the job has no slot there. */
@@ -125,6 +129,7 @@ public final class TestJob implements AutoCloseable {
     Mockito.doReturn(new TaskInfoImpl("task", KEY_GROUPS, subtask, parallelism, attempt))
         .when(environment)
         .getTaskInfo();
+    Mockito.doReturn(jobManager(id)).when(environment).getGlobalAggregateManager();
     var own =
         Stream.of(handles)
             .map(it -> it.getIntersection(keyGroups))
@@ -142,6 +147,22 @@ public final class TestJob implements AutoCloseable {
         new Gauges(),
         own,
         new CloseableRegistry());
+  }
+
+  /** Keeps one global aggregate for the Flink job. */
+  GlobalAggregateManager jobManager(JobID flinkJob) {
+    return new GlobalAggregateManager() {
+      @Override
+      @SuppressWarnings("unchecked")
+      public <I, A, O> O updateGlobalAggregate(
+          String name, Object value, AggregateFunction<I, A, O> function) {
+        var sum =
+            function.add(
+                (I) value, (A) aggregates.getOrDefault(flinkJob, function.createAccumulator()));
+        aggregates.put(flinkJob, sum);
+        return function.getResult(sum);
+      }
+    };
   }
 
   /** The only subtask. */

@@ -37,21 +37,6 @@ public record NameLock(ClientConfig config, String name, String flinkJob) {
   /** The locks that this process renews, each with the signal to stop. */
   private static final Map<NameLock, CountDownLatch> KEPT = new ConcurrentHashMap<>();
 
-  /** The other jobs that this process has met since it last had each lock. */
-  private static final Map<NameLock, Rival> RIVALS = new ConcurrentHashMap<>();
-
-  /** Another holder, and when it was first and last seen. */
-  private record Rival(String holder, long firstNanos, long lastNanos) {
-    Rival then(Rival later) {
-      return holder.equals(later.holder) ? new Rival(holder, firstNanos, later.lastNanos) : later;
-    }
-
-    /** The lock of a job that has crashed would have ended. */
-    boolean wasRunning() {
-      return lastNanos - firstNanos > JobLock.LIFETIME.toNanos();
-    }
-  }
-
   /** Jobs of two Flink clusters may have one id, but then not one tag. */
   public NameLock(ClientConfig config, String name, JobID job, SnapshotIds ids) {
     this(config, name, "the Flink job " + job + " " + ids);
@@ -74,33 +59,30 @@ public record NameLock(ClientConfig config, String name, String flinkJob) {
    * @param isRetry an earlier attempt may have been refused
    * @param ownsState the subtask starts from its job's own checkpoint, or from one that it claims
    */
-  public void acquire(boolean isRetry, boolean ownsState) throws InUseException {
-    if (!isRetry) {
-      // An earlier submission may have had the same id.
-      RIVALS.remove(this);
-    }
-    // One that was submitted by mistake keeps restarting. It must not take over, with old state or
-    // none, as soon as the running job loses its TaskManagers.
-    var rival = RIVALS.get(this);
-    boolean isDuplicate =
-        !ownsState && !KEPT.containsKey(this) && rival != null && rival.wasRunning();
+  public void acquire(boolean isRetry, boolean ownsState, LastRefusal refusal) throws IOException {
+    var rival = isRetry ? refusal.get() : "";
+    // A job that was submitted by mistake keeps restarting. It must not take over, with old state
+    // or none, when the running one loses its TaskManagers.
+    boolean isDuplicate = !ownsState && !rival.isEmpty();
     try (var shared = new SharedClient(config)) {
       var holder = isRetry ? holder(shared.client) : tryLock(shared.client);
       if (!holder.equals(flinkJob)) {
         // Another subtask may have state after all. To fail too soon would end that one's wait.
         var freeTime =
-            rival == null ? MIN_FREE_TIME : JobLock.LIFETIME.multipliedBy(isDuplicate ? 2 : 1);
+            rival.isEmpty() ? MIN_FREE_TIME : JobLock.LIFETIME.multipliedBy(isDuplicate ? 2 : 1);
         holder = lastingHolder(shared.client, freeTime);
       }
       if (holder.isEmpty() && isDuplicate) {
-        holder = rival.holder;
+        holder = rival;
       } else if (holder.isEmpty() || holder.equals(flinkJob)) {
         holder = tryLock(shared.client);
       }
       if (!holder.equals(flinkJob)) {
+        refusal.set(holder);
         throw new InUseException(name, holder);
+      } else if (!rival.isEmpty()) {
+        refusal.set("");
       }
-      RIVALS.remove(this);
     }
   }
 
@@ -123,12 +105,8 @@ public record NameLock(ClientConfig config, String name, String flinkJob) {
       if (holder.equals(flinkJob) || free.compareTo(freeTime) > 0) {
         return holder;
       }
-      if (!holder.isEmpty()) {
-        // The times err towards a shorter span.
-        RIVALS.merge(this, new Rival(holder, System.nanoTime(), asked), Rival::then);
-        if (asked - start > MAX_WAIT.toNanos()) {
-          return holder;
-        }
+      if (!holder.isEmpty() && asked - start > MAX_WAIT.toNanos()) {
+        return holder;
       }
       Futures.await(Clock.SYSTEM.after(POLL_INTERVAL.toNanos()));
     }

@@ -68,6 +68,7 @@ final class Audit {
   private static final Pattern SNAPSHOT =
       Pattern.compile("tidemark://[\\w.-]+/[\\w.-]+/\\d+/(\\p{XDigit}{16})");
   private static final int MAX_PAUSE_MS = 2000;
+  private static final Duration NAME_LOCK_TIME = Duration.ofSeconds(10);
 
   private static final List<Fault> KILLS =
       List.of(Fault.KILL_TASK_MANAGER, Fault.KILL_JOB_MANAGER, Fault.KILL_NODE);
@@ -299,7 +300,17 @@ final class Audit {
     job.await(
         "the second job's refusal",
         () -> second.hasFailedWith("is in use by the Flink job " + job.id()));
-    check(second.checkpointsMsSince(0).isEmpty(), "the second job has run");
+    // It must stay out even once the name is free, and all TaskManagers are new.
+    cluster.taskManagers.forEach(ChildProcess::kill);
+    Wait.pause(NAME_LOCK_TIME);
+    restart(cluster.taskManagers);
+    long restartMs = System.currentTimeMillis();
+    job.await(
+        "a checkpoint",
+        () -> {
+          check(second.checkpointsMsSince(0).isEmpty(), "the second job has run");
+          return !job.checkpointsMsSince(restartMs).isEmpty();
+        });
     cluster.rest.cancel(second.id()).get();
     job.await("the second job's end", second::hasEnded);
   }
