@@ -6,8 +6,8 @@ This is backup-15 of c591417b. Found by the review of c591417b.
 
 **Cause.** The restore gave the present ceiling to rows that were made without it.
 
-**Fix.** It refuses unless the snapshot has the store's ceiling, or has none and no timestamp above it.
+**Fix.** It refuses unless the snapshot has the store's ceiling, or its stream time is not above that. Our first fix also refused one that had an earlier ceiling, as an independent tester (a model) found (f4-10).
 
-**Test.** `a_snapshot_is_refused_if_a_later_ceiling_would_have_changed_its_rows`.
+**Test.** `a_snapshot_is_refused_if_a_later_ceiling_would_have_changed_its_rows`, `a_snapshot_from_between_two_ceilings_is_restored_if_the_second_changes_none_of_its_rows`.
 
-**Cost.** Such a snapshot can be restored only after a drop. So it is for one that was taken under an earlier ceiling, even if its rows are the same.
+**Cost.** Such a snapshot can be restored only after a drop.

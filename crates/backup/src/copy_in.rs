@@ -53,6 +53,13 @@ impl Copier {
         self.for_each_partition(|partition| self.restore_partition(client, partition)).await
     }
 
+    /// Drops the partitions whose manifests are corrupt, so that they can be restored. Until then their opens stop.
+    /// After a plain drop, a running job would begin with what its log has left, and commit wrong rows.
+    pub async fn drop_corrupt(&self, client: &Client) -> Result<(), Error> {
+        self.for_each_partition(async |partition| self.drop_if_corrupt(client, &partition).await)
+            .await
+    }
+
     /// Makes the partitions of `job`, on the `logs` for each of the snapshot's. It leaves alone those that an earlier call has made.
     pub async fn clone_to(
         &self,
@@ -93,7 +100,13 @@ impl Copier {
         partition: PartitionId,
     ) -> Result<(), Error> {
         let image = &self.from.images[&partition];
-        self.drop_if_corrupt(client, &partition).await?;
+        client.snapshots(&partition).await.map_err(|error| match error {
+            Error::Corrupt(why) => Error::Corrupt(format!(
+                "{why}. The files of {partition} may have the only copy of rows that came after the \
+                 backup. Put a copy of the manifest back, or give --drop-corrupt to delete them"
+            )),
+            error => error,
+        })?;
         let transfer =
             Transfer { client, from: &partition, to: &partition, id: image.snapshot().id };
         if image.snapshot().meta.without_log {
@@ -106,8 +119,6 @@ impl Copier {
         transfer.release().await
     }
 
-    /// No snapshot can be added to a corrupt manifest. After an operator's own drop, a running job would begin
-    /// with what its log has left, and write wrong rows over the restored ones.
     async fn drop_if_corrupt(&self, client: &Client, partition: &PartitionId) -> Result<(), Error> {
         match client.snapshots(partition).await {
             Err(Error::Corrupt(_)) => {}

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use serde_json::json;
-use tidemark_backup::Target;
+use tidemark_backup::{Copier, Target};
 use tidemark_protocol::Name;
 
 use super::snapshot_copy::{TakenIn, copy, find, open};
@@ -21,6 +21,9 @@ pub struct Args {
     /// The bucket that has its backup [default: the snapshot is in the cluster]
     #[arg(long, value_name = "URL")]
     from: Option<String>,
+    /// First drop each partition whose manifest is corrupt, with its files and snapshots
+    #[arg(long, requires = "from")]
+    drop_corrupt: bool,
     #[command(flatten)]
     taken_in: TakenIn,
     #[command(flatten)]
@@ -33,7 +36,8 @@ pub struct Args {
 
 #[tokio::main]
 pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let Args { target, snapshot: name, from, taken_in, confirmation, output, nodes } = args;
+    let Args { target, snapshot: name, from, drop_corrupt, taken_in, confirmation, output, nodes } =
+        args;
     let client = nodes.client()?;
     let confirm = |partitions: usize| {
         let warning = format!(
@@ -53,9 +57,13 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (partitions, mut facts, copied) = if from.is_some() {
         let backup = open(&client, from.as_deref(), &target, &name, taken_in).await?;
         let partitions = confirm(backup.snapshot().parts.len())?;
-        let copied = copy(backup, async |copier| copier.restore(&client).await)
-            .await
-            .map_err(stopped(partitions))?;
+        let restore = async |copier: &Copier| {
+            if drop_corrupt {
+                copier.drop_corrupt(&client).await?;
+            }
+            copier.restore(&client).await
+        };
+        let copied = copy(backup, restore).await.map_err(stopped(partitions))?;
         (partitions, copied.facts(), format!(": {}", copied.text()))
     } else {
         let snapshot = find(&client, &target, &name, taken_in).await?;

@@ -184,6 +184,8 @@ async fn a_corrupt_manifest_is_replaced_by_a_backup_once_that_has_proved_sound()
     storage.put(file, vec![7; sound.len()].into()).await.unwrap();
 
     let restore = format!("restore pay/cards first --yes --from {}", world.backup_url());
+    world.run(&restore).await.expect(5, "give --drop-corrupt");
+    let restore = format!("{restore} --drop-corrupt");
     world.run(&restore).await.expect(5, file);
     assert_eq!(storage.get(manifest).await.unwrap().bytes, "rotten");
     storage.put(file, sound).await.unwrap();

@@ -69,6 +69,8 @@ pub(crate) async fn undo_restore(
         let later = view.as_ref().and_then(View::predecessor).filter(|kept| {
             kept.exists() && kept.offset > before.offset && before.opened_at_snapshot == Some(id)
         });
+        // One that began further up the log may have been replayed from what was left, without the snapshot's rows.
+        let later = later.filter(|kept| kept.log_start <= before.log_start);
         let Some(later) = later else { return Ok(description(primary, &state)) };
         files.ok_or_else(still_checking)?.require_sound().map_err(refusal)?;
         let meta = put_back(before, later);

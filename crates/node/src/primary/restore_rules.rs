@@ -55,7 +55,7 @@ pub(super) fn restored(
     Ok(meta)
 }
 
-/// Whether a replay under `ceiling` gives these rows: they were made under it, or of no record that it changes.
+/// Whether no timestamp that `ceiling` ignores has expired any of these rows.
 fn obeys(rows: &PartitionMeta, ceiling: Ceiling) -> bool {
-    rows.ceiling.map_or(rows.stream_time <= ceiling.max, |own| own == ceiling)
+    rows.ceiling == Some(ceiling) || rows.stream_time <= ceiling.max
 }

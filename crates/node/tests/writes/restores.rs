@@ -236,3 +236,30 @@ async fn a_corrupt_file_holds_the_trim_back_through_a_restart() {
     assert_eq!(rig.restore(ID, 1).await, Some(Reason::Corrupt));
     assert_eq!(rig.crash().await.offsets_to_trim_to().await, [0, 0], "the node has forgotten it");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_from_between_two_ceilings_is_restored_if_the_second_changes_none_of_its_rows() {
+    let ceiling = |max_timestamp_ms| Some(wire::Ceiling { max_timestamp_ms, end: 1 });
+    let (rig, first) =
+        (Rig::new().await, wire::Open { ceiling: ceiling(5), log_end: 1, ..Default::default() });
+    let epoch = rig.open_with(1, first).await.unwrap().epoch;
+    rig.append(wire::Append { snapshot: ID, ..segment(epoch, 0, 1, &["a"], 1) }).await;
+    rig.sleep(1).await;
+    assert_eq!(rig.restore(ID, rig.rebuild(&["a"], ceiling(6)).await).await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_is_not_undone_for_rows_that_began_further_up_the_log() {
+    for (log_start, is_put_back) in [(0, true), (1, false)] {
+        let rig = Rig::new().await.with_named_snapshot(0).await;
+        rig.drop_store(1).await;
+        let opened =
+            rig.open_with(2, wire::Open { log_start, log_end: 2, ..Default::default() }).await;
+        rig.append(segment(opened.unwrap().epoch, 0, 2, &["b"], 1)).await;
+        assert_eq!(rig.restore(ID, rig.open(3, 2).await.epoch).await, None);
+        let after_epoch = rig.describe().await.unwrap().epoch;
+        let undo = wire::Restore { partition: partition(), id: ID, after_epoch, undo: true };
+        let now = rig.description(request::Body::Restore(undo)).await.unwrap();
+        assert_eq!(now.is_put_back, is_put_back);
+    }
+}
