@@ -156,7 +156,9 @@ public record StoreOpener(
     }
     access.replayAttempts.put(changelog, 0);
     LOG.warn(
-        "A late record will find its window of {} empty. It cannot be replayed: {}", this, refusal);
+        "Late records will be dropped, since {} lacks their windows. It cannot be replayed: {}",
+        this,
+        refusal);
     return false;
   }
 

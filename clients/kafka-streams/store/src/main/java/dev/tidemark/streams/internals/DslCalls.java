@@ -2,6 +2,7 @@ package dev.tidemark.streams.internals;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.apache.kafka.streams.processor.internals.ProcessorNode;
 
@@ -21,6 +22,22 @@ public final class DslCalls {
     var name = processor.getClass().getName();
     return name.startsWith("org.apache.kafka.streams.kstream.internals.")
         && !name.contains("Transform");
+  }
+
+  /**
+   * Gives the aggregation that writes {@code store} the stream time that a restart has made it
+   * forget.
+   *
+   * @param unwrap gives the processor that is inside one of the library's wrappers
+   */
+  public static void restoreStreamTime(
+      TaskInternals task, String store, long time, UnaryOperator<Object> unwrap) {
+    task.topology().processors().stream()
+        .filter(node -> RecordBuffers.uses(node, store))
+        .flatMap(TaskInternals::processorOf)
+        .map(unwrap)
+        .filter(it -> isOfDsl(it) && it.getClass().getName().contains("WindowAggregate"))
+        .forEach(it -> Members.set(Members.field(it.getClass(), "observedStreamTime"), it, time));
   }
 
   /** With no {@code node}, a commit is flushing what the store's processors have cached. */

@@ -40,7 +40,7 @@ public final class RecordBuffers {
     return behind.stream().anyMatch(node -> uses(node, store));
   }
 
-  private static boolean uses(ProcessorNode<?, ?, ?, ?> node, String store) {
+  static boolean uses(ProcessorNode<?, ?, ?, ?> node, String store) {
     return node.stateStores != null && node.stateStores.contains(store);
   }
 

@@ -13,6 +13,7 @@ import dev.tidemark.client.Wire;
 import dev.tidemark.streams.changelog.CommittedEnds;
 import dev.tidemark.streams.changelog.SegmentFeeder;
 import dev.tidemark.streams.changelog.StoreOpener;
+import dev.tidemark.streams.internals.DslCalls;
 import dev.tidemark.streams.internals.RecordBuffers;
 import dev.tidemark.streams.internals.StreamsVersion;
 import dev.tidemark.streams.internals.TaskInternals;
@@ -131,6 +132,12 @@ public final class StoreOwnership {
     var open = feeder;
     if (open != null) {
       open.checkStart(offsets);
+      // It lacks the windows that late records would be added to, and cannot be replayed.
+      if (threadContext.worker.changelogs.replayAttempts.getOrDefault(changelog, -1) == 0
+          && !spec.keepsSegment(open.partition.retentionMs())) {
+        DslCalls.restoreStreamTime(
+            task, spec.name(), open.partition.streamTime(), ProcessorGuard::unwrap);
+      }
     }
     isBehindBuffer = new RecordBuffers(task, ProcessorGuard::unwrap).comeBefore(spec.name());
     if (open != null && open.replay.hasRestoreEnded()) {
