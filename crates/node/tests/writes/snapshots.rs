@@ -422,7 +422,10 @@ async fn external_readers_get_no_snapshot_of_a_dropped_store_unless_it_is_opened
     for (start, keys) in [(EMPTY, Err(Reason::Behind)), (Start::Snapshot(1), Ok("abc".into()))] {
         let mut owner = rig.open_at(start, 0).await.unwrap();
         owner.write("d", 1, 0).await;
-        assert_eq!(reason(rig.read_at(owner.end).await), Some(Reason::Behind));
+        let commit = owner.end;
+        // Enough to pass the dropped store's offset, even if the new one began at 0.
+        owner.snapshot("efg", 1, 100 + commit).await;
+        assert_eq!(reason(rig.read_at(commit).await), Some(Reason::Behind));
         assert_eq!(rig.keys_at(0).await, keys);
     }
     rig.open_at(EMPTY, 0).await.unwrap().snapshot("", 1, 2).await;

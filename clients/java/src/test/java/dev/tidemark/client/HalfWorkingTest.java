@@ -135,7 +135,8 @@ class HalfWorkingTest {
   /** The standby refuses as one does that is cold or behind. */
   @Test
   void anOwnerThatOnlyReadsFindsOutThatItIsCutOffAndSaysSo() {
-    save(owner);
+    write(owner);
+    DevCluster.flushAndEvict(owner.partition);
     var passing = standby.listener.handler;
     standby.listener.handler =
         request ->
