@@ -10,4 +10,4 @@
 
 **Test.** `a_rust_job_is_not_cloned_without_one_of_its_stores`.
 
-**Cost.** After a store is given up, each task must commit once before a clone.
+**Cost.** After a store is given up, its topic must be deleted, or each task must commit once, before a clone. The first fix lacked the former way, which an independent tester (a model) found as f4-9.

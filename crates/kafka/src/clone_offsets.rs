@@ -3,7 +3,7 @@
 //! The clone has repartition topics of its own, which begin empty. They get offsets all the same, since Streams
 //! keeps a task's stream time, and the windows that it has emitted, in the offsets' metadata.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rdkafka::TopicPartitionList;
 use tidemark_client::LogError;
@@ -15,13 +15,16 @@ use crate::blocking_calls::{invalid, log_error, retry_async};
 use crate::clone_inputs::{Comparison, Parts, cuts};
 use crate::clone_producer::CloneProducer;
 use crate::group_offsets::{Offsets, add_offset, place};
-use crate::job_topology::is_named_internal;
+use crate::job_topology::{JobTopology, is_named_internal};
 use crate::librdkafka_ffi::group_has_members;
 
 pub(crate) struct CloneOffsets {
     wanted: Offsets,
     /// The clone's repartition topics, each with the job's.
     internal: BTreeMap<String, String>,
+    /// The job that is cloned, and what it had declared.
+    job: Name,
+    topology: Option<JobTopology>,
 }
 
 /// Where the `clone` of `job` starts, for one `input` of a cut.
@@ -51,7 +54,9 @@ impl CloneOffsets {
         if wanted.is_empty() {
             return Err(invalid("the snapshot has no input offsets: take another"));
         }
-        Self { wanted, internal }.with_new_partitions(log).await
+        let job = parts.keys().next().expect("it has offsets").task.job.clone();
+        let topology = JobTopology::declared(parts.values().map(|it| &*it.topology), &wanted);
+        Self { wanted, internal, job, topology }.with_new_partitions(log).await
     }
 
     pub(crate) async fn compare(
@@ -87,13 +92,36 @@ impl CloneOffsets {
                 return Ok(Some(format!("it has written to {name}")));
             }
         }
-        let has_members = retry_async(log.shared.config.timeout, || {
-            let group = clone.to_string();
-            log.call(move |it| {
-                group_has_members(it.admin.inner(), &group, it.config.attempt_timeout())
-            })
-        });
-        Ok(has_members.await?.then(|| "its consumer group has members".into()))
+        Ok(has_members(log, clone).await?.then(|| "its consumer group has members".into()))
+    }
+
+    /// Fails if the job has gone on in a way that a clone, which is yet to start, cannot repeat.
+    pub(crate) async fn check_later_work(&self, log: &KafkaLog) -> Result<(), LogError> {
+        let Self { job, topology: Some(topology), wanted, .. } = self else { return Ok(()) };
+        let internal = topology.topics(|it| &it.internal_inputs);
+        let written = topology.subtopologies.iter().flat_map(|it| topology.inputs_written_by(it));
+        for topic in &BTreeSet::from_iter(written) - &internal {
+            // Members that have stopped stay in their group until their sessions end.
+            let runs = || LogError::Unavailable(format!("{job} may still write {topic}: stop it"));
+            let stopped =
+                || async { (!has_members(log, job).await?).then_some(()).ok_or_else(runs) };
+            retry_async(log.shared.config.timeout, stopped).await?;
+            if log.has_unread([topic.clone()].into(), None, wanted).await? {
+                return Err(invalid(format!(
+                    "{job} reads {topic} and may write it, so its clone would get those records \
+                     twice. Stop the job, and clone a snapshot that no record there follows"
+                )));
+            }
+        }
+        if topology.reads_by_pattern {
+            let (known, now) = (topology.topics(|it| &it.inputs), log.group_offsets(job.as_str()));
+            if let Some((topic, _)) = now.await?.into_keys().find(|it| !known.contains(&it.0)) {
+                return Err(invalid(format!(
+                    "{job} reads {topic} by now, and the snapshot has no offset for that: take another"
+                )));
+            }
+        }
+        Ok(())
     }
 
     pub(crate) async fn check_records(&self, log: &KafkaLog, clone: &Name) -> Result<(), LogError> {
@@ -172,4 +200,12 @@ impl CloneOffsets {
         }
         Ok(self)
     }
+}
+
+async fn has_members(log: &KafkaLog, group: &Name) -> Result<bool, LogError> {
+    let ask = || {
+        let group = group.to_string();
+        log.call(move |it| group_has_members(it.admin.inner(), &group, it.config.attempt_timeout()))
+    };
+    retry_async(log.shared.config.timeout, ask).await
 }

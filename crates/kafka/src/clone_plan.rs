@@ -105,6 +105,9 @@ impl ClonePlan {
             )));
         }
         inputs.check_records(log, clone).await?;
+        if let (CloneInputs::Streams(offsets), None) = (inputs, &trace) {
+            offsets.check_later_work(log).await?;
+        }
         Ok(trace.is_some())
     }
 

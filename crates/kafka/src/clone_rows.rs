@@ -142,7 +142,7 @@ impl CloneLogs {
         for (store, (log, _)) in self.stores.iter().filter(|_| self.take_rows()) {
             let first = TaskId { job: self.clone.clone(), index: 0 }.partition(store.clone());
             if self.log.delete_retention(&first).await?.is_none() {
-                self.log.configure_as_model(log).await?;
+                self.log.configure_as_model(log, &[]).await?;
             }
         }
         Ok(())

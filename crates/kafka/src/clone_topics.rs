@@ -180,20 +180,42 @@ impl KafkaLog {
         let lacking = (0..)
             .zip(bounds)
             .flat_map(|(index, (_, end))| (end.0..AFTER_MARKS.0).map(move |_| index));
+        if !untrimmed.is_empty() {
+            retry_async(config.timeout, || self.end_log_compaction(log, &kept)).await?;
+        }
         self.write(lacking.map(mark).collect()).await?;
         retry_async(config.timeout, || self.trim_marks(&topic, untrimmed.clone(), KEPT_MARK))
             .await?;
         if !takes_rows {
-            self.configure_as_model(log).await?;
+            self.configure_as_model(log, &[]).await?;
         }
         Ok(topic)
     }
 
-    pub(crate) async fn configure_as_model(&self, log: &ClonedLog) -> Result<(), LogError> {
+    /// A job that was started too early has made the topic itself, as a compacted one.
+    async fn end_log_compaction(
+        &self,
+        log: &ClonedLog,
+        changed: &[(&str, &str)],
+    ) -> Result<(), LogError> {
+        if !self.settings(&log.name).await?.is_compacted() {
+            return Ok(());
+        }
+        self.configure_as_model(log, changed).await?;
+        Err(LogError::Unavailable(format!("Kafka has yet to show the settings of {}", log.name)))
+    }
+
+    /// But for the `changed` settings.
+    pub(crate) async fn configure_as_model(
+        &self,
+        log: &ClonedLog,
+        changed: &[(&str, &str)],
+    ) -> Result<(), LogError> {
         let Shared { admin, config, .. } = &*self.shared;
         let settings = self.own_settings(&log.model.name).await?;
         let change = AlterConfig::new(ResourceSpecifier::Topic(&log.name));
         let change = settings.iter().fold(change, |change, (name, value)| change.set(name, value));
+        let change = changed.iter().fold(change, |change, (name, value)| change.set(name, value));
         let outcome =
             within(config.timeout, admin.alter_configs([&change], &config.admin_options())).await?;
         match outcome.map_err(log_error)?.pop() {

@@ -56,11 +56,15 @@ impl KafkaLog {
             .into_iter()
             .filter(|(_, it)| !it.starts_over)
             .flat_map(|(task, it)| it.changelogs.into_iter().map(move |(topic, _)| (topic, task)));
-        Ok(named.into_iter().find(|it| !taken.contains(it)).map(|(topic, task)| {
-            format!(
-                "it lacks the store of {topic} in task {task}. Let the job open that task first"
-            )
-        }))
+        for (topic, task) in Vec::from_iter(named.filter(|it| !taken.contains(it))) {
+            if self.find(&topic).await?.is_some() {
+                return Ok(Some(format!(
+                    "it lacks the store of {topic} in task {task}. Let the job open that task \
+                     first, or delete the topic if the job has given that store up"
+                )));
+            }
+        }
+        Ok(None)
     }
 }
 
@@ -112,7 +116,9 @@ impl<'a> StreamsCut<'a> {
         // An import also fills stores that the job then keeps local.
         let use_of = |part: &wire::Snapshot| (!part.topology.is_empty(), part.owned);
         let (most, mut counts) = (self.parts.values().map(use_of).max(), BTreeMap::new());
-        for (partition, _) in self.parts.iter().filter(|(_, it)| Some(use_of(it)) == most) {
+        let used = self.parts.iter().filter(|(_, it)| Some(use_of(it)) == most);
+        let used = BTreeSet::from_iter(used.map(|(partition, _)| &partition.store));
+        for partition in self.parts.keys().filter(|it| used.contains(&it.store)) {
             *counts.entry(changelog_of(partition)).or_insert(0) += 1;
         }
         let job =
@@ -125,7 +131,9 @@ impl<'a> StreamsCut<'a> {
                 (Some(count), _) => {
                     format!("it has {count} of the {} partitions of {name}", topic.partitions)
                 }
-                (None, Some(store)) => format!("the store {store} stays local"),
+                (None, Some(store)) => {
+                    format!("the store {store} stays local, or the job has yet to open it")
+                }
                 (None, None) => format!("a table that stays local has {name} as its changelog"),
             }));
         }

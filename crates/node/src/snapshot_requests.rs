@@ -178,7 +178,6 @@ fn on_new_log(meta: &PartitionMeta, changelog: ChangelogId, offset: Offset) -> P
         ready_at: Offset::ZERO,
         ceiling: None,
         compacted_until: Offset::ZERO,
-        topology: Bytes::new(),
         ..meta.clone()
     }
 }

@@ -84,6 +84,12 @@ pub async fn a_clone_whose_job_has_read_input_too_early_is_refused(world: &World
     // As a task without a store does.
     commit(world, "rushed2", "in.rushed", 2);
     world.exit_with(1, "clone rushed first rushed2", "it has read in.rushed").await;
+
+    // One that has read nothing has only made its changelog.
+    interrupt(world, "clone rushed first rushed3", NO_TRANSACTIONS).await;
+    world.create("rushed3-counts-changelog", &COMPACTED).await;
+    world.succeed("clone rushed first rushed3", "is ready").await;
+    assert!(world.log.delete_retention(&counts_of("rushed3")).await.unwrap().is_some());
 }
 
 pub async fn a_clone_is_not_made_again_over_what_it_has_written(world: &World) {
@@ -160,6 +166,13 @@ pub async fn a_rust_job_is_not_cloned_without_one_of_its_stores(world: &World) {
     world.client.drop_store(&"halved/seen/0".parse().unwrap()).await.unwrap();
     world.succeed("snapshot create halved first", "took").await;
     world.exit_with(1, "clone halved first halved2", "halved-seen-tidemark").await;
+
+    world.admin.delete_topics(&["halved-seen-tidemark"], &AdminOptions::new()).await.unwrap();
+    let seen: PartitionId = "halved/seen/0".parse().unwrap();
+    eventually(|| async { !world.log.candidates(&seen.task.job).await.unwrap().contains(&seen) })
+        .await;
+    world.succeed("snapshot create halved second", "took").await;
+    world.succeed("clone halved second halved2", "is ready").await;
 }
 
 pub async fn a_clone_is_known_though_its_first_partition_is_empty(world: &World) {

@@ -43,6 +43,8 @@ pub(super) fn restored(
         opened_at_snapshot: Some(snapshot.id),
         last_snapshot: None,
         ready_at: rows.offset,
+        // The job may have changed since the snapshot.
+        topology: before.topology.clone(),
         ..rows.clone()
     };
     meta.incarnation = next_incarnation(&meta);

@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.RemoveMembersFromConsumerGroupOptions;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -153,6 +154,45 @@ class CloneCutTest {
     assertEquals("", obstacle("loop", "drained"));
     send("through", "card", 1);
     assertObstacle("loop", "on their way through through");
+    assertRefused("clone loop drained loop2", "would get those records twice");
+  }
+
+  @Test
+  void neitherARestoreNorARebuildChangesWhatAJobHasDeclared() throws Exception {
+    cluster.create("in.mended", 2, Map.of());
+    send("in.mended", "card", 0);
+    create("added", "note");
+    runUntil("mended", builder -> count(builder, "in.mended"), Map.of(), 1);
+    assertEquals("", obstacle("mended", "before"));
+    Shape grown =
+        builder -> {
+          count(builder, "in.mended");
+          return builder.stream("added");
+        };
+    runUntil("mended", grown, Map.of(), 2);
+    cluster.operateOnNodes("restore mended before --yes").result();
+    cluster.operate("rebuild mended/counts/0").result();
+    assertEquals("", obstacle("mended", "after"));
+    cluster.operate("clone mended after mended2").result();
+    var offsets = cluster.admin.listConsumerGroupOffsets("mended2").partitionsToOffsetAndMetadata();
+    assertTrue(offsets.get().containsKey(new TopicPartition("added", 0)));
+  }
+
+  @Test
+  void aTopicThatAPatternHasMatchedSinceHasNoPosition() throws Exception {
+    Shape shape =
+        builder ->
+            builder.stream(Pattern.compile("events.*"))
+                .groupByKey()
+                .count(Materialized.as("counts"))
+                .toStream();
+    create("events1", "card");
+    runUntil("matching", shape, Map.of(), 1);
+    assertEquals("", obstacle("matching", "before"));
+    cluster.operate("clone matching before matching2").result();
+    create("events2", "card");
+    commit("matching", Map.of(new TopicPartition("events2", 0), new OffsetAndMetadata(1)));
+    assertRefused("clone matching before matching3", "reads events2 by now");
   }
 
   @Test
@@ -293,6 +333,11 @@ class CloneCutTest {
   private static String obstacle(String job, String name) throws Exception {
     var taken = cluster.operate("snapshot create %s %s --timeout 10s".formatted(job, name));
     return String.join("", taken.result().lines().filter(it -> it.contains("cloned")).toList());
+  }
+
+  private static void assertRefused(String command, String expected) throws Exception {
+    String said = cluster.operate(command).resultAllowing(1);
+    assertTrue(said.contains(expected), said);
   }
 
   private static void assertObstacle(String job, String expected) throws Exception {
