@@ -11,3 +11,5 @@
 **Test.** `a_streams_clones_changelog_has_all_its_rows`, which also finds the flag refused, and `aCloneThatGoesBackToRocksDbHasItsFirstRows`.
 
 **Cost.** Every Streams clone writes its rows to Kafka. Scripts that give the flag must drop it.
+
+**Still open** for a clone that was made with the flag, until it is cloned again. The same tester's t3-16 is the same loss on the client of 0.1.0. After a trim, nothing in Kafka tells such a changelog from another. The expected failure is `an_earlier_clone_without_rows_is_replayed_from_a_trimmed_changelog`.

@@ -2,15 +2,16 @@
 
 use futures::future::join_all;
 use futures::stream;
-use rdkafka::admin::{AdminOptions, NewPartitions};
+use rdkafka::admin::{AdminOptions, AlterConfig, NewPartitions, ResourceSpecifier};
 use rdkafka::producer::FutureRecord;
 use tidemark_client::{Changelog, Error, Offset, PartitionId, Row, SnapshotId, SnapshotUpdate};
 use tokio::task::block_in_place;
 
 use crate::clones::{
-    COMPACTED, assert_has, at, commit, first_snapshot, make_logs, open, send_plain, write,
+    COMPACTED, assert_has, at, begin_a_clone_without_rows, commit, first_snapshot, make_logs, open,
+    send_plain, write,
 };
-use crate::fixture::{TIMEOUT, World, eventually};
+use crate::fixture::{TIMEOUT, World, eventually, should_panic};
 
 /// With these properties a command stops as a killed one would: before its first transaction, or before its marks.
 const NO_TRANSACTIONS: &str = "transaction.timeout.ms=999999999";
@@ -253,4 +254,37 @@ pub async fn a_clones_row_keeps_a_time_of_zero(world: &World) {
         first.inspect(|it| assert_eq!(it.value, Some(&row.value[..]))).is_some()
     })
     .await;
+}
+
+/// A known issue: only the mark tells that its changelog lacks rows.
+pub async fn an_earlier_clone_without_rows_is_replayed_from_a_trimmed_changelog(world: &World) {
+    regrouping_job(world, "rowless").await;
+    let (topic, cloned) = ("rowless2-counts-changelog", counts_of("rowless2"));
+    begin_a_clone_without_rows(world, &counts_of("rowless"), "first", topic).await;
+    world.succeed("clone rowless first rowless2", "is ready").await;
+    let trimmable =
+        AlterConfig::new(ResourceSpecifier::Topic(topic)).set("cleanup.policy", "delete");
+    world.admin.alter_configs([&trimmable], &AdminOptions::new()).await.unwrap();
+    eventually(|| async {
+        _ = world.admin.delete_records(&at(topic, 2), &AdminOptions::new()).await;
+        world.log.extent(&cloned).await.unwrap().intact_from == Offset(2)
+    })
+    .await;
+    let replay_from = world.log.extent(&cloned).await.unwrap().replay_from;
+    should_panic("it lacks rows", async { assert_eq!(replay_from, None, "it lacks rows") }).await;
+}
+
+/// A known issue: nothing tells of an input that a job has neither declared nor committed.
+pub async fn a_clone_has_no_offset_for_an_input_that_was_never_declared(world: &World) {
+    world.create("more.unspoken", &[]).await;
+    regrouping_job(world, "unspoken").await;
+    commit(world, "unspoken", "more.unspoken", 0);
+    let (is_made, _) = world.run("clone unspoken first unspoken2").await;
+    let is_exact_or_refused = async {
+        if is_made {
+            let inputs = world.log.job_inputs(&counts_of("unspoken2")).await.unwrap();
+            assert!(inputs.iter().any(|it| it.topic == "more.unspoken"), "only {inputs:?}");
+        }
+    };
+    should_panic("only [", is_exact_or_refused).await;
 }

@@ -160,7 +160,12 @@ pub async fn a_clone_is_refused_where_the_snapshot_is_no_cut_of_a_streams_job(wo
 }
 
 /// Leaves the marks of an earlier release's `clone --never-on-rocksdb`.
-async fn begin_a_clone_without_rows(world: &World, from: &PartitionId, name: &str, topic: &str) {
+pub async fn begin_a_clone_without_rows(
+    world: &World,
+    from: &PartitionId,
+    name: &str,
+    topic: &str,
+) {
     let snapshots = world.client.snapshots(from).await.unwrap();
     let id = snapshots.iter().find(|it| it.is_named(name)).unwrap().id;
     world.create(topic, &[]).await;
