@@ -10,7 +10,9 @@ const SHORTEST_SECRET_BYTES: usize = 8;
 
 /// `text` with each secret variable's name in place of its value, and URLs without logins and queries.
 pub(super) fn redact(text: &str) -> String {
-    let is_secret = |name: &String| SECRET_NAMES.iter().any(|part| name.contains(part));
+    let is_secret = |name: &String| {
+        SECRET_NAMES.iter().any(|part| name.contains(part)) && !name.ends_with("_ID")
+    };
     let secrets = variable_names().filter(is_secret).filter_map(|it| Some((variable(&it)?, it)));
     let secrets = secrets.filter(|(value, _)| value.len() >= SHORTEST_SECRET_BYTES);
     let text = secrets
