@@ -11,3 +11,5 @@ operate-15 of c591417b. Found by the review of c591417b.
 **Test.** `drain_does_not_take_a_crash_and_a_restart_for_a_departure`.
 
 **Cost.** A drain that ends, and whose node is restarted, between two polls fails too. That node does serve again. A killed node that is seen to be gone before its restart still "has left".
+
+An independent tester (a model) reported that last case as f5-4. It stays: the node has then left and its tasks are elsewhere, and from outside that looks like a drain which ended between two polls.

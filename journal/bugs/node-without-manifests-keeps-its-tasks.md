@@ -6,8 +6,8 @@ promises-4 of c591417b. Found by the review of c591417b.
 
 **Cause.** Only PUTs without a condition counted as uploads.
 
-**Fix.** Swaps of jobs' objects count too, by folder, and the worst kind is reported.
+**Fix.** Swaps of manifests count too, and the worse kind is reported.
 
-**Test.** `uploads_fail_while_the_swaps_in_one_folder_do_though_all_other_writes_work`.
+**Test.** `uploads_fail_while_their_commits_do_though_all_other_writes_work`.
 
 **Cost.** A node without tasks tries no manifest, so it gets tasks again after each probation, which doubles, and they wait some seconds each time. With several buckets such a node is still not judged.

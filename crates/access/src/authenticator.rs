@@ -101,6 +101,7 @@ impl Authenticator {
             .set_tcp_notsent_lowat(crate::constants::MAX_UNSENT_BYTES)?;
         let socket = MovableStream::new(socket);
         let Some(acceptor) = &self.0.acceptor else { return Ok(Box::new(socket)) };
+        Box::pin(acceptor.catch_up()).await;
         let handshake = acceptor.value.borrow().accept(buffered(socket));
         let socket = handshake.await;
         Ok(Box::new(socket.inspect_err(|_| _ = self.0.failed_handshakes.fetch_add(1, Relaxed))?))

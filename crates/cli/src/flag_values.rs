@@ -22,6 +22,10 @@ fn apply_to_flag(mut flag: Arg) -> Arg {
     if flag.get_env().is_some_and(|name| is_blank(&name.to_string_lossy())) {
         flag = flag.env(Resettable::Reset);
     }
+    // Help would print a secret that was given in place of its path.
+    if flag.get_env().is_some() && flag.get_action().takes_values() {
+        flag = flag.hide_env_values(true);
+    }
     match flag.get_value_parser().type_id() {
         it if it == TypeId::of::<PathBuf>() => flag.value_parser(parse_path),
         it if it == TypeId::of::<ByteSize>() => flag.value_parser(parse_size),

@@ -176,3 +176,18 @@ async fn a_node_that_is_back_and_never_gets_warm_has_its_share_after_the_drain_t
     world.run(40).await;
     assert!(world.nodes[2].member.has_its_share());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_gets_its_place_back_from_a_joiner_that_nobody_reaches() {
+    let mut world = without_zones(1, 3).await;
+    let before = routes(&world);
+    stop(&world, 2);
+    world.run(10).await;
+    let address = world.nodes.remove(2).address;
+    world.start(1);
+    world.ail(2, Ailments { unreachable: true, ..Ailments::default() });
+    world.run(3).await;
+    world.start_at(address);
+    world.run(30).await;
+    assert_eq!(routes(&world), before);
+}

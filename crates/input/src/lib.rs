@@ -45,13 +45,17 @@ pub fn variable_names() -> impl Iterator<Item = String> {
 }
 
 /// A path as an error may name it. People give a token or a key where the path of its file belongs, so
-/// one that leads nowhere is not quoted if it has a long run of letters and digits.
+/// one that leads nowhere is not quoted if it has a long run of letters and digits, or is long and has neither
+/// a dot nor a folder that exists.
 pub fn quotable_path(path: &Path) -> String {
-    const SHORTEST_SECRET_CHARS: usize = 32;
+    const SHORTEST_RUN_CHARS: usize = 32;
+    const SHORTEST_SECRET_CHARS: usize = 20;
     let text = path.to_string_lossy();
     let mut runs = text.split(|it: char| !it.is_ascii_alphanumeric() && it != '+');
-    let is_like_secret =
-        text.contains("-----BEGIN") || runs.any(|run| run.len() >= SHORTEST_SECRET_CHARS);
+    let has_folder = path.ancestors().any(|it| it.parent().is_some() && it.exists());
+    let is_like_secret = text.contains("-----BEGIN")
+        || runs.any(|run| run.len() >= SHORTEST_RUN_CHARS)
+        || text.len() >= SHORTEST_SECRET_CHARS && !text.contains('.') && !has_folder;
     if is_like_secret && !path.exists() {
         return "a path that looks like a token or a key, and not like the name of its file".into();
     }

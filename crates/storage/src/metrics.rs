@@ -26,8 +26,8 @@ pub struct Requests {
     pub failures: u64,
 }
 
-/// How the uploads have fared: the PUTs of files, and the swaps of accounts' objects in each folder. A flush
-/// needs every kind, so this is of the kind that has fared worst.
+/// How the uploads have fared: the PUTs of files, and the swaps that commit them. A flush needs both, so this
+/// is of the kind that has fared worse.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Uploads {
     /// For how long every one has failed. One that is only slow does not count until it times out.
@@ -46,6 +46,7 @@ pub struct MeteredBucket {
     env: Env,
     bucket: Arc<dyn Bucket>,
     account_of: AccountOf,
+    commit_folder: &'static str,
     state: Mutex<State>,
 }
 
@@ -57,8 +58,7 @@ struct State {
     writes: Silence,
     /// Also among the `writes`.
     uploads: UploadState,
-    /// The same for swaps, by their top folder.
-    swaps: BTreeMap<String, UploadState>,
+    commits: UploadState,
     /// Counted apart from accounts and outages: a bucket that refuses only deletes stops no job.
     failed_deletes: u64,
     refusal_logged_at: Option<Instant>,
@@ -88,15 +88,26 @@ enum Kind {
     Get,
     Put,
     Upload,
-    Swap,
+    Commit,
     List,
 }
 
 impl Storage {
-    /// The same storage, with all its requests counted by the returned bucket.
-    pub fn metered(self, account_of: AccountOf) -> (Self, Arc<MeteredBucket>) {
+    /// The same storage, with all its requests counted by the returned bucket. Each upload is followed by a swap in
+    /// `commit_folder`.
+    pub fn metered(
+        self,
+        account_of: AccountOf,
+        commit_folder: &'static str,
+    ) -> (Self, Arc<MeteredBucket>) {
         let (env, bucket) = (self.env.clone(), self.bucket.clone());
-        let metered = Arc::new(MeteredBucket { env, bucket, account_of, state: Mutex::default() });
+        let metered = Arc::new(MeteredBucket {
+            env,
+            bucket,
+            account_of,
+            commit_folder,
+            state: Mutex::default(),
+        });
         (Self { bucket: metered.clone(), ..self }, metered)
     }
 }
@@ -116,10 +127,10 @@ impl MeteredBucket {
     /// As of now.
     pub fn uploads(&self) -> Uploads {
         let (now, state) = (self.env.now(), self.state.lock());
-        let kinds = state.swaps.values().chain([&state.uploads]);
+        let kinds = [&state.uploads, &state.commits].into_iter();
         let worst = kinds.filter_map(|it| Some((it.failing_since(now)?, it.tried))).min();
-        let swapped = state.swaps.values().map(|it| it.succeeded).max();
-        let succeeded = swapped.into_iter().fold(state.uploads.succeeded, Ord::min);
+        let succeeded =
+            state.uploads.succeeded.map(|at| at.min(state.commits.succeeded.unwrap_or(at)));
         Uploads {
             failing_for: worst.map_or(Duration::ZERO, |(since, _)| now - since),
             tried_ago: worst.map_or(Duration::ZERO, |(since, tried)| now - tried.max(since)),
@@ -164,10 +175,10 @@ impl State {
         self.accounts.entry(name.into()).or_default()
     }
 
-    fn uploads(&mut self, kind: Kind, path: &str) -> Option<&mut UploadState> {
+    fn uploads(&mut self, kind: Kind) -> Option<&mut UploadState> {
         match kind {
             Kind::Upload => Some(&mut self.uploads),
-            Kind::Swap => Some(self.swaps.entry(path.split('/').next()?.into()).or_default()),
+            Kind::Commit => Some(&mut self.commits),
             Kind::Get | Kind::Put | Kind::List => None,
         }
     }
@@ -215,7 +226,6 @@ struct Attempt<'a> {
     metered: &'a MeteredBucket,
     kind: Kind,
     account: &'a str,
-    path: &'a str,
     began: Instant,
     outcome: Option<Result<(), String>>,
 }
@@ -227,7 +237,7 @@ impl<'a> Attempt<'a> {
         let requests = state.account(account);
         requests.gets += u64::from(kind == Kind::Get);
         requests.puts += u64::from(kind != Kind::Get);
-        if let Some(uploads) = state.uploads(kind, path) {
+        if let Some(uploads) = state.uploads(kind) {
             uploads.begin(began);
         }
         let silence = state.silence(kind);
@@ -235,7 +245,7 @@ impl<'a> Attempt<'a> {
             silence.since = Some(began);
         }
         silence.in_flight += 1;
-        Self { metered, kind, account, path, began, outcome: None }
+        Self { metered, kind, account, began, outcome: None }
     }
 }
 
@@ -245,7 +255,7 @@ impl Drop for Attempt<'_> {
         let timed_out = (now - self.began >= ATTEMPT_TIMEOUT).then(|| Err("no answer".into()));
         let outcome = self.outcome.take().or(timed_out);
         state.account(self.account).failures += u64::from(matches!(outcome, Some(Err(_))));
-        if let Some(uploads) = state.uploads(self.kind, self.path) {
+        if let Some(uploads) = state.uploads(self.kind) {
             uploads.end(self.began, now, outcome.as_ref().map(Result::is_ok));
         }
         let silence = state.silence(self.kind);
@@ -289,7 +299,7 @@ impl Bucket for MeteredBucket {
     async fn put(&self, path: &str, bytes: Bytes, condition: Condition<'_>) -> Result<Tag, Error> {
         let kind = match condition {
             Condition::None if !bytes.is_empty() => Kind::Upload,
-            Condition::Absent | Condition::Is(_) if (self.account_of)(path).is_some() => Kind::Swap,
+            _ if path.starts_with(self.commit_folder) => Kind::Commit,
             _ => Kind::Put,
         };
         self.count(kind, path, self.bucket.put(path, bytes, condition)).await
@@ -329,7 +339,7 @@ mod tests {
     fn metered() -> (Storage, Arc<MeteredBucket>) {
         let env = Env::seeded(1);
         let storage = Storage::new(env.clone(), Arc::new(Cloud::in_memory(env)));
-        storage.metered(|path| Some(path.split_once('/')?.0))
+        storage.metered(|path| Some(path.split_once('/')?.0), "manifests")
     }
 
     #[tokio::test]
@@ -367,15 +377,26 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn uploads_fail_while_the_swaps_in_one_folder_do_though_all_other_writes_work() {
+    async fn uploads_fail_while_their_commits_do_though_all_other_writes_work() {
         let (storage, metered) = metered();
-        let hanging = metered.count::<()>(Kind::Swap, "manifests/1", std::future::pending());
+        let hanging = metered.count::<()>(Kind::Commit, "manifests/1", std::future::pending());
         metered.env.timeout(ATTEMPT_TIMEOUT, hanging).await.unwrap_err();
         storage.put("files/1", "file".into()).await.unwrap();
         storage.swap("fences/1", None, "fence".into()).await.unwrap();
         assert_eq!(metered.uploads().failing_for, ATTEMPT_TIMEOUT);
         storage.swap("manifests/1", None, "manifest".into()).await.unwrap();
         assert_eq!(metered.uploads().failing_for, Duration::ZERO);
+    }
+
+    /// Peers write no fence for hours, so they could not show that the fault is this node's.
+    #[tokio::test(start_paused = true)]
+    async fn no_other_swap_says_anything_of_uploads() {
+        let (storage, metered) = metered();
+        storage.swap("manifests/1", None, "manifest".into()).await.unwrap();
+        metered.env.sleep(SECOND).await;
+        storage.put("files/1", "file".into()).await.unwrap();
+        storage.swap("fences/1", None, "fence".into()).await.unwrap();
+        assert_eq!(metered.uploads().succeeded_ago, Some(SECOND));
     }
 
     #[tokio::test(start_paused = true)]

@@ -44,8 +44,8 @@ pub use crate::constants::LATE_PUT_WINDOW;
 pub use crate::error::Error;
 pub use crate::forest::Forest;
 pub use crate::format::{
-    ImageFile, PartitionMeta, Replay, Row, Snapshot, SnapshotChanges, SnapshotImage, job_of,
-    partition_of,
+    ImageFile, MANIFESTS, PartitionMeta, Replay, Row, Snapshot, SnapshotChanges, SnapshotImage,
+    job_of, partition_of,
 };
 pub use crate::inspect::{FileSummary, Garbage, ListPosition, ManifestSummary, PartitionList};
 pub use crate::manifest::ManifestUpdate;

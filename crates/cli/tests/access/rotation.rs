@@ -56,13 +56,24 @@ async fn a_job_and_the_nodes_go_on_while_their_tokens_are_replaced() {
 async fn a_node_that_wakes_knows_a_token_that_was_added_during_its_pause() {
     let world = World::start(1, "").await;
     world.cluster.nodes[0].pause();
-    let late = world.make_token("late", "job", "write").await;
+    assert_admits_on_waking(&world, &world.make_token("late", "job", "write").await).await;
+}
+
+#[tokio::test]
+async fn a_node_that_wakes_shows_the_certificate_that_it_got_during_its_pause() {
+    let world = World::start(1, "").await;
+    world.cluster.nodes[0].pause();
+    world.secrets.renew_certificates().unwrap();
+    assert_admits_on_waking(&world, &world.admin()).await;
+}
+
+async fn assert_admits_on_waking(world: &World, caller: &Credentials) {
     let wake = async {
         tokio::time::sleep(std::time::Duration::from_secs(2)).await;
         world.cluster.nodes[0].resume();
     };
     let address = world.address();
-    let (mut stream, ()) = tokio::join!(Stream::open(Transport::Frames, &address, &late), wake);
+    let (mut stream, ()) = tokio::join!(Stream::open(Transport::Frames, &address, caller), wake);
     stream.admitted().await.unwrap();
 }
 

@@ -114,7 +114,8 @@ async fn every_setting_is_documented() {
     let page = std::fs::read_to_string(page).unwrap();
     let help = Command::new(BINARY).args(["node", "--help"]).output().await.unwrap().stdout;
     let help = String::from_utf8(help).unwrap();
-    let names = help.split("[env: TIDEMARK_").skip(1).filter_map(|rest| rest.split('=').next());
+    let names =
+        help.split("[env: TIDEMARK_").skip(1).filter_map(|rest| rest.split(['=', ']']).next());
     let keys: Vec<_> = names.map(str::to_lowercase).filter(|key| key != "config").collect();
     let missing: Vec<_> =
         keys.iter().filter(|key| !page.contains(&format!("| `{key}` |"))).collect();

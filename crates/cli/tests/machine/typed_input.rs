@@ -95,8 +95,14 @@ async fn a_secret_in_the_wrong_place_is_not_quoted() {
     let dir = TempDir::new().unwrap();
     let token = format!("tidemark_s3cret{}", "0".repeat(58));
     let status = ["status", "--nodes", "127.0.0.1:1"];
-    let (_, said) = run(dir.path(), &[("TIDEMARK_TOKEN_FILE", &token)], &status).await;
-    assert!(said.contains("looks like a token") && !said.contains("s3cret"), "{said}");
+    for token in [&token, "s3cret/0123456789-abcdef_ABCDEF="] {
+        let (_, said) = run(dir.path(), &[("TIDEMARK_TOKEN_FILE", token)], &status).await;
+        assert!(said.contains("looks like a token") && !said.contains("s3cret"), "{said}");
+    }
+    let help =
+        Command::new(BINARY).args(["node", "--help"]).env("TIDEMARK_TOKEN_FILE", token).output();
+    let help = String::from_utf8(help.await.unwrap().stdout).unwrap();
+    assert!(help.contains("TIDEMARK_TOKEN_FILE") && !help.contains("s3cret"), "{help}");
     for line in [
         "security.protocol=SASL_PLAINTEXT sasl.password=s3cret",
         "sasl.mechanism=PLAIN,sasl.password = s3cret",

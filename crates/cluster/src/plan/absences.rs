@@ -98,7 +98,7 @@ pub(super) fn next_absences(
     }
     if !absences.is_empty() {
         let joining = members.iter().filter(|member| present.index_of(member.id).is_none());
-        joining.for_each(|member| inherit(&mut absences, member, present, members));
+        joining.for_each(|member| inherit(&mut absences, member, present, round_robin));
     }
     replace_replicas(&mut absences, present, round_robin, sizes);
     absences.retain(|absence| absence.left_ms > 0 || !absence.is_replaced);
@@ -106,15 +106,24 @@ pub(super) fn next_absences(
 }
 
 /// A node with a new address takes the place of an absent one of its zone. It may be the same machine,
-/// and if not, it is the right one to load those slots. The place of a node that is still stopping counts too.
+/// and if not, it is the right one to load those slots. A place is also free while the member at its address
+/// cannot take it up: that is still stopping, or nobody reaches it.
 /// Slots that wait without a standby come first, and then the latest absence.
-fn inherit(absences: &mut [Absence], new: &MemberEntry, present: &Placement, all: &[MemberEntry]) {
+fn inherit(
+    absences: &mut [Absence],
+    new: &MemberEntry,
+    present: &Placement,
+    round_robin: &RoundRobin,
+) {
     let is_among = |all: &[MemberEntry], address: &str| all.iter().any(|it| it.address == address);
     let is_known = is_among(&present.members, &new.address)
         || absences.iter().any(|absence| absence.address == new.address);
-    let holder = |it: &Absence| all.iter().rfind(|member| member.address == it.address);
+    let holder =
+        |it: &Absence| round_robin.members.iter().rfind(|member| member.address == it.address);
     let is_vacant = |it: &&mut Absence| {
-        it.zone == new.zone && holder(it).is_none_or(|member| member.id.random == it.id)
+        let has_just_joined =
+            holder(it).is_some_and(|member| present.index_of(member.id).is_none());
+        it.zone == new.zone && round_robin.at_address(&it.address).is_none() && !has_just_joined
     };
     let rank = |it: &&mut Absence| (it.is_replaced, holder(it).is_some(), Reverse(it.left_ms));
     if !is_known && let Some(absence) = absences.iter_mut().filter(is_vacant).min_by_key(rank) {

@@ -45,6 +45,8 @@ pub(crate) struct RequestTimer {
     /// When each that is under way began, oldest first.
     waiting: Vec<Instant>,
     last_took: Duration,
+    /// When the latest that has succeeded began.
+    pub(super) worked: Option<Instant>,
 }
 
 impl RequestTimer {
@@ -56,6 +58,7 @@ impl RequestTimer {
     pub fn end(&mut self, began: Instant, now: Instant) {
         self.waiting.retain(|&other| other > began);
         self.last_took = now - began;
+        self.worked = self.worked.max(Some(began));
     }
 
     /// How long the last request took, or the oldest has waited, whichever is longer.

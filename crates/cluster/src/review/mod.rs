@@ -106,7 +106,8 @@ pub(crate) fn answer(shared: &Shared, probe: Probe, disk_read: Option<Duration>)
 /// What this node tells member `to`, in a probe or in the reply to one.
 fn message(shared: &Shared, to: u64) -> Probe {
     let member = shared.state.read().id.map_or(0, |id| id.random);
-    Probe { member, address: shared.config.address.clone(), ..shared.review.lock().message(to) }
+    let review = shared.review.lock();
+    Probe { member, address: shared.config.address.clone(), ..review.message(shared.env.now(), to) }
 }
 
 async fn probe_loop(shared: &Shared, host: &dyn Host) {

@@ -32,7 +32,10 @@ pub(crate) struct Review {
     pub(super) is_cut_off: bool,
     /// See [`Evidence::may_be_one_stripe`].
     pub(super) may_be_one_stripe: bool,
+    sampled: Instant,
     storage: RecentDelay,
+    /// For how long storage had been too slow for a lease at the last sample, if it was.
+    storage_failing_for: Option<Duration>,
     /// What each peer in `heard` has said of its storage, at the same samples. One with a shorter lease
     /// forgets an outage sooner than this node does.
     peers_storage: BTreeMap<(String, u64), RecentDelay>,
@@ -77,6 +80,9 @@ impl Review {
         let timers = [&self.placement_reads, &self.renewals, &self.heartbeats];
         let slowest = timers.map(|timer| timer.delay(now)).into_iter().max().unwrap_or_default();
         self.storage.add(slowest);
+        let failing_for = self.storage_failing_for.map_or(slowest, |it| it + (now - self.sampled));
+        self.storage_failing_for = (slowest >= limits.no_storage).then_some(failing_for);
+        self.sampled = now;
         self.peers_storage.retain(|peer, _| self.heard.contains_key(peer));
         for (peer, (_, says)) in &self.heard {
             let told = Duration::from_micros(says.storage_peak_us);
@@ -120,7 +126,8 @@ impl Review {
     }
 
     /// What it tells member `to`, but for its own name.
-    pub fn message(&self, to: u64) -> Probe {
+    pub fn message(&self, now: Instant, to: u64) -> Probe {
+        let worked = self.placement_reads.worked.min(self.renewals.worked);
         let seen = self.watched.get(&to);
         Probe {
             trouble: self.trouble().into(),
@@ -129,7 +136,8 @@ impl Review {
             // On a busy machine a few reads wait for the CPU, and a mean would hide a slow disk among them.
             disk_us: self.disk_read.map(|_| micros(self.disk.median())),
             uploads_failing_us: micros(self.uploads.failing_for),
-            uploaded_ago_us: self.uploads.succeeded_ago.map(micros),
+            uploaded_ago_us: self.uploads.succeeded_ago.map(|it| micros(it + (now - self.sampled))),
+            storage_worked_ago_us: worked.map(|at| micros(now - at)),
             seen_member: seen.map_or(0, |_| to),
             seen_us: seen.map_or(0, |delay| micros(delay.mean())),
             seen_others_us: self.fastest_but(to).map(|delay| micros(delay.mean())),
@@ -169,13 +177,14 @@ impl Review {
         is_moving: bool,
         limits: Limits,
     ) {
-        let own = Probe { member: member.unwrap_or(u64::MAX), ..self.message(0) };
+        let own = Probe { member: member.unwrap_or(u64::MAX), ..self.message(now, 0) };
         let is_member = |says: &Probe| members.iter().any(|it| it.id.random == says.member);
         let fresh = self.heard.iter().filter(|(_, (heard, _))| now - *heard < limits.heard_for);
         let witnesses: Vec<_> = fresh
             .filter(|(_, (_, says))| is_member(says) && !is_failure(says.trouble()))
-            .map(|(peer, (_, says))| Witness {
+            .map(|(peer, (heard, says))| Witness {
                 says,
+                heard_ago: now - *heard,
                 storage: (self.peers_storage.get(peer).map_or(Duration::ZERO, RecentDelay::peak))
                     .max(Duration::from_micros(says.storage_peak_us)),
                 answers_in: self.watched.get(&says.member).map_or(Duration::MAX, RecentDelay::mean),
@@ -188,6 +197,7 @@ impl Review {
             limits,
             own: &own,
             storage: self.storage.mean_within(limits.storage_timeout),
+            storage_failing_for: self.storage_failing_for.unwrap_or_default(),
             witnesses,
             is_cut_off,
             has_failed_alone: self.has_failed_alone,

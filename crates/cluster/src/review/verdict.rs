@@ -1,7 +1,7 @@
 //! The rule by which a node is judged: a delay counts only if it is long in itself, and several times
 //! as long as that of the other nodes. So a fault that hits all alike is nobody's trouble. No I/O.
 //!
-//! For a failure, one witness that is well is enough: tasks cannot commit here, and could there. For
+//! For a failure, one witness that has proved to be well is enough: tasks cannot commit here, and could there. For
 //! slowness most must agree, since the others have to carry the load.
 
 use std::time::Duration;
@@ -19,6 +19,8 @@ pub(super) struct Evidence<'a> {
     /// Its mean delay with storage. Its peers' peaks count against that: when requests fail at random, some
     /// peer is always lucky for a while.
     pub storage: Duration,
+    /// For how long each of its samples has been too slow for a lease.
+    pub storage_failing_for: Duration,
     pub witnesses: Vec<Witness<'a>>,
     /// It hears from no peer, while the lease of one shows that the others reach each other.
     pub is_cut_off: bool,
@@ -32,6 +34,7 @@ pub(super) struct Evidence<'a> {
 /// A peer that has lately been heard from.
 pub(super) struct Witness<'a> {
     pub says: &'a Probe,
+    pub heard_ago: Duration,
     /// How long it takes to answer this node.
     pub answers_in: Duration,
     /// Its longest delay with storage, over the time of this node's own mean.
@@ -59,18 +62,18 @@ fn is_outlier(delay: Duration, limit: Duration, others: Duration) -> bool {
 impl Evidence<'_> {
     /// The worst trouble that shows now.
     pub fn verdict(&self) -> Trouble {
-        let Limits { no_storage, slow_storage, .. } = self.limits;
-        let is_faster = |limit, it: &Witness| is_outlier(self.storage, limit, it.storage);
+        let has_faster_storage =
+            |it: &Witness| Some(is_outlier(self.storage, self.limits.slow_storage, it.storage));
         let disk = micros(self.own.disk_us.unwrap_or(0));
         let has_faster_disk =
             |it: &Witness| Some(is_outlier(disk, SLOW_DELAY, micros(it.says.disk_us?)));
         [
             (self.is_cut_off || self.is_unreachable(), Trouble::Unreachable),
-            (self.witnesses.iter().any(|it| is_faster(no_storage, it)), Trouble::StorageFails),
+            (self.storage_fails(), Trouble::StorageFails),
             (self.uploads_fail() && !self.may_be_one_stripe, Trouble::UploadsFail),
             (self.answers_slowly(), Trouble::SlowAnswers),
             (self.most_say(has_faster_disk), Trouble::SlowDisk),
-            (self.most_say(|it| Some(is_faster(slow_storage, it))), Trouble::SlowStorage),
+            (self.most_say(has_faster_storage), Trouble::SlowStorage),
         ]
         .into_iter()
         .find_map(|(applies, trouble)| applies.then_some(trouble))
@@ -107,12 +110,22 @@ impl Evidence<'_> {
         self.watchers().next().is_some() && self.watchers().all(finds_it_slow)
     }
 
+    /// One witness that has seen no delay may only have yet to notice an outage, or have died before it could.
+    /// So its word is enough only if storage has worked for it since this node's began to fail.
+    fn storage_fails(&self) -> bool {
+        let is_faster = |it: &Witness| is_outlier(self.storage, self.limits.no_storage, it.storage);
+        let has_proof = |it: &Witness| {
+            it.was_within(it.says.storage_worked_ago_us, self.storage_failing_for / 2)
+        };
+        self.most_say(|it| Some(is_faster(it)))
+            || self.witnesses.iter().any(|it| is_faster(it) && has_proof(it))
+    }
+
     /// Uploads may be rare, so only a peer whose upload has succeeded since shows that they can.
     fn uploads_fail(&self) -> bool {
         let failing = micros(self.own.uploads_failing_us);
-        let has_uploaded = |Witness { says, .. }: &Witness| {
-            says.uploads_failing_us == 0
-                && says.uploaded_ago_us.is_some_and(|ago_us| micros(ago_us) < failing / 2)
+        let has_uploaded = |it: &Witness| {
+            it.says.uploads_failing_us == 0 && it.was_within(it.says.uploaded_ago_us, failing / 2)
         };
         failing >= self.limits.no_uploads
             && self.has_failed_alone
@@ -127,6 +140,11 @@ impl Evidence<'_> {
 }
 
 impl Witness<'_> {
+    /// Whether something that it dated `ago_us` before its word has happened within the last `span`.
+    fn was_within(&self, ago_us: Option<u64>, span: Duration) -> bool {
+        ago_us.is_some_and(|ago_us| micros(ago_us) + self.heard_ago < span)
+    }
+
     /// How long the fastest of its other peers takes to answer it. If it has none, its own answers stand in.
     fn sees_others_in(&self) -> Duration {
         self.says.seen_others_us.map_or(self.answers_in, micros)

@@ -158,3 +158,17 @@ async fn under_two_or_three_random_faults_every_task_comes_to_a_node_that_works(
         assert_eq!(has_committed, [true; 12], "{failing:?}, {troubles:?}, {:?}", world.primaries());
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_witness_that_has_yet_to_notice_an_outage_makes_nobody_blame_itself() {
+    for seed in 0..6 {
+        let mut world = World::running(seed, 3, 12).await;
+        world.lease = Some(Duration::from_secs(60));
+        world.start(1);
+        world.run(60 + 2 * seed as u32).await;
+        world.set_faults(Faults { cut: true, ..Faults::default() });
+        assert_nothing_moves(&mut world, 15).await;
+        world.set_faults(Faults::default());
+        assert_nothing_moves(&mut world, 30).await;
+    }
+}

@@ -44,8 +44,8 @@ pub(crate) use self::manifest::{
 };
 pub(crate) use self::manifest_lineage::Lineage;
 pub use self::partition_meta::{PartitionMeta, Replay};
-pub(crate) use self::paths::{FENCES, MANIFESTS, Paths};
-pub use self::paths::{job_of, partition_of};
+pub(crate) use self::paths::{FENCES, Paths};
+pub use self::paths::{MANIFESTS, job_of, partition_of};
 pub(crate) use self::result_page::PageBuilder;
 pub use self::result_page::Row;
 pub use self::snapshot_image::{ImageFile, SnapshotImage};

@@ -7,6 +7,7 @@ use super::manifest::{Manifest, UNKNOWN_FORMAT};
 use super::sst_meta::SstId;
 use crate::error::Error;
 
+/// The folder of all manifests.
 pub const MANIFESTS: &str = "manifests";
 pub const FENCES: &str = "fences";
 

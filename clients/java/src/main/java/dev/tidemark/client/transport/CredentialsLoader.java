@@ -31,7 +31,8 @@ public final class CredentialsLoader {
   private static final String TOKEN_PREFIX = "tidemark_";
 
   /** What people give in place of a path, and no error may quote. */
-  private static final Pattern SECRET = Pattern.compile("-----BEGIN|[\\p{Alnum}+]{32}");
+  private static final Pattern SECRET =
+      Pattern.compile("-----BEGIN|[\\p{Alnum}+]{32}|^[\\w+-][\\w+/=-]{19,}$");
 
   /** The start of a token from {@code tidemark token add}, which has 64 digits. */
   private static final Pattern CUT_TOKEN = Pattern.compile(TOKEN_PREFIX + "[0-9a-f]{0,63}");
