@@ -256,6 +256,8 @@ class RollbackTest {
       if (isOnTidemark) {
         Tidemark.configure(props, cluster.nodeAddresses());
       }
+      // The stories run at once, and by default each would reserve a quarter of direct memory.
+      props.put("tidemark.memory.bytes", 32 << 20);
       var streams = new KafkaStreams(builder.build(), props);
       streams.setUncaughtExceptionHandler(
           error -> {
