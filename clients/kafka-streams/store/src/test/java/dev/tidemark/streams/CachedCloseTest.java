@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import dev.tidemark.client.DevCluster;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -12,7 +13,10 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.kstream.Materialized;
+import org.apache.kafka.streams.kstream.ValueTransformerWithKey;
+import org.apache.kafka.streams.processor.api.ContextualFixedKeyProcessor;
 import org.apache.kafka.streams.processor.api.ContextualProcessor;
+import org.apache.kafka.streams.processor.api.FixedKeyRecord;
 import org.apache.kafka.streams.processor.api.Record;
 import org.apache.kafka.streams.state.TimestampedKeyValueStore;
 import org.apache.kafka.streams.state.ValueAndTimestamp;
@@ -50,6 +54,20 @@ class CachedCloseTest {
     }
   }
 
+  private static final class Transformer
+      implements ValueTransformerWithKey<String, String, String> {
+    @Override
+    public void init(org.apache.kafka.streams.processor.ProcessorContext context) {}
+
+    @Override
+    public String transform(String key, String value) {
+      return value;
+    }
+
+    @Override
+    public void close() {}
+  }
+
   /** Gives the keys of the changelog, and those of the output. */
   public record Story(List<String> args) implements Callable<String> {
     @Override
@@ -61,6 +79,9 @@ class CachedCloseTest {
       var input = builder.<String, String>stream(job);
       var table = input.groupByKey().count(Materialized.as("s"));
       var other = builder.<String, String>table(job + "-other");
+      if (args.get(2).equals("transformed")) {
+        other = other.transformValues(Transformer::new);
+      }
       // The DSL's join has a close of its own.
       var counts = table.leftJoin(other, (count, none) -> "" + count).toStream();
       (args.get(2).equals("own") ? counts.process(FreesItsResources::new) : counts).to(out);
@@ -101,6 +122,54 @@ class CachedCloseTest {
   @CsvSource({"exactly_once_v2,k k", "at_least_once,kxyz k"})
   void aProcessorOfTheJobsWhoseOwnCloseHasRunGetsNoneOfThem(String guarantee, String keys) {
     assertEquals(keys, new Story(List.of("Tidemark", guarantee, "own")).call());
+  }
+
+  @Test
+  void norDoesAJoinThatHasClosedATransformerOfTheJobs() {
+    assertEquals("k k", new Story(List.of("Tidemark", "exactly_once_v2", "transformed")).call());
+  }
+
+  private static final class ForwardsInClose
+      extends ContextualFixedKeyProcessor<String, String, String> {
+    private final List<FixedKeyRecord<String, String>> batch = new ArrayList<>();
+
+    @Override
+    public void process(FixedKeyRecord<String, String> record) {
+      batch.add(record);
+    }
+
+    @Override
+    public void close() {
+      batch.forEach(record -> context().forward(record));
+    }
+  }
+
+  @Test
+  void atARebalanceTooACacheForwardsBeforeTheNextProcessorCloses() {
+    var job = DevCluster.newJob();
+    Broker.create(2, job);
+    Broker.create(1, job + "-seen", job + "-out");
+    var builder = new StreamsBuilder();
+    var input = builder.<String, String>stream(job);
+    input.to(job + "-seen");
+    input
+        .processValues(ForwardsInClose::new)
+        .groupByKey()
+        .reduce(String::concat)
+        .toStream()
+        .process(FreesItsResources::new)
+        .to(job + "-out");
+    List.of(0, 1).forEach(task -> Broker.PRODUCER.send(new ProducerRecord<>(job, task, "k", "")));
+    try (var instance = new Instance(builder.build(), Instance.onTidemark(job, Map.of()))) {
+      instance.await("the input", () -> Broker.committed(job + "-seen").size() == 2);
+      instance.streams.addStreamThread();
+      instance.await(
+          "a task on each thread",
+          () ->
+              instance.streams.metadataForLocalThreads().stream()
+                  .allMatch(it -> it.activeTasks().size() == 1));
+    }
+    assertEquals("kk", Story.keys(job + "-out"));
   }
 
   @Test

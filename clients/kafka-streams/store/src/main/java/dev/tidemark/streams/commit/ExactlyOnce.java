@@ -2,6 +2,7 @@ package dev.tidemark.streams.commit;
 
 import dev.tidemark.client.Failure;
 import dev.tidemark.streams.changelog.SegmentFeeder;
+import dev.tidemark.streams.internals.CallStack;
 import dev.tidemark.streams.internals.StreamsVersion;
 import dev.tidemark.streams.internals.TaskInternals;
 import dev.tidemark.streams.thread.StoreOwnership;
@@ -130,12 +131,19 @@ public final class ExactlyOnce implements ThreadListener {
   /** Commits what they have written since their last commit, as in a processor's {@code close}. */
   @Override
   public void tasksRevoked() {
+    handOver(
+        () -> {
+          thread.stores.suspendedTasks().forEach(task -> task.task().flush());
+          fence.handOver(TaskInternals::commitRunning);
+        });
+  }
+
+  private void handOver(Runnable step) {
     if (thread.mustRejoin) {
       return;
     }
     try {
-      thread.stores.suspendedTasks().forEach(task -> task.task().flush());
-      fence.handOver(TaskInternals::commitRunning);
+      step.run();
     } catch (TimeoutException | TaskCorruptedException | TaskMigratedException e) {
       LOG.warn("Cannot commit the last writes of the revoked tasks", e);
       thread.mustRejoin = true;
@@ -144,7 +152,13 @@ public final class ExactlyOnce implements ThreadListener {
 
   @Override
   public Runnable closingProcessor(TaskInternals task, Object processor, Runnable close) {
-    return () -> closes.around(task, processor, close);
+    return () -> {
+      closes.around(task, processor, close);
+      // A record cache forwards to processors that are about to close.
+      if (CallStack.isRevokingCleanly()) {
+        handOver(task.task()::flush);
+      }
+    };
   }
 
   @Override

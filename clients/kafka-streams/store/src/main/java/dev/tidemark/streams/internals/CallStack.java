@@ -21,6 +21,11 @@ public final class CallStack {
     return hasMethod("tryCloseCleanActiveTasks");
   }
 
+  /** Whether Streams is suspending tasks that the group has revoked, and none that have failed. */
+  public static boolean isRevokingCleanly() {
+    return hasMethod("handleRevocation") && !hasMethod("closeDirtyAndRevive");
+  }
+
   /** Whether Streams is pausing a task's input, to start it again from its committed offsets. */
   public static boolean isReviving() {
     return hasMethod("addPartitionsForOffsetReset");

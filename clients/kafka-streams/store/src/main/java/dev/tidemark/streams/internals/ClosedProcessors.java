@@ -6,6 +6,7 @@ import static dev.tidemark.streams.internals.Members.set;
 
 import java.lang.reflect.Field;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.kafka.streams.kstream.internals.Change;
 import org.apache.kafka.streams.processor.api.FixedKeyProcessor;
 import org.apache.kafka.streams.processor.api.Processor;
@@ -57,8 +58,10 @@ public final class ClosedProcessors {
   }
 
   /** Whether it has a {@code close} of the job's, which may free what it needs for a record. */
-  public static boolean hasOwnClose(Object processor) {
-    if (DslCalls.isOfDsl(processor)) {
+  public static boolean hasOwnClose(Object processor, Stream<Object> allOfTask) {
+    // A join reads a table through copies of its transformers, and closes those.
+    if (DslCalls.isOfDsl(processor)
+        && allOfTask.noneMatch(it -> it.getClass().getName().contains("KTableTransformValues"))) {
       return false;
     }
     try {

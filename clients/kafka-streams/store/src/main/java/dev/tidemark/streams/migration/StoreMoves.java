@@ -173,7 +173,7 @@ public final class StoreMoves {
       var found = worker.client.describeFromMemory(id.build());
       if (found.getExists() && found.getOwned()) {
         throw new StreamsException(
-            "The store %s would be local, without the rows that it has in Tidemark. Has its logging been turned off, or topology.optimization on? To keep them, change that back. To give them up, run `tidemark drop %s/%s`, and delete the topic %s, which would grow stale"
+            "The store %s would be local, without the rows that it has in Tidemark. Has its logging been turned off, or topology.optimization on? If that change is new, undo it to keep them. If not, or to give them up, run `tidemark drop %s/%s`, and delete the topic %s, which would grow stale"
                 .formatted(store, id.getJob(), id.getStore(), settings.changelog(store)));
       }
     }

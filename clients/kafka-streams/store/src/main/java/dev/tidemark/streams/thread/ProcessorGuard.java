@@ -113,7 +113,9 @@ final class ProcessorGuard<K, V, L, W>
             try {
               guard(close);
             } finally {
-              takesNoRecords = ClosedProcessors.hasOwnClose(inner);
+              takesNoRecords =
+                  ClosedProcessors.hasOwnClose(
+                      inner, task.processors().stream().map(ProcessorGuard::unwrap));
             }
           };
       for (var listener : store.threadContext.listeners) {
