@@ -10,4 +10,4 @@ f3-1, from the fix of streams-2. Found by an independent tester (a model). Fixed
 
 **Test.** `aJoinGoesOnThoughEachEndTakesLongToCome`.
 
-**Left open** (f6-5). With a round trip of 300 ms or more, an answer is too old when it comes, and a join with steady input and a quiet table falls behind by 17 to 21 s in 30. To try: keep the awaited end for the records that were buffered before the last poll. It has no test yet.
+**Left open** (f6-5). With a round trip of 300 ms or more, an answer is too old when it comes, and a join with steady input and a quiet table falls behind by 17 to 21 s in 30. To try: keep the awaited end for the records that were buffered before the last poll. `aSlowAnswerStillServesTheRecordsThatItWasAskedFor` is expected to fail.
