@@ -20,6 +20,9 @@ import org.apache.kafka.streams.StreamsConfig;
 final class FetchMemory {
   private static final int MIN_FETCH_BYTES = 2 << 20;
 
+  /** If they fit nowhere else, fetches may take this half of what is always left for sockets. */
+  private static final long SPARE_BYTES = 16 << 20;
+
   /** What all of the instance's consumers may take. */
   final long bytes;
 
@@ -47,7 +50,10 @@ final class FetchMemory {
     // Most is left for a global store's consumer, and for threads and instances that come later.
     long roomBytes = (DirectMemory.freeBytes() - cacheBytes - setBytes) / 4 / Math.max(1, unset);
     fittingBytes = (int) Math.max(MIN_FETCH_BYTES, Math.min(roomBytes, DEFAULT_FETCH_MAX_BYTES));
-    bytes = setBytes + unset * fittingBytes;
+    long wantedBytes = setBytes + unset * fittingBytes;
+    long lackingBytes = Math.max(0, cacheBytes + wantedBytes - DirectMemory.freeBytes());
+    bytes =
+        Math.max(0, wantedBytes - Math.min(lackingBytes, Math.min(SPARE_BYTES, cacheBytes / 2)));
     try {
       DirectMemory.check(cacheBytes + bytes);
     } catch (Failure failure) {

@@ -46,6 +46,11 @@ class FetchMemoryTest {
   }
 
   @Test
+  void theSmallestFetchesOfAFewThreadsFitWhatIsSpareForSockets() {
+    assertEquals(2, fetchMib(0, Map.of()));
+  }
+
+  @Test
   void aJobWhoseOwnFetchSizeDoesNotFitIsToldTheFlag() {
     var refusal =
         assertThrows(

@@ -139,6 +139,19 @@ class StoreMovesTest {
   }
 
   @Test
+  void aTableThatWasOptimizedOnAnEarlierReleaseStillStarts() throws Exception {
+    setRow("row");
+    assertEquals("row", ask(joining(false, on("Tidemark"))));
+    // That release has committed no ends of changelogs.
+    var offsets =
+        new HashMap<>(
+            Broker.ADMIN.listConsumerGroupOffsets(job).partitionsToOffsetAndMetadata().get());
+    offsets.replaceAll((input, at) -> new OffsetAndMetadata(at.offset()));
+    Broker.ADMIN.alterConsumerGroupOffsets(job, offsets).all().get();
+    assertEquals("row", ask(joining(true, on("Tidemark"))));
+  }
+
+  @Test
   void aJobMayGainATableOfAStreamThatItAlreadyReads() {
     assertEquals("1", ask(counting(true, on("Tidemark"))));
     var builder = new StreamsBuilder();

@@ -2,6 +2,7 @@ package dev.tidemark.streams.changelog;
 
 import static dev.tidemark.streams.changelog.Constants.MAX_OFFSET_METADATA_BYTES;
 
+import dev.tidemark.client.Wire;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.streams.processor.internals.TopicPartitionMetadata;
 
 /**
@@ -88,7 +90,19 @@ public final class CommittedEnds {
 
   /** An end says nothing of a topic or a store that was made anew, nor of a clone's. */
   private static long key(SegmentFeeder store) {
-    return store.opened.id().getLeastSignificantBits() ^ store.partition.incarnation();
+    return key(store.opened.id(), store.partition.incarnation());
+  }
+
+  private static long key(Uuid changelog, long incarnation) {
+    return changelog.getLeastSignificantBits() ^ incarnation;
+  }
+
+  /** Whether a task had {@code store} open when it committed any of these {@code offsets}. */
+  public static boolean names(Collection<OffsetAndMetadata> offsets, Wire.Description store) {
+    var id = store.getChangelogId().asReadOnlyByteBuffer();
+    return id.remaining() == 2 * Long.BYTES
+        && find(offsets, key(new Uuid(id.getLong(), id.getLong()), store.getIncarnation()))
+            .isPresent();
   }
 
   private static ByteBuffer entries(OffsetAndMetadata offset) {

@@ -5,6 +5,7 @@ import static dev.tidemark.streams.changelog.Constants.WARN_EVERY_NANOS;
 import dev.tidemark.client.Backoff;
 import dev.tidemark.client.Failure;
 import dev.tidemark.client.Wire;
+import dev.tidemark.streams.changelog.CommittedEnds;
 import dev.tidemark.streams.config.JobSettings;
 import dev.tidemark.streams.internals.TopologyInternals;
 import dev.tidemark.streams.rows.RowLayout;
@@ -171,11 +172,17 @@ public final class StoreMoves {
     for (var layout : RowLayout.values()) {
       var id = Wire.Partition.newBuilder().setJob(settings.job()).setStore(layout.storeName(store));
       var found = worker.client.describeFromMemory(id.build());
-      if (found.getExists() && found.getOwned()) {
+      if (found.getExists() && found.getOwned() && !isLeftOver(store, found)) {
         throw new StreamsException(
             "The store %s would be local, without the rows that it has in Tidemark. Has its logging been turned off, or topology.optimization on? If that change is new, undo it to keep them. If not, or to give them up, run `tidemark drop %s/%s`, and delete the topic %s, which would grow stale"
                 .formatted(store, id.getJob(), id.getStore(), settings.changelog(store)));
       }
     }
+  }
+
+  /** Earlier releases let a job optimize a table, and leave its store behind. */
+  private boolean isLeftOver(String store, Wire.Description found) {
+    return TopologyInternals.changelogOf(topology, store) != null
+        && !CommittedEnds.names(worker.changelogs.log.inputOffsets().values(), found);
   }
 }
