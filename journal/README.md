@@ -174,6 +174,21 @@ either what was chosen or a target that was missed.
 | [status](status.md) | What does an operator see, and what does that cost a read? | Owners report their lag, and each node keeps its last three minutes. A read pays about one more addition. |
 | [store-misses](store-misses.md) | Which store misses its caches, without a series for each? | Each node lists its 16 worst, and `status` names them. |
 
+## After the review of `c591417b`
+
+| entry | the question |
+| --- | --- |
+| [restore-checks-first](restore-checks-first.md) | How does a restore know that it loses nothing? |
+| [a-cut-comes-from-the-job](a-cut-comes-from-the-job.md) | How does a snapshot know that it can be cloned? |
+| [a-clone-reserves-its-partitions](a-clone-reserves-its-partitions.md) | How does `clone` know how far it has come? |
+| [holding-a-streams-task](holding-a-streams-task.md) | How can a Streams task be held without misleading Streams? |
+| [java-direct-memory](java-direct-memory.md) | How do several Java clients fit one JVM's direct memory? |
+| [flink-failures](flink-failures.md) | Which errors may end a Flink job? |
+| [flink-overlap](flink-overlap.md) | Which async operators may overlap their reads? |
+| [flink-release-marks](flink-release-marks.md) | What proves that a Flink checkpoint is gone? |
+| [flink-stream-time](flink-stream-time.md) | What moves the stream time of a Flink state with a TTL? |
+| [several-faults](several-faults.md) | Who decides that a node is failing, when several are? |
+
 ## Testing
 
 | entry | the question | the answer |
