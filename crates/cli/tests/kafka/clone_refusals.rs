@@ -2,7 +2,9 @@
 
 use futures::future::join_all;
 use futures::stream;
-use rdkafka::admin::{AdminOptions, AlterConfig, NewPartitions, ResourceSpecifier};
+use rdkafka::admin::{
+    AdminOptions, AlterConfig, NewPartitions, NewTopic, ResourceSpecifier, TopicReplication,
+};
 use rdkafka::producer::FutureRecord;
 use tidemark_client::{Changelog, Error, Offset, PartitionId, Row, SnapshotId, SnapshotUpdate};
 use tokio::task::block_in_place;
@@ -61,9 +63,13 @@ async fn interrupt(world: &World, command: &str, property: &str) {
 async fn add_partition(world: &World, topic: &str) {
     let (more, options) = (NewPartitions::new(topic, 2), AdminOptions::new());
     world.admin.create_partitions([&more], &options).await.unwrap().remove(0).unwrap();
+    until_served(world, topic, 1).await;
+}
+
+async fn until_served(world: &World, topic: &str, partition: i32) {
     let bounds = || {
         world.admin.inner().fetch_metadata(Some(topic), TIMEOUT)?;
-        world.admin.inner().fetch_watermarks(topic, 1, TIMEOUT)
+        world.admin.inner().fetch_watermarks(topic, partition, TIMEOUT)
     };
     eventually(|| async { block_in_place(bounds).is_ok() }).await;
 }
@@ -72,6 +78,12 @@ pub async fn no_task_opens_before_its_clone_is_ready(world: &World) {
     rust_job(world, "eager").await;
     world.succeed("snapshot create eager first", "took").await;
     interrupt(world, "clone eager first eager2", NO_MARKS).await;
+    // The command fails once it has made either topic, so the other may be missing.
+    for topic in ["eager2-cards-tidemark", "eager2-seen-tidemark"] {
+        let new = NewTopic::new(topic, 1, TopicReplication::Fixed(1));
+        world.admin.create_topics([&new], &AdminOptions::new()).await.unwrap();
+        until_served(world, topic, 0).await;
+    }
     let early = open(world, "eager2").await.err();
     let is_told = |why: &String| why.contains("run its `tidemark clone` again");
     assert!(matches!(&early, Some(Error::Corrupt(why)) if is_told(why)), "{early:?}");

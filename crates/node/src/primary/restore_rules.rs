@@ -57,7 +57,8 @@ pub(super) fn restored(
     Ok(meta)
 }
 
-/// Whether no timestamp that `ceiling` ignores has expired any of these rows.
+/// Whether a replay under `ceiling` gives these rows: they were made under it, or of no record that it changes.
+/// Another ceiling may have dated rows too early, and nothing shows whether it did.
 fn obeys(rows: &PartitionMeta, ceiling: Ceiling) -> bool {
-    rows.ceiling == Some(ceiling) || rows.stream_time <= ceiling.max
+    rows.ceiling.map_or(rows.stream_time <= ceiling.max, |own| own == ceiling)
 }

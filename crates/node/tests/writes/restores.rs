@@ -238,14 +238,17 @@ async fn a_corrupt_file_holds_the_trim_back_through_a_restart() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_snapshot_from_between_two_ceilings_is_restored_if_the_second_changes_none_of_its_rows() {
+async fn a_snapshot_from_between_two_ceilings_is_refused() {
     let ceiling = |max_timestamp_ms| Some(wire::Ceiling { max_timestamp_ms, end: 1 });
     let (rig, first) =
         (Rig::new().await, wire::Open { ceiling: ceiling(5), log_end: 1, ..Default::default() });
     let epoch = rig.open_with(1, first).await.unwrap().epoch;
     rig.append(wire::Append { snapshot: ID, ..segment(epoch, 0, 1, &["a"], 1) }).await;
     rig.sleep(1).await;
-    assert_eq!(rig.restore(ID, rig.rebuild(&["a"], ceiling(6)).await).await, None);
+    assert_eq!(
+        rig.restore(ID, rig.rebuild(&["a"], ceiling(6)).await).await,
+        Some(Reason::Mismatch)
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -262,4 +265,34 @@ async fn a_restore_is_not_undone_for_rows_that_began_further_up_the_log() {
         let now = rig.description(request::Body::Restore(undo)).await.unwrap();
         assert_eq!(now.is_put_back, is_put_back);
     }
+}
+
+/// A known issue.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the restored rows are gone")]
+async fn an_open_does_not_undo_a_restore_for_rows_that_began_further_up_the_log() {
+    let rig = Rig::new().await.with_named_snapshot(0).await;
+    rig.drop_store(1).await;
+    let trimmed = |log_start| wire::Open { log_start, log_end: 2, ..Default::default() };
+    let epoch = rig.open_with(2, trimmed(1)).await.unwrap().epoch;
+    rig.append(segment(epoch, 0, 2, &["b"], 1)).await;
+    assert_eq!(rig.restore(ID, rig.open(3, 2).await.epoch).await, None);
+    rig.open_with(4, trimmed(2)).await.unwrap_err();
+    rig.sleep(1).await;
+    assert!(!rig.describe().await.unwrap().is_put_back, "the restored rows are gone");
+}
+
+/// A known issue.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the sound rows are not back")]
+async fn a_restore_is_undone_for_rows_that_were_rebuilt_from_a_log_that_covered_them() {
+    let rig = Rig::new().await.with_named_snapshot(0).await;
+    assert_eq!(rig.drop_for_replay(1).await, None);
+    let opened = rig.open_with(2, wire::Open { log_start: 1, log_end: 2, ..Default::default() });
+    rig.append(segment(opened.await.unwrap().epoch, 0, 2, &["a"], 1)).await;
+    assert_eq!(rig.restore(ID, rig.open(3, 2).await.epoch).await, None);
+    let after_epoch = rig.describe().await.unwrap().epoch;
+    let undo = wire::Restore { partition: partition(), id: ID, after_epoch, undo: true };
+    let now = rig.description(request::Body::Restore(undo)).await.unwrap();
+    assert!(now.is_put_back, "the sound rows are not back");
 }
