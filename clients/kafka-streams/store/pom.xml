@@ -171,7 +171,8 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <forkCount>3</forkCount>
-          <argLine>-Xmx1g -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=256m -XX:+UseSerialGC</argLine>
+          <!-- A test that plays a crash leaves its client open, with its direct memory reserved. -->
+          <argLine>-Xmx1g -XX:MaxDirectMemorySize=32g -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=256m -XX:+UseSerialGC</argLine>
         </configuration>
       </plugin>
     </plugins>

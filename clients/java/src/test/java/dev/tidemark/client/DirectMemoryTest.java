@@ -69,14 +69,15 @@ class DirectMemoryTest {
 
   @Test
   void aBudgetBeyondTheJvmsLimitIsRefusedWithTheFlagToSet() {
-    var config = DevCluster.shared().config(1L << 40);
+    // The JVM of the tests allows 32 GiB.
+    var config = DevCluster.shared().config(DirectMemory.freeBytes() + (1 << 20));
     var message = assertThrows(Failure.class, () -> new Client(config)).getMessage();
-    assertTrue(message.contains("-XX:MaxDirectMemorySize=1048608m"), message);
+    assertTrue(message.contains("-XX:MaxDirectMemorySize=32769m"), message);
   }
 
   @Test
   void clientsThatFitOnlyOneAtATimeAreNotOpenTogether() {
-    var config = DevCluster.shared().config(Runtime.getRuntime().maxMemory() * 2 / 3);
+    var config = DevCluster.shared().config(DirectMemory.freeBytes() * 2 / 3);
     try (var first = new Client(config)) {
       assertThrows(Failure.class, () -> new Client(first.config()));
     }
