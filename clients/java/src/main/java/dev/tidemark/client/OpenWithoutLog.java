@@ -15,6 +15,14 @@ import java.util.concurrent.CompletableFuture;
 final class OpenWithoutLog {
   private static final int FIRST_FORMAT = 2;
 
+  /** Stream time may be ahead of the clock by one part in this many of the retention. */
+  private static final long RETENTION_PART = 10;
+
+  private static final long MAX_LEAD_MS = 3_600_000;
+
+  /** A short retention still allows this much for clocks that differ, up to half of itself. */
+  private static final long CLOCK_SKEW_MS = 5_000;
+
   private final Client client;
   private final Open.Builder open;
   private final Backoff backoff = new Backoff();
@@ -74,7 +82,25 @@ final class OpenWithoutLog {
         || opened.getOpenedAtSnapshot() != open.getSnapshot()) {
       throw Failure.malformed("it does not begin with the snapshot that was named");
     }
+    if (opened.getShortensRetention()) {
+      checkStreamTime(opened.getStreamTimeMs(), opened.getSettings().getRetentionMs());
+    }
     return opened;
+  }
+
+  /** A timestamp far ahead did no harm without this retention. With it, all rows would expire. */
+  private void checkStreamTime(long timeMs, long retentionMs) {
+    long partMs = Long.divideUnsigned(retentionMs, RETENTION_PART);
+    long leadMs =
+        Math.min(Math.max(partMs, Math.min(CLOCK_SKEW_MS, retentionMs >>> 1)), MAX_LEAD_MS);
+    long nowMs = System.currentTimeMillis();
+    if (Long.compareUnsigned(timeMs, nowMs + leadMs) > 0) {
+      throw new Failure(
+          Failure.Kind.INVALID,
+          "%s cannot be given this retention or TTL: its snapshot's latest timestamp %s is more than %d ms ahead of this machine's clock (%d) and would expire rows early. Open it with its former one, and copy its rows to a new store, as the restore of a canonical savepoint does"
+              .formatted(
+                  Client.show(open.getPartition()), Long.toUnsignedString(timeMs), leadMs, nowMs));
+    }
   }
 
   /** The other open may be a zombie's, or this one's own with its reply lost. */

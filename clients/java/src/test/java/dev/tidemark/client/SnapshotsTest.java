@@ -147,4 +147,27 @@ class SnapshotsTest {
       expected.forEach((snapshot, rows) -> assertTrue(rows.equals(scan(snapshot))));
     }
   }
+
+  @Test
+  void aShorterRetentionIsRefusedIfATimestampOfTheSnapshotIsFarAhead() {
+    long weekMs = TimeUnit.DAYS.toMillis(7);
+    var partition = open(Snapshots.EMPTY, 0);
+    partition.put(bytes("a"), bytes("1"), System.currentTimeMillis());
+    long good = snapshot(partition);
+    partition.put(bytes("b"), bytes("2"), System.currentTimeMillis() * 1000);
+    long bad = snapshot(partition);
+    assertFails(Failure.Kind.INVALID, () -> open(bad, weekMs));
+    assertEquals(Map.of("a", "1", "b", "2"), text(open(bad, 0).range(Range.ALL, false)));
+    assertEquals(Map.of("a", "1"), text(open(good, weekMs).range(Range.ALL, false)));
+  }
+
+  @Test
+  void aSnapshotThatIsRefusedAfterItsCommitDoesNotSayThatNothingChanged() {
+    var partition = open(Snapshots.EMPTY, 0);
+    long first = snapshot(partition);
+    snapshot(partition);
+    partition.put(bytes("a"), bytes("1"), 0);
+    assertFails(Failure.Kind.REOPEN, () -> await(partition.snapshot(first)));
+    assertFails(Failure.Kind.REOPEN, () -> partition.get(bytes("a")));
+  }
 }

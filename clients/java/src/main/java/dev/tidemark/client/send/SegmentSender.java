@@ -162,9 +162,20 @@ public final class SegmentSender {
     }
   }
 
+  /** A snapshot's commit comes before a node hears of it, so its refusal has changed something. */
+  private Failure afterCommit(Failure refusal) {
+    synchronized (owner) {
+      return refusal.kind() == Failure.Kind.INVALID && !tail.snapshots.isEmpty()
+          ? new Failure(
+              Failure.Kind.REOPEN,
+              "a commit was made, but its snapshot was refused: " + refusal.getMessage())
+          : refusal;
+    }
+  }
+
   private void recover(CallError error) {
     if (error.isFinal()) {
-      throw error.failure();
+      throw afterCommit(error.failure());
     }
     synchronized (owner) {
       switch (error.reason()) {

@@ -39,7 +39,7 @@ public final class PendingSnapshots {
     this.lastDurable = lastDurable;
   }
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return pending.isEmpty();
   }
 
