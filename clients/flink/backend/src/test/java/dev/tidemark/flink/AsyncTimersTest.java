@@ -30,6 +30,7 @@ class AsyncTimersTest implements Triggerable<Integer, String> {
   private InternalValueState<Integer, String, Integer> value;
   private InternalTimerServiceImpl<Integer, String> timers;
   private int reads;
+  private int sum;
 
   @BeforeEach
   void restore() throws Exception {
@@ -50,6 +51,10 @@ class AsyncTimersTest implements Triggerable<Integer, String> {
     fired.add(timer.getTimestamp());
     if (timer.getTimestamp() == 1) {
       readInAChain(10_000);
+    } else if (timer.getTimestamp() == 5) {
+      value.update(1);
+      sumInAChain(10_000);
+      value.clear();
     } else if (timer.getTimestamp() == 10) {
       afterAMiss(
           () -> {
@@ -107,5 +112,21 @@ class AsyncTimersTest implements Triggerable<Integer, String> {
       subtask.drain();
     }
     assertEquals(List.of(20L), fired);
+  }
+
+  private void sumInAChain(int links) {
+    if (links > 0) {
+      value
+          .asyncValue()
+          .thenApply(it -> sum += it == null ? 0 : it)
+          .thenAccept(it -> sumInAChain(links - 1));
+    }
+  }
+
+  @Test
+  void aTimersLongChainOfReadsEndsBeforeTheCallThatFollowsIt() {
+    subtask.record(KEY, () -> timers.registerEventTimeTimer("", 5));
+    subtask.controller.processNonRecord(() -> timers.advanceWatermark(Long.MAX_VALUE), null);
+    assertEquals(10_000, sum);
   }
 }

@@ -71,7 +71,7 @@ final class CallHandler<K, N> implements StateRequestHandler {
     if (!overlap.allows(context)) {
       O result = handleRequestSync(state, type, argument);
       return record.isStackDeep()
-          ? record.answerAtEnd(result)
+          ? record.trampoline.answer(result)
           : InternalAsyncFutureUtils.completedFuture(result);
     }
     var operation = plan(state, type, argument);

@@ -2,15 +2,9 @@ package dev.tidemark.flink.async;
 
 import dev.tidemark.flink.rows.SerializedKey;
 import java.util.ArrayList;
-import java.util.LinkedList;
 import java.util.List;
-import java.util.Queue;
 import java.util.stream.Stream;
 import org.apache.flink.api.common.state.v2.State;
-import org.apache.flink.core.asyncprocessing.AsyncFutureImpl;
-import org.apache.flink.core.asyncprocessing.InternalAsyncFuture;
-import org.apache.flink.util.ExceptionUtils;
-import org.apache.flink.util.function.ThrowingRunnable;
 
 /** What the calls of one record or timer share, until its last callback has run. */
 final class RecordCalls {
@@ -22,7 +16,7 @@ final class RecordCalls {
   final SerializedKey key;
   private final List<Lane> lanes = new ArrayList<>();
   final OpenCursors cursors = new OpenCursors();
-  private final Queue<ThrowingRunnable<?>> lastCallbacks = new LinkedList<>();
+  final Trampoline trampoline = new Trampoline();
   private int uncheckedCalls;
   private long firstFrames;
 
@@ -51,29 +45,14 @@ final class RecordCalls {
     }
     long frames = StackWalker.getInstance().walk(Stream::count);
     firstFrames = firstFrames == 0 ? frames : firstFrames;
-    boolean isDeep = frames > firstFrames + MAX_ADDED_FRAMES;
+    // The base of a trampoline is deep already, and needs room above it.
+    boolean isDeep = frames > firstFrames + MAX_ADDED_FRAMES * (trampoline.isRunning() ? 3 : 1);
     // A deep call may have no callback, so the next is checked too.
     uncheckedCalls = isDeep ? CALLS_PER_STACK_CHECK : 0;
     return isDeep;
   }
 
-  /**
-   * For a record that waits in its calls: a future whose callbacks run in {@link #end}. That is
-   * once its stack has unwound, and still before the next record or timer.
-   */
-  <T> InternalAsyncFuture<T> answerAtEnd(T result) {
-    var future =
-        new AsyncFutureImpl<T>(
-            lastCallbacks::add,
-            (message, thrown) -> lastCallbacks.add(() -> ExceptionUtils.rethrow(thrown, message)));
-    lastCallbacks.add(() -> future.complete(result));
-    return future;
-  }
-
   void end() {
-    while (!lastCallbacks.isEmpty()) {
-      ThrowingRunnable.unchecked(lastCallbacks.remove()).run();
-    }
     cursors.closeAll();
   }
 }

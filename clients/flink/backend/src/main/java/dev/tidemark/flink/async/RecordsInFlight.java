@@ -62,10 +62,7 @@ public final class RecordsInFlight<K> {
     var dispose = (Consumer<RecordContext<K>>) DISPOSER.get(context);
     Consumer<RecordContext<K>> end =
         ended -> {
-          // Flink has cleared the flag, but frees the key only below.
-          HOLDS_KEY.set(ended, true);
           calls.end();
-          HOLDS_KEY.set(ended, false);
           // A watermark fires its timers when the last record of its epoch ends. Flink does that
           // before it frees the record's key, and would put that key's timers off until after the
           // others. So the epoch is held open until the key is free.
