@@ -6,8 +6,8 @@ f2-1. Found by an independent tester (a model) in [an earlier fix](unused-state-
 
 **Cause.** That fix saved a new snapshot of the restored serializer. Avro's reads the old schema, but names the present one.
 
-**Fix.** The snapshot that was read is saved again, unless a round trip shows that this changes its serializer. To keep its very bytes would need no such test, but Flink writes a savepoint's snapshots itself, from objects.
+**Fix.** The [very bytes](unused-state-is-relabelled-as-migrated.md) that were read are saved again. A first fix chose between two snapshots. With real Avro beside a serializer that had a new version, it read `[30, 7, 500]` as `[1, 0, 3000]`.
 
-**Test.** `aStateThatIsSavedBeforeItsFirstUseIsStillMigrated`, with both kinds of snapshot.
+**Test.** `anUnusedAvroStateKeepsTheSchemaThatWroteIt`.
 
-**Cost.** By reading, one unused state that holds both kinds, both changed in one restore, still gets the wrong label, as on RocksDB.
+**Cost.** As for that fix.

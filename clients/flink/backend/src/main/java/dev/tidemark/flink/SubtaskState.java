@@ -129,7 +129,7 @@ final class SubtaskState<K> {
     compression = AbstractStateBackend.getCompressionDecorator(environment.getExecutionConfig());
     savepointsAreCanonical = settings.savepointsAreCanonical();
     var userCode = environment.getUserCodeClassLoader().asClassLoader();
-    catalog = new Catalog(stores, parameters.getTtlTimeProvider(), userCode);
+    catalog = new Catalog(stores, parameters.getTtlTimeProvider());
 
     var handles = parameters.getStateHandles().stream().filter(Objects::nonNull).toList();
     boolean isCanonical = handles.stream().anyMatch(SavepointKeyedStateHandle.class::isInstance);

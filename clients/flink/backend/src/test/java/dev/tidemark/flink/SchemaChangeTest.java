@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertIterableEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.flink.config.TidemarkOptions;
+import dev.tidemark.flink.internals.PrivateField;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.time.DayOfWeek;
@@ -14,6 +15,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.avro.SchemaBuilder;
+import org.apache.avro.generic.GenericRecord;
+import org.apache.avro.generic.GenericRecordBuilder;
 import org.apache.flink.api.common.serialization.SerializerConfigImpl;
 import org.apache.flink.api.common.state.ListStateDescriptor;
 import org.apache.flink.api.common.state.MapStateDescriptor;
@@ -32,12 +36,17 @@ import org.apache.flink.api.common.typeutils.base.ListSerializer;
 import org.apache.flink.api.common.typeutils.base.LongSerializer;
 import org.apache.flink.api.common.typeutils.base.StringSerializer;
 import org.apache.flink.api.common.typeutils.base.TypeSerializerSingleton;
+import org.apache.flink.api.java.tuple.Tuple2;
 import org.apache.flink.api.java.typeutils.runtime.PojoSerializer;
+import org.apache.flink.api.java.typeutils.runtime.TupleSerializer;
 import org.apache.flink.api.java.typeutils.runtime.ValueSerializer;
 import org.apache.flink.core.memory.DataInputView;
 import org.apache.flink.core.memory.DataOutputView;
+import org.apache.flink.formats.avro.typeutils.AvroSerializer;
+import org.apache.flink.formats.avro.typeutils.AvroSerializerSnapshot;
 import org.apache.flink.runtime.state.AbstractKeyedStateBackend;
 import org.apache.flink.runtime.state.KeyGroupRangeAssignment;
+import org.apache.flink.runtime.state.KeyedStateHandle;
 import org.apache.flink.runtime.state.internal.InternalKvState;
 import org.apache.flink.runtime.testutils.statemigration.TestType;
 import org.apache.flink.types.StringValue;
@@ -45,6 +54,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore that changes a state's serializers gives every row, or fails and changes nothing. */
@@ -148,9 +158,18 @@ class SchemaChangeTest {
     }
   }
 
-  /** Only its version tells the format. Unless it is like Avro's, it is written again as 2. */
+  /** Which snapshot of an old {@link Money} still names its version. */
+  enum OldVersion {
+    /** As Avro's does. */
+    IN_THE_ONE_THAT_WAS_READ,
+    IN_THAT_OF_THE_RESTORED_SERIALIZER,
+    /** As where {@code getCurrentVersion} is a constant. */
+    IN_NEITHER
+  }
+
+  /** Only its version tells the format. */
   public static final class MoneySnapshot implements TypeSerializerSnapshot<Integer> {
-    static volatile boolean isLikeAvro;
+    static volatile OldVersion oldVersion;
     private int label = 2;
     private int ofRows;
 
@@ -165,13 +184,13 @@ class SchemaChangeTest {
     @Override
     public void readSnapshot(int version, DataInputView in, ClassLoader userCode) {
       ofRows = version;
-      label = isLikeAvro ? version : 2;
+      label = oldVersion == OldVersion.IN_THE_ONE_THAT_WAS_READ ? version : 2;
     }
 
     @Override
     public TypeSerializer<Integer> restoreSerializer() {
       var restored = new Money(ofRows);
-      restored.namesThePresent = isLikeAvro;
+      restored.namesThePresent = oldVersion != OldVersion.IN_THAT_OF_THE_RESTORED_SERIALIZER;
       return restored;
     }
 
@@ -370,13 +389,13 @@ class SchemaChangeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aStateThatIsSavedBeforeItsFirstUseIsStillMigrated(boolean isLikeAvro) throws Exception {
-    MoneySnapshot.isLikeAvro = isLikeAvro;
+  @EnumSource
+  void aStateThatIsSavedBeforeItsFirstUseIsStillMigrated(OldVersion oldVersion) throws Exception {
+    MoneySnapshot.oldVersion = oldVersion;
     var subtask = job.sync();
     state(subtask, 1, new ValueStateDescriptor<>("price", new Money(1))).update(500);
     var idle = job.sync(job.checkpoint(subtask, 1));
-    for (var saved : List.of(job.checkpoint(idle, 2), TestJob.canonicalSavepoint(idle))) {
+    for (var saved : savedOnceAndTwice(idle)) {
       assertEquals(
           500,
           state(job.sync(saved), 1, new ValueStateDescriptor<>("price", new Money(2))).value());
@@ -401,5 +420,75 @@ class SchemaChangeTest {
     Changing.hasChanged = false;
     assertFails("could not read the state old", () -> state(upgraded, 1, old));
     assertIterableEquals(List.of(element, element), state(job.sync(later), 1, old).get());
+  }
+
+  private List<KeyedStateHandle> savedOnceAndTwice(AbstractKeyedStateBackend<Integer> idle)
+      throws Exception {
+    var checkpoint = job.checkpoint(idle, 2);
+    var savepoint = TestJob.canonicalSavepoint(idle);
+    return List.of(
+        checkpoint,
+        savepoint,
+        job.checkpoint(job.sync(savepoint), 3),
+        TestJob.canonicalSavepoint(job.sync(checkpoint)));
+  }
+
+  @Test
+  void aSavepointDoesNotGiveOneLabelToTwoVersions() throws Exception {
+    MoneySnapshot.oldVersion = OldVersion.IN_NEITHER;
+    var left = job.sync(0, 2);
+    var right = job.sync(1, 2);
+    var price = new ValueStateDescriptor<>("price", new Money(2));
+    state(left, LEFT, new ValueStateDescriptor<>("price", new Money(1))).update(500);
+    state(right, RIGHT, price).update(500);
+    var joined = job.sync(job.checkpoint(left, 1), job.checkpoint(right, 1));
+    assertFails("only a part of the state price is migrated", joined::savepoint);
+    assertEquals(500, state(job.sync(job.checkpoint(joined, 2)), LEFT, price).value());
+  }
+
+  @SuppressWarnings({"unchecked", "rawtypes"})
+  private static <T> ValueStateDescriptor<Tuple2<T, Integer>> priced(
+      AvroSerializer<T> avro, int version) {
+    return new ValueStateDescriptor<>(
+        "priced",
+        new TupleSerializer(Tuple2.class, new TypeSerializer[] {avro, new Money(version)}));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  @SuppressWarnings("serial")
+  void anUnusedAvroStateKeepsTheSchemaThatWroteIt(int moneyVersion) throws Exception {
+    MoneySnapshot.oldVersion = OldVersion.IN_THAT_OF_THE_RESTORED_SERIALIZER;
+    // As a job wrote it whose Refund had one more field.
+    var schema =
+        SchemaBuilder.record("Refund")
+            .fields()
+            .requiredLong("hours")
+            .requiredLong("days")
+            .requiredInt("amount")
+            .endRecord();
+    var earlier =
+        new AvroSerializer<>(GenericRecord.class, schema) {
+          @Override
+          public TypeSerializer<GenericRecord> duplicate() {
+            return this;
+          }
+
+          @Override
+          public TypeSerializerSnapshot<GenericRecord> snapshotConfiguration() {
+            var snapshot = super.snapshotConfiguration();
+            new PrivateField(AvroSerializerSnapshot.class, "runtimeType")
+                .set(snapshot, Refund.class);
+            return snapshot;
+          }
+        };
+    var refund =
+        new GenericRecordBuilder(schema).set("hours", 1L).set("days", 30L).set("amount", 7).build();
+    var subtask = job.sync();
+    state(subtask, 1, priced(earlier, moneyVersion)).update(Tuple2.of(refund, 500));
+    for (var saved : savedOnceAndTwice(job.sync(job.checkpoint(subtask, 1)))) {
+      var read = state(job.sync(saved), 1, priced(new AvroSerializer<>(Refund.class), 2)).value();
+      assertEquals(List.of(30L, 7, 500), List.of(read.f0.days, read.f0.amount, read.f1));
+    }
   }
 }

@@ -5,6 +5,7 @@ import dev.tidemark.flink.config.Shards;
 import dev.tidemark.flink.store.StoreNames;
 import dev.tidemark.flink.store.Stores;
 import dev.tidemark.flink.table.Catalog;
+import dev.tidemark.flink.table.RestoredMeta;
 import dev.tidemark.flink.table.Schema;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -42,11 +43,10 @@ record Metadata<K>(
   /** Call it on the task's thread. */
   static <K> Metadata<K> of(
       Stores stores, Catalog catalog, TypeSerializer<K> keys, SnapshotIds owner) {
-    var schemas =
-        catalog.names().stream().flatMap(name -> catalog.schemasToSave(name).stream()).toList();
+    var schemas = catalog.names().stream().flatMap(name -> catalog.schemas(name).stream()).toList();
     var serializers =
         new KeyedBackendSerializationProxy<>(
-            keys, schemas.stream().map(Schema::meta).toList(), false);
+            keys, schemas.stream().map(Schema::meta).map(RestoredMeta::toSave).toList(), false);
     return new Metadata<>(
         stores.names, stores.layout, stores.retentionsMs(), owner, schemas, serializers);
   }
@@ -103,9 +103,8 @@ record Metadata<K>(
     }
     var owner = new SnapshotIds(in.readInt());
     var serializers = new KeyedBackendSerializationProxy<K>(userCode);
-    serializers.read(in);
     var schemas = new ArrayList<Schema>();
-    for (var meta : serializers.getStateMetaInfoSnapshots()) {
+    for (var meta : RestoredMeta.readAll(serializers, in, userCode)) {
       schemas.add(
           new Schema(readKeyGroups(in), meta, in.readBoolean(), version > 1 && in.readBoolean()));
     }

@@ -1,14 +1,19 @@
 package dev.tidemark.flink.savepoint;
 
 import dev.tidemark.flink.table.Catalog;
+import dev.tidemark.flink.table.RestoredMeta;
 import dev.tidemark.flink.table.Schema;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
+import org.apache.flink.core.memory.DataInputViewStreamWrapper;
 import org.apache.flink.runtime.state.CompositeKeySerializationUtils;
 import org.apache.flink.runtime.state.KeyGroupRange;
+import org.apache.flink.runtime.state.KeyGroupsStateHandle;
+import org.apache.flink.runtime.state.KeyedBackendSerializationProxy;
 import org.apache.flink.runtime.state.KeyedStateHandle;
 import org.apache.flink.runtime.state.StateSerializerProvider;
 import org.apache.flink.runtime.state.restore.FullSnapshotRestoreOperation;
@@ -36,18 +41,18 @@ public final class CanonicalRestore<K> {
         handles.stream().map(it -> it.getIntersection(keyGroups)).filter(Objects::nonNull).toList();
     try (var parts = new FullSnapshotRestoreOperation<>(keyGroups, userCode, own, keys).restore()) {
       for (var handle : own) {
-        load(parts.next(), handle.getKeyGroupRange());
+        load(parts.next(), (KeyGroupsStateHandle) handle, userCode);
       }
     }
     return keys.currentSchemaSerializer();
   }
 
-  private void load(SavepointRestoreResult part, KeyGroupRange keyGroups)
+  private void load(SavepointRestoreResult part, KeyGroupsStateHandle handle, ClassLoader userCode)
       throws IOException, StateMigrationException {
     try (var groups = part.getRestoredKeyGroups()) {
       var loaders = new ArrayList<StateLoader>();
-      for (var meta : part.getStateMetaInfoSnapshots()) {
-        var schema = Schema.of(keyGroups, meta);
+      for (var meta : states(handle, userCode)) {
+        var schema = Schema.of(handle.getKeyGroupRange(), meta);
         loaders.add(
             new StateLoader(
                 schema, catalog.table(schema), keys.currentSchemaSerializer(), keyGroupBytes));
@@ -64,6 +69,14 @@ public final class CanonicalRestore<K> {
         }
       }
       loaders.forEach(loader -> catalog.restore(loader.schema()));
+    }
+  }
+
+  private static List<RestoredMeta> states(KeyGroupsStateHandle handle, ClassLoader userCode)
+      throws IOException {
+    try (var in =
+        new DataInputViewStreamWrapper(new BufferedInputStream(handle.openInputStream()))) {
+      return RestoredMeta.readAll(new KeyedBackendSerializationProxy<>(userCode), in, userCode);
     }
   }
 }

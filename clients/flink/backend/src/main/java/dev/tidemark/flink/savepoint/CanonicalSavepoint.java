@@ -42,7 +42,7 @@ public final class CanonicalSavepoint<K> implements FullSnapshotResources<K> {
     keyGroupBytes =
         CompositeKeySerializationUtils.computeRequiredBytesInKeyGroupPrefix(maxParallelism);
     for (var name : catalog.names()) {
-      var schemas = catalog.schemasToSave(name);
+      var schemas = catalog.schemas(name);
       tables.put(catalog.table(schemas.get(0)), new JoinedSchema(schemas));
     }
     snapshots = new SnapshotSet(stores.shards(), snapshotId);

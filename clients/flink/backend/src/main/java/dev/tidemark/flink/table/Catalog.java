@@ -30,13 +30,11 @@ public final class Catalog {
 
   private final Stores stores;
   private final TtlTimeProvider clock;
-  private final ClassLoader userCode;
   private final Map<Integer, String> namesById = new TreeMap<>();
   private final Map<String, List<Schema>> restored = new HashMap<>();
   private final Map<String, Registered> registered = new HashMap<>();
 
-  public Catalog(Stores stores, TtlTimeProvider clock, ClassLoader userCode) {
-    this.userCode = userCode;
+  public Catalog(Stores stores, TtlTimeProvider clock) {
     this.stores = stores;
     this.clock = clock;
   }
@@ -63,13 +61,6 @@ public final class Catalog {
   public List<Schema> schemas(String name) {
     var state = registered.get(name);
     return state == null ? restored.getOrDefault(name, List.of()) : List.of(schema(state.meta));
-  }
-
-  /** The same, fit to be written to a checkpoint or a savepoint. */
-  public List<Schema> schemasToSave(String name) {
-    return registered.containsKey(name)
-        ? schemas(name)
-        : schemas(name).stream().map(it -> it.toSave(userCode)).toList();
   }
 
   private Schema schema(RegisteredStateMetaInfoBase meta) {

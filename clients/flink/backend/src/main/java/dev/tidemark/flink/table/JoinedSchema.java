@@ -23,7 +23,7 @@ public final class JoinedSchema {
 
   /** Throws if they differ in their type, since nothing tells which is the newer. */
   public JoinedSchema(List<Schema> schemas) {
-    meta = schemas.get(0).meta();
+    meta = RestoredMeta.toSave(schemas.get(0).meta());
     var distinct =
         List.copyOf(
             schemas.stream()

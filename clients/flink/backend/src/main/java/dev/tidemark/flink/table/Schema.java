@@ -3,10 +3,6 @@ package dev.tidemark.flink.table;
 import dev.tidemark.flink.rows.RowKeys;
 import dev.tidemark.flink.rows.Shape;
 import dev.tidemark.flink.store.StoreNames;
-import java.nio.ByteBuffer;
-import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.api.common.typeutils.TypeSerializerSchemaCompatibility;
 import org.apache.flink.api.common.typeutils.TypeSerializerSnapshot;
@@ -46,11 +42,6 @@ public record Schema(
   /** That of its key groups among {@code others}, which may be none. */
   public Schema within(KeyGroupRange others) {
     return new Schema(keyGroups.getIntersection(others), meta, hasTtl, isUnparsed);
-  }
-
-  /** For one that was restored. See {@link RestoredMeta}. */
-  Schema toSave(ClassLoader userCode) {
-    return new Schema(keyGroups, RestoredMeta.toSave(meta, userCode), hasTtl, isUnparsed);
   }
 
   public Schema asUnparsed() {
@@ -114,11 +105,8 @@ public record Schema(
    * Equal for schemas with the very same serializers. It restores none, so their classes may be
    * gone.
    */
-  List<ByteBuffer> fingerprint() {
-    return Stream.of(namespaces(), values())
-        .filter(Objects::nonNull)
-        .map(Serializers::bytes)
-        .toList();
+  Object fingerprint() {
+    return meta instanceof RestoredMeta restored ? restored.original : meta;
   }
 
   public <N> TypeSerializer<N> namespaceSerializer() {
