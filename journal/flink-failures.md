@@ -15,4 +15,16 @@ So it throws only where no checkpoint can exist: without high availability, and 
 
 An error must not be swallowed either, or a checkpoint of half-changed state replaces the last good one. A failed migration or read therefore fails the task through Flink, and is kept for all later calls.
 
-**What is left.** A job with a limited restart strategy still fails once its attempts are used up, on any backend. A backend cannot veto the discard, since Flink deletes its own files too. The manual says to retain checkpoints then.
+## When the restarts run out
+
+A job with a limited restart strategy still fails. We first thought that a backend could do nothing about that, and told users to retain checkpoints.
+
+| option | against it |
+| --- | --- |
+| Refuse a limit without retention | Jobs that run today would not start. |
+| Wait for ever in each read and open | Checkpoints then expire, which uses up restarts too. |
+| Veto the discard of `_metadata` | Flink deletes the operator state's files all the same, and does not say whether the job has failed or was cancelled. |
+| Set the retention in the job's settings | Flink has read it when the graph was built, before any code of ours runs. |
+| **Change Flink's one object for "never retained", so that it keeps on failure** | Reflection, and it holds for the whole JobManager. No call gives a backend its own job's coordinator. |
+
+A claimed savepoint gets the same object, and high availability stores it with each checkpoint, so both are covered.

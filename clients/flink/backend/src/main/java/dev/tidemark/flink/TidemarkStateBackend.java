@@ -5,6 +5,7 @@ import dev.tidemark.flink.cluster.ReleasingStorage;
 import dev.tidemark.flink.cluster.SnapshotIds;
 import dev.tidemark.flink.config.Settings;
 import dev.tidemark.flink.config.TidemarkOptions;
+import dev.tidemark.flink.internals.RetentionOnFailure;
 import java.io.IOException;
 import org.apache.flink.api.common.JobID;
 import org.apache.flink.configuration.Configuration;
@@ -45,6 +46,7 @@ public final class TidemarkStateBackend extends AbstractStateBackend implements 
 
   /** Bad settings give an {@link IllegalConfigurationException}, here or in each task. */
   public TidemarkStateBackend(ReadableConfig config, ClassLoader classLoader) {
+    RetentionOnFailure.turnOn();
     settings = new Settings(config);
     startCheck = StartCheck.run(config, settings);
 

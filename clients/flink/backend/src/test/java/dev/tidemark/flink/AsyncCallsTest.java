@@ -203,4 +203,20 @@ class AsyncCallsTest {
         });
     run(() -> assertEquals(List.of(1, 1), List.of(last.get()[0], sum.get())));
   }
+
+  /** With {@code FIRST_STATE_ORDER}, a record takes its key only in its first call. */
+  @Test
+  void aCustomOperatorsSecondCallDoesNotOvertakeItsFirst() throws Exception {
+    job.subtaskDescription = "Custom" + SuiteBackend.SUBTASK;
+    subtask = job.async(job.checkpoint(subtask.backend, 2));
+    map = subtask.state(new MapStateDescriptor<>("map", Integer.class, Integer.class));
+    subtask.withKey(
+        KEY,
+        () -> {
+          map.asyncPut(1, 7);
+          map.asyncGet(1).thenAccept(seen::add);
+        });
+    subtask.drain();
+    assertEquals(List.of(7), seen);
+  }
 }

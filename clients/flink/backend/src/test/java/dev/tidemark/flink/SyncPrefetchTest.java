@@ -6,12 +6,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.tidemark.client.DevCluster;
 import dev.tidemark.flink.config.Settings;
 import dev.tidemark.flink.config.TidemarkOptions;
+import dev.tidemark.flink.prefetch.Prefetcher;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.flink.api.common.JobID;
 import org.apache.flink.api.common.functions.MapFunction;
 import org.apache.flink.api.common.functions.OpenContext;
@@ -23,15 +25,13 @@ import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.configuration.CheckpointingOptions;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.configuration.ExternalizedCheckpointRetention;
-import org.apache.flink.configuration.JobManagerOptions;
 import org.apache.flink.configuration.MemorySize;
-import org.apache.flink.configuration.RestOptions;
+import org.apache.flink.configuration.RestartStrategyOptions;
 import org.apache.flink.configuration.StateBackendOptions;
 import org.apache.flink.configuration.StateRecoveryOptions;
 import org.apache.flink.metrics.Gauge;
 import org.apache.flink.runtime.jobgraph.JobGraph;
 import org.apache.flink.runtime.minicluster.MiniCluster;
-import org.apache.flink.runtime.minicluster.MiniClusterConfiguration;
 import org.apache.flink.runtime.testutils.InMemoryReporter;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.functions.co.RichCoMapFunction;
@@ -47,6 +47,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SyncPrefetchTest {
   private static final long KEYS = 30_000;
   private static final CountDownLatch BACKED_UP = new CountDownLatch(1);
+  private static final AtomicBoolean HAS_THROWN = new AtomicBoolean();
 
   private final InMemoryReporter metrics = InMemoryReporter.createWithRetainedMetrics();
   @AutoClose private MiniCluster flink;
@@ -106,14 +107,7 @@ class SyncPrefetchTest {
 
   @BeforeEach
   void startFlink() throws Exception {
-    var config =
-        new Configuration()
-            .set(RestOptions.BIND_ADDRESS, "127.0.0.1")
-            .set(JobManagerOptions.BIND_HOST, "127.0.0.1");
-    var plan =
-        new MiniClusterConfiguration.Builder().setConfiguration(metrics.addToConfiguration(config));
-    flink = new MiniCluster(plan.setNumSlotsPerTaskManager(2).withRandomPorts().build());
-    flink.start();
+    flink = TestFlink.start(metrics.addToConfiguration(new Configuration()), 2);
   }
 
   private void assertFewReadsHaveWaited(JobID job) {
@@ -178,5 +172,32 @@ class SyncPrefetchTest {
             })
         .sinkTo(new DiscardingSink<>());
     return env.getStreamGraph().getJobGraph();
+  }
+
+  /** As one might that looks its key up in a table which earlier records fill. */
+  @Test
+  void aSelectorThatThrowsInALookAheadDoesNotFailTheTask() throws Exception {
+    var env =
+        new StreamExecutionEnvironment(
+            newJob().set(RestartStrategyOptions.RESTART_STRATEGY, "none"));
+    env.fromSequence(0, 2 * KEYS - 1)
+        .keyBy(SyncPrefetchTest::keyUnlessAhead)
+        .map(new Rereader(), Types.LONG)
+        .sinkTo(new DiscardingSink<>());
+    var result = flink.executeJobBlocking(env.getStreamGraph().getJobGraph());
+    assertEquals(KEYS, result.<Long>getAccumulatorResult("found"));
+    assertTrue(HAS_THROWN.get());
+  }
+
+  private static long keyUnlessAhead(long number) {
+    if (number % 100 == 0
+        && StackWalker.getInstance()
+            .walk(
+                frames ->
+                    frames.anyMatch(it -> it.getClassName().equals(Prefetcher.class.getName())))
+        && !HAS_THROWN.getAndSet(true)) {
+      throw new IllegalStateException("too early");
+    }
+    return key(number);
   }
 }

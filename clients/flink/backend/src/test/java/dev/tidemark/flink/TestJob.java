@@ -75,6 +75,7 @@ public final class TestJob implements AutoCloseable {
   private final SharedStateRegistry sharedState = new SharedStateRegistryImpl();
   JobID id = new JobID();
   int attempt;
+  String subtaskDescription = SuiteBackend.SUBTASK;
   private final MockEnvironment environment = Mockito.spy(MockEnvironment.builder().build());
   final Configuration taskManagerConfig = environment.getTaskManagerInfo().getConfiguration();
 
@@ -138,7 +139,7 @@ public final class TestJob implements AutoCloseable {
     return new KeyedStateBackendParametersImpl<>(
         environment,
         id,
-        SuiteBackend.SUBTASK,
+        subtaskDescription,
         IntSerializer.INSTANCE,
         KEY_GROUPS,
         keyGroups,

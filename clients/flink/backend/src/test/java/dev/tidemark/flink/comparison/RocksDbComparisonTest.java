@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import dev.tidemark.client.DevCluster;
 import dev.tidemark.flink.FlushesReleases;
 import dev.tidemark.flink.SuiteBackend;
+import dev.tidemark.flink.TestFlink;
 import dev.tidemark.flink.TidemarkStateBackendFactory;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,14 +17,11 @@ import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.configuration.CheckpointingOptions;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.configuration.ExternalizedCheckpointRetention;
-import org.apache.flink.configuration.JobManagerOptions;
-import org.apache.flink.configuration.RestOptions;
 import org.apache.flink.configuration.RestartStrategyOptions;
 import org.apache.flink.configuration.StateBackendOptions;
 import org.apache.flink.configuration.StateRecoveryOptions;
 import org.apache.flink.runtime.jobgraph.JobGraph;
 import org.apache.flink.runtime.minicluster.MiniCluster;
-import org.apache.flink.runtime.minicluster.MiniClusterConfiguration;
 import org.apache.flink.runtime.testutils.CommonTestUtils;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.junit.jupiter.api.AutoClose;
@@ -49,13 +47,7 @@ class RocksDbComparisonTest implements FlushesReleases {
 
   @BeforeAll
   static void runOnRocksDb() throws Exception {
-    var config =
-        new Configuration()
-            .set(RestOptions.BIND_ADDRESS, "127.0.0.1")
-            .set(JobManagerOptions.BIND_HOST, "127.0.0.1");
-    var plan = new MiniClusterConfiguration.Builder().setConfiguration(config);
-    flink = new MiniCluster(plan.setNumSlotsPerTaskManager(3).withRandomPorts().build());
-    flink.start();
+    flink = TestFlink.start(new Configuration(), 3);
     var rocksDb = new Configuration().set(StateBackendOptions.STATE_BACKEND, "rocksdb");
     var all = new Payments(0, PARTS * PART_PAYMENTS, true);
     flink.executeJobBlocking(graph(rocksDb, 1, all, new Pipelines(false, false, 0)));

@@ -1,0 +1,154 @@
+package dev.tidemark.flink;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.tidemark.client.DevCluster;
+import dev.tidemark.flink.cluster.Releases;
+import dev.tidemark.flink.config.TidemarkOptions;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.apache.flink.api.common.JobID;
+import org.apache.flink.api.common.JobStatus;
+import org.apache.flink.api.common.typeinfo.Types;
+import org.apache.flink.configuration.CheckpointingOptions;
+import org.apache.flink.configuration.Configuration;
+import org.apache.flink.configuration.RestartStrategyOptions;
+import org.apache.flink.configuration.StateBackendOptions;
+import org.apache.flink.configuration.StateRecoveryOptions;
+import org.apache.flink.core.execution.RecoveryClaimMode;
+import org.apache.flink.core.execution.SavepointFormatType;
+import org.apache.flink.runtime.minicluster.MiniCluster;
+import org.apache.flink.runtime.testutils.CommonTestUtils;
+import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+import org.apache.flink.streaming.api.functions.sink.v2.DiscardingSink;
+import org.apache.flink.streaming.api.functions.source.legacy.SourceFunction;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A real job that does not retain its checkpoints, and may restart only once. */
+class FailedJobTest {
+  private static final BlockingQueue<Long> COUNTS = new LinkedBlockingQueue<>();
+
+  @TempDir private Path folder;
+  private final DevCluster dev = new DevCluster("--nodes=1", "--", "--threads=2");
+  private Configuration config;
+  private MiniCluster flink;
+
+  /** Sends one record in each run. */
+  @SuppressWarnings("deprecation")
+  private record Runs() implements SourceFunction<Long> {
+    @Override
+    public void run(SourceContext<Long> out) throws InterruptedException {
+      synchronized (out.getCheckpointLock()) {
+        out.collect(1L);
+      }
+      Thread.sleep(Long.MAX_VALUE);
+    }
+
+    @Override
+    public void cancel() {}
+  }
+
+  @BeforeEach
+  void start() throws Exception {
+    flink = TestFlink.start(new Configuration(), 1);
+    config =
+        new Configuration()
+            .set(StateBackendOptions.STATE_BACKEND, TidemarkStateBackendFactory.class.getName())
+            .set(TidemarkOptions.NODES, dev.nodes())
+            .set(TidemarkOptions.JOB, DevCluster.newJob())
+            .set(TidemarkOptions.SHARDS, 1)
+            .set(TidemarkOptions.REQUEST_TIMEOUT, Duration.ofSeconds(5))
+            .set(RestartStrategyOptions.RESTART_STRATEGY, "fixed-delay")
+            .set(RestartStrategyOptions.RESTART_STRATEGY_FIXED_DELAY_ATTEMPTS, 1)
+            .set(CheckpointingOptions.CHECKPOINTS_DIRECTORY, folder.toUri().toString())
+            .set(CheckpointingOptions.CHECKPOINTING_INTERVAL, Duration.ofDays(1000));
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    try (dev) {
+      flink.close();
+      Releases.flush();
+    }
+  }
+
+  @SuppressWarnings("deprecation")
+  private JobID submit(Configuration settings) throws Exception {
+    COUNTS.clear();
+    var env = new StreamExecutionEnvironment(settings).setParallelism(1);
+    env.addSource(new Runs(), Types.LONG)
+        .keyBy(one -> 0, Types.INT)
+        .reduce(Long::sum)
+        .filter(count -> COUNTS.add(count))
+        .sinkTo(new DiscardingSink<>());
+    return flink.submitJob(env.getStreamGraph().getJobGraph()).get().getJobID();
+  }
+
+  private JobID run(long expectedCount) throws Exception {
+    var job = submit(config);
+    assertEquals(expectedCount, COUNTS.poll(DevCluster.LIMIT.toSeconds(), TimeUnit.SECONDS));
+    CommonTestUtils.waitForAllTaskRunning(flink, job, false);
+    return job;
+  }
+
+  /** Also waits for Flink's discards, and for their releases. */
+  private void assertHasEnded(JobID job, JobStatus status) throws Exception {
+    flink.requestJobResult(job).get();
+    assertEquals(status, flink.getJobStatus(job).get());
+    flink.close();
+    Releases.flush();
+    flink = TestFlink.start(new Configuration(), 1);
+  }
+
+  private static boolean exists(String checkpoint) {
+    return Files.exists(Path.of(URI.create(checkpoint)).resolve("_metadata"));
+  }
+
+  private void claim(String checkpoint) {
+    config.set(StateRecoveryOptions.SAVEPOINT_PATH, checkpoint);
+    config.set(StateRecoveryOptions.RESTORE_MODE, RecoveryClaimMode.CLAIM);
+  }
+
+  @Test
+  void aJobWhoseRestartsRunOutInAnOutageKeepsItsCheckpoint() throws Exception {
+    var job = run(1);
+    var checkpoint = flink.triggerCheckpoint(job).get();
+    dev.signalNode("STOP", dev.nodes().get(0));
+    flink.terminateTaskManager(0).get();
+    flink.startTaskManager();
+    flink.requestJobResult(job).get();
+    dev.signalNode("CONT", dev.nodes().get(0));
+    assertHasEnded(job, JobStatus.FAILED);
+    assertTrue(exists(checkpoint));
+
+    claim(checkpoint);
+    var next = run(2);
+    flink.cancelJob(next).get();
+    assertHasEnded(next, JobStatus.CANCELED);
+    assertFalse(exists(checkpoint));
+  }
+
+  @Test
+  void aJobWhoseRestartsRunOutOnARefusalKeepsTheSavepointThatItClaims() throws Exception {
+    var target = folder.toUri().toString();
+    var first = run(1);
+    var savepoint =
+        flink.triggerSavepoint(first, target, true, SavepointFormatType.CANONICAL).get();
+    flink.requestJobResult(first).get();
+    claim(savepoint);
+    assertHasEnded(
+        submit(new Configuration(config).set(TidemarkOptions.SHARDS, 7)), JobStatus.FAILED);
+    assertTrue(exists(savepoint));
+    run(2);
+  }
+}
