@@ -18,6 +18,9 @@ public interface Clock {
   /** As {@link System#nanoTime}. */
   long nanos();
 
+  /** The wall clock, which only ever refuses a timestamp. */
+  long wallMs();
+
   /** Runs {@code task} later, never within this call. Tasks run one at a time, and are short. */
   Timer schedule(long delayNanos, Runnable task);
 

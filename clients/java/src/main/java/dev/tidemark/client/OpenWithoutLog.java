@@ -93,7 +93,7 @@ final class OpenWithoutLog {
     long partMs = Long.divideUnsigned(retentionMs, RETENTION_PART);
     long leadMs =
         Math.min(Math.max(partMs, Math.min(CLOCK_SKEW_MS, retentionMs >>> 1)), MAX_LEAD_MS);
-    long nowMs = System.currentTimeMillis();
+    long nowMs = client.clock.wallMs();
     if (Long.compareUnsigned(timeMs, nowMs + leadMs) > 0) {
       throw new Failure(
           Failure.Kind.INVALID,

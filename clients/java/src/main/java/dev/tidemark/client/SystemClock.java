@@ -43,4 +43,9 @@ final class SystemClock implements Clock {
   public void waitOn(Object monitor, long limitNanos) throws InterruptedException {
     TimeUnit.NANOSECONDS.timedWait(monitor, limitNanos);
   }
+
+  @Override
+  public long wallMs() {
+    return System.currentTimeMillis();
+  }
 }

@@ -65,4 +65,9 @@ final class ManualClock implements Clock {
     now = due == null ? end : Math.max(now, due.nanos);
     return due;
   }
+
+  @Override
+  public long wallMs() {
+    return SYSTEM.wallMs();
+  }
 }
