@@ -52,6 +52,8 @@ waits for `tidemark.request.timeout.ms`. A wrapper that sends records of its own
 
 ## Where the fence is not in force
 
+**Later:** [a restart of all nodes keeps the id, and a thread that has stalled asks the group](zombie-writes-where-the-broker-has-no-fence.md).
+
 There the broker takes the zombie's records as before, and [`ZombieTest`'s expected failures](zombie-overwrites-the-new-owners-rows.md) show what can follow. The broker's only other fence is a `transactional.id`,
 which failed as told above.
 

@@ -177,12 +177,23 @@ public final class DevCluster implements AutoCloseable {
     client.open(open.build(), new PartitionCounters()).close();
   }
 
-  @Override
-  public void close() {
+  /** Kills all its processes, and starts another cluster on its bucket. */
+  public DevCluster restart(String... args) throws IOException {
+    kill();
+    Files.delete(folder.resolve("cluster.json"));
+    return new DevCluster(folder, args);
+  }
+
+  private void kill() {
     var all = new ArrayList<>(process.descendants().toList());
     all.add(0, process.toHandle());
     all.forEach(ProcessHandle::destroyForcibly);
     await("the cluster's end", () -> !process.isAlive());
+  }
+
+  @Override
+  public void close() {
+    kill();
     try (var files = Files.walk(folder)) {
       files.sorted(Comparator.reverseOrder()).forEach(file -> file.toFile().delete());
     } catch (IOException | UncheckedIOException e) {

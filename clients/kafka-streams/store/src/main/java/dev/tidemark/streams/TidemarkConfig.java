@@ -16,6 +16,7 @@ import dev.tidemark.streams.internals.StreamsVersion;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -240,6 +241,7 @@ public final class TidemarkConfig extends AbstractConfig {
         client,
         isTransactional(),
         maxPollInterval(),
+        memberTimeout(),
         maxStall(),
         getLong(MAX_TIMESTAMP_AHEAD_MS),
         getBoolean(PREFETCH),
@@ -266,7 +268,15 @@ public final class TidemarkConfig extends AbstractConfig {
   }
 
   private Duration maxPollInterval() {
-    var name = ConsumerConfig.MAX_POLL_INTERVAL_MS_CONFIG;
+    return consumerDuration(ConsumerConfig.MAX_POLL_INTERVAL_MS_CONFIG);
+  }
+
+  private Duration memberTimeout() {
+    var session = consumerDuration(ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG);
+    return Collections.min(List.of(session, maxPollInterval()));
+  }
+
+  private Duration consumerDuration(String name) {
     return Duration.ofMillis((Integer) ConfigDef.parseType(name, consumer(name), Type.INT));
   }
 

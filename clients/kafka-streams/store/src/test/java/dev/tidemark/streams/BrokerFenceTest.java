@@ -30,6 +30,7 @@ import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
@@ -190,6 +191,74 @@ class BrokerFenceTest {
   void soItIsIfTheJobWrapsItsProducersOrHasIdempotenceOff(String name, String value) {
     shared = Map.of(name, value);
     aZombieThatWakesWhileNoOwnerRunsLogsNothingAndRocksDbHasTheRightfulRow("x", "classic");
+  }
+
+  /** Its admin clients repeat their first description of the group, so only the broker refuses. */
+  public static final class StaysAMember extends DefaultKafkaClientSupplier {
+    @Override
+    public Admin getAdmin(Map<String, Object> config) {
+      var first = new CompletableFuture<Object>();
+      return new ForwardingProxy<>(super.getAdmin(config)) {
+        @Override
+        public Object invoke(Object proxy, Method method, Object[] args) throws Throwable {
+          var answer = forward(method, args);
+          if (method.getName().equals("describeConsumerGroups")) {
+            first.complete(answer);
+            return first.join();
+          }
+          return answer;
+        }
+      }.as(Admin.class);
+    }
+  }
+
+  @Test
+  void soItIsIfTheZombieTakesItselfForAMember() {
+    shared = Map.of("default.client.supplier", StaysAMember.class);
+    aZombieThatWakesWhileNoOwnerRunsLogsNothingAndRocksDbHasTheRightfulRow("x", "classic");
+  }
+
+  /** The broker would take these records. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void soItIsIfItsSuccessorIsOnRocksDbOrHasTransactions(boolean isOnRocksDb) {
+    Broker.create(1, job);
+    send("x", 2);
+    var zombie = startZombie("classic");
+    var props =
+        isOnRocksDb
+            ? Instance.onRocksDb(job, settings(Map.of()))
+            : Instance.onTidemark(job, Map.of());
+    try (var owner = new Instance(counting(value -> {}), props)) {
+      send("x", 98);
+      awaitCommitted(owner);
+    }
+    wakeToEnd(zombie);
+    assertEquals(100, lastLogged().length());
+  }
+
+  @Test
+  void ownersKeepTheirProducerIdThroughARestartOfAllNodes() throws Exception {
+    Broker.create(1, job);
+    try (var first = new DevCluster("--nodes=1", "--", "--threads=2")) {
+      countOneOn(first);
+      try (var second = first.restart("--nodes=1", "--", "--threads=2")) {
+        countOneOn(second);
+      }
+    }
+    var partition = new TopicPartition(changelog, 0);
+    var known = Broker.ADMIN.describeProducers(List.of(partition)).partitionResult(partition).get();
+    assertEquals(1, known.activeProducers().size());
+    assertEquals("xx", lastLogged());
+  }
+
+  private void countOneOn(DevCluster cluster) {
+    var props = Instance.onRocksDb(job, settings(Map.of()));
+    Tidemark.configure(props, cluster.nodes().get(0));
+    try (var owner = new Instance(counting(value -> {}), props)) {
+      send("x", 1);
+      awaitCommitted(owner);
+    }
   }
 
   /** The owner's record cache has the row's puts and its delete, and passes on neither. */
@@ -473,7 +542,7 @@ class BrokerFenceTest {
     // Each record is a batch, and each batch that fails would raise the producer's epoch.
     config.put("batch.size", 0);
     var kafkas = new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
-    var fenced = new FencedProducer(kafkas, ProducerIdentity.of(1, storeEpoch, Map.of()));
+    var fenced = new FencedProducer(kafkas, ProducerIdentity.of(1, storeEpoch, Map.of(), null));
     opened.add(fenced::close);
     fenced.takeIdentity(System.nanoTime() + DevCluster.LIMIT.toNanos());
     return fenced.as(Producer.class);
@@ -508,14 +577,14 @@ class BrokerFenceTest {
 
   @Test
   void noOwnerIsFencedByAnEarlierOneOrTakenForIt() {
-    var last = ProducerIdentity.of(1 << 20, 7, Map.of());
+    var last = ProducerIdentity.of(1 << 20, 7, Map.of(), null);
     var written = Map.of(last.id(), (int) last.epoch());
-    var next = ProducerIdentity.of(1 << 20, 8, written);
+    var next = ProducerIdentity.of(1 << 20, 8, written, null);
     assertTrue(next.id() == last.id() && next.epoch() > last.epoch());
-    assertNotEquals(last.id(), ProducerIdentity.of(1 << 20, 7, written).id());
-    assertNotEquals(last.id(), ProducerIdentity.of(1 << 20, 1, written).id());
-    assertNotEquals(last, ProducerIdentity.of(2 << 20, 7, Map.of()));
-    assertNotEquals(last, ProducerIdentity.of(1 << 20, 7 + 2048, Map.of()));
-    assertTrue(ProducerIdentity.of(-1, 2047, Map.of()).id() > 0);
+    assertNotEquals(last.id(), ProducerIdentity.of(1 << 20, 7, written, null).id());
+    assertNotEquals(last.id(), ProducerIdentity.of(1 << 20, 1, written, null).id());
+    assertNotEquals(last, ProducerIdentity.of(2 << 20, 7, Map.of(), null));
+    assertNotEquals(last, ProducerIdentity.of(1 << 20, 7 + 2048, Map.of(), null));
+    assertTrue(ProducerIdentity.of(-1, 2047, Map.of(), null).id() > 0);
   }
 }

@@ -1,8 +1,10 @@
 package dev.tidemark.streams.changelog;
 
+import dev.tidemark.streams.fencing.ProducerIdentity;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionStage;
+import java.util.function.UnaryOperator;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -80,6 +82,12 @@ public interface Changelogs extends AutoCloseable {
   /** The last epoch of each producer id that has written. Null if the brokers do not tell. */
   default Map<Long, Integer> producerEpochs(TopicPartition changelog) {
     return null;
+  }
+
+  /** Saves and returns the {@code next} after the one that was last saved, which may be null. */
+  default ProducerIdentity claimIdentity(
+      TopicPartition changelog, UnaryOperator<ProducerIdentity> next) {
+    return next.apply(null);
   }
 
   /**

@@ -7,6 +7,7 @@ import dev.tidemark.client.Failure;
 import dev.tidemark.client.Failure.Kind;
 import dev.tidemark.streams.changelog.Changelogs.Extent;
 import dev.tidemark.streams.fencing.BootstrapServers;
+import dev.tidemark.streams.fencing.ProducerIdentity;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,8 +22,8 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
@@ -330,55 +331,36 @@ public final class KafkaChangelogs implements Changelogs {
     return awaitGroup(admin.listConsumerGroupOffsets(job).partitionsToOffsetAndMetadata());
   }
 
-  /** The metadata has four numbers of the last one, and then each earlier one's offset and four. */
   @Override
   public List<RetentionCheckpoint> checkpoints(TopicPartition changelog) {
-    var only = new ListConsumerGroupOffsetsSpec().topicPartitions(List.of(changelog));
-    var offsets = admin.listConsumerGroupOffsets(Map.of(checkpointGroup, only));
-    var offset = awaitCheckpoints(offsets.partitionsToOffsetAndMetadata()).get(changelog);
-    if (offset == null) {
-      return List.of();
-    }
-    try {
-      var numbers = Stream.of(offset.metadata().split(" ")).map(Long::valueOf).toList();
-      var found = new ArrayList<RetentionCheckpoint>();
-      for (int at = 4; at + 5 <= numbers.size(); at += 5) {
-        found.add(parseCheckpoint(numbers.get(at), numbers.subList(at + 1, at + 5)));
-      }
-      found.add(parseCheckpoint(offset.offset(), numbers));
-      return found;
-    } catch (NumberFormatException | IndexOutOfBoundsException notACheckpoint) {
-      return List.of();
-    }
-  }
-
-  private static RetentionCheckpoint parseCheckpoint(long offset, List<Long> numbers) {
-    long keepsDeletesMs = numbers.size() > 2 ? numbers.get(2) : Long.MAX_VALUE;
-    var store =
-        new RetentionCheckpoint.Store(numbers.get(0), numbers.size() > 3 ? numbers.get(3) : 0);
-    return new RetentionCheckpoint(store, offset, numbers.get(1), keepsDeletesMs);
+    return load(changelog).checkpoints();
   }
 
   @Override
   public void saveCheckpoint(TopicPartition changelog, RetentionCheckpoint checkpoint) {
-    var kept = checkpoint.savedAfter(checkpoints(changelog));
-    var text = new StringBuilder(text(checkpoint));
-    for (var earlier : kept.subList(0, kept.size() - 1)) {
-      text.append(" " + earlier.offset() + " " + text(earlier));
-    }
-    var offsets = Map.of(changelog, new OffsetAndMetadata(checkpoint.offset(), text.toString()));
-    awaitCheckpoints(admin.alterConsumerGroupOffsets(checkpointGroup, offsets).all());
+    var saved = load(changelog);
+    save(changelog, new SavedNotes(checkpoint.savedAfter(saved.checkpoints()), saved.identity()));
   }
 
-  private static String text(RetentionCheckpoint saved) {
-    var store = saved.store();
-    return store.incarnation()
-        + " "
-        + saved.timeMs()
-        + " "
-        + saved.keepsDeletesMs()
-        + " "
-        + store.id();
+  @Override
+  public ProducerIdentity claimIdentity(
+      TopicPartition changelog, UnaryOperator<ProducerIdentity> next) {
+    var saved = load(changelog);
+    var identity = next.apply(saved.identity());
+    save(changelog, new SavedNotes(saved.checkpoints(), identity));
+    return identity;
+  }
+
+  private SavedNotes load(TopicPartition changelog) {
+    var only = new ListConsumerGroupOffsetsSpec().topicPartitions(List.of(changelog));
+    var offsets = admin.listConsumerGroupOffsets(Map.of(checkpointGroup, only));
+    return SavedNotes.parse(
+        awaitCheckpoints(offsets.partitionsToOffsetAndMetadata()).get(changelog));
+  }
+
+  private void save(TopicPartition changelog, SavedNotes notes) {
+    var offsets = Map.of(changelog, notes.toOffset());
+    awaitCheckpoints(admin.alterConsumerGroupOffsets(checkpointGroup, offsets).all());
   }
 
   private <T> T awaitGroup(KafkaFuture<T> future) {

@@ -16,6 +16,7 @@ import dev.tidemark.streams.fencing.WriterHeader;
 import dev.tidemark.streams.rows.StoreSpec;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -41,15 +42,12 @@ public record StoreOpener(
       var extent = access.log.extent(changelog);
       var written = access.transactional ? null : access.log.producerEpochs(changelog);
       var found = access.client.describeFromMemory(id);
-      if (!isOwner.getAsBoolean()) {
-        throw new Failure(Kind.FENCED, "this thread no longer has the task");
-      }
+      checkOwner();
       try {
         var feeder = attempt(found, extent);
         if (feeder != null) {
           if (written != null) {
-            long epoch = feeder.partition.epoch();
-            feeder.identity = ProducerIdentity.of(access.client.cluster(), epoch, written);
+            claimIdentity(feeder, written);
           }
           access.verifier.feeders.add(feeder);
           return feeder;
@@ -61,6 +59,27 @@ public record StoreOpener(
           throw failure;
         }
       }
+    }
+  }
+
+  private void checkOwner() {
+    if (!isOwner.getAsBoolean()) {
+      throw new Failure(Kind.FENCED, "this thread no longer has the task");
+    }
+  }
+
+  /** A thread that still has the task after its claim knows that each successor will see that. */
+  private void claimIdentity(SegmentFeeder feeder, Map<Long, Integer> written) {
+    long epoch = feeder.partition.epoch();
+    try {
+      feeder.identity =
+          access.log.claimIdentity(
+              changelog,
+              last -> ProducerIdentity.of(access.client.cluster(), epoch, written, last));
+      checkOwner();
+    } catch (RuntimeException e) {
+      feeder.partition.close();
+      throw e;
     }
   }
 

@@ -53,7 +53,7 @@ public final class AtLeastOnce implements ThreadListener {
     if (hasUnflushed && System.nanoTime() - lastFlush >= FLUSH_EVERY_NANOS) {
       flush();
     }
-    thread.fencedProducers.closeUnused();
+    thread.fencedProducers.notePoll();
   }
 
   @Override

@@ -12,6 +12,8 @@ import org.apache.kafka.streams.Topology;
  * @param zone the instance's, as nodes spell it, or null
  * @param transactional exactly-once. Otherwise a record is committed once Kafka has acknowledged it
  * @param maxPollInterval that of a stream thread's consumer
+ * @param memberTimeout how long the whole process can stand still, and its threads stay in the
+ *     group
  * @param maxStall how long a stream thread can stand still, and keep its tasks and its transaction
  * @param rehearsed null unless the job has opted in to rehearsals
  * @param stateFolder has a folder for each task
@@ -25,6 +27,7 @@ public record JobSettings(
     ClientConfig client,
     boolean transactional,
     Duration maxPollInterval,
+    Duration memberTimeout,
     Duration maxStall,
     long maxTimestampAheadMs,
     boolean prefetches,

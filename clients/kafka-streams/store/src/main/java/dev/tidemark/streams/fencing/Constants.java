@@ -16,5 +16,8 @@ public final class Constants {
   /** The pause before each of those flushes. */
   public static final long REFLUSH_PAUSE_NANOS = 2_000_000;
 
+  /** The pause before the group is asked again whether it still has a thread. */
+  static final long MEMBERSHIP_RETRY_NANOS = 1_000_000_000;
+
   private Constants() {}
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.streams.fencing;
 
+import static dev.tidemark.streams.fencing.Constants.MEMBERSHIP_RETRY_NANOS;
 import static dev.tidemark.streams.fencing.Constants.REFLUSHES;
 import static dev.tidemark.streams.fencing.Constants.REFLUSH_PAUSE_NANOS;
 
@@ -27,6 +28,8 @@ import org.apache.kafka.common.errors.InvalidTimestampException;
 import org.apache.kafka.common.errors.RecordBatchTooLargeException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.utils.Utils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * An idempotent producer that writes under a {@link ProducerIdentity}. Kafka has no setting for
@@ -34,6 +37,9 @@ import org.apache.kafka.common.utils.Utils;
  *
  * <p>After each failed send Kafka's producer raises its own epoch, and would so pass the fence in
  * the end. This one closes at the first.
+ *
+ * <p>A broker forgets an id in time, and a successor may write under another. So this also closes
+ * once the thread's {@link Membership} has ended, with whatever it has buffered.
  */
 public final class FencedProducer extends ForwardingProxy<Producer<byte[], byte[]>> {
   /** The error of a send that was fenced, or that came after a failed one. */
@@ -41,9 +47,11 @@ public final class FencedProducer extends ForwardingProxy<Producer<byte[], byte[
     private static final long serialVersionUID = 1;
 
     Stopped(Exception cause) {
-      super("A later owner has written, or an earlier send has failed", cause);
+      super("The task has moved, or an earlier send has failed", cause);
     }
   }
+
+  private static final Logger LOG = LoggerFactory.getLogger(FencedProducer.class);
 
   /** It is {@code inner}, or inside that. Records go through the job's wrapper all the same. */
   private final KafkaProducer<?, ?> kafkas;
@@ -59,6 +67,26 @@ public final class FencedProducer extends ForwardingProxy<Producer<byte[], byte[
     this.identity = identity;
     kafkas = WrappedProducers.unwrap(inner);
     internals = new ProducerInternals(kafkas);
+  }
+
+  /** Before the first send. */
+  public void writeOnlyDuring(Membership membership) {
+    internals.guardSockets(() -> !internals.hasIncompleteBatch() || mayWrite(membership));
+  }
+
+  private boolean mayWrite(Membership membership) {
+    try {
+      if (!isStopped() && !membership.holds()) {
+        LOG.warn("The thread has lost its tasks in a stall, so their last writes are not logged");
+        stop(null);
+      }
+      return !isStopped();
+    } catch (Failure failure) {
+      LOG.warn(
+          "Changelog records wait until the group confirms their thread: {}", failure.getMessage());
+      LockSupport.parkNanos(MEMBERSHIP_RETRY_NANOS);
+      return false;
+    }
   }
 
   /**

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
@@ -27,8 +28,14 @@ public final class FencedProducers {
   private static final Logger LOG = LoggerFactory.getLogger(FencedProducers.class);
 
   private record Shared(
-      ProducerIdentity identity, FencedProducer producer, List<Partition> users) {}
+      ProducerIdentity identity,
+      String member,
+      Membership membership,
+      FencedProducer producer,
+      List<Partition> users) {}
 
+  private final Duration harmlessStall;
+  private final Predicate<String> hasMember;
   private final List<Shared> all = new CopyOnWriteArrayList<>();
 
   /** Null unless the thread's changelogs can be fenced, and it has not ended. */
@@ -40,6 +47,16 @@ public final class FencedProducers {
   private KafkaProducer<?, ?> streams;
 
   private int made;
+
+  /**
+   * @param memberTimeout how long the thread can stand still and stay in its group
+   * @param hasMember asks the group
+   */
+  public FencedProducers(Duration memberTimeout, Predicate<String> hasMember) {
+    // The last heartbeat may have been a while before the stall.
+    harmlessStall = memberTimeout.dividedBy(3);
+    this.hasMember = hasMember;
+  }
 
   /** Streams has got the thread's own producer from {@code clients}, with this {@code config}. */
   public synchronized void configure(
@@ -63,8 +80,12 @@ public final class FencedProducers {
    */
   @SuppressWarnings("unchecked")
   public Producer<byte[], byte[]> take(
-      ProducerIdentity identity, Partition user, Supplier<List<String>> brokers, Duration timeout) {
-    var producer = identity == null ? null : share(identity, user, brokers.get());
+      ProducerIdentity identity,
+      String member,
+      Partition user,
+      Supplier<List<String>> brokers,
+      Duration timeout) {
+    var producer = identity == null ? null : share(identity, member, user, brokers.get());
     if (producer == null) {
       return null;
     }
@@ -89,9 +110,11 @@ public final class FencedProducers {
   }
 
   private synchronized FencedProducer share(
-      ProducerIdentity identity, Partition user, List<String> brokers) {
+      ProducerIdentity identity, String member, Partition user, List<String> brokers) {
     for (var shared : all) {
-      if (shared.identity.equals(identity) && !shared.producer.isStopped()) {
+      if (shared.identity.equals(identity)
+          && shared.member.equals(member)
+          && !shared.producer.isStopped()) {
         shared.users.add(user);
         return shared.producer;
       }
@@ -101,7 +124,14 @@ public final class FencedProducers {
       return null;
     }
     var producer = new FencedProducer(inner, identity);
-    all.add(new Shared(identity, producer, new ArrayList<>(List.of(user))));
+    var membership =
+        all.stream()
+            .filter(shared -> shared.member.equals(member))
+            .map(Shared::membership)
+            .findAny()
+            .orElseGet(() -> new Membership(harmlessStall, () -> hasMember.test(member)));
+    producer.writeOnlyDuring(membership);
+    all.add(new Shared(identity, member, membership, producer, new ArrayList<>(List.of(user))));
     return producer;
   }
 
@@ -137,8 +167,13 @@ public final class FencedProducers {
     all.forEach(shared -> shared.producer.flush());
   }
 
+  public void notePoll() {
+    all.forEach(shared -> shared.membership.notePoll());
+    closeUnused();
+  }
+
   /** Closes those whose stores have all been given up. */
-  public void closeUnused() {
+  private void closeUnused() {
     var unused = new ArrayList<Shared>();
     synchronized (this) {
       all.forEach(shared -> shared.users.removeIf(user -> user.failure() != null));

@@ -4,6 +4,7 @@ import static dev.tidemark.streams.fencing.Constants.FIRST_PRODUCER_ID;
 import static dev.tidemark.streams.fencing.Constants.PRODUCER_EPOCHS_PER_OWNER;
 
 import java.util.Map;
+import java.util.function.LongPredicate;
 
 /**
  * The producer id and epoch under which an owner writes its changelog without transactions. Once a
@@ -18,16 +19,26 @@ public record ProducerIdentity(long id, short epoch) {
 
   /**
    * No two owners may get the same, or the broker could take one's record for a repeat of the
-   * other's. Two clusters issue the same store epochs, so the id depends on the {@code cluster}.
+   * other's. A copy of the bucket issues the same store epochs again, so the last owner's id is
+   * kept only if Kafka shows that this epoch is new. Any other id depends on the {@code cluster}.
    *
    * @param written the last epoch of each id in the changelog, before the owner confirmed that it
    *     has the task
+   * @param last what the last owner has claimed, whether or not it has written. Or null.
    */
-  public static ProducerIdentity of(long cluster, long storeEpoch, Map<Long, Integer> written) {
-    long id = FIRST_PRODUCER_ID + (cluster >>> 3) + storeEpoch % RESTORE_EPOCH_STEP / OWNERS_PER_ID;
+  public static ProducerIdentity of(
+      long cluster, long storeEpoch, Map<Long, Integer> written, ProducerIdentity last) {
     short epoch = (short) (storeEpoch % OWNERS_PER_ID * PRODUCER_EPOCHS_PER_OWNER);
+    LongPredicate isTaken =
+        id ->
+            written.getOrDefault(id, -1) >= epoch
+                || (last != null && last.id == id && last.epoch >= epoch);
+    if (last != null && !isTaken.test(last.id)) {
+      return new ProducerIdentity(last.id, epoch);
+    }
+    long id = FIRST_PRODUCER_ID + (cluster >>> 3) + storeEpoch % RESTORE_EPOCH_STEP / OWNERS_PER_ID;
     // The store's epochs have started over, as they do if its folder in the bucket is deleted.
-    while (written.getOrDefault(id, -1) >= epoch) {
+    while (isTaken.test(id)) {
       id++;
     }
     return new ProducerIdentity(id, epoch);

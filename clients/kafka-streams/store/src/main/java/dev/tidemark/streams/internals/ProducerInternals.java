@@ -7,17 +7,24 @@ import static dev.tidemark.streams.internals.Members.method;
 import static dev.tidemark.streams.internals.Members.set;
 
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.locks.Lock;
+import java.util.function.BooleanSupplier;
+import org.apache.kafka.clients.KafkaClient;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.internals.BufferPool;
 import org.apache.kafka.clients.producer.internals.RecordAccumulator;
+import org.apache.kafka.clients.producer.internals.Sender;
 import org.apache.kafka.clients.producer.internals.TransactionManager;
 
 /** What fencing needs of Kafka's producer, and that has no setting or method for. */
 public record ProducerInternals(KafkaProducer<?, ?> producer) {
   private static final Field MANAGER = field(KafkaProducer.class, "transactionManager");
   private static final Field BATCHES = field(KafkaProducer.class, "accumulator");
+  private static final Field SENDER = field(KafkaProducer.class, "sender");
+  private static final Field NETWORK = field(Sender.class, "client");
   private static final Field POOL = field(RecordAccumulator.class, "free");
   private static final Field POOL_LOCK = field(BufferPool.class, "lock");
   private static final Field STATE = field(TransactionManager.class, "currentState");
@@ -81,6 +88,23 @@ public record ProducerInternals(KafkaProducer<?, ?> producer) {
       call(request, manager, epoch);
       set(STATE, manager, initializing);
     }
+  }
+
+  /**
+   * The producer's own thread asks {@code mayWrite} just before it writes a request to a socket.
+   * Requests wait while the answer is no, and their records time out as usual.
+   */
+  public void guardSockets(BooleanSupplier mayWrite) {
+    var sender = get(SENDER, producer);
+    var guard =
+        new ForwardingProxy<>((KafkaClient) get(NETWORK, sender)) {
+          @Override
+          public Object invoke(Object proxy, Method method, Object[] args) throws Throwable {
+            boolean writes = method.getName().equals("poll") && inner.hasInFlightRequests();
+            return writes && !mayWrite.getAsBoolean() ? List.of() : forward(method, args);
+          }
+        };
+    set(NETWORK, sender, guard.as(KafkaClient.class));
   }
 
   private RecordAccumulator batches() {

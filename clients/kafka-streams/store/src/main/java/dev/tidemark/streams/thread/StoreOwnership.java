@@ -186,10 +186,11 @@ public final class StoreOwnership {
         new StoreOpener(threadContext.worker.changelogs, spec, id, changelog, isOwner, counters);
     openingSince = System.nanoTime();
     opening = attempt;
-    threadContext.worker.opener.execute(() -> run(plan, catchUpTo, attempt));
+    threadContext.worker.opener.execute(() -> run(plan, member, catchUpTo, attempt));
   }
 
-  private void run(StoreOpener plan, long catchUpTo, CompletableFuture<SegmentFeeder> attempt) {
+  private void run(
+      StoreOpener plan, String member, long catchUpTo, CompletableFuture<SegmentFeeder> attempt) {
     try {
       var opened = retry(plan, attempt, plan::run);
 
@@ -209,7 +210,8 @@ public final class StoreOwnership {
               plan,
               attempt,
               () ->
-                  producers.take(opened.identity, opened.partition, access.log::brokers, timeout));
+                  producers.take(
+                      opened.identity, member, opened.partition, access.log::brokers, timeout));
       if (catchUpTo >= 0) {
         retry(
             plan,

@@ -27,7 +27,7 @@ public final class ThreadContext {
   public final WorkerContext worker;
   public final OwnedStores stores = new OwnedStores();
   final PollDeadline deadline;
-  public final FencedProducers fencedProducers = new FencedProducers();
+  public final FencedProducers fencedProducers;
 
   /** In the order in which they are told. They are all added before the thread starts. */
   public final List<ThreadListener> listeners = new ArrayList<>();
@@ -59,6 +59,8 @@ public final class ThreadContext {
   public ThreadContext(WorkerContext worker) {
     this.worker = worker;
     deadline = new PollDeadline(worker.settings);
+    fencedProducers =
+        new FencedProducers(worker.settings.memberTimeout(), worker.changelogs.log::hasMember);
   }
 
   /** Null on any but a stream thread of a job that was configured for Tidemark. */
