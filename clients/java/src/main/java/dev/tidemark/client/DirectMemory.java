@@ -1,7 +1,8 @@
 package dev.tidemark.client;
 
-import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.Locale;
+import java.util.regex.Pattern;
 
 /**
  * A reservation within the JVM's limit on direct memory. All of a process's are counted together,
@@ -21,10 +22,17 @@ public final class DirectMemory implements AutoCloseable {
     add(bytes);
   }
 
+  /** From the JVM's arguments, since only HotSpot with the module jdk.management tells it. */
   private static long findLimit() {
-    var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-    long setBytes =
-        jvm == null ? 0 : Long.parseLong(jvm.getVMOption("MaxDirectMemorySize").getValue());
+    var flag = Pattern.compile("(?i)(?:-XX:)?MaxDirectMemorySize=(0x)?(\\p{XDigit}+)([kmgt]?)");
+    long setBytes = 0;
+    for (var argument : ManagementFactory.getRuntimeMXBean().getInputArguments()) {
+      var size = flag.matcher(argument);
+      if (size.matches()) {
+        int shift = 10 * " kmgt".indexOf(size.group(3).toLowerCase(Locale.ROOT));
+        setBytes = Long.parseLong(size.group(2), size.group(1) == null ? 10 : 16) << shift;
+      }
+    }
     return setBytes > 0 ? setBytes : Runtime.getRuntime().maxMemory();
   }
 
