@@ -15,7 +15,7 @@ a join [missed rows](bugs/join-misses-rows-after-a-pause.md), and threads [stopp
 
 **The rules.**
 
-- `position` leaves out buffered records, and a lag of 0 goes by an end that is at most 500 ms older than the records that wait for it (`InputProgress`). Neither asks why a task stood still.
+- `position` leaves out buffered records, and a lag of 0 goes by an end that is [newer than the records](bugs/join-misses-a-tables-newest-rows.md) that wait for it (`InputProgress`). Neither asks why a task stood still.
 - A poll that Streams would not have made brings no input. Every other poll does, unless the gate is shut (`TaskHolds`).
 - The gate stops input and wall-clock punctuators together.
 

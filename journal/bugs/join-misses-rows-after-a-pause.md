@@ -12,4 +12,4 @@ streams-2 of c591417b. Found by the review of c591417b. Fixed.
 
 **Cost.** A thread that joins makes up to two `ListOffsets` calls a second and one after each pause, and waits for each, for at most 500 ms. Such a task now waits while the leader of one of its inputs is away. An admin client that may not describe the input gets a warning, and the old behaviour.
 
-**Left open.** A record that reached its topic less than 500 ms before the poll can still be passed, as on RocksDB. `max.task.idle.ms` is for that. With bursts of a stream sent right after their table's rows, and restarts, 319 of 200,000 records met an older row in one run, and 29,987 on RocksDB in one. Not tried: to ask again whenever an input with a backlog passes its own last known end.
+**Later.** That still passed a row which was under 500 ms old. [The rule that replaced it](join-misses-a-tables-newest-rows.md) has no such limit.

@@ -10,4 +10,17 @@ f3-1, from the fix of streams-2. Found by an independent tester (a model). Fixed
 
 **Test.** `aJoinGoesOnThoughEachEndTakesLongToCome`.
 
-**Left open** (f6-5). With a round trip of 300 ms or more, an answer is too old when it comes, and a join with steady input and a quiet table falls behind by 17 to 21 s in 30. To try: keep the awaited end for the records that were buffered before the last poll. `aSlowAnswerStillServesTheRecordsThatItWasAskedFor` is expected to fail.
+## With steady input, it still fell behind
+
+f6-5, from that fix. Found by an independent tester (a model). Fixed.
+
+**How it showed.** With a round trip of 300 ms, a join with steady input and a quiet table fell behind by 17 to 21 s in 30.
+
+**Cause.** An answer was over 500 ms old when it came, and each poll since had brought a record that needed a newer one.
+
+**Fix.** An end now [goes by offsets](join-misses-a-tables-newest-rows.md), and has no age. An input whose first record has waited for 500 ms is not polled until that record is taken (`InputProgress.stalled`).
+To keep the old end for the earlier records alone would not do: Streams takes one lag for its whole buffer.
+
+**Test.** `soItDoesThoughItsInputGetsARecordInEveryPoll`.
+
+**Cost.** Such a join works in batches, each a round trip and a fetch apart.

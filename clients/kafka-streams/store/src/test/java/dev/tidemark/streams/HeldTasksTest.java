@@ -15,23 +15,29 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
+import org.apache.kafka.clients.consumer.ConsumerInterceptor;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.MockConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.internals.KafkaFutureImpl;
 import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.streams.KafkaStreams;
 import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.Topology;
 import org.apache.kafka.streams.kstream.Materialized;
@@ -219,6 +225,115 @@ class HeldTasksTest {
     try (var instance = start(builder.build())) {
       assertEquals(List.of("1"), awaitOutput(instance, 1));
     }
+  }
+
+  /** The table is quiet. Streams itself would pause the stream only once its buffer is full. */
+  @Test
+  void soItDoesThoughItsInputGetsARecordInEveryPoll() {
+    settings.putAll(
+        Map.of(
+            "default.client.supplier",
+            FarBrokers.class,
+            "buffered.records.per.partition",
+            Integer.MAX_VALUE));
+    var builder = new StreamsBuilder();
+    var hasJoined = new AtomicBoolean();
+    builder.stream(List.of(first, second)).foreach((key, value) -> hasJoined.set(true));
+    var polls = new AtomicInteger();
+    settings.put("poll.ms", 5000);
+    afterEachPoll(polled -> send(first, polls.incrementAndGet()));
+    send(first, 0);
+    try (var instance = start(builder.build())) {
+      instance.await("a result", () -> hasJoined.get() || polls.get() > 20);
+    }
+    assertTrue(hasJoined.get(), "not in 20 polls");
+  }
+
+  public static final class AfterPoll implements ConsumerInterceptor<byte[], byte[]> {
+    private Consumer<ConsumerRecords<byte[], byte[]>> step;
+
+    @Override
+    @SuppressWarnings("unchecked")
+    public void configure(Map<String, ?> config) {
+      step = (Consumer<ConsumerRecords<byte[], byte[]>>) config.get("after.poll");
+    }
+
+    @Override
+    public ConsumerRecords<byte[], byte[]> onConsume(ConsumerRecords<byte[], byte[]> records) {
+      if (!records.isEmpty()) {
+        step.accept(records);
+      }
+      return records;
+    }
+
+    @Override
+    public void onCommit(Map<TopicPartition, OffsetAndMetadata> offsets) {}
+
+    @Override
+    public void close() {}
+  }
+
+  /** Of those that bring records. */
+  private void afterEachPoll(Consumer<ConsumerRecords<byte[], byte[]>> step) {
+    settings.put("main.consumer.interceptor.classes", AfterPoll.class.getName());
+    settings.put("main.consumer.after.poll", step);
+  }
+
+  /** Its consumers get the first topic a poll late and say a lag of 0, as with a slower leader. */
+  public static final class LateFetches extends DefaultKafkaClientSupplier {
+    @Override
+    public org.apache.kafka.clients.consumer.Consumer<byte[], byte[]> getConsumer(
+        Map<String, Object> config) {
+      return new ForwardingProxy<>(super.getConsumer(config)) {
+        private boolean isDue;
+
+        @Override
+        public Object invoke(Object proxy, Method method, Object[] args) throws Throwable {
+          if (method.getName().equals("currentLag")) {
+            return OptionalLong.of(0);
+          }
+          if (!method.getName().equals("poll")) {
+            return forward(method, args);
+          }
+          var left =
+              inner.assignment().stream()
+                  .filter(it -> it.topic().endsWith("first") != isDue)
+                  .toList();
+          inner.pause(left);
+          var records = inner.poll((Duration) args[0]);
+          inner.resume(left.stream().filter(inner.assignment()::contains).toList());
+          isDue ^= !records.isEmpty();
+          return records;
+        }
+      }.as(org.apache.kafka.clients.consumer.Consumer.class);
+    }
+  }
+
+  @Test
+  void aJoinFindsARowThatReachedItsTopicJustBeforeTheRecord() {
+    settings.put("default.client.supplier", LateFetches.class);
+    var rows = new CopyOnWriteArrayList<String>();
+    Runnable sendNext =
+        () -> {
+          int number = rows.size();
+          send(first, number);
+          Broker.PRODUCER.flush();
+          Broker.PRODUCER.send(new ProducerRecord<>(second, 0, number + 1L, "" + number, ""));
+        };
+    var builder = new StreamsBuilder();
+    builder.<String, String>stream(second)
+        .leftJoin(builder.<String, String>table(first), (event, row) -> "" + row)
+        .foreach(
+            (key, row) -> {
+              rows.add(row);
+              sendNext.run();
+            });
+    try (var instance = start(builder.build())) {
+      instance.await("the start", () -> instance.streams.state() == KafkaStreams.State.RUNNING);
+      sendNext.run();
+      instance.await("the results", () -> rows.size() >= 20);
+    }
+    assertEquals(0, Collections.frequency(rows, "null"), "missing rows");
   }
 
   @Test

@@ -43,8 +43,11 @@ public final class Constants {
   /** A thread whose tasks are busy still polls this often, so that a rebalance can go on. */
   static final long POLL_EVERY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** A task with several inputs trusts their ends for this long. It is Kafka's wait of a fetch. */
-  static final long INPUT_END_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  /**
+   * A thread waits this long for the end of a join's input. Then it asks again, goes on with its
+   * other tasks, and polls no more of the records that wait.
+   */
+  static final long INPUT_END_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /**
    * After its tasks have started again, a thread waits this long for the input whose turn it is.

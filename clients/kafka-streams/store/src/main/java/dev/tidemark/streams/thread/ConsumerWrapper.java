@@ -146,7 +146,7 @@ public final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte
         && !threadContext.deadline.isStopping()) {
       records = pollOnce(WAIT_STEP);
     }
-    progress.notePoll(records.partitions());
+    progress.notePoll(records);
     // A rebalance within the poll may have lost a task or a transaction.
     threadContext.checkRejoin();
     writes.review(gate.isFillingIndex());
@@ -204,10 +204,8 @@ public final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte
       boolean isForced = admitsInput && holds.hasForcedPoll();
       boolean takesInput = admitsInput && !isForced;
       withAssignment(() -> pause(takesInput ? turns.skipped(inner) : inner.assignment()));
+      withAssignment(() -> pause(progress.stalled()));
       var records = inner.poll(isForced || gate.isFillingIndex() ? Duration.ZERO : timeout);
-      if (!takesInput) {
-        progress.notePause();
-      }
       threadContext.deadline.notePoll();
       threadContext.polled(records, inner.groupMetadata().memberId());
       return records;

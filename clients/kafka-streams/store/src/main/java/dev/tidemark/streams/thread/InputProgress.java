@@ -1,5 +1,7 @@
 package dev.tidemark.streams.thread;
 
+import static dev.tidemark.streams.thread.Constants.INPUT_END_WAIT_NANOS;
+
 import dev.tidemark.streams.changelog.Changelogs;
 import dev.tidemark.streams.internals.TaskInternals;
 import java.time.Duration;
@@ -8,7 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 
@@ -24,26 +28,37 @@ final class InputProgress {
   /** The task of each input, as of the last poll. Only a poll gives a task records. */
   private final Map<TopicPartition, TaskInternals> tasks = new HashMap<>();
 
+  /** Of an input's first buffered record. */
+  private record Wait(Long offset, long since) {}
+
+  private final Map<TopicPartition, Wait> waits = new HashMap<>();
+
   InputProgress(Consumer<?, ?> consumer, Changelogs kafka) {
     this.consumer = consumer;
     ends = new InputEnds(kafka, this::joinedInputs);
   }
 
-  void notePause() {
-    ends.notePause();
-  }
-
-  void notePoll(Set<TopicPartition> polled) {
+  void notePoll(ConsumerRecords<?, ?> polled) {
     tasks.clear();
     TaskInternals.running()
         .forEach(task -> task.task().inputPartitions().forEach(input -> tasks.put(input, task)));
-    polled.stream()
-        .filter(this::isJoined)
-        .flatMap(
-            input ->
-                tasks.get(input).task().inputPartitions().stream()
-                    .filter(other -> !other.equals(input)))
-        .forEach(ends::noteOtherInputPolled);
+    for (var input : polled.partitions()) {
+      var records = polled.records(input);
+      if (!records.isEmpty()) {
+        ends.notePolled(input, records.get(records.size() - 1).offset() + 1);
+      }
+    }
+  }
+
+  /**
+   * The inputs whose records have long waited for the end of another. Streams takes one lag for all
+   * that it has buffered, so each further record would make them wait for a later end.
+   */
+  Set<TopicPartition> stalled() {
+    waits.entrySet().removeIf(it -> !it.getValue().offset.equals(firstBuffered(it.getKey())));
+    return waits.keySet().stream()
+        .filter(it -> System.nanoTime() - waits.get(it).since >= INPUT_END_WAIT_NANOS)
+        .collect(Collectors.toSet());
   }
 
   /** Null if Streams has no record of {@code input} in its buffer. */
@@ -74,15 +89,23 @@ final class InputProgress {
    */
   OptionalLong lag(TopicPartition input) {
     var lag = consumer.currentLag(input);
-    if (lag.orElse(1) > 0 || !isJoined(input) || !tasks.get(input).task().hasRecordsQueued()) {
+    if (lag.orElse(1) > 0 || !isJoined(input)) {
       return lag;
     }
-    var end = ends.awaited(input);
-    if (end == null) {
-      return OptionalLong.empty();
+    var waiting =
+        tasks.get(input).task().inputPartitions().stream()
+            .filter(other -> !other.equals(input) && firstBuffered(other) != null)
+            .toList();
+    if (waiting.isEmpty()) {
+      return lag;
     }
     try {
-      return OptionalLong.of(Math.max(0, end - consumer.position(input, Duration.ZERO)));
+      long now = System.nanoTime();
+      lag = ends.lag(input, consumer.position(input, Duration.ZERO), waiting);
+      if (lag.orElse(1) > 0) {
+        waiting.forEach(other -> waits.putIfAbsent(other, new Wait(firstBuffered(other), now)));
+      }
+      return lag;
     } catch (TimeoutException e) {
       // The consumer is checking its position with a new leader.
       return OptionalLong.empty();
