@@ -1,6 +1,6 @@
 # Of the rows that a processor wrote in `close`, only the first was logged
 
-known-7 of c591417b. Found by the review of c591417b. Fixed.
+known-7 of c591417b. Found by the review of c591417b. Fixed, but for a cycle.
 
 **How it showed.** A `close` wrote three rows to a store whose record cache forwards. The changelog got one with `at_least_once`, as on RocksDB.
 
@@ -8,6 +8,13 @@ known-7 of c591417b. Found by the review of c591417b. Fixed.
 
 **Fix.** From a task's close on, its caches forward as if all processors were open (`ClosedProcessors`). Each of the DSL's, and any with no `close` of its own, takes the rows, so tables further down stay in step. To turn the forwarding off would have logged the rows and left those tables behind.
 
-**Test.** `CachedCloseTest`, in place of a test that asserted the loss.
+**A processor whose own `close` had run** still could not take them. With `at_least_once` it missed the rows, and with `exactly_once_v2` [nothing of that close committed](close-commits-a-row-without-its-join.md).
+So a processor of the job's that is connected to a table's store now closes before all that are behind that table (`CloseOrder`), and caches are flushed after each `close` with either guarantee.
+To start a closed processor again was not chosen: its second `close` would repeat its writes.
 
-**Cost.** A processor of the job's whose own `close` has run cannot take a record. With `at_least_once` it misses those rows. With `exactly_once_v2` [nothing of that close commits](close-commits-a-row-without-its-join.md), as before. The log warns of both.
+**Test.** `CachedCloseTest`, in place of a test that asserted the loss. It compares the keys and values of the changelog and of the output.
+
+**Cost.** Such a job's processors close in another order than on RocksDB. Parents still come before their children.
+
+**Left open.** A writer that is itself behind the table makes a cycle. Its rows come back to itself and to the processors above it, which must close first, since they may forward to it.
+No order serves both. `soTheyAreIfTheyComeBackToAProcessorAboveTheirWriter` is expected to fail.

@@ -12,4 +12,16 @@ known-9 of c591417b. Found by the review of c591417b. Fixed wherever the rows, o
 
 **Cost.** Those changes are refused until the operator undoes them, or gives the rows up. Each start makes one or two more requests to Kafka.
 
-**Left open.** An instance with a new disk cannot see another one's unlogged rows, nor that a table's changelog is a leftover from before its optimization. `anInstanceWithANewDiskKeepsTheRowsOfAStoreWhoseLoggingIsTurnedOn` is expected to fail.
+## On a new disk
+
+Such an instance saw neither another one's unlogged rows, nor that a table's changelog was a leftover from before its optimization. It started, and with stale rows in the second case.
+
+**Fix.** Each commit names the task's stores that have no changelog of their own, in the metadata of its input offsets (`CommittedEnds`). `StoreMoves` refuses a store for Tidemark that is named there.
+That record lasts as long as the job's position, goes into a clone, and needs no new right. A partition in the bucket would not do: a job may have no store in Tidemark at all.
+
+**Test.** `anInstanceWithANewDiskStopsTooUntilTheRowsAreGivenUp`, `aTableDoesNotGoBackToAChangelogThatItHasLeft`.
+
+**Cost.** 16 bytes in an offset for each such store. To give the rows up now takes a new name for the store, or a reset of the offsets.
+
+**Left open, with no fix possible.** A job that turns logging on in the very step in which it comes from RocksDB or c591417b, on a new disk. Kafka, Tidemark and that disk then hold exactly what they would for a store that is new.
+`anInstanceWithANewDiskKeepsTheRowsOfAStoreWhoseLoggingIsTurnedOn` is expected to fail.

@@ -11,3 +11,5 @@ f6-3, from the fix of f3-6. Found by an independent tester (a model). Fixed.
 **Test.** `norDoesAJoinThatHasClosedATransformerOfTheJobs`.
 
 **Cost.** With `exactly_once_v2` nothing of that close commits, as on c591417b.
+
+**Later.** The writer now [closes first](cache-logs-only-the-first-row-of-a-close.md), so its rows commit. The test is `soTheyAreThroughCodeOfTheJobsThatHasACloseOfItsOwn`.

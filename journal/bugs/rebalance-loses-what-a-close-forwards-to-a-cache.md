@@ -12,4 +12,4 @@ f6-4. Found by an independent tester (a model). Fixed.
 
 **Cost.** A flush for each processor of a revoked task.
 
-**Left open.** With `at_least_once` the rows are logged, but that later processor still misses them.
+**Later.** `at_least_once` flushes after each too, and the test runs with both.

@@ -1,15 +1,17 @@
 package dev.tidemark.streams;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.tidemark.client.DevCluster;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.kstream.Materialized;
@@ -24,8 +26,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A {@code close} writes three rows to a record cache, which forwards to closed processors. */
+/** A {@code close} writes three rows to a record cache, which forwards to earlier processors. */
 class CachedCloseTest {
+  private static final String ALL_ROWS = "k1x2y3z4 k1x2y3z4";
+
   private static final class SavesThreeRows
       extends ContextualProcessor<String, String, Void, Void> {
     @Override
@@ -34,7 +38,8 @@ class CachedCloseTest {
     @Override
     public void close() {
       TimestampedKeyValueStore<String, Long> store = context().getStateStore("s");
-      List.of("x", "y", "z").forEach(key -> store.put(key, ValueAndTimestamp.make(1L, 1)));
+      var keys = List.of("x", "y", "z");
+      keys.forEach(key -> store.put(key, ValueAndTimestamp.make(2L + keys.indexOf(key), 1)));
     }
   }
 
@@ -56,19 +61,24 @@ class CachedCloseTest {
 
   private static final class Transformer
       implements ValueTransformerWithKey<String, String, String> {
+    private boolean isClosed;
+
     @Override
     public void init(org.apache.kafka.streams.processor.ProcessorContext context) {}
 
     @Override
     public String transform(String key, String value) {
+      assertFalse(isClosed);
       return value;
     }
 
     @Override
-    public void close() {}
+    public void close() {
+      isClosed = true;
+    }
   }
 
-  /** Gives the keys of the changelog, and those of the output. */
+  /** Gives the rows of the changelog, and those of the output. */
   public record Story(List<String> args) implements Callable<String> {
     @Override
     public String call() {
@@ -84,8 +94,11 @@ class CachedCloseTest {
       }
       // The DSL's join has a close of its own.
       var counts = table.leftJoin(other, (count, none) -> "" + count).toStream();
-      (args.get(2).equals("own") ? counts.process(FreesItsResources::new) : counts).to(out);
-      input.process(SavesThreeRows::new, "s");
+      if (args.get(2).matches("own|loop")) {
+        counts = counts.process(FreesItsResources::new);
+      }
+      counts.to(out);
+      (args.get(2).equals("loop") ? counts : input).process(SavesThreeRows::new, "s");
       Map<String, Object> settings =
           Map.of("processing.guarantee", args.get(1), "commit.interval.ms", 100);
       var props =
@@ -96,12 +109,17 @@ class CachedCloseTest {
         Broker.PRODUCER.send(new ProducerRecord<>(job, "k", ""));
         instance.await("the count", () -> !Broker.committed(out).isEmpty());
       }
-      return keys(job + "-s-changelog") + " " + keys(out);
+      return rows(job + "-s-changelog") + " " + rows(out);
     }
 
-    private static String keys(String topic) {
+    private static String rows(String topic) {
       return Broker.committed(topic).stream()
-          .map(ConsumerRecord::key)
+          .map(
+              record ->
+                  record.key()
+                      + (topic.endsWith("-changelog")
+                          ? ByteBuffer.wrap(record.value().getBytes(UTF_8)).getLong()
+                          : record.value()))
           .collect(Collectors.joining());
     }
   }
@@ -114,19 +132,29 @@ class CachedCloseTest {
     "3.9.2,at_least_once"
   })
   void allRowsOfACloseAreLoggedAndForwarded(String version, String guarantee) throws Exception {
-    assertEquals("kxyz kxyz", OlderStreams.run(version, Story.class, "Tidemark", guarantee, "dsl"));
+    assertEquals(ALL_ROWS, OlderStreams.run(version, Story.class, "Tidemark", guarantee, "dsl"));
   }
 
-  /** A transaction takes all of a close or nothing. */
   @ParameterizedTest
-  @CsvSource({"exactly_once_v2,k k", "at_least_once,kxyz k"})
-  void aProcessorOfTheJobsWhoseOwnCloseHasRunGetsNoneOfThem(String guarantee, String keys) {
-    assertEquals(keys, new Story(List.of("Tidemark", guarantee, "own")).call());
+  @CsvSource({
+    "built,exactly_once_v2,own",
+    "built,at_least_once,own",
+    "3.9.2,at_least_once,own",
+    "built,exactly_once_v2,transformed",
+    "built,at_least_once,transformed"
+  })
+  void soTheyAreThroughCodeOfTheJobsThatHasACloseOfItsOwn(
+      String version, String guarantee, String code) throws Exception {
+    assertEquals(ALL_ROWS, OlderStreams.run(version, Story.class, "Tidemark", guarantee, code));
   }
 
-  @Test
-  void norDoesAJoinThatHasClosedATransformerOfTheJobs() {
-    assertEquals("k k", new Story(List.of("Tidemark", "exactly_once_v2", "transformed")).call());
+  /** Expected to fail: see docs/known-issues.md. A transaction takes all of a close or nothing. */
+  @ParameterizedTest
+  @CsvSource({"exactly_once_v2,k1 k1", "at_least_once,k1x2y3z4 k1"})
+  void soTheyAreIfTheyComeBackToAProcessorAboveTheirWriter(String guarantee, String left) {
+    var rows = new Story(List.of("Tidemark", guarantee, "loop")).call();
+    var failure = assertThrows(AssertionError.class, () -> assertEquals(ALL_ROWS, rows));
+    UnsupportedSettingsTest.assertSays("but was: <" + left + ">", failure);
   }
 
   private static final class ForwardsInClose
@@ -144,8 +172,9 @@ class CachedCloseTest {
     }
   }
 
-  @Test
-  void atARebalanceTooACacheForwardsBeforeTheNextProcessorCloses() {
+  @ParameterizedTest
+  @CsvSource({"exactly_once_v2", "at_least_once"})
+  void atARebalanceTooACacheForwardsBeforeTheNextProcessorCloses(String guarantee) {
     var job = DevCluster.newJob();
     Broker.create(2, job);
     Broker.create(1, job + "-seen", job + "-out");
@@ -160,7 +189,8 @@ class CachedCloseTest {
         .process(FreesItsResources::new)
         .to(job + "-out");
     List.of(0, 1).forEach(task -> Broker.PRODUCER.send(new ProducerRecord<>(job, task, "k", "")));
-    try (var instance = new Instance(builder.build(), Instance.onTidemark(job, Map.of()))) {
+    var props = Instance.onTidemark(job, Map.of("processing.guarantee", guarantee));
+    try (var instance = new Instance(builder.build(), props)) {
       instance.await("the input", () -> Broker.committed(job + "-seen").size() == 2);
       instance.streams.addStreamThread();
       instance.await(
@@ -169,11 +199,11 @@ class CachedCloseTest {
               instance.streams.metadataForLocalThreads().stream()
                   .allMatch(it -> it.activeTasks().size() == 1));
     }
-    assertEquals("kk", Story.keys(job + "-out"));
+    assertEquals("kk", Story.rows(job + "-out"));
   }
 
   @Test
   void onRocksDbOnlyTheFirstIsLogged() {
-    assertEquals("kx k", new Story(List.of("RocksDB", "at_least_once", "dsl")).call());
+    assertEquals("k1x2 k1", new Story(List.of("RocksDB", "at_least_once", "dsl")).call());
   }
 }

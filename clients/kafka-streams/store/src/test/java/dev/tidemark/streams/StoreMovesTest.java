@@ -1,6 +1,7 @@
 package dev.tidemark.streams;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -26,6 +27,7 @@ import org.apache.kafka.common.internals.KafkaFutureImpl;
 import org.apache.kafka.common.utils.Bytes;
 import org.apache.kafka.streams.KafkaStreams;
 import org.apache.kafka.streams.StreamsBuilder;
+import org.apache.kafka.streams.errors.StreamsUncaughtExceptionHandler.StreamThreadExceptionResponse;
 import org.apache.kafka.streams.kstream.Materialized;
 import org.apache.kafka.streams.processor.internals.DefaultKafkaClientSupplier;
 import org.apache.kafka.streams.state.KeyValueStore;
@@ -41,6 +43,7 @@ class StoreMovesTest {
   private final String rows = job + "-rows";
   private final String out = job + "-out";
   private final Map<String, Object> settings = new HashMap<>();
+  private StreamThreadExceptionResponse onDeath = StreamThreadExceptionResponse.SHUTDOWN_CLIENT;
 
   @BeforeEach
   void createTopics() {
@@ -61,7 +64,7 @@ class StoreMovesTest {
             .groupByKey()
             .count(isLogged ? store : store.withLoggingDisabled());
     counts.toStream().mapValues(count -> "" + count).to(out);
-    return new Instance(builder.build(), props);
+    return new Instance(builder.build(), props, onDeath);
   }
 
   private Instance joining(boolean isOptimized, Properties props) {
@@ -128,7 +131,46 @@ class StoreMovesTest {
     assertStops("rows that it has in Tidemark", joining(true, on("Tidemark")));
   }
 
-  /** Expected to fail: see docs/known-issues.md. The store looks like one that is new. */
+  @ParameterizedTest
+  @ValueSource(strings = {"exactly_once_v2", "at_least_once"})
+  void anInstanceWithANewDiskStopsTooUntilTheRowsAreGivenUp(String guarantee) throws Exception {
+    settings.put("processing.guarantee", guarantee);
+    var oldDisk = on("Tidemark");
+    assertEquals("1", ask(counting(false, oldDisk)));
+    useNewDisk();
+    assertStops("The store s had no changelog of its own", counting(true, on("Tidemark")));
+    assertEquals("2", ask(counting(false, oldDisk)));
+    setOffsetsToCurrent();
+    assertEquals("1", ask(counting(true, on("Tidemark"))));
+    assertEquals("2", ask(counting(true, on("Tidemark"))));
+  }
+
+  private void setOffsetsToCurrent() throws Exception {
+    var offsets =
+        new HashMap<>(
+            Broker.ADMIN.listConsumerGroupOffsets(job).partitionsToOffsetAndMetadata().get());
+    offsets.replaceAll((input, at) -> new OffsetAndMetadata(at.offset()));
+    Broker.ADMIN.alterConsumerGroupOffsets(job, offsets).all().get();
+  }
+
+  /** Streams adds a thread to tell the group, and that one is refused too. */
+  @ParameterizedTest
+  @CsvSource({"classic,1", "classic,2", "streams,1"})
+  void aRefusalEndsAnInstanceWhoseHandlerWouldStopTheWholeJob(String protocol, int threads)
+      throws Exception {
+    assumeTrue(protocol.equals("classic") || StreamsVersion.hasStableStreamsProtocol());
+    settings.put("group.protocol", protocol);
+    assertEquals("1", ask(counting(false, on("Tidemark"))));
+    settings.put("num.stream.threads", threads);
+    onDeath = StreamThreadExceptionResponse.SHUTDOWN_APPLICATION;
+    try (var instance = counting(true, on("Tidemark"))) {
+      DevCluster.await("the end", () -> instance.streams.state() == KafkaStreams.State.ERROR);
+      UnsupportedSettingsTest.assertSays("without the rows in", instance.death);
+    }
+    assertFalse(Broker.ADMIN.listTopics().names().get().contains(job + "-s-changelog"));
+  }
+
+  /** Expected to fail: see docs/known-issues.md. RocksDB has left no record of the store. */
   @Test
   void anInstanceWithANewDiskKeepsTheRowsOfAStoreWhoseLoggingIsTurnedOn() {
     assertEquals("1", ask(counting(false, on("RocksDB"))));
@@ -143,11 +185,7 @@ class StoreMovesTest {
     setRow("row");
     assertEquals("row", ask(joining(false, on("Tidemark"))));
     // That release has committed no ends of changelogs.
-    var offsets =
-        new HashMap<>(
-            Broker.ADMIN.listConsumerGroupOffsets(job).partitionsToOffsetAndMetadata().get());
-    offsets.replaceAll((input, at) -> new OffsetAndMetadata(at.offset()));
-    Broker.ADMIN.alterConsumerGroupOffsets(job, offsets).all().get();
+    setOffsetsToCurrent();
     assertEquals("row", ask(joining(true, on("Tidemark"))));
   }
 
@@ -210,6 +248,9 @@ class StoreMovesTest {
     setRow("new");
     assertEquals("new", ask(joining(true, on("Tidemark"))));
     assertStops("without the rows in", joining(false, on("Tidemark")));
+    useNewDisk();
+    assertStops("The store s had no changelog of its own", joining(false, on("Tidemark")));
+    assertEquals("new", ask(joining(true, on("Tidemark"))));
   }
 
   @ParameterizedTest

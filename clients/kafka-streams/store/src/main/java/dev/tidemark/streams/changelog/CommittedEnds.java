@@ -4,12 +4,14 @@ import static dev.tidemark.streams.changelog.Constants.MAX_OFFSET_METADATA_BYTES
 
 import dev.tidemark.client.Wire;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.UUID;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.Uuid;
@@ -20,8 +22,11 @@ import org.apache.kafka.streams.processor.internals.TopicPartitionMetadata;
  * next owner need then not believe a leader that was deposed and does not know it. By them {@code
  * tidemark snapshot create} also tells whether a task has written since its last commit.
  *
- * <p>The ends follow Streams' own bytes, where Streams passes over them. So a job that goes back to
- * RocksDB drops them at its next commit.
+ * <p>Other entries name the task's stores that have no changelog of their own, so that an instance
+ * with any disk knows where their rows were.
+ *
+ * <p>The entries follow Streams' own bytes, where Streams passes over them. So a job that goes back
+ * to RocksDB drops them at its next commit.
  */
 public final class CommittedEnds {
   /** A store's {@link #key} and its end, or its {@link #positionKey} and its position. */
@@ -36,9 +41,13 @@ public final class CommittedEnds {
    * For a commit, once Kafka has acknowledged its records. As many entries are added as fit.
    *
    * @param positions the last record of this input that has reached a store, if that may be behind
+   * @param local the stores that have no changelog of their own
    */
   public static OffsetAndMetadata addTo(
-      OffsetAndMetadata offset, List<SegmentFeeder> stores, Map<SegmentFeeder, Long> positions) {
+      OffsetAndMetadata offset,
+      List<SegmentFeeder> stores,
+      Map<SegmentFeeder, Long> positions,
+      List<String> local) {
     var bytes = ByteBuffer.allocate(MAX_OFFSET_METADATA_BYTES / 4 * 3);
     var streams = streamsPart(offset.metadata());
     if (streams.length > bytes.remaining()) {
@@ -51,6 +60,9 @@ public final class CommittedEnds {
     positions.entrySet().stream()
         .limit(bytes.remaining() / ENTRY_BYTES)
         .forEach(it -> bytes.putLong(positionKey(it.getKey())).putLong(it.getValue()));
+    local.stream()
+        .limit(bytes.remaining() / ENTRY_BYTES)
+        .forEach(store -> bytes.putLong(localKey(store)).putLong(0));
     var metadata =
         Base64.getEncoder().encodeToString(Arrays.copyOf(bytes.array(), bytes.position()));
     return new OffsetAndMetadata(offset.offset(), offset.leaderEpoch(), metadata);
@@ -67,6 +79,15 @@ public final class CommittedEnds {
    */
   public static OptionalLong findPosition(OffsetAndMetadata offset, SegmentFeeder store) {
     return find(List.of(offset), positionKey(store));
+  }
+
+  /** Whether {@code store} had no changelog of its own when this {@code offset} was committed. */
+  public static boolean wasLocal(OffsetAndMetadata offset, String store) {
+    return find(List.of(offset), localKey(store)).isPresent();
+  }
+
+  private static long localKey(String store) {
+    return UUID.nameUUIDFromBytes(store.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits();
   }
 
   /** A store that is made anew from its changelog has the same position. */

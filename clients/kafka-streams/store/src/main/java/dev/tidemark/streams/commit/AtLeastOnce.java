@@ -195,15 +195,30 @@ public final class AtLeastOnce implements ThreadListener {
         .ifPresent(thread::stopAtNextPoll);
   }
 
-  private void flushRevoked(TaskInternals task) {
+  /** A record cache forwards to processors that are about to close. */
+  @Override
+  public Runnable closingProcessor(Closing place, Runnable close) {
+    return () -> {
+      close.run();
+      if (CallStack.isStoppingCleanly() || CallStack.isRevokingCleanly()) {
+        flushCaches(place.task());
+      }
+    };
+  }
+
+  private void flushCaches(TaskInternals task) {
     try {
       task.task().flush();
     } catch (RuntimeException e) {
-      LOG.warn("Revoked task {} may have lost what it wrote in close", task.task().id(), e);
+      LOG.warn("Task {} may have lost what it wrote in close", task.task().id(), e);
       // It may be any task's failed send, which Streams has now forgotten. Otherwise it is a
       // record cache that has forwarded to a closed processor, and the other tasks are whole.
       thread.mustRejoin |= hasFailedSend;
     }
+  }
+
+  private void flushRevoked(TaskInternals task) {
+    flushCaches(task);
     List<Runnable> steps =
         List.of(
             task::flushProducer,

@@ -3,6 +3,7 @@ package dev.tidemark.streams.commit;
 import dev.tidemark.streams.internals.CallStack;
 import dev.tidemark.streams.internals.TaskInternals;
 import dev.tidemark.streams.thread.ThreadContext;
+import dev.tidemark.streams.thread.ThreadListener.Closing;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,13 +41,13 @@ final class CloseTransaction {
   }
 
   /** Runs the {@code close} of one of the task's processors. */
-  void around(TaskInternals task, Object processor, Runnable close) {
+  void around(Closing place, Runnable close) {
     if (!CallStack.isStoppingCleanly()) {
       close.run();
       return;
     }
-    var processors = task.processors();
-    if (processor == processors.get(0)) {
+    var task = place.task();
+    if (place.isFirst()) {
       closing = abortEarlier(task) ? task : null;
     }
     boolean isWhole = task.equals(closing);
@@ -55,7 +56,7 @@ final class CloseTransaction {
     // After each, since a record cache forwards to processors that are about to close.
     if (isWhole && succeeds(task, task.task()::flush)) {
       closing = task;
-      if (processor == processors.get(processors.size() - 1) && fence.hasRunningWriter()) {
+      if (place.isLast() && fence.hasRunningWriter()) {
         commit(task);
       }
     }

@@ -151,12 +151,12 @@ public final class ExactlyOnce implements ThreadListener {
   }
 
   @Override
-  public Runnable closingProcessor(TaskInternals task, Object processor, Runnable close) {
+  public Runnable closingProcessor(Closing place, Runnable close) {
     return () -> {
-      closes.around(task, processor, close);
+      closes.around(place, close);
       // A record cache forwards to processors that are about to close.
       if (CallStack.isRevokingCleanly()) {
-        handOver(task.task()::flush);
+        handOver(place.task().task()::flush);
       }
     };
   }

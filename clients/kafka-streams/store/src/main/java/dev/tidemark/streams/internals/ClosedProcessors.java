@@ -8,6 +8,7 @@ import java.lang.reflect.Field;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.kafka.streams.kstream.internals.Change;
+import org.apache.kafka.streams.processor.StateStore;
 import org.apache.kafka.streams.processor.api.FixedKeyProcessor;
 import org.apache.kafka.streams.processor.api.Processor;
 import org.apache.kafka.streams.processor.api.Record;
@@ -40,18 +41,24 @@ public final class ClosedProcessors {
     }
   }
 
+  /** Whether {@code store} has a record cache that forwards. */
+  static boolean forwards(StateStore store) {
+    var cache = StoreLayers.recordCache(store);
+    return cache != null && get(field(cache.getClass(), "flushListener"), cache) != null;
+  }
+
   /** For a task that closes. It lasts until its processors start again, and set new listeners. */
   @SuppressWarnings("unchecked")
   public static void letCachesForward(TaskInternals task) {
     var topology = task.topology();
     for (var store : topology.stateStores()) {
-      var cache = StoreLayers.recordCache(store);
-      if (cache == null) {
+      if (!forwards(store)) {
         continue;
       }
+      var cache = StoreLayers.recordCache(store);
       var field = field(cache.getClass(), "flushListener");
       var listener = (CacheFlushListener<byte[], byte[]>) get(field, cache);
-      if (listener != null && !(listener instanceof Reopening)) {
+      if (!(listener instanceof Reopening)) {
         set(field, cache, new Reopening(listener, topology.processors()));
       }
     }

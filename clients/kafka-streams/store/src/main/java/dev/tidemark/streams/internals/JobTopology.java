@@ -2,7 +2,6 @@ package dev.tidemark.streams.internals;
 
 import com.google.protobuf.ByteString;
 import dev.tidemark.client.Wire;
-import java.lang.reflect.Method;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -15,9 +14,6 @@ import org.apache.kafka.streams.processor.internals.TopologyMetadata;
  * do not tell {@code tidemark snapshot create} whether a clone would have all that it needs.
  */
 public final class JobTopology {
-  private static final Method USES_PATTERN =
-      Members.method(InternalTopologyBuilder.class, "usesPatternSubscription");
-
   private final InternalTopologyBuilder builder;
   private final boolean isTransactional;
 
@@ -41,7 +37,7 @@ public final class JobTopology {
   /** With the topics that its patterns match now. Sorted, so that all instances say the same. */
   public ByteString declaration() {
     var job = Wire.Topology.newBuilder().setIsTransactional(isTransactional);
-    job.setReadsByPattern((boolean) Members.call(USES_PATTERN, builder));
+    job.setReadsByPattern(TopologyInternals.readsByPattern(builder));
     builder
         .subtopologyToTopicsInfo()
         .forEach(

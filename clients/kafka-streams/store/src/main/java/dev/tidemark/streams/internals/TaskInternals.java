@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
@@ -35,6 +36,7 @@ import org.apache.kafka.streams.processor.internals.StreamsProducer;
 import org.apache.kafka.streams.processor.internals.Task;
 import org.apache.kafka.streams.processor.internals.TaskExecutor;
 import org.apache.kafka.streams.processor.internals.TaskManager;
+import org.apache.kafka.streams.processor.internals.assignment.AssignorError;
 
 /**
  * What a remote store needs of its task, and Streams offers no store. The private fields are the
@@ -62,6 +64,7 @@ public record TaskInternals(StreamTask task) {
           field(ProcessorNode.class, "processor"), field(ProcessorNode.class, "fixedKeyProcessor"));
   private static final Field MANAGER = field(StreamThread.class, "taskManager");
   private static final Field LAST_POLL = field(StreamThread.class, "lastPollMs");
+  private static final Field ERROR_CODE = field(StreamThread.class, "assignmentErrorCode");
   private static final Field EXECUTOR = field(TaskManager.class, "taskExecutor");
 
   /** Empty for a standby, and for a test's context. */
@@ -83,6 +86,15 @@ public record TaskInternals(StreamTask task) {
   public static void markPollOverdue() {
     if (Thread.currentThread() instanceof StreamThread thread) {
       set(LAST_POLL, thread, 0L);
+    }
+  }
+
+  /** Stops the calling thread's instance, if the job's handler has chosen SHUTDOWN_APPLICATION. */
+  public static void stopInstanceIfAsked() {
+    if (Thread.currentThread() instanceof StreamThread thread
+        && ((AtomicInteger) get(ERROR_CODE, thread)).get()
+            == AssignorError.SHUTDOWN_REQUESTED.code()) {
+      thread.shutdownToError();
     }
   }
 
@@ -165,6 +177,23 @@ public record TaskInternals(StreamTask task) {
     return topology().stateStores().size();
   }
 
+  /**
+   * For each input that has any: the tables whose changelog it is, and the stores on disk with
+   * logging off.
+   */
+  public Map<TopicPartition, List<String>> storesWithoutChangelog() {
+    var found = new HashMap<TopicPartition, List<String>>();
+    for (var store : topology().stateStores()) {
+      var changelog = topology().storeToChangelogTopic().get(store.name());
+      for (var input : task.inputPartitions()) {
+        if (changelog == null ? store.persistent() : changelog.equals(input.topic())) {
+          found.computeIfAbsent(input, none -> new ArrayList<>()).add(store.name());
+        }
+      }
+    }
+    return found;
+  }
+
   ProcessorTopology topology() {
     return (ProcessorTopology) get(TOPOLOGY, task);
   }
@@ -223,7 +252,21 @@ public record TaskInternals(StreamTask task) {
     PUNCTUATORS.forEach(queue -> ((PunctuationQueue) get(queue, task)).close());
   }
 
-  /** In the order in which they are closed. */
+  /** Runs {@code call} with the stores and the children of another of its processors. */
+  public void runAs(Object processor, Runnable call) {
+    InternalProcessorContext<?, ?> context = task.processorContext();
+    var current = context.currentNode();
+    var nodes = topology().processors().stream();
+    context.setCurrentNode(
+        nodes.filter(it -> processorOf(it).anyMatch(processor::equals)).findAny().orElseThrow());
+    try {
+      call.run();
+    } finally {
+      context.setCurrentNode(current);
+    }
+  }
+
+  /** Parents come before their children. */
   public List<Object> processors() {
     return topology().processors().stream().flatMap(TaskInternals::processorOf).toList();
   }

@@ -27,6 +27,8 @@ public final class TopologyInternals {
   private static final Field BUILDER = field(Topology.class, "internalTopologyBuilder");
   private static final Field CHANGELOGS =
       field(InternalTopologyBuilder.class, "storeToChangelogTopic");
+  private static final Method USES_PATTERN =
+      method(InternalTopologyBuilder.class, "usesPatternSubscription");
   private static final Field EXTRACTOR = field(SourceNode.class, "timestampExtractor");
   private static final Method READ_KEY = deserializer("deserializeKey");
   private static final Method READ_VALUE = deserializer("deserializeValue");
@@ -54,6 +56,15 @@ public final class TopologyInternals {
   /** Null if its logging is off. It may be a source topic. */
   public static String changelogOf(InternalTopologyBuilder job, String store) {
     return (String) ((Map<?, ?>) get(CHANGELOGS, job)).get(store);
+  }
+
+  /** Whether the tasks of {@code store} may read {@code topic}. A pattern has matched none yet. */
+  public static boolean mayFeed(InternalTopologyBuilder job, String topic, String store) {
+    return readsByPattern(job) || job.sourceTopicsForStore(store).contains(topic);
+  }
+
+  static boolean readsByPattern(InternalTopologyBuilder job) {
+    return (boolean) call(USES_PATTERN, job);
   }
 
   /** The stores of the DSL's tables that are read straight from any of these {@code topics}. */

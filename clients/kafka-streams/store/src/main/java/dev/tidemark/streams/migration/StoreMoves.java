@@ -13,12 +13,17 @@ import dev.tidemark.streams.thread.StoreOwnership;
 import dev.tidemark.streams.thread.ThreadContext;
 import dev.tidemark.streams.thread.ThreadListener;
 import dev.tidemark.streams.thread.WorkerContext;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.streams.errors.StreamsException;
 import org.apache.kafka.streams.processor.internals.InternalTopologyBuilder;
@@ -103,7 +108,10 @@ public final class StoreMoves {
         worker.changelogs.log.existing(remote.stream().map(settings::changelog).toList());
     Predicate<String> hasChangelog = store -> existing.contains(settings.changelog(store));
     remote.forEach(store -> checkNoLocalRows(store, hasChangelog.test(store)));
-    checkNoTableIsBehind(remote.stream().filter(hasChangelog.negate()).toList());
+    var offsets = new HashMap<>(worker.changelogs.log.inputOffsets());
+    offsets.values().removeIf(Objects::isNull);
+    remote.forEach(store -> checkWasNotLocal(store, offsets));
+    checkNoTableIsBehind(remote.stream().filter(hasChangelog.negate()).toList(), offsets);
     local.stream().filter(this::hasOldChangelog).forEach(this::checkNotInTidemark);
   }
 
@@ -132,23 +140,39 @@ public final class StoreMoves {
     }
   }
 
-  /** An instance that has no files can still tell that a table's topic has been read before. */
-  private void checkNoTableIsBehind(List<String> newStores) {
+  /**
+   * A topic that the store's tasks no longer read keeps its last offsets, which say nothing now.
+   */
+  private void checkWasNotLocal(String store, Map<TopicPartition, OffsetAndMetadata> offsets) {
+    var topics = new TreeSet<String>();
+    offsets.forEach(
+        (input, offset) -> {
+          if (CommittedEnds.wasLocal(offset, store)) {
+            topics.add(input.topic());
+          }
+        });
+    topics.removeIf(topic -> !TopologyInternals.mayFeed(topology, topic, store));
+    if (!topics.isEmpty()) {
+      throw new StreamsException(
+          "The store %s had no changelog of its own when the job last read %s, and would move to Tidemark without those rows. Has its logging been turned on, or topology.optimization off? To keep them, change that back. To give them up, rename the store. Or reset the offsets of those topics, after which windows that emit on close may emit again"
+              .formatted(store, topics));
+    }
+  }
+
+  /** Of a job that comes from RocksDB, the offsets tell only that a table's topic has been read. */
+  private void checkNoTableIsBehind(
+      List<String> newStores, Map<TopicPartition, OffsetAndMetadata> offsets) {
     if (newStores.isEmpty()) {
       return;
     }
     var read = new HashSet<String>();
-    worker
-        .changelogs
-        .log
-        .inputOffsets()
-        .forEach(
-            (input, offset) -> {
-              // An offset that an operator has set has no metadata.
-              if (offset != null && offset.offset() > 0 && !offset.metadata().isEmpty()) {
-                read.add(input.topic());
-              }
-            });
+    offsets.forEach(
+        (input, offset) -> {
+          // An offset that an operator has set has no metadata.
+          if (offset != null && offset.offset() > 0 && !offset.metadata().isEmpty()) {
+            read.add(input.topic());
+          }
+        });
     if (read.isEmpty()) {
       return;
     }

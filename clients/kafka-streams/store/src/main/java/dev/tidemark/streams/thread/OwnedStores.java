@@ -69,12 +69,19 @@ public final class OwnedStores {
         }
       }
     }
+    var local = new HashMap<TopicPartition, List<String>>();
+    TaskInternals.running().forEach(task -> local.putAll(task.storesWithoutChangelog()));
+    local.keySet().forEach(input -> byInput.putIfAbsent(input, List.of()));
     byInput.forEach(
         (input, stores) ->
             offsets.computeIfPresent(
                 input,
                 (same, at) ->
-                    CommittedEnds.addTo(at, stores, positions.getOrDefault(input, Map.of()))));
+                    CommittedEnds.addTo(
+                        at,
+                        stores,
+                        positions.getOrDefault(input, Map.of()),
+                        local.getOrDefault(input, List.of()))));
   }
 
   /** The tasks of these stores that the group has revoked. */

@@ -1,7 +1,10 @@
 package dev.tidemark.streams.thread;
 
+import dev.tidemark.streams.internals.CloseOrder;
 import dev.tidemark.streams.internals.ClosedProcessors;
 import dev.tidemark.streams.internals.TaskInternals;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.stream.Stream;
 import org.apache.kafka.streams.errors.TaskMigratedException;
 import org.apache.kafka.streams.processor.api.FixedKeyProcessor;
@@ -37,6 +40,12 @@ final class ProcessorGuard<K, V, L, W>
   private boolean takesNoRecords;
 
   private boolean hasWarned;
+
+  /** The task's guards share it. Null until the first of them closes. */
+  private Queue<ProcessorGuard<?, ?, ?, ?>> unclosed;
+
+  /** What its {@code close} has thrown, which may have been before Streams called it. Or null. */
+  private RuntimeException failedClose;
 
   private ProcessorGuard(Object inner, StoreOwnership store) {
     this.inner = inner;
@@ -78,6 +87,8 @@ final class ProcessorGuard<K, V, L, W>
 
   private void start(Runnable init) {
     takesNoRecords = false;
+    unclosed = null;
+    failedClose = null;
     isAbandoned = !guard(init);
     store.threadContext.mustRejoin |= hasReadFailed();
     // Punctuators run before the next poll, and may count on what any init has loaded.
@@ -101,28 +112,52 @@ final class ProcessorGuard<K, V, L, W>
     }
   }
 
+  /** First closes those that come before it in the {@link CloseOrder}. */
   @Override
   public void close() {
-    // Streams closes no processor whose init has thrown: it might save what it has not loaded.
-    if (!isAbandoned) {
-      Runnable close = inner instanceof Processor ? plain()::close : fixedKey()::close;
-      var task = TaskInternals.of(store.context).orElseThrow();
+    var task = TaskInternals.of(store.context).orElseThrow();
+    if (unclosed == null) {
       ClosedProcessors.letCachesForward(task);
-      Runnable guarded =
-          () -> {
-            try {
-              guard(close);
-            } finally {
-              takesNoRecords =
-                  ClosedProcessors.hasOwnClose(
-                      inner, task.processors().stream().map(ProcessorGuard::unwrap));
-            }
-          };
-      for (var listener : store.threadContext.listeners) {
-        guarded = listener.closingProcessor(task, this, guarded);
-      }
-      guarded.run();
+      var order = new ArrayDeque<ProcessorGuard<?, ?, ?, ?>>();
+      CloseOrder.of(task, ProcessorGuard::unwrap)
+          .forEach(it -> order.add((ProcessorGuard<?, ?, ?, ?>) it));
+      order.forEach(guard -> guard.unclosed = order);
     }
+    while (unclosed.contains(this)) {
+      boolean isFirst = unclosed.size() == task.processors().size();
+      var next = unclosed.remove();
+      var place = new ThreadListener.Closing(task, isFirst, unclosed.isEmpty());
+      try {
+        task.runAs(next, () -> next.closeInner(place));
+      } catch (RuntimeException e) {
+        next.failedClose = e;
+      }
+    }
+    if (failedClose != null) {
+      throw failedClose;
+    }
+  }
+
+  private void closeInner(ThreadListener.Closing place) {
+    // Streams closes no processor whose init has thrown: it might save what it has not loaded.
+    if (isAbandoned) {
+      return;
+    }
+    Runnable close = inner instanceof Processor ? plain()::close : fixedKey()::close;
+    Runnable guarded =
+        () -> {
+          try {
+            guard(close);
+          } finally {
+            takesNoRecords =
+                ClosedProcessors.hasOwnClose(
+                    inner, place.task().processors().stream().map(ProcessorGuard::unwrap));
+          }
+        };
+    for (var listener : store.threadContext.listeners) {
+      guarded = listener.closingProcessor(place, guarded);
+    }
+    guarded.run();
   }
 
   private boolean admitRecord() {

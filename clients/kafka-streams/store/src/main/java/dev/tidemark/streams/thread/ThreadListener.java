@@ -93,8 +93,11 @@ public interface ThreadListener {
   /** A processor is about to get a record. The {@code store} is any of its task's. */
   default void processing(StoreOwnership store) {}
 
+  /** Where a processor is among those of its task, in the order in which they close. */
+  record Closing(TaskInternals task, boolean isFirst, boolean isLast) {}
+
   /** Returns what to run in place of the processor's {@code close}. */
-  default Runnable closingProcessor(TaskInternals task, Object processor, Runnable close) {
+  default Runnable closingProcessor(Closing place, Runnable close) {
     return close;
   }
 
