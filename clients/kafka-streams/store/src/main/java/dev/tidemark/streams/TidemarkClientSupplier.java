@@ -8,6 +8,7 @@ import dev.tidemark.streams.config.JobSettings;
 import dev.tidemark.streams.fencing.EpochGuard;
 import dev.tidemark.streams.internals.JobTopology;
 import dev.tidemark.streams.internals.StreamsVersion;
+import dev.tidemark.streams.internals.TaskInternals;
 import dev.tidemark.streams.internals.TopologyInternals;
 import dev.tidemark.streams.migration.BuiltStores;
 import dev.tidemark.streams.migration.CheckpointFiles;
@@ -197,6 +198,11 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
   }
 
   private synchronized void leave() {
+    // Streams waits for a thread to tell the group, and none is left that could.
+    if (threads == 1 || (moves != null && moves.hasRefused())) {
+      TaskInternals.stopInstanceIfAsked();
+    }
+
     if (--threads == 0) {
       reservedForFetches.close();
       contexts.worker.close();

@@ -76,6 +76,10 @@ public final class StoreMoves {
     };
   }
 
+  public synchronized boolean hasRefused() {
+    return outcome != null && outcome.isCompletedExceptionally();
+  }
+
   private synchronized CompletableFuture<Void> start() {
     if (outcome == null) {
       outcome = CompletableFuture.runAsync(this::run, worker.opener);
