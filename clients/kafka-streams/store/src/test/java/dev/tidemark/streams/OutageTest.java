@@ -21,8 +21,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.Metric;
 import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.streams.KafkaStreams.State;
 import org.apache.kafka.streams.errors.TaskMigratedException;
@@ -321,48 +323,81 @@ class OutageTest {
   void whileStorageIsAwayAJobStopsWritingAndKeepsItsTasks(String guarantee, String level) {
     int memoryBytes = 1 << 20;
     int valueBytes = 16 << 10;
-    createTopics(1);
+    // Full tails stop a thread's input and punctuators. Only another's record can then exhaust
+    // them.
+    int threads = level.equals("exhausted") ? 2 : 1;
+    createTopics(threads);
+    settings.put("num.stream.threads", threads);
     settings.put("processing.guarantee", guarantee);
     settings.put(TidemarkConfig.MEMORY_BYTES, memoryBytes);
     var memory = memory();
     var isWriting = new AtomicBoolean();
     var punctuations = new AtomicInteger();
+    var otherThread = new AtomicReference<Thread>();
+    var areFull = new CompletableFuture<Void>();
+    var write = hooks.process;
+    hooks.process =
+        (store, record) -> {
+          if (Integer.parseInt(record.value()) > valueBytes) {
+            otherThread.set(Thread.currentThread());
+            areFull.orTimeout(DevCluster.LIMIT.toSeconds(), TimeUnit.SECONDS).join();
+            ThreadContext.current().stores.all().forEach(it -> it.context.commit());
+          }
+          write.accept(store, record);
+        };
     hooks.punctuate =
         store -> {
-          if (isWriting.get()) {
+          if (isWriting.get() && Thread.currentThread() != otherThread.get()) {
             store.put("p" + punctuations.incrementAndGet(), new byte[valueBytes]);
           }
         };
     send(0, 1);
     try (var instance = start()) {
+      instance.await(
+          "a task on each thread",
+          () ->
+              instance.streams.state() == State.RUNNING
+                  && instance.streams.metadataForLocalThreads().stream()
+                      .allMatch(it -> it.activeTasks().size() == 1));
       awaitOutput(instance);
+      // A task may have moved to the second thread.
+      int starts = threads == 1 ? 1 : hooks.starts.get();
       dev.signalStorage("STOP");
+      if (threads > 1) {
+        send(1, memoryBytes / 4);
+        instance.await("the other thread's record", () -> otherThread.get() != null);
+      }
       while (sent < 8 * memoryBytes / valueBytes) {
         send(0, valueBytes);
       }
       isWriting.set(true);
       instance.await("full tails", memory.join()::isFull);
-      // Only the tails of another thread, which has yet to poll, can then exhaust the memory.
-      int othersBytes = level.equals("exhausted") ? memoryBytes / 4 : 0;
-      FullTails.awaitPolls(instance);
-      memory.join().addTailBytes(othersBytes);
-      assertTrue(othersBytes == 0 || memory.join().isExhausted());
-      // This rises only in a poll.
-      long blockedMs = instance.total("blocked-ms-total");
-      instance.await(
-          "more polls",
-          () ->
-              hooks.starts.get() > 1 || instance.total("blocked-ms-total") > blockedMs + OUTAGE_MS);
+      areFull.complete(null);
+      instance.await("exhaustion", () -> threads == 1 || memory.join().isExhausted());
+      // These rise only in a poll.
+      var blockedMs =
+          instance.streams.metrics().values().stream()
+              .filter(it -> it.metricName().name().equals("blocked-ms-total"))
+              .collect(Collectors.toMap(it -> it, OutageTest::value));
+      assertEquals(threads, blockedMs.size());
+      blockedMs.forEach(
+          (metric, ms) ->
+              instance.await(
+                  "more polls",
+                  () -> hooks.starts.get() > starts || value(metric) > ms + OUTAGE_MS));
       long tailBytes = instance.total("tail-bytes");
       assertTrue(tailBytes < memoryBytes, tailBytes + " bytes");
       assertEquals(State.RUNNING, instance.streams.state());
 
-      memory.join().addTailBytes(-othersBytes);
       isWriting.set(false);
       dev.signalStorage("CONT");
       awaitOutput(instance);
-      assertEquals(1, hooks.starts.get());
+      assertEquals(starts, hooks.starts.get());
     }
+  }
+
+  private static long value(Metric metric) {
+    return ((Number) metric.metricValue()).longValue();
   }
 
   /** The caches are full, and one poll's records write three times the memory. */

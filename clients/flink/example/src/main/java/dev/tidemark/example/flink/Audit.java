@@ -300,6 +300,7 @@ final class Audit {
     job.await(
         "the second job's refusal",
         () -> second.hasFailedWith("is in use by the Flink job " + job.id()));
+    job.awaitHealthy();
     // It must stay out even once the name is free, and all TaskManagers are new.
     cluster.taskManagers.forEach(ChildProcess::kill);
     Wait.pause(NAME_LOCK_TIME);
