@@ -81,8 +81,7 @@
           <!-- So that -Dtest can name a test of a module that is built after this one. -->
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <forkCount>3</forkCount>
-          <!-- A test that plays a crash leaves its client open, with its direct memory reserved. -->
-          <argLine>-Xmx1g -XX:MaxDirectMemorySize=32g -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=256m -XX:+UseSerialGC</argLine>
+          <argLine>-Xmx1g -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=256m -XX:+UseSerialGC</argLine>
         </configuration>
       </plugin>
     </plugins>

@@ -6,10 +6,9 @@ streams-3 of c591417b. Found by the review of c591417b. Fixed.
 
 **Cause.** The check left 32 MiB for sockets. Each consumer's thread keeps a direct buffer as large as its largest fetch, which is up to 50 MiB. Nor did the check count other instances in the JVM.
 
-**Fix.** One count for the process, and fetches that are sized to fit: see [the decision](../java-direct-memory.md).
+**Fix.** Consumers read a fetch 64 KiB at a time, and all caches of a process together leave the sockets their spare: see [the decision](../java-direct-memory.md).
 
-**Test.** `FetchMemoryTest`, `clientsThatFitOnlyOneAtATimeAreNotOpenTogether`.
+**Test.** `aFetchMayBeLargerThanAllDirectMemory`, `aClientKeepsToWhatOthersLeaveUntilTheyGiveItBack`.
 
-**Cost.** Smaller fetches where memory is short. A job whose own settings do not fit is refused at its start.
-
-**Not counted.** Threads that are added later, and a global store's consumer, have only the room that the others leave.
+**Cost.** Three more private fields of Kafka's, and a system call for each 64 KiB. Instances that do not fit together get smaller caches as they fill, and each may have 16 MiB of that on the heap.
+A consumer is not reached if a job's wrapper holds it other than in a field of its own.

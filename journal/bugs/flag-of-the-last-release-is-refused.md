@@ -1,15 +1,14 @@
-# A job was refused with the direct memory that c591417b had told it to allow
+# Jobs that ran on c591417b were refused for direct memory
 
-f6-1, from the fix of streams-3. Found by an independent tester (a model). Fixed in part.
+f6-1, from the first fix of streams-3. Found by an independent tester (a model). It was never released. Fixed.
 
-**How it showed.** 256 MiB with a limit of 288 MiB now wanted 292.
+**How it showed.** 256 MiB with a limit of 288 MiB now wanted 292. A large `fetch.max.bytes` was refused too, and so were many threads with `group.protocol=streams`.
+A client that was never closed, as after a failed `KafkaStreams` constructor, kept its reservation. Our own tests needed a limit of 32 GiB.
 
-**Cause.** The least fetches were counted on top of the 32 MiB that are spare for sockets.
+**Cause.** Each instance reserved its whole budget and its largest possible fetches, which most never use.
 
-**Fix.** Fetches that fit nowhere else may take half of that spare. It holds those of four threads.
+**Fix.** Nothing is reserved. Fetches need no direct memory to speak of, and a cache counts only what it has taken: see [the decision](../java-direct-memory.md). The one refusal left is that of c591417b.
 
-**Test.** `theSmallestFetchesOfAFewThreadsFitWhatIsSpareForSockets`.
+**Test.** `aFetchMayBeLargerThanAllDirectMemory`, `aBudgetThatIsNotUsedTakesNothingFromOtherClients`.
 
-**Cost.** None.
-
-**Left open.** More threads at that limit, a large `fetch.max.bytes` of the job's own, and many threads with `group.protocol=streams` are still refused, with the flag to set. That is an upgrade step.
+**Cost.** As for [streams-3](fetches-overrun-direct-memory.md).

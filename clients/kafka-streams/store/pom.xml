@@ -171,8 +171,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <forkCount>3</forkCount>
-          <!-- A test that plays a crash leaves its client open, with its direct memory reserved. -->
-          <argLine>-Xmx1g -XX:MaxDirectMemorySize=32g -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=256m -XX:+UseSerialGC</argLine>
+          <argLine>-Xmx1g -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=256m -XX:+UseSerialGC</argLine>
         </configuration>
       </plugin>
     </plugins>

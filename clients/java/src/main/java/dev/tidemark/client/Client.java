@@ -66,12 +66,12 @@ public final class Client implements AutoCloseable {
 
   /** The same, with all its timeouts and pauses on {@code clock}. */
   public Client(ClientConfig config, BooleanSupplier retries, Clock clock) {
+    this(config, retries, clock, new MemoryBudget(config.memoryBytes(), clock));
+  }
+
+  private Client(ClientConfig config, BooleanSupplier retries, Clock clock, MemoryBudget memory) {
     this(
-        config,
-        retries,
-        clock,
-        new PagePool(config.memoryBytes()),
-        new MemoryBudget(config.memoryBytes(), clock));
+        config, retries, clock, new PagePool(config.memoryBytes(), memory::setBudgetBytes), memory);
   }
 
   /** Shares the memory of a client that is open, in place of what {@code config} asks for. */
@@ -113,10 +113,7 @@ public final class Client implements AutoCloseable {
 
   /** Raises the budget, for all clients that share it. Throws unless the JVM has room. */
   public void growMemory(long moreBytes) {
-    synchronized (pages) {
-      pages.grow(moreBytes);
-      memory.setBudgetBytes(memory.budgetBytes() + moreBytes);
-    }
+    pages.grow(moreBytes);
   }
 
   /** The cluster's random id, which changes when all its nodes restart. 0 before any answer. */

@@ -5,22 +5,17 @@ import java.util.Locale;
 import java.util.regex.Pattern;
 
 /**
- * A reservation within the JVM's limit on direct memory. All of a process's are counted together,
- * so that a job which does not fit stops at its start, and not when its cache is full.
+ * What one pool has taken of the JVM's direct memory. All pools of a process together leave some
+ * for sockets. A budget counts only as far as it is used, since many are never filled.
  */
 public final class DirectMemory implements AutoCloseable {
-  /** For sockets that reserve nothing. They are left this much, or as much as is reserved. */
+  /** Sockets are left this much, or as much as the pools have. */
   private static final long SPARE_BYTES = 32 << 20;
 
   private static final long LIMIT_BYTES = findLimit();
   private static long allBytes;
 
   private long ownBytes;
-
-  /** Throws as {@link #check} does. */
-  public DirectMemory(long bytes) {
-    add(bytes);
-  }
 
   /** From the JVM's arguments, since only HotSpot with the module jdk.management tells it. */
   private static long findLimit() {
@@ -36,33 +31,34 @@ public final class DirectMemory implements AutoCloseable {
     return setBytes > 0 ? setBytes : Runtime.getRuntime().maxMemory();
   }
 
-  /** How much more can be reserved. */
-  public static synchronized long freeBytes() {
-    return LIMIT_BYTES - Math.min(LIMIT_BYTES / 2, SPARE_BYTES) - allBytes;
+  /** What all pools may have. */
+  static long usableBytes() {
+    return LIMIT_BYTES - Math.min(LIMIT_BYTES / 2, SPARE_BYTES);
   }
 
-  /** Throws a {@link Failure} that names the flag to set, unless so much more can be reserved. */
-  public static synchronized void check(long bytes) {
-    if (bytes > freeBytes()) {
-      long neededBytes = allBytes + bytes;
+  /** Throws a {@link Failure} that names the flag to set, unless such a budget fits by itself. */
+  public static void check(long budgetBytes) {
+    if (budgetBytes > usableBytes()) {
       throw new Failure(
           Failure.Kind.INVALID,
-          "%s and sockets need %d MiB of direct memory and some to spare. The JVM allows %d MiB, of which Tidemark uses %d MiB already. Lower the setting, or start the JVM with -XX:MaxDirectMemorySize=%dm or more"
+          "%s needs %d MiB of direct memory, and sockets need some more. The JVM allows %d MiB. Lower the setting, or start the JVM with -XX:MaxDirectMemorySize=%dm or more"
               .formatted(
                   ClientConfig.MEMORY_BYTES,
-                  bytes >> 20,
+                  budgetBytes >> 20,
                   LIMIT_BYTES >> 20,
-                  allBytes >> 20,
-                  (neededBytes + Math.min(neededBytes, SPARE_BYTES) - 1 >>> 20) + 1));
+                  (budgetBytes + Math.min(budgetBytes, SPARE_BYTES) - 1 >>> 20) + 1));
     }
   }
 
-  /** Reserves more, or throws as {@link #check} does. */
-  public void add(long bytes) {
+  /** Returns false if the process's pools have too much for that. */
+  public boolean tryTake(long bytes) {
     synchronized (DirectMemory.class) {
-      check(bytes);
+      if (allBytes + bytes > usableBytes()) {
+        return false;
+      }
       allBytes += bytes;
       ownBytes += bytes;
+      return true;
     }
   }
 

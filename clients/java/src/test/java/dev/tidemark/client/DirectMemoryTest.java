@@ -69,19 +69,35 @@ class DirectMemoryTest {
 
   @Test
   void aBudgetBeyondTheJvmsLimitIsRefusedWithTheFlagToSet() {
-    // The JVM of the tests allows 32 GiB.
-    var config = DevCluster.shared().config(DirectMemory.freeBytes() + (1 << 20));
+    var config = DevCluster.shared().config(1L << 40);
     var message = assertThrows(Failure.class, () -> new Client(config)).getMessage();
-    assertTrue(message.contains("-XX:MaxDirectMemorySize=32769m"), message);
+    assertTrue(message.contains("-XX:MaxDirectMemorySize=1048608m"), message);
   }
 
   @Test
-  void clientsThatFitOnlyOneAtATimeAreNotOpenTogether() {
-    var config = DevCluster.shared().config(DirectMemory.freeBytes() * 2 / 3);
-    try (var first = new Client(config)) {
-      assertThrows(Failure.class, () -> new Client(first.config()));
+  void aBudgetThatIsNotUsedTakesNothingFromOtherClients() {
+    try (var idle = new Client(DevCluster.shared().config(DirectMemory.usableBytes()));
+        var owner = open()) {
+      fill(owner);
+      assertEquals(BUDGET_BYTES, owner.client.memory().budgetBytes());
+      assertEquals(0, idle.memory().usedBytes());
     }
-    new Client(config).close();
+  }
+
+  @Test
+  void aClientKeepsToWhatOthersLeaveUntilTheyGiveItBack() {
+    try (var owner = open()) {
+      try (var others = new DirectMemory()) {
+        while (others.tryTake(1 << 20)) {}
+        long directBefore = directBytes();
+        fill(owner);
+        assertTrue(directBytes() - directBefore < SLACK_BYTES);
+        assertTrue(owner.client.memory().usedBytes() < BUDGET_BYTES / 3);
+        assertEquals("v".repeat(1000), owner.get("k1"));
+      }
+      fill(owner);
+      assertEquals(BUDGET_BYTES, owner.client.memory().budgetBytes());
+    }
   }
 
   /** Kafka Streams gives a write its timestamp only as it logs it. */

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 /** A runtime from jlink may lack the module jdk.management, which Kafka's clients do not need. */
 class TrimmedRuntimeTest {
   public static void main(String[] args) {
-    new DirectMemory(1L << 40).close();
+    DirectMemory.check(1L << 40);
   }
 
   @Test

@@ -11,5 +11,8 @@ final class Constants {
   /** Direct memory is taken from the JVM this much at a time. */
   static final int SLAB_BYTES = 4 << 20;
 
+  /** A pool that gets no more direct memory may have this much on the heap, so that it can work. */
+  static final long HEAP_BYTES = 16 << 20;
+
   private Constants() {}
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.client.pages;
 
+import static dev.tidemark.client.pages.Constants.HEAP_BYTES;
 import static dev.tidemark.client.pages.Constants.MAX_PAGE_BYTES;
 import static dev.tidemark.client.pages.Constants.MIN_PAGES;
 import static dev.tidemark.client.pages.Constants.MIN_PAGE_BYTES;
@@ -11,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,7 +21,8 @@ import org.slf4j.LoggerFactory;
  * tail, and nothing fragments.
  *
  * <p>It takes direct memory as that is needed, up to the budget. Pages beyond the budget, as for a
- * transaction that cannot be split, are on the heap and are not kept.
+ * transaction that cannot be split, are on the heap and are not kept. While the JVM has no more to
+ * give, the budget is lower.
  */
 public final class PagePool {
   private static final Logger LOG = LoggerFactory.getLogger(PagePool.class);
@@ -35,13 +38,24 @@ public final class PagePool {
   /** How many more direct pages it may take from the JVM. */
   private long pagesLeft;
 
-  private final DirectMemory reserved;
+  private long budgetBytes;
+  private long directBytes;
+  private boolean hasWarned;
+  private final DirectMemory taken = new DirectMemory();
+  private final LongConsumer setBudget;
 
   /** The clients that have yet to close it. */
   private int users = 1;
 
   public PagePool(long budgetBytes) {
-    reserved = new DirectMemory(budgetBytes);
+    this(budgetBytes, bytes -> {});
+  }
+
+  /** {@code setBudget} is told what its users are to keep to from then on. It must take no lock. */
+  public PagePool(long budgetBytes, LongConsumer setBudget) {
+    DirectMemory.check(budgetBytes);
+    this.budgetBytes = budgetBytes;
+    this.setBudget = setBudget;
     long fittingBytes = Long.highestOneBit(budgetBytes / MIN_PAGES);
     pageBytes = (int) Math.max(MIN_PAGE_BYTES, Math.min(fittingBytes, MAX_PAGE_BYTES));
     pagesLeft = budgetBytes / pageBytes;
@@ -55,7 +69,9 @@ public final class PagePool {
 
   /** Throws unless the JVM has room for it. */
   public synchronized void grow(long moreBytes) {
-    reserved.add(moreBytes);
+    DirectMemory.check(budgetBytes + moreBytes);
+    budgetBytes += moreBytes;
+    setBudget.accept(budgetBytes);
     pagesLeft += moreBytes / pageBytes;
   }
 
@@ -71,21 +87,36 @@ public final class PagePool {
 
   private void addSlab() {
     int pages = (int) Math.min(pagesLeft, SLAB_BYTES / pageBytes);
+    if (!taken.tryTake(pages * pageBytes)) {
+      lowerBudget("other instances have the rest");
+      return;
+    }
     ByteBuffer slab;
     try {
       slab = ByteBuffer.allocateDirect(pages * pageBytes).order(ByteOrder.LITTLE_ENDIAN);
     } catch (OutOfMemoryError e) {
       // The caller is in the middle of a write, which must not be left half done.
-      LOG.warn(
-          "Others have used up the JVM's direct memory, so the rest of {} is on the heap. Raise -XX:MaxDirectMemorySize: {}",
-          ClientConfig.MEMORY_BYTES,
-          e.getMessage());
+      lowerBudget(e.getMessage());
       pagesLeft = 0;
       return;
     }
     pagesLeft -= pages;
+    directBytes += slab.capacity();
+    setBudget.accept(budgetBytes);
     for (int page = 0; page < pages; page++) {
       free.add(new Page(slab, page * pageBytes));
+    }
+  }
+
+  private void lowerBudget(String why) {
+    setBudget.accept(Math.min(budgetBytes, directBytes + HEAP_BYTES));
+    if (!hasWarned) {
+      hasWarned = true;
+      LOG.warn(
+          "The JVM has direct memory for only {} MiB of {}, so caches and tails are smaller. Raise -XX:MaxDirectMemorySize: {}",
+          directBytes >> 20,
+          ClientConfig.MEMORY_BYTES,
+          why);
     }
   }
 
@@ -103,7 +134,7 @@ public final class PagePool {
     if (--users == 0) {
       pagesLeft = 0;
       free.clear();
-      reserved.close();
+      taken.close();
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.streams;
 
+import dev.tidemark.streams.internals.SmallReads;
 import dev.tidemark.streams.thread.RebalanceListenerWrapper;
 import java.time.Duration;
 import java.util.Collection;
@@ -31,6 +32,7 @@ public final class StreamsProtocolConsumer
       Map<String, Object> config,
       Optional<StreamsRebalanceData> rebalances) {
     super.wrapConsumer(consumer, config, rebalances);
+    SmallReads.install(consumer);
     wrapped = TidemarkClientSupplier.wrapMainConsumer(consumer, config);
   }
 

@@ -1,12 +1,12 @@
 package dev.tidemark.streams;
 
-import dev.tidemark.client.DirectMemory;
 import dev.tidemark.streams.assignment.CaughtUpSubscription;
 import dev.tidemark.streams.assignment.InstanceZone;
 import dev.tidemark.streams.changelog.KafkaChangelogs;
 import dev.tidemark.streams.config.JobSettings;
 import dev.tidemark.streams.fencing.EpochGuard;
 import dev.tidemark.streams.internals.JobTopology;
+import dev.tidemark.streams.internals.SmallReads;
 import dev.tidemark.streams.internals.StreamsVersion;
 import dev.tidemark.streams.internals.TaskInternals;
 import dev.tidemark.streams.internals.TopologyInternals;
@@ -18,6 +18,7 @@ import dev.tidemark.streams.thread.ConsumerWrapper;
 import dev.tidemark.streams.thread.ProducerWrapper;
 import dev.tidemark.streams.thread.RestoreConsumerWrapper;
 import dev.tidemark.streams.thread.ThreadContext;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
@@ -58,8 +59,6 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
   /** Null until the instance's first thread is made. */
   private Set<Integer> unloggedSubtopologies;
 
-  private FetchMemory fetches;
-  private DirectMemory reservedForFetches;
   private StreamThreads contexts;
   private int threads;
 
@@ -70,7 +69,7 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
   public static KafkaClientSupplier around(KafkaClientSupplier theirs, Properties props) {
     var ours = new TidemarkClientSupplier();
     ours.configure(Utils.propsToMap(props));
-    ours.clients = theirs;
+    ours.clients = SmallReads.around(theirs);
     return ours;
   }
 
@@ -80,7 +79,6 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
     config = new TidemarkConfig(props);
     config.checkClient();
     config.checkStreams();
-    fetches = new FetchMemory(config.originals(), config.client.memoryBytes());
     settings = config.settings();
     UnloggedStores.refuseKeptRows(settings.stateFolder());
     if (!config.isTransactional()) {
@@ -90,7 +88,9 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
               + " lose its output. Such a job needs processing.guarantee=exactly_once_v2");
     }
     clients =
-        config.getConfiguredInstance(TidemarkConfig.CLIENT_SUPPLIER, KafkaClientSupplier.class);
+        SmallReads.around(
+            config.getConfiguredInstance(
+                TidemarkConfig.CLIENT_SUPPLIER, KafkaClientSupplier.class));
   }
 
   /** The first client of an instance. Streams has built its topology, and locked its folder. */
@@ -125,7 +125,7 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
   @Override
   public synchronized Consumer<byte[], byte[]> getRestoreConsumer(Map<String, Object> props) {
     // Without transactions of its own, Streams would restore the aborted records of earlier ones.
-    var committed = fetches.limit(props);
+    var committed = new HashMap<>(props);
     committed.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
     var consumer = clients.getRestoreConsumer(committed);
     restoreConfig = committed;
@@ -138,8 +138,7 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
   public Consumer<byte[], byte[]> getConsumer(Map<String, Object> props) {
     var changed =
         CaughtUpSubscription.configure(props, unloggedSubtopologies(props), TidemarkAssignor.class);
-    return wrapMainConsumer(
-        clients.getConsumer(fetches.limit(InstanceZone.configure(changed))), props);
+    return wrapMainConsumer(clients.getConsumer(InstanceZone.configure(changed)), props);
   }
 
   private synchronized Set<Integer> unloggedSubtopologies(Map<String, Object> consumerConfig) {
@@ -180,7 +179,6 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
               restoreConfig,
               config.client.timeout());
       contexts = new StreamThreads(config, log);
-      reservedForFetches = new DirectMemory(fetches.bytes);
       contexts.worker.unloggedSubtopologies = settings.wipesFolders() ? unlogged : Set.of();
       var topology = TopologyInternals.ofConsumer(consumerConfig);
       moves = topology == null ? null : new StoreMoves(contexts.worker, topology, stores);
@@ -204,7 +202,6 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
     }
 
     if (--threads == 0) {
-      reservedForFetches.close();
       contexts.worker.close();
     } else {
       contexts.worker.threads = threads;
@@ -213,6 +210,6 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
 
   @Override
   public Consumer<byte[], byte[]> getGlobalConsumer(Map<String, Object> props) {
-    return clients.getGlobalConsumer(fetches.limit(props));
+    return clients.getGlobalConsumer(props);
   }
 }

@@ -91,7 +91,6 @@ public final class TidemarkConfig extends AbstractConfig {
   static final String STREAMS_PROTOCOL_CONSUMER = "dev.tidemark.streams.StreamsProtocolConsumer";
 
   private static final long HEAP_SHARE_BYTES = Runtime.getRuntime().maxMemory() / 4;
-  private static final long MIN_DEFAULT_MEMORY_BYTES = 8 << 20;
 
   private static final ConfigDef DEFINITIONS =
       new ConfigDef()
@@ -167,17 +166,11 @@ public final class TidemarkConfig extends AbstractConfig {
     client =
         new ClientConfig(
             nodes,
-            originals().containsKey(MEMORY_BYTES) ? getLong(MEMORY_BYTES) : defaultMemoryBytes(),
+            getLong(MEMORY_BYTES),
             hedgeAfter,
             timeout,
             credentials(),
             Duration.ofMillis(getLong(SEGMENT_DELAY_MS)));
-  }
-
-  /** Each further instance in a JVM gets less, so that none is refused for the default's sake. */
-  private static long defaultMemoryBytes() {
-    return Math.min(
-        HEAP_SHARE_BYTES, Math.max(MIN_DEFAULT_MEMORY_BYTES, DirectMemory.freeBytes() / 3));
   }
 
   /** An empty setting of ours is unset, as when a template has no value for it. */
@@ -221,6 +214,7 @@ public final class TidemarkConfig extends AbstractConfig {
   void checkClient() {
     try {
       Client.check(client);
+      DirectMemory.check(client.memoryBytes());
     } catch (Failure failure) {
       throw new ConfigException(failure.getMessage());
     }

@@ -3,59 +3,113 @@ package dev.tidemark.streams;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.tidemark.client.DirectMemory;
-import java.util.HashMap;
+import dev.tidemark.client.DevCluster;
+import dev.tidemark.streams.internals.StreamsVersion;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.Properties;
-import org.apache.kafka.clients.consumer.Consumer;
-import org.apache.kafka.clients.consumer.ConsumerConfig;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.config.ConfigException;
-import org.apache.kafka.streams.processor.internals.DefaultKafkaClientSupplier;
+import org.apache.kafka.common.serialization.Serdes;
+import org.apache.kafka.streams.KafkaStreams;
+import org.apache.kafka.streams.StreamsBuilder;
+import org.apache.kafka.streams.kstream.Consumed;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The cache and Kafka's fetches together fit the JVM's direct memory. */
+/** Kafka's fetches take none of the direct memory that the cache needs. */
 class FetchMemoryTest {
-  /** The fetch size that a consumer gets, in a job of two threads whose cache leaves this much. */
-  private static int fetchMib(int leftMib, Map<String, Object> more) {
+  private static final int TASKS = 12;
+  private static final String VALUE = "v".repeat(900_000);
+
+  private final String job = DevCluster.newJob();
+
+  /** Runs a job until it has seen one record of each task. */
+  public static void main(String[] words) throws InterruptedException {
     var props = new Properties();
-    props.put("application.id", "fetches");
-    props.put("processing.guarantee", "exactly_once_v2");
-    props.put("num.stream.threads", "2");
-    props.put(TidemarkConfig.NODES, "127.0.0.1:1");
-    props.put(TidemarkConfig.MEMORY_BYTES, DirectMemory.freeBytes() - (leftMib << 20));
-    props.putAll(more);
-    var given = new HashMap<String, Object>();
-    var clients =
-        new DefaultKafkaClientSupplier() {
-          @Override
-          public Consumer<byte[], byte[]> getGlobalConsumer(Map<String, Object> config) {
-            given.putAll(config);
-            return null;
-          }
-        };
-    TidemarkClientSupplier.around(clients, props).getGlobalConsumer(Map.of());
-    return (int) given.getOrDefault("fetch.max.bytes", ConsumerConfig.DEFAULT_FETCH_MAX_BYTES)
-        >> 20;
+    props.putAll(
+        Map.of(
+            "bootstrap.servers",
+            words[0],
+            "application.id",
+            words[1],
+            "group.protocol",
+            words[2],
+            "state.dir",
+            words[3],
+            "processing.guarantee",
+            "exactly_once_v2",
+            "fetch.max.bytes",
+            Integer.MAX_VALUE,
+            TidemarkConfig.MEMORY_BYTES,
+            1 << 20));
+    var unseen = new CountDownLatch(TASKS);
+    var builder = new StreamsBuilder();
+    builder.stream(words[1], Consumed.with(Serdes.String(), Serdes.String()))
+        .filter((key, value) -> VALUE.equals(value))
+        .foreach((key, value) -> unseen.countDown());
+    var streams = new KafkaStreams(builder.build(), Tidemark.configure(props, words[4]));
+    streams.setUncaughtExceptionHandler(
+        thrown -> {
+          thrown.printStackTrace();
+          Runtime.getRuntime().halt(1);
+          return null;
+        });
+    streams.start();
+    Runtime.getRuntime().halt(unseen.await(DevCluster.LIMIT.toSeconds(), TimeUnit.SECONDS) ? 0 : 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"classic", "streams"})
+  void aFetchMayBeLargerThanAllDirectMemory(String protocol, @TempDir Path folder)
+      throws Exception {
+    assumeTrue(protocol.equals("classic") || StreamsVersion.hasStableStreamsProtocol());
+    Broker.create(TASKS, job);
+    for (int task = 0; task < TASKS; task++) {
+      Broker.PRODUCER.send(new ProducerRecord<>(job, task, "k", VALUE)).get();
+    }
+    var log = folder.resolve("log");
+    var process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx256m",
+                "-XX:MaxDirectMemorySize=2m",
+                "-XX:TieredStopAtLevel=1",
+                "-cp",
+                System.getProperty("java.class.path"),
+                getClass().getName(),
+                Broker.ADDRESS,
+                job,
+                protocol,
+                folder.toString(),
+                DevCluster.shared().nodes().get(0))
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile())
+            .start();
+    assertEquals(0, process.waitFor(), Files.readString(log));
   }
 
   @Test
-  void fetchesAreLoweredOnlyIfTheyWouldNotFit() {
-    assertEquals(50, fetchMib(400, Map.of("num.stream.threads", 1)));
-    assertEquals(5, fetchMib(80, Map.of()));
-  }
-
-  @Test
-  void theSmallestFetchesOfAFewThreadsFitWhatIsSpareForSockets() {
-    assertEquals(2, fetchMib(0, Map.of()));
-  }
-
-  @Test
-  void aJobWhoseOwnFetchSizeDoesNotFitIsToldTheFlag() {
+  void aCacheThatDoesNotFitIsToldTheFlag() {
+    var props =
+        Map.of(
+            "application.id",
+            job,
+            "processing.guarantee",
+            "exactly_once_v2",
+            TidemarkConfig.NODES,
+            "127.0.0.1:1",
+            TidemarkConfig.MEMORY_BYTES,
+            1L << 40);
     var refusal =
-        assertThrows(
-            ConfigException.class,
-            () -> fetchMib(40, Map.of("consumer.fetch.max.bytes", " 30000000")));
+        assertThrows(ConfigException.class, () -> new TidemarkClientSupplier().configure(props));
     assertTrue(refusal.getMessage().contains("-XX:MaxDirectMemorySize="), refusal.getMessage());
   }
 }
