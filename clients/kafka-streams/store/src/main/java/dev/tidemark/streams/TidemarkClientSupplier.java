@@ -7,6 +7,7 @@ import dev.tidemark.streams.config.JobSettings;
 import dev.tidemark.streams.fencing.EpochGuard;
 import dev.tidemark.streams.internals.JobTopology;
 import dev.tidemark.streams.internals.SmallReads;
+import dev.tidemark.streams.internals.QueryViews;
 import dev.tidemark.streams.internals.StreamsVersion;
 import dev.tidemark.streams.internals.TaskInternals;
 import dev.tidemark.streams.internals.TopologyInternals;
@@ -168,6 +169,9 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
 
   private synchronized ThreadContext join(Map<String, Object> consumerConfig) {
     var unlogged = unloggedSubtopologies(consumerConfig);
+    if (contexts == null) {
+      QueryViews.install(consumerConfig);
+    }
     if (threads++ == 0) {
       var originals = config.originals();
       var log =

@@ -26,6 +26,7 @@ import org.apache.kafka.streams.StoreQueryParameters;
 import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.errors.StreamsException;
 import org.apache.kafka.streams.kstream.Materialized;
+import org.apache.kafka.streams.kstream.TimeWindows;
 import org.apache.kafka.streams.processor.StateStore;
 import org.apache.kafka.streams.query.KeyQuery;
 import org.apache.kafka.streams.query.StateQueryRequest;
@@ -118,19 +119,39 @@ class RefusedCallsTest {
         });
   }
 
-  /** Expected to fail: see docs/known-issues.md. Streams tells no store of this level. */
-  @Test
-  void aViewWithoutTimestampsEscapesTheRefusalOfReadCommitted() {
-    withCount(
-        streams -> {
-          Executable check =
-              () ->
-                  assertThrows(
-                      StreamsException.class,
-                      () -> counts(streams).readOnly(READ_COMMITTED).get("k"));
-          UnsupportedSettingsTest.assertSays(
-              "nothing was thrown", assertThrows(AssertionError.class, check));
-        });
+  /** The views are taken before the thread has polled. */
+  @ParameterizedTest
+  @ValueSource(strings = {"classic", "streams"})
+  void soIsAViewWithoutTimestampsOfAStoreThatHasThem(String protocol) {
+    var job = DevCluster.newJob();
+    Broker.create(1, job + "-in");
+    Broker.PRODUCER.send(new ProducerRecord<>(job + "-in", 0, 1L, "k", "v"));
+    var builder = new StreamsBuilder();
+    var keys = builder.stream(job + "-in").groupByKey();
+    keys.count(Materialized.as("s"));
+    keys.windowedBy(TimeWindows.ofSizeWithNoGrace(HOUR)).count(Materialized.as("hours"));
+    var noCommit =
+        Instance.onTidemark(job, Map.of("commit.interval.ms", 60_000, "group.protocol", protocol));
+    try (var instance = new Instance(builder.build(), noCommit)) {
+      var counts = counts(instance.streams);
+      var hours =
+          instance.streams.store(
+              StoreQueryParameters.fromNameAndType(
+                  "hours", QueryableStoreTypes.<String, Long>windowStore()));
+      instance.await(
+          "the count",
+          () ->
+              instance.streams.state() == KafkaStreams.State.RUNNING
+                  && hours.fetch("k", 0) != null);
+      assertEquals(1, counts.readOnly(READ_UNCOMMITTED).get("k"));
+      for (var query :
+          List.<Executable>of(
+              () -> counts.readOnly(READ_COMMITTED).get("k"),
+              () -> hours.readOnly(READ_COMMITTED).fetch("k", 0))) {
+        UnsupportedSettingsTest.assertSays(
+            "see the open transaction", assertThrows(StreamsException.class, query));
+      }
+    }
   }
 
   @ParameterizedTest

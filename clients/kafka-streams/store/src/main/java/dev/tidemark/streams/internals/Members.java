@@ -38,6 +38,10 @@ final class Members {
     }
   }
 
+  static Object get(Object owner, String name) {
+    return get(field(owner.getClass(), name), owner);
+  }
+
   static void set(Field field, Object owner, Object value) {
     try {
       field.set(owner, value);

@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Properties;
+import java.util.stream.Stream;
 import org.apache.kafka.streams.StreamsConfig;
 import org.apache.kafka.streams.errors.StreamsException;
+import org.apache.kafka.streams.state.internals.GenericReadOnlyKeyValueStoreFacade;
 
 /**
  * Every public way into the library checks the version of Kafka Streams. The stores use its
@@ -37,6 +39,13 @@ public final class StreamsVersion {
   /** KAFKA-18943: to revoke an idle task commits the other tasks' output without their offsets. */
   public static boolean commitsWithoutOffsets() {
     return FOUND.startsWith("3.9.0");
+  }
+
+  /** A view without timestamps does not pass its isolation level on. */
+  public static boolean hidesIsolationFromStores() {
+    return hasQueryIsolation()
+        && Stream.of(GenericReadOnlyKeyValueStoreFacade.class.getDeclaredMethods())
+            .noneMatch(method -> method.getName().equals("readOnly"));
   }
 
   /** KIP-1071: {@code group.protocol=streams}. */

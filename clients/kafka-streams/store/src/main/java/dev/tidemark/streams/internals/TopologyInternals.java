@@ -20,6 +20,7 @@ import org.apache.kafka.streams.processor.internals.InternalTopologyBuilder;
 import org.apache.kafka.streams.processor.internals.ProcessorNode;
 import org.apache.kafka.streams.processor.internals.ProcessorTopology;
 import org.apache.kafka.streams.processor.internals.SourceNode;
+import org.apache.kafka.streams.processor.internals.TaskManager;
 import org.apache.kafka.streams.processor.internals.assignment.ReferenceContainer;
 
 /** What it takes to build and feed a second copy of a task's processors. */
@@ -46,11 +47,14 @@ public final class TopologyInternals {
 
   /** That of the thread whose consumer has this configuration. Null for any other consumer. */
   public static InternalTopologyBuilder ofConsumer(Map<String, Object> config) {
+    var tasks = taskManager(config);
+    return tasks == null ? null : tasks.topologyMetadata().lookupBuilderForNamedTopology(null);
+  }
+
+  static TaskManager taskManager(Map<String, Object> config) {
     var references =
         (ReferenceContainer) config.get(InternalConfig.REFERENCE_CONTAINER_PARTITION_ASSIGNOR);
-    return references == null
-        ? null
-        : references.taskManager.topologyMetadata().lookupBuilderForNamedTopology(null);
+    return references == null ? null : references.taskManager;
   }
 
   /** Null if its logging is off. It may be a source topic. */
