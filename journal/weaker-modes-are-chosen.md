@@ -51,6 +51,8 @@ One record 15 minutes ahead empties a window store that keeps 10 minutes, on Roc
 
 A job that would rather stop lowers `tidemark.max.timestamp.ahead.ms`.
 
+**Later.** The default now [refuses a lead that does harm](bugs/record-minutes-ahead-closes-current-windows.md).
+
 ## What is Kafka's own
 
 `RocksDbControlsTest`, `TornTransactionTest` and `LogCompactionTest` run these on Streams 4.4.0 with no Tidemark in the job.

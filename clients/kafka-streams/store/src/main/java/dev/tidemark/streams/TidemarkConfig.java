@@ -238,6 +238,7 @@ public final class TidemarkConfig extends AbstractConfig {
         memberTimeout(),
         maxStall(),
         getLong(MAX_TIMESTAMP_AHEAD_MS),
+        !originals().containsKey(MAX_TIMESTAMP_AHEAD_MS),
         getBoolean(PREFETCH),
         (Topology) originals().get(REHEARSED_TOPOLOGY),
         Path.of(streamsOrDefault(StreamsConfig.STATE_DIR_CONFIG), job),

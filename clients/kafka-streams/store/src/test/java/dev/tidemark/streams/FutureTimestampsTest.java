@@ -64,7 +64,7 @@ class FutureTimestampsTest {
   void aWindowInMicrosecondsIsRefusedBeforeItIsLoggedAndTheTransactionGoesOn() {
     var store = thread.start(windows(false));
     store.put("k", "kept", now);
-    for (long start : List.of(now * 1000, now + 7_200_000, Long.MAX_VALUE)) {
+    for (long start : List.of(now * 1000, now + 7_200_000, now + 1_800_000, Long.MAX_VALUE)) {
       assertRefused(start, () -> store.put("k", "bad", start));
       assertRefused(start, () -> store.put("k", null, start));
     }

@@ -34,7 +34,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * What stock Kafka Streams does on RocksDB, with no Tidemark in the job. Each is the control for a
@@ -225,17 +224,10 @@ class RocksDbControlsTest {
     assertEquals(count, lastOutput("0"));
   }
 
-  private Properties on(String engine, Map<String, Object> settings) {
-    return engine.equals("RocksDB")
-        ? Instance.onRocksDb(job, settings)
-        : Instance.onTidemark(job, settings);
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"RocksDB", "Tidemark"})
-  void onBothEnginesARecordMinutesAheadOfTheClockClosesTheCurrentWindow(String engine) {
+  @Test
+  void onRocksDbARecordMinutesAheadOfTheClockClosesTheCurrentWindow() {
     long nowMs = System.currentTimeMillis();
-    try (var instance = startWindows(on(engine, Map.of()))) {
+    try (var instance = startWindows(Instance.onRocksDb(job, Map.of()))) {
       send("k", nowMs);
       send("ahead", nowMs + 15 * MINUTE_MS);
       send("k", nowMs);

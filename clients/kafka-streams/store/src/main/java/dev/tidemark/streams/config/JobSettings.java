@@ -15,6 +15,8 @@ import org.apache.kafka.streams.Topology;
  * @param memberTimeout how long the whole process can stand still, and its threads stay in the
  *     group
  * @param maxStall how long a stream thread can stand still, and keep its tasks and its transaction
+ * @param guardsWindows the job has not set {@code maxTimestampAheadMs}, so a smaller lead is
+ *     refused if it does harm
  * @param rehearsed null unless the job has opted in to rehearsals
  * @param stateFolder has a folder for each task
  * @param wipesFolders whether Streams deletes a task's folder when it cannot tell that all in it is
@@ -30,6 +32,7 @@ public record JobSettings(
     Duration memberTimeout,
     Duration maxStall,
     long maxTimestampAheadMs,
+    boolean guardsWindows,
     boolean prefetches,
     Topology rehearsed,
     Path stateFolder,

@@ -16,6 +16,15 @@ public record FutureTimestampLimit(long aheadMs) {
   /** A timestamp over this many times the clock's reading is taken to be in the wrong unit. */
   private static final long WRONG_UNIT_FACTOR = 100;
 
+  /** Clocks may differ by this much, however short a window is. */
+  public static final long CLOCK_SKEW_MS = 60_000;
+
+  /** For rows or windows that a lead of over {@code slackMs} would end. */
+  public static FutureTimestampLimit withSlack(long slackMs) {
+    return new FutureTimestampLimit(
+        CLOCK_SKEW_MS + Math.min(slackMs, Long.MAX_VALUE - CLOCK_SKEW_MS));
+  }
+
   public void checkWrite(long timestamp) {
     if (!accepts(timestamp)) {
       throw new Failure(

@@ -298,7 +298,9 @@ public abstract class RemoteStore implements StateStore {
     var bound = ownership();
     bound.admitWrite();
     try {
-      bound.feeder().commits.put(rowKey, stamped, spec.layout().rowTimestamp(rowKey, 0));
+      long time = spec.layout().rowTimestamp(rowKey, 0);
+      bound.timeLimit.checkWrite(time);
+      bound.feeder().commits.put(rowKey, stamped, time);
     } catch (Failure failure) {
       throw writeFailed(failure);
     }

@@ -1,10 +1,14 @@
 package dev.tidemark.streams.thread;
 
+import dev.tidemark.client.Failure;
 import dev.tidemark.streams.internals.CloseOrder;
 import dev.tidemark.streams.internals.ClosedProcessors;
 import dev.tidemark.streams.internals.TaskInternals;
+import dev.tidemark.streams.internals.WindowEnds;
+import dev.tidemark.streams.rows.FutureTimestampLimit;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.apache.kafka.streams.errors.TaskMigratedException;
 import org.apache.kafka.streams.processor.api.FixedKeyProcessor;
@@ -34,6 +38,12 @@ final class ProcessorGuard<K, V, L, W>
   /** Any store of the task. It may have been closed since. */
   private final StoreOwnership store;
 
+  /** See {@link WindowEnds#slackMs}. Null if any timestamp will do. */
+  private final LongUnaryOperator slackMs;
+
+  /** The highest timestamp that has passed {@link #checkTime}. */
+  private long checkedTime;
+
   private boolean isAbandoned;
 
   /** Its {@code close} has run, and may have freed what it needs for a record. */
@@ -50,6 +60,8 @@ final class ProcessorGuard<K, V, L, W>
   private ProcessorGuard(Object inner, StoreOwnership store) {
     this.inner = inner;
     this.store = store;
+    slackMs =
+        store.threadContext.worker.settings.guardsWindows() ? WindowEnds.slackMs(inner) : null;
   }
 
   /** Guards each processor of the store's task, unless that has been done. */
@@ -101,6 +113,7 @@ final class ProcessorGuard<K, V, L, W>
   @Override
   public void process(Record<K, V> record) {
     if (admitRecord()) {
+      checkTime(record);
       plain().process(record);
     }
   }
@@ -178,6 +191,24 @@ final class ProcessorGuard<K, V, L, W>
     }
     store.threadContext.emit(listener -> listener.processing(store));
     return !takesNoRecords;
+  }
+
+  /**
+   * Refuses a record that would close a window which is open by the clock. The operator has not
+   * seen it then, so the job's {@code ProcessingExceptionHandler} may go on without it.
+   */
+  private void checkTime(Record<K, V> record) {
+    if (slackMs == null || record.timestamp() <= checkedTime) {
+      return;
+    }
+    long slack =
+        slackMs.applyAsLong(System.currentTimeMillis() + FutureTimestampLimit.CLOCK_SKEW_MS);
+    try {
+      FutureTimestampLimit.withSlack(slack).checkWrite(record.timestamp());
+    } catch (Failure failure) {
+      throw StoreOwnership.forStreams(failure, store.context.currentNode().name());
+    }
+    checkedTime = record.timestamp();
   }
 
   /** Returns whether {@code call} has run to its end. */

@@ -17,6 +17,8 @@ import dev.tidemark.streams.internals.DslCalls;
 import dev.tidemark.streams.internals.RecordBuffers;
 import dev.tidemark.streams.internals.StreamsVersion;
 import dev.tidemark.streams.internals.TaskInternals;
+import dev.tidemark.streams.rows.FutureTimestampLimit;
+import dev.tidemark.streams.rows.RowLayout;
 import dev.tidemark.streams.rows.StoreSpec;
 import java.time.Duration;
 import java.util.Collection;
@@ -64,6 +66,12 @@ public final class StoreOwnership {
   /** Whether Streams' record cache is above the store. */
   public boolean isCached;
 
+  /**
+   * Refuses a write that would expire the present rows. Earlier owners' writes are replayed all the
+   * same.
+   */
+  public FutureTimestampLimit timeLimit = FutureTimestampLimit.NONE;
+
   /** {@code RemoteStore.prepare}. */
   public LongPredicate prepare = deadline -> true;
 
@@ -103,6 +111,9 @@ public final class StoreOwnership {
     this.context = context;
     this.changelog = changelog;
 
+    if (spec.layout() != RowLayout.KEY_VALUE && threadContext.worker.settings.guardsWindows()) {
+      timeLimit = FutureTimestampLimit.withSlack(spec.retentionMs());
+    }
     var name = spec.layout().storeName(spec.name());
     var partition = Wire.Partition.newBuilder().setJob(context.applicationId()).setStore(name);
     id = partition.setTask(changelog.partition()).build();

@@ -1,0 +1,42 @@
+package dev.tidemark.streams.internals;
+
+import static dev.tidemark.streams.internals.Members.get;
+
+import java.util.function.LongUnaryOperator;
+import org.apache.kafka.streams.kstream.SessionWindows;
+import org.apache.kafka.streams.kstream.SlidingWindows;
+import org.apache.kafka.streams.kstream.Windows;
+
+/** When the DSL's windowed aggregations and joins close their windows. */
+public final class WindowEnds {
+  private WindowEnds() {}
+
+  /**
+   * Gives how far stream time may pass a time before a window of that time closes. Null unless the
+   * {@code processor} is such an operator.
+   */
+  public static LongUnaryOperator slackMs(Object processor) {
+    var name = processor.getClass().getName();
+    boolean joins = name.contains("KStreamKStreamJoin");
+    if (!DslCalls.isOfDsl(processor) || !(joins || name.contains("WindowAggregate"))) {
+      return null;
+    }
+    var supplier = get(processor, "this$0");
+    var windows = get(supplier, joins ? "joinGraceMs" : "windows");
+    if (windows instanceof Windows<?> fixed) {
+      return time -> {
+        long leftMs =
+            fixed.windowsFor(time).values().stream()
+                .mapToLong(window -> window.end() - time)
+                .min()
+                .orElse(Long.MAX_VALUE);
+        return leftMs + Math.min(fixed.gracePeriodMs(), Long.MAX_VALUE - leftMs) - 1;
+      };
+    }
+    if (windows instanceof SessionWindows sessions) {
+      return time -> sessions.gracePeriodMs();
+    }
+    return time ->
+        windows instanceof SlidingWindows sliding ? sliding.gracePeriodMs() : (long) windows;
+  }
+}
