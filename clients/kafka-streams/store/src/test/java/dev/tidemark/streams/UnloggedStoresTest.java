@@ -134,10 +134,13 @@ class UnloggedStoresTest {
       assertRefused(ACCEPTS + "=local,rocks", DevCluster.newJob(), accepting(all));
     }
     assertRefused("The stores [local] have", DevCluster.newJob(), accepting("rocks"));
-    start(DevCluster.newJob(), accepting("rocks, local")); }
+    start(DevCluster.newJob(), accepting("rocks, local"));
+  }
 
-/** As before Streams 4.4. */
-private static Map<String, Object> accepting(Object names) { return Map.of(ACCEPTS, names, "enable.transactional.statestores", false); }
+  /** As before Streams 4.4. */
+  private static Map<String, Object> accepting(Object names) {
+    return Map.of(ACCEPTS, names, "enable.transactional.statestores", false);
+  }
 
   @Test
   void aJobWhoseFoldersStreamsDoesNotWipeHasNothingToAccept() {
