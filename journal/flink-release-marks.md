@@ -18,3 +18,10 @@ A new JobManager lists the marks of its job at its first checkpoint, and release
 Subtasks now sweep only temporary snapshots.
 
 The price beside the requests: with high availability, Flink stores two of our classes with each completed checkpoint. So a running job's JobManager cannot go back to the released jar.
+
+## Savepoints
+
+A later checkpoint proves nothing of a savepoint, since a deposed JobManager can still complete one and report it. So the two exclude each other as in Dekker's algorithm.
+The JobManager deletes `tidemark-savepoint-TAG-ID`, looks for a veto, and only then writes `_metadata`. A sweep writes the veto, and then looks for the mark.
+The veto must stay: S3 does not tell whether a delete found its object, so a JobManager that wakes much later has no other way to know.
+The mark also has the savepoint's path, in case a copy of the folder brings it back.

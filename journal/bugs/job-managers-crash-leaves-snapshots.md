@@ -1,11 +1,16 @@
 # Snapshots stay for ever after a JobManager's crash
 
-known-45 of c591417b. Found by the review of c591417b. Open.
+known-45 of c591417b. Found by the review of c591417b. Fixed in part.
 
 **How it showed.** The crash comes in a savepoint of snapshots, or no checkpoint follows it.
 
-**Cause.** Only a later checkpoint proves that the old JobManager will not complete its own.
+**Cause.** Nothing told a savepoint that was never completed from one that was moved. And only a later checkpoint proves that the old JobManager will not complete its own.
 
-**What was weighed.** A new JobManager could take the [marks](../flink-release-marks.md) away at its start, if the old one had to find its mark in order to complete. But a job that ends before it has slots again, or gets no JobManager, runs none of our code. We did not build that: two earlier sweeps lost state, and this one would close only a part of a leak. The marks now tell an operator which ids are left over.
+**Fix.** A pending savepoint has a [mark](../flink-release-marks.md#savepoints) too, and the next JobManager sweeps it.
 
-**Test.** `aJobManagersCrashDuringASavepointOfSnapshotsLeavesThem` and `aJobThatEndsRightAfterItsJobManagersCrashLeavesSnapshots` are expected to fail.
+**Test.** `aJobManagersCrashDuringASavepointOfSnapshotsLeavesNothing`, and the three after it for what must stay.
+
+**Cost.** With `tidemark.native-savepoints: snapshot`, a savepoint needs the checkpoints' folder too. Each one that is swept leaves an empty file there.
+
+**Left open.** `aJobThatEndsRightAfterItsJobManagersCrashLeavesSnapshots` is expected to fail. A job that gets no JobManager again runs none of our code.
+One that does could veto the old checkpoints at its start, with no loss. But a second submission with the same id would then fail the running job's checkpoints, so we did not build that.

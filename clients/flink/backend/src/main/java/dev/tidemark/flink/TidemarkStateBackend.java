@@ -2,7 +2,6 @@ package dev.tidemark.flink;
 
 import dev.tidemark.flink.cluster.ReleaseTargets;
 import dev.tidemark.flink.cluster.ReleasingStorage;
-import dev.tidemark.flink.cluster.SnapshotIds;
 import dev.tidemark.flink.config.Settings;
 import dev.tidemark.flink.config.TidemarkOptions;
 import dev.tidemark.flink.internals.RetentionOnFailure;
@@ -40,6 +39,7 @@ public final class TidemarkStateBackend extends AbstractStateBackend implements 
   private final Settings settings;
   private final StartCheck startCheck;
   private final CheckpointStorage storage;
+  private final transient ClassLoader userCode;
 
   /** For operators of the synchronous API, unless they use Tidemark too. Then it is null. */
   private final StateBackend rocksDb;
@@ -47,6 +47,7 @@ public final class TidemarkStateBackend extends AbstractStateBackend implements 
   /** Bad settings give an {@link IllegalConfigurationException}, here or in each task. */
   public TidemarkStateBackend(ReadableConfig config, ClassLoader classLoader) {
     RetentionOnFailure.turnOn();
+    userCode = classLoader;
     settings = new Settings(config);
     startCheck = StartCheck.run(config, settings);
 
@@ -112,8 +113,7 @@ public final class TidemarkStateBackend extends AbstractStateBackend implements 
 
   @Override
   public CheckpointStorageAccess createCheckpointStorage(JobID job) throws IOException {
-    return new ReleasingStorage(
-        storage.createCheckpointStorage(job), settings, SnapshotIds.of(job, settings));
+    return new ReleasingStorage(storage.createCheckpointStorage(job), settings, job, userCode);
   }
 
   @Override

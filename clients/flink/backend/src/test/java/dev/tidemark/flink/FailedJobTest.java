@@ -4,13 +4,17 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.tidemark.client.Client;
 import dev.tidemark.client.DevCluster;
+import dev.tidemark.client.JobLock;
 import dev.tidemark.flink.cluster.Releases;
+import dev.tidemark.flink.config.Settings;
 import dev.tidemark.flink.config.TidemarkOptions;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -91,7 +95,10 @@ class FailedJobTest {
         .reduce(Long::sum)
         .filter(count -> COUNTS.add(count))
         .sinkTo(new DiscardingSink<>());
-    return flink.submitJob(env.getStreamGraph().getJobGraph()).get().getJobID();
+    var graph = env.getStreamGraph().getJobGraph();
+    // As with a jar, the job gets a class loader of its own.
+    graph.setClasspaths(List.of(folder.toUri().toURL()));
+    return flink.submitJob(graph).get().getJobID();
   }
 
   private JobID run(long expectedCount) throws Exception {
@@ -150,5 +157,21 @@ class FailedJobTest {
         submit(new Configuration(config).set(TidemarkOptions.SHARDS, 7)), JobStatus.FAILED);
     assertTrue(exists(savepoint));
     run(2);
+  }
+
+  @Test
+  void aJobWithoutTaskManagersKeepsItsNameUntilItEnds() throws Exception {
+    var job = run(1);
+    flink.triggerCheckpoint(job).get();
+    try (var client = new Client(dev.config(Settings.MIN_MEMORY_BYTES))) {
+      var onlooker = new JobLock(client, config.get(TidemarkOptions.JOB), "an onlooker");
+      var holder = onlooker.unlock().join();
+      assertTrue(holder.toString().contains(job.toString()));
+      flink.terminateTaskManager(0).get();
+      Thread.sleep(JobLock.LIFETIME.plusSeconds(1).toMillis());
+      assertEquals(holder, onlooker.unlock().join());
+      flink.cancelJob(job).get();
+      DevCluster.await("a free name", () -> onlooker.unlock().join().equals(""));
+    }
   }
 }

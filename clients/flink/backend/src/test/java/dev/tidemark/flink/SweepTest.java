@@ -122,8 +122,21 @@ class SweepTest {
     return new Completed(handle, location, new Sample(subtask).read());
   }
 
-  private KeyedStateHandle nativeSavepoint() throws Exception {
+  private KeyedStateHandle unreportedSavepoint() throws Exception {
     return TestJob.finish(begin(NATIVE));
+  }
+
+  private KeyedStateHandle nativeSavepoint() throws Exception {
+    var handle = unreportedSavepoint();
+    complete(pending);
+    return handle;
+  }
+
+  private static CompletedCheckpointStorageLocation complete(CheckpointStorageLocation savepoint)
+      throws Exception {
+    try (var out = savepoint.createMetadataOutputStream()) {
+      return out.closeAndFinalizeCheckpoint();
+    }
   }
 
   /** Ends the job's subtasks and its JobManager. */
@@ -413,7 +426,7 @@ class SweepTest {
   @Test
   void aLateAbortSparesTheNextSubmissionsSavepointOfTheSameNumber() throws Exception {
     new Sample(subtask).write(1);
-    nativeSavepoint();
+    unreportedSavepoint();
     var aborted = pending;
     end();
     subtask = job.sync();
@@ -450,18 +463,52 @@ class SweepTest {
     assertEquals(snapshotsOf(forgotten.handle, lost), job.storedSnapshots());
   }
 
-  /**
-   * Expected to fail: see docs/known-issues.md. A savepoint that is missing may have been moved.
-   */
   @Test
-  void aJobManagersCrashDuringASavepointOfSnapshotsLeavesThem() throws Exception {
+  void aJobManagersCrashDuringASavepointOfSnapshotsLeavesNothing() throws Exception {
     var restored = checkpoint();
-    var lost = nativeSavepoint();
+    unreportedSavepoint();
     restore(restored);
     var last = checkpoint();
     end();
     restored.discard();
     last.discard();
-    assertEquals(snapshotsOf(lost), job.storedSnapshots());
+    assertEquals(Set.of(), job.storedSnapshots());
+  }
+
+  @Test
+  void aJobManagerThatWakesCannotCompleteASavepointThatWasSwept() throws Exception {
+    var restored = checkpoint();
+    unreportedSavepoint();
+    var late = pending;
+    restore(restored);
+    checkpoint();
+    TestJob.assertFails("has given this savepoint up", () -> complete(late));
+  }
+
+  @Test
+  void aSavepointThatCompletesJustBeforeTheSweepStaysThoughItIsMoved() throws Exception {
+    var restored = checkpoint();
+    var handle = unreportedSavepoint();
+    var late = pending;
+    restore(restored);
+    unreported();
+    var savepoint = new Completed(handle, complete(late), restored.rows);
+    savepoint.moveTo(folder.resolve("archive"));
+    checkpoint();
+    restore(savepoint);
+  }
+
+  @Test
+  void aSavepointOutlivesAMarkThatIsCopiedBack() throws Exception {
+    var restored = checkpoint();
+    var handle = unreportedSavepoint();
+    var own = folder.resolve("my checkpoints/" + job.id).toFile();
+    var mark = own.listFiles(File::isFile)[0].toPath();
+    var copy = Files.readAllBytes(mark);
+    var savepoint = new Completed(handle, complete(pending), restored.rows);
+    Files.write(mark, copy);
+    restore(restored);
+    checkpoint();
+    restore(savepoint);
   }
 }

@@ -3,28 +3,24 @@ package dev.tidemark.flink.cluster;
 import java.io.IOException;
 import org.apache.flink.runtime.state.CheckpointMetadataOutputStream;
 import org.apache.flink.runtime.state.CompletedCheckpointStorageLocation;
+import org.apache.flink.util.function.SupplierWithException;
 
-/**
- * Writes a checkpoint's {@code _metadata}, and removes its mark before Flink counts it as complete.
- */
+/** Writes a {@code _metadata}, and removes its mark before Flink counts it as complete. */
 final class CheckpointCompletion extends CheckpointMetadataOutputStream {
   private final CheckpointMetadataOutputStream metadata;
-  private final ReleaseMark mark;
-  private final Runnable onComplete;
+  private final SupplierWithException<CompletedCheckpointStorageLocation, IOException> finish;
 
+  /** {@code finish} finalizes {@code metadata}. */
   CheckpointCompletion(
-      CheckpointMetadataOutputStream metadata, ReleaseMark mark, Runnable onComplete) {
+      CheckpointMetadataOutputStream metadata,
+      SupplierWithException<CompletedCheckpointStorageLocation, IOException> finish) {
     this.metadata = metadata;
-    this.mark = mark;
-    this.onComplete = onComplete;
+    this.finish = finish;
   }
 
   @Override
   public CompletedCheckpointStorageLocation closeAndFinalizeCheckpoint() throws IOException {
-    var files = metadata.closeAndFinalizeCheckpoint();
-    mark.delete();
-    onComplete.run();
-    return new CompletedLocation.Own(files, mark);
+    return finish.get();
   }
 
   @Override

@@ -19,10 +19,11 @@ import org.apache.flink.util.UserCodeClassLoader;
 /**
  * Keeps a second Flink job from using a {@code tidemark.job}. Every subtask takes the lock before
  * it opens a partition, and its TaskManager renews it for as long as the job has a slot there. So
- * the job keeps its name while its tasks restart.
+ * the job keeps its name while its tasks restart. {@link JobManagersLock} keeps it while there is
+ * no slot.
  */
 public record NameLock(ClientConfig config, String name, String flinkJob) {
-  private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(1);
+  static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(1);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
   /** A slower answer may have waited for a node that was down, so no more of its time counts. */
@@ -39,7 +40,12 @@ public record NameLock(ClientConfig config, String name, String flinkJob) {
 
   /** Jobs of two Flink clusters may have one id, but then not one tag. */
   public NameLock(ClientConfig config, String name, JobID job, SnapshotIds ids) {
-    this(config, name, "the Flink job " + job + " " + ids);
+    this(config, name, describe(job) + ids);
+  }
+
+  /** How the holders with this id begin. */
+  static String describe(JobID job) {
+    return "the Flink job " + job + " ";
   }
 
   /** Another job has the name, and is running. */
@@ -65,7 +71,7 @@ public record NameLock(ClientConfig config, String name, String flinkJob) {
     // or none, when the running one loses its TaskManagers.
     boolean isDuplicate = !ownsState && !rival.isEmpty();
     try (var shared = new SharedClient(config)) {
-      var holder = isRetry ? holder(shared.client) : tryLock(shared.client);
+      var holder = isRetry ? holder(shared.client, name) : tryLock(shared.client);
       if (!holder.equals(flinkJob)) {
         // Another subtask may have state after all. To fail too soon would end that one's wait.
         var freeTime =
@@ -98,7 +104,7 @@ public record NameLock(ClientConfig config, String name, String flinkJob) {
     var free = Duration.ZERO;
     while (true) {
       long asked = System.nanoTime();
-      var holder = holder(client);
+      var holder = holder(client, name);
       var answerTime =
           Duration.ofNanos(Math.min(System.nanoTime() - asked, MAX_ANSWER_TIME.toNanos()));
       free = holder.isEmpty() ? free.plus(POLL_INTERVAL).plus(answerTime) : Duration.ZERO;
@@ -117,7 +123,7 @@ public record NameLock(ClientConfig config, String name, String flinkJob) {
   }
 
   /** An unlock by one that is not the holder only tells who is. */
-  private String holder(Client client) {
+  static String holder(Client client, String name) {
     return (String) Futures.await(new JobLock(client, name, "an onlooker").unlock());
   }
 
@@ -135,13 +141,12 @@ public record NameLock(ClientConfig config, String name, String flinkJob) {
     Runnable renewals =
         () -> {
           try (shared) {
-            var lock = new JobLock(shared.client, name, flinkJob);
             for (var holder = flinkJob;
                 !closed.await(RENEWAL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS); ) {
               holder = renew(shared.client, holder);
             }
             if (!KEPT.containsKey(this)) {
-              lock.unlock().exceptionally(unanswered -> null).join();
+              unlock(shared.client);
             }
           } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
@@ -153,12 +158,16 @@ public record NameLock(ClientConfig config, String name, String flinkJob) {
   }
 
   /** Returns who has the name. Once another job has had it, this one waits like any other. */
-  private String renew(Client client, String lastHolder) {
+  String renew(Client client, String lastHolder) {
     try {
       var holder = lastHolder.equals(flinkJob) ? "" : lastingHolder(client, JobLock.LIFETIME);
       return holder.isEmpty() ? tryLock(client) : holder;
     } catch (Failure unanswered) {
       return lastHolder;
     }
+  }
+
+  void unlock(Client client) {
+    new JobLock(client, name, flinkJob).unlock().exceptionally(unanswered -> null).join();
   }
 }

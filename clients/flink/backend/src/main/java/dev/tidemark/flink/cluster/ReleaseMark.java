@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.Serializable;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.stream.Stream;
 import org.apache.flink.core.fs.FileSystem;
 import org.apache.flink.core.fs.Path;
 
@@ -19,16 +18,8 @@ record ReleaseMark(Path folder, long id) implements Serializable {
   private static final String PREFIX = "tidemark-release-";
 
   static List<ReleaseMark> list(Path folder) throws IOException {
-    var files = folder.getFileSystem().listStatus(folder);
-    if (files == null) {
-      throw new IOException("could not list " + folder);
-    }
-    return Stream.of(files)
-        .map(file -> file.getPath().getName())
-        .filter(name -> name.matches(PREFIX + "\\p{XDigit}{16}"))
-        .map(name -> HexFormat.fromHexDigitsToLong(name.substring(PREFIX.length())))
-        .map(id -> new ReleaseMark(folder, id))
-        .toList();
+    return new CheckpointFolder(folder)
+        .ids(PREFIX).stream().map(id -> new ReleaseMark(folder, id)).toList();
   }
 
   private Path file() {
@@ -44,9 +35,7 @@ record ReleaseMark(Path folder, long id) implements Serializable {
   }
 
   void delete() throws IOException {
-    if (!folder.getFileSystem().delete(file(), false) && exists()) {
-      throw new IOException("could not delete " + file());
-    }
+    CheckpointFolder.delete(file());
   }
 
   /** In the background, once all releases of its id that have begun are durable. */

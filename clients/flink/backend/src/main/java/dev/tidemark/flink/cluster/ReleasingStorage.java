@@ -3,6 +3,7 @@ package dev.tidemark.flink.cluster;
 import dev.tidemark.flink.config.Settings;
 import java.io.IOException;
 import java.util.List;
+import org.apache.flink.api.common.JobID;
 import org.apache.flink.runtime.state.CheckpointMetadataOutputStream;
 import org.apache.flink.runtime.state.CheckpointStateOutputStream;
 import org.apache.flink.runtime.state.CheckpointStateToolset;
@@ -13,6 +14,8 @@ import org.apache.flink.runtime.state.CheckpointStreamFactory;
 import org.apache.flink.runtime.state.CheckpointedStateScope;
 import org.apache.flink.runtime.state.CompletedCheckpointStorageLocation;
 import org.apache.flink.runtime.state.StreamStateHandle;
+import org.apache.flink.runtime.state.filesystem.FsCheckpointStorageAccess;
+import org.apache.flink.runtime.state.filesystem.FsCheckpointStorageLocation;
 
 /**
  * The job's checkpoint storage, which also frees snapshots. When the JobManager gives up a
@@ -26,11 +29,15 @@ public final class ReleasingStorage implements CheckpointStorageAccess {
   private final Settings settings;
   private final SnapshotIds ids;
   private final SnapshotSweeper sweeper;
+  private final JobManagersLock lock;
 
-  public ReleasingStorage(CheckpointStorageAccess files, Settings settings, SnapshotIds ids) {
+  /** {@code userCode} is the job's class loader, or null if that is unknown. */
+  public ReleasingStorage(
+      CheckpointStorageAccess files, Settings settings, JobID job, ClassLoader userCode) {
     this.files = files;
     this.settings = settings;
-    this.ids = ids;
+    ids = SnapshotIds.of(job, settings);
+    lock = new JobManagersLock(settings, job, userCode);
     sweeper = new SnapshotSweeper(settings, ids);
   }
 
@@ -38,20 +45,32 @@ public final class ReleasingStorage implements CheckpointStorageAccess {
   public CheckpointStorageLocation initializeLocationForCheckpoint(long checkpoint)
       throws IOException {
     ReleaseTargets.addRunning(settings, ids);
+    lock.onCheckpoint();
     var location = files.initializeLocationForCheckpoint(checkpoint);
     var folder = CheckpointFolder.of(location);
     long id = ids.next(checkpoint);
-    return new Location(location, id, folder == null ? null : sweeper.onBegin(folder, id));
+    return new Location(location, id, folder == null ? null : sweeper.onBegin(folder, id), null);
   }
 
   @Override
   public CheckpointStorageLocation initializeLocationForSavepoint(long checkpoint, String folder)
       throws IOException {
     ReleaseTargets.addRunning(settings, ids);
-    return new Location(
-        files.initializeLocationForSavepoint(checkpoint, folder),
-        settings.savepointsAreCanonical() ? SnapshotIds.temporary() : SnapshotIds.forSavepoint(),
-        null);
+    lock.onCheckpoint();
+    var location = files.initializeLocationForSavepoint(checkpoint, folder);
+    if (settings.savepointsAreCanonical()) {
+      return new Location(location, SnapshotIds.temporary(), null, null);
+    }
+    long id = SnapshotIds.forSavepoint();
+    var mark =
+        files instanceof FsCheckpointStorageAccess own
+                && location instanceof FsCheckpointStorageLocation target
+            ? sweeper.onBegin(
+                new CheckpointFolder(own.getCheckpointsDirectory()),
+                id,
+                target.getMetadataFilePath())
+            : null;
+    return new Location(location, id, null, mark);
   }
 
   @Override
@@ -98,10 +117,14 @@ public final class ReleasingStorage implements CheckpointStorageAccess {
     /** Null for a savepoint, and for a checkpoint in the JobManager's memory. */
     private final ReleaseMark mark;
 
-    Location(CheckpointStorageLocation folder, long id, ReleaseMark mark) {
+    /** Null unless it is a savepoint of snapshots. */
+    private final SavepointMark savepoint;
+
+    Location(CheckpointStorageLocation folder, long id, ReleaseMark mark, SavepointMark savepoint) {
       this.folder = folder;
       this.id = id;
       this.mark = mark;
+      this.savepoint = savepoint;
     }
 
     @Override
@@ -114,6 +137,8 @@ public final class ReleasingStorage implements CheckpointStorageAccess {
       Releases.releaseEverywhere(settings, id);
       if (mark != null) {
         mark.deleteAfterReleases();
+      } else if (savepoint != null) {
+        savepoint.deleteAfterReleases();
       }
       folder.disposeOnFailure();
     }
@@ -121,9 +146,21 @@ public final class ReleasingStorage implements CheckpointStorageAccess {
     @Override
     public CheckpointMetadataOutputStream createMetadataOutputStream() throws IOException {
       var metadata = folder.createMetadataOutputStream();
-      return mark == null
-          ? metadata
-          : new CheckpointCompletion(metadata, mark, () -> sweeper.onComplete(id));
+      return new CheckpointCompletion(metadata, () -> finish(metadata));
+    }
+
+    private CompletedCheckpointStorageLocation finish(CheckpointMetadataOutputStream metadata)
+        throws IOException {
+      if (savepoint != null) {
+        savepoint.withdraw();
+      }
+      var completed = metadata.closeAndFinalizeCheckpoint();
+      if (mark == null) {
+        return completed;
+      }
+      mark.delete();
+      sweeper.onComplete(id);
+      return new CompletedLocation.Own(completed, mark);
     }
 
     @Override
