@@ -42,4 +42,4 @@ The noise is as large as the differences. A node that is further away should cos
   reflection, but could spin inside Flink's nested drains. So each record's disposer is wrapped.
 - That top-1's race shows with any small cache. The comparison passed on the old code with a cache of 10 and random amounts. It took a cache of 2, a few hot keys, and a new first row in each record.
 
-**The check.** `RocksDbComparisonTest` runs 13 pipelines through restores. On c591417b its sync case has wrong rows, and its async case fails on the reused key. Without that pipeline, six others have wrong rows.
+**The check.** `RocksDbComparisonTest` runs 14 pipelines through restores. On c591417b its sync case has wrong rows, and its async case fails on the reused key. Without that pipeline, six others have wrong rows.

@@ -31,8 +31,10 @@ import org.apache.flink.runtime.state.KeyedStateHandle;
 import org.apache.flink.runtime.state.PriorityComparable;
 import org.apache.flink.runtime.state.SnapshotResult;
 import org.apache.flink.runtime.state.StateBackend;
+import org.apache.flink.runtime.state.VoidNamespace;
 import org.apache.flink.runtime.state.heap.HeapPriorityQueueElement;
 import org.apache.flink.runtime.state.v2.internal.InternalKeyedState;
+import org.apache.flink.runtime.state.v2.internal.InternalPartitionedState;
 import org.apache.flink.util.IOUtils;
 import org.apache.flink.util.StateMigrationException;
 
@@ -88,6 +90,9 @@ final class AsyncKeyedBackend<K> implements AsyncKeyedStateBackend<K> {
     if (state == null) {
       state = createStateInternal(defaultNamespace, namespaces, descriptor);
       states.put(descriptor.getStateId(), state);
+    } else if (defaultNamespace != VoidNamespace.INSTANCE) {
+      // As on RocksDB. Flink sets the window of a per-window state only for its async calls.
+      records.setNamespace((InternalPartitionedState<N>) state, defaultNamespace);
     }
     return (S) state;
   }

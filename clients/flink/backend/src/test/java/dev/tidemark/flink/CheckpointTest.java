@@ -12,6 +12,8 @@ import dev.tidemark.flink.config.TidemarkOptions;
 import java.util.ArrayList;
 import java.util.Set;
 import java.util.concurrent.RunnableFuture;
+import org.apache.flink.api.common.state.ValueStateDescriptor;
+import org.apache.flink.api.common.typeutils.base.StringSerializer;
 import org.apache.flink.runtime.checkpoint.CheckpointType;
 import org.apache.flink.runtime.state.AbstractKeyedStateBackend;
 import org.apache.flink.runtime.state.IncrementalRemoteKeyedStateHandle;
@@ -170,5 +172,23 @@ class CheckpointTest {
         Failure.Kind.FENCED,
         ExceptionUtils.findThrowable(thrown, Failure.class).orElseThrow().kind());
     assertEquals(expected, new Sample(job.sync(job.checkpoint(successor, 3))).read());
+  }
+
+  @Test
+  void theRowsThatALoweredNumberOfShardsLeavesBehindNeverComeBack() throws Exception {
+    var count = new ValueStateDescriptor<>("count", Integer.class);
+    var subtask = job.sync();
+    for (int key = 0; key < 50; key++) {
+      subtask.setCurrentKey(key);
+      subtask.getPartitionedState("", StringSerializer.INSTANCE, count).update(key);
+    }
+    var full = job.checkpoint(subtask, 1);
+    job.config.set(TidemarkOptions.SHARDS, 1);
+    subtask = job.sync(full);
+    assertEquals(50, subtask.getKeys("count", "").count());
+    subtask.applyToAllKeys("", StringSerializer.INSTANCE, count, (key, state) -> state.clear());
+    var cleared = job.checkpoint(subtask, 2);
+    job.config.removeConfig(TidemarkOptions.SHARDS);
+    assertEquals(0, job.sync(cleared).getKeys("count", "").count());
   }
 }

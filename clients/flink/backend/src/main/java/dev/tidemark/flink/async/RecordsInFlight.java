@@ -12,6 +12,7 @@ import org.apache.flink.runtime.asyncprocessing.KeyAccountingUnit;
 import org.apache.flink.runtime.asyncprocessing.RecordContext;
 import org.apache.flink.runtime.asyncprocessing.StateExecutionController;
 import org.apache.flink.runtime.state.Keyed;
+import org.apache.flink.runtime.state.v2.internal.InternalPartitionedState;
 
 /**
  * Follows each record from its start to its last callback. On RocksDB a record has ended before the
@@ -72,6 +73,13 @@ public final class RecordsInFlight<K> {
         };
     DISPOSER.set(context, end);
     prefetcher.onRecord(calls.key);
+  }
+
+  /** For the current record, if there is one. */
+  public <N> void setNamespace(InternalPartitionedState<N> state, N namespace) {
+    if (controller.getCurrentContext() != null) {
+      state.setCurrentNamespace(namespace);
+    }
   }
 
   RecordCalls calls(RecordContext<K> context) {

@@ -8,6 +8,10 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.StreamSupport;
+import org.apache.flink.api.common.eventtime.Watermark;
+import org.apache.flink.api.common.eventtime.WatermarkGenerator;
+import org.apache.flink.api.common.eventtime.WatermarkOutput;
+import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.common.state.StateTtlConfig;
 import org.apache.flink.api.common.state.ValueStateDescriptor;
 import org.apache.flink.api.common.typeinfo.TypeInformation;
@@ -90,6 +94,16 @@ record Pipelines(boolean isAsync, boolean hasTtl, int version) implements Serial
             .window(TumblingEventTimeWindows.of(WINDOW))
             .trigger(new PurgeHalfWay())
             .process(new ListAll()));
+
+    var everyThirdIsLate =
+        WatermarkStrategy.<Long>forGenerator(context -> new EveryHundredth())
+            .withTimestampAssigner((payment, time) -> payment % 3 == 0 ? time - 300 : time);
+    collect(
+        "late",
+        byCard(payments.assignTimestampsAndWatermarks(everyThirdIsLate))
+            .window(sliding)
+            .allowedLateness(WINDOW)
+            .reduce(Long::sum, new Correct(isAsync), Types.ROW(Types.STRING)));
   }
 
   private void addFunctions(DataStream<Long> payments) {
@@ -238,5 +252,52 @@ record Pipelines(boolean isAsync, boolean hasTtl, int version) implements Serial
 
     @Override
     public void clear(TimeWindow window, TriggerContext context) {}
+  }
+
+  private static final class EveryHundredth implements WatermarkGenerator<Long> {
+    @Override
+    public void onEvent(Long payment, long time, WatermarkOutput out) {
+      if (payment % 100 == 0) {
+        out.emitWatermark(new Watermark(payment));
+      }
+    }
+
+    @Override
+    public void onPeriodicEmit(WatermarkOutput out) {}
+  }
+
+  /** Takes back a window's last result, which it keeps in that window's own state. */
+  private static final class Correct extends ProcessWindowFunction<Long, Row, Long, TimeWindow> {
+    private static final long serialVersionUID = 1;
+    private final boolean isAsync;
+
+    Correct(boolean isAsync) {
+      this.isAsync = isAsync;
+    }
+
+    @Override
+    public void process(Long card, Context context, Iterable<Long> sum, Collector<Row> out)
+        throws Exception {
+      var result = card + " " + context.window() + " " + sum.iterator().next();
+      String before;
+      if (isAsync) {
+        var last =
+            context
+                .windowState()
+                .getValueState(
+                    new org.apache.flink.api.common.state.v2.ValueStateDescriptor<>(
+                        "last", Types.STRING));
+        before = last.value();
+        last.update(result);
+      } else {
+        var last = context.windowState().getState(new ValueStateDescriptor<>("last", Types.STRING));
+        before = last.value();
+        last.update(result);
+      }
+      if (before != null) {
+        out.collect(Row.ofKind(RowKind.DELETE, before));
+      }
+      out.collect(Row.of(result));
+    }
   }
 }

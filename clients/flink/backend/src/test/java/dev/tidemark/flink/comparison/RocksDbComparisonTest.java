@@ -125,6 +125,6 @@ class RocksDbComparisonTest implements FlushesReleases {
 
   @Test
   void eachPipelineHasOutputToCompare() {
-    assertEquals(13, expected.keySet().stream().map(row -> row.split(" ")[0]).distinct().count());
+    assertEquals(14, expected.keySet().stream().map(row -> row.split(" ")[0]).distinct().count());
   }
 }
