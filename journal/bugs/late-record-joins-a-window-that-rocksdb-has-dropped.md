@@ -1,6 +1,6 @@
 # After a restart, a late record was added to a window that RocksDB has dropped
 
-Found by a tester who checked the promises. Fixed, unless the changelog has lost its last records.
+Found by a tester who checked the promises. Fixed, but for one history of three restarts and a trim.
 
 **How it showed.** A job and its twin on RocksDB were restarted, and the first record was 16 s late, with a retention of 7 s. The twin began a new session, and Tidemark merged the record into the old one. Counts and joins differed too.
 
@@ -32,8 +32,8 @@ So a second late record for the same window, first after a second restart, count
 
 **Cost.** At most once for each open, and only then, the stream thread reads the changelog's last 16 offsets, or up to 4,096. The task is given up if Kafka does not answer. It also keeps the keys of up to 4,096 late rows.
 
-**What is left.** The row is still shown if those records do not tell: Kafka has deleted them, as it does a day after the retention, or over 4,096 late records (or 4 MiB) have followed the last one that was on time.
-`aWindowStartsOverTooIfKafkaHasDeletedTheChangelogsLastRecords` is expected to fail. The count is then too high only by RocksDB's measure: each record in it belongs to the window.
+**What that left.** The row was still shown if those records do not tell: Kafka has deleted them, as it does a day after the retention, or over 4,096 late records (or 4 MiB) have followed the last one that was on time.
+The count is then too high only by RocksDB's measure: each record in it belongs to the window.
 
 **To hide the row then was built, and loses counts.** That test passed. But after a record that was far ahead, every row of a job counts as late, and an open window with three records started over at the next restart,
 where RocksDB counts on. `anOpenWindowDoesNotStartOverThen` is that run. No reader can get both right: the two runs leave rows with the same stream times, and differ only in the order of writes that Kafka has deleted.
@@ -46,3 +46,17 @@ The expected failure passed, and so did the tests beside it. We did not keep it:
 - It cannot tell a record that is on time from a second one that is far ahead. With one ahead, a restart, two good records and another ahead, it logged a delete for the good records' open window.
   A [rebuild with a ceiling](../../docs/repair.md#stream-time-is-far-ahead-of-the-clock) gives back only what the changelog has, so that row would be lost for good. That is worse than a count which has all its records.
 - After one record that was ahead, a job logged 240 deletes for its next 300 windows.
+
+## After Kafka has deleted those records
+
+That is the rest of known-15 of c591417b.
+
+**Fix.** Each commit notes, with the input's offsets, the time below which RocksDB would have no row by that task's own stream time (`CommittedEnds.findDropped`). It counts only while the changelog ends where it did then.
+The two runs above now differ: 60,000 after the record that was on time, and 0 after the one that was ahead.
+
+**Test.** `aWindowStartsOverTooIfKafkaHasDeletedTheChangelogsLastRecords`, beside `anOpenWindowDoesNotStartOverThen`.
+
+**Cost.** 16 bytes in an offset for each window or session store.
+
+**Left open.** If the last task had only late records, its number cannot tell its rows from an earlier task's. `aDroppedWindowStartsOverAfterATaskThatHadOnlyLateRecords` is expected to fail.
+A reset of the offsets, or aborted records at the changelog's end, lose the number too.

@@ -12,4 +12,4 @@ known-15 of c591417b. Found by the review of c591417b. Fixed in part.
 
 **Cost.** None.
 
-**Left open.** An operator that the job has wrapped. And a late record can still join a window that RocksDB has dropped, if the changelog's last records are gone. `anOpenWindowDoesNotStartOverThen` has a store that looks the same, where to drop the record would be wrong.
+**Left open.** An operator that the job has wrapped. The other half of known-15 is [a window that RocksDB has dropped](late-record-joins-a-window-that-rocksdb-has-dropped.md).

@@ -321,20 +321,34 @@ class DslDefaultsTest {
     assertNull(compare(settings, DslDefaultsTest::shortWindows, bursts).get("pairs 55700+55500"));
   }
 
-  /** Expected to fail: see docs/known-issues.md. Nothing has the order of those writes. */
-  @Test
-  void aLateRecordJoinsADroppedWindowIfKafkaHasDeletedTheChangelogsLastRecords() {
+  /** Gives the late window's count. The changelog is emptied before the last restart. */
+  private static String countAfterTrim(Map<String, Object> settings, List<Burst> bursts) {
     var job = DevCluster.newJob();
-    var stops = new AtomicLong();
+    var stops = new AtomicLong(bursts.stream().filter(it -> it.before == Before.RESTART).count());
     Runnable trim =
         () -> {
-          if (stops.incrementAndGet() == 2) {
+          if (stops.decrementAndGet() == 0) {
             trimCounts(job);
           }
         };
-    var counts =
-        run(job, true, Map.of(), DslDefaultsTest::seconds, lateAfterTwoRestarts(70_500), trim);
-    var late = counts.get("count [k@55000/56000]");
+    return run(job, true, settings, DslDefaultsTest::seconds, bursts, trim)
+        .get("count [k@55000/56000]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"exactly_once_v2", "at_least_once"})
+  void aWindowStartsOverTooIfKafkaHasDeletedTheChangelogsLastRecords(String guarantee) {
+    assertEquals(
+        "1",
+        countAfterTrim(Map.of("processing.guarantee", guarantee), lateAfterTwoRestarts(70_500)));
+  }
+
+  /** Expected to fail: see docs/known-issues.md. Nothing tells which task wrote a late row. */
+  @Test
+  void aDroppedWindowStartsOverAfterATaskThatHadOnlyLateRecords() {
+    var bursts = new ArrayList<>(lateAfterTwoRestarts(70_500));
+    bursts.add(3, burst(Before.RESTART, 57_000));
+    var late = countAfterTrim(Map.of(), bursts);
     var failure = assertThrows(AssertionError.class, () -> assertEquals("1", late));
     UnsupportedSettingsTest.assertSays("expected: <1> but was: <2>", failure);
   }

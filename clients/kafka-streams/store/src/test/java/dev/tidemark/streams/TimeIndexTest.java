@@ -100,7 +100,40 @@ class TimeIndexTest {
     assertNextOwnerHasAllWindows(31);
   }
 
-  /** Expected to fail: see docs/known-issues.md. No owner adds entries for earlier rows. */
+  /** Meanwhile the owner writes earlier windows too, behind the rows that it has come to. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anOwnersCommitsAddTheEntriesOfEarlierRows(boolean transactional) {
+    log = new MemoryChangelog(transactional);
+    writeAndFlush(ON_UPDATE, 10, 11, 12, 13, 14, 15, 500);
+    own(
+        ON_CLOSE,
+        thread -> {
+          for (long time = 100; time < 110; time++) {
+            write(thread, time, 600, 601);
+            thread.admitsInput();
+          }
+          DevCluster.flushAndEvict(thread.partition());
+        });
+    assertNextOwnerHasAllWindows(0);
+  }
+
+  @Test
+  void theNextOwnerDoesNotTrustThoseUntilAllAreAdded() {
+    writeAndFlush(ON_UPDATE, 10, 11, 12, 13, 14, 15, 500);
+    own(
+        ON_CLOSE,
+        thread -> {
+          for (int commits = 0; commits < 4; commits++) {
+            write(thread, 600, 601);
+            thread.admitsInput();
+          }
+          DevCluster.flushAndEvict(thread.partition());
+        });
+    assertNextOwnerHasAllWindows(501);
+  }
+
+  /** Expected to fail: see docs/known-issues.md. These owners write too little to add them. */
   @Test
   void windowsWithoutAnIndexAreScannedAgainAfterEachMove() {
     long requests = requestsAfterSecondMove(ON_UPDATE);

@@ -63,6 +63,14 @@ public final class CommittedEnds {
     local.stream()
         .limit(bytes.remaining() / ENTRY_BYTES)
         .forEach(store -> bytes.putLong(localKey(store)).putLong(0));
+    stores.stream()
+        .filter(store -> store.droppedBelow > 0)
+        .limit(bytes.remaining() / ENTRY_BYTES)
+        .forEach(
+            store ->
+                bytes
+                    .putLong(droppedKey(store, store.commits.loggedEnd()))
+                    .putLong(store.droppedBelow));
     var metadata =
         Base64.getEncoder().encodeToString(Arrays.copyOf(bytes.array(), bytes.position()));
     return new OffsetAndMetadata(offset.offset(), offset.leaderEpoch(), metadata);
@@ -79,6 +87,18 @@ public final class CommittedEnds {
    */
   public static OptionalLong findPosition(OffsetAndMetadata offset, SegmentFeeder store) {
     return find(List.of(offset), positionKey(store));
+  }
+
+  /** Its last {@link SegmentFeeder#droppedBelow}, or 0 if it may have been written since. */
+  public static long findDropped(Collection<OffsetAndMetadata> offsets, SegmentFeeder store) {
+    long end = store.opened.end();
+    // A transaction's marker follows its records.
+    return find(offsets, droppedKey(store, end))
+        .orElse(find(offsets, droppedKey(store, end - 1)).orElse(0));
+  }
+
+  private static long droppedKey(SegmentFeeder store, long end) {
+    return ~key(store) + end;
   }
 
   /** Whether {@code store} had no changelog of its own when this {@code offset} was committed. */

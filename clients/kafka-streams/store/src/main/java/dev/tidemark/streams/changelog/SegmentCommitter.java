@@ -224,6 +224,7 @@ public final class SegmentCommitter {
           known = run.until();
           logEnd.markerDue = false;
         }
+        index.addEarlier(sent, sends);
         index.seal(sent, known + (owned.transactional ? 1 : 0));
         partition.commit(known, owned.transactional, sent);
       } catch (Failure failure) {

@@ -27,6 +27,12 @@ public final class SegmentFeeder {
   public final ZombieRepair repair;
   public final TimeIndex index;
 
+  /** RocksDB would have no window or session below this time. It is committed with the input. */
+  public volatile long droppedBelow;
+
+  /** The same, as the last owner left it. */
+  public volatile long droppedAtOpen;
+
   /** Null with transactions, and if the brokers are too old for it. The open sets it. */
   public volatile ProducerIdentity identity;
 

@@ -1,10 +1,13 @@
 package dev.tidemark.streams.changelog;
 
+import dev.tidemark.client.PageCursor;
 import dev.tidemark.client.Partition;
 import dev.tidemark.client.RecordPacker;
 import dev.tidemark.streams.rows.IndexRows;
 import dev.tidemark.streams.rows.StoreSpec;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import org.apache.kafka.common.Uuid;
 
 /**
@@ -14,7 +17,8 @@ import org.apache.kafka.common.Uuid;
  *
  * <p>An import, a rebuild and an earlier version write rows without entries. So each segment also
  * says from which time on the index is complete, and up to which offset. If the store has later
- * records than that, the index starts again at the store's stream time.
+ * records than that, the index starts again at the store's stream time. The owner's commits then
+ * add the entries of earlier rows, as far as they have room.
  */
 public final class TimeIndex {
   private static final byte[] PRESENT = {};
@@ -23,6 +27,17 @@ public final class TimeIndex {
   private final Partition partition;
   private volatile boolean isKept;
   private volatile long completeFrom = Long.MAX_VALUE;
+
+  /** Null unless earlier rows are getting entries. */
+  private Backfill backfill;
+
+  /** The last commit had room for more entries than were waiting. */
+  private boolean wantsPage;
+
+  private boolean hasMetLongKey;
+
+  /** Finds the rows from the time {@code from} on. Only the stream thread uses it. */
+  private record Backfill(long from, PageCursor pages, Queue<byte[]> keys) {}
 
   /**
    * The value of {@link IndexRows#COVERAGE}. A clone has its source's, with another {@code log}.
@@ -85,7 +100,7 @@ public final class TimeIndex {
 
   /** Follows the put or the delete of a row, which is the last of {@code segment}. */
   void add(RecordPacker segment, byte[] rowKey, boolean isPut, long timestamp) {
-    if (!isKept || owned.layout.time(rowKey) < completeFrom) {
+    if (!isKept || owned.layout.time(rowKey) < (backfill == null ? completeFrom : backfill.from)) {
       return;
     }
     var entry = IndexRows.entry(owned.layout, rowKey);
@@ -93,7 +108,52 @@ public final class TimeIndex {
       write(segment, entry, isPut ? PRESENT : null, timestamp);
     } else if (isPut) {
       completeFrom = Long.MAX_VALUE;
+      hasMetLongKey = true;
+      backfill = null;
     }
+  }
+
+  /**
+   * Between polls: takes a step towards an index that is complete from this time on. It may read a
+   * page from a node.
+   */
+  public void backfill(long from) {
+    if (!wantsPage || hasMetLongKey || from >= completeFrom) {
+      return;
+    }
+    wantsPage = false;
+    if (backfill == null) {
+      backfill = new Backfill(from, partition.pages(owned.layout.loggedKeys()), new ArrayDeque<>());
+    }
+    var page = backfill.pages.next();
+    if (page == null) {
+      completeFrom = backfill.from;
+      backfill = null;
+      return;
+    }
+    for (var row : page) {
+      long time = owned.layout.time(row.key);
+      if (time >= backfill.from && time < completeFrom) {
+        if (!RecordPacker.fits(IndexRows.entry(owned.layout, row.key))) {
+          hasMetLongKey = true;
+          backfill = null;
+          return;
+        }
+        backfill.keys.add(row.key);
+      }
+    }
+  }
+
+  /**
+   * Adds entries of earlier rows to a commit of so many {@code records}. A node takes three rows
+   * for each: its own, its entry, and one of these or the coverage.
+   */
+  void addEarlier(RecordPacker segment, int records) {
+    int room = records - 1;
+    for (; room > 0 && backfill != null && !backfill.keys.isEmpty(); room--) {
+      add(segment, backfill.keys.remove(), true, 0);
+    }
+    wantsPage |= room > 0;
   }
 
   /** Ends {@code segment}. The changelog has no other records below {@code offset}. */

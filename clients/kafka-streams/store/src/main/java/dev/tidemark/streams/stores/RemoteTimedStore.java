@@ -146,7 +146,7 @@ abstract class RemoteTimedStore extends RemoteStore {
   /** A row that has expired already is logged, so it is written too. No read shows it. */
   final void write(byte[] rowKey, byte[] value, long time) {
     write(rowKey, value);
-    observed = Math.max(observed, time);
+    observe(time);
     noteWrite(rowKey, value);
     // RocksDB takes it, though only because it has forgotten its stream time.
     if (time >= spec.firstSegment(observed)
@@ -162,8 +162,17 @@ abstract class RemoteTimedStore extends RemoteStore {
   /** Like a write of null, but never counted as a dropped record. */
   final void remove(byte[] rowKey, long time) {
     write(rowKey, null);
-    observed = Math.max(observed, time);
+    observe(time);
     noteWrite(rowKey, null);
+  }
+
+  private void observe(long time) {
+    if (time > observed) {
+      observed = time;
+      if (isTask()) {
+        feeder().droppedBelow = spec.firstSegment(time);
+      }
+    }
   }
 
   private void noteWrite(byte[] rowKey, byte[] value) {

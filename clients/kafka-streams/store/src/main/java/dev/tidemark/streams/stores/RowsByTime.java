@@ -38,6 +38,9 @@ final class RowsByTime {
   /** How far an emission had asked before this open, or -1 once a read has started there. */
   private long attemptedUntil;
 
+  /** Where the last read has started, or the first is to. */
+  private long lastFrom;
+
   /** Null unless it is needed. */
   private TimeScan scan;
 
@@ -55,6 +58,7 @@ final class RowsByTime {
 
   /** Makes sure that {@link #scan} has what the index cannot give a read from this time on. */
   private void plan(long from) {
+    lastFrom = from;
     attemptedUntil = attemptedUntil > from ? attemptedUntil : -1;
     long indexedFrom = feeder.index.completeFrom();
     long until = Math.max(indexedFrom - 1, attemptedUntil);
@@ -138,6 +142,7 @@ final class RowsByTime {
 
   /** See {@link TimeScan#prepare}. */
   boolean prepare(long deadline) {
+    feeder.index.backfill(lastFrom);
     return scan == null || scan.prepare(deadline);
   }
 
