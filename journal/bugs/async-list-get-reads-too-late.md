@@ -10,4 +10,4 @@ state-15 of c591417b. Found by the review of c591417b. Fixed.
 
 **Test.** `aListIsReadWhenGetIsCalled`.
 
-**Cost.** A job that calls the blocking `get()` must check for null, or it throws. An independent tester (a model) reported that as f2-2. It stays, since with an empty list a job that tests for null is wrong in silence.
+**Cost.** A job that calls the blocking `get()` must check for null, or it throws. An independent tester (a model) reported that as f2-2. We checked it: `AppendingState.get` says null for an empty state, and the same job got null on RocksDB. Only ForSt, by its source, gives an empty list. It stays, as an upgrade step, since with an empty list a job that tests for null is wrong in silence.

@@ -14,3 +14,4 @@ known-45 of c591417b. Found by the review of c591417b. Fixed in part.
 
 **Left open.** `aJobThatEndsRightAfterItsJobManagersCrashLeavesSnapshots` is expected to fail. A job that gets no JobManager again runs none of our code.
 One that does could veto the old checkpoints at its start, with no loss. But a second submission with the same id would then fail the running job's checkpoints, so we did not build that.
+By reading, what was pending when a JobManager of c591417b crashed stays too. It has no mark, and so looks like a checkpoint that was moved.

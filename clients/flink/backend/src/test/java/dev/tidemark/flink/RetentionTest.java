@@ -2,6 +2,7 @@ package dev.tidemark.flink;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import dev.tidemark.flink.cluster.Releases;
 import dev.tidemark.flink.config.TidemarkOptions;
 import java.time.Duration;
 import java.util.List;
@@ -9,6 +10,8 @@ import org.apache.flink.api.common.state.ListState;
 import org.apache.flink.api.common.state.ListStateDescriptor;
 import org.apache.flink.api.common.state.StateTtlConfig;
 import org.apache.flink.api.common.typeutils.base.StringSerializer;
+import org.apache.flink.core.execution.SavepointFormatType;
+import org.apache.flink.runtime.checkpoint.SavepointType;
 import org.apache.flink.runtime.state.AbstractKeyedStateBackend;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.AutoClose;
@@ -129,5 +132,18 @@ class RetentionTest {
       list(again, key, ttl(100)).add(7);
       Assertions.assertIterableEquals(List.of(key, -key, 7), list(again, key, ttl(100)).get());
     }
+  }
+
+  @Test
+  void aSavepointOutlastsAChangeOfTtlAndTheFirstCheckpoint() throws Exception {
+    var subtask = job.sync();
+    list(subtask, 1, ttl(60_000)).add(7);
+    subtask = job.sync(job.checkpoint(subtask, 1));
+    var options = TestJob.options(SavepointType.savepoint(SavepointFormatType.NATIVE));
+    var savepoint = subtask.snapshot(2, 0, TestJob.streams(), options);
+    list(subtask, 1, ttl(120_000));
+    job.checkpoint(subtask, 3);
+    Releases.flush();
+    assertEquals(List.of(1), storedKeys(job.sync(TestJob.finish(savepoint))));
   }
 }

@@ -84,7 +84,7 @@ public final class Checkpointer<K> {
       hasSwept = true;
       stores
           .shards()
-          .forEach(it -> Releases.releaseTemporary(stores.config(), it.id, it.partition.epoch()));
+          .forEach(it -> Releases.releaseTemporary(stores.config(), it.id, stores.firstEpoch(it)));
     }
   }
 

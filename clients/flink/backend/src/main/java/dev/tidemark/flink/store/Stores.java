@@ -35,6 +35,7 @@ public final class Stores implements Closeable {
   private final SharedClient shared;
   private final Map<Integer, Store> stores = new ConcurrentHashMap<>();
   private final List<Partition> opened = new ArrayList<>();
+  private final Map<Wire.Partition, Long> firstEpochs = new ConcurrentHashMap<>();
   private final Consumer<Throwable> failTask;
   private final AtomicReference<Throwable> firstFailure = new AtomicReference<>();
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
@@ -117,6 +118,7 @@ public final class Stores implements Closeable {
     synchronized (opened) {
       if (!closed.isDone()) {
         opened.add(partition);
+        firstEpochs.putIfAbsent(partition.id(), partition.epoch());
         return partition;
       }
     }
@@ -157,6 +159,11 @@ public final class Stores implements Closeable {
       }
     }
     return stores.get(storeId);
+  }
+
+  /** That of the subtask's first open of the shard. A change of its retention opens it again. */
+  public long firstEpoch(Shard shard) {
+    return firstEpochs.get(shard.id);
   }
 
   /** In all stores, since the subtask's start. */
