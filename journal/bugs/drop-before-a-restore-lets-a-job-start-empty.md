@@ -10,4 +10,12 @@ This is t3-8 of c591417b. Found by an independent tester (a model).
 
 **Test.** `a_corrupt_manifest_is_replaced_by_a_backup_once_that_has_proved_sound`.
 
-**Cost.** That partition's backup is read twice. A Streams job that runs after a plain `drop`, or on an empty cluster before the restore has ended, still begins with what is left.
+**Cost.** That partition's backup is read twice.
+
+## On an empty cluster
+
+A job that came up there before its restore did the same. No node can tell that from a job that comes from RocksDB, but Kafka can: it has the checkpoints of the job's earlier store.
+So `LostStore` stops an open if the cluster never had the partition, the job has a checkpoint, and the changelog is trimmed. A clone's changelog counts as whole, and so does one whose first record has expired by the time of its last.
+`LostStoreTest` has both sides. To stop on every trimmed changelog would have refused jobs that move in with windows.
+
+Without a backup the operator must now run `tidemark import`. The check is blind once Kafka has expired the checkpoints, or if the topic was never compacted. A plain `drop` remains the operator's word to replay what is left.

@@ -11,6 +11,7 @@ import org.apache.kafka.common.TopicPartition;
  */
 final class CloneMark {
   private static final long OFFSET = 1;
+  private static final String ROW_HEADER = "tidemark-clone-row";
   private static final String HEADER = "tidemark-clone-origin";
   private static final byte[] KEY = (HEADER + "\0".repeat(16)).getBytes(StandardCharsets.UTF_8);
 
@@ -20,6 +21,11 @@ final class CloneMark {
 
   static boolean is(ConsumerRecord<byte[], byte[]> record) {
     return record.offset() <= OFFSET && record.headers().lastHeader(HEADER) != null;
+  }
+
+  /** The command trims its marks, and its rows follow them. */
+  static boolean isFirstRow(ConsumerRecord<byte[], byte[]> record) {
+    return record.offset() == OFFSET + 1 && record.headers().lastHeader(ROW_HEADER) != null;
   }
 
   /** Whether a second command has written it, perhaps after a pause. It is no row. */

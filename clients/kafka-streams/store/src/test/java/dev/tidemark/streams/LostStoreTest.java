@@ -1,0 +1,106 @@
+package dev.tidemark.streams;
+
+import static java.time.Duration.ofMillis;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.tidemark.client.DevCluster;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.Serdes;
+import org.apache.kafka.streams.errors.StreamsException;
+import org.apache.kafka.streams.processor.StateStore;
+import org.apache.kafka.streams.state.KeyValueStore;
+import org.apache.kafka.streams.state.Stores;
+import org.apache.kafka.streams.state.WindowStore;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** A job comes up on a cluster that never had its store. Another job's name stands for that. */
+class LostStoreTest {
+  private final FakeStreamThread before = new FakeStreamThread();
+  private final MemoryChangelog log = before.log;
+  private final FakeStreamThread after = new FakeStreamThread(DevCluster.newJob(), log, Map.of());
+
+  @AfterEach
+  void stop() {
+    before.close();
+    after.close();
+  }
+
+  private static KeyValueStore<String, String> newStore() {
+    var supplier = TidemarkStores.persistentKeyValueStore("s");
+    return Stores.keyValueStoreBuilder(supplier, Serdes.String(), Serdes.String()).build();
+  }
+
+  private static WindowStore<String, String> newWindows() {
+    var supplier = TidemarkStores.persistentWindowStore("w", ofMillis(100), ofMillis(10), false);
+    return Stores.windowStoreBuilder(supplier, Serdes.String(), Serdes.String()).build();
+  }
+
+  /** Logs the window of "k" at that time, and returns its offset. */
+  private long logWindow(long time) {
+    long offset = log.extent(new TopicPartition("t", 0)).end();
+    var key = ByteBuffer.allocate(13).put((byte) 'k').putLong(time).array();
+    var writer = log.new Writer();
+    writer.send(new ProducerRecord<>("t", 0, time, key, "1".getBytes()));
+    writer.commitTransaction();
+    return offset;
+  }
+
+  private void assertStops(StateStore store) {
+    var stopped = assertThrows(StreamsException.class, () -> after.start(store));
+    assertTrue(stopped.getMessage().contains("restore a backup"), stopped::toString);
+  }
+
+  /** Returns the offset of the second row. */
+  private long runWithTwoRows() {
+    var store = before.start(newStore());
+    store.put("trimmed", "1");
+    before.commit();
+    long offset = log.extent(new TopicPartition("t", 0)).end();
+    store.put("left", "1");
+    before.commit();
+    store.close();
+    return offset;
+  }
+
+  @Test
+  void aJobDoesNotBeginWithoutTheRowsThatItsLogWasTrimmedOf() {
+    log.start = runWithTwoRows();
+    assertStops(newStore());
+  }
+
+  @Test
+  void itReplaysAWholeLog() {
+    runWithTwoRows();
+    assertEquals("1", after.start(newStore()).get("trimmed"));
+  }
+
+  @Test
+  void aJobThatIsNewToTidemarkBeginsWithWhatIsLeft() {
+    log.start = runWithTwoRows();
+    log.checkpoint = null;
+    assertEquals("1", after.start(newStore()).get("left"));
+  }
+
+  @Test
+  void soDoesOneWhoseLogHasLostOnlyExpiredWindows() {
+    before.start(newWindows()).close();
+    logWindow(1000);
+    log.start = logWindow(1010);
+    logWindow(100_000_000);
+    assertEquals("1", after.start(newWindows()).fetch("k", 100_000_000));
+  }
+
+  @Test
+  void butNotIfTheyMayBeLive() {
+    before.start(newWindows()).close();
+    logWindow(1000);
+    log.start = logWindow(1010);
+    assertStops(newWindows());
+  }
+}
