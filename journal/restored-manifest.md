@@ -85,7 +85,7 @@ Opens, snapshots, imports and the lab's observers say `from_memory`, so they mak
 The flush's new message shifted every history of the simulation. All seeds held, but the 80 with half-working nodes no longer had a node whose storage was found slow: 240 others had 7.
 That situation now has 20 seeds of its own. An outside check then held in 30 of 30 cases on real processes. A job on an earlier client that trims after its own `flush` still lost rows, in 5 of 7.
 
-An offset that was read *before* the copy is beyond any of these options but the third. To the store that is a backup which the log no longer reaches, and the open stops.
+An offset that was read *before* the copy is beyond any of these options but the third. To the store that is a backup which the log no longer reaches, and the open stops. **Later** [the spare](spare-manifest.md) has closed that.
 
 ## What is left
 

@@ -1,13 +1,13 @@
-# A file that was found corrupt is forgotten before the trim
+# A file that was found corrupt was forgotten before the trim
 
-This is f1-3 of c591417b. Found by an independent tester (a model). **Open in part.**
+This is f1-3 of c591417b. Found by an independent tester (a model).
 
-**How it shows.** A command has named a corrupt file, but `stores` gives its partition's durable offset. After that trim no rebuild works.
+**How it showed.** A command had named a corrupt file, but `stores` or `inspect` gave its partition's durable offset. After that trim no rebuild worked.
 
-**Cause.** Only a node's memory knows of a corrupt file, for 15 minutes and 64 partitions. A missing one is always found, by a listing.
+**Cause.** Only a node's memory knew of a corrupt file, for 15 minutes and 64 partitions, and `backup` told no node. A missing one is always found, by a listing.
 
-**What is fixed.** A node remembers 16 objects of a partition in place of one, and those that a restore finds: `nor_once_a_restore_has_found_a_present_file_corrupt_whatever_is_found_next`.
+**Fix.** The manifest marks such a file. Reads on either replica, compactions, `verify`, restores and `backup` all have the primary read it again, and that sets or clears the mark. The new request `CheckObject` carries the report.
 
-**What is open.** A restart forgets them, and `backup` tells no node. The manifest would have to name such a file until it is found sound or replaced. That was not built.
+**Test.** `a_corrupt_file_holds_the_trim_back_through_a_restart`, `whoever_has_found_it_and_until_it_is_found_sound`, `a_file_that_a_backup_has_found_corrupt_holds_the_trim_back_through_a_restart`.
 
-**Test.** `a_corrupt_file_holds_the_trim_back_through_a_restart` is expected to fail.
+**Cost.** A read's report follows its reply, so a crash in between forgets it. `inspect FILE` has no node to tell. A node of an earlier release drops the mark.

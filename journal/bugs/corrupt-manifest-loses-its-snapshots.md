@@ -1,12 +1,14 @@
-# A corrupt manifest loses its snapshots
+# A corrupt manifest lost its snapshots
 
-This is known-10 of c591417b. Found by the review of c591417b, among the guarantees' limits. **Open.**
+This is known-10 of c591417b. Found by the review of c591417b, among the guarantees' limits.
 
-**How it shows.** Only a drop or a backup gets past a corrupt manifest, and its snapshots go with it. Without a log they are the job's only state. A partition that loses its manifest and all files looks dropped.
+**How it showed.** Only a drop or a backup got past a corrupt manifest, and its snapshots went with it. Without a log they are the job's only state. A partition that lost its manifest and all files looked dropped.
 
-**Cause.** The manifest has the only list of a snapshot's files, and a file has no footer by which it could be read without that.
+**Cause.** The manifest had the only list of a snapshot's files.
 
-**What was tried.** No fix was built. A second object would take a PUT before each snapshot or release is confirmed. It would have to be fenced as the manifest is, or a late write would bring a released snapshot back.
-Two ways to such a manifest with no fault of storage are closed: [one with 1,025 snapshots](primary-writes-a-manifest-that-it-cannot-read.md), and one of a later format, which no drop now takes for corrupt.
+**Fix.** [A spare](../spare-manifest.md) of each manifest, which the next claim puts in its place. A node that meets a corrupt manifest tells the primary, which claims again.
 
-**Test.** `a_confirmed_snapshot_outlives_a_corrupt_manifest` is expected to fail.
+**Test.** `a_confirmed_snapshot_outlives_a_corrupt_manifest`, `a_job_without_a_log_goes_on_from_its_snapshot_though_its_manifest_is_corrupt_or_missing`, `a_partition_that_loses_its_manifest_and_all_its_files_does_not_look_dropped`.
+The simulation now excuses a lost snapshot only if the spare was lost too. The older tests of a corrupt manifest corrupt both.
+
+**Cost.** One more PUT for each manifest. It needs format 3.

@@ -1,13 +1,14 @@
-# A manifest that is copied back by hand loses the rows that the log has lost
+# A manifest that was copied back by hand lost the rows that the log had lost
 
-This is known-3 of c591417b. Found by the eleventh check. **Open.**
+This is known-3 of c591417b. Found by the eleventh check.
 
-**How it shows.** The log is trimmed to an offset that was read before an operator copies an older manifest back. The open stops with `Corrupt`, and the later files are deleted as orphans.
+**How it showed.** The log was trimmed to an offset that was read before an operator copied an older manifest back. The open stopped with `Corrupt`, and the later files were deleted as orphans.
 
-**Cause.** The copy destroys the only list of those files.
+**Cause.** The copy destroyed the only list of those files.
 
-**What was tried.** [Every call that gives an offset reads the manifest](../restored-manifest.md), which leaves the offsets that were read earlier. Nothing more was built.
-A claim could keep the replaced rows as a predecessor, but only a node that still runs knows them. A second copy of each list of files, as [for snapshots](corrupt-manifest-loses-its-snapshots.md), would close both.
-`tidemark restore` does keep the later rows.
+**Fix.** The claim finds them in [the spare](../spare-manifest.md). It keeps the later snapshots, and the later rows until the replay has passed them. If the log is trimmed first, the open puts them back.
 
-**Test.** `a_manifest_that_is_copied_back_by_hand_costs_no_row_that_the_log_has_lost` is expected to fail.
+**Test.** `a_manifest_that_is_copied_back_by_hand_costs_no_row_that_the_log_has_lost`, `a_manifest_that_is_copied_back_keeps_the_later_snapshots`, `with_a_spare_neither_kind_of_backup_costs_a_row`.
+The older tests of empty and second backups now delete the spare, since they are about what happens without one.
+
+**Cost.** It needs format 3. `describe` gives no offset to trim to until that replay has ended.

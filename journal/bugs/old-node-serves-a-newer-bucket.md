@@ -11,5 +11,6 @@ operate-13 of c591417b. Found by the review of c591417b.
 Changing `stripes/place`, which 0.1.0 checks at its start, was not chosen: c591417b checks the same text, and would be shut out of its own format. Marking the leases as revoked would have let two primaries overlap.
 
 **Test.** `a_placement_below_the_marker_is_raised_and_a_member_that_is_too_old_loses_its_tasks`, `a_manifest_that_is_too_new_for_an_earlier_releases_node_is_not_corrupt`.
+The client's fix hid the node's own from its test, so `a_manifest_of_a_later_format_is_replaced_neither_by_a_drop_nor_by_its_spare` speaks to the node directly.
 
 **Cost.** None. While only old nodes run, they and their own commands still call the manifests corrupt: those binaries cannot be changed.

@@ -11,3 +11,5 @@ This is f1-2 of c591417b. Found by an independent tester (a model).
 **Test.** `the_log_may_be_trimmed_no_further_until_a_replay_has_ended`.
 
 **Cost.** After a rebuild's drop or a restore, logs are not trimmed until the replay has ended, and those calls do not show its progress. `status` does.
+
+The limit is now in `inspect_durable`, which the simulation calls too. Without it, seed 2000000000002 fails with "offset to trim to is too high".

@@ -1,7 +1,13 @@
-# The simulation takes second deletes for requests of idle partitions
+# The simulation took second deletes for requests of idle partitions
 
-This is known-57 of c591417b. Found by the ninth check. **Open.** The store is right, and the oracle is not.
+This is known-57 of c591417b. Found by the ninth check. The store was right, and the oracle was not.
 
-**How it showed.** Seed 9000920000111 failed with "idle partitions make requests". A file whose PUT had no answer is deleted again after six minutes, and `falls_silent` wants 30 s of silence within 150 s.
+**How it showed.** Seed 9000920000111 failed with "idle partitions make requests". Its history has shifted since.
 
-**What was tried.** That seed passes now, since its history has shifted. The oracle is unchanged: with no failing seed, a looser one could not be shown to allow just those deletes.
+**Cause.** A file whose PUT had no answer is deleted again after six minutes, and `falls_silent` wanted 30 s of silence within 150 s.
+
+**Fix.** Each PUT without an answer excuses one delete of its absent file. The 30 s in which that falls do not count, and silence must still follow.
+
+**Test.** `only_the_second_deletes_of_uploads_in_doubt_may_break_the_silence`.
+
+**Cost.** None.

@@ -97,6 +97,7 @@ fn need(request: &request::Body) -> Need<'_> {
         Body::ReadSnapshot(read) => over(Read, &read.partition),
         Body::AddSnapshot(add) => over(Admin, &add.partition),
         Body::Restore(restore) => over(Admin, &restore.partition),
+        Body::CheckObject(check) => over(Read, &check.partition),
         Body::Verify(verify) => over(Admin, &verify.partition),
         // It reaches only the views of the caller's own stream.
         Body::Unpin(_) => Need::Nothing,

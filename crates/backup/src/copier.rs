@@ -92,13 +92,22 @@ impl Copier {
         partition: &PartitionId,
         file: &ImageFile,
     ) -> Result<Bytes, Error> {
-        let bytes = self.from.read(partition, file).await?;
-        self.verify(file, &bytes)
-            .await
-            .map_err(|problem| self.from.corrupt(partition, file, problem))?;
+        let bytes = self.read_checked(partition, file).await?;
         self.progress.copied_files.fetch_add(1, Relaxed);
         self.progress.copied_bytes.fetch_add(file.size_bytes(), Relaxed);
         Ok(bytes)
+    }
+
+    pub(crate) async fn read_checked(
+        &self,
+        partition: &PartitionId,
+        file: &ImageFile,
+    ) -> Result<Bytes, Error> {
+        let bytes = self.from.read(partition, file).await?;
+        match self.verify(file, &bytes).await {
+            Ok(()) => Ok(bytes),
+            Err(problem) => Err(self.from.corrupt(partition, file, problem).await),
+        }
     }
 
     pub(crate) async fn verify(&self, file: &ImageFile, bytes: &Bytes) -> Result<(), &'static str> {

@@ -126,10 +126,7 @@ impl Copier {
         }
         // The drop deletes the partition's files, so the backup must have proved sound.
         let image = &self.from.images[partition];
-        let check = async |file: ImageFile| {
-            let bytes = self.from.read(partition, &file).await?;
-            self.verify(&file, &bytes).await.map_err(|it| self.from.corrupt(partition, &file, it))
-        };
+        let check = async |file: ImageFile| self.read_checked(partition, &file).await.map(drop);
         self.for_each_file(image.files(), check).await?;
         self.progress.done_bytes.fetch_sub(size_bytes(&image.files()), Relaxed);
         match &image.snapshot().meta {

@@ -125,15 +125,16 @@ impl OpenSnapshot {
             .into())
     }
 
-    /// For a file that does not pass its check.
-    pub(crate) fn corrupt(
+    /// For a file that does not pass its check. Its cluster is told, so that the log is trimmed no further.
+    pub(crate) async fn corrupt(
         &self,
         partition: &PartitionId,
         file: &ImageFile,
         problem: &str,
     ) -> Error {
-        match self.source {
-            Source::Cluster(..) => {
+        match &self.source {
+            Source::Cluster(client, _) => {
+                _ = client.check_file(partition, file.path(partition)).await;
                 Error::Corrupt(format!("object {} is corrupt: {problem}", file.path(partition)))
             }
             Source::Backup(_) => corrupt(&file_path(partition, file), problem),

@@ -1,14 +1,17 @@
-//! The corrupt objects that requests have met lately, kept for operators to see.
+//! The corrupt objects that requests have met lately, kept for operators to see, and for their primaries to check.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Weak;
 
 use parking_lot::Mutex;
 use tidemark_env::{Env, Instant};
 use tidemark_protocol::{PartitionId, Refusal};
-use tidemark_tree::Error;
+use tidemark_tree::{Error, Writer, manifest_path};
+use tokio::sync::Notify;
 
-use crate::constants::{CORRUPTION_TTL, MAX_CORRUPT_OBJECTS, MAX_CORRUPT_PARTITIONS};
+use crate::constants::{
+    CLAIM_TIMEOUT, CORRUPTION_TTL, MAX_CORRUPT_OBJECTS, MAX_CORRUPT_PARTITIONS,
+};
 use crate::membership::Membership;
 use crate::refusals::refusal;
 
@@ -17,11 +20,15 @@ pub(crate) struct CorruptionLog {
     member: Weak<Membership>,
     /// Each partition's corrupt objects, the latest last, and when that was met.
     latest: Mutex<BTreeMap<PartitionId, (Instant, Vec<String>)>>,
+    /// Those of them that their primaries have yet to check.
+    unchecked: Mutex<BTreeSet<String>>,
+    has_unchecked: Notify,
 }
 
 impl CorruptionLog {
     pub fn new(env: Env, member: Weak<Membership>) -> Self {
-        Self { env, member, latest: Mutex::default() }
+        let (latest, unchecked, has_unchecked) = Default::default();
+        Self { env, member, latest, unchecked, has_unchecked }
     }
 
     /// As [`refusal`], and records the object if it is corrupt.
@@ -45,11 +52,38 @@ impl CorruptionLog {
                     (now, Vec::new())
                 });
                 *met = now;
+                if !objects.contains(object) {
+                    self.queue_check(object.clone());
+                }
                 objects.retain(|it| it != object);
                 objects.truncate(MAX_CORRUPT_OBJECTS - 1);
                 objects.push(object.clone());
+            } else if *object != manifest_path(&partition) {
+                self.queue_check(object.clone());
             }
         }
+    }
+
+    /// As [`CorruptionLog::note`], and waits until the manifest says so. An operator may restart the node next.
+    pub async fn note_durably(&self, writer: &Writer, error: &Error) {
+        if let Error::Corrupt { object, .. } = error {
+            _ = Box::pin(self.env.timeout(CLAIM_TIMEOUT, writer.check_file(object))).await;
+        }
+        self.note(error);
+    }
+
+    pub fn queue_check(&self, object: String) {
+        let mut unchecked = self.unchecked.lock();
+        if unchecked.len() < MAX_CORRUPT_PARTITIONS * MAX_CORRUPT_OBJECTS {
+            unchecked.insert(object);
+            self.has_unchecked.notify_one();
+        }
+    }
+
+    /// Waits until there may be any.
+    pub async fn take_unchecked(&self) -> BTreeSet<String> {
+        self.has_unchecked.notified().await;
+        std::mem::take(&mut self.unchecked.lock())
     }
 
     pub fn forget(&self, partition: &PartitionId) {

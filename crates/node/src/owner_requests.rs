@@ -1,6 +1,7 @@
 //! Routes the requests of a partition's owner to its primary: open, append, watch, describe, drop, and
 //! the marks and releases of snapshots.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidemark_env::Env;
@@ -132,7 +133,10 @@ impl OwnerRequests {
             Ok(primary) if !request.refresh && !request.from_memory => {
                 self.check_files(&primary).await?;
                 Box::pin(self.check_reported_file(&primary)).await?;
-                open_and_drop::describe_for_trim(&primary)
+                let description = open_and_drop::describe_for_trim(&primary).map(Box::new)?;
+                let saved = async { primary.writer.wait_for_spare().await.map_err(refusal) };
+                Box::pin(with_storage_timeout(&self.env, CLAIM_TIMEOUT, saved)).await?;
+                Ok(*description)
             }
             primary => open_and_drop::describe(&*primary?),
         }
@@ -220,11 +224,13 @@ impl OwnerRequests {
     /// Fails if a read or a `verify` has found one of the present files corrupt or missing, and it still is.
     async fn check_reported_file(&self, primary: &PrimaryPartition) -> Result<(), Refusal> {
         let Some(view) = primary.writer.view() else { return Ok(()) };
-        let mut reported = self.corruption.objects_of(&primary.id);
+        let mut reported = BTreeSet::from_iter(self.corruption.objects_of(&primary.id));
         reported.retain(|path| view.files().any(|it| it == path));
+        reported.extend(primary.writer.corrupt_files());
         for path in reported {
-            let check =
-                async { view.verify_file(&path).await.map_err(|it| self.corruption.refuse(it)) };
+            let check = async {
+                primary.writer.check_file(&path).await.map_err(|it| self.corruption.refuse(it))
+            };
             with_storage_timeout(&self.env, CLAIM_TIMEOUT, check).await?;
             self.corruption.forget_object(&path);
         }

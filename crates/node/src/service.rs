@@ -9,9 +9,9 @@ use parking_lot::Mutex;
 use tidemark_cluster::ClusterId;
 use tidemark_env::{CpuAccount, Env, Instant, Pool, Spawned};
 use tidemark_protocol::wire::{self, Activity, reply, request};
-use tidemark_protocol::{Format, Reason, Refusal, TaskId};
+use tidemark_protocol::{Format, PartitionId, Reason, Refusal, TaskId};
 use tidemark_rpc::{Binding, PendingAnswer, TaskRead};
-use tidemark_tree::Forest;
+use tidemark_tree::{Forest, manifest_path};
 
 use crate::constants::{PROBE_READ_TIMEOUT, RAISE_FORMAT_TIMEOUT};
 use crate::counters::Counter;
@@ -28,7 +28,7 @@ use crate::registry::Registry;
 use crate::report::{History, Metrics, Reporter, StoreLister};
 use crate::snapshot_requests::SnapshotRequests;
 use crate::standby::{follow, pass_on};
-use crate::verify::Verifier;
+use crate::verify::{Verifier, is_transient};
 
 const DONE: reply::Body = reply::Body::Done(wire::Done {});
 
@@ -189,7 +189,10 @@ impl tidemark_rpc::Session for Session {
                 reply(|()| DONE, async move { node.orphans.delete_orphans(it).await })
             }
             Request::List(it) => reply(Reply::Listing, async move { node.lister.list(it).await }),
-            Request::Peek(it) => reply(described, async move { node.lister.peek(it).await }),
+            Request::Peek(it) => reply(described, peek(node, it)),
+            Request::CheckObject(it) => {
+                reply(|()| DONE, async move { node.verifier.check_object(it).await })
+            }
             Request::Report(it) => reply(
                 |it: wire::NodeReport| Reply::Report(it.into()),
                 node.reporter.clone().answer(it),
@@ -213,6 +216,27 @@ impl tidemark_rpc::Session for Session {
                 node.forest.limit_compactions(it.bytes_per_s);
                 done(Ok(()))
             }
+        }
+    }
+}
+
+/// It claims nothing, so it has the primary mend a corrupt manifest.
+async fn peek(node: Arc<Handlers>, peek: wire::Peek) -> Result<wire::Description, Refusal> {
+    let (partition, mut is_mended) = (PartitionId::from_wire(peek.partition.as_ref())?, false);
+    loop {
+        let refusal = match node.lister.peek(partition.clone(), peek.snapshots).await {
+            Err(refusal) if refusal.reason() == Reason::Corrupt && !is_mended => refusal,
+            outcome => return outcome,
+        };
+        match Box::pin(node.verifier.report(&partition, &manifest_path(&partition))).await {
+            Ok(()) => is_mended = true,
+            Err(other) if is_transient(&other) => {
+                return Err(Refusal::new(
+                    Reason::Unavailable,
+                    format!("{refusal}, and its primary has yet to look for a spare: {other}"),
+                ));
+            }
+            Err(_) => return Err(refusal),
         }
     }
 }

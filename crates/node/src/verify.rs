@@ -1,12 +1,19 @@
-//! Checks a partition's SSTs against their checksums, and its cached rows against its SSTs.
+//! Checks a partition's SSTs against their checksums, and its cached rows against its SSTs. Has primaries check
+//! the objects that requests have found corrupt.
 
 use std::sync::Arc;
 
+use tidemark_cluster::Role;
 use tidemark_env::Env;
-use tidemark_protocol::{PartitionId, Reason, Refusal, wire};
+use tidemark_protocol::wire::{self, request};
+use tidemark_protocol::{PartitionId, Reason, Refusal};
+use tidemark_rpc::{CallError, Lane};
+use tidemark_tree::{manifest_path, partition_of};
 use tokio::sync::Semaphore;
 
-use crate::constants::{MAX_CONCURRENT_VERIFIES, VERIFY_TIMEOUT};
+use crate::constants::{
+    CLAIM_TIMEOUT, CORRUPTION_REPORT_INTERVAL, MAX_CONCURRENT_VERIFIES, VERIFY_TIMEOUT,
+};
 use crate::corruption_log::CorruptionLog;
 use crate::refusals::{refusal, with_storage_timeout};
 use crate::registry::{Claimer, IfCorrupt, Registry, Replica};
@@ -48,6 +55,52 @@ impl Verifier {
         with_storage_timeout(&self.env, VERIFY_TIMEOUT, queued).await
     }
 
+    pub async fn check_object(&self, request: wire::CheckObject) -> Result<(), Refusal> {
+        let partition = PartitionId::from_wire(request.partition.as_ref())?;
+        if request.path == manifest_path(&partition) {
+            let replica = self.registry.named(request.partition.as_ref())?;
+            return Box::pin(self.claimer.confirmed_primary(&replica)).await.map(drop);
+        }
+        let queued = async {
+            let _permit = self.running.acquire().await;
+            let replica = self.registry.named(request.partition.as_ref())?;
+            let primary = self.claimer.primary(&replica, IfCorrupt::Refuse).await?;
+            Box::pin(primary.writer.check_file(&request.path)).await.map_err(refusal)
+        };
+        with_storage_timeout(&self.env, VERIFY_TIMEOUT, queued).await
+    }
+
+    /// Sends a [`wire::CheckObject`] to the primary, which may be this node.
+    pub async fn report(&self, partition: &PartitionId, path: &str) -> Result<(), Refusal> {
+        let (member, task) = (&self.claimer.member, &partition.task);
+        let check = wire::CheckObject { partition: Some(partition.to_wire()), path: path.into() };
+        if let Role::Primary(_) = member.role(task) {
+            self.check_object(check).await?;
+        } else {
+            let (primary, check) = (member.route(task).primary, request::Body::CheckObject(check));
+            match member.call(&primary, Lane::Bulk, check, CLAIM_TIMEOUT).await {
+                Ok(_) => {}
+                Err(CallError::Refused(refusal)) => return Err(*refusal),
+                Err(error) => return Err(Refusal::new(Reason::Unavailable, error.to_string())),
+            }
+        }
+        self.corruption.forget_object(path);
+        Ok(())
+    }
+
+    /// Reports each object that a request has found corrupt, until its primary has looked at it.
+    pub async fn report_loop(&self) {
+        loop {
+            for path in self.corruption.take_unchecked().await {
+                let partition = partition_of(&path).expect("only a partition's objects are noted");
+                if self.report(&partition, &path).await.is_err_and(|it| is_transient(&it)) {
+                    self.corruption.queue_check(path);
+                }
+            }
+            self.env.sleep(CORRUPTION_REPORT_INTERVAL).await;
+        }
+    }
+
     async fn check(&self, replica: &Replica, cache_only: bool) -> Result<wire::Verified, Refusal> {
         if cache_only {
             // A standby is asked once its primary has found every object sound.
@@ -56,13 +109,26 @@ impl Verifier {
         }
         let primary = self.claimer.primary(replica, IfCorrupt::Refuse).await?;
         primary.writer.restore_set_aside().await.map_err(|error| self.corruption.refuse(error))?;
-        drop(primary);
         let view = replica.tree.refresh().await.map_err(|error| self.corruption.refuse(error))?;
         let view = view
             .ok_or_else(|| Refusal::new(Reason::UnknownStore, "the partition was never opened"))?;
-        let checked = view.verify().await.map_err(|error| self.corruption.refuse(error))?;
+        let checked = match view.verify().await {
+            Ok(checked) => checked,
+            Err(error) => {
+                self.corruption.note_durably(&primary.writer, &error).await;
+                return Err(refusal(error));
+            }
+        };
+        for path in primary.writer.corrupt_files() {
+            primary.writer.check_file(&path).await.map_err(refusal)?;
+        }
         self.corruption.forget(&replica.id);
         replica.tree.verify_cache().await.map_err(refusal)?;
         Ok(wire::Verified { files: checked.files, bytes: checked.bytes })
     }
+}
+
+/// Whether a report that was so refused is to be made again.
+pub(crate) fn is_transient(refusal: &Refusal) -> bool {
+    matches!(refusal.reason(), Reason::Unavailable | Reason::NotPrimary | Reason::Busy)
 }

@@ -500,6 +500,7 @@ async fn an_empty_store_gets_another_id_on_another_node() {
 async fn a_corrupt_manifest_is_named_and_a_drop_replaces_it_without_reusing_an_epoch() {
     let rig = Rig::new().await;
     let old = rig.open(1, 0).await;
+    rig.storage.put("spares/job/store/0", "rubbish".into()).await.unwrap();
     rig.storage.put("manifests/job/store/0", "rubbish".into()).await.unwrap();
     let rig = rig.crash().await;
     let refusal = rig.read_at(0).await.unwrap_err();

@@ -14,7 +14,7 @@ impl Format {
     pub const V1: Self = Self(1);
     /// Manifests may have snapshots, and every other field that release 0.1.0 would drop.
     pub const V2: Self = Self(2);
-    /// Manifests may have what a job declares of itself, and the ids of a snapshot's input topics.
+    /// Manifests may have what a job declares of itself, and the ids of a snapshot's input topics. Each has a spare.
     pub const V3: Self = Self(3);
     /// The highest that this release can read, and that of a new cluster.
     pub const NEWEST: Self = Self::V3;

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidemark_env::{CpuAccount, Env, Pool};
-use tidemark_protocol::{Name, Offset, PartitionId};
+use tidemark_protocol::{Format, Name, Offset, PartitionId};
 use tidemark_storage::Storage;
 
 use crate::config::Config;
@@ -74,6 +74,11 @@ impl Forest {
         Self { resources, open_ssts, row_caches, replicas, warmers, lanes, fill_budget, deletions }
     }
 
+    /// Gives it the way to learn the cluster's format. From format 3 on, each manifest has a spare.
+    pub fn follow_format(&self, format: impl Fn() -> Format + Send + Sync + 'static) {
+        self.resources.format.get_or_init(|| Box::new(format));
+    }
+
     /// A new replica of a partition, with nothing loaded. Makes no request.
     pub fn tree(&self, partition: PartitionId) -> Tree {
         let io =
@@ -102,7 +107,7 @@ impl Forest {
         inspect::summarize_manifest(&self.resources, &Paths::new(partition)).await
     }
 
-    /// That manifest, or an empty one, and the offset up to which its rows are durable.
+    /// That manifest, or an empty one, and how far its log may be trimmed unless [a file is damaged](Self::find_damaged_file).
     ///
     /// After a restore by hand, the manifest may be a late write whose files are about to be deleted. Until a
     /// claim has copied those, the log must keep their records.
@@ -118,13 +123,13 @@ impl Forest {
         inspect::kept_files(&self.resources, &Paths::new(partition)).await
     }
 
-    /// The path of a file that has some of the rows of `summary`, and that storage does not list.
-    pub async fn find_missing_file(
+    /// The path of a file that has some of the rows of `summary`, and that is marked as corrupt or missing from a listing.
+    pub async fn find_damaged_file(
         &self,
         partition: PartitionId,
         summary: ManifestSummary,
     ) -> Result<Option<String>, Error> {
-        inspect::find_missing_file(&self.resources, Paths::new(partition), summary).await
+        inspect::find_damaged_file(&self.resources, Paths::new(partition), summary).await
     }
 
     /// Lists the partition's files, and reads its manifest.

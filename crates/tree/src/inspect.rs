@@ -9,10 +9,10 @@ use tidemark_protocol::{Generation, Name, Offset, PartitionId, TaskId, Timestamp
 use crate::constants::{LISTED_BYTES, PARTITION_LIST_BYTES};
 use crate::error::Error;
 use crate::format::{
-    Manifest, NamesFiles, PartitionMeta, Paths, Snapshot, SstMeta, live_files, partition_of,
+    Manifest, NamesFiles, PartitionMeta, Paths, Snapshot, SstMeta, Stamp, live_files, partition_of,
     verify_file,
 };
-use crate::manifest::{FenceWriter, fetch_manifest, list_files, read_manifest};
+use crate::manifest::{FenceWriter, fetch_manifest, fetch_spare, list_files, read_manifest};
 use crate::resources::{Priority, Resources};
 
 /// A manifest.
@@ -30,6 +30,8 @@ pub struct ManifestSummary {
     pub hot_set: Vec<FileSummary>,
     /// In the order in which they were taken.
     pub snapshots: Vec<wire::Snapshot>,
+    /// The path of a file of its runs that is marked as corrupt.
+    pub corrupt_file: Option<String>,
 }
 
 /// What a manifest says about a file.
@@ -50,11 +52,6 @@ pub struct FileSummary {
 }
 
 impl ManifestSummary {
-    /// How far the log may be trimmed, if so much is `durable`.
-    pub fn trim_limit(&self, durable: Offset) -> Offset {
-        self.meta.as_ref().map_or(Offset::ZERO, PartitionMeta::trim_limit).min(durable)
-    }
-
     /// The files of its runs, and then the parts of its hot set.
     pub fn files(&self) -> impl Iterator<Item = &FileSummary> {
         self.runs.iter().flatten().chain(&self.hot_set)
@@ -149,22 +146,34 @@ pub async fn summarize_durable(
 ) -> Result<(ManifestSummary, Offset), Error> {
     // A fence that is newer than the manifest would look like a restore.
     let fence = FenceWriter::fetch_from(resources, paths, Priority::Read).await?.stored;
+    let spare = fetch_spare(resources, paths, Priority::Read, (&resources.manifests.summaries, 0));
+    let spare = spare.await?.and_then(|it| Stamp::parse(&it.bytes, &paths.partition));
     let summarize = |manifest: Manifest| {
         let durable = match fence.shows_restore(&manifest) {
             true => manifest.offset_if_undone(),
             false => manifest.offset(),
         };
-        (summary_of(paths, manifest), durable)
+        let meta = manifest.meta.clone().unwrap_or_default();
+        // Until the spare has them too, the last rows are not confirmed.
+        let is_behind =
+            |it: &Stamp| (it.generation, it.version) < (manifest.generation, manifest.version);
+        let confirmed = spare.filter(is_behind).map_or(durable, |spare| {
+            if spare.incarnation == meta.incarnation { spare.trim_limit } else { Offset::ZERO }
+        });
+        (summary_of(paths, manifest), durable.min(confirmed).min(meta.trim_limit()))
     };
     Ok(with_manifest(resources, paths, summarize).await?.unwrap_or_default())
 }
 
-/// See [`Forest::find_missing_file`](crate::Forest::find_missing_file).
-pub async fn find_missing_file(
+/// See [`Forest::find_damaged_file`](crate::Forest::find_damaged_file).
+pub async fn find_damaged_file(
     resources: &Resources,
     paths: Paths,
     summary: ManifestSummary,
 ) -> Result<Option<String>, Error> {
+    if summary.corrupt_file.is_some() {
+        return Ok(summary.corrupt_file);
+    }
     let ids = { summary }.runs.into_iter().flatten().filter_map(|file| paths.file_id(&file.path));
     let (unlisted, paths) = (Arc::new(Mutex::new(BTreeSet::from_iter(ids))), Arc::new(paths));
     if !unlisted.lock().is_empty() {
@@ -205,7 +214,9 @@ async fn with_manifest<T>(
 
 fn summary_of(paths: &Paths, manifest: Manifest) -> ManifestSummary {
     let summaries = |files: &[SstMeta]| files.iter().map(|it| summarize(paths, it)).collect();
+    let corrupt = manifest.ssts().find(|file| manifest.corrupt_files.contains(&file.nonce));
     ManifestSummary {
+        corrupt_file: corrupt.map(|file| paths.file(file.id())),
         generation: manifest.generation,
         version: manifest.version,
         snapshots: summarize_snapshots(&manifest),

@@ -45,7 +45,7 @@ pub use crate::error::Error;
 pub use crate::forest::Forest;
 pub use crate::format::{
     ImageFile, MANIFESTS, PartitionMeta, Replay, Row, Snapshot, SnapshotChanges, SnapshotImage,
-    job_of, partition_of,
+    job_of, manifest_path, partition_of,
 };
 pub use crate::inspect::{FileSummary, Garbage, ListPosition, ManifestSummary, PartitionList};
 pub use crate::manifest::ManifestUpdate;

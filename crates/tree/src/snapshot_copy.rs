@@ -10,7 +10,7 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidemark_env::{Env, Pool, Spawned};
+use tidemark_env::{Pool, Spawned};
 use tidemark_protocol::{SNAPSHOT_PIECE_BYTES, SnapshotId, wire};
 
 use crate::constants::{
@@ -21,7 +21,7 @@ use crate::error::Error;
 use crate::format::{
     PartitionMeta, RunInfo, SnapshotChanges, SnapshotImage, SstId, SstMeta, verify_file,
 };
-use crate::manifest::ManifestWriter;
+use crate::manifest::{ManifestWriter, uncancelled};
 use crate::resources::{FileListCharge, Grant, Priority};
 use crate::sst::{CheckedFiles, FileChecks, Sst};
 use crate::version::Version;
@@ -280,16 +280,6 @@ impl SnapshotCopier {
         });
         (Arc::downgrade(incoming), holder)
     }
-}
-
-/// Runs a `commit` to its end even if its request is given up. Otherwise the primary would have to step down.
-async fn uncancelled(
-    env: &Env,
-    commit: impl Future<Output = Result<(), Error>> + Send + 'static,
-) -> Result<(), Error> {
-    let (done, outcome) = tokio::sync::oneshot::channel();
-    env.detach(async move { _ = done.send(commit.await) });
-    outcome.await.unwrap_or_else(|_| Err(Error::stopping()))
 }
 
 impl WholeCopy {

@@ -188,10 +188,31 @@ impl Writer {
         is_own.then_some(()).ok_or(Error::Superseded)
     }
 
+    /// Completes once all that is published would outlive the loss of the manifest.
+    pub async fn wait_for_spare(&self) -> Result<(), Error> {
+        self.manifest.wait_for_spare().await
+    }
+
     /// `Corrupt` while one of its SSTs is known to be missing from storage. Until that is put back, or the
     /// partition is dropped, no [`Writer::publish`] raises the durable offset.
     pub async fn check_files(&self) -> Result<(), Error> {
         self.manifest.check_files().await
+    }
+
+    /// Reads the file at `path`, if the manifest names it. While the manifest says that one with present rows is
+    /// corrupt, nothing gives an offset to trim to. This sets that mark, or clears it.
+    pub async fn check_file(&self, path: &str) -> Result<(), Error> {
+        match self.manifest.check_file(path).await {
+            Err(error) => Err(self.manifest.explain(error).await),
+            sound => sound,
+        }
+    }
+
+    /// The paths of the files with present rows that are marked as corrupt.
+    pub fn corrupt_files(&self) -> Vec<String> {
+        let version = self.manifest.version();
+        let marked = version.files().filter(|it| version.corrupt_files.contains(&it.meta.nonce));
+        marked.map(|file| file.path.clone()).collect()
     }
 
     /// Fails if a claim has undone a manifest for lack of a file, and the durable offset is still below that

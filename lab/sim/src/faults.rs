@@ -363,6 +363,12 @@ async fn corrupt(world: &Arc<World>, partition: Partition) -> Option<()> {
     world.note(format_args!("{path} is {}", if corrupt.is_some() { "corrupt" } else { "removed" }));
     world.facts.of(partition).corrupt.push(path.clone());
     world.objects.tamper(&path, corrupt.clone());
+    if path.starts_with("manifests/") && world.rng.one_in(2) {
+        let spare = format!("spares/{}", partition.id());
+        world.note(format_args!("{spare} is removed"));
+        world.objects.tamper(&spare, None);
+        world.facts.of(partition).corrupt.push(spare);
+    }
     world.sleep(a_while(&world.rng)).await;
     if world.plan.faults.contains(&DropStore) && world.rng.one_in(2) {
         rebuild(world, partition).await;

@@ -12,6 +12,7 @@ use crate::faults::ActiveFaults;
 use crate::machine::{Clock, Executor, Host, Listeners, Log, Objects, Outages, Process};
 use crate::oracle::AllFacts;
 use crate::oracle::snapshots::AllSnapshotFacts;
+use crate::oracle::uploads::Uploads;
 use crate::plan::Plan;
 use crate::rng::SeededRng;
 use crate::trace::{Trace, Violation};
@@ -37,6 +38,7 @@ pub(crate) struct World {
     pub(crate) outages: Outages,
     pub(crate) failpoints: Failpoints,
     pub(crate) facts: AllFacts,
+    pub(crate) uploads: Uploads,
     pub(crate) snapshots: AllSnapshotFacts,
 }
 
@@ -76,6 +78,7 @@ impl World {
             outages: Outages::default(),
             failpoints: Failpoints::default(),
             facts: AllFacts::new(&plan),
+            uploads: Uploads::default(),
             snapshots: AllSnapshotFacts::default(),
             plan,
             rng,

@@ -21,6 +21,8 @@ mod second_backups;
 mod short_of_gets;
 #[path = "repair_races/slow_puts.rs"]
 mod slow_puts;
+#[path = "repair_races/spares.rs"]
+mod spares;
 #[path = "repair_races/trimmed_replays.rs"]
 mod trimmed_replays;
 #[path = "repair_races/unanswered_drops.rs"]
@@ -259,6 +261,18 @@ struct World {
 }
 
 impl World {
+    /// As in a cluster of format 2, where nothing else knows of the later state.
+    async fn copy_back_without_spare(&self, manifest: bytes::Bytes) {
+        self.storage.delete(&["spares/job/store/0".into()]).await.unwrap();
+        self.storage.put("manifests/job/store/0", manifest).await.unwrap();
+    }
+
+    async fn corrupt_manifest_and_spare(&self) {
+        for path in ["spares/job/store/0", "manifests/job/store/0"] {
+            self.storage.put(path, "corrupt".into()).await.unwrap();
+        }
+    }
+
     async fn new() -> Self {
         let env = Env::seeded(1);
         Self::on(env.clone(), Arc::new(Cloud::in_memory(env))).await
@@ -495,7 +509,7 @@ async fn so_it_does_if_the_manifest_was_corrupt_for_an_hour_before_that() {
         let ((world, mut task), path) =
             (World::with_owner(hides_epochs).await, "manifests/job/store/0");
         let backup = world.storage.get(path).await.unwrap().bytes;
-        world.storage.put(path, "corrupt".into()).await.unwrap();
+        world.corrupt_manifest_and_spare().await;
         commit_a_row(&mut task).await;
         world.network.start(NODE, &world.storage).await;
         world.env.sleep(HOUR).await;
@@ -533,7 +547,7 @@ async fn so_it_does_if_the_log_was_away_meanwhile() {
         let ((world, mut task), path) =
             (World::with_owner(hides_epochs).await, "manifests/job/store/0");
         let backup = world.storage.get(path).await.unwrap().bytes;
-        world.storage.put(path, "corrupt".into()).await.unwrap();
+        world.corrupt_manifest_and_spare().await;
         commit_a_row(&mut task).await;
         world.network.start(NODE, &world.storage).await;
         world.log.state.lock().is_away = true;

@@ -82,6 +82,7 @@ const SITUATIONS: &[&str] = &[
     "idle store's orphan left by a restart",
     "late write undone",
     "manifest corrupt through a restart",
+    "manifest replaced by its spare",
     "manifest restored to an earlier epoch",
     "compaction",
     "disk pressure compaction",

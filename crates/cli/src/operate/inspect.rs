@@ -44,10 +44,11 @@ pub async fn run(Args { object, bucket, output }: Args) -> anyhow::Result<ExitCo
             return Err(Exit::Absent.because(format!("{partition} was never opened")));
         }
         // As in `stores`, since the log may be trimmed up to this offset.
-        let missing = forest.find_missing_file(partition.clone(), summary.clone()).await?;
-        let durable = if missing.is_some() { Offset::ZERO } else { summary.trim_limit(durable) };
+        let damaged = forest.find_damaged_file(partition.clone(), summary.clone()).await?;
+        let durable = if damaged.is_some() { Offset::ZERO } else { durable };
         let mut facts = manifest_facts(&partition, &summary, durable);
-        facts.push(("missing_file", json!(missing)));
+        facts.push(("missing_file", json!(damaged.filter(|_| summary.corrupt_file.is_none()))));
+        facts.push(("corrupt_file", json!(summary.corrupt_file)));
         let kept = forest.kept_files(partition.clone()).await?;
         let listed =
             |files: &Vec<_>| Value::from_iter(files.iter().map(file_facts).map(Value::from_iter));

@@ -61,6 +61,9 @@ impl World {
         bytes[20] ^= 1;
         self.cluster.nodes[0].kill().await;
         storage.put(&path, bytes.into()).await.unwrap();
+        if manifest {
+            storage.delete(&["spares/job/cards/0".into()]).await.unwrap();
+        }
         self.cluster.nodes[0].restart().await.unwrap();
         path
     }

@@ -13,6 +13,7 @@ use crate::{TIMEOUT, World, partition, reader};
 
 pub const STORE: Store = Store(0);
 pub const MANIFEST: &str = "manifests/job/rows/0";
+pub const SPARE: &str = "spares/job/rows/0";
 /// The files of the saved manifest outlast the test, whatever is compacted.
 pub const NODE_ARGS: &str = "--delete-grace 1h";
 
@@ -161,6 +162,7 @@ async fn a_drop_replaces_a_tombstone_that_has_become_corrupt() {
     let client = client(&world);
     write(&mut world.open_rows(&client).await, "first").await.unwrap();
     client.drop_store(&partition("rows")).await.unwrap();
+    world.cluster.storage().put(SPARE, "corrupt".into()).await.unwrap();
     world.cluster.storage().put(MANIFEST, "corrupt".into()).await.unwrap();
     world.expect("drop job/rows/0 --yes", true, "dropped 1 partition").await;
     assert_ne!(world.save_manifest().await, "corrupt");
@@ -172,6 +174,7 @@ async fn status_stops_naming_an_object_once_it_is_put_back_and_verified() {
     let client = client(&world);
     write(&mut world.open_rows(&client).await, "first").await.unwrap();
     let saved = world.save_manifest().await;
+    world.cluster.storage().put(SPARE, "corrupt".into()).await.unwrap();
     world.cluster.storage().put(MANIFEST, "corrupt".into()).await.unwrap();
     // Any node answers this, and remembers what it met.
     let peers = Peers::new(Env::system(), Arc::new(Frames::default()));

@@ -4,7 +4,7 @@ use serde_json::Value;
 use tidemark_client::{Client, Error, Offset, Task};
 use tokio::process::Command;
 
-use crate::restore::{MANIFEST, NODE_ARGS, STORE, client, write};
+use crate::restore::{MANIFEST, NODE_ARGS, SPARE, STORE, client, write};
 use crate::{BINARY, World, partition};
 
 impl World {
@@ -44,12 +44,18 @@ fn durable_offsets(printed: &Value) -> Vec<u64> {
 
 #[tokio::test]
 async fn a_description_has_the_durable_offset_of_the_manifest_in_the_bucket() {
-    let world = World::start(1, NODE_ARGS).await;
-    let client = client(&world);
-    let (_idle, restored) = world.take_last_flush_back(&client).await;
-    let durable = client.describe(&partition("rows")).await.unwrap().durable;
-    world.expect_no_loss_by_trim(&client, durable).await;
-    assert_eq!(durable, restored);
+    for has_spare in [false, true] {
+        let world = World::start(1, NODE_ARGS).await;
+        let client = client(&world);
+        let (_idle, restored) = world.take_last_flush_back(&client).await;
+        if !has_spare {
+            world.cluster.storage().delete(&[SPARE.into()]).await.unwrap();
+        }
+        let found = client.describe(&partition("rows")).await.unwrap();
+        world.expect_no_loss_by_trim(&client, found.durable).await;
+        // A spare's later rows are kept through a replay, and the log stays as it is until that has ended.
+        assert_eq!((found.applied, found.durable), (restored, if has_spare { 0 } else { restored }));
+    }
 }
 
 #[tokio::test]
@@ -81,6 +87,7 @@ async fn a_corrupt_manifest_confirms_no_offset() {
     let world = World::start(1, NODE_ARGS).await;
     let client = client(&world);
     write(&mut world.open_rows(&client).await, "first").await.unwrap();
+    world.cluster.storage().put(SPARE, "corrupt".into()).await.unwrap();
     world.cluster.storage().put(MANIFEST, "corrupt".into()).await.unwrap();
     let outcome = client.describe(&partition("rows")).await;
     assert!(matches!(outcome, Err(Error::Corrupt(_))), "{outcome:?}");

@@ -247,6 +247,7 @@ pub async fn a_clone_that_has_lost_a_file_is_rebuilt(world: &World) {
     world.client.update_snapshots(&counts_of("frail2"), &release).await.unwrap();
     world.succeed("verify frail2", "1 rows").await;
 
+    storage.put("spares/frail2/counts/0", "noise".into()).await.unwrap();
     storage.put("manifests/frail2/counts/0", "noise".into()).await.unwrap();
     world.succeed("rebuild frail2/counts/0", "").await;
     world.succeed("verify frail2", "1 rows").await;

@@ -180,6 +180,7 @@ async fn a_corrupt_manifest_is_replaced_by_a_backup_once_that_has_proved_sound()
     let (storage, manifest, file) =
         (world.cluster.storage(), "manifests/pay/cards/0", &world.backup_files().await[0]);
     let sound = storage.get(file).await.unwrap().bytes;
+    storage.put("spares/pay/cards/0", "rotten".into()).await.unwrap();
     storage.put(manifest, "rotten".into()).await.unwrap();
     storage.put(file, vec![7; sound.len()].into()).await.unwrap();
 
@@ -301,6 +302,7 @@ async fn a_snapshot_that_has_lost_one_partition_still_restores_the_others() {
     world.run("restore pay first --yes").await.expect(1, "lacks pay/cards/0");
     assert_eq!(world.json("snapshot list pay").await["snapshots"][0]["is_complete"], false);
 
+    world.cluster.storage().put("spares/pay/cards/0", "noise".into()).await.unwrap();
     world.cluster.storage().put("manifests/pay/cards/0", "noise".into()).await.unwrap();
     world.run("restore pay/seen/0 first --yes").await.expect(0, "restored 1 partition");
     world.run("restore pay first --yes").await.expect(5, "manifests/pay/cards/0");
@@ -347,10 +349,31 @@ async fn a_complete_checkpoint_needs_no_partition_that_its_job_has_left_behind()
 async fn a_last_partition_whose_manifest_was_lost_is_missed() {
     let world = World::start(1, "").await;
     world.checkpoint(0, "paid").await;
+    world.cluster.storage().put("spares/bare/cards/1", "noise".into()).await.unwrap();
     world.cluster.storage().put("manifests/bare/cards/1", "noise".into()).await.unwrap();
     world.run("drop bare/cards/1 --yes --snapshots keep").await.expect(0, "dropped");
     let (url, whole) = (world.backup_url(), "1 partition");
     world.run(&format!("backup bare 1 --to {url}")).await.expect(1, "lacks bare/cards/1");
     world.run(&format!("backup bare 1 --to {url} --partitions 1")).await.expect(0, whole);
     world.run(&format!("restore bare 1 --yes --from {url}")).await.expect(0, whole);
+}
+
+#[tokio::test]
+async fn a_file_that_a_backup_has_found_corrupt_holds_the_trim_back_through_a_restart() {
+    let world = World::start(1, "").await;
+    world.pay(1, "first").await;
+    world.create("pay first").await.expect(0, "took");
+    let storage = world.cluster.storage();
+    let files = storage.list("files").await.unwrap();
+    let file = files.iter().find(|file| file.path.contains("/cards/")).unwrap();
+    storage.put(&file.path, vec![7; file.size_bytes as usize].into()).await.unwrap();
+    world.run(&format!("backup pay first --to {}", world.backup_url())).await.expect(5, &file.path);
+    world.cluster.nodes[0].kill().await;
+    let manifest = world.json("inspect pay/cards/0").await;
+    assert_eq!(
+        (&manifest["durable"], &manifest["corrupt_file"]),
+        (&0.into(), &file.path[..].into())
+    );
+    world.cluster.nodes[0].restart().await.unwrap();
+    world.run("stores pay").await.expect(5, "trim no more");
 }

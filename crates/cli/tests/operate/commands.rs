@@ -116,6 +116,7 @@ async fn inspect_needs_no_node_tells_no_key_and_finds_damage() {
     world.run(&elsewhere).await.expect(3, "no cluster");
     assert_eq!(world.cluster.storage().list("typo").await.unwrap(), []);
 
+    world.cluster.storage().delete(&["spares/fraud/seen/1".into()]).await.unwrap();
     for object in [path, "manifests/fraud/seen/1"] {
         let mut bytes = world.cluster.storage().get(object).await.unwrap().bytes.to_vec();
         bytes[20] ^= 1;

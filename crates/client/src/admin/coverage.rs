@@ -99,7 +99,14 @@ impl Client {
         }
         let extent = log.extent_with(partition, Offset(store.durable)).await?;
         check_log(partition, &store, Offset(store.durable), &extent)?;
-        let store = self.0.with_later_rows(partition, store).await?;
+        let mut store = self.0.with_later_rows(partition, store).await?;
+        // This open undoes a restore that a trim has overtaken, even for rows that began further up the log.
+        if store.can_be_put_back && store.applied > 0 && extent.start() > Offset(store.applied) {
+            store = match self.renew_store_id(partition, &store, &extent).await {
+                Err(Error::Fenced(_)) => self.refresh(partition).await?,
+                outcome => outcome?,
+            };
+        }
         let (time, delete_retention) =
             (wall_clock(&self.0.env), log.delete_retention(partition).await?);
         let store = match delete_retention.is_some() || store.compacted_until > 0 {

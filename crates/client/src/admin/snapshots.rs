@@ -161,6 +161,13 @@ impl Client {
         }
     }
 
+    /// Tells the primary that the file at `path` seems corrupt. If it is, this fails, and no call gives an offset to
+    /// trim to while the present rows need that file.
+    pub async fn check_file(&self, partition: &PartitionId, path: String) -> Result<(), Error> {
+        let check = wire::CheckObject { partition: Some(partition.to_wire()), path };
+        self.ask_primary(&partition.task, request::Body::CheckObject(check)).await.map(drop)
+    }
+
     /// One step in copying a snapshot into the partition. See [`wire::AddSnapshot`].
     pub async fn add_snapshot(
         &self,

@@ -7,7 +7,7 @@ use tidemark_protocol::{Epoch, Offset, Reason, Refusal, SnapshotId, wire};
 use tidemark_tree::{Error, PartitionMeta, View};
 
 use super::open_and_drop::{begin, check_set_aside, description, name_partition, new_store_id};
-use super::open_rules::put_back;
+use super::open_rules::{may_lack_rows, put_back};
 use super::restore_rules::restored;
 use super::{PrimaryPartition, State};
 use crate::constants::{OPEN_TIMEOUT, RESTORE_EPOCH_LEAP, RESTORE_EPOCH_STEP};
@@ -38,22 +38,23 @@ pub(crate) async fn restore(
         .check(Some(id), first.relies_on_predecessor)
         .await
         .map_err(refusal)?;
-    let epoch = {
+    let begun = {
         let mut state = primary.leased_state()?;
         // This comes first, since a release would explain a missing file.
         let Plan { meta, relies_on_predecessor } = plan(primary, &state, id, after_epoch)?;
         let files = files
             .filter(|_| relies_on_predecessor == first.relies_on_predecessor)
             .ok_or_else(still_checking)?;
-        files
-            .require_sound()
-            .inspect_err(|error| corruption.note(error))
-            .map_err(|error| refuse_damage(primary, &error, relies_on_predecessor))?;
         let epoch = meta.epoch;
-        begin(primary, &mut state, meta);
-        epoch
+        files.require_sound().map(|()| begin(primary, &mut state, meta)).map(|()| epoch)
     };
-    until_durable(primary, epoch).await
+    match begun {
+        Ok(epoch) => until_durable(primary, epoch).await,
+        Err(error) => {
+            corruption.note_durably(&primary.writer, &error).await;
+            Err(refuse_damage(primary, &error, first.relies_on_predecessor))
+        }
+    }
 }
 
 /// Gives a partition that was restored to snapshot `id` its later rows back, if it still keeps those and they are sound.
@@ -69,8 +70,7 @@ pub(crate) async fn undo_restore(
         let later = view.as_ref().and_then(View::predecessor).filter(|kept| {
             kept.exists() && kept.offset > before.offset && before.opened_at_snapshot == Some(id)
         });
-        // One that began further up the log may have been replayed from what was left, without the snapshot's rows.
-        let later = later.filter(|kept| kept.log_start <= before.log_start);
+        let later = later.filter(|kept| !may_lack_rows(kept, before));
         let Some(later) = later else { return Ok(description(primary, &state)) };
         files.ok_or_else(still_checking)?.require_sound().map_err(refusal)?;
         let meta = put_back(before, later);

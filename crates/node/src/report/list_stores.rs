@@ -44,9 +44,12 @@ impl StoreLister {
         Ok(wire::Listing { stores: stores.collect() })
     }
 
-    pub async fn peek(&self, peek: wire::Peek) -> Result<wire::Description, Refusal> {
-        let partition = PartitionId::from_wire(peek.partition.as_ref())?;
-        let (mut description, summary) = self.read(partition.clone(), peek.snapshots).await?;
+    pub async fn peek(
+        &self,
+        partition: PartitionId,
+        with_snapshots: bool,
+    ) -> Result<wire::Description, Refusal> {
+        let (mut description, summary) = self.read(partition.clone(), with_snapshots).await?;
         // The log may be trimmed up to this offset, and has the only copy of a damaged file's rows.
         if description.durable > 0
             && let Some(path) = self.damaged_file(partition, summary).await?
@@ -65,7 +68,7 @@ impl StoreLister {
         if let Some(path) = self.corruption.objects_of(&partition).into_iter().find(has_rows) {
             return Ok(Some(path));
         }
-        let finding = self.forest.find_missing_file(partition, summary).map_err(refusal);
+        let finding = self.forest.find_damaged_file(partition, summary).map_err(refusal);
         with_storage_timeout(&self.env, LIST_TIMEOUT, finding).await
     }
 
@@ -93,7 +96,7 @@ impl StoreLister {
             incarnation: meta.incarnation.0,
             store_id: meta.store_id,
             applied: meta.offset.0,
-            durable: summary.trim_limit(durable).0,
+            durable: durable.0,
             stream_time_ms: meta.stream_time.0,
             settings: Some(meta.wire_settings()),
             changelog_id: meta.changelog.bytes().clone(),

@@ -230,3 +230,15 @@ async fn the_scan_for_orphans_goes_through_very_many_stores_a_part_at_a_time() {
     expect_within(2, rig.env.sleep(Duration::from_secs(20))).await;
     assert!(bucket.has_listed_last_files.load(Relaxed));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_manifest_of_a_later_format_is_replaced_neither_by_a_drop_nor_by_its_spare() {
+    let (rig, path) = (Rig::new().await, "manifests/job/store/0");
+    rig.open(1, 0).await;
+    let later = Bytes::from(checksummed(vec![8, 99], b"mani"));
+    rig.storage.put(path, later.clone()).await.unwrap();
+    let rig = rig.crash().await;
+    let drop = wire::DropStore { partition: partition(), ..Default::default() };
+    assert_eq!(reason(rig.call(request::Body::DropStore(drop)).await), Some(Reason::OldFormat));
+    assert_eq!(rig.storage.get(path).await.unwrap().bytes, later);
+}

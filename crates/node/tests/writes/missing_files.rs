@@ -9,10 +9,14 @@ use crate::{Rig, partition, reason, segment};
 impl Rig {
     /// By `Describe` and by `Peek`. A refusal counts as 0.
     pub(super) async fn offsets_to_trim_to(&self) -> [u64; 2] {
-        let durable = async |body| self.description(body).await.map_or(0, |it| it.durable);
         let describe = wire::Describe { partition: partition(), ..Default::default() };
+        let described = self.description(request::Body::Describe(describe)).await;
+        [described.map_or(0, |it| it.durable), self.offset_by_peek().await]
+    }
+
+    pub(super) async fn offset_by_peek(&self) -> u64 {
         let peek = wire::Peek { partition: partition(), snapshots: false };
-        [durable(request::Body::Describe(describe)).await, durable(request::Body::Peek(peek)).await]
+        self.description(request::Body::Peek(peek)).await.map_or(0, |it| it.durable)
     }
 }
 
@@ -52,7 +56,10 @@ async fn a_partition_whose_manifest_is_missing_is_listed() {
     let rig = Rig::new().await;
     rig.append(segment(rig.open(1, 0).await.epoch, 0, 1, &["a"], 1)).await;
     rig.open(2, 1).await;
-    rig.storage.delete(&["manifests/job/store/0".into()]).await.unwrap();
+    rig.storage
+        .delete(&["spares/job/store/0".into(), "manifests/job/store/0".into()])
+        .await
+        .unwrap();
     let stores =
         vec![wire::ListedStore { job: "job".into(), store: "store".into(), tasks: vec![0] }];
     let listed = rig.call(request::Body::List(wire::List::default())).await;

@@ -13,4 +13,5 @@ mod restores;
 mod shared_link;
 mod snapshot_copies;
 mod snapshots;
+mod spares;
 mod stripes;

@@ -11,7 +11,7 @@ use super::snapshots::EMPTY;
 use crate::{Rig, partition, reason, segment};
 
 impl Rig {
-    async fn open_with(
+    pub(super) async fn open_with(
         &self,
         log_epoch: u64,
         open: wire::Open,
@@ -227,14 +227,38 @@ async fn nor_once_a_restore_has_found_a_present_file_corrupt_whatever_is_found_n
     }
 }
 
-/// Expected to fail: see docs/known-issues.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the node has forgotten it")]
 async fn a_corrupt_file_holds_the_trim_back_through_a_restart() {
     let rig = Rig::new().await.with_named_snapshot(0).await;
     rig.damage(&rig.file_paths().await[0], false).await;
     assert_eq!(rig.restore(ID, 1).await, Some(Reason::Corrupt));
     assert_eq!(rig.crash().await.offsets_to_trim_to().await, [0, 0], "the node has forgotten it");
+}
+
+#[tokio::test(start_paused = true)]
+async fn whoever_has_found_it_and_until_it_is_found_sound() {
+    for finder in ["read", "verify", "backup"] {
+        let rig = Rig::new().await.with_named_snapshot(0).await;
+        let path = rig.file_paths().await.remove(0);
+        let bytes = rig.storage.get(&path).await.unwrap().bytes;
+        rig.damage(&path, false).await;
+        let rig = rig.crash().await;
+        let verify =
+            request::Body::Verify(wire::Verify { partition: partition(), cache_only: false });
+        let check = wire::CheckObject { partition: partition(), path: path.clone() };
+        let refusal = match finder {
+            "read" => rig.keys_at(0).await.err(),
+            "verify" => reason(rig.call(verify.clone()).await),
+            _ => reason(rig.call(request::Body::CheckObject(check)).await),
+        };
+        assert_eq!(refusal, Some(Reason::Corrupt));
+        rig.sleep(1000).await;
+        let rig = rig.crash().await;
+        assert_eq!(rig.offset_by_peek().await, 0, "{finder}");
+        rig.storage.put(&path, bytes).await.unwrap();
+        rig.call(verify).await.unwrap();
+        assert_eq!(rig.offset_by_peek().await, 1, "{finder}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -267,9 +291,7 @@ async fn a_restore_is_not_undone_for_rows_that_began_further_up_the_log() {
     }
 }
 
-/// A known issue.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the restored rows are gone")]
 async fn an_open_does_not_undo_a_restore_for_rows_that_began_further_up_the_log() {
     let rig = Rig::new().await.with_named_snapshot(0).await;
     rig.drop_store(1).await;
@@ -280,11 +302,13 @@ async fn an_open_does_not_undo_a_restore_for_rows_that_began_further_up_the_log(
     rig.open_with(4, trimmed(2)).await.unwrap_err();
     rig.sleep(1).await;
     assert!(!rig.describe().await.unwrap().is_put_back, "the restored rows are gone");
+    // Only an operator's word does.
+    rig.open_with(4, wire::Open { renews_store_id: true, ..trimmed(2) }).await.unwrap_err();
+    rig.sleep(1).await;
+    assert_eq!(rig.keys_at(0).await.unwrap(), "b");
 }
 
-/// A known issue.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the sound rows are not back")]
 async fn a_restore_is_undone_for_rows_that_were_rebuilt_from_a_log_that_covered_them() {
     let rig = Rig::new().await.with_named_snapshot(0).await;
     assert_eq!(rig.drop_for_replay(1).await, None);

@@ -165,3 +165,23 @@ async fn a_release_that_is_durable_does_not_remove_a_later_copy_of_the_same_id()
     rig.sleep(60).await;
     assert_eq!(rig.keys_at(1).await, Ok("a".into()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_late_copy_of_a_drop_of_all_snapshots_spares_one_that_was_restored_since() {
+    let rig = Rig::new().await;
+    rig.open_at(EMPTY, 0).await.unwrap().snapshot("a", 1, 1).await;
+    let backup = rig.back_up(1).await;
+    let wire::Description { incarnation, generation, .. } = rig.describe().await.unwrap();
+    rig.drop_store(incarnation).await;
+    let drop = request::Body::DropStore(wire::DropStore {
+        partition: partition(),
+        incarnation,
+        generation: Some(generation),
+        releases_snapshots: true,
+        ..Default::default()
+    });
+    rig.call(drop.clone()).await.unwrap();
+    assert_eq!(rig.copy_in(1, &backup).await, Ok(1));
+    rig.call(drop).await.unwrap();
+    assert_eq!(rig.stored_ids().await, [1]);
+}

@@ -13,7 +13,7 @@ use tidemark_storage::{Cloud, Storage};
 use crate::{Rig, SlowManifests, keys, partition, reason, segment};
 
 pub(super) const EMPTY: Start = Start::Empty(wire::Done {});
-const MANIFEST: &str = "manifests/job/store/0";
+pub(super) const MANIFEST: &str = "manifests/job/store/0";
 
 /// An owner without a log, which counts its own offsets.
 pub(super) struct Owner<'a> {
@@ -373,7 +373,7 @@ async fn a_snapshot_of_a_partition_with_a_log_is_not_for_an_owner_to_open_or_rel
     assert_eq!(rig.keys_at(1).await.unwrap(), "a");
 }
 
-async fn of_format_1() -> Rig {
+pub(super) async fn of_format_1() -> Rig {
     let env = Env::seeded(1);
     let storage = Storage::new(env.clone(), Arc::new(Cloud::in_memory(env.clone())));
     storage.put("manifests/other/store/0", Bytes::new()).await.unwrap();

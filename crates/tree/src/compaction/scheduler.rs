@@ -249,7 +249,8 @@ impl CompactionScheduler {
             tracing::error!(object, problem, "a compaction met a corrupt file");
             io.stats.count(Counter::FailedCompactions, 1);
             let until = io.resources.env.now() + CORRUPT_RUN_QUARANTINE;
-            self.state.lock().quarantined.push((object, until));
+            self.state.lock().quarantined.push((object.clone(), until));
+            _ = self.manifest.check_file(&object).await;
         }
         // This drops the task's own handle, so nothing after it may wait.
         self.state.lock().running.retain(|compaction| compaction.number != number);

@@ -54,6 +54,8 @@ pub struct Manifest {
     /// The nonces of the SSTs that were uploaded for it, and so are of its own generation.
     pub added: Vec<u64>,
     pub kept: Kept,
+    /// The nonces of the SSTs that were corrupt when they were last checked. An earlier release forgets them.
+    pub corrupt_files: BTreeSet<u64>,
 }
 
 /// A manifest that a claim has undone for lack of a file. It may have been no late write, but a backup with
@@ -176,6 +178,8 @@ struct StoredManifest {
     snapshots: Option<StoredSnapshots>,
     #[prost(uint64, tag = 17)]
     rewound: u64,
+    #[prost(fixed64, repeated, tag = 18)]
+    corrupt_files: Vec<u64>,
 }
 
 /// The one field that the manifests of all formats share.
@@ -258,6 +262,7 @@ impl Manifest {
             hot_set: None,
             undo: None,
             added: Vec::new(),
+            corrupt_files: self.corrupt_files.clone(),
             kept: Kept {
                 predecessor: released.or(self.kept.predecessor.clone()),
                 set_aside: self.kept.set_aside.clone(),
@@ -298,6 +303,7 @@ impl Manifest {
             undo: self.undo,
             predecessor: self.kept.predecessor.map(StoredPredecessor::new),
             added: self.added,
+            corrupt_files: Vec::from_iter(self.corrupt_files),
             set_aside: self.kept.set_aside.map(Arc::unwrap_or_clone),
         };
         encode_with_checksum(&stored, MANIFEST_SEED)
@@ -344,6 +350,7 @@ impl Manifest {
             hot_set: stored.hot_set,
             undo: stored.undo,
             added: stored.added,
+            corrupt_files: BTreeSet::from_iter(stored.corrupt_files),
             kept: Kept {
                 predecessor: stored.predecessor.map(StoredPredecessor::parse).transpose()?,
                 set_aside: stored.set_aside.map(Arc::new),

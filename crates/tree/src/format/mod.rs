@@ -16,6 +16,7 @@ mod live_files;
 mod lz4_prefix;
 mod manifest;
 mod manifest_lineage;
+mod manifest_stamp;
 mod partition_meta;
 mod paths;
 mod result_page;
@@ -43,9 +44,10 @@ pub(crate) use self::manifest::{
     StoredManifestUpdate,
 };
 pub(crate) use self::manifest_lineage::Lineage;
+pub(crate) use self::manifest_stamp::Stamp;
 pub use self::partition_meta::{PartitionMeta, Replay};
 pub(crate) use self::paths::{FENCES, Paths};
-pub use self::paths::{MANIFESTS, job_of, partition_of};
+pub use self::paths::{MANIFESTS, job_of, manifest_path, partition_of};
 pub(crate) use self::result_page::PageBuilder;
 pub use self::result_page::Row;
 pub use self::snapshot_image::{ImageFile, SnapshotImage};

@@ -30,6 +30,8 @@ pub struct PartitionMeta {
     pub offset: Offset,
     /// Where the log started at the last open that found the partition empty. No row is older.
     pub log_start: Offset,
+    /// The [`PartitionMeta::whole_from`] of the store that was dropped for this one, if the log covered that.
+    pub covered_from: Option<Offset>,
     /// Stream time at `offset`.
     pub stream_time: Timestamp,
     /// Whether a transaction marker is due at `offset`, as the segment that ended there has said.
@@ -96,6 +98,8 @@ impl PartitionMeta {
             settings: Settings { retention_ms: _, prefix: _ },
             offset: _,
             log_start: _,
+            // An earlier release drops it. The store then counts as whole only from its `log_start`.
+            covered_from: _,
             stream_time: _,
             // A node of format 1 drops `Some(true)`. That leaves `None`, which an open distrusts.
             expects_marker: _,
@@ -149,6 +153,11 @@ impl PartitionMeta {
     pub fn rows_from(&self) -> Option<Offset> {
         let own = (self.offset > Offset::ZERO && !self.without_log).then_some(self.log_start);
         self.replay.map(|replay| replay.start).or(own)
+    }
+
+    /// It has the rows of all records from this offset on. Those of earlier ones may have been given up.
+    pub fn whole_from(&self) -> Offset {
+        self.covered_from.unwrap_or(self.log_start)
     }
 
     /// How far its log may be trimmed. The rows of an unfinished replay do not count, since another drop gives them up.

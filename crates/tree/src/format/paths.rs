@@ -10,8 +10,9 @@ use crate::error::Error;
 /// The folder of all manifests.
 pub const MANIFESTS: &str = "manifests";
 pub const FENCES: &str = "fences";
+const SPARES: &str = "spares";
 
-/// Where one partition's manifest, fence and files are.
+/// Where one partition's manifest, spare, fence and files are.
 pub struct Paths {
     pub partition: PartitionId,
     /// Of the partition's name.
@@ -25,13 +26,17 @@ pub struct Paths {
 impl Paths {
     pub fn new(partition: PartitionId) -> Self {
         let hash = abbreviated_key::hash(partition.to_string().as_bytes());
-        let manifest = format!("{MANIFESTS}/{partition}");
+        let manifest = manifest_path(&partition);
         let folder = format!("files/{:03x}/{partition}", hash >> 52);
         Self { partition, hash, manifest, folder }
     }
 
     pub fn fence(&self) -> String {
         format!("{FENCES}/{}", self.partition)
+    }
+
+    pub fn spare(&self) -> String {
+        format!("{SPARES}/{}", self.partition)
     }
 
     /// It has no spare capacity, since each open file keeps its path, and so does each that waits to be deleted.
@@ -53,10 +58,15 @@ impl Paths {
     }
 }
 
+/// Where the partition's manifest is in the bucket.
+pub fn manifest_path(partition: &PartitionId) -> String {
+    format!("{MANIFESTS}/{partition}")
+}
+
 /// What follows the folders in the path of a manifest, a file or a folder of either: `JOB/...`.
 fn owned_part(path: &str) -> Option<&str> {
     match path.split_once('/')? {
-        (MANIFESTS | FENCES, rest) => Some(rest),
+        (MANIFESTS | FENCES | SPARES, rest) => Some(rest),
         ("files", rest) => Some(rest.split_once('/')?.1),
         _ => None,
     }

@@ -246,6 +246,19 @@ impl Snapshots {
         repack(self.list.iter().cloned().chain([new]), &table, &[])
     }
 
+    /// With those of `later`, a manifest of another history. They come last, in place of any of the same ids.
+    pub fn followed_by(&self, later: &Self) -> Self {
+        let moved = later.list.iter().cloned().map(|mut snapshot| {
+            for run in &mut snapshot.runs {
+                run.flush_id = 0;
+                run.files.iter_mut().for_each(|it| it.start += self.files.len() as u32);
+            }
+            snapshot
+        });
+        let own = self.list.iter().filter(|it| later.get(it.id).is_none()).cloned();
+        repack(own.chain(moved), &Vec::from_iter(self.files.iter().chain(&later.files)), &[])
+    }
+
     /// Without those that are not `wanted`, and without the files that only those have.
     pub fn filtered(&self, wanted: impl Fn(&Snapshot) -> bool) -> Self {
         let list = self.list.iter().filter(|snapshot| wanted(snapshot)).cloned();

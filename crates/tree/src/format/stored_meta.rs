@@ -67,6 +67,8 @@ pub(super) struct StoredMeta {
     has_streams_rows: bool,
     #[prost(bytes = "bytes", tag = 29)]
     topology: Bytes,
+    #[prost(uint64, optional, tag = 30)]
+    covered_from: Option<u64>,
 }
 
 impl StoredMeta {
@@ -85,6 +87,7 @@ impl StoredMeta {
             escaped_prefix,
             offset: meta.offset.0,
             log_start: meta.log_start.0,
+            covered_from: meta.covered_from.map(|offset| offset.0),
             stream_time: meta.stream_time.0,
             expects_marker: meta.expects_marker == Some(true),
             expects_no_marker: meta.expects_marker == Some(false),
@@ -118,6 +121,7 @@ impl StoredMeta {
             },
             offset: Offset(self.offset),
             log_start: Offset(self.log_start),
+            covered_from: self.covered_from.map(Offset),
             stream_time: Timestamp(self.stream_time),
             expects_marker: (self.expects_marker || self.expects_no_marker)
                 .then_some(!self.expects_no_marker),

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use futures::future::try_join;
+use futures::future::{OptionFuture, join, try_join};
 use tidemark_protocol::{Epoch, Generation, Incarnation, Offset};
 use tidemark_storage::{Error as StorageError, Object, Swap};
 
@@ -12,6 +12,7 @@ use super::fence_writer::FenceWriter;
 use super::fetch::{fetch_manifest, list_files};
 use super::file_copies::{Copies, with_copies};
 use super::missing_files::{MissingFiles, unlisted};
+use super::spare::Spare;
 use super::version_set::VersionSet;
 use crate::constants::CLAIM_LISTING_TIMEOUT;
 use crate::error::Error;
@@ -29,7 +30,15 @@ pub struct Claimed {
     /// `None` for a new partition, whose first manifest is written by its first commit.
     pub(super) object: Option<Object>,
     pub(super) fence: FenceWriter,
+    pub(super) spare: Spare,
     pub(super) missing: MissingFiles,
+}
+
+/// What a claim is for.
+#[derive(PartialEq)]
+enum Purpose {
+    Serve,
+    Drop,
 }
 
 /// Before the compare-and-swap it awaits `warm`, with the manifest that it has found.
@@ -41,8 +50,13 @@ pub async fn claim<F: Future<Output = ()>>(
 ) -> Result<Claimed, Error> {
     let io = &versions.io;
     let fence = FenceWriter::fetch_from(&io.resources, &io.paths, priority);
-    let ((found, _charge), fence) = try_join(versions.fetch_manifest(priority), fence).await?;
-    let is_new = found.is_none();
+    let manifest = async {
+        match versions.fetch_manifest(priority).await {
+            Err(error) if error.is_missing() => Ok((false, None, None)),
+            fetched => fetched.map(|(found, charge)| (found.is_none(), found, charge)),
+        }
+    };
+    let ((is_new, found, _charge), fence) = try_join(manifest, fence).await?;
     if is_new && fence.stored.generation == Generation::ZERO {
         if !may_claim() {
             return Err(Error::Superseded);
@@ -52,19 +66,21 @@ pub async fn claim<F: Future<Output = ()>>(
             version: blank,
             object: None,
             fence,
+            spare: Spare::default(),
             missing: MissingFiles::default(),
         });
     }
-    // Keeps its SSTs open, with what is loaded for them, until the claim has them.
-    let last = found.as_ref().map(|found| io.paths.parse_manifest(&found.bytes)).transpose()?;
-    let last = last.map(|manifest| Version::load(io, manifest));
-    if let Some(last) = &last {
-        warm(last.clone()).await;
-    }
-    take_over(versions, found, fence, may_claim, |found| match found {
+    let parse = |found: Option<&Object>| match found {
         Some(found) => io.paths.parse_manifest(&found.bytes),
         None if is_new => Ok(Manifest::default()),
         None => Err(Error::missing(&io.paths.manifest)),
+    };
+    // Keeps its SSTs open, with what is loaded for them, until the claim has them.
+    let last = parse(found.as_ref()).ok().filter(|_| !is_new).map(|it| Version::load(io, it));
+    let warmed = OptionFuture::from(last.clone().map(warm));
+    let spare = join(Spare::fetch(versions, found.as_ref(), priority), warmed).await.0?;
+    take_over(versions, (found, spare, fence), may_claim, Purpose::Serve, |found, spare| {
+        parse(found).or_else(|error| spare.stand_in(versions, error))
     })
     .await
 }
@@ -82,7 +98,8 @@ pub async fn drop_corrupt(
     };
     let fence = FenceWriter::fetch(io).await?;
     let highest = fence.stored.clone().max(versions.fence());
-    take_over(versions, found, fence, may_claim, |found| {
+    let spare = Spare::fetch(versions, found.as_ref(), Priority::Read).await?;
+    take_over(versions, (found, spare, fence), may_claim, Purpose::Drop, |found, _| {
         // A rival may have dropped it first, with the same leap or a higher one.
         let old = match found.map(|found| io.paths.parse_manifest(&found.bytes)) {
             Some(Err(Error::Corrupt { .. })) => None,
@@ -127,7 +144,8 @@ pub async fn drop_unloaded(
     let fence = FenceWriter::fetch(io).await?;
     // A restore brings a manifest back, but leaves the fence as it is.
     let (fenced, tag) = (fence.stored.generation, found.as_ref().map(|it| it.tag.clone()));
-    take_over(versions, found, fence, may_claim, |found| {
+    let spare = Spare::fetch(versions, found.as_ref(), Priority::Read).await?;
+    take_over(versions, (found, spare, fence), may_claim, Purpose::Drop, |found, _| {
         let found = found.filter(|it| Some(&it.tag) == tag.as_ref()).ok_or(Error::TooManyFiles)?;
         let Manifest { generation, version, lineage, meta, purged, kept, .. } =
             io.paths.parse_manifest(&found.bytes)?;
@@ -257,14 +275,14 @@ fn set_aside(found: &Manifest, stored: &Object, lacked: &BTreeSet<SstId>) -> Arc
 /// uses, and it cannot overwrite another.
 async fn take_over(
     versions: &VersionSet,
-    mut found: Option<Object>,
-    mut fence: FenceWriter,
+    (mut found, mut spare, mut fence): (Option<Object>, Spare, FenceWriter),
     may_claim: MayClaim<'_>,
-    read: impl Fn(Option<&Object>) -> Result<Manifest, Error>,
+    purpose: Purpose,
+    read: impl Fn(Option<&Object>, &Spare) -> Result<Manifest, Error>,
 ) -> Result<Claimed, Error> {
     let (io, resources) = (&versions.io, &versions.io.resources);
     loop {
-        let old = read(found.as_ref())?;
+        let old = read(found.as_ref(), &spare)?;
         // A node that has slept between its reads sees a restore too. Its copies would be of a generation
         // above the primary's, and make that one step down.
         if !old.added.is_empty() && fence.stored.shows_restore(&old) && !may_claim() {
@@ -272,8 +290,14 @@ async fn take_over(
         }
         let (old, missing, copies) = check_files(versions, (old, found.as_ref()), &fence).await?;
         let number = old.version.saturating_add(1);
+        let mut own = claimed(versions, old, &fence, number);
+        if purpose == Purpose::Serve
+            && let Some(later) = spare.replaced_state(io, found.as_ref()).await?
+        {
+            later.keep_in(&mut own);
+        }
         // A file that is open already keeps its bounds, whatever a forged manifest says of it.
-        let mut version = Version::load(io, claimed(versions, old, &fence, number));
+        let mut version = Version::load(io, own);
         let mut manifest = version.to_manifest();
         // The generation has risen since they were made.
         if copies.values().any(|copy| copy.generation != version.generation) {
@@ -313,10 +337,15 @@ async fn take_over(
                 if fence.stored.epoch < version.fence().epoch {
                     fence.save(&version).await?;
                 }
+                spare.save(io, &bytes).await?;
                 let object = Some(Object { bytes, tag });
-                return Ok(Claimed { version, object, fence, missing });
+                return Ok(Claimed { version, object, fence, spare, missing });
             }
-            Swap::Lost(other) => (found, fence) = (other, FenceWriter::fetch(io).await?),
+            Swap::Lost(other) => {
+                let fetch = Spare::fetch(versions, other.as_ref(), Priority::Read);
+                (spare, fence) = try_join(fetch, FenceWriter::fetch(io)).await?;
+                found = other;
+            }
         }
     }
 }

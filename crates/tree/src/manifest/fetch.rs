@@ -11,17 +11,35 @@ use crate::sst::PartitionIo;
 /// A manifest as it is stored. If it is large it comes with a charge, to be kept until it is decoded.
 type Fetched = (Object, Option<Charge>);
 
-/// `None` if the partition has never had one. If it has files but no manifest, it is corrupt.
+/// `None` if the partition has never had one. If it has files or a spare, but no manifest, it is corrupt.
 ///
 /// It takes a turn at `limit`, unless it has no more than the `counted_bytes` that the caller has room for.
 pub async fn fetch_manifest(
     resources: &Resources,
     paths: &Paths,
     priority: Priority,
+    limit: (&ManifestGets, u64),
+) -> Result<Option<Fetched>, Error> {
+    // The manifest comes before its spare, but may have been written just now.
+    for _ in 0..2 {
+        let found = fetch_unless_empty(resources, paths, priority, limit).await?;
+        if found.is_some() || fetch_spare(resources, paths, priority, limit).await?.is_none() {
+            return Ok(found);
+        }
+    }
+    Err(Error::missing(&paths.manifest))
+}
+
+/// `None` if there is neither a manifest nor a file.
+async fn fetch_unless_empty(
+    resources: &Resources,
+    paths: &Paths,
+    priority: Priority,
     (limit, counted_bytes): (&ManifestGets, u64),
 ) -> Result<Option<Fetched>, Error> {
     resources.gets.acquire(&paths.partition.task.job, priority).await?;
-    let get = || get_within_limit(resources, paths, priority, (limit, counted_bytes));
+    let get =
+        || get_within_limit(resources, (paths, &paths.manifest), priority, (limit, counted_bytes));
     let fetched = match get().await? {
         Err(StorageError::NotFound) if list_files(resources, paths).await?.is_empty() => {
             return Ok(None);
@@ -33,16 +51,31 @@ pub async fn fetch_manifest(
     fetched.map(Some).map_err(|error| Error::from_storage(&paths.manifest, error))
 }
 
+/// As [`fetch_manifest`], for its [spare](super::spare).
+pub async fn fetch_spare(
+    resources: &Resources,
+    paths: &Paths,
+    priority: Priority,
+    limit: (&ManifestGets, u64),
+) -> Result<Option<Object>, Error> {
+    resources.gets.acquire(&paths.partition.task.job, priority).await?;
+    match get_within_limit(resources, (paths, &paths.spare()), priority, limit).await? {
+        Ok((object, _charge)) => Ok(Some(object)),
+        Err(StorageError::NotFound) => Ok(None),
+        Err(error) => Err(Error::Unavailable(error.to_string())),
+    }
+}
+
 /// The caller has a permit for one GET. A manifest that is larger than expected takes another.
 async fn get_within_limit(
     resources: &Resources,
-    paths: &Paths,
+    (paths, path): (&Paths, &str),
     priority: Priority,
     (limit, counted_bytes): (&ManifestGets, u64),
 ) -> Result<Result<Fetched, StorageError>, Error> {
     let (job, mut known_bytes) = (&paths.partition.task.job, 0);
     let permit = || async { resources.gets.acquire(job, priority).await.is_ok() };
-    let get = |max_bytes| resources.storage.get_within(&paths.manifest, max_bytes, permit);
+    let get = |max_bytes| resources.storage.get_within(path, max_bytes, permit);
     if counted_bytes > 0 {
         match get(counted_bytes).await {
             Ok(Ok(object)) => return Ok(Ok((object, None))),
@@ -92,13 +125,13 @@ pub fn decoded_bytes(entries: usize, encoded: &[u8]) -> u64 {
     entries as u64 * for_entry + encoded.len() as u64 * for_byte
 }
 
-/// As [`fetch_manifest`], and parsed, for a caller that soon drops it. A lack of memory is `Unavailable`.
+/// As [`fetch_unless_empty`], and parsed, for a caller that soon drops it. A lack of memory is `Unavailable`.
 pub async fn read_manifest(
     resources: &Resources,
     paths: &Paths,
     priority: Priority,
 ) -> Result<Option<Manifest>, Error> {
-    match fetch_manifest(resources, paths, priority, (&resources.manifests.checks, 0)).await {
+    match fetch_unless_empty(resources, paths, priority, (&resources.manifests.checks, 0)).await {
         Err(Error::NoRoom) => Err(Error::Unavailable("no memory to read a manifest".into())),
         fetched => {
             fetched?.map(|(object, _charge)| paths.parse_manifest(&object.bytes)).transpose()

@@ -38,7 +38,7 @@ pub struct VersionSet {
     file_list: Mutex<FileListCharge>,
     /// The highest fence of the histories that it has left.
     abandoned: Mutex<Fence>,
-    /// The highest generation that a listing has shown above the primary's, or above that of its claim.
+    /// The highest generation of a spare, or that a listing has shown above that of the primary or its claim.
     pub(super) listed_generation: Mutex<Generation>,
     pub copier: FileCopier,
 }
@@ -117,9 +117,13 @@ impl VersionSet {
     /// It is a successor's, or a restore has taken its generation back. Only a higher one may delete it.
     pub fn note_later_files(&self, listed: &[SstId], own: Generation) -> bool {
         let later = listed.iter().map(|id| id.generation).max().filter(|&highest| highest > own);
+        later.inspect(|&generation| self.note_generation(generation)).is_some()
+    }
+
+    /// Later claims go past it.
+    pub fn note_generation(&self, generation: Generation) {
         let mut noted = self.listed_generation.lock();
-        *noted = later.unwrap_or_default().max(*noted);
-        later.is_some()
+        *noted = generation.max(*noted);
     }
 
     /// As [`fetch_manifest`], but a manifest that this replica has seen must still be there.

@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use arc_swap::ArcSwap;
 use bytes::Bytes;
 use futures::future::try_join;
+use tidemark_env::Env;
 use tidemark_protocol::{Epoch, Generation};
 use tidemark_storage::{Swap, Tag};
 use tokio::sync::watch;
@@ -20,11 +21,12 @@ use super::fence_writer::FenceWriter;
 use super::fetch::{list_files, read_manifest_with_retries};
 use super::missing_files::{MissingFiles, unlisted};
 use super::pending_files::PendingFiles;
+use super::spare::Spare;
 use super::update_feed::UpdateFeed;
 use super::version_set::VersionSet;
 use crate::constants::{COMMIT_COPIES_PART, SLOW_COMMIT, SMALL_UPDATE_BYTES};
 use crate::error::Error;
-use crate::format::{Manifest, SstId, SstMeta, live_files};
+use crate::format::{Manifest, NamesFiles, SstId, SstMeta, live_files};
 use crate::row_cache::SuperVersion;
 use crate::sst::{PartitionIo, Sst};
 use crate::version::Version;
@@ -41,6 +43,8 @@ pub struct ManifestWriter {
     etag: tokio::sync::Mutex<EtagState>,
     /// Locked after `etag`.
     fence: tokio::sync::Mutex<FenceWriter>,
+    /// Locked after `etag`, and until the spare has the last commit.
+    spare: Arc<tokio::sync::Mutex<Spare>>,
     /// The last commit took several attempts, so one of them may be on its way. Changes only under `etag`.
     has_stray_write: AtomicBool,
     pub missing: MissingFiles,
@@ -62,7 +66,7 @@ enum EtagState {
 impl ManifestWriter {
     /// `on_commit` is called after each commit, before the next commit can start.
     pub fn new(versions: &Arc<VersionSet>, claimed: Claimed, on_commit: OnCommit) -> Arc<Self> {
-        let Claimed { version, object, fence, missing } = claimed;
+        let Claimed { version, object, fence, spare, missing } = claimed;
         let etag = object.as_ref().map_or(EtagState::Empty, |it| EtagState::Ours(it.tag.clone()));
         let current = SuperVersion::new(version.clone(), versions.rows());
         let writer = Arc::new(Self {
@@ -72,6 +76,7 @@ impl ManifestWriter {
             current: Arc::new(current).into(),
             etag: etag.into(),
             fence: fence.into(),
+            spare: Arc::new(spare.into()),
             has_stray_write: AtomicBool::default(),
             missing,
             updates: UpdateFeed::new(),
@@ -164,13 +169,13 @@ impl ManifestWriter {
                 if next.has_had_rows() && !base.has_had_rows() {
                     self.fence.lock().await.save(&next).await?;
                 }
-                let next = self.adopt(next, bytes);
+                let next = self.adopt(next, bytes.clone());
                 (self.on_commit)();
                 // Before a file of the stray write is deleted, so that a claim can tell if that lands.
                 if self.has_stray_write.swap(attempts.load(Relaxed) > 1, Relaxed) {
                     self.fence.lock().await.save_committed(&next).await?;
                 }
-                delete_obsolete(&base, &next, uploads);
+                self.update_spare((base, next.clone()), bytes, uploads.to_vec()).await?;
                 self.check_fence(&next, io.resources.env.now() - began >= SLOW_COMMIT).await?;
                 *etag = EtagState::Ours(tag);
                 Ok(())
@@ -180,6 +185,35 @@ impl ManifestWriter {
                 Err(self.give_up())
             }
         }
+    }
+
+    /// Writes the spare of a commit, and then deletes the files that it has made obsolete. If the log can repeat
+    /// the commit, that goes on in the background: a flush holds its records in memory for as long as it lasts.
+    async fn update_spare(
+        &self,
+        (base, next): (Arc<SuperVersion>, Arc<SuperVersion>),
+        bytes: Bytes,
+        uploads: Vec<Arc<Sst>>,
+    ) -> Result<(), Error> {
+        let store =
+            |it: &Version| it.meta.as_ref().map(|it| (it.incarnation, it.dropped, it.replay));
+        let is_repeatable =
+            store(&base) == store(&next) && Arc::ptr_eq(&base.kept.snapshots, &next.kept.snapshots);
+        let (mut spare, superseded) =
+            (self.spare.clone().lock_owned().await, self.superseded.clone());
+        self.io.resources.env.detach(async move {
+            match spare.save(&next.io, &bytes).await {
+                Ok(()) => delete_obsolete(&base, &next, &uploads),
+                Err(_) => _ = superseded.send_replace(true),
+            }
+        });
+        if is_repeatable { Ok(()) } else { self.wait_for_spare().await }
+    }
+
+    /// Completes once the spare has every commit that has ended.
+    pub async fn wait_for_spare(&self) -> Result<(), Error> {
+        let _saved = self.spare.lock().await;
+        if self.is_superseded() { Err(Error::Superseded) } else { Ok(()) }
     }
 
     /// After a restore, a commit can win although there has been a later primary, or a later owner. The
@@ -201,6 +235,7 @@ impl ManifestWriter {
     pub async fn when_settled(&self, inspect: impl FnOnce(&Version)) {
         let (etag, version) = (self.etag.lock().await, self.version());
         if matches!(*etag, EtagState::Ours(_))
+            && self.wait_for_spare().await.is_ok()
             && self.fence.lock().await.save(&version).await.is_ok()
         {
             inspect(&version);
@@ -225,6 +260,30 @@ impl ManifestWriter {
             Err(self.explain(error).await)
         };
         Box::pin(check).await
+    }
+
+    /// Reads the SST at `path`, if the manifest names it, and has the manifest say whether it is corrupt.
+    pub async fn check_file(self: &Arc<Self>, path: &str) -> Result<(), Error> {
+        let (io, id) = (&self.io, self.io.paths.file_id(path));
+        let is_it = |file: &&SstMeta| Some(file.id()) == id && file.has_blocks();
+        let Some(meta) = self.version().named_files().find(is_it).cloned() else { return Ok(()) };
+        let (nonce, outcome) = (meta.nonce, Sst::open(io, meta).verify().await);
+        let is_corrupt = match &outcome {
+            Ok(()) => false,
+            // A listing shows that for as long as it lasts.
+            Err(error) if error.is_missing() => return outcome,
+            Err(Error::Corrupt { .. }) => true,
+            Err(_) => return outcome,
+        };
+        let mark = move |base: &Version| {
+            (base.corrupt_files.contains(&nonce) != is_corrupt).then(|| Version {
+                corrupt_files: &base.corrupt_files ^ &[nonce].into(),
+                ..base.next(base.meta.clone(), base.runs.clone())
+            })
+        };
+        let writer = self.clone();
+        uncancelled(&io.resources.env, async move { writer.commit(mark).await }).await?;
+        outcome
     }
 
     /// If a manifest is set aside, fails and names a file that it lacks. Once it lacks none, restores it just
@@ -292,6 +351,16 @@ impl ManifestWriter {
         }
         version
     }
+}
+
+/// Runs a `commit` to its end even if its request is given up. Otherwise the primary would have to step down.
+pub async fn uncancelled(
+    env: &Env,
+    commit: impl Future<Output = Result<(), Error>> + Send + 'static,
+) -> Result<(), Error> {
+    let (done, outcome) = tokio::sync::oneshot::channel();
+    env.detach(async move { _ = done.send(commit.await) });
+    outcome.await.unwrap_or_else(|_| Err(Error::stopping()))
 }
 
 /// Deletes the files that are live in `base`, and not in `next`, which has been committed in its place.

@@ -29,7 +29,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use tidemark_env::{Env, Instant, Spawned};
 use tidemark_limits::ByteSemaphore;
-use tidemark_protocol::Name;
+use tidemark_protocol::{Format, Name};
 use tidemark_storage::Storage;
 use tokio::sync::Semaphore;
 
@@ -88,6 +88,8 @@ pub struct Resources {
     pub disk_writes: Semaphore,
     pub spills: SpillSpace,
     background_tasks: OnceLock<Vec<Spawned<()>>>,
+    /// Tells the format of the cluster, which may rise at any time. Without it, that is the first.
+    pub format: OnceLock<Box<dyn Fn() -> Format + Send + Sync>>,
     pub gets: GetScheduler,
     pub manifests: ManifestLimiter,
     pub hedges: HedgePolicy,
@@ -107,6 +109,11 @@ pub struct Resources {
 }
 
 impl Resources {
+    /// A node of an earlier format would let spares fall behind their manifests.
+    pub fn keeps_spares(&self) -> bool {
+        self.format.get().is_some_and(|format| format() >= Format::V3)
+    }
+
     pub fn new(
         env: Env,
         storage: Storage,
@@ -129,6 +136,7 @@ impl Resources {
             disk_writes: Semaphore::new(DOWNLOAD_WRITES_AT_ONCE),
             spills: SpillSpace::default(),
             background_tasks: OnceLock::new(),
+            format: OnceLock::new(),
             connections: Semaphore::new(
                 (config.memory_bytes / MEMORY_BYTES_PER_GET).max(MIN_CONCURRENT_GETS) as usize,
             ),

@@ -193,6 +193,7 @@ impl Bucket for BucketClient {
             self.reach(Failpoint::Compacting, path).await;
         }
         let (node, sender) = (self.node.clone(), restores::sender(&self.world, &self.node, path));
+        let sent_ms = node.env().wall_clock_ms();
         let write = move |world: &World, path: &str| {
             let otherwise = if create { Condition::Absent } else { Condition::None };
             let condition = expected.as_ref().map_or(otherwise, Condition::Is);
@@ -201,13 +202,17 @@ impl Bucket for BucketClient {
             if is_flaky && !matches!(condition, Condition::None) && world.rng.one_in(4) {
                 return Err(Error::ConditionFailed);
             }
+            let replaced = world.objects.object(path);
             let tag = world.objects.write(path, bytes, condition)?;
             world.trace.absorb(tag.etag.as_deref().unwrap_or_default().as_bytes());
-            manifests::written(world, &node, sender, path);
-            snapshots::written(world, path);
+            world.uploads.note_stored(path, &node, world.executor.now());
+            manifests::written(world, &node, sender, (path, replaced));
+            snapshots::written(world, sent_ms, path);
             Ok(tag)
         };
-        self.call("PUT", path, write).await
+        self.world.uploads.note_sent(path);
+        let answer = self.call("PUT", path, write).await;
+        answer.inspect(|_| self.world.uploads.note_answer(path))
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<Listed>, Error> {
@@ -223,6 +228,9 @@ impl Bucket for BucketClient {
             for (path, sender) in &paths {
                 let object = world.objects.object(path);
                 world.objects.tamper(path, None);
+                if object.is_none() && world.uploads.take_doubt(path) {
+                    world.trace.count("second delete");
+                }
                 manifests::deleted(world, &node, *sender, path, object);
                 snapshots::deleted(world, path);
             }

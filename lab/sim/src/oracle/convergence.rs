@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use crate::actors::ensure_running;
-use crate::constants::{CONVERGENCE_TIMEOUT, ORPHAN_SCAN_TIMEOUT, SILENCE, STOPPED_COPY_KEPT};
+use crate::constants::{
+    CONVERGENCE_TIMEOUT, LAST_UPLOAD_KEPT, ORPHAN_SCAN_TIMEOUT, SILENCE, STOPPED_COPY_KEPT,
+};
 use crate::oracle::{manifests, snapshots};
 use crate::plan::Partition;
 use crate::world::World;
@@ -60,6 +62,17 @@ pub(crate) async fn check(world: &Arc<World>) {
             || manifests::orphans(world).is_empty() && snapshots::any_orphan(world).is_none();
         world.until(STOPPED_COPY_KEPT, has_none).await;
     }
+    let may_stay = |path: &String| {
+        world
+            .uploads
+            .abandoned_at(path)
+            .is_some_and(|at| world.executor.now() < at + LAST_UPLOAD_KEPT)
+    };
+    expect(world, "an orphan stays", || {
+        manifests::orphans(world).into_iter().find(|it| !may_stay(it))
+    })
+    .await;
+    world.until(LAST_UPLOAD_KEPT, || !manifests::orphans(world).iter().any(may_stay)).await;
     expect(world, "an orphan stays", || manifests::orphans(world).pop()).await;
     expect(world, "an orphan stays", || snapshots::any_orphan(world)).await;
     snapshots::audit_all(world);
@@ -93,12 +106,53 @@ async fn restart_a_primary(world: &Arc<World>) {
 
 pub(super) async fn falls_silent(world: &World) {
     let requests = || (world.trace.count_of("call"), world.trace.count_of("partition request"));
-    for _ in 0..CONVERGENCE_TIMEOUT.as_secs() / SILENCE.as_secs() {
-        let before = requests();
+    let mut tries = CONVERGENCE_TIMEOUT.as_secs() / SILENCE.as_secs();
+    while tries > 0 {
+        let (before, second_deletes) = (requests(), world.trace.count_of("second delete"));
         world.sleep(SILENCE).await;
         if requests() == before {
             return;
         }
+        // A file whose PUT had no answer is deleted again minutes later. Silence must follow that too.
+        tries -= u64::from(world.trace.count_of("second delete") == second_deletes);
     }
     world.violate("idle partitions make requests", format!("still after {CONVERGENCE_TIMEOUT:?}"));
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use futures::channel::oneshot;
+    use tidemark_storage::{Bucket, Condition};
+
+    use super::*;
+    use crate::machine::{BucketClient, Host};
+    use crate::trace::Trace;
+
+    /// Whether it passes while a node deletes a file every 20 s for four minutes.
+    fn is_silent_enough(had_no_answer: bool) -> bool {
+        let (alarm, mut violated) = oneshot::channel();
+        let world = World::new(0, Trace::new(alarm), false);
+        let bucket = BucketClient { world: world.clone(), node: world.start(Host::Node(0)) };
+        bucket.node.clone().detach(async move {
+            for number in 0..12 {
+                let path = format!("files/000/other/store/0/1-{number}");
+                if had_no_answer {
+                    // Given up at once. It lands all the same.
+                    _ = bucket.put(&path, "rows".into(), Condition::None).now_or_never();
+                }
+                bucket.node.sleep(SILENCE * 2 / 3).await;
+                _ = bucket.delete(&[path.clone(), path]).await;
+            }
+        });
+        _ = world.executor.run(falls_silent(&world));
+        world.executor.shut_down();
+        violated.try_recv().ok().flatten().is_none()
+    }
+
+    #[test]
+    fn only_the_second_deletes_of_uploads_in_doubt_may_break_the_silence() {
+        assert!(is_silent_enough(true));
+        assert!(!is_silent_enough(false));
+    }
 }

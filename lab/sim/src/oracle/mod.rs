@@ -8,7 +8,9 @@ pub(crate) mod partition_facts;
 pub(crate) mod restores;
 mod rpc_checker;
 pub(crate) mod snapshots;
+mod spares;
 pub(crate) mod teardown;
+pub(crate) mod uploads;
 
 pub(crate) use self::model::{History, State, Update};
 pub(crate) use self::partition_facts::AllFacts;

@@ -17,6 +17,9 @@ pub(crate) struct PartitionFacts {
     pub(crate) manifest: Option<Manifest>,
     /// The node that wrote it.
     pub(crate) primary: Option<Process>,
+    /// The last manifest that was written as a spare, and those that may yet be.
+    pub(super) spare: Option<Manifest>,
+    pub(super) without_spare: Vec<Manifest>,
     /// Every offset that a manifest has had.
     pub(super) durable_offsets: BTreeSet<Offset>,
     /// What each node process has been asked.

@@ -29,8 +29,10 @@ pub(crate) struct SnapshotFacts {
     gone: BTreeSet<SnapshotId>,
     /// Those whose release has been asked for.
     pub(crate) given_up: BTreeSet<SnapshotId>,
-    /// Those that had a lifetime when they were last seen.
-    expiring: BTreeSet<SnapshotId>,
+    /// Those that had a lifetime when they were last seen, and its end by the wall clock.
+    expiring: BTreeMap<SnapshotId, u64>,
+    /// The highest wall clock of a node that has written the manifest.
+    latest_clock_ms: u64,
     /// Those that somebody has asked to mark as complete.
     pub(crate) marked: BTreeSet<SnapshotId>,
     /// A drop has been asked for that keeps the snapshots, or one that does not.
@@ -48,6 +50,7 @@ pub(crate) struct Stored {
     pub(crate) offset: Offset,
     pub(crate) is_complete: bool,
     pub(crate) label: Option<Arc<wire::SnapshotLabel>>,
+    created_ms: u64,
     files: Vec<String>,
 }
 
@@ -66,7 +69,9 @@ impl SnapshotFacts {
     }
 
     pub(crate) fn may_be_released(&self, id: SnapshotId) -> bool {
-        self.are_all_given_up || self.given_up.contains(&id) || self.expiring.contains(&id)
+        self.are_all_given_up
+            || self.given_up.contains(&id)
+            || self.expiring.get(&id).is_some_and(|&end| end <= self.latest_clock_ms)
     }
 
     fn live_files(&self) -> impl Iterator<Item = &String> {
@@ -74,10 +79,10 @@ impl SnapshotFacts {
     }
 }
 
-/// Whether an operator has replaced the partition's manifest, or a fault has corrupted it. Either may take
+/// Whether an operator has replaced the partition's manifest, or a fault has corrupted its spare too. Either may take
 /// snapshots away, or bring them back. Only the job with a log has such faults.
 pub(crate) fn was_tampered_with(world: &World, partition: &PartitionId) -> bool {
-    let path = format!("manifests/{partition}");
+    let path = format!("spares/{partition}");
     partition_of(world, &path).is_some_and(|partition| {
         let facts = world.facts.of(partition);
         facts.was_restored() || facts.corrupt.contains(&path)
@@ -94,6 +99,7 @@ pub(super) fn stored_in(tree: &Tree, view: &View) -> Vec<Stored> {
             offset,
             is_complete: snapshot.is_complete,
             label: snapshot.label.clone(),
+            created_ms: snapshot.created_ms,
             files,
         }
     };
@@ -106,8 +112,8 @@ impl Stored {
     }
 }
 
-/// Checks an object that has just been written.
-pub(crate) fn written(world: &World, path: &str) {
+/// Checks an object that has just been written, by a node whose wall clock showed `sent_ms`.
+pub(crate) fn written(world: &World, sent_ms: u64, path: &str) {
     let partition = path.strip_prefix("manifests/").filter(|_| world.plan.takes_snapshots);
     let Some(partition) = partition.and_then(|name| name.parse::<PartitionId>().ok()) else {
         return;
@@ -123,6 +129,7 @@ pub(crate) fn written(world: &World, path: &str) {
     };
     let is_excused = was_tampered_with(world, &partition);
     let mut facts = world.snapshots.of(&partition);
+    facts.latest_clock_ms = facts.latest_clock_ms.max(sent_ms);
     stored.iter().for_each(|snapshot| note_label(world, &mut facts, path, snapshot));
     if let Some((kind, id)) = first_wrong_change(&facts, &stored).filter(|_| !is_excused) {
         world.violate(kind, format!("{id} of {partition}"));
@@ -155,9 +162,17 @@ fn note_label(world: &World, facts: &mut SnapshotFacts, path: &str, snapshot: &S
         return;
     };
     facts.marked.insert(snapshot.id);
+    // A restore releases its own copy.
+    if label.name == "being-restored" {
+        facts.given_up.insert(snapshot.id);
+    }
+    // A command's other attempts at the name go once this one is complete.
+    let is_attempt = |it: &&Stored| it.label.as_ref().is_some_and(|it| it.name == label.name);
+    let attempts = facts.stored.iter().filter(is_attempt).map(|it| it.id);
+    facts.given_up.extend(attempts.filter(|&id| snapshot.is_complete && id != snapshot.id));
     match label.lifetime_ms {
         0 => facts.expiring.remove(&snapshot.id),
-        _ => facts.expiring.insert(snapshot.id),
+        lifetime_ms => facts.expiring.insert(snapshot.id, snapshot.created_ms + lifetime_ms),
     };
     facts.expected.entry(snapshot.id).or_insert_with(|| {
         let (log, store) = (world.log.task(partition.task), partition.store);
@@ -193,7 +208,7 @@ fn first_wrong_change(facts: &SnapshotFacts, new: &[Stored]) -> Option<(&'static
                 "snapshot changed"
             }
             // A late request may take one again that then expires.
-            None if facts.gone.contains(&new.id) && !facts.expiring.contains(&new.id) => {
+            None if facts.gone.contains(&new.id) && !facts.expiring.contains_key(&new.id) => {
                 "released snapshot is back"
             }
             None if !facts.expected.contains_key(&new.id) => "snapshot taken unasked",

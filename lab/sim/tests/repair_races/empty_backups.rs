@@ -48,7 +48,7 @@ async fn an_empty_backup_does_not_skip_what_the_log_has_lost() {
         world.log.state.lock().trim_to(2);
         // The second restore finds the fence as the first has left it.
         for _ in 0..2 {
-            world.storage.put(MANIFEST, empty.clone()).await.unwrap();
+            world.copy_back_without_spare(empty.clone()).await;
             if restarts {
                 world.network.start(NODE, &world.storage).await;
             }
@@ -73,10 +73,10 @@ async fn nor_does_one_of_a_store_that_only_an_import_has_filled() {
     import.flush().await.unwrap();
     let newer = world.storage.get(MANIFEST).await.unwrap().bytes;
     world.log.state.lock().trim_to(2);
-    world.storage.put(MANIFEST, empty).await.unwrap();
+    world.copy_back_without_spare(empty).await;
     world.network.start(NODE, &world.storage).await;
     assert_stops(replay(&world).await);
-    world.storage.put(MANIFEST, newer).await.unwrap();
+    world.copy_back_without_spare(newer).await;
     world.verify().await.unwrap();
     assert_eq!(replay(&world).await, Ok(3));
 }
@@ -87,10 +87,10 @@ async fn an_open_sees_the_second_of_two_restored_manifests_on_a_trimmed_log() {
     let empty = begin_import(&world).await;
     assert_eq!(replay(&world).await, Ok(3));
     let newer = world.storage.get(MANIFEST).await.unwrap().bytes;
-    world.storage.put(MANIFEST, empty).await.unwrap();
+    world.copy_back_without_spare(empty).await;
     assert_eq!(world.client.refresh(&world.partition).await.unwrap().durable, 0);
     // The primary has nothing to write, so nothing tells it of this one.
-    world.storage.put(MANIFEST, newer).await.unwrap();
+    world.copy_back_without_spare(newer).await;
     world.log.state.lock().trim_to(3);
     assert_eq!(replay(&world).await, Ok(3));
 }
@@ -101,7 +101,7 @@ async fn an_empty_backup_is_replayed_if_the_log_starts_where_the_rows_began() {
     let empty = begin_import(&world).await;
     world.log.state.lock().trim_to(1);
     assert_eq!(replay(&world).await, Ok(2));
-    world.storage.put(MANIFEST, empty).await.unwrap();
+    world.copy_back_without_spare(empty).await;
     world.client.refresh(&world.partition).await.unwrap();
     assert_eq!(replay(&world).await, Ok(2));
     assert!(!world.client.describe(&world.partition).await.unwrap().has_predecessor);
@@ -121,7 +121,7 @@ async fn a_store_that_has_had_no_rows_since_it_was_made_begins_wherever_its_log_
         world.network.start(NODE, &world.storage).await;
         world.log.state.lock().trim_to(1);
         begin_import(&world).await;
-        world.storage.put(MANIFEST, empty).await.unwrap();
+        world.copy_back_without_spare(empty).await;
         world.network.start(NODE, &world.storage).await;
         world.log.state.lock().trim_to(2);
         assert_eq!(replay(&world).await, Ok(1));
@@ -148,7 +148,7 @@ async fn a_backup_of_a_dropped_store_does_not_skip_what_the_log_has_lost() {
         let newer = world.storage.get(MANIFEST).await.unwrap().bytes;
         world.log.state.lock().trim_to(2);
         for _ in 0..2 {
-            world.storage.put(MANIFEST, dropped.clone()).await.unwrap();
+            world.copy_back_without_spare(dropped.clone()).await;
             if restarts {
                 world.network.start(NODE, &world.storage).await;
             }
@@ -156,9 +156,9 @@ async fn a_backup_of_a_dropped_store_does_not_skip_what_the_log_has_lost() {
             assert_stops(replay(&world).await);
             assert_stops(world.rebuild().await);
         }
-        world.storage.put(MANIFEST, newer).await.unwrap();
+        world.copy_back_without_spare(newer).await;
         assert_eq!(world.verify().await.unwrap().rows, 3);
-        world.storage.put(MANIFEST, dropped).await.unwrap();
+        world.copy_back_without_spare(dropped).await;
         world.client.drop_store(&world.partition).await.unwrap();
         world.network.start(NODE, &world.storage).await;
         assert_eq!(replay(&world).await, Ok(1));
@@ -171,9 +171,26 @@ async fn it_is_replayed_if_the_log_starts_where_the_rows_began() {
         let world = world_from(1).await;
         let dropped = drop_empty_store(&world, is_of_another_log).await;
         assert_eq!(replay(&world).await, Ok(2));
-        world.storage.put(MANIFEST, dropped).await.unwrap();
+        world.copy_back_without_spare(dropped).await;
         world.client.refresh(&world.partition).await.unwrap();
         assert_eq!(replay(&world).await, Ok(2));
         assert!(!world.client.describe(&world.partition).await.unwrap().has_predecessor);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn with_a_spare_neither_kind_of_backup_costs_a_row() {
+    for is_dropped in [false, true] {
+        let world = world_from(0).await;
+        let backup = match is_dropped {
+            true => drop_empty_store(&world, false).await,
+            false => begin_import(&world).await,
+        };
+        assert_eq!(replay(&world).await, Ok(3));
+        world.log.state.lock().trim_to(2);
+        world.storage.put(MANIFEST, backup).await.unwrap();
+        assert_eq!(world.client.refresh(&world.partition).await.unwrap().durable, 0);
+        world.env.sleep(600 * SLOW).await;
+        assert_eq!(replay(&world).await, Ok(3));
     }
 }

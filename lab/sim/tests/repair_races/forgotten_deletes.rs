@@ -399,7 +399,7 @@ async fn that_a_log_was_compacted_outlasts_a_drop_and_a_corrupt_manifest() {
     let rebuild = async |max| world.client.rebuild(&world.partition, &log, settings, max).await;
     for is_corrupt in [false, true] {
         if is_corrupt {
-            world.storage.put("manifests/job/store/0", "corrupt".into()).await.unwrap();
+            world.corrupt_manifest_and_spare().await;
             world.network.start(NODE, &world.storage).await;
         } else {
             world.client.drop_store(&world.partition).await.unwrap();

@@ -103,7 +103,7 @@ async fn a_failed_owners_open_transaction_does_not_end_its_catch_up() {
         let ((world, mut task), path) =
             (World::with_owner(hides_epochs).await, "manifests/job/store/0");
         let backup = world.storage.get(path).await.unwrap().bytes;
-        world.storage.put(path, "corrupt".into()).await.unwrap();
+        world.corrupt_manifest_and_spare().await;
         commit_a_row(&mut task).await;
         write_rows(&mut task, 0);
         world.network.start(NODE, &world.storage).await;

@@ -28,12 +28,12 @@ async fn restore_both(world: &World) -> (String, Object) {
     drop(task);
     world.log.state.lock().trim();
     let files = save_files(world).await;
-    world.storage.put(MANIFEST, backups[0].clone()).await.unwrap();
+    world.copy_back_without_spare(backups[0].clone()).await;
     assert_eq!(world.client.refresh(&world.partition).await.unwrap().durable, 1);
     assert!(matches!(world.open(&world.log).await, Err(Error::Corrupt(_))));
     world.env.sleep(PAST_GRACE).await;
 
-    world.storage.put(MANIFEST, backups[1].clone()).await.unwrap();
+    world.copy_back_without_spare(backups[1].clone()).await;
     let verified = world.verify().await;
     let Err(Error::Corrupt(why)) = verified else { panic!("verify says {verified:?}") };
     files.into_iter().find(|file| why.contains(&file.0)).expect("a file is named")
@@ -108,7 +108,7 @@ async fn a_backup_that_was_taken_after_a_restore_is_restored_with_its_own_files(
     let first = world.storage.get(MANIFEST).await.unwrap().bytes;
     world.network.start(NODE, &world.storage).await;
     drop(world.open(&world.log).await.unwrap());
-    world.storage.put(MANIFEST, first).await.unwrap();
+    world.copy_back_without_spare(first).await;
     world.verify().await.unwrap();
     world.env.sleep(PAST_GRACE).await;
     let (backup, files) = (world.storage.get(MANIFEST).await.unwrap(), save_files(&world).await);
@@ -116,7 +116,7 @@ async fn a_backup_that_was_taken_after_a_restore_is_restored_with_its_own_files(
     world.network.start(NODE, &world.storage).await;
     world.client.drop_store(&world.partition).await.unwrap();
     world.env.sleep(PAST_GRACE).await;
-    world.storage.put(MANIFEST, backup.bytes).await.unwrap();
+    world.copy_back_without_spare(backup.bytes).await;
     put_back_named(&world, &files).await;
     assert_eq!(world.verify().await.unwrap().rows, 1);
 }
@@ -142,10 +142,10 @@ async fn a_backup_that_is_set_aside_outlasts_an_open_that_puts_a_predecessor_bac
         let (second, files) = (world.storage.get(MANIFEST).await, save_files(&world).await);
         log.state.lock().trim();
 
-        world.storage.put(MANIFEST, first).await.unwrap();
+        world.copy_back_without_spare(first).await;
         assert_eq!(client.refresh(partition).await.unwrap().durable, 0);
         world.env.sleep(PAST_GRACE).await;
-        world.storage.put(MANIFEST, second.unwrap().bytes).await.unwrap();
+        world.copy_back_without_spare(second.unwrap().bytes).await;
         assert_eq!(client.refresh(partition).await.unwrap().durable, 0);
         if is_dropped_again {
             client.drop_for_rebuild(partition, log, Some(settings), None).await.unwrap();
@@ -190,7 +190,7 @@ async fn restore_empty(world: &World, fence: Fence) -> (Object, Vec<(String, Obj
         Fence::Lost => world.storage.delete(&["fences/job/store/0".into()]).await.unwrap(),
     }
     world.storage.put(EMPTY_BACKUP, empty.clone()).await.unwrap();
-    world.storage.put(MANIFEST, empty).await.unwrap();
+    world.copy_back_without_spare(empty).await;
     assert_eq!(world.client.refresh(&world.partition).await.unwrap().durable, 0);
     world.env.sleep(PAST_GRACE).await;
     backup
@@ -209,10 +209,10 @@ async fn so_it_does_an_open_that_finds_the_version_before_it_empty() {
     world.log.state.lock().trim();
     world.log.state.lock().expires = true;
 
-    world.storage.put(MANIFEST, empty).await.unwrap();
+    world.copy_back_without_spare(empty).await;
     assert_eq!(world.client.refresh(&world.partition).await.unwrap().durable, 0);
     world.env.sleep(PAST_GRACE).await;
-    world.storage.put(MANIFEST, second.bytes).await.unwrap();
+    world.copy_back_without_spare(second.bytes).await;
     assert!(matches!(world.verify().await, Err(Error::Corrupt(_))));
     if let Ok(mut task) = world.open(&world.log).await {
         task.flush().await.unwrap();
@@ -228,7 +228,7 @@ async fn so_it_does_a_rebuild_of_the_empty_version() {
     for fence in [Fence::Kept, Fence::Dropped] {
         let world = World::new().await;
         let (second, files) = restore_empty(&world, fence).await;
-        world.storage.put(MANIFEST, second.bytes).await.unwrap();
+        world.copy_back_without_spare(second.bytes).await;
         let rebuilt = world.rebuild().await;
         assert!(
             rebuilt.as_ref().is_err_and(|it| it.to_string().contains("set aside")),
@@ -244,9 +244,9 @@ async fn the_empty_version_skips_nothing_if_it_is_restored_again_over_a_backup_t
     let world = World::new().await;
     let (second, _) = restore_empty(&world, Fence::Kept).await;
     let empty = world.storage.get(EMPTY_BACKUP).await.unwrap().bytes;
-    world.storage.put(MANIFEST, second.bytes).await.unwrap();
+    world.copy_back_without_spare(second.bytes).await;
     assert!(world.client.refresh(&world.partition).await.unwrap().has_set_aside);
-    world.storage.put(MANIFEST, empty).await.unwrap();
+    world.copy_back_without_spare(empty).await;
     assert!(!world.client.refresh(&world.partition).await.unwrap().has_set_aside);
     let opened = world.open(&world.log).await.err();
     assert!(matches!(opened, Some(Error::Corrupt(_))), "{opened:?}");
@@ -264,7 +264,7 @@ async fn so_it_does_a_replay_that_had_opened_the_empty_version_before_the_backup
         let import = world.client.import(&world.partition, Settings::default(), &extent, None);
         let import = import.await.unwrap();
         let task = if is_owner { Some(world.open(&world.log).await.unwrap()) } else { None };
-        world.storage.put(MANIFEST, second.bytes).await.unwrap();
+        world.copy_back_without_spare(second.bytes).await;
         let flushed = match task {
             Some(mut task) => task.flush().await,
             None => import.replay(&world.log, &extent).await.and(import.flush().await),
@@ -284,10 +284,10 @@ async fn set_aside_over_empty(world: &World) -> Vec<(String, Object)> {
     task.flush().await.unwrap();
     drop(task);
     let (second, files) = (world.storage.get(MANIFEST).await.unwrap(), save_files(world).await);
-    world.storage.put(MANIFEST, empty).await.unwrap();
+    world.copy_back_without_spare(empty).await;
     assert_eq!(world.client.refresh(&world.partition).await.unwrap().durable, 0);
     world.env.sleep(PAST_GRACE).await;
-    world.storage.put(MANIFEST, second.bytes).await.unwrap();
+    world.copy_back_without_spare(second.bytes).await;
     assert!(matches!(world.verify().await, Err(Error::Corrupt(_))));
     files
 }
@@ -324,7 +324,7 @@ async fn a_reader_finds_a_store_that_is_restored_over_a_tombstone() {
     for (path, file) in files {
         world.storage.put(&path, file.bytes).await.unwrap();
     }
-    world.storage.put(MANIFEST, backup.bytes).await.unwrap();
+    world.copy_back_without_spare(backup.bytes).await;
     assert_eq!(reader.get(&[0]).await.unwrap().value.as_deref(), Some(&b"value"[..]));
 }
 
@@ -333,7 +333,7 @@ async fn a_drop_gives_it_up_and_lets_the_job_replay_what_is_left() {
     for fence in [Fence::Kept, Fence::Dropped] {
         let world = World::new().await;
         let (second, _) = restore_empty(&world, fence).await;
-        world.storage.put(MANIFEST, second.bytes).await.unwrap();
+        world.copy_back_without_spare(second.bytes).await;
         let opened = world.open(&world.log).await.err();
         assert!(
             matches!(&opened, Some(Error::Corrupt(why)) if why.contains("set aside")),

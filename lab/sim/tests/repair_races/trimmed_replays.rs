@@ -256,7 +256,7 @@ async fn nor_one_that_is_kept_for_a_replay_which_begins_meanwhile() {
 async fn a_trim_stops_the_replay_of_a_store_whose_manifest_was_corrupt() {
     for (has_begun, start) in [(false, 0), (false, 3), (true, 1), (true, 3)] {
         let world = filled(true).await;
-        world.storage.put("manifests/job/store/0", "corrupt".into()).await.unwrap();
+        world.corrupt_manifest_and_spare().await;
         for node in [NODE, "standby"] {
             world.network.start(node, &world.storage).await;
         }
@@ -284,7 +284,7 @@ async fn a_trim_stops_the_replay_of_a_store_whose_manifest_was_corrupt() {
 #[tokio::test(start_paused = true)]
 async fn so_it_does_if_the_primary_still_has_that_manifest_in_memory() {
     let world = filled(true).await;
-    world.storage.put("manifests/job/store/0", "corrupt".into()).await.unwrap();
+    world.corrupt_manifest_and_spare().await;
     drop_for_rebuild(&world).await;
     world.log.state.lock().trim_to(3);
     assert!(matches!(world.open(&world.log).await, Err(Error::Corrupt(_))), "rows are lost");
@@ -315,7 +315,7 @@ async fn a_store_whose_manifest_is_corrupt_is_not_rebuilt_from_another_log() {
             }
         }
         let manifest = world.storage.get("manifests/job/store/0").await.unwrap().bytes;
-        world.storage.put("manifests/job/store/0", "corrupt".into()).await.unwrap();
+        world.corrupt_manifest_and_spare().await;
         for node in [NODE, "standby"] {
             world.network.start(node, &world.storage).await;
         }
@@ -371,7 +371,7 @@ async fn a_second_drop_keeps_a_replay_that_is_durable_past_its_predecessor() {
 #[tokio::test(start_paused = true)]
 async fn half_a_replay_is_not_put_back_in_place_of_a_corrupt_manifest() {
     let world = filled(true).await;
-    world.storage.put("manifests/job/store/0", "corrupt".into()).await.unwrap();
+    world.corrupt_manifest_and_spare().await;
     begin_rebuild(&world).await;
     drop_for_rebuild(&world).await;
     world.log.state.lock().trim_to(3);
@@ -386,7 +386,7 @@ async fn a_rebuild_keeps_the_ceiling_that_a_primary_still_has_of_a_corrupt_manif
     world.client.rebuild(partition, &world.log, settings, Some(Timestamp(5))).await.unwrap();
     let ceiling = async || world.client.describe(partition).await.unwrap().ceiling;
     let before = ceiling().await.unwrap();
-    world.storage.put("manifests/job/store/0", "corrupt".into()).await.unwrap();
+    world.corrupt_manifest_and_spare().await;
     world.rebuild().await.unwrap();
     assert_eq!(ceiling().await, Some(before));
 }

@@ -109,9 +109,8 @@ async fn send_again(world: &World, mut messages: Vec<Requests>) {
     _ = world.env.timeout(30 * SLOW, replies.count()).await;
 }
 
-/// The node starts again, and finds `bytes` as the manifest.
-async fn replace_manifest(world: &World, bytes: &[u8]) {
-    world.storage.put(MANIFEST, bytes.to_vec().into()).await.unwrap();
+async fn corrupt_and_restart(world: &World) {
+    world.corrupt_manifest_and_spare().await;
     world.network.start(NODE, &world.storage).await;
 }
 
@@ -133,11 +132,11 @@ async fn it_spares_a_later_store_whose_manifest_is_corrupt() {
         let world = World::new().await;
         world.write().await;
         if was_corrupt {
-            replace_manifest(&world, b"corrupt").await;
+            corrupt_and_restart(&world).await;
         }
         let messages = recorded_drop(&world).await;
         world.write().await;
-        replace_manifest(&world, b"corrupt").await;
+        corrupt_and_restart(&world).await;
         let found = async || world.client.refresh(&world.partition).await;
         assert!(matches!(found().await, Err(Error::Corrupt(_))));
         send_again(&world, messages).await;

@@ -1,0 +1,160 @@
+//! The *spare*: a second copy of a partition's last manifest, for when that is corrupt, lost or replaced by hand.
+//!
+//! A primary writes it after each manifest. Until then it confirms no snapshot or drop, gives no higher offset to
+//! trim to, and deletes no file. So the spare and the log together have everything. See journal/spare-manifest.md.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidemark_storage::{Object, Swap, Tag};
+
+use super::fetch::{fetch_spare, list_files};
+use super::version_set::VersionSet;
+use crate::constants::NEXT_MANIFEST_BYTES;
+use crate::error::Error;
+use crate::format::{Manifest, Paths, Predecessor, Replay, SstMeta, Stamp};
+use crate::resources::{Need, Priority};
+use crate::sst::PartitionIo;
+
+/// What is known of the spare in storage. One that is corrupt counts as the oldest, and is replaced.
+#[derive(Default)]
+pub struct Spare {
+    stamp: Option<Stamp>,
+    /// `None` if there is no object.
+    tag: Option<Tag>,
+    /// Only during a claim, and only if it is sound and differs from the manifest.
+    bytes: Option<Bytes>,
+}
+
+impl Spare {
+    /// For a claim that has `found` this manifest.
+    pub async fn fetch(
+        versions: &VersionSet,
+        found: Option<&Object>,
+        priority: Priority,
+    ) -> Result<Self, Error> {
+        let PartitionIo { resources, paths, .. } = &*versions.io;
+        if !resources.keeps_spares() {
+            return Ok(Self::default());
+        }
+        let found = found.map(|object| &object.bytes);
+        let counted_bytes = found.map_or(0, |it| it.len() as u64) + NEXT_MANIFEST_BYTES.1;
+        let limit = (&resources.manifests.first_loads, counted_bytes);
+        let Some(object) = fetch_spare(resources, paths, priority, limit).await? else {
+            return Ok(Self::default());
+        };
+        let spare = Self::of(paths, &object);
+        let Some(stamp) = spare.stamp else { return Ok(spare) };
+        versions.note_generation(stamp.generation);
+        Ok(Self { bytes: Some(object.bytes).filter(|it| Some(it) != found), ..spare })
+    }
+
+    fn of(paths: &Paths, object: &Object) -> Self {
+        let stamp = Stamp::parse(&object.bytes, &paths.partition);
+        Self { stamp, tag: Some(object.tag.clone()), bytes: None }
+    }
+
+    /// The manifest to claim in place of one that has this `error`.
+    pub fn stand_in(&self, versions: &VersionSet, error: Error) -> Result<Manifest, Error> {
+        match (&error, self.parse(&versions.io.paths)) {
+            (Error::Corrupt { .. }, Some(manifest)) => {
+                versions.make_room_for(&manifest, Need::Serving)?;
+                tracing::error!(%error, "replacing a manifest with its spare");
+                Ok(manifest)
+            }
+            _ => Err(error),
+        }
+    }
+
+    /// `None` if it is corrupt or missing, or the same as the manifest that was found.
+    pub fn parse(&self, paths: &Paths) -> Option<Manifest> {
+        paths.parse_manifest(self.bytes.as_ref()?).ok()
+    }
+
+    /// The later state that `found` has replaced, if it was copied back by hand. Without the parts that lack a file.
+    pub async fn replaced_state(
+        &self,
+        io: &PartitionIo,
+        found: Option<&Object>,
+    ) -> Result<Option<ReplacedState>, Error> {
+        let is_later = |spare: Stamp| {
+            let found = found.and_then(|it| Stamp::parse(&it.bytes, &io.paths.partition));
+            found.is_some_and(|found| spare.is_later_than(found))
+        };
+        if self.bytes.is_none() || !self.stamp.is_some_and(is_later) {
+            return Ok(None);
+        }
+        let listed = BTreeSet::from_iter(list_files(&io.resources, &io.paths).await?);
+        let is_listed = |file: &SstMeta| listed.contains(&file.id());
+        let Some(mut later) = self.parse(&io.paths) else { return Ok(None) };
+        // A part of a replay must not be put back as if it were whole.
+        if let Some(meta) = later.meta.take().filter(|meta| meta.replay.is_none()) {
+            let runs = std::mem::take(&mut later.runs);
+            later.kept.predecessor = Some(Arc::new(Predecessor { meta, runs }));
+        }
+        later.kept.predecessor.take_if(|it| !it.ssts().all(is_listed));
+        let all = &later.kept.snapshots;
+        later.kept.snapshots = all.filtered(|it| all.ssts_of(it).all(is_listed)).into();
+        Ok(Some(ReplacedState(later)))
+    }
+
+    /// Copies a `manifest` that has just been written. Outlasts any outage. `Superseded` if the spare is of a
+    /// later one: then another primary has claimed the partition, or this write has landed on a restored manifest.
+    pub async fn save(&mut self, io: &PartitionIo, manifest: &Bytes) -> Result<(), Error> {
+        if !io.resources.keeps_spares() {
+            return Ok(());
+        }
+        let own = Stamp::parse(manifest, &io.paths.partition).expect("it has just been encoded");
+        let path = io.paths.spare();
+        while !self.stamp.is_some_and(|stored| stored.is_later_than(own)) {
+            let attempt = || async {
+                let swap = io.resources.storage.swap(&path, self.tag.as_ref(), manifest.clone());
+                swap.await.map_err(|error| Error::Unavailable(error.to_string()))
+            };
+            match io.retry_until_available(attempt).await? {
+                Swap::Won(tag) => {
+                    *self = Self { stamp: Some(own), tag: Some(tag), bytes: None };
+                    return Ok(());
+                }
+                Swap::Lost(found) => {
+                    *self = found.map(|it| Self::of(&io.paths, &it)).unwrap_or_default();
+                }
+            }
+        }
+        Err(Error::Superseded)
+    }
+}
+
+/// Its rows are its predecessor.
+pub struct ReplacedState(Manifest);
+
+impl ReplacedState {
+    /// Has `restored` keep its snapshots, and its rows until a replay has passed them, as `tidemark restore` does.
+    pub fn keep_in(self, restored: &mut Manifest) {
+        let Self(Manifest { kept: later, corrupt_files, .. }) = self;
+        let (meta, kept) = (restored.meta.get_or_insert_default(), &mut restored.kept);
+        let snapshots = kept.snapshots.followed_by(&later.snapshots);
+        // Its owner might take one of them a second time.
+        if meta.owned && snapshots.list().len() > kept.snapshots.list().len() {
+            meta.epoch = meta.epoch.next();
+        }
+        kept.snapshots = snapshots.into();
+        restored.corrupt_files.extend(corrupt_files);
+
+        let own = kept.predecessor.iter().map(|it| it.meta.offset).fold(meta.offset, Ord::max);
+        let Some(rows) = later.predecessor.filter(|it| {
+            let is_same_store =
+                (&it.meta.changelog, it.meta.settings) == (&meta.changelog, meta.settings);
+            it.meta.offset > own && !it.meta.without_log && (is_same_store || !meta.exists())
+        }) else {
+            return;
+        };
+        let replay = meta.replay.unwrap_or(match meta.exists() {
+            true => Replay { start: meta.log_start, end: rows.meta.offset },
+            false => Replay::to_log_end(rows.meta.log_start),
+        });
+        meta.replay = Some(Replay { end: replay.end.max(rows.meta.offset), ..replay });
+        kept.predecessor = Some(rows);
+    }
+}
