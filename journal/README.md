@@ -45,6 +45,8 @@ either what was chosen or a target that was missed.
 | [compaction-policy](compaction-policy.md) | Which runs are compacted, and when? | A binomial schedule, restated in sizes. It beat tiering narrowly. |
 | [compaction-debt](compaction-debt.md) | What do compactions that fall behind, and one very large task, do to reads? | Twelve runs cost little. Reads get slow when they wait for a core. |
 | [broken-promises](broken-promises.md) | Which of the broken promises can lose data? | None, now that P19 is mended. Seven give a wrong answer that Kafka gives on RocksDB too. |
+| [spare-manifest](spare-manifest.md) | What saves a partition whose manifest is lost? | A second copy, written after it. Only what the log cannot repeat waits for that. |
+| [leads-of-the-store](leads-of-the-store.md) | What came of the review's untried leads? | Three were bugs. |
 | [restored-manifest](restored-manifest.md) | What if an operator puts an older manifest back? | A lineage tells caches that history has forked, and a second object keeps epochs from coming again. |
 | [snapshots](snapshots.md) | How are snapshots kept, and what may be deleted? | In the partition's manifest, as stretches of one table of files. One function says which files are live. |
 | [backups-and-clones](backups-and-clones.md) | How is a running job backed up, restored and cloned? | Owners answer a request, and files are copied through the primaries. A clone is a store with a trimmed log. |

@@ -20,8 +20,9 @@ struct OpenSnapshot {
     /// An id may have been released and used again.
     key: (SnapshotId, Epoch, Offset),
     version: Weak<SuperVersion>,
-    /// Holds the version until it has been idle for a while.
-    _holder: Spawned<()>,
+    /// Holds the version until it has been idle for a while. Only the last few have one. The others are
+    /// listed for as long as scans hold them, so that further scans share them.
+    holder: Option<Spawned<()>>,
 }
 
 impl OpenSnapshots {
@@ -43,16 +44,19 @@ impl OpenSnapshots {
         let load =
             || Arc::new(SuperVersion::new(of.at_snapshot(snapshot), versions.separate_rows()));
         let version = known.as_ref().and_then(|it| it.version.upgrade()).unwrap_or_else(load);
-        if open.len() == MAX_OPEN_SNAPSHOTS {
-            open.pop_front();
-        }
+        open.iter_mut().rev().skip(MAX_OPEN_SNAPSHOTS - 1).for_each(|it| it.holder = None);
+        open.retain(|it| it.version.strong_count() > 0);
         let (env, held) = (&of.io.resources.env, version.clone());
         let idle = env.sleep(SNAPSHOT_IDLE_TIMEOUT);
-        let _holder = env.spawn(async move {
+        let holder = env.spawn(async move {
             idle.await;
             drop(held);
         });
-        open.push_back(OpenSnapshot { key, version: Arc::downgrade(&version), _holder });
+        open.push_back(OpenSnapshot {
+            key,
+            version: Arc::downgrade(&version),
+            holder: Some(holder),
+        });
         Some(version)
     }
 }

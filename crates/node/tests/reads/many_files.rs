@@ -422,3 +422,61 @@ async fn a_partition_is_described_for_a_drop_however_many_files_it_has() {
         assert_eq!(refused, None, "{files} files cannot be described");
     }
 }
+
+async fn open_without_log(rig: &Rig) {
+    let open = wire::Open {
+        settings: Some(wire::Settings { without_log: true, ..Default::default() }),
+        proof: Some(wire::open::Proof::AfterEpoch(0)),
+        start: Some(wire::open::Start::Empty(wire::Done {})),
+        ..Default::default()
+    };
+    wait(rig, 10).await;
+    open_with(rig, open).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_without_a_log_whose_snapshots_fill_the_node_can_write_up_to_the_next() {
+    let rig = start(empty_storage(), "node", SMALL_LIMIT_BYTES).await;
+    open_without_log(&rig).await;
+    let mut count = 0;
+    while rig.metric("file_list_bytes").await < SMALL_LIMIT_BYTES / 100 * 38 {
+        assert!(is_taken(&rig, rows_at(count)).await);
+        count += 1;
+    }
+    assert!(is_taken(&rig, wire::Append { snapshot: 1, ..changes(count, &[], 1) }).await);
+    // Before its next checkpoint, the job replaces all its rows with others.
+    let deletes = Vec::from_iter((0..20 * count).map(|number| (key(number), None)));
+    assert!(is_taken(&rig, changes(count + 1, &deletes, 1)).await);
+    wait(&rig, 60).await;
+    for index in count + 2..2 * count + 2 {
+        assert!(is_taken(&rig, rows_at(index)).await);
+    }
+    let second = changes(2 * count + 2, &[], 1);
+    assert!(is_taken(&rig, wire::Append { snapshot: 2, previous_snapshot: 1, ..second }).await);
+    // It retains two checkpoints, so it releases the first only after a third.
+    assert!(is_taken(&rig, rows_at(2 * count + 3)).await, "its next snapshot cannot be taken");
+}
+
+#[tokio::test(start_paused = true)]
+async fn scans_that_go_round_many_snapshots_share_the_tables_of_their_files() {
+    const SNAPSHOTS: u64 = 6;
+    let rig = start(empty_storage(), "node", u64::MAX).await;
+    open_without_log(&rig).await;
+    for index in 0..SNAPSHOTS {
+        let append =
+            wire::Append { snapshot: index + 1, previous_snapshot: index, ..rows_at(index) };
+        assert!(is_taken(&rig, append).await);
+    }
+    let scan = async |count| {
+        for snapshot in (1..=SNAPSHOTS).cycle().take(count) {
+            let ranges = vec![wire::Range { limit: 1, ..Default::default() }];
+            let store = "store".into();
+            let stores =
+                vec![wire::StoreRead { store, snapshot, pin: true, ranges, ..Default::default() }];
+            let read = wire::Read { job: "job".into(), stores, ..Default::default() };
+            rig.call(request::Body::Read(read)).await.unwrap();
+        }
+    };
+    scan(6).await;
+    expect_within(1, scan(240)).await;
+}
