@@ -11,4 +11,4 @@ This is known-3 of c591417b. Found by the eleventh check.
 **Test.** `a_manifest_that_is_copied_back_by_hand_costs_no_row_that_the_log_has_lost`, `a_manifest_that_is_copied_back_keeps_the_later_snapshots`, `with_a_spare_neither_kind_of_backup_costs_a_row`.
 The older tests of empty and second backups now delete the spare, since they are about what happens without one.
 
-**Cost.** It needs format 3. `describe` gives no offset to trim to until that replay has ended.
+**Cost.** It needs format 3. The offset to trim to stays at the copy's until that replay has ended.

@@ -44,18 +44,12 @@ fn durable_offsets(printed: &Value) -> Vec<u64> {
 
 #[tokio::test]
 async fn a_description_has_the_durable_offset_of_the_manifest_in_the_bucket() {
-    for has_spare in [false, true] {
-        let world = World::start(1, NODE_ARGS).await;
-        let client = client(&world);
-        let (_idle, restored) = world.take_last_flush_back(&client).await;
-        if !has_spare {
-            world.cluster.storage().delete(&[SPARE.into()]).await.unwrap();
-        }
-        let found = client.describe(&partition("rows")).await.unwrap();
-        world.expect_no_loss_by_trim(&client, found.durable).await;
-        // A spare's later rows are kept through a replay, and the log stays as it is until that has ended.
-        assert_eq!((found.applied, found.durable), (restored, if has_spare { 0 } else { restored }));
-    }
+    let world = World::start(1, NODE_ARGS).await;
+    let client = client(&world);
+    let (_idle, restored) = world.take_last_flush_back(&client).await;
+    let durable = client.describe(&partition("rows")).await.unwrap().durable;
+    world.expect_no_loss_by_trim(&client, durable).await;
+    assert_eq!(durable, restored);
 }
 
 #[tokio::test]

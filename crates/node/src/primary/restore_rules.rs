@@ -39,6 +39,7 @@ pub(super) fn restored(
         incarnation: before.incarnation,
         epoch: before.epoch.next().max(Epoch(rows.epoch.0.saturating_add(leap))),
         replay: (end > rows.offset).then_some(Replay { start: rows.log_start, end }),
+        copied_back_at: Offset::ZERO,
         is_put_back: false,
         opened_at_snapshot: Some(snapshot.id),
         last_snapshot: None,

@@ -44,6 +44,8 @@ pub struct PartitionMeta {
     pub ceiling: Option<Ceiling>,
     /// While this is set, the manifest keeps its predecessor: the state from before the drop.
     pub replay: Option<Replay>,
+    /// The offset of the manifest that an operator has copied back, if that began the replay. Their copy backs a trim up to there.
+    pub copied_back_at: Offset,
     /// This incarnation began with the files of a predecessor.
     pub is_put_back: bool,
     /// Log compaction may have removed deletes below this offset, even if it is turned off by now.
@@ -106,6 +108,8 @@ impl PartitionMeta {
             ready_at: _,
             ceiling: _,
             replay: _,
+            // Only a spare leads to it.
+            copied_back_at: _,
             is_put_back: _,
             compacted_until: _,
             without_log,
@@ -162,7 +166,8 @@ impl PartitionMeta {
 
     /// How far its log may be trimmed. The rows of an unfinished replay do not count, since another drop gives them up.
     pub fn trim_limit(&self) -> Offset {
-        self.replay.map_or(self.offset, |replay| replay.start.min(self.offset))
+        self.replay
+            .map_or(self.offset, |replay| replay.start.max(self.copied_back_at).min(self.offset))
     }
 
     /// Whether the partition was opened, and not dropped since.

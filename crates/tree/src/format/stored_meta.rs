@@ -69,6 +69,8 @@ pub(super) struct StoredMeta {
     topology: Bytes,
     #[prost(uint64, optional, tag = 30)]
     covered_from: Option<u64>,
+    #[prost(uint64, tag = 31)]
+    copied_back_at: u64,
 }
 
 impl StoredMeta {
@@ -95,6 +97,7 @@ impl StoredMeta {
             ceiling: meta.ceiling.map(Ceiling::into),
             replay_start: meta.replay.map_or(0, |replay| replay.start.0),
             replay_end: meta.replay.map(|replay| replay.end.0),
+            copied_back_at: meta.copied_back_at.0,
             is_put_back: meta.is_put_back,
             compacted_until: meta.compacted_until.0,
             without_log: meta.without_log,
@@ -129,6 +132,7 @@ impl StoredMeta {
             ceiling: self.ceiling.map(Ceiling::from),
             replay: (self.replay_end)
                 .map(|end| Replay { start: Offset(self.replay_start), end: Offset(end) }),
+            copied_back_at: Offset(self.copied_back_at),
             is_put_back: self.is_put_back,
             compacted_until: Offset(self.compacted_until),
             without_log: self.without_log,

@@ -150,6 +150,7 @@ impl ReplacedState {
         }) else {
             return;
         };
+        meta.copied_back_at = meta.trim_limit();
         let replay = meta.replay.unwrap_or(match meta.exists() {
             true => Replay { start: meta.log_start, end: rows.meta.offset },
             false => Replay::to_log_end(rows.meta.log_start),

@@ -15,8 +15,10 @@ pub(super) fn offset_to_trim_to(
 ) -> Option<Offset> {
     let listed = with_forest(world, async |forest| forest.inspect_durable(partition.id()).await);
     let (offset, head) = (listed.ok()?.1, &manifest.head);
-    // The next drop gives up the rows of an unfinished replay.
-    if offset > head.offset || head.replay.is_some_and(|replay| offset > replay.start) {
+    // The next drop gives up the rows of an unfinished replay. An operator's copy stays.
+    if offset > head.offset
+        || head.replay.is_some_and(|replay| offset > replay.start.max(head.copied_back_at))
+    {
         world.violate("offset to trim to is too high", format!("{offset} of {}", partition.id()));
     }
     Some(offset)
