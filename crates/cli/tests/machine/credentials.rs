@@ -108,6 +108,11 @@ async fn every_object_is_written_with_the_encryption_that_was_asked_for() {
 async fn a_setting_that_would_be_ignored_or_shown_stops_the_node() {
     for (variables, url, expected) in [
         ("AWS_SSE_KMS_KEY_ID=the-key", "s3://bucket", "AWS_SERVER_SIDE_ENCRYPTION"),
+        (
+            "AWS_SERVER_SIDE_ENCRYPTION=AES256 AWS_SSE_CUSTOMER_KEY_BASE64=s3cret",
+            "http://127.0.0.1:1/bucket",
+            "is not sse-c",
+        ),
         ("AWS_PROFILE=absent", "s3://bucket", "no such profile"),
         ("", "https://user:s3cret@127.0.0.1:1/bucket", "no user or password"),
     ] {

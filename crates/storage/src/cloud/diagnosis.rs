@@ -81,6 +81,8 @@ impl Answer<'_> {
             (400, "RequestTimeout" | "IncompleteBody" | "BadDigest", _) => {
                 Error::Unavailable(details())
             }
+            // S3 passes on KMS's `ThrottlingException`.
+            (400, code, _) if code.contains("Throttl") => Error::Unavailable(details()),
             (400 | 405 | 501, ..) => refused("it does not take this request"),
             _ => Error::Unavailable(details()),
         })
@@ -160,4 +162,21 @@ pub(super) fn header<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> 
 pub(super) fn element<'a>(xml: &'a str, name: &str) -> Option<&'a str> {
     let (_, rest) = xml.split_once(&format!("<{name}>"))?;
     Some(rest.split_once('<')?.0.trim()).filter(|text| !text.is_empty())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn throttling_by_the_key_service_is_an_outage_and_no_mistake() {
+        let diagnose = |body| {
+            let (provider, operation, headers) =
+                (Provider::S3, Operation::Write, &HeaderMap::new());
+            Answer { provider, operation, status: 400, headers, body }.diagnose(String::new)
+        };
+        let throttled = diagnose("<Code>KMS.ThrottlingException</Code>");
+        assert!(matches!(throttled, Some(Error::Unavailable(_))), "{throttled:?}");
+        assert!(matches!(diagnose("<Code>KMS.DisabledException</Code>"), Some(Error::Refused(_))));
+    }
 }

@@ -169,9 +169,10 @@ impl Location {
 
 fn s3_from_variables() -> Result<AmazonS3Builder, AnyError> {
     const KIND: &str = "AWS_SERVER_SIDE_ENCRYPTION";
-    for key in ["AWS_SSE_KMS_KEY_ID", "AWS_SSE_CUSTOMER_KEY_BASE64"] {
-        if variable(key).is_some() && variable(KIND).is_none() {
-            return Err(format!("{key} would be ignored, since {KIND} is not set").into());
+    for (key, kind) in [("AWS_SSE_KMS_KEY_ID", "aws:kms"), ("AWS_SSE_CUSTOMER_KEY_BASE64", "sse-c")]
+    {
+        if variable(key).is_some() && !variable(KIND).is_some_and(|it| it.starts_with(kind)) {
+            return Err(format!("{key} would be ignored, since {KIND} is not {kind}").into());
         }
     }
     let authorities = variable("AWS_CA_BUNDLE").map(|path| {
