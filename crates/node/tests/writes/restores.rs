@@ -320,3 +320,20 @@ async fn a_restore_is_undone_for_rows_that_were_rebuilt_from_a_log_that_covered_
     let now = rig.description(request::Body::Restore(undo)).await.unwrap();
     assert!(now.is_put_back, "the sound rows are not back");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_with_an_earlier_ceiling_is_restored_if_the_later_one_changes_none_of_its_rows()
+{
+    let ceiling = |max_timestamp_ms| Some(wire::Ceiling { max_timestamp_ms, end: 1 });
+    // Its one row has the time 1.
+    for (later, outcome) in [(1, None), (0, Some(Reason::Mismatch))] {
+        let (rig, first) = (
+            Rig::new().await,
+            wire::Open { ceiling: ceiling(5), log_end: 1, ..Default::default() },
+        );
+        let epoch = rig.open_with(1, first).await.unwrap().epoch;
+        rig.append(wire::Append { snapshot: ID, ..segment(epoch, 0, 1, &["a"], 1) }).await;
+        rig.sleep(1).await;
+        assert_eq!(rig.restore(ID, rig.rebuild(&["a"], ceiling(later)).await).await, outcome);
+    }
+}
