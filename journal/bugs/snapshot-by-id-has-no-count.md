@@ -10,4 +10,8 @@
 
 **Test.** `a_last_partition_whose_manifest_was_lost_is_missed`, `a_complete_checkpoint_needs_no_partition_that_its_job_has_left_behind`.
 
-**Cost.** The flag is needed for a snapshot from before a job gained partitions. It is needed for Flink's savepoints, which are never marked, if the job has stale or unwritten partitions.
+**Flink's savepoints** are never marked, and at first needed the flag if the job had stale or unwritten partitions. Now unwritten shards take a savepoint too, and a later complete checkpoint stands for its mark:
+`aSavepointOfSnapshotsIsInUnwrittenShardsToo`, `a_savepoint_needs_no_partition_that_a_later_checkpoint_has_left_behind`. [Only Flink's marks count](marked-snapshot-is-backed-up-in-part.md).
+
+**Cost.** The flag is still needed for a snapshot from before a job gained partitions, which look just as if they had released it. So it is for a savepoint that no checkpoint has followed, if the job has stale
+partitions, or c591417b took it and left unwritten ones out.

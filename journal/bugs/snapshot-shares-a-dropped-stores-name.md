@@ -8,6 +8,6 @@
 
 **Fix.** `snapshot create` checks dropped partitions too. It also completes one partition before the rest, so that two commands cannot share a name between them.
 
-**Test.** `a_name_that_a_dropped_store_has_kept_is_refused`.
+**Test.** `a_name_that_a_dropped_store_has_kept_is_refused`, `two_commands_never_share_a_name_between_them`.
 
 **Cost.** Such a name is refused. The command takes one more manifest write.

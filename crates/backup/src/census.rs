@@ -83,20 +83,25 @@ impl Census {
     /// partition counts unless it shows that it took no part.
     fn lacking(&self, parts: &Parts) -> BTreeSet<PartitionId> {
         let id = parts.values().find(|it| it.label.is_none()).map(|it| it.id);
-        let is_complete = parts.values().any(|it| it.is_complete);
+        let is_complete = parts.iter().any(|(partition, part)| {
+            let all = self.sound[partition].snapshots.iter();
+            is_of_flink(partition)
+                && all
+                    .skip_while(|it| it.id != part.id)
+                    .any(|it| it.is_complete && it.label.is_none())
+        });
         let last_tasks = BTreeMap::from_iter(parts.keys().map(|it| (&it.store, it.task.index)));
         let earlier = BTreeSet::from_iter(parts.iter().flat_map(|(partition, part)| {
             self.sound[partition].snapshots.iter().map(|it| it.id).take_while(|&it| it != part.id)
         }));
         let may_belong = |(partition, found): &(&PartitionId, &wire::Description)| {
-            let Some(id) = id else { return true };
+            let Some(id) = id.filter(|_| found.epoch < EPOCH_AFTER_A_LOSS) else { return true };
             if !found.exists && !found.has_predecessor {
-                // The job has given it up, unless its store goes on above it, or its manifest was lost.
-                return found.epoch >= EPOCH_AFTER_A_LOSS
-                    || last_tasks.get(&partition.store) > Some(&partition.task.index);
+                // The job has given it up, unless its store goes on above it.
+                return last_tasks.get(&partition.store) > Some(&partition.task.index);
             }
-            // Once the job has marked it complete, no task has yet to take it. One that has released it
-            // has come at least as far.
+            // Flink marks a checkpoint only once no task has yet to take it, or an earlier one. A partition
+            // that has released it has come at least as far.
             !is_complete
                 || [found.last_snapshot, found.opened_at_snapshot].contains(&id)
                 || found.snapshots.iter().any(|it| !earlier.contains(&it.id))
@@ -104,6 +109,12 @@ impl Census {
         let expected = self.sound.iter().filter(may_belong).map(|(partition, _)| partition);
         expected.chain(self.corrupt.keys()).filter(|it| !parts.contains_key(it)).cloned().collect()
     }
+}
+
+/// Its backend names a store by its operator's id. A Rust job's tasks may each mark their own snapshot complete.
+fn is_of_flink(partition: &PartitionId) -> bool {
+    let operator = partition.store.as_str().split('.').next().unwrap_or_default();
+    operator.len() == 32 && operator.bytes().all(|it| it.is_ascii_hexdigit())
 }
 
 fn named<'a>(

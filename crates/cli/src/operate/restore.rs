@@ -40,9 +40,16 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         args;
     let client = nodes.client()?;
     let confirm = |partitions: usize| {
+        let drops = match drop_corrupt {
+            true => {
+                " It first drops each one whose manifest is corrupt, with its snapshots and any \
+                 rows that neither the backup nor the changelog has."
+            }
+            false => "",
+        };
         let warning = format!(
             "This takes {} back to snapshot {name}. Their owners then replay the changelogs up to the \
-             present: to undo what a job has done, use `tidemark clone`.",
+             present: to undo what a job has done, use `tidemark clone`.{drops}",
             some(partitions as u64, "partition")
         );
         confirmation.ask(&warning, "restore").map(|()| partitions)

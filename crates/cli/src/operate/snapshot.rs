@@ -132,7 +132,12 @@ pub fn text(listing: &SnapshotListing) -> String {
                 [only] => only.to_string(),
                 _ => it.job.to_string(),
             },
-            if it.is_complete { "yes" } else { "no" }.into(),
+            // What a command has left unfinished expires. A job need not mark its own, and Flink marks no savepoint.
+            match (it.is_complete, it.expires_in_s) {
+                (true, _) => "yes".into(),
+                (false, Some(_)) => "no".into(),
+                (false, None) => "unknown".into(),
+            },
             age(it.age_s),
             it.expires_in_s.map_or("-".into(), age),
             it.partitions.len().to_string(),

@@ -1,14 +1,19 @@
 //! `tidemark snapshot create`, `backup` and `restore`.
 
+use tidemark_backup::SnapshotTaker;
 use tidemark_client::{
     Client, Error, PartitionId, SnapshotId, SnapshotUpdate, Store, StoreSpec, TaskId, Timestamp,
 };
+use tidemark_env::Env;
 use tidemark_harness::BUCKET;
 use tidemark_log::LogClient;
 use tidemark_s3::Faults;
 
 use crate::background_job::Load;
-use crate::{World, eventually, root};
+use crate::{TIMEOUT, World, eventually, root};
+
+/// A store of Flink.
+const OPERATOR: &str = "cbc357ccb763df2852fee8c4fc7d55f2";
 
 impl World {
     async fn create(&self, args: &str) -> crate::Ran {
@@ -187,6 +192,7 @@ async fn a_corrupt_manifest_is_replaced_by_a_backup_once_that_has_proved_sound()
     let restore = format!("restore pay/cards first --yes --from {}", world.backup_url());
     world.run(&restore).await.expect(5, "give --drop-corrupt");
     let restore = format!("{restore} --drop-corrupt");
+    world.run(&restore.replace(" --yes", "")).await.expect(1, "It first drops each one");
     world.run(&restore).await.expect(5, file);
     assert_eq!(storage.get(manifest).await.unwrap().bytes, "rotten");
     storage.put(file, sound).await.unwrap();
@@ -321,9 +327,9 @@ async fn a_name_that_a_dropped_store_has_kept_is_refused() {
 #[tokio::test]
 async fn a_complete_checkpoint_needs_no_partition_that_its_job_has_left_behind() {
     let world = World::start(1, "").await;
-    let (client, stores) = (Client::new(world.config()), [(StoreSpec::new("cards"), None)]);
+    let (client, stores) = (Client::new(world.config()), [(StoreSpec::new(OPERATOR), None)]);
     let id = |number| SnapshotId::new(number).unwrap();
-    let partition = |index| PartitionId::new("bare", "cards", index).unwrap();
+    let partition = |index| PartitionId::new("bare", OPERATOR, index).unwrap();
     for (index, last) in [(0, 3), (1, 3), (2, 1), (3, 0)] {
         let open = client.open_without_log(partition(index).task, &stores);
         let mut task = open.await.unwrap();
@@ -332,15 +338,18 @@ async fn a_complete_checkpoint_needs_no_partition_that_its_job_has_left_behind()
         }
     }
     let backup = format!("backup bare 2 --to {}", world.backup_url());
-    world.run(&backup).await.expect(1, "lacks bare/cards/2 and 1 more");
+    world.run(&backup).await.expect(1, "/2 and 1 more");
     world.run(&format!("{backup} --partitions 3")).await.expect(1, "in 2 partitions, not 3");
-    world.run("scan bare/cards --snapshot 2 --partitions 2").await.expect(0, "in 2 partitions");
+    world
+        .run(&format!("scan bare/{OPERATOR} --snapshot 2 --partitions 2"))
+        .await
+        .expect(0, "in 2 partitions");
     let complete = SnapshotUpdate { complete: vec![id(2)], ..Default::default() };
     client.update_snapshots(&partition(0), &complete).await.unwrap();
     world.run(&backup).await.expect(0, "in 2 partitions");
     let release = SnapshotUpdate { release: vec![id(2)], ..Default::default() };
     client.update_snapshots(&partition(1), &release).await.unwrap();
-    world.run(&backup).await.expect(1, "lacks bare/cards/1:");
+    world.run(&backup).await.expect(1, "/1:");
     let restore = format!("restore bare 2 --yes --from {}", world.backup_url());
     world.run(&restore).await.expect(0, "restored 2 partitions");
 }
@@ -376,4 +385,85 @@ async fn a_file_that_a_backup_has_found_corrupt_holds_the_trim_back_through_a_re
     );
     world.cluster.nodes[0].restart().await.unwrap();
     world.run("stores pay").await.expect(5, "trim no more");
+}
+
+/// Nobody marks a savepoint of Flink complete.
+#[tokio::test]
+async fn a_savepoint_needs_no_partition_that_a_later_checkpoint_has_left_behind() {
+    let world = World::start(1, "").await;
+    let (client, stores) = (Client::new(world.config()), [(StoreSpec::new(OPERATOR), None)]);
+    let id = |number| SnapshotId::new(number).unwrap();
+    let partition = |index| PartitionId::new("bare", OPERATOR, index).unwrap();
+    for (index, last) in [(0, 3), (1, 3), (2, 1), (3, 0)] {
+        let mut task = client.open_without_log(partition(index).task, &stores).await.unwrap();
+        for number in 1..=last {
+            task.snapshot(0, id(number)).await.unwrap();
+        }
+    }
+    let complete = SnapshotUpdate { complete: vec![id(3)], ..Default::default() };
+    client.update_snapshots(&partition(0), &complete).await.unwrap();
+    world.run("snapshot list bare").await.expect(0, "unknown");
+    let backup = format!("backup bare 2 --to {}", world.backup_url());
+    world.run(&backup).await.expect(0, "in 2 partitions");
+    let release = SnapshotUpdate { release: vec![id(2)], ..Default::default() };
+    client.update_snapshots(&partition(1), &release).await.unwrap();
+    world.run(&backup).await.expect(1, "/1:");
+}
+
+#[tokio::test]
+async fn two_commands_never_share_a_name_between_them() {
+    let world = World::start(1, "").await;
+    world.pay(1, "first").await;
+    let (env, client) = (Env::system(), Client::new(world.config()));
+    let log = LogClient::new([world.cluster.logs[0].address().to_string()]);
+    let take_twice = async |name: &str| {
+        let (env, client, name) = (&env, &client, name.parse().unwrap());
+        let taker =
+            SnapshotTaker { env, client, log: &log, name, timeout: TIMEOUT, allows_behind: false };
+        let partitions = taker.partitions(&"pay".parse().unwrap()).await.unwrap();
+        let first = taker.take(&partitions, &|| ()).await.unwrap();
+        let second = taker.take(&partitions, &|| ()).await.unwrap();
+        (taker, first, second)
+    };
+    let (taker, first, second) = take_twice("raced").await;
+    taker.claim_name(&first, None).await.unwrap();
+    assert!(matches!(taker.claim_name(&second, None).await, Err(Error::Invalid(_))));
+    taker.complete(&first, None).await.unwrap();
+    let backup = |name| format!("backup pay {name} --to {}", world.backup_url());
+    world.run(&backup("raced")).await.expect(0, "in 2 partitions");
+
+    // As two commands of an earlier release could leave it.
+    let (taker, mut first, mut second) = take_twice("mixed").await;
+    first.parts.pop_last();
+    second.parts.pop_first();
+    for half in [first, second] {
+        taker.complete(&half, None).await.unwrap();
+    }
+    world.run(&backup("mixed")).await.expect(1, "is mixed from two of that name");
+}
+
+#[tokio::test]
+async fn a_mark_excuses_neither_a_rust_task_that_is_late_nor_a_manifest_that_was_made_anew() {
+    let world = World::start(1, "").await;
+    let (client, id) = (Client::new(world.config()), SnapshotId::new(1).unwrap());
+    for (job, store) in [("late", "cards"), ("lost", OPERATOR)] {
+        let partition = |index| PartitionId::new(job, store, index).unwrap();
+        let stores = [(StoreSpec::new(store), None)];
+        let open = async |index| client.open_without_log(partition(index).task, &stores).await;
+        open(0).await.unwrap().snapshot(0, id).await.unwrap();
+        let complete = SnapshotUpdate { complete: vec![id], ..Default::default() };
+        client.update_snapshots(&partition(0), &complete).await.unwrap();
+        if job == "lost" {
+            open(1).await.unwrap().snapshot(0, id).await.unwrap();
+            for folder in ["spares", "manifests"] {
+                let path = format!("{folder}/{}", partition(1));
+                world.cluster.storage().put(&path, "noise".into()).await.unwrap();
+            }
+            let drop = format!("drop {} --yes --snapshots keep", partition(1));
+            world.run(&drop).await.expect(0, "dropped");
+        }
+        open(1).await.unwrap();
+        let backup = format!("backup {job} 1 --to {}", world.backup_url());
+        world.run(&backup).await.expect(1, &format!("lacks {}", partition(1)));
+    }
 }

@@ -244,6 +244,17 @@ class SweepTest {
     DevCluster.await("the marks to go", () -> own.listFiles(File::isFile).length == 0);
   }
 
+  /** Otherwise {@code tidemark backup} could not tell it from one that is not finished. */
+  @Test
+  void aSavepointOfSnapshotsIsInUnwrittenShardsToo() throws Exception {
+    var sample = new Sample(subtask);
+    var expected = sample.read();
+    var empty = nativeSavepoint();
+    sample.write(1);
+    assertEquals(snapshotsOf(nativeSavepoint()).size(), snapshotsOf(empty).size());
+    assertEquals(expected, new Sample(job.sync(empty)).read());
+  }
+
   @Test
   void aCopyOfASavepointOfSnapshotsOutlivesIt() throws Exception {
     var expected = new Sample(subtask).write(1).read();

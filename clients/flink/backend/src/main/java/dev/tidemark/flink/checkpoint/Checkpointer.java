@@ -61,7 +61,7 @@ public final class Checkpointer<K> {
     var shards = stores.shards();
     shards.forEach(Shard::check);
     long ownId = isSavepoint ? SnapshotIds.forSavepoint() : ids.next(checkpoint);
-    var snapshots = new SnapshotSet(shards, ChosenId.orElse(options, ownId));
+    var snapshots = new SnapshotSet(shards, ChosenId.orElse(options, ownId), isSavepoint);
     long newBytes = stores.writtenBytes() - checkpointedBytes;
     if (!isSavepoint) {
       checkpointedBytes += newBytes;

@@ -20,9 +20,14 @@ public final class SnapshotSet {
 
   /** Starts them, on the task's thread. Shards that never had a row are left out. */
   public SnapshotSet(List<Shard> shards, long id) {
+    this(shards, id, false);
+  }
+
+  /** A command can tell that a savepoint is whole only if the {@code untouchedToo} have it. */
+  public SnapshotSet(List<Shard> shards, long id, boolean untouchedToo) {
     this.id = id;
     for (var shard : shards) {
-      if (!shard.isUntouched()) {
+      if (untouchedToo || !shard.isUntouched()) {
         durable.put(shard, shard.partition.snapshot(id));
       }
     }
