@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.tidemark.streams.Tidemark;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -20,6 +21,8 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.RemoveMembersFromConsumerGroupOptions;
+import org.apache.kafka.clients.consumer.ConsumerInterceptor;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -43,6 +46,8 @@ import org.apache.kafka.streams.state.Stores;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A real job declares its topology, and by that its clone is exact or refused. */
 @SuppressWarnings("try")
@@ -158,6 +163,28 @@ class CloneCutTest {
   }
 
   @Test
+  void soIsALaterRecordOfAGlobalTableThatTheJobWrites() throws Exception {
+    Shape shape =
+        builder -> {
+          builder.globalTable("blocked");
+          builder.globalTable("rates");
+          var counts = count(builder, "in.global");
+          counts.mapValues(count -> "" + count).to("blocked");
+          return counts;
+        };
+    create("blocked");
+    create("rates");
+    create("in.global", "card");
+    runUntil("global", shape, Map.of(), 1);
+    assertEquals("", obstacle("global", "before"));
+    send("rates", "euro", 1);
+    cluster.operate("clone global before global2").result();
+    assertEquals(Map.of(0, 1L), cluster.offsets("global2"));
+    send("blocked", "card", 1);
+    assertRefused("clone global before global3", "reads blocked and may write it");
+  }
+
+  @Test
   void neitherARestoreNorARebuildChangesWhatAJobHasDeclared() throws Exception {
     cluster.create("in.mended", 2, Map.of());
     send("in.mended", "card", 0);
@@ -266,6 +293,70 @@ class CloneCutTest {
     }
     var rows = cluster.operateOnNodes("scan frozen/counts --snapshot woken").result();
     assertTrue(rows.contains("second"), rows);
+  }
+
+  /** A process that {@code isFrozenWhole} has seen neither its removal nor the newer record. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesOneWithoutTransactionsThatFrozeAfterACommit(boolean isFrozenWhole) throws Exception {
+    String id = "stalled." + isFrozenWhole;
+    String input = "in." + id;
+    var freezer = new Freezer();
+    freezer.isDue = true;
+    var settings = new HashMap<String, Object>();
+    settings.put("main.consumer.interceptor.classes", List.of(CommitFreezer.class));
+    settings.put("main.consumer.freezer", freezer);
+    settings.put(PROCESSING_GUARANTEE_CONFIG, AT_LEAST_ONCE);
+    settings.put(COMMIT_INTERVAL_MS_CONFIG, 100);
+    if (isFrozenWhole) {
+      settings.putAll(Map.of("heartbeat.interval.ms", 10_000, "session.timeout.ms", 45_000));
+    }
+    create(input, "first");
+    Map<String, Object> own = Map.of("bootstrap.servers", cluster.kafka, "transactional.id", id);
+    try (var newer = new KafkaProducer<>(own, new StringSerializer(), new StringSerializer());
+        var job = start(id, builder -> count(builder, input), settings)) {
+      newer.initTransactions();
+      freezer.frozen.get(2, TimeUnit.MINUTES);
+      var all = new RemoveMembersFromConsumerGroupOptions();
+      cluster.admin.removeMembersFromConsumerGroup(id, all).all().get();
+      send(input, "second", 1);
+      newer.beginTransaction();
+      var row = new ProducerRecord<>(id + "-counts-changelog", "second", "12345678");
+      (isFrozenWhole ? newer : producer).send(row).get();
+      commit(id, Map.of(new TopicPartition(input, 0), new OffsetAndMetadata(2)));
+      var command = cluster.operate("snapshot create " + id + " woken --timeout 2m");
+      // For the request to reach the task.
+      Wait.pause(Duration.ofSeconds(2));
+      freezer.woken.complete(null);
+      Wait.pause(Duration.ofSeconds(1));
+      newer.commitTransaction();
+      command.result();
+    }
+    var rows = cluster.operateOnNodes("scan " + id + "/counts --snapshot woken").result();
+    assertTrue(rows.contains("second"), rows);
+  }
+
+  /** Holds a stream thread just after a commit. */
+  public static final class CommitFreezer implements ConsumerInterceptor<byte[], byte[]> {
+    private Freezer freezer;
+
+    @Override
+    public void onCommit(Map<TopicPartition, OffsetAndMetadata> offsets) {
+      freezer.hold();
+    }
+
+    @Override
+    public ConsumerRecords<byte[], byte[]> onConsume(ConsumerRecords<byte[], byte[]> records) {
+      return records;
+    }
+
+    @Override
+    public void configure(Map<String, ?> settings) {
+      freezer = (Freezer) settings.get("freezer");
+    }
+
+    @Override
+    public void close() {}
   }
 
   /** Holds a stream thread between two records. */
