@@ -181,6 +181,8 @@ either what was chosen or a target that was missed.
 | entry | the question |
 | --- | --- |
 | [restore-checks-first](restore-checks-first.md) | How does a restore know that it loses nothing? |
+| [export](export.md) | How does a changelog get back the rows that only its store has? |
+| [leads-of-the-tools](leads-of-the-tools.md) | What came of the review's leads on the operator's tools, and of random sequences of commands? |
 | [a-cut-comes-from-the-job](a-cut-comes-from-the-job.md) | How does a snapshot know that it can be cloned? |
 | [a-clone-reserves-its-partitions](a-clone-reserves-its-partitions.md) | How does `clone` know how far it has come? |
 | [holding-a-streams-task](holding-a-streams-task.md) | How can a Streams task be held without misleading Streams? |

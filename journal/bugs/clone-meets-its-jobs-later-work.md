@@ -10,6 +10,6 @@
 
 **Test.** `soIsARecordInATopicThatTheJobBothWritesAndReads`, `aTopicThatAPatternHasMatchedSinceHasNoPosition`.
 
-**Cost.** A job that may write its own input, which includes any that picks a topic for each record, cannot be rolled back. A matching topic that the job has never committed is still unknown.
+**Cost.** A job that may write its own input, which includes any that picks a topic for each record, cannot be rolled back.
 
-**Still open** for that topic, and for an undeclared job's input without offsets. To refuse each undeclared job that has new offsets would also refuse the rollback of a deploy that added an input. The expected failure is `a_clone_has_no_offset_for_an_input_that_was_never_declared`.
+[The rest of f4-5](clone-skips-an-undeclared-input.md) was fixed later.

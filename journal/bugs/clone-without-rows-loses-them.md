@@ -6,10 +6,13 @@
 
 **Cause.** Its first rows were in no changelog. Only one record told so, which RocksDB ignores and a trim removes.
 
-**Fix.** The flag is gone. An existing such clone gets its rows into changelogs if it is cloned again. See [the design](../a-clone-reserves-its-partitions.md).
+**Fix.** The flag is gone. See [the design](../a-clone-reserves-its-partitions.md).
 
 **Test.** `a_streams_clones_changelog_has_all_its_rows`, which also finds the flag refused, and `aCloneThatGoesBackToRocksDbHasItsFirstRows`.
 
 **Cost.** Every Streams clone writes its rows to Kafka. Scripts that give the flag must drop it.
 
-**Still open** for a clone that was made with the flag, until it is cloned again. The same tester's t3-16 is the same loss on the client of 0.1.0. After a trim, nothing in Kafka tells such a changelog from another. The expected failure is `an_earlier_clone_without_rows_is_replayed_from_a_trimmed_changelog`.
+**A clone that was made with the flag** gets its rows from [`tidemark export`](../export.md), under its own name: `an_earlier_clone_without_rows_gets_them_from_an_export`. The same tester's t3-16 is the same
+loss on the client of 0.1.0, and that mends it too. Until then neither RocksDB nor an earlier client can be stopped, since none of this release's code runs in them.
+
+**Still open** until that export: after a trim, an empty store is filled without those rows. The expected failure is `an_earlier_clone_without_rows_is_replayed_from_a_trimmed_changelog`.

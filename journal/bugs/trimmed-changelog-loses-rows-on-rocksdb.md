@@ -1,11 +1,14 @@
 # A job whose changelog was trimmed goes back to RocksDB without those rows
 
-t3-10 of c591417b. Found by an independent tester (a model). Open.
+t3-10 of c591417b. Found by an independent tester (a model). Fixed.
 
 **How it showed.** A changelog was trimmed to the durable offset, as the manual allows. On its old configuration the job then committed a count of 1 for 101 records. The rows are still in Tidemark.
 
 **Cause.** RocksDB is filled from the changelog alone.
 
-**What was tried.** Nothing of ours runs in that restore, so the client cannot stop it. Nor can it log the trimmed rows again by itself: that would undo each trim. What is left is a command that logs the rows which `verify` finds no record for, while the job is stopped. It is not built. The guide now makes `verify` a step of going back.
+**Fix.** The way back begins with `tidemark export`, which logs each row that its changelog has no record of. See [the design](../export.md).
 
-**Test.** `aJobGoesBackToRocksDbWithTheRowsThatItsChangelogWasTrimmedOf` is expected to fail.
+**Test.** `anExportGivesAJobTheRowsThatItsChangelogWasTrimmedOf`, which was the expected failure, and `export::` in `kafka_topics_serve_as_changelogs`.
+
+**Cost.** One more command, and a job whose changelogs lack rows must stop for it. Whoever leaves it out still gets a RocksDB without those rows. No fix is possible for that: nothing of ours runs in that
+restore, and a client that logged trimmed rows again by itself would undo each trim.

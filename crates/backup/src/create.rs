@@ -169,6 +169,8 @@ impl SnapshotTaker<'_> {
         label: &wire::SnapshotLabel,
     ) -> Result<Parts, Error> {
         let request = self.env.random() | 1;
+        // The node's reply must come within the timeout too.
+        let answer_ms = (self.timeout.as_millis() / 2).min(OWNER_ANSWERS_WITHIN_MS.into()) as u32;
         let ask = async |store, wait_ms| {
             self.client
                 .take_snapshot(store, request, label.clone(), Step::AskOwnerMs(wait_ms))
@@ -187,7 +189,7 @@ impl SnapshotTaker<'_> {
                 let is_due =
                     if is_first { state.owner_was_told } else { is_in_cut(store.store.as_str()) };
                 if is_due && state.snapshot.is_none() {
-                    ask(store, OWNER_ANSWERS_WITHIN_MS).await
+                    ask(store, answer_ms).await
                 } else {
                     Ok(state)
                 }

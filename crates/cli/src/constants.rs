@@ -100,7 +100,7 @@ pub(crate) const MAX_CONCURRENT_DROPS: usize = 32;
 pub(crate) const COPY_PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 /// Partitions in which `snapshot delete` releases at once. Each costs one manifest write.
 pub(crate) const MAX_CONCURRENT_RELEASES: usize = 1024;
-/// The partitions whose rows `clone` writes to Kafka at once. Each has a producer, and a batch in memory.
+/// The partitions whose rows `clone` or `export` writes to Kafka at once. Each has a producer, and a batch in memory.
 #[cfg(feature = "kafka")]
 pub const CLONED_LOGS_AT_ONCE: usize = 16;
 /// The audit log's acts may fill that queue up to this, so that no other lines can push them out.

@@ -11,15 +11,20 @@ use tidemark_protocol::wire::InputOffset;
 use tidemark_protocol::{Name, Offset};
 
 use crate::KafkaLog;
-use crate::blocking_calls::{invalid, log_error, retry_async};
+use crate::blocking_calls::{invalid, log_error};
 use crate::clone_inputs::{Comparison, Parts, cuts};
 use crate::clone_producer::CloneProducer;
-use crate::group_offsets::{Offsets, add_offset, place};
+use crate::group_offsets::{Offsets, add_offset, place, topics_of};
 use crate::job_topology::{JobTopology, is_named_internal};
-use crate::librdkafka_ffi::group_has_members;
 
 pub(crate) struct CloneOffsets {
     wanted: Offsets,
+    /// The places of those that the snapshot has. The others may be younger than the clone.
+    in_snapshot: BTreeSet<(String, u32)>,
+    /// The topics that the job may have been reading without an offset, and that have had records.
+    unplaced: Vec<String>,
+    /// Where the topics ended that the job writes, and reads into global stores.
+    global_ends: Offsets,
     /// The clone's repartition topics, each with the job's.
     internal: BTreeMap<String, String>,
     /// The job that is cloned, and what it had declared.
@@ -55,8 +60,21 @@ impl CloneOffsets {
             return Err(invalid("the snapshot has no input offsets: take another"));
         }
         let job = parts.keys().next().expect("it has offsets").task.job.clone();
-        let topology = JobTopology::declared(parts.values().map(|it| &*it.topology), &wanted);
-        Self { wanted, internal, job, topology }.with_new_partitions(log).await
+        let declarations = parts.values().map(|it| &*it.topology);
+        let topology = JobTopology::declared(declarations, &topics_of(&wanted));
+        let global = topology.as_ref().map(JobTopology::written_global_inputs).unwrap_or_default();
+        let global_ends = wanted.extract_if(.., |(topic, _), _| global.contains(topic)).collect();
+        let in_snapshot = wanted.keys().cloned().collect();
+        let offsets = Self {
+            wanted,
+            in_snapshot,
+            unplaced: Vec::new(),
+            global_ends,
+            internal,
+            job,
+            topology,
+        };
+        offsets.with_later_inputs(log).await?.with_new_partitions(log).await
     }
 
     pub(crate) async fn compare(
@@ -67,7 +85,7 @@ impl CloneOffsets {
         let known = log.group_offsets(clone.as_str()).await?;
         Ok(Comparison {
             exist: !known.is_empty(),
-            are_lacking: self.wanted.keys().any(|it| !known.contains_key(it)),
+            are_lacking: self.in_snapshot.iter().any(|it| !known.contains_key(it)),
             trace_of_a_run: self.trace_of_a_run(log, clone, &known).await?,
         })
     }
@@ -92,32 +110,30 @@ impl CloneOffsets {
                 return Ok(Some(format!("it has written to {name}")));
             }
         }
-        Ok(has_members(log, clone).await?.then(|| "its consumer group has members".into()))
+        Ok(log.has_members(clone).await?.then(|| "its consumer group has members".into()))
     }
 
     /// Fails if the job has gone on in a way that a clone, which is yet to start, cannot repeat.
     pub(crate) async fn check_later_work(&self, log: &KafkaLog) -> Result<(), LogError> {
-        let Self { job, topology: Some(topology), wanted, .. } = self else { return Ok(()) };
+        let Self { job, wanted, .. } = self;
+        if let Some(topic) = self.unplaced.first() {
+            return Err(invalid(format!(
+                "{job} reads {topic} by now, and the snapshot has no offset for that: take another. \
+                 If the clone is not to read it, or may begin where auto.offset.reset says, stop {job} \
+                 and delete its offsets of that topic"
+            )));
+        }
+        let Some(topology) = &self.topology else { return Ok(()) };
         let internal = topology.topics(|it| &it.internal_inputs);
         let written = topology.subtopologies.iter().flat_map(|it| topology.inputs_written_by(it));
-        for topic in &BTreeSet::from_iter(written) - &internal {
-            // Members that have stopped stay in their group until their sessions end.
-            let runs = || LogError::Unavailable(format!("{job} may still write {topic}: stop it"));
-            let stopped =
-                || async { (!has_members(log, job).await?).then_some(()).ok_or_else(runs) };
-            retry_async(log.shared.config.timeout, stopped).await?;
-            if log.has_unread([topic.clone()].into(), None, wanted).await? {
+        let written = BTreeSet::from_iter(written.chain(topology.written_global_inputs()));
+        let read = &wanted.clone().into_iter().chain(self.global_ends.clone()).collect();
+        for topic in &written - &internal {
+            log.until_stopped(job, &topic).await?;
+            if log.has_unread([topic.clone()].into(), None, read).await? {
                 return Err(invalid(format!(
                     "{job} reads {topic} and may write it, so its clone would get those records \
                      twice. Stop the job, and clone a snapshot that no record there follows"
-                )));
-            }
-        }
-        if topology.reads_by_pattern {
-            let (known, now) = (topology.topics(|it| &it.inputs), log.group_offsets(job.as_str()));
-            if let Some((topic, _)) = now.await?.into_keys().find(|it| !known.contains(&it.0)) {
-                return Err(invalid(format!(
-                    "{job} reads {topic} by now, and the snapshot has no offset for that: take another"
                 )));
             }
         }
@@ -183,6 +199,26 @@ impl CloneOffsets {
         producer.commit().await
     }
 
+    /// A job that has not named all its inputs may have been waiting for the first record of one.
+    async fn with_later_inputs(mut self, log: &KafkaLog) -> Result<Self, LogError> {
+        if self.topology.as_ref().is_some_and(|it| !it.reads_by_pattern) {
+            return Ok(self);
+        }
+        let offsets = log.group_offsets(self.job.as_str()).await?;
+        let later = &log.topics_read_by(&self.job, &offsets).await? - &topics_of(&self.wanted);
+        for name in later.into_iter().filter(|it| !is_named_internal(&self.job, it)) {
+            let Some(topic) = log.find(&name).await? else { continue };
+            if log.all_bounds(&topic).await?.iter().any(|&(_, end)| end > Offset::ZERO) {
+                self.unplaced.push(name);
+                continue;
+            }
+            let topic_id = topic.id.to_vec().into();
+            let start = InputOffset { topic: name, topic_id, ..Default::default() };
+            self.wanted.insert(place(&start), start);
+        }
+        Ok(self)
+    }
+
     /// Adds the partitions of which the job has surely read nothing: those that are still empty, and those that
     /// were added after a snapshot which names all that there were.
     async fn with_new_partitions(mut self, log: &KafkaLog) -> Result<Self, LogError> {
@@ -200,12 +236,4 @@ impl CloneOffsets {
         }
         Ok(self)
     }
-}
-
-async fn has_members(log: &KafkaLog, group: &Name) -> Result<bool, LogError> {
-    let ask = || {
-        let group = group.to_string();
-        log.call(move |it| group_has_members(it.admin.inner(), &group, it.config.attempt_timeout()))
-    };
-    retry_async(log.shared.config.timeout, ask).await
 }

@@ -1,4 +1,4 @@
-//! The transactions of `tidemark clone`.
+//! The transactions of `tidemark clone`, and of `export`, which copies rows to a changelog too.
 //!
 //! A command may be paused while another finishes its work, and the job starts. So a command first fences the
 //! others, then looks at what is lacking, and then writes that in a transaction.
@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use rdkafka::TopicPartitionList;
 use rdkafka::consumer::Consumer;
-use rdkafka::producer::{FutureProducer, Producer};
+use rdkafka::producer::{DeliveryFuture, FutureProducer, Producer};
 use tidemark_client::LogError;
 use tidemark_protocol::Name;
 
@@ -45,8 +45,8 @@ impl CloneProducer {
         self.producer.begin_transaction().map_err(log_error)
     }
 
-    pub(crate) fn send(&self, record: PlainRecord<'_>) -> Result<(), LogError> {
-        self.producer.send_result(record).map(drop).map_err(|(error, _)| log_error(error))
+    pub(crate) fn send(&self, record: PlainRecord<'_>) -> Result<DeliveryFuture, LogError> {
+        self.producer.send_result(record).map_err(|(error, _)| log_error(error))
     }
 
     pub(crate) async fn send_offsets(
@@ -63,6 +63,13 @@ impl CloneProducer {
             sent.map_err(log_error)
         });
         send.await
+    }
+
+    pub(crate) async fn abort(&self) -> Result<(), LogError> {
+        let producer = self.producer.clone();
+        self.log
+            .call(move |it| producer.abort_transaction(it.config.timeout).map_err(log_error))
+            .await
     }
 
     /// Fails unless every record was written.

@@ -9,28 +9,16 @@
 use std::ffi::CStr;
 
 use futures::{Stream, TryStreamExt};
-use rdkafka::message::Header;
 use tidemark_client::{Changelog, Error, LogError, Row};
 use tidemark_protocol::{ChangelogId, KeyRange, Offset, PartitionId, TaskId};
 
 use crate::blocking_calls::{invalid, retry_async};
 use crate::clone_producer::CloneProducer;
 use crate::clone_topics::{AFTER_MARKS, CloneLogs, marked_record};
-use crate::constants::{CLONE_BATCH_BYTES, CLONE_BATCH_ROWS};
-use crate::librdkafka_ffi::Polled;
+use crate::row_batch::{RowBatch, with_header};
 
 /// Each row has this header, with its topic's id. A mirror copies headers, and has other offsets.
 pub(crate) const ROW_OF: &CStr = c"tidemark-clone-row";
-/// librdkafka replaces a time of 0 with the present. So such a row is written with 1 ms, and this header.
-const TIME_ZERO: &CStr = c"tidemark-clone-time";
-
-/// The time of a record in a Kafka Streams changelog.
-pub(crate) fn time_of(record: &Polled<'_>) -> i64 {
-    match record.timestamp() {
-        1 if record.header(TIME_ZERO).is_some() => 0,
-        time => time,
-    }
-}
 
 impl CloneLogs {
     /// Whether the snapshot's rows belong in them.
@@ -87,13 +75,10 @@ impl CloneLogs {
         if !self.lacks_rows(partition).await? {
             return Ok(());
         }
-        let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+        let mut batch = RowBatch::default();
         while let Some(row) = rows.try_next().await? {
-            batch_bytes += row.key.len() + row.value.len();
-            batch.push(row);
-            if batch_bytes >= CLONE_BATCH_BYTES || batch.len() >= CLONE_BATCH_ROWS {
-                self.commit(&producer, partition, std::mem::take(&mut batch)).await?;
-                batch_bytes = 0;
+            if let Some(full) = batch.push(row) {
+                self.commit(&producer, partition, full).await?;
             }
         }
         self.commit(&producer, partition, batch).await?;
@@ -112,23 +97,11 @@ impl CloneLogs {
         &self,
         producer: &CloneProducer,
         partition: &PartitionId,
-        rows: Vec<Row>,
+        rows: RowBatch,
     ) -> Result<(), Error> {
         let ((log, topic), index) = (&self.stores[&partition.store], partition.task.index);
-        producer.begin()?;
-        for row in rows {
-            let (key, value, time) = log.model.format.record(&row.key, &row.value)?;
-            let mut record = marked_record(log, index).key(&key[..]).payload(value);
-            let header =
-                |key: &'static CStr, value| Header { key: key.to_str().unwrap_or_default(), value };
-            let mut headers = record.headers.take().unwrap_or_default();
-            headers = headers.insert(header(ROW_OF, Some(&topic.id[..])));
-            if time == 0 {
-                headers = headers.insert(header(TIME_ZERO, Some(b"0")));
-            }
-            let record = record.headers(headers).timestamp(if time == 0 { 1 } else { time });
-            producer.send(record)?;
-        }
+        let blank = || with_header(marked_record(log, index), ROW_OF, &topic.id);
+        rows.send(producer, log.model.format, blank)?;
         Ok(producer.commit().await?)
     }
 

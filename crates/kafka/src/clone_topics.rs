@@ -12,7 +12,6 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rdkafka::TopicPartitionList;
 use rdkafka::admin::{AlterConfig, ConfigSource, NewTopic, ResourceSpecifier, TopicReplication};
 use rdkafka::error::RDKafkaErrorCode;
-use rdkafka::message::{Header, OwnedHeaders};
 use rdkafka::producer::FutureRecord;
 use tidemark_client::LogError;
 use tidemark_protocol::{Name, Offset, PartitionId};
@@ -24,6 +23,7 @@ use crate::clone_rows::ROW_OF;
 use crate::constants::MAX_CONCURRENT_POSITION_READS;
 use crate::librdkafka_ffi::Polled;
 use crate::positions::replicas;
+use crate::row_batch::with_header;
 use crate::{KafkaLog, StoreFormat};
 
 /// A mark's header.
@@ -97,9 +97,8 @@ pub(crate) type PlainRecord<'a> = FutureRecord<'a, [u8], [u8]>;
 
 /// One that tells whose clone it is. It still needs a key and a value.
 pub(crate) fn marked_record(log: &ClonedLog, index: u32) -> PlainRecord<'_> {
-    let header = Header { key: MARK.to_str().unwrap_or_default(), value: Some(&log.mark()) };
-    let headers = OwnedHeaders::new().insert(header);
-    FutureRecord::to(&log.name).partition(index.cast_signed()).headers(headers)
+    let record = FutureRecord::to(&log.name).partition(index.cast_signed());
+    with_header(record, MARK, log.mark().as_bytes())
 }
 
 impl KafkaLog {
@@ -211,16 +210,25 @@ impl KafkaLog {
         log: &ClonedLog,
         changed: &[(&str, &str)],
     ) -> Result<(), LogError> {
+        self.configure(&log.name, &self.own_settings(&log.model.name).await?, changed).await
+    }
+
+    /// Replaces all of the topic's own settings with these, of which the `changed` ones win.
+    pub(crate) async fn configure(
+        &self,
+        topic: &str,
+        settings: &[(String, String)],
+        changed: &[(&str, &str)],
+    ) -> Result<(), LogError> {
         let Shared { admin, config, .. } = &*self.shared;
-        let settings = self.own_settings(&log.model.name).await?;
-        let change = AlterConfig::new(ResourceSpecifier::Topic(&log.name));
+        let change = AlterConfig::new(ResourceSpecifier::Topic(topic));
         let change = settings.iter().fold(change, |change, (name, value)| change.set(name, value));
         let change = changed.iter().fold(change, |change, (name, value)| change.set(name, value));
         let outcome =
             within(config.timeout, admin.alter_configs([&change], &config.admin_options())).await?;
         match outcome.map_err(log_error)?.pop() {
             Some(Err((_, code))) => {
-                Err(coded_error(code, format!("cannot configure {}: {code}", log.name)))
+                Err(coded_error(code, format!("cannot configure {topic}: {code}")))
             }
             _ => Ok(()),
         }
@@ -286,7 +294,10 @@ impl KafkaLog {
     }
 
     /// Those that the topic does not take from its brokers.
-    async fn own_settings(&self, topic: &str) -> Result<Vec<(String, String)>, LogError> {
+    pub(crate) async fn own_settings(
+        &self,
+        topic: &str,
+    ) -> Result<Vec<(String, String)>, LogError> {
         let (Shared { admin, config, .. }, asked) =
             (&*self.shared, ResourceSpecifier::Topic(topic));
         let found =

@@ -74,7 +74,7 @@ pub(crate) const MAX_IMPORT_FAILURES: u32 = 3;
 
 /// Input positions that a named snapshot reads at once. Each may take a consumer.
 pub(crate) const MAX_CONCURRENT_POSITION_READS: usize = 64;
-/// A clone commits after this many bytes of one partition's rows, or this many rows. A producer's queue has
+/// A clone or an export commits after this many bytes of one partition's rows, or this many rows. A producer's queue has
 /// room for 100,000.
-pub(crate) const CLONE_BATCH_BYTES: usize = 8 << 20;
-pub(crate) const CLONE_BATCH_ROWS: usize = 50_000;
+pub(crate) const ROW_BATCH_BYTES: usize = 8 << 20;
+pub(crate) const ROW_BATCH_ROWS: usize = 50_000;

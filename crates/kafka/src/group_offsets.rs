@@ -1,7 +1,7 @@
 //! Reads and commits a consumer group's offsets. Their metadata holds our checkpoints and input
 //! positions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rdkafka::TopicPartitionList;
@@ -21,6 +21,10 @@ pub(crate) fn place(input: &InputOffset) -> (String, u32) {
 
 pub(crate) fn by_place(inputs: Vec<InputOffset>) -> Offsets {
     inputs.into_iter().map(|it| (place(&it), it)).collect()
+}
+
+pub(crate) fn topics_of(offsets: &Offsets) -> BTreeSet<String> {
+    offsets.values().map(|it| it.topic.clone()).collect()
 }
 
 /// Adds an offset to those that are to be committed.

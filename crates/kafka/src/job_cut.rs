@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidemark_client::LogError;
+use tidemark_client::{Client, Error, LogError};
 use tidemark_protocol::wire::{self, InputOffset};
 use tidemark_protocol::{Name, PartitionId};
 
@@ -30,16 +30,18 @@ struct StreamsCut<'a> {
 
 impl KafkaLog {
     /// Completes the cuts of a job's snapshot, with the offsets of the tasks that have no store, and with any reason
-    /// why it cannot be cloned. `before` are the [job's inputs](Self::job_inputs) from before it was taken.
+    /// why it cannot be cloned. `before` are the [job's inputs](Self::job_inputs) and
+    /// [global ends](Self::global_ends) from before it was taken.
     pub async fn complete_cuts(
         &self,
+        client: &Client,
         before: Vec<InputOffset>,
         parts: &mut Parts,
-    ) -> Result<(), LogError> {
+    ) -> Result<(), Error> {
         let Some(first) = parts.keys().next().cloned() else { return Ok(()) };
         let obstacle = match self.topic(&first).await?.format {
             StoreFormat::Plain => self.lacking_rust_store(&first.task.job, parts).await?,
-            _ => StreamsCut::new(self, by_place(before), parts).await?.complete().await?,
+            _ => StreamsCut::new(self, client, by_place(before), parts).await?.complete().await?,
         };
         if let Some(obstacle) = obstacle {
             cuts_mut(parts).for_each(|cut| cut.obstacle.clone_from(&obstacle));
@@ -71,21 +73,26 @@ impl KafkaLog {
 impl<'a> StreamsCut<'a> {
     async fn new(
         log: &'a KafkaLog,
+        client: &Client,
         mut before: Offsets,
         parts: &'a mut Parts,
-    ) -> Result<Self, LogError> {
+    ) -> Result<Self, Error> {
         let stores = Vec::from_iter(parts.keys().cloned());
         let mut after = log.group_offsets(stores[0].task.job.as_str()).await?;
-        let topology = match JobTopology::declared(parts.values().map(|it| &*it.topology), &after) {
+        let read = log.topics_read_by(&stores[0].task.job, &after).await?;
+        let topology = match JobTopology::declared(parts.values().map(|it| &*it.topology), &read) {
             Some(declared) => declared,
-            None => log.undeclared_topology(&stores, &after).await?,
+            None => log.undeclared_topology(client, &stores, read).await?,
         };
+        let global = topology.written_global_inputs();
+        let ends = Vec::from_iter(before.values().filter(|it| global.contains(&it.topic)).cloned());
         // Kafka keeps the offsets of a former input for a week.
         let inputs = topology.topics(|it| &it.inputs);
         for offsets in [&mut before, &mut after] {
             offsets.retain(|(topic, _), _| inputs.contains(topic));
         }
         cuts_mut(parts).for_each(|cut| cut.inputs.retain(|it| inputs.contains(&it.topic)));
+        cuts_mut(parts).take(1).for_each(|cut| cut.inputs.extend(ends.clone()));
         Ok(Self { log, parts, topology, before, after })
     }
 
@@ -199,7 +206,8 @@ impl<'a> StreamsCut<'a> {
             if !self.topology.is_transactional {
                 topics.extend(writer.inputs.iter().cloned());
             }
-            if self.after != self.before || self.log.has_unread(topics, None, &self.after).await? {
+            // In this order, since a job that has read a repartition topic purges it.
+            if self.log.has_unread(topics, None, &self.before).await? || self.has_moved().await? {
                 return Ok(Some(format!(
                     "records may have been on their way through {link}. Take a snapshot once the job \
                      has read all of that, and has no input"
@@ -207,6 +215,15 @@ impl<'a> StreamsCut<'a> {
             }
         }
         Ok(None)
+    }
+
+    /// Whether the job has committed other offsets since before the snapshot.
+    async fn has_moved(&self) -> Result<bool, LogError> {
+        let job = &self.parts.keys().next().expect("it has a part").task.job;
+        let (mut now, inputs) =
+            (self.log.group_offsets(job.as_str()).await?, self.topology.topics(|it| &it.inputs));
+        now.retain(|(topic, _), _| inputs.contains(topic));
+        Ok(now != self.before || self.after != self.before)
     }
 }
 

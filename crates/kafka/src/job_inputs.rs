@@ -7,14 +7,14 @@ use base64::prelude::BASE64_STANDARD;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_client::LogError;
 use tidemark_protocol::wire::{self, InputOffset};
-use tidemark_protocol::{Offset, PartitionId, TaskId};
+use tidemark_protocol::{Name, Offset, PartitionId, TaskId};
 
 use crate::blocking_calls::{invalid, retry_async};
 use crate::changelog::{Shared, Topic};
 use crate::constants::MAX_CONCURRENT_POSITION_READS;
-use crate::group_offsets::{Offsets, by_place, committed};
+use crate::group_offsets::{Offsets, by_place, committed, topics_of};
 use crate::job_topology::JobTopology;
-use crate::librdkafka_ffi::group_offsets;
+use crate::librdkafka_ffi::{assigned_topics, group_offsets};
 use crate::positions::{Found, SavedPosition, positions_name};
 use crate::{KafkaLog, StoreFormat};
 
@@ -30,6 +30,23 @@ impl KafkaLog {
             StoreFormat::Plain => Ok(Vec::new()),
             _ => Ok(self.group_offsets(partition.task.job.as_str()).await?.into_values().collect()),
         }
+    }
+
+    /// The ends of the topics that a job with this `declaration` both writes and reads into global stores. A clone's
+    /// would also get all that follows, so that must be nothing.
+    pub async fn global_ends(&self, declaration: &[u8]) -> Result<Vec<InputOffset>, LogError> {
+        let topology = JobTopology::declared([declaration].into_iter(), &BTreeSet::new());
+        let mut ends = Vec::new();
+        for name in topology.map(|it| it.written_global_inputs()).unwrap_or_default() {
+            let Some(topic) = self.find(&name).await? else { continue };
+            for partition in 0..topic.partitions {
+                let topic = topic.clone();
+                let (_, Offset(offset)) = self.call(move |it| it.bounds(&topic, partition)).await?;
+                let topic = name.clone();
+                ends.push(InputOffset { topic, partition, offset, ..Default::default() });
+            }
+        }
+        Ok(ends)
     }
 
     /// See [`Changelog::input_position`](tidemark_client::Changelog::input_position).
@@ -77,7 +94,8 @@ impl KafkaLog {
         cut: &wire::Cut,
     ) -> Result<bool, LogError> {
         let (index, offsets) = (stores[0].task.index, by_place(cut.inputs.clone()));
-        let Some(topology) = JobTopology::declared(found.iter().map(|it| &*it.topology), &offsets)
+        let Some(topology) =
+            JobTopology::declared(found.iter().map(|it| &*it.topology), &topics_of(&offsets))
         else {
             let inputs = cut.inputs.iter().map(|it| it.topic.clone()).collect();
             return Ok(self.has_unread(inputs, Some(index), &offsets).await?
@@ -105,6 +123,36 @@ impl KafkaLog {
             })
         };
         retry_async(self.shared.config.timeout, ask).await.map(by_place)
+    }
+
+    /// The topics that a job is known to read: those of its `offsets`, and while it runs all others too.
+    pub(crate) async fn topics_read_by(
+        &self,
+        job: &Name,
+        offsets: &Offsets,
+    ) -> Result<BTreeSet<String>, LogError> {
+        Ok(&topics_of(offsets) | &self.assignment(job).await?.unwrap_or_default())
+    }
+
+    pub(crate) async fn has_members(&self, group: &Name) -> Result<bool, LogError> {
+        Ok(self.assignment(group).await?.is_some())
+    }
+
+    async fn assignment(&self, group: &Name) -> Result<Option<BTreeSet<String>>, LogError> {
+        let ask = || {
+            let group = group.to_string();
+            self.call(move |it| {
+                assigned_topics(it.admin.inner(), &group, it.config.attempt_timeout())
+            })
+        };
+        retry_async(self.shared.config.timeout, ask).await
+    }
+
+    /// For a `job` that writes `topic`. Members that have stopped stay in their group until their sessions end.
+    pub(crate) async fn until_stopped(&self, job: &Name, topic: &str) -> Result<(), LogError> {
+        let runs = || LogError::Unavailable(format!("{job} may still write {topic}: stop it"));
+        let stopped = || async { (!self.has_members(job).await?).then_some(()).ok_or_else(runs) };
+        retry_async(self.shared.config.timeout, stopped).await
     }
 
     /// Whether the topics have records that follow the committed `offsets`, or an open transaction: in any

@@ -7,6 +7,7 @@
 //! `topic_settings` reads what brokers say of a topic, and `connection_failures` names a refused login.
 //! `job_inputs` reads the input offsets for a named snapshot, and `job_cut` holds them against the `job_topology`.
 //! By its `clone_plan`, a clone gets `clone_inputs`, `clone_topics` and `clone_rows`.
+//! `export` gives a trimmed changelog its rows back.
 
 mod blocking_calls;
 mod changelog;
@@ -24,6 +25,7 @@ mod constants;
 mod consumer_pool;
 mod earlier_positions;
 mod elections;
+mod export;
 mod group_offsets;
 mod import;
 mod job_cut;
@@ -37,6 +39,7 @@ mod positions;
 mod producer;
 mod producer_events;
 mod property_names;
+mod row_batch;
 mod store_format;
 mod topic_discovery;
 mod topic_settings;

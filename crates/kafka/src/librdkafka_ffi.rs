@@ -4,7 +4,7 @@
 //! right from a missing setting, and the log a refused login from an outage.
 #![allow(unsafe_code)]
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{CStr, CString, c_char, c_void};
 use std::ptr::{self, NonNull};
 use std::time::Duration;
@@ -54,6 +54,18 @@ unsafe fn string(text: *const c_char) -> String {
 unsafe fn bytes<'a>(start: *const c_void, len: usize) -> Option<&'a [u8]> {
     // SAFETY: the caller's promise.
     (!start.is_null()).then(|| unsafe { std::slice::from_raw_parts(start.cast(), len) })
+}
+
+/// # Safety
+/// `list` is null, or lasts for `'a`.
+unsafe fn elements<'a>(
+    list: *const c::rd_kafka_topic_partition_list_t,
+) -> &'a [c::rd_kafka_topic_partition_t] {
+    // SAFETY: the caller's promise. A list has `cnt` elements.
+    unsafe {
+        let list = list.as_ref().filter(|list| list.cnt > 0);
+        list.map_or(&[], |list| std::slice::from_raw_parts(list.elems, list.cnt as usize))
+    }
 }
 
 /// Has `send` make an administrator's request whose reply goes to the given queue, and waits for that.
@@ -163,7 +175,7 @@ pub(crate) fn group_offsets(
 ) -> Result<Vec<InputOffset>, LogError> {
     let silent = || LogError::Unavailable(format!("Kafka did not tell the offsets of {group}"));
     let name = CString::new(group).map_err(|error| LogError::Invalid(error.to_string()))?;
-    // SAFETY: as in `describe_topic`. A list of partitions has `cnt` elements.
+    // SAFETY: as in `describe_topic`.
     unsafe {
         let asked = c::rd_kafka_ListConsumerGroupOffsets_new(name.as_ptr(), ptr::null());
         let asked =
@@ -188,10 +200,8 @@ pub(crate) fn group_offsets(
             code => Err(coded_error(code, format!("the offsets of {group}: {code}"))),
         };
         check(c::rd_kafka_error_code(c::rd_kafka_group_result_error(found)))?;
-        let (list, mut offsets) = (c::rd_kafka_group_result_partitions(found).as_ref(), Vec::new());
-        for entry in
-            list.iter().flat_map(|list| (0..list.cnt as usize).map(|it| &*list.elems.add(it)))
-        {
+        let mut offsets = Vec::new();
+        for entry in elements(c::rd_kafka_group_result_partitions(found)) {
             check(entry.err)?;
             let metadata = bytes(entry.metadata, entry.metadata_size).unwrap_or_default();
             offsets.extend(u64::try_from(entry.offset).map(|offset| InputOffset {
@@ -206,12 +216,13 @@ pub(crate) fn group_offsets(
     }
 }
 
-/// Whether a consumer group has members. One of `group.protocol=streams` is described as if it had none.
-pub(crate) fn group_has_members(
+/// The topics that a consumer group's members are assigned, or `None` if it has no member. One of
+/// `group.protocol=streams` is described as if it had none.
+pub(crate) fn assigned_topics(
     client: &Client<impl ClientContext>,
     group: &str,
     timeout: Duration,
-) -> Result<bool, LogError> {
+) -> Result<Option<BTreeSet<String>>, LogError> {
     let silent = || LogError::Unavailable(format!("Kafka did not describe the group {group}"));
     let name = CString::new(group).map_err(|error| LogError::Invalid(error.to_string()))?;
     // SAFETY: as in `describe_topic`.
@@ -233,9 +244,15 @@ pub(crate) fn group_has_members(
         let found = (count == 1).then(|| *groups).ok_or_else(silent)?;
         match c::rd_kafka_error_code(c::rd_kafka_ConsumerGroupDescription_error(found)).into() {
             RDKafkaErrorCode::NoError => {
-                Ok(c::rd_kafka_ConsumerGroupDescription_member_count(found) > 0)
+                let members = c::rd_kafka_ConsumerGroupDescription_member_count(found);
+                let assigned = (0..members).flat_map(|index| {
+                    let member = c::rd_kafka_ConsumerGroupDescription_member(found, index);
+                    let assignment = c::rd_kafka_MemberDescription_assignment(member);
+                    elements(c::rd_kafka_MemberAssignment_partitions(assignment))
+                });
+                Ok((members > 0).then(|| assigned.map(|it| string(it.topic)).collect()))
             }
-            RDKafkaErrorCode::GroupIdNotFound => Ok(false),
+            RDKafkaErrorCode::GroupIdNotFound => Ok(None),
             code => Err(coded_error(code, format!("the group {group}: {code}"))),
         }
     }

@@ -83,7 +83,7 @@ impl JobPositions {
     /// How many tasks the job has.
     pub fn tasks(&self) -> u32 {
         let of_changelogs = self.changelogs.iter().map(|(_, topic)| topic.partitions).max();
-        self.positions.as_ref().map(|topic| topic.partitions).or(of_changelogs).unwrap_or(0)
+        self.positions.as_ref().map(|topic| topic.partitions).max(of_changelogs).unwrap_or(0)
     }
 
     /// The task's last committed position. It fences nobody.

@@ -5,6 +5,8 @@ mod backup;
 mod clone;
 mod drain;
 mod drop;
+#[cfg(feature = "kafka")]
+mod export;
 #[cfg(any(feature = "kafka", feature = "lab"))]
 mod future_timestamp_flags;
 #[cfg(feature = "kafka")]
@@ -42,6 +44,9 @@ pub enum Command {
     /// Fill the store from a Kafka Streams job's changelogs, before the job is switched to it
     #[cfg(feature = "kafka")]
     Import(import::Args),
+    /// Write the rows that a Kafka Streams job's changelogs have lost back to them, before it returns to RocksDB
+    #[cfg(feature = "kafka")]
+    Export(export::Args),
     /// Show the nodes and the jobs, and say what is wrong
     Status(status::Args),
     /// List the stores that are in the bucket
@@ -88,6 +93,8 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Token(args) => token::run(args),
         #[cfg(feature = "kafka")]
         Command::Import(args) => import::run(args),
+        #[cfg(feature = "kafka")]
+        Command::Export(args) => export::run(args),
         Command::Status(args) => status::run(args),
         Command::Stores(args) => stores::run(args),
         Command::Get(args) => get::run(args),

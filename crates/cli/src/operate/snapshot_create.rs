@@ -86,9 +86,11 @@ async fn take(
     match log {
         #[cfg(feature = "kafka")]
         Log::Kafka(log) => {
-            let before = log.job_inputs(&partitions[0]).await?;
+            let declared = taker.client.describe_from_memory(&partitions[0]).await?.topology;
+            let mut before = log.job_inputs(&partitions[0]).await?;
+            before.extend(log.global_ends(&declared).await?);
             let mut snapshot = taker.take(partitions, &on_task).await?;
-            log.complete_cuts(before, &mut snapshot.parts).await?;
+            log.complete_cuts(taker.client, before, &mut snapshot.parts).await?;
             Ok(snapshot)
         }
         #[cfg(feature = "lab")]

@@ -35,19 +35,28 @@ type Doubts = Vec<(PartitionId, Doubt)>;
 #[tokio::main]
 pub async fn run(Args { job, accept, output, log, nodes }: Args) -> Result<ExitCode> {
     let (client, log) = (nodes.client()?, log.connect()?);
-    let mut partitions = Vec::new();
+    let (mut partitions, mut without_log) = (Vec::new(), Vec::new());
     for store in stores::list(&nodes, Some(&job), None).await? {
         let is_intact = |it: &PartitionId| !store.corrupt.contains(&it.task.index);
         partitions.extend(store.partitions()?.into_iter().filter(is_intact));
+        without_log.extend(store.without_log.then_some(store.store));
     }
     let of_tasks = stream_times(&client, &log, &job, accept).await?;
     if partitions.is_empty() && of_tasks.is_none() {
         return Err(Exit::Absent.because(format!("there is no job named {job}")));
     }
-    let mut doubts = of_tasks.unwrap_or_default();
+    let (has_positions, mut doubts) = (of_tasks.is_some(), of_tasks.unwrap_or_default());
     // A store that the job has given up may have no changelog any more.
     let logged = BTreeSet::from_iter(log.partitions(&job).await?);
-    partitions.retain(|partition| logged.contains(partition));
+    let unseen = Vec::from_iter(partitions.extract_if(.., |partition| !logged.contains(partition)));
+    let unseen = BTreeSet::from_iter(unseen.iter().map(|it| &it.store));
+    let unseen =
+        Vec::from_iter(unseen.into_iter().filter(|it| !without_log.contains(&it.to_string())));
+    if partitions.is_empty() && !unseen.is_empty() && !has_positions {
+        let why =
+            format!("the log shows no changelog of {job}: check its address, and your rights");
+        return Err(Exit::Absent.because(why));
+    }
     let visit = async |partition: PartitionId| {
         let doubt = match accept {
             true => client.accept_doubt(&partition, log.changelog()).await?,
@@ -58,7 +67,7 @@ pub async fn run(Args { job, accept, output, log, nodes }: Args) -> Result<ExitC
     doubts.extend(visit_all("checking stores", partitions.into_iter(), visit).await?);
     doubts.sort_by(|(left, _), (right, _)| left.cmp(right));
     let facts = |(partition, doubt): &(PartitionId, Doubt)| json!({"partition": partition.to_string(), "doubt": doubt.to_string()});
-    let facts = json!({"partitions": Vec::from_iter(doubts.iter().map(facts)), "accepted": accept});
+    let facts = json!({"partitions": Vec::from_iter(doubts.iter().map(facts)), "accepted": accept, "unchecked": unseen});
     let count = some(doubts.len() as u64, "partition");
     let summary = match (doubts.is_empty(), accept) {
         (true, _) => format!("No partition of {job} is in doubt."),
@@ -69,6 +78,9 @@ pub async fn run(Args { job, accept, output, log, nodes }: Args) -> Result<ExitC
         ),
     };
     let lines = doubts.iter().map(|(partition, doubt)| format!("{partition} {doubt}\n"));
+    let unchecked =
+        |store| format!("{job}/{store} is not checked: the log shows no changelog of it\n");
+    let lines = lines.chain(unseen.iter().map(unchecked));
     output.print(&facts, || lines.collect::<String>() + &summary)?;
     Ok(if doubts.is_empty() || accept { ExitCode::SUCCESS } else { Exit::Failed.into() })
 }

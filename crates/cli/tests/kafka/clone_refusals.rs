@@ -1,17 +1,22 @@
 //! A clone is exact or refused, whatever has become of its input, and however often the command is run.
 
+use std::pin::pin;
+use std::time::Duration;
+
 use futures::future::join_all;
 use futures::stream;
+use rdkafka::ClientConfig;
 use rdkafka::admin::{
     AdminOptions, AlterConfig, NewPartitions, NewTopic, ResourceSpecifier, TopicReplication,
 };
+use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::producer::FutureRecord;
 use tidemark_client::{Changelog, Error, Offset, PartitionId, Row, SnapshotId, SnapshotUpdate};
 use tokio::task::block_in_place;
 
 use crate::clones::{
     COMPACTED, assert_has, at, begin_a_clone_without_rows, commit, first_snapshot, make_logs, open,
-    send_plain, write,
+    pause_after, send_plain, write,
 };
 use crate::fixture::{TIMEOUT, World, eventually, should_panic};
 
@@ -58,6 +63,20 @@ async fn interrupt(world: &World, command: &str, property: &str) {
     let (succeeded, said) =
         world.run(&format!("{command} --kafka-config {}", file.display())).await;
     assert!(!succeeded, "{said}");
+}
+
+/// As a running job does.
+pub async fn join_group(world: &World, group: &str, topic: &str) -> BaseConsumer {
+    let mut config = ClientConfig::new();
+    config.set("bootstrap.servers", world.broker.address().to_string()).set("group.id", group);
+    let member: BaseConsumer = config.set("enable.auto.commit", "false").create().unwrap();
+    member.subscribe(&[topic]).unwrap();
+    eventually(|| async {
+        _ = member.poll(Duration::ZERO);
+        member.assignment().unwrap().count() > 0
+    })
+    .await;
+    member
 }
 
 async fn add_partition(world: &World, topic: &str) {
@@ -269,6 +288,21 @@ pub async fn a_clones_row_keeps_a_time_of_zero(world: &World) {
     .await;
 }
 
+pub async fn an_earlier_clone_without_rows_gets_them_from_an_export(world: &World) {
+    regrouping_job(world, "unfed").await;
+    let cloned = counts_of("unfed2");
+    begin_a_clone_without_rows(world, &counts_of("unfed"), "first", "unfed2-counts-changelog")
+        .await;
+    world.succeed("clone unfed first unfed2", "Its changelogs lack those rows").await;
+    let rows = world.stored(&cloned).await;
+    world.succeed("export unfed2", "logged 1 row:").await;
+    eventually(|| async { world.logged(&cloned, 1 << 20).await == rows }).await;
+    assert!(world.log.delete_retention(&cloned).await.unwrap().is_some());
+    world.succeed("rebuild unfed2/counts/0", "is rebuilt").await;
+    world.succeed("verify unfed2", "1 rows").await;
+    assert_eq!(world.stored(&cloned).await, rows);
+}
+
 /// A known issue: only the mark tells that its changelog lacks rows.
 pub async fn an_earlier_clone_without_rows_is_replayed_from_a_trimmed_changelog(world: &World) {
     regrouping_job(world, "rowless").await;
@@ -287,17 +321,85 @@ pub async fn an_earlier_clone_without_rows_is_replayed_from_a_trimmed_changelog(
     should_panic("it lacks rows", async { assert_eq!(replay_from, None, "it lacks rows") }).await;
 }
 
-/// A known issue: nothing tells of an input that a job has neither declared nor committed.
-pub async fn a_clone_has_no_offset_for_an_input_that_was_never_declared(world: &World) {
+pub async fn a_clone_skips_no_input_that_was_never_declared(world: &World) {
     world.create("more.unspoken", &[]).await;
     regrouping_job(world, "unspoken").await;
     commit(world, "unspoken", "more.unspoken", 0);
-    let (is_made, _) = world.run("clone unspoken first unspoken2").await;
-    let is_exact_or_refused = async {
-        if is_made {
-            let inputs = world.log.job_inputs(&counts_of("unspoken2")).await.unwrap();
-            assert!(inputs.iter().any(|it| it.topic == "more.unspoken"), "only {inputs:?}");
+    world.succeed("clone unspoken first unspoken2", "is ready").await;
+    let inputs = world.log.job_inputs(&counts_of("unspoken2")).await.unwrap();
+    assert!(inputs.iter().any(|it| it.topic == "more.unspoken"), "only {inputs:?}");
+    world.writer("more.unspoken").commit(&[("a", Some("1"))]);
+    world.exit_with(1, "clone unspoken first unspoken3", "reads more.unspoken by now").await;
+}
+
+pub async fn nor_one_for_whose_first_record_its_job_was_waiting(world: &World) {
+    world.create("more.waiting", &[]).await;
+    streams_job(world, "waiting", &[]).await;
+    let member = join_group(world, "waiting", "more.waiting").await;
+    world.succeed("snapshot create waiting first", "took").await;
+    block_in_place(|| drop(member));
+    world.writer("more.waiting").commit(&[("a", Some("1"))]);
+    world.succeed("clone waiting first waiting2", "is ready").await;
+    let inputs = world.log.job_inputs(&counts_of("waiting2")).await.unwrap();
+    let inputs = Vec::from_iter(inputs.iter().map(|it| (it.topic.as_str(), it.offset)));
+    assert_eq!(inputs, [("in.waiting", 1), ("more.waiting", 0)]);
+}
+
+pub async fn the_topics_of_a_job_with_a_longer_name_are_no_obstacle(world: &World) {
+    regrouping_job(world, "elder").await;
+    world.succeed("clone elder first elder-v2", "is ready").await;
+    world.writer("elder-v2-by-card-repartition").commit(&[("a", Some("1"))]);
+    world.succeed("snapshot create elder second", "took").await;
+    world.succeed("clone elder second elder-v3", "is ready").await;
+    assert_eq!(world.log.job_inputs(&counts_of("elder-v3")).await.unwrap().len(), 2);
+}
+
+pub async fn a_clone_is_mended_though_its_input_has_grown(world: &World) {
+    regrouping_job(world, "widened").await;
+    world.succeed("clone widened first widened2", "is ready").await;
+    commit(world, "widened2", "in.widened", 2);
+    add_partition(world, "in.widened").await;
+    world.succeed("clone widened first widened2", "has run since").await;
+}
+
+/// A cut at rest has the offsets of all subtopologies. One that is new may be from after its own task's snapshot.
+pub async fn an_inputs_first_commit_during_the_snapshot_is_an_obstacle(world: &World) {
+    world.create("more.novice", &[]).await;
+    streams_job(world, "novice", &[]).await;
+    let before = world.log.job_inputs(&counts_of("novice")).await.unwrap();
+    world.writer("more.novice").commit(&[("a", Some("1"))]);
+    commit(world, "novice", "more.novice", 1);
+    world.succeed("snapshot create novice first", "took").await;
+    let mut snapshot = first_snapshot(world, "novice").await;
+    snapshot.check_cut().unwrap();
+    world.log.complete_cuts(&world.client, before, &mut snapshot.parts).await.unwrap();
+    let refusal = snapshot.check_cut().unwrap_err().to_string();
+    assert!(refusal.contains("began to read a partition of more.novice"), "{refusal}");
+}
+
+pub async fn so_is_a_record_that_the_job_reads_and_purges_at_any_step_of_the_check(world: &World) {
+    regrouping_job(world, "purging").await;
+    let (link, snapshot) = ("purging-by-card-repartition", first_snapshot(world, "purging").await);
+    for wakes in 1.. {
+        send_plain(world, FutureRecord::to(link).key("a").payload("1")).await;
+        let before = world.log.job_inputs(&counts_of("purging")).await.unwrap();
+        let mut snapshot = snapshot.clone();
+        {
+            let mut check =
+                pin!(world.log.complete_cuts(&world.client, before, &mut snapshot.parts));
+            if pause_after(wakes, check.as_mut()).await {
+                return assert!(wakes > 5, "it has hardly begun");
+            }
+            commit(world, "purging", link, wakes as i64);
+            world
+                .admin
+                .delete_records(&at(link, wakes as i64), &AdminOptions::new())
+                .await
+                .unwrap();
+            if check.await.is_err() {
+                continue;
+            }
         }
-    };
-    should_panic("only [", is_exact_or_refused).await;
+        assert!(snapshot.check_cut().is_err(), "no obstacle after {wakes} steps");
+    }
 }

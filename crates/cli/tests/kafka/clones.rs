@@ -253,7 +253,7 @@ async fn a_paused_clone_writes_nothing_after_another_has_finished(
 }
 
 /// Polls `work` until it has been woken so often, or has ended. Returns whether it has.
-async fn pause_after<T>(mut wakes: usize, mut work: Pin<&mut impl Future<Output = T>>) -> bool {
+pub async fn pause_after<T>(mut wakes: usize, mut work: Pin<&mut impl Future<Output = T>>) -> bool {
     poll_fn(|context| match wakes.checked_sub(1) {
         None => Poll::Ready(false),
         Some(left) => {
@@ -264,8 +264,8 @@ async fn pause_after<T>(mut wakes: usize, mut work: Pin<&mut impl Future<Output 
     .await
 }
 
+/// At 32 steps that are evenly spread. With `EVERY_STEP=1` it makes hundreds of clones, which takes many minutes.
 #[tokio::test(flavor = "multi_thread", worker_threads = 8)]
-#[ignore = "it makes about 200 clones, which takes minutes"]
 async fn a_clone_that_is_paused_at_any_step_changes_no_row_and_no_position() {
     let world = &World::start().await;
     for store in ["cards", "seen"] {
@@ -276,11 +276,11 @@ async fn a_clone_that_is_paused_at_any_step_changes_no_row_and_no_position() {
     world.succeed("snapshot create paused first", "in 2 partitions").await;
     let snapshot = first_snapshot(world, "paused").await;
 
-    let has_ended_within = async |wakes| {
+    let pause_at = async |wakes| {
         let job = format!("woken{wakes}");
         let mut paused = pin!(make_logs(world, &snapshot, &job));
         if pause_after(wakes, paused.as_mut()).await {
-            return true;
+            return;
         }
         // Its last request goes on, and must not fence the next command.
         tokio::time::sleep(Duration::from_secs(3)).await;
@@ -293,11 +293,15 @@ async fn a_clone_that_is_paused_at_any_step_changes_no_row_and_no_position() {
         let mut clone = open(world, &job).await.unwrap();
         assert_has(&mut clone, 9, "good mended").await;
         assert_eq!(clone.range(Store(0), Range::all()).await.unwrap().len(), 2);
-        false
     };
-    for first in (1..).step_by(16) {
-        if join_all((first..first + 16).map(&has_ended_within)).await.contains(&true) {
-            break;
-        }
+    let (mut all_wakes, mut unpaused) = (0usize, pin!(make_logs(world, &snapshot, "unpaused")));
+    let count_wakes = poll_fn(|context| {
+        all_wakes += 1;
+        unpaused.as_mut().poll(context)
+    });
+    count_wakes.await.unwrap();
+    let stride = if std::env::var("EVERY_STEP").is_ok() { 1 } else { all_wakes.div_ceil(32) };
+    for steps in Vec::from_iter((1..all_wakes).step_by(stride)).chunks(16) {
+        join_all(steps.iter().copied().map(&pause_at)).await;
     }
 }

@@ -79,15 +79,21 @@ impl World {
 
     /// With one partition.
     pub async fn create(&self, topic: &str, settings: &[(&str, &str)]) {
-        let new = NewTopic::new(topic, 1, TopicReplication::Fixed(1));
+        self.create_with(topic, 1, settings).await;
+    }
+
+    pub async fn create_with(&self, topic: &str, partitions: u32, settings: &[(&str, &str)]) {
+        let new = NewTopic::new(topic, partitions.cast_signed(), TopicReplication::Fixed(1));
         let new = settings.iter().fold(new, |new, (name, value)| new.set(name, value));
         let options = AdminOptions::new().request_timeout(Some(TIMEOUT));
         self.admin.create_topics([&new], &options).await.unwrap().remove(0).unwrap();
-        let bounds = || {
-            self.admin.inner().fetch_metadata(Some(topic), TIMEOUT)?;
-            self.admin.inner().fetch_watermarks(topic, 0, TIMEOUT)
-        };
-        eventually(|| async { block_in_place(bounds) == Ok((0, 0)) }).await;
+        for index in 0..partitions.cast_signed() {
+            let bounds = || {
+                self.admin.inner().fetch_metadata(Some(topic), TIMEOUT)?;
+                self.admin.inner().fetch_watermarks(topic, index, TIMEOUT)
+            };
+            eventually(|| async { block_in_place(bounds) == Ok((0, 0)) }).await;
+        }
     }
 
     pub fn writer(&self, topic: &str) -> Writer {

@@ -2,13 +2,14 @@
 
 use std::time::SystemTime;
 
+use rdkafka::admin::AdminOptions;
 use tidemark_client::{Changelog, Checkpoint, Offset, PartitionId};
 use tidemark_protocol::Records;
 use tidemark_protocol::wire::open::Proof;
 use tidemark_protocol::wire::{self, request};
 
 use crate::coverage::{age_checkpoint, fail, trim};
-use crate::fixture::{World, Writer};
+use crate::fixture::{World, Writer, eventually};
 use crate::import::call;
 
 /// An owner's store that has one row, and stops just before the marker of that row's transaction.
@@ -114,4 +115,17 @@ pub async fn an_earlier_versions_empty_store_skips_no_trimmed_record_until_it_is
     world.succeed("upgrade blank --accept", "Accepted 1 partition").await;
     world.succeed("import blank", "1 filled").await;
     assert_eq!(Vec::from_iter(world.stored(cards).await.into_keys()), ["left"]);
+}
+
+pub async fn a_store_whose_changelog_does_not_show_is_not_called_sound(world: &World) {
+    for store in ["cards", "seen"] {
+        world.create(&format!("unseen-{store}-changelog"), &[("cleanup.policy", "compact")]).await;
+    }
+    world.succeed("import unseen", "2 filled").await;
+    for (store, saying) in [("cards", "unseen/cards is not checked"), ("seen", "your rights")] {
+        let topic = format!("unseen-{store}-changelog");
+        world.admin.delete_topics(&[&topic], &AdminOptions::new()).await.unwrap();
+        eventually(|| async { world.run("upgrade unseen").await.1.contains(saying) }).await;
+    }
+    world.exit_with(3, "upgrade unseen", "no changelog of unseen").await;
 }

@@ -1,6 +1,6 @@
 //! What an operator does with a partition and its log.
 //!
-//! `coverage` says whether the log could give a store's rows back. `verify` compares the two by a
+//! `coverage` says whether the log could give a store's rows back, and `unlogged_rows` which not. `verify` compares the two by a
 //! digest, and `key_comparison` tells a real difference from what the log has merely lost. `upgrade` has what
 //! is assumed of data that an earlier version has left.
 
@@ -9,6 +9,7 @@ mod import_changelog;
 mod key_comparison;
 mod rebuild;
 mod snapshots;
+mod unlogged_rows;
 mod upgrade;
 mod verify;
 

@@ -21,57 +21,87 @@ pub(crate) async fn is_covered(
     log: &dyn Changelog,
     (partition, store): (&PartitionId, &wire::Description),
     extent: &Extent,
-    (settings, ceiling): (Settings, Option<Timestamp>),
+    next: (Settings, Option<Timestamp>),
 ) -> Result<bool, Error> {
     let start = match extent.replay_from {
         Some(start) if !log.is_untrimmed(partition, extent).await? => start,
         start => return Ok(start.is_some()),
     };
-    let key_time = log.key_time(partition).await?;
-    let source = (partition, store.ceiling.filter(|_| ceiling.is_none()).map(Ceiling::from));
-    // A record from the future, or above the ceiling, must not make every row look expired.
-    let now = Timestamp(client.env.wall_clock_ms());
-    let latest = ceiling.map_or(now, |ceiling| ceiling.min(now));
-    let own_time = Some(Timestamp(store.stream_time_ms)).filter(|&time| time <= latest);
-    let mut stream_time = own_time.unwrap_or(Timestamp::ZERO);
-    let reader =
-        Reader::new(client, partition.clone(), Offset(store.durable), client.config.timeout)
-            .of_incarnation(store.incarnation);
+    let mut search = UnloggedKeys::new(client, log, (partition, store), start, next);
     let mut next = Some(KeyShare::first(COVERAGE_BYTES));
     while let Some(mut unlogged) = next {
-        let scan = async {
-            let mut rows = reader.scan(log.logged_keys(partition).await?).await?.value;
-            while let Some(row) = rows.try_next().await? {
-                unlogged.insert(xxh3_128(&row.key), key_time.map(|time| time(&row.key)));
-            }
-            Ok(())
-        };
-        match scan.await {
-            Err(Error::Corrupt(_)) => return Ok(false),
-            scanned => scanned?,
+        match search.fill(&mut unlogged).await {
+            Ok(()) if unlogged.keys.is_empty() => next = unlogged.next(),
+            Ok(()) | Err(Error::Corrupt(_)) => return Ok(false),
+            Err(error) => return Err(error),
         }
-        // An owner may have gone on since `extent`.
-        let (mut from, end) = (start, log.extent(partition).await?.end);
-        while from < end && !unlogged.keys.is_empty() {
-            let segment = read_log(client, log, source, from, end).await.map_err(trimmed_again)?;
-            for record in segment.records.iter() {
-                unlogged.keys.remove(&xxh3_128(record.key));
-                if record.timestamp <= latest {
-                    stream_time = stream_time.max(record.timestamp);
-                }
-            }
-            from = segment.end;
-        }
-        let has_expired = |time| settings.expired(time, stream_time);
-        if !unlogged.keys.values().all(|time| time.is_some_and(has_expired)) {
-            return Ok(false);
-        }
-        next = unlogged.next();
     }
     if log.extent(partition).await?.replay_from != Some(start) {
         return Err(Error::Retry(format!("the log of {partition} was trimmed while it was read")));
     }
     Ok(true)
+}
+
+/// Finds a store's rows that have not expired, and of which its log has no record from `start` on.
+pub(crate) struct UnloggedKeys<'a> {
+    client: &'a Shared,
+    log: &'a dyn Changelog,
+    source: (&'a PartitionId, Option<Ceiling>),
+    pub(crate) reader: Reader,
+    start: Offset,
+    settings: Settings,
+    /// A record from the future, or above the ceiling, must not make every row look expired.
+    latest: Timestamp,
+    stream_time: Timestamp,
+}
+
+impl<'a> UnloggedKeys<'a> {
+    pub(crate) fn new(
+        client: &'a Shared,
+        log: &'a dyn Changelog,
+        (partition, store): (&'a PartitionId, &wire::Description),
+        start: Offset,
+        (settings, ceiling): (Settings, Option<Timestamp>),
+    ) -> Self {
+        let source = (partition, store.ceiling.filter(|_| ceiling.is_none()).map(Ceiling::from));
+        let now = Timestamp(client.env.wall_clock_ms());
+        let latest = ceiling.map_or(now, |ceiling| ceiling.min(now));
+        let own_time = Some(Timestamp(store.stream_time_ms)).filter(|&time| time <= latest);
+        let stream_time = own_time.unwrap_or(Timestamp::ZERO);
+        let reader =
+            Reader::new(client, partition.clone(), Offset(store.durable), client.config.timeout)
+                .of_incarnation(store.incarnation);
+        Self { client, log, source, reader, start, settings, latest, stream_time }
+    }
+
+    /// Puts the hashes of their keys into `unlogged`, each with the time that its key has. Only a damaged
+    /// store gives [`Error::Corrupt`].
+    pub(crate) async fn fill(
+        &mut self,
+        unlogged: &mut KeyShare<Option<Timestamp>>,
+    ) -> Result<(), Error> {
+        let Self { client, log, source: source @ (partition, _), .. } = *self;
+        let key_time = log.key_time(partition).await?;
+        let mut rows = self.reader.scan(log.logged_keys(partition).await?).await?.value;
+        while let Some(row) = rows.try_next().await? {
+            unlogged.insert(xxh3_128(&row.key), key_time.map(|time| time(&row.key)));
+        }
+        // An owner may have gone on meanwhile.
+        let (mut from, end) = (self.start, log.extent(partition).await?.end);
+        while from < end && !unlogged.keys.is_empty() {
+            let segment = read_log(client, log, source, from, end).await.map_err(trimmed_again)?;
+            for record in segment.records.iter() {
+                unlogged.keys.remove(&xxh3_128(record.key));
+                if record.timestamp <= self.latest {
+                    self.stream_time = self.stream_time.max(record.timestamp);
+                }
+            }
+            from = segment.end;
+        }
+        let has_expired = |time| self.settings.expired(time, self.stream_time);
+        unlogged.keys.retain(|_, time| !time.is_some_and(has_expired));
+        Ok(())
+    }
 }
 
 fn trimmed_again(error: Error) -> Error {

@@ -91,6 +91,7 @@ impl StoreLister {
         let meta = summary.meta.clone().unwrap_or_default();
         let description = wire::Description {
             format: 0,
+            newest_format: 0,
             exists: meta.exists(),
             epoch: meta.epoch.0,
             incarnation: meta.incarnation.0,

@@ -266,14 +266,20 @@ class StoreMovesTest {
     assertEquals("null", ask(joining(false, on("RocksDB"))));
   }
 
-  /** Expected to fail: see docs/known-issues.md. Nothing of ours runs in that restore. */
-  @Test
-  void aJobGoesBackToRocksDbWithTheRowsThatItsChangelogWasTrimmedOf() throws Exception {
+  @ParameterizedTest
+  @CsvSource({
+    "at_least_once, RocksDB",
+    "exactly_once_v2, RocksDB",
+    "at_least_once, Tidemark",
+    "exactly_once_v2, Tidemark"
+  })
+  void anExportGivesAJobTheRowsThatItsChangelogWasTrimmedOf(String guarantee, String engine)
+      throws Exception {
+    settings.put("processing.guarantee", guarantee);
     assertEquals("1", ask(counting(true, on("Tidemark"))));
     trimChangelog();
-    var count = ask(counting(true, on("RocksDB")));
-    var failure = assertThrows(AssertionError.class, () -> assertEquals("2", count));
-    UnsupportedSettingsTest.assertSays("but was: <1>", failure);
+    Commands.run("export " + job, 0, "logged 1 row:");
+    assertEquals("2", ask(counting(true, on(engine))));
   }
 
   private void trimChangelog() throws Exception {

@@ -303,7 +303,19 @@ public record StoreOpener(
   private boolean lacksOnlyTheLastOffset(long applied, Extent extent) {
     return applied > 0
         && applied + 1 == extent.start()
-        && extent.start() == access.log.writtenEnd(changelog);
+        && (extent.start() == access.log.writtenEnd(changelog) || beginsWithAnExport(extent));
+  }
+
+  /** {@code tidemark export} writes only after the last marker, and only rows of the store. */
+  private boolean beginsWithAnExport(Extent extent) {
+    for (long from = extent.start(); from == extent.start() && from < extent.end(); ) {
+      var batch = access.log.read(changelog, from, from + 1);
+      if (!batch.records().isEmpty()) {
+        return batch.records().get(0).headers().lastHeader("tidemark-export") != null;
+      }
+      from = batch.end();
+    }
+    return false;
   }
 
   private void check(long applied, Extent extent) {

@@ -20,11 +20,15 @@ public final class JobTopology {
   /** The subtopologies that pick a topic for each record. */
   private final Set<TopologyMetadata.Subtopology> choosingOutputs;
 
+  private final Set<String> globalInputs = new TreeSet<>();
+
   public JobTopology(InternalTopologyBuilder builder, boolean isTransactional) {
     this.builder = builder;
     this.isTransactional = isTransactional;
+    var description = builder.describe();
+    description.globalStores().forEach(it -> globalInputs.addAll(it.source().topicSet()));
     choosingOutputs =
-        builder.describe().subtopologies().stream()
+        description.subtopologies().stream()
             .filter(it -> it.nodes().stream().anyMatch(JobTopology::choosesTopic))
             .map(it -> new TopologyMetadata.Subtopology(it.id(), null))
             .collect(Collectors.toSet());
@@ -37,6 +41,7 @@ public final class JobTopology {
   /** With the topics that its patterns match now. Sorted, so that all instances say the same. */
   public ByteString declaration() {
     var job = Wire.Topology.newBuilder().setIsTransactional(isTransactional);
+    job.addAllGlobalInputs(globalInputs);
     job.setReadsByPattern(TopologyInternals.readsByPattern(builder));
     builder
         .subtopologyToTopicsInfo()

@@ -1,0 +1,64 @@
+//! `tidemark export`.
+
+use std::process::ExitCode;
+
+use futures::{StreamExt, stream};
+use serde_json::json;
+use tidemark_backup::Target;
+use tidemark_client::{Client, Error, PartitionId};
+
+use super::snapshot_copy::copy_error;
+use crate::connect::{KafkaArgs, NodeArgs};
+use crate::console_io::{Output, progress, some};
+use crate::constants::CLONED_LOGS_AT_ONCE;
+use crate::exit_code::Exit;
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("changelog").required(true))]
+pub struct Args {
+    /// A Kafka Streams job, one of its stores, or one partition. Stop the job first
+    #[arg(value_name = "JOB[/STORE[/NUMBER]]")]
+    target: Target,
+    #[command(flatten)]
+    output: Output,
+    #[command(flatten)]
+    kafka: KafkaArgs,
+    #[command(flatten)]
+    nodes: NodeArgs,
+}
+
+#[tokio::main]
+pub async fn run(Args { target, output, kafka, nodes }: Args) -> anyhow::Result<ExitCode> {
+    let (client, log) = (nodes.client()?, kafka.connect()?.expect("the parser requires --kafka"));
+    let partitions = partitions(&client, &target).await.map_err(copy_error)?;
+    if partitions.is_empty() {
+        return Err(Exit::Absent.because(format!("there is no {target}")));
+    }
+    let bar = progress("exporting", Some(partitions.len() as u64));
+    let exports = stream::iter(&partitions).map(|partition| log.export(&client, partition));
+    // One that fails does not stop the others, which would leave their transactions open.
+    let outcomes: Vec<_> =
+        exports.buffer_unordered(CLONED_LOGS_AT_ONCE).inspect(|_| bar.inc(1)).collect().await;
+    let rows = outcomes.into_iter().sum::<Result<u64, _>>().map_err(copy_error)?;
+    for store in partitions.chunk_by(|a, b| a.store == b.store) {
+        log.finish_export(store).await.map_err(|error| copy_error(error.into()))?;
+    }
+    bar.finish_and_clear();
+    output.print(&json!({"partitions": partitions.len(), "rows": rows}), || {
+        format!("logged {}: the changelogs of {target} lack none now", some(rows, "row"))
+    })?;
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Those that have rows, or are being rebuilt, store by store.
+async fn partitions(client: &Client, target: &Target) -> Result<Vec<PartitionId>, Error> {
+    let mut found = Vec::new();
+    for partition in client.partitions(target.job()).await? {
+        if target.contains(&partition) {
+            let store = client.describe_from_memory(&partition).await?;
+            found.extend((store.exists || store.has_predecessor).then_some(partition));
+        }
+    }
+    found.sort_by(|a, b| a.store.cmp(&b.store));
+    Ok(found)
+}

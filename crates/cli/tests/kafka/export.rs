@@ -1,0 +1,62 @@
+//! `tidemark export`. `StoreMovesTest` takes a real job back to RocksDB with it.
+
+use std::time::Duration;
+
+use tidemark_client::PartitionId;
+use tokio::task::block_in_place;
+
+use crate::clone_refusals::join_group;
+use crate::coverage::{age_checkpoint, trim};
+use crate::fixture::{World, Writer, eventually};
+
+/// A store with the rows `a` to `c`, whose changelog has only the last.
+async fn trimmed_job(world: &World, job: &str) -> (PartitionId, Writer) {
+    let (cards, topic) =
+        (PartitionId::new(job, "cards", 0).unwrap(), format!("{job}-cards-changelog"));
+    world.create(&topic, &[("cleanup.policy", "compact,delete")]).await;
+    let mut writer = world.writer(&topic);
+    writer.commit(&[("a", Some("1")), ("b", Some("")), ("c", Some("1"))]);
+    let first_end = world.end(&cards, &writer).await;
+    writer.commit(&[("c", Some("2"))]);
+    world.end(&cards, &writer).await;
+    world.succeed(&format!("import {job}"), "1 filled").await;
+    trim(world, &topic, first_end).await;
+    (cards, writer)
+}
+
+pub async fn it_logs_only_the_rows_that_have_no_record(world: &World) {
+    let (cards, mut writer) = trimmed_job(world, "exported").await;
+    world.exit_with(8, "verify exported", "1 not compared").await;
+    // The store has yet to get this.
+    writer.commit(&[("a", None)]);
+    world.succeed("export exported", "logged 1 row:").await;
+    world.end(&cards, &writer).await;
+    world.succeed("export exported", "logged 0 rows").await;
+    world.succeed("rebuild exported/cards/0", "is rebuilt").await;
+    world.succeed("verify exported", "2 rows").await;
+    assert_eq!(world.stored(&cards).await, writer.rows);
+}
+
+pub async fn it_brings_no_row_back_whose_delete_may_be_forgotten(world: &World) {
+    let (cards, mut writer) = trimmed_job(world, "outdated").await;
+    writer.commit(&[("c", Some("3"))]);
+    age_checkpoint(world, &cards).await;
+    world.exit_with(1, "export outdated", "is behind its changelog").await;
+    assert_eq!(world.logged(&cards, 1 << 20).await.len(), 1);
+}
+
+pub async fn it_overwrites_nothing_that_a_job_writes_meanwhile(world: &World) {
+    let (cards, mut writer) = trimmed_job(world, "outraced").await;
+    let member = join_group(world, "outraced", "outraced-cards-changelog").await;
+    let job = async {
+        // By then the export has read its rows, and waits for the job to stop.
+        tokio::time::sleep(Duration::from_secs(8)).await;
+        writer.commit(&[("a", Some("3"))]);
+        block_in_place(|| drop(member));
+    };
+    tokio::join!(world.run("export outraced"), job);
+    world.succeed("export outraced", "lack none").await;
+    writer.commit(&[("last", Some("1"))]);
+    eventually(|| async { world.logged(&cards, 1 << 20).await.contains_key("last") }).await;
+    assert_eq!(world.logged(&cards, 1 << 20).await, writer.rows);
+}

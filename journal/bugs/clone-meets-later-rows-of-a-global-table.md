@@ -1,0 +1,13 @@
+# A clone's global table had its job's later work
+
+**Found by** an independent tester (a model), as t6-1.
+
+**How it showed.** A job wrote a block list, and read it as a `GlobalKTable`. Its clone declined payments that the job had accepted.
+
+**Cause.** The job did not declare the topics of its global stores.
+
+**Fix.** It does. For those that it may write, the cut has their ends from before the snapshot. `clone` refuses if a record follows, or the job runs.
+
+**Test.** `soIsALaterRecordOfAGlobalTableThatTheJobWrites`.
+
+**Cost.** Such a job cannot be rolled back past a write to that topic. A job on the earlier client declares no outputs, so nothing can tell that it has one.
