@@ -551,7 +551,6 @@ async fn a_thousand_nodes_make_a_few_requests_a_second_each() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "it takes minutes, and gigabytes"]
 async fn a_thousand_nodes_even_out_a_hundred_thousand_partitions_with_few_requests() {
     let mut world = World::new(1);
     world.slots = 16_384;
