@@ -1,5 +1,5 @@
 # On a small node, a flood stops the writes of other jobs' large partitions
-Found by a tester. Fixed, but not on a node that is full of partitions.
+Found by a tester.
 
 **How it showed.** On a node of 128 MiB, an honest job wrote to a partition of 2,000 files. Another token left replies of 8 MiB unread, or sent a flood of health watches, or just read large rows.
 The honest job got `BUSY` for nearly all its segments, for as long as that lasted. A partition of 400 files was never refused.
@@ -13,10 +13,11 @@ The honest job got `BUSY` for nearly all its segments, for as long as that laste
 
 **Cost.** None that we measured.
 
-## What is left
+## What was left
 
 A small node that is full of partitions has no room for both. There the segment is still refused during a flood, or the node would pass `--memory`.
-`so_it_is_on_a_node_that_is_full` is expected to fail.
 
 Such a node also evicts a connection that sends it a row of 8 MiB, nearly every time, and did so before these fixes. The message and its copies count as over 16 MiB of buffers.
-We saw that in a release build, with 1,038 written partitions and no flood. `a_node_that_rests_in_its_reserve_takes_the_largest_row` is expected to fail. No fix was tried.
+We saw that in a release build, with 1,038 written partitions and no flood.
+
+Those are known-23 and known-40 of c591417b. [Lower limits](../room-on-a-full-node.md) fixed the first. For the second, buffers may always hold 18 MiB, and not 16: `a_node_that_rests_in_its_reserve_takes_the_largest_row`.

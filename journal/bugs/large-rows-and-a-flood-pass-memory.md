@@ -1,6 +1,6 @@
 # Reads of the largest rows and a flood together take a full node past `--memory`
 
-Found by a tester who was trying to break [the limits on replicas](large-rows-take-a-full-node-past-memory.md). Partly fixed: [another flood still does it](#what-is-left).
+Found by a tester who was trying to break [the limits on replicas](large-rows-take-a-full-node-past-memory.md). The first fix left [another flood](#what-was-left).
 
 **How it showed.** One job filled a node of 128 MiB with 1,038 written partitions. Its `read` token then sent eight scans of rows of 8 MiB, reads that wait and unfinished messages, all at once.
 The node reached 138 to 140 MiB, and came back by itself. Scans alone took it to 126, and the same attack on a node without the partitions to 109. An honest job beside it got right answers.
@@ -43,9 +43,9 @@ So several jobs with such names, which had filled it with files under an earlier
 A tester measured more of this cost. From 600 partitions, two readers of rows of 8 MiB at 24 Mbit/s had no success in 64 to 98 tries, where the earlier build had one. On a full node, a reader of rows of 4 MiB evicted a writer at 10 Mbit/s
 in 4 of 6 tries, and never before. And [other scans wait longer](small-scans-wait-behind-huge-reads.md).
 
-## What is left
+## What was left
 
 That tester took a full node without a disk to between 128 and 134 MiB in seven rounds. Its flood really sends all but a byte of each message of 16 MiB, and its reads that wait have a token of their own. With a disk it reached 124.
 By reading, the limit on connections ends before a reply is encoded, and the next read sets it only half a second later. Nothing more was tried.
 
-`a_range_of_the_largest_row_stays_within_the_margin_while_a_flood_has_the_reserve` is expected to fail. The fix had changed it to a flood that is evicted. The tester found that less strict, so it is back as it was.
+That is known-28 of c591417b. [Lower limits](../room-on-a-full-node.md) fixed it, and replaced the turns.

@@ -21,13 +21,13 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_env::Env;
 use tidemark_limits::MemoryLedger;
-use tidemark_protocol::{MAX_MESSAGE_BYTES, Name};
+use tidemark_protocol::Name;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
 
 use crate::constants::{
-    ACCEPT_RETRY_DELAY, AUTHENTICATION_TIMEOUT, FEW_UNAUTHENTICATED, MAX_ANONYMOUS_CALLS,
-    REVOCATION_GRACE, SMALL_GROWTH_BYTES,
+    ACCEPT_RETRY_DELAY, AUTHENTICATION_TIMEOUT, FEW_UNAUTHENTICATED, LEAST_BUFFER_BYTES,
+    MAX_ANONYMOUS_CALLS, REVOCATION_GRACE, SMALL_GROWTH_BYTES,
 };
 use crate::{Authenticator, Caller, Login, Socket, Unauthenticated};
 
@@ -172,12 +172,9 @@ impl Shared {
         if self.ledger.free_bytes() < 0 { most.min(FEW_UNAUTHENTICATED) } else { most }
     }
 
-    /// Whether the process has no memory left for `buffer_bytes`. One message fits, unless a read of a huge
-    /// row has that room.
+    /// Whether the process has no memory left for `buffer_bytes`.
     fn is_out_of_memory(&self, buffer_bytes: &AtomicU64) -> bool {
-        let least_bytes =
-            || self.ledger.connection_limit_bytes().unwrap_or(MAX_MESSAGE_BYTES as u64);
-        self.ledger.urgent_bytes() < 0 && buffer_bytes.load(Relaxed) > least_bytes()
+        self.ledger.urgent_bytes() < 0 && buffer_bytes.load(Relaxed) > LEAST_BUFFER_BYTES
     }
 
     fn are_buffers_full(&self) -> bool {
@@ -271,11 +268,6 @@ impl ConnectionLimiter {
         let held = |entry: &Arc<Entry>| entry.buffer_bytes.lock().unwrap_or(0);
         let principals = all.authenticated.principals.iter();
         principals.map(|(who, entries)| (who.clone(), entries.values().map(held).sum())).collect()
-    }
-
-    /// Evicts the connections with the largest buffers, if the limit on those has fallen below what they hold.
-    pub fn evict_until_buffers_fit(&self) {
-        self.0.evict_until_buffers_fit();
     }
 
     /// Evicts all connections of `principal`.

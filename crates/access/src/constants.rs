@@ -12,6 +12,9 @@ pub(crate) const REVOCATION_GRACE: Duration = Duration::from_secs(1);
 /// No more than this many connections without a token stay while the process is out of memory. Nothing counts what they
 /// take, and the caches may have nothing left to give.
 pub(crate) const FEW_UNAUTHENTICATED: usize = 16;
+/// Connections' buffers may hold this much even then: the largest message, or the largest row and its copy,
+/// beside other connections' small ones.
+pub(crate) const LEAST_BUFFER_BYTES: u64 = tidemark_protocol::MAX_MESSAGE_BYTES as u64 + (2 << 20);
 /// Concurrent calls without a token, such as health checks, on one connection.
 pub(crate) const MAX_ANONYMOUS_CALLS: usize = 4;
 /// Delay after a failed `accept`, which would otherwise spin while descriptors are exhausted.

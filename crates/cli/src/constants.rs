@@ -55,10 +55,11 @@ pub(crate) const REQUEST_MEMORY_PART: u64 = 4;
 /// messages.
 pub(crate) const MIN_REQUEST_MEMORY: ByteSize = ByteSize::mib(64);
 /// The files that replicas' manifests name may take one part in this many, of the memory beyond this much.
-/// With the replicas, that leaves a small node the 25 MiB that a range of the largest rows needs.
-pub(crate) const FILE_LIST_MEMORY: (u64, ByteSize) = (4, ByteSize::mib(56));
+/// With the replicas, that leaves any node 40 MiB: for a read of the largest row, a message of the largest
+/// size and requests that wait, all at once. None of those can be refused for good.
+pub(crate) const FILE_LIST_MEMORY: (u64, ByteSize) = (4, ByteSize::mib(88));
 /// A node keeps one replica for each so much of its memory beyond this much. One takes 15 to 25 KiB.
-pub(crate) const REPLICA_MEMORY: (ByteSize, ByteSize) = (ByteSize::kib(40), ByteSize::mib(88));
+pub(crate) const REPLICA_MEMORY: (ByteSize, ByteSize) = (ByteSize::kib(40), ByteSize::mib(116));
 /// Idle connections to object storage may keep one part in this many.
 pub(crate) const IDLE_CONNECTIONS_PART: u64 = 48;
 /// The longest time between two measurements. Allocating much brings the next one forward.

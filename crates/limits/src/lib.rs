@@ -19,6 +19,6 @@ mod token_bucket;
 pub use crate::byte_semaphore::{BytePermit, ByteSemaphore};
 pub use crate::fair_queue::{FairQueue, Front};
 pub use crate::fair_share::FairShare;
-pub use crate::memory_ledger::{ConnectionLimit, MemoryLedger};
+pub use crate::memory_ledger::MemoryLedger;
 pub use crate::single_flight::SingleFlight;
 pub use crate::token_bucket::TokenBucket;

@@ -12,21 +12,10 @@ pub struct MemoryLedger {
     /// Entered, and not known to be allocated yet.
     promised_bytes: Arc<AtomicI64>,
     excess_bytes: Arc<AtomicU64>,
-    /// The part of what was entered that is connections' buffers, and the limit on that, or `u64::MAX`.
+    /// The part of what was entered that is connections' buffers.
     connection_bytes: Arc<AtomicU64>,
-    connection_limit_bytes: Arc<AtomicU64>,
     limit_bytes: i64,
     reserve_bytes: u64,
-}
-
-/// A limit on connections' buffers, until this is dropped.
-#[must_use]
-pub struct ConnectionLimit(Arc<AtomicU64>);
-
-impl Drop for ConnectionLimit {
-    fn drop(&mut self) {
-        self.0.store(u64::MAX, Relaxed);
-    }
 }
 
 /// One that never runs out.
@@ -42,13 +31,11 @@ impl MemoryLedger {
         let limit_bytes = limit_bytes as i64;
         let free_bytes = Arc::new(limit_bytes.into());
         let (promised_bytes, excess_bytes, connection_bytes) = Default::default();
-        let connection_limit_bytes = Arc::new(u64::MAX.into());
         Self {
             free_bytes,
             promised_bytes,
             excess_bytes,
             connection_bytes,
-            connection_limit_bytes,
             limit_bytes,
             reserve_bytes,
         }
@@ -106,18 +93,6 @@ impl MemoryLedger {
     /// What connections' buffers hold.
     pub fn connection_bytes(&self) -> u64 {
         self.connection_bytes.load(Relaxed)
-    }
-
-    /// Has connections evicted while memory is short and their buffers hold more than `bytes`. One
-    /// caller at a time.
-    pub fn limit_connections(&self, bytes: u64) -> ConnectionLimit {
-        self.connection_limit_bytes.store(bytes, Relaxed);
-        ConnectionLimit(self.connection_limit_bytes.clone())
-    }
-
-    /// The limit of [`MemoryLedger::limit_connections`], while there is one.
-    pub fn connection_limit_bytes(&self) -> Option<u64> {
-        Some(self.connection_limit_bytes.load(Relaxed)).filter(|&bytes| bytes != u64::MAX)
     }
 
     /// Changes how much of what was entered may not be allocated yet, so that no measurement finds it.

@@ -59,15 +59,11 @@ impl Backstop {
         self.shed_callers.load(Relaxed)
     }
 
-    /// Goes on with an emergency while nobody is read from, and ends it. It also applies the ledger's
-    /// limit to connections whose buffers no longer grow.
+    /// Goes on with an emergency while nobody is read from, and ends it.
     pub async fn review_loop(self: Arc<Self>) -> Infallible {
         loop {
             self.env.sleep(BACKSTOP_POLL_INTERVAL).await;
             self.review(&mut self.emergency.lock());
-            if self.ledger.connection_limit_bytes().is_some() {
-                self.limiter.evict_until_buffers_fit();
-            }
         }
     }
 

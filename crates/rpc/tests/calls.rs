@@ -491,33 +491,7 @@ async fn an_evicted_connection_is_dropped_by_the_thread_that_serves_it() {
     assert!(socket.take(100).read_to_end(&mut Vec::new()).unwrap_or(0) < 100, "it is still open");
 }
 
-/// The message is begun before there is a limit, and its buffer never grows again.
 #[tokio::test]
-async fn an_unfinished_message_gives_way_to_the_ledgers_limit_on_connections() {
-    let (env, listener) = (Env::system(), TcpListener::bind("127.0.0.1:0").await.unwrap());
-    let (address, ledger) = (listener.local_addr().unwrap(), MemoryLedger::new(0, 24 << 20));
-    let limits = Limits { ledger: ledger.clone(), ..Limits::default() };
-    let server = Server::new(env.clone(), Authenticator::default(), limits);
-    env.detach(server.serve(Arc::new(Echo), listener).map(drop));
-    let mut socket = TcpStream::connect(address).await.unwrap();
-    socket.write_all(b"tidemark/1\r\n\x01\0\0\0\0\0\0\xf0\0\0").await.unwrap();
-    while ledger.connection_bytes() < 15 << 20 {
-        env.sleep(Duration::from_millis(10)).await;
-    }
-    let _limit = ledger.limit_connections(4 << 20);
-    // It is not silent, so nothing else closes it.
-    let trickle = async {
-        while ledger.connection_bytes() > 0 {
-            let _ = socket.write_all(&[0]).await;
-            env.sleep(Duration::from_millis(100)).await;
-        }
-    };
-    env.timeout(TIMEOUT, trickle).await.expect("the message stays");
-}
-
-/// Expected to fail: see docs/known-issues.md.
-#[tokio::test]
-#[should_panic(expected = "a row of 8 MiB does not arrive")]
 async fn a_node_that_rests_in_its_reserve_takes_the_largest_row() {
     let (env, listener) = (Env::system(), TcpListener::bind("127.0.0.1:0").await.unwrap());
     let address = listener.local_addr().unwrap().to_string();

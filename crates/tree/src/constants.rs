@@ -41,15 +41,15 @@ pub const MIN_SST_BYTES: u64 = 1 << 20;
 pub const SMALL_READ_BYTES: u64 = 16 << 10;
 /// How long a read of a huge row waits for the ledger to recover, before it overdraws that all the same.
 pub const OVERDRAFT_WAIT: Duration = Duration::from_millis(500);
-/// A larger loan is for a huge row. A smaller one fits in the ledger's margin.
-pub const HUGE_LOAN_BYTES: u64 = 6 << 20;
-/// The room that a read of such a row needs: the row twice while it is copied, and the 6 MiB that requests
+/// A loan of up to this size is for usual rows: read-ahead, or a full page.
+pub const SMALL_LOAN_BYTES: u64 = 2 * TARGET_MESSAGE_BYTES as u64;
+/// Such loans have this much to themselves, beside the pool that huge rows can fill.
+pub const SMALL_LOANS_BYTES: u64 = 3 << 20;
+/// The room that a read of a huge row needs: the row twice while it is copied, and the 6 MiB that requests
 /// may take to wait in meanwhile, however short of memory the node is.
 pub const HUGE_READ_BYTES: u64 = 2 * MAX_VALUE_BYTES as u64 + (6 << 20);
-/// Connections make room for that, but their buffers may always hold this much: idle connections, reads and a usual segment.
+/// What connections' buffers need at any time: for idle connections, reads and a usual segment.
 pub const MIN_CONNECTION_BYTES: u64 = 4 << 20;
-/// How much longer than [`OVERDRAFT_WAIT`] their messages get to finish: the largest row then needs 32 Mbit/s.
-pub const LARGE_MESSAGE_WAIT: Duration = Duration::from_millis(1500);
 /// A request with this much has enough to fill its reply, so its other lookups get no more.
 pub const MAX_REQUEST_BUFFER_BYTES: u64 = 4 * TARGET_MESSAGE_BYTES as u64;
 /// A range that overdraws the memory for reads keeps only the key of a larger row, until its turn.

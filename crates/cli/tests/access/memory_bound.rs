@@ -1,5 +1,7 @@
 //! Every kind of greedy caller at once against a small node, whose resident size the kernel watches.
 
+mod full_node;
+
 use std::iter::repeat_n;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +11,8 @@ use futures::future::join_all;
 use tidemark_access::Credentials;
 use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{
-    MAX_ENTRIES_PER_MESSAGE, MAX_VALUE_BYTES, Reason, Record, Records, RecordsBuilder, Timestamp,
+    MAX_ENTRIES_PER_MESSAGE, MAX_MESSAGE_BYTES, MAX_VALUE_BYTES, Reason, Record, Records,
+    RecordsBuilder, Timestamp,
 };
 use tidemark_rpc::{CallError, Lane, Peers};
 
@@ -22,6 +25,8 @@ use crate::{
 const MEMORY_BYTES: u64 = 256 << 20;
 /// The least that a node accepts.
 const LEAST_MEMORY_BYTES: u64 = 128 << 20;
+/// Room for just over a thousand replicas.
+const THOUSAND_REPLICAS_BYTES: u64 = 160 << 20;
 /// More than any segment here has records.
 const SEGMENT_OFFSETS: u64 = 1 << 20;
 const WITH_DISK: &str = "--cache-dir {dir} --cache-size 2GB";
@@ -46,15 +51,18 @@ impl Siege {
     /// Opens that many partitions of the hostile job.
     async fn writers(&self, count: u32) -> Vec<Writer> {
         let peers = Arc::new(peers(&self.hostile));
-        let writer = async |task| {
-            let (peers, address, partition) = (peers.clone(), self.world.address(), rows_of(task));
-            let mut writer = Writer { peers, address, partition, epoch: 0, applied: 0 };
-            let reply = writer.persist(open(task)).await;
-            let reply::Body::Description(opened) = reply else { panic!("{reply:?}") };
-            writer.epoch = opened.epoch;
-            writer
-        };
-        join_all((0..count).map(writer)).await
+        join_all((0..count).map(|task| self.writer(peers.clone(), "hostile", task))).await
+    }
+
+    async fn writer(&self, peers: Arc<Peers>, job: &str, task: u32) -> Writer {
+        let partition = wire::Partition { job: job.into(), ..rows_of(task) };
+        let request::Body::Open(open) = open(task) else { unreachable!() };
+        let open = wire::Open { partition: Some(partition.clone()), ..open };
+        let writer =
+            Writer { peers, address: self.world.address(), partition, epoch: 0, applied: 0 };
+        let reply = writer.persist(request::Body::Open(open)).await;
+        let reply::Body::Description(opened) = reply else { panic!("{reply:?}") };
+        Writer { epoch: opened.epoch, ..writer }
     }
 
     /// Opens `count` connections, and then sends `bytes` on all at once. None reads a reply.
@@ -117,6 +125,7 @@ impl Siege {
 }
 
 /// An owner that writes its own segments, and has no log.
+#[derive(Clone)]
 struct Writer {
     peers: Arc<Peers>,
     address: String,
@@ -202,6 +211,12 @@ fn records<'a>(rows: impl IntoIterator<Item = (&'a [u8], &'a [u8])>) -> Records 
         builder.push(Record { key, value: Some(value), timestamp: Timestamp::ZERO }).unwrap();
     }
     builder.finish()
+}
+
+fn noise(seed: u64, size_bytes: usize) -> Vec<u8> {
+    let mut value = vec![0; size_bytes];
+    fastrand::Rng::with_seed(seed).fill(&mut value);
+    value
 }
 
 fn gets(keys: impl IntoIterator<Item = u8>, at_least: u64) -> request::Body {
@@ -345,7 +360,7 @@ async fn very_many_small_reads_keep_a_node_within_its_memory() {
 
 #[tokio::test]
 async fn a_node_refuses_more_partitions_before_they_pass_its_memory() {
-    let siege = Siege::start(Transport::Frames, LEAST_MEMORY_BYTES, WITH_DISK).await;
+    let siege = Siege::start(Transport::Frames, THOUSAND_REPLICAS_BYTES, WITH_DISK).await;
     let (peers, address) = (peers(&siege.hostile), siege.world.address());
     for first in (0..).step_by(2000) {
         let open = |task| peers.call(&address, Lane::Bulk, open(task), TIMEOUT);
@@ -384,13 +399,7 @@ async fn another_job_gets_its_share(siege: &Siege) {
         }
     };
     let peers = Arc::new(peers(&siege.honest));
-    let open_honestly = async |task| {
-        let partition = wire::Partition { job: "honest".into(), ..rows_of(task) };
-        let (peers, address) = (peers.clone(), address.clone());
-        let writer = Writer { peers, address, partition: partition.clone(), epoch: 0, applied: 0 };
-        let request::Body::Open(open) = open(task) else { unreachable!() };
-        writer.persist(request::Body::Open(wire::Open { partition: Some(partition), ..open })).await
-    };
+    let open_honestly = |task| siege.writer(peers.clone(), "honest", task);
     let honest = async {
         for first in (0..400).step_by(100) {
             join_all((first..first + 100).map(open_honestly)).await;
@@ -434,12 +443,7 @@ async fn ranges_of_the_largest_rows_keep_a_node_that_is_full_of_partitions_withi
 #[tokio::test]
 async fn ranges_of_the_largest_rows_are_right_and_within_memory_on_a_node_that_is_full_of_files() {
     let args = "--file-size 4KiB --storage-get-rate 20000";
-    let siege = Siege::start(Transport::Frames, LEAST_MEMORY_BYTES, args).await;
-    let noise = |seed: u64, size_bytes| {
-        let mut value = vec![0; size_bytes];
-        fastrand::Rng::with_seed(seed).fill(&mut value);
-        value
-    };
+    let siege = Siege::start(Transport::Frames, THOUSAND_REPLICAS_BYTES, args).await;
     let mut writers = siege.writers(1000).await;
     for key in 0..4 {
         writers[0].flush(&records([(&[key][..], &noise(key.into(), MAX_VALUE_BYTES)[..])])).await;

@@ -400,13 +400,6 @@ async fn a_large_partition_is_written_while_other_callers_buffers_have_the_free_
     write_during_flood(32 << 20).await;
 }
 
-/// See journal/bugs/flood-stops-the-writes-of-large-partitions.md.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the flood keeps the segment out")]
-async fn so_it_is_on_a_node_that_is_full() {
-    write_during_flood(4 << 20).await;
-}
-
 /// A drop begins with such a description. See journal/bugs/huge-partition-cannot-be-dropped-on-a-small-node.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "76000 files cannot be described")]

@@ -4,25 +4,22 @@
 //! just before it allocates. If there is none to be had, the lookup ends, and the reply stops short
 //! of it: the caller asks again for the rest. Only a request's first lookup waits, so that each
 //! reply has a result. It cannot deadlock with others that wait while they hold loans, since one
-//! request at a time may overdraw the pool.
-//!
-//! A small node that is full of partitions has no room for both such an overdraft and a message of the
-//! largest size. There they take turns: see [`ReadPool::limit_connections`].
+//! request at a time may overdraw the pool. Small loans have a pool of their own too, so that they do
+//! not wait behind reads of huge rows.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 
 use tidemark_env::Env;
-use tidemark_limits::ConnectionLimit;
-use tidemark_protocol::MAX_MESSAGE_BYTES;
+use tidemark_limits::{BytePermit, ByteSemaphore};
 use tokio::sync::{Mutex, OnceCell, OwnedMutexGuard};
 
 use super::background_buffer_limits::BufferLimit;
 use super::memory_budget::{Charge, Class, Grant, MemoryBudget, Purpose};
 use crate::constants::{
-    HUGE_LOAN_BYTES, HUGE_READ_BYTES, LARGE_MESSAGE_WAIT, MAX_REQUEST_BUFFER_BYTES,
-    MIN_CONNECTION_BYTES, OVERDRAFT_WAIT, SMALL_READ_BYTES,
+    HUGE_READ_BYTES, MAX_REQUEST_BUFFER_BYTES, MIN_CONNECTION_BYTES, OVERDRAFT_WAIT,
+    SMALL_LOAN_BYTES, SMALL_LOANS_BYTES, SMALL_READ_BYTES,
 };
 use crate::error::Error;
 
@@ -31,6 +28,7 @@ pub struct ReadPool {
     env: Env,
     memory: Arc<MemoryBudget>,
     bytes: BufferLimit,
+    small_bytes: ByteSemaphore,
     overdraft: Arc<Mutex<()>>,
     /// All loans together.
     lent_bytes: AtomicU64,
@@ -49,8 +47,6 @@ pub struct ReadMemory<'a> {
 struct Account {
     pool: Arc<ReadPool>,
     lent_bytes: AtomicU64,
-    /// Set by a huge overdraft on a crowded node. It is dropped first, so that it never lifts the next request's limit.
-    connection_limit: OnceCell<ConnectionLimit>,
     overdraft: OnceCell<OwnedMutexGuard<()>>,
 }
 
@@ -68,16 +64,29 @@ pub struct Loan(Option<Arc<Lent>>);
 struct Lent {
     account: Arc<Account>,
     bytes: u64,
-    _grant: Option<Grant>,
-    /// Counts it if there is no grant.
-    overdraft: Option<Charge>,
+    source: Source,
+}
+
+/// What counts a loan's bytes.
+enum Source {
+    Pool { _grant: Grant },
+    SmallPool { _permit: BytePermit, _charge: Charge },
+    Overdraft { _charge: Charge },
 }
 
 impl ReadPool {
     pub fn new(env: &Env, memory: &Arc<MemoryBudget>) -> Arc<Self> {
         let bytes = BufferLimit::new(memory, Class::Loan);
+        let small_bytes = ByteSemaphore::new(SMALL_LOANS_BYTES, SMALL_READ_BYTES);
         let (overdraft, lent_bytes) = Default::default();
-        Arc::new(Self { env: env.clone(), memory: memory.clone(), bytes, overdraft, lent_bytes })
+        Arc::new(Self {
+            env: env.clone(),
+            memory: memory.clone(),
+            bytes,
+            small_bytes,
+            overdraft,
+            lent_bytes,
+        })
     }
 
     pub fn lent_bytes(&self) -> u64 {
@@ -91,37 +100,6 @@ impl ReadPool {
         let room_bytes = (ledger.connection_bytes() + self.lent_bytes())
             .saturating_add_signed(self.memory.cedable_bytes(true));
         ledger.excess_bytes() == 0 && room_bytes >= bytes + HUGE_READ_BYTES + MIN_CONNECTION_BYTES
-    }
-
-    /// What connections' buffers may hold beside a read of a huge row, up to one message of the largest size.
-    fn connection_room_bytes(&self) -> u64 {
-        (self.memory.ledger.connection_bytes())
-            .saturating_add_signed(self.memory.cedable_bytes(true))
-            .saturating_sub(HUGE_READ_BYTES)
-            .clamp(MIN_CONNECTION_BYTES, MAX_MESSAGE_BYTES as u64)
-    }
-
-    /// Whether a loan of `bytes` has to take turns with large messages. Only an overdraft does that.
-    fn is_crowded(&self, bytes: u64) -> bool {
-        bytes > HUGE_LOAN_BYTES && self.connection_room_bytes() < MAX_MESSAGE_BYTES as u64
-    }
-
-    /// Holds connections' buffers to their room. Messages that are under way get some time to finish, and
-    /// then their connections are evicted.
-    async fn limit_connections(&self) -> ConnectionLimit {
-        let Self { env, memory, .. } = self;
-        let held_bytes = || memory.ledger.connection_bytes();
-        let room_bytes = || self.connection_room_bytes();
-        // The reply of the last request to overdraw may not have reached its connection yet. On a node that
-        // is not full, there is room again once it has left.
-        let has_room = || room_bytes() == MAX_MESSAGE_BYTES as u64;
-        let _ = env.timeout(OVERDRAFT_WAIT, memory.until(has_room)).await;
-        let _ =
-            env.timeout(LARGE_MESSAGE_WAIT, memory.until(|| held_bytes() <= room_bytes())).await;
-        let limit_bytes = room_bytes();
-        let limit = memory.ledger.limit_connections(limit_bytes);
-        let _ = env.timeout(OVERDRAFT_WAIT, memory.until(|| held_bytes() <= limit_bytes)).await;
-        limit
     }
 }
 
@@ -154,8 +132,8 @@ impl<'a> ReadMemory<'a> {
 
     fn account(&self) -> &Arc<Account> {
         self.account.get_or_init(|| {
-            let (lent_bytes, connection_limit, overdraft) = Default::default();
-            Arc::new(Account { pool: self.pool.clone(), lent_bytes, connection_limit, overdraft })
+            let (lent_bytes, overdraft) = Default::default();
+            Arc::new(Account { pool: self.pool.clone(), lent_bytes, overdraft })
         })
     }
 
@@ -179,9 +157,9 @@ impl Allowance<'_> {
     /// A loan out of the pool, if this request and the pool have room for it now.
     pub(crate) fn try_borrow(self, bytes: u64) -> Option<Loan> {
         let has_share = self.request.account().lent_bytes.load(Relaxed) >= MAX_REQUEST_BUFFER_BYTES;
-        let may_borrow = (self.is_first || !has_share) && !self.request.pool.is_crowded(bytes);
-        let grant = may_borrow.then(|| self.request.pool.bytes.try_acquire(bytes))??;
-        Some(self.enter(bytes, Some(grant)))
+        let may_borrow = self.is_first || !has_share;
+        let _grant = may_borrow.then(|| self.request.pool.bytes.try_acquire(bytes))??;
+        Some(self.enter(bytes, Source::Pool { _grant }))
     }
 
     async fn lend(self, bytes: u64) -> Result<Loan, Error> {
@@ -189,31 +167,32 @@ impl Allowance<'_> {
             return self.try_borrow(bytes).ok_or(Error::NoRoom);
         }
         let (account, pool) = (self.request.account(), self.request.pool);
-        let grant = tokio::select! {
+        let charge = || pool.memory.charge(Purpose::Buffers, bytes);
+        let source = tokio::select! {
             biased;
-            grant = pool.bytes.acquire(bytes), if !pool.is_crowded(bytes) => Some(grant),
-            _ = account.overdraft.get_or_init(|| pool.overdraft.clone().lock_owned()) => None,
-        };
-        let ledger = &pool.memory.ledger;
-        if grant.is_none() && !account.connection_limit.initialized() {
-            if pool.is_crowded(bytes) {
-                account.connection_limit.get_or_init(|| pool.limit_connections()).await;
-            } else if bytes > ledger.reserve_bytes() / 4 {
-                // The reply of the last request to overdraw may still be in memory, beside its encoding.
-                let own_bytes = account.lent_bytes.load(Relaxed) as i64;
-                let room = pool.memory.until(|| ledger.urgent_bytes() + own_bytes >= 0);
-                let _ = pool.env.timeout(OVERDRAFT_WAIT, room).await;
+            _grant = pool.bytes.acquire(bytes) => Source::Pool { _grant },
+            _permit = pool.small_bytes.acquire(bytes), if bytes <= SMALL_LOAN_BYTES => {
+                Source::SmallPool { _permit, _charge: charge() }
             }
-        }
-        Ok(self.enter(bytes, grant))
+            _ = account.overdraft.get_or_init(|| pool.overdraft.clone().lock_owned()) => {
+                let ledger = &pool.memory.ledger;
+                if bytes > ledger.reserve_bytes() / 4 {
+                    // The reply of the last request to overdraw may still be in memory, beside its encoding.
+                    let own_bytes = account.lent_bytes.load(Relaxed) as i64;
+                    let room = pool.memory.until(|| ledger.urgent_bytes() + own_bytes >= 0);
+                    let _ = pool.env.timeout(OVERDRAFT_WAIT, room).await;
+                }
+                Source::Overdraft { _charge: charge() }
+            }
+        };
+        Ok(self.enter(bytes, source))
     }
 
-    fn enter(self, bytes: u64, _grant: Option<Grant>) -> Loan {
+    fn enter(self, bytes: u64, source: Source) -> Loan {
         let (account, pool) = (self.request.account(), self.request.pool);
         account.lent_bytes.fetch_add(bytes, Relaxed);
         pool.lent_bytes.fetch_add(bytes, Relaxed);
-        let overdraft = _grant.is_none().then(|| pool.memory.charge(Purpose::Buffers, bytes));
-        Loan(Some(Arc::new(Lent { account: account.clone(), bytes, _grant, overdraft })))
+        Loan(Some(Arc::new(Lent { account: account.clone(), bytes, source })))
     }
 }
 
@@ -224,7 +203,7 @@ impl Loan {
 
     /// Whether the pool had no room for it.
     pub fn is_overdraft(&self) -> bool {
-        self.0.as_ref().is_some_and(|lent| lent.overdraft.is_some())
+        self.0.as_ref().is_some_and(|lent| matches!(lent.source, Source::Overdraft { .. }))
     }
 
     /// The size of buffer that it covers.
@@ -242,8 +221,6 @@ impl Drop for Lent {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use futures::FutureExt;
     use tidemark_limits::MemoryLedger;
 
@@ -272,90 +249,13 @@ mod tests {
         assert!(matches!(borrow(&c, true, 3 * MIB), Some(Ok(_))));
     }
 
-    /// Expected to fail: see journal/bugs/small-scans-wait-behind-huge-reads.md.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "it waits for the huge reads")]
     async fn a_small_loan_does_not_wait_behind_huge_ones() {
         let memory = MemoryBudget::new(BUFFERS_PART * 8 * MIB, Default::default(), false);
         let pool = ReadPool::new(&Env::seeded(1), &Arc::new(memory));
         let [a, b, c] = [(); 3].map(|()| ReadMemory::new(&pool));
         let _held = [&a, &b].map(|request| borrow(request, true, 8 * MIB).unwrap().unwrap());
         assert!(borrow(&c, true, 2 * SMALL_READ_BYTES).is_some(), "it waits for the huge reads");
-    }
-
-    /// A node of 128 MiB whose partitions leave its ledger `free_bytes`.
-    fn full_node(env: &Env, free_bytes: u64) -> (MemoryLedger, Arc<ReadPool>) {
-        let ledger = MemoryLedger::new(free_bytes, 24 * MIB);
-        let memory = Arc::new(MemoryBudget::new(128 * MIB, ledger.clone(), false));
-        (ledger.clone(), ReadPool::new(env, &memory))
-    }
-
-    /// See journal/bugs/large-rows-and-a-flood-pass-memory.md.
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "it overdraws the margin too")]
-    async fn a_range_of_the_largest_row_stays_within_the_margin_while_a_flood_has_the_reserve() {
-        let (ledger, margin_bytes) = (MemoryLedger::new(24 * MIB, 24 * MIB), 8 * MIB);
-        let memory = Arc::new(MemoryBudget::new(128 * MIB, ledger.clone(), false));
-        let pool = ReadPool::new(&Env::seeded(1), &memory);
-        let request = ReadMemory::new(&pool);
-        ledger.take(16 * MIB);
-        let _block = request.allowance(true).borrow(16 * MIB).await;
-        let _page = request.allowance(true).borrow(8 * MIB).await;
-        assert!(ledger.free_bytes() + margin_bytes as i64 >= 0, "it overdraws the margin too");
-    }
-
-    /// The flood is 16 connections, which are evicted as the connection limiter would.
-    #[tokio::test(start_paused = true)]
-    async fn a_range_of_the_largest_row_stays_within_the_margin_beside_buffers_that_are_evicted() {
-        let (env, margin_bytes) = (Env::seeded(1), 8 * MIB);
-        let (ledger, pool) = full_node(&env, 24 * MIB);
-        ledger.recharge(0, 16 * MIB);
-        let evict = async {
-            loop {
-                while ledger.connection_bytes()
-                    > ledger.connection_limit_bytes().unwrap_or(u64::MAX)
-                {
-                    ledger.recharge(MIB, 0);
-                }
-                env.sleep(Duration::from_millis(25)).await;
-                pool.memory.fit();
-            }
-        };
-        let read = async {
-            let request = ReadMemory::new(&pool);
-            let block = request.allowance(true).borrow(16 * MIB).await.unwrap();
-            assert!(ledger.free_bytes() + margin_bytes as i64 >= 0);
-            let _page = request.allowance(true).borrow(8 * MIB).await.unwrap();
-            assert!(ledger.free_bytes() + margin_bytes as i64 >= 0, "it overdraws the margin too");
-            drop(block);
-        };
-        tokio::select! {
-            () = evict => {}
-            () = read => {}
-        }
-        assert_eq!(ledger.connection_limit_bytes(), None);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn connections_are_limited_only_for_lack_of_room_and_no_row_is_unreadable() {
-        for (free_bytes, limit_bytes) in [(38 * MIB, None), (0, Some(MIN_CONNECTION_BYTES))] {
-            let (ledger, pool) = full_node(&Env::seeded(1), free_bytes);
-            ledger.recharge(0, 16 * MIB);
-            let request = ReadMemory::new(&pool);
-            let block = request.allowance(true).borrow(16 * MIB).await.unwrap();
-            assert!(block.is_overdraft());
-            assert_eq!(ledger.connection_limit_bytes(), limit_bytes);
-        }
-    }
-
-    /// The pool has room for the loan, but a flood that began next would have none.
-    #[tokio::test(start_paused = true)]
-    async fn a_huge_loan_limits_connections_before_any_flood_has_begun() {
-        let (ledger, pool) = full_node(&Env::seeded(1), 30 * MIB);
-        let request = ReadMemory::new(&pool);
-        assert!(matches!(borrow(&request, false, 16 * MIB), Some(Err(Error::NoRoom))));
-        let _block = request.allowance(true).borrow(16 * MIB).await.unwrap();
-        assert_eq!(ledger.connection_limit_bytes(), Some(8 * MIB));
     }
 
     #[tokio::test(start_paused = true)]
