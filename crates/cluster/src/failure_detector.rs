@@ -44,6 +44,8 @@ pub(crate) struct Observation {
     /// How long that version has gone unrenewed: never more than the time since it was first listed.
     silence: Duration,
     duration: Duration,
+    /// For how long it has waited to be admitted, since the observer last tried that.
+    waited: Duration,
     reading: Reading,
     /// Of the object as last read. `None` if it was not there.
     pub tag: Option<Tag>,
@@ -101,6 +103,8 @@ impl FailureDetector {
             let entry = self.entries.entry(id).or_default();
             let declared = admitted_for.or(entry.lease.as_ref().map(Lease::duration));
             entry.duration = declared.unwrap_or(self.lease);
+            let waits = admitted_for.is_none() && !placement.is_barred(id) && !is_new;
+            entry.waited = if waits { entry.waited + gap } else { Duration::ZERO };
             if is_new || entry.listed != listed || listed == Some(None) {
                 (entry.listed, entry.silence) = (listed, Duration::ZERO);
                 entry.reading = Reading::Stale;
@@ -167,6 +171,17 @@ impl FailureDetector {
             |id: MemberId| id.born >= placement.admits_from && placement.index_of(id).is_none();
         let mut live = self.entries.iter().filter(|(_, it)| !it.is_late() && !it.is_revoked());
         live.find(|&(&id, _)| waits(id)).map(|(&id, _)| id)
+    }
+
+    /// The live nodes that a working planner would have admitted by now. Their wait begins anew.
+    pub fn take_overlooked(&mut self) -> Vec<MemberId> {
+        let live = self.entries.iter_mut().filter(|(_, it)| !it.is_late() && !it.is_revoked());
+        let overlooked = live.filter(|(_, it)| it.waited >= it.duration * 2);
+        let restart = |(&id, it): (_, &mut Observation)| {
+            it.waited = Duration::ZERO;
+            id
+        };
+        overlooked.map(restart).collect()
     }
 
     /// Leader election: the most senior live member plans. Admitted members rank above the others.

@@ -1,5 +1,6 @@
 //! The interface to the node that hosts a member: its roles, and its reports on its tasks.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -98,6 +99,11 @@ pub trait Host: Send + Sync + 'static {
     /// Called a few times a second.
     fn uploads(&self) -> Uploads {
         Uploads::default()
+    }
+
+    /// The path and the range of the last read of a file or a manifest that has failed since the last call.
+    fn take_failed_read(&self) -> Option<(String, Range<u64>)> {
+        None
     }
 
     /// Sends `probe` to the member of `cluster` at `address`, the way that a client's read would go.

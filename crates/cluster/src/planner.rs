@@ -117,6 +117,9 @@ impl<'a> Planner<'a> {
             return config.lease / 4;
         }
         if duty == Duty::Watcher {
+            if is_own {
+                self.admit_overlooked(me, (&placement, tag), latency).await;
+            }
             return config.lease / 16;
         }
         state.write().troubles = self.detector.troubles(&placement);
@@ -132,6 +135,28 @@ impl<'a> Planner<'a> {
         // Segments stall while a slot is being released.
         let releasing = state.read().placement.slots.iter().any(|slot| slot.release().is_some());
         config.lease / if releasing { 64 } else { 16 }
+    }
+
+    /// Only a listing shows a new lease, and the planner's may fail. So a watcher plans once in its place, if
+    /// that admits a node.
+    async fn admit_overlooked(
+        &mut self,
+        me: MemberId,
+        (present, tag): (&Placement, Option<Tag>),
+        latency: Duration,
+    ) {
+        let overlooked = self.detector.take_overlooked();
+        if overlooked.is_empty() {
+            return;
+        }
+        self.read_leases(present, Duty::Planner, latency).await;
+        let next = self.next_placement(me, present, true).await;
+        self.history = History::default();
+        if let Some(next) =
+            next.filter(|next| overlooked.iter().any(|&id| next.index_of(id).is_some()))
+        {
+            self.publish(next, tag).await;
+        }
     }
 
     /// A lease that is ahead of the stored placement shows that the placement was restored or deleted,

@@ -39,6 +39,7 @@ fn uploading(failing_s: u64, succeeded_s_ago: u64) -> Ailments {
     let uploads = Uploads {
         failing_for: Duration::from_secs(failing_s),
         tried_ago: Duration::ZERO,
+        files_fail: failing_s > 0,
         succeeded_ago: Some(Duration::from_secs(succeeded_s_ago)),
     };
     Ailments { uploads, ..Ailments::default() }

@@ -23,7 +23,9 @@ impl Trouble {
             Self::StorageFails => {
                 "gets no timely answers from object storage, while other nodes do"
             }
-            Self::UploadsFail => "cannot upload files to object storage, while other nodes can",
+            Self::UploadsFail => {
+                "cannot upload or read files in object storage, while other nodes can"
+            }
             Self::SlowAnswers => "answers much more slowly than other nodes",
             Self::SlowDisk => "reads its disk cache much more slowly than other nodes",
             Self::SlowStorage => "waits much longer for object storage than other nodes",

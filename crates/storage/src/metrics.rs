@@ -34,8 +34,10 @@ pub struct Uploads {
     pub failing_for: Duration,
     /// When the latest of those began. It may have failed for a fault that has ended since.
     pub tried_ago: Duration,
-    /// How long ago both a file and a swap had last succeeded.
+    /// How long ago both a file and a swap had last succeeded, or a trial upload, which has no swap.
     pub succeeded_ago: Option<Duration>,
+    /// The PUTs of files are among those that fail.
+    pub files_fail: bool,
 }
 
 /// Gives the account that a request for this path is charged to.
@@ -59,6 +61,9 @@ struct State {
     /// Also among the `writes`.
     uploads: UploadState,
     commits: UploadState,
+    /// When an upload of no account last succeeded.
+    trial_succeeded: Option<Instant>,
+    failed_read: Option<(String, Range<u64>)>,
     /// Counted apart from accounts and outages: a bucket that refuses only deletes stops no job.
     failed_deletes: u64,
     refusal_logged_at: Option<Instant>,
@@ -85,7 +90,8 @@ struct UploadState {
 
 #[derive(Clone, Copy, PartialEq)]
 enum Kind {
-    Get,
+    /// With the start and the end of its range.
+    Get(u64, u64),
     Put,
     Upload,
     Commit,
@@ -134,8 +140,14 @@ impl MeteredBucket {
         Uploads {
             failing_for: worst.map_or(Duration::ZERO, |(since, _)| now - since),
             tried_ago: worst.map_or(Duration::ZERO, |(since, tried)| now - tried.max(since)),
-            succeeded_ago: succeeded.map(|at| now - at),
+            succeeded_ago: succeeded.max(state.trial_succeeded).map(|at| now - at),
+            files_fail: state.uploads.failing_since(now).is_some(),
         }
+    }
+
+    /// The path and the range of the last GET for an account that has failed since the last call.
+    pub fn take_failed_read(&self) -> Option<(String, Range<u64>)> {
+        self.state.lock().failed_read.take()
     }
 
     /// How many requests to delete have been answered with an error.
@@ -179,12 +191,12 @@ impl State {
         match kind {
             Kind::Upload => Some(&mut self.uploads),
             Kind::Commit => Some(&mut self.commits),
-            Kind::Get | Kind::Put | Kind::List => None,
+            Kind::Get(..) | Kind::Put | Kind::List => None,
         }
     }
 
     fn silence(&mut self, kind: Kind) -> &mut Silence {
-        if matches!(kind, Kind::Get | Kind::List) { &mut self.reads } else { &mut self.writes }
+        if matches!(kind, Kind::Get(..) | Kind::List) { &mut self.reads } else { &mut self.writes }
     }
 }
 
@@ -225,6 +237,7 @@ impl UploadState {
 struct Attempt<'a> {
     metered: &'a MeteredBucket,
     kind: Kind,
+    path: &'a str,
     account: &'a str,
     began: Instant,
     outcome: Option<Result<(), String>>,
@@ -235,8 +248,8 @@ impl<'a> Attempt<'a> {
         let account = (metered.account_of)(path).unwrap_or_default();
         let (began, mut state) = (metered.env.now(), metered.state.lock());
         let requests = state.account(account);
-        requests.gets += u64::from(kind == Kind::Get);
-        requests.puts += u64::from(kind != Kind::Get);
+        requests.gets += u64::from(matches!(kind, Kind::Get(..)));
+        requests.puts += u64::from(!matches!(kind, Kind::Get(..)));
         if let Some(uploads) = state.uploads(kind) {
             uploads.begin(began);
         }
@@ -245,7 +258,7 @@ impl<'a> Attempt<'a> {
             silence.since = Some(began);
         }
         silence.in_flight += 1;
-        Self { metered, kind, account, began, outcome: None }
+        Self { metered, kind, path, account, began, outcome: None }
     }
 }
 
@@ -257,6 +270,13 @@ impl Drop for Attempt<'_> {
         state.account(self.account).failures += u64::from(matches!(outcome, Some(Err(_))));
         if let Some(uploads) = state.uploads(self.kind) {
             uploads.end(self.began, now, outcome.as_ref().map(Result::is_ok));
+        }
+        match (self.kind, &outcome, self.account.is_empty()) {
+            (Kind::Get(start, end), Some(Err(_)), false) => {
+                state.failed_read = Some((self.path.into(), start..end));
+            }
+            (Kind::Upload, Some(Ok(())), true) => state.trial_succeeded = Some(now),
+            _ => {}
         }
         let silence = state.silence(self.kind);
         (silence.in_flight, silence.last_ended) = (silence.in_flight - 1, now);
@@ -281,7 +301,7 @@ impl Drop for Attempt<'_> {
 #[async_trait]
 impl Bucket for MeteredBucket {
     async fn get(&self, path: &str, unless: Option<&Tag>) -> Result<Object, Error> {
-        self.count(Kind::Get, path, self.bucket.get(path, unless)).await
+        self.count(Kind::Get(0, u64::MAX), path, self.bucket.get(path, unless)).await
     }
 
     async fn get_within(
@@ -289,11 +309,12 @@ impl Bucket for MeteredBucket {
         path: &str,
         max_bytes: u64,
     ) -> Result<Result<Object, TooLarge>, Error> {
-        self.count(Kind::Get, path, self.bucket.get_within(path, max_bytes)).await
+        self.count(Kind::Get(0, u64::MAX), path, self.bucket.get_within(path, max_bytes)).await
     }
 
     async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes, Error> {
-        self.count(Kind::Get, path, self.bucket.get_range(path, range)).await
+        self.count(Kind::Get(range.start, range.end), path, self.bucket.get_range(path, range))
+            .await
     }
 
     async fn put(&self, path: &str, bytes: Bytes, condition: Condition<'_>) -> Result<Tag, Error> {
@@ -364,7 +385,12 @@ mod tests {
             metered.uploads()
         };
         for failing_for in [ATTEMPT_TIMEOUT, 2 * ATTEMPT_TIMEOUT] {
-            let failing = Uploads { failing_for, tried_ago: ATTEMPT_TIMEOUT, succeeded_ago: None };
+            let failing = Uploads {
+                failing_for,
+                tried_ago: ATTEMPT_TIMEOUT,
+                succeeded_ago: None,
+                files_fail: true,
+            };
             assert_eq!(hang().await, failing);
         }
         metered.env.sleep(SILENCE_EXPIRY).await;
@@ -386,6 +412,26 @@ mod tests {
         assert_eq!(metered.uploads().failing_for, ATTEMPT_TIMEOUT);
         storage.swap("manifests/1", None, "manifest".into()).await.unwrap();
         assert_eq!(metered.uploads().failing_for, Duration::ZERO);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_trial_shows_that_uploads_work_long_after_the_last_commit() {
+        let (storage, metered) = metered();
+        storage.swap("manifests/1", None, "manifest".into()).await.unwrap();
+        metered.env.sleep(60 * SECOND).await;
+        storage.put("trial", "bytes".into()).await.unwrap();
+        assert_eq!(metered.uploads().succeeded_ago, Some(Duration::ZERO));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_read_of_an_account_that_fails_is_told_once() {
+        let (_, metered) = metered();
+        for path in ["files/1", "lease"] {
+            let hanging = metered.count::<()>(Kind::Get(3, 7), path, std::future::pending());
+            metered.env.timeout(ATTEMPT_TIMEOUT, hanging).await.unwrap_err();
+        }
+        assert_eq!(metered.take_failed_read(), Some(("files/1".into(), 3..7)));
+        assert_eq!(metered.take_failed_read(), None);
     }
 
     /// Peers write no fence for hours, so they could not show that the fault is this node's.

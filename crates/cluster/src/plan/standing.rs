@@ -53,9 +53,11 @@ pub(super) fn standings(
     slow.sort_by_key(|&at| primaries.get(&members[at].id));
     let most = (members.len() / SLOW_MEMBERS_PART).max(1);
     slow.into_iter().skip(most).for_each(|at| all[at] = Standing::Fit);
-    // A member in trouble is better than none.
-    if members.iter().zip(&all).all(|(member, it)| member.draining || it.is_sidelined()) {
-        all.fill(Standing::Fit);
+    // A slow member is better than a failing one, and that is better than none.
+    for excused in [Standing::Slow, Standing::Failing] {
+        if members.iter().zip(&all).all(|(member, it)| member.draining || it.is_sidelined()) {
+            all.iter_mut().filter(|it| **it == excused).for_each(|it| *it = Standing::Fit);
+        }
     }
     all
 }

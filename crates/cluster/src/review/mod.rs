@@ -12,13 +12,14 @@ mod delay;
 mod peer_uploads;
 mod probation;
 mod state;
+mod trials;
 mod verdict;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::{join_all, join3, select_ok};
+use futures::future::{join_all, join5};
 use futures::stream::FuturesUnordered;
 use tidemark_protocol::wire::{Probe, Trouble};
 
@@ -28,12 +29,12 @@ pub(crate) use self::verdict::{is_failure, is_slowness};
 use crate::cluster_state::{ClusterState, Shared};
 use crate::constants::{
     DEFAULT_LEASE, NEIGHBOURS_EACH_WAY, PROBATION_LEASES, SLOW_FOR_LEASES, STORAGE_FAILS_SHARE,
-    TRIAL_UPLOAD_BYTES, UNREACHABLE_SHARE,
+    UNREACHABLE_SHARE,
 };
 use crate::format::decode;
 use crate::lease::{Lease, MemberId};
 use crate::placement::MemberEntry;
-use crate::{Host, ProbeOutcome, stripe_heartbeat};
+use crate::{Host, ProbeOutcome};
 
 /// The times by which a member is judged. They grow with its lease, so a longer one tolerates more.
 #[derive(Clone, Copy)]
@@ -80,7 +81,14 @@ impl Limits {
 }
 
 pub(crate) async fn run(shared: &Shared, host: &dyn Host) {
-    join3(probe_loop(shared, host), cut_off_loop(shared), trial_upload_loop(shared, host)).await;
+    join5(
+        probe_loop(shared, host),
+        cut_off_loop(shared),
+        trials::upload_loop(shared, host),
+        trials::own_read_loop(shared, host),
+        trials::peers_read_loop(shared),
+    )
+    .await;
 }
 
 /// The reply to a peer's `probe`. The node has waited for a `disk_read`, if it has a file to read.
@@ -215,7 +223,7 @@ async fn cut_off_loop(shared: &Shared) {
     let Shared { env, storage, config, review, .. } = shared;
     let limits = Limits::of(config.lease);
     let read = async |id: MemberId| {
-        let object = env.timeout(limits.probe_timeout, storage.get(&id.path())).await.ok()?.ok()?;
+        let object = env.timeout(limits.heard_for, storage.get(&id.path())).await.ok()?.ok()?;
         Some((id, decode::<Lease>(&object.bytes).ok()?))
     };
     let mut last = BTreeMap::<MemberId, Lease>::new();
@@ -231,31 +239,5 @@ async fn cut_off_loop(shared: &Shared) {
         review.lock().is_cut_off = leases.iter().any(vouches);
         last = leases;
         env.sleep(limits.probe_timeout).await;
-    }
-}
-
-/// A node without tasks uploads nothing, so it would never find out that its uploads still fail. On striped
-/// storage, trials to two stripes also tell whether the fault is the node's.
-async fn trial_upload_loop(shared: &Shared, host: &dyn Host) {
-    let Shared { env, storage, config, review, .. } = shared;
-    let (limits, stripes) = (Limits::of(config.lease), storage.stripe_count());
-    let trial = |stripe| {
-        let path = storage.path_in_stripe(&stripe_heartbeat::any_name(env), stripe % stripes);
-        Box::pin(async move {
-            storage.put(&path, vec![0; TRIAL_UPLOAD_BYTES].into()).await.map(|_| path)
-        })
-    };
-    let mut have_failed = false;
-    loop {
-        review.lock().may_be_one_stripe = stripes > 1 && !std::mem::take(&mut have_failed);
-        env.sleep(limits.probe_timeout).await;
-        let is_in_doubt = stripes > 1 && !host.uploads().failing_for.is_zero();
-        if is_in_doubt || review.lock().trouble() == Trouble::UploadsFail {
-            let trials = (env.random() as usize % stripes..).take(stripes.min(2)).map(trial);
-            match select_ok(trials).await.map(|(path, _)| path) {
-                Ok(path) => drop(storage.delete(&[path]).await),
-                Err(_) => have_failed = true,
-            }
-        }
     }
 }

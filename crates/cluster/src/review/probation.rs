@@ -55,6 +55,13 @@ impl Probation {
         }
     }
 
+    /// Ends the trouble after the shortest probation. For when no other node could serve.
+    pub fn cut_short(&mut self, now: Instant, limits: Limits) {
+        if self.trouble != Trouble::None && now - self.well_since >= limits.probation {
+            (self.trouble, self.ended) = (Trouble::None, Some(now));
+        }
+    }
+
     fn length(&self, limits: Limits) -> Duration {
         limits.probation * (1 << self.relapses.min(MAX_PROBATION_DOUBLINGS))
     }

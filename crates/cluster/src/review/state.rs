@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidemark_env::Instant;
-use tidemark_protocol::wire::{Probe, Trouble};
+use tidemark_protocol::wire::{FailedRead, Probe, Trouble};
 use tidemark_storage::Uploads;
 
 use super::Limits;
@@ -32,6 +32,12 @@ pub(crate) struct Review {
     pub(super) is_cut_off: bool,
     /// See [`Evidence::may_be_one_stripe`].
     pub(super) may_be_one_stripe: bool,
+    /// As in a [`Probe`].
+    pub(super) failed_read: Option<FailedRead>,
+    /// The members whose failed reads worked here, at the last try.
+    pub(super) has_read_for: Vec<u64>,
+    /// See [`Evidence::reads_fail_alone`].
+    pub(super) reads_fail_alone: bool,
     sampled: Instant,
     storage: RecentDelay,
     /// For how long storage had been too slow for a lease at the last sample, if it was.
@@ -69,10 +75,17 @@ impl Review {
         self.heard.iter().map(|((address, _), (_, probe))| (address, probe.trouble()))
     }
 
+    /// The last word of each peer that has lately been heard from.
+    pub(super) fn peers(&self) -> impl Iterator<Item = &Probe> {
+        self.heard.values().map(|(_, says)| says)
+    }
+
     /// The members that have told of a trouble lately.
     pub(super) fn members_in_trouble(&self) -> BTreeSet<u64> {
-        let told = self.heard.values().map(|(_, says)| says);
-        told.filter(|says| says.trouble() != Trouble::None).map(|says| says.member).collect()
+        self.peers()
+            .filter(|says| says.trouble() != Trouble::None)
+            .map(|says| says.member)
+            .collect()
     }
 
     /// Samples the node's own delays, and forgets what is old. Called once a period.
@@ -138,6 +151,9 @@ impl Review {
             uploads_failing_us: micros(self.uploads.failing_for),
             uploaded_ago_us: self.uploads.succeeded_ago.map(|it| micros(it + (now - self.sampled))),
             storage_worked_ago_us: worked.map(|at| micros(now - at)),
+            file_uploads_fail: self.uploads.files_fail,
+            failed_read: self.failed_read.clone(),
+            has_read: self.has_read_for.contains(&to),
             seen_member: seen.map_or(0, |_| to),
             seen_us: seen.map_or(0, |delay| micros(delay.mean())),
             seen_others_us: self.fastest_but(to).map(|delay| micros(delay.mean())),
@@ -201,6 +217,7 @@ impl Review {
             witnesses,
             is_cut_off,
             has_failed_alone: self.has_failed_alone,
+            reads_fail_alone: self.reads_fail_alone,
             may_be_one_stripe: self.may_be_one_stripe,
         };
         let verdict = evidence.verdict();
@@ -210,5 +227,16 @@ impl Review {
         let is_loading = is_moving || self.is_throttled;
         let slow_for = limits.slow_for * if is_loading { LOADING_SLOW_FOR_FACTOR } else { 1 };
         self.probation.note(now, self.verdict, member.is_some(), Limits { slow_for, ..limits });
+        if !self.peers().any(|says| is_member(says) && self.seems_to_serve(says, limits)) {
+            self.probation.cut_short(now, limits);
+        }
+    }
+
+    fn seems_to_serve(&self, says: &Probe, limits: Limits) -> bool {
+        let answers = self.watched.get(&says.member).is_none_or(|it| it.mean() < limits.no_answers);
+        answers
+            && says.storage_peak_us < micros(limits.no_storage)
+            && says.uploads_failing_us == 0
+            && says.failed_read.is_none()
     }
 }

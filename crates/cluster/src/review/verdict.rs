@@ -29,6 +29,8 @@ pub(super) struct Evidence<'a> {
     /// Its storage is striped, and no trial upload has failed. The uploads that keep failing may then
     /// all be for one overloaded stripe, which would fail any other node too.
     pub may_be_one_stripe: bool,
+    /// It keeps failing to read an object that a peer can read.
+    pub reads_fail_alone: bool,
 }
 
 /// A peer that has lately been heard from.
@@ -71,6 +73,7 @@ impl Evidence<'_> {
             (self.is_cut_off || self.is_unreachable(), Trouble::Unreachable),
             (self.storage_fails(), Trouble::StorageFails),
             (self.uploads_fail() && !self.may_be_one_stripe, Trouble::UploadsFail),
+            (self.reads_fail_alone, Trouble::UploadsFail),
             (self.answers_slowly(), Trouble::SlowAnswers),
             (self.most_say(has_faster_disk), Trouble::SlowDisk),
             (self.most_say(has_faster_storage), Trouble::SlowStorage),

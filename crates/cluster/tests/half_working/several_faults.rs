@@ -172,3 +172,108 @@ async fn a_witness_that_has_yet_to_notice_an_outage_makes_nobody_blame_itself() 
         assert_nothing_moves(&mut world, 30).await;
     }
 }
+
+/// While all nodes are in trouble, it may be given slots each time that it joins, and give them up again.
+#[tokio::test(start_paused = true)]
+async fn a_node_that_has_often_resigned_takes_the_tasks_once_it_is_well_and_the_last() {
+    for (nodes, minutes, is_unreachable) in
+        [(2, 3, true), (3, 5, true), (2, 5, false), (3, 3, false)]
+    {
+        let mut world = World::running(1, nodes, 12).await;
+        fail_uploads(&world, &[1, 2]);
+        world.run(RECOVERY_S).await;
+        world.ail(0, Ailments { unreachable: is_unreachable, ..uploading(0, 0) });
+        *world.nodes[0].link.faults.lock() = slow_storage(if is_unreachable { 0 } else { 1500 });
+        world.run(minutes * 60).await;
+        world.ail(0, uploading(0, 0));
+        world.set_faults(Faults::default());
+        world.nodes.truncate(1);
+        world.run(RECOVERY_S).await;
+        assert_eq!(world.primaries(), [12]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_neighbour_that_hardly_runs_does_not_shield_a_node_that_is_unreachable() {
+    for (stopped_ticks, running_ticks) in [(50, 5), (150, 10), (250, 10)] {
+        let mut world = World::running(1, 5, 20).await;
+        world.ail(0, unreachable());
+        for _ in 0..RECOVERY_S * 100 / (stopped_ticks + running_ticks) {
+            stutter(&mut world, 1, stopped_ticks, running_ticks).await;
+        }
+        assert_eq!(world.primaries()[0], 0);
+        assert_eq!(world.nodes[0].member.trouble(), Trouble::Unreachable);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_cannot_read_a_file_loses_its_tasks_only_if_others_can() {
+    let (mut world, faults) =
+        (World::running(1, 3, 12).await, Faults { file_reads_fail: true, ..Faults::default() });
+    world.ail(0, Ailments { reads_files: true, ..Ailments::default() });
+    world.set_faults(faults);
+    assert_nothing_moves(&mut world, 60).await;
+    world.set_faults(Faults::default());
+    assert_nothing_moves(&mut world, 20).await;
+    *world.nodes[0].link.faults.lock() = faults;
+    assert_loses_its_tasks(&mut world, 0, RECOVERY_S, Trouble::UploadsFail).await;
+    assert_comes_back(&mut world).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_is_cut_off_loses_its_tasks_although_its_storage_takes_a_second() {
+    let mut world = World::running(1, 3, 12).await;
+    *world.nodes[1].link.faults.lock() = slow_storage(1000);
+    world.ail(1, on_side(1));
+    world.run(RECOVERY_S).await;
+    assert_all_tasks_avoid(&world, &[1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_joins_while_the_planners_listings_hang() {
+    for nodes in [2, 3] {
+        let mut world = World::running(1, nodes, 12).await;
+        let planner = world.nodes.iter().find(|node| node.member.status().planner).unwrap();
+        planner.link.faults.lock().listing_delay = Duration::from_secs(3600);
+        world.run(5).await;
+        world.start(1);
+        world.run(RECOVERY_S).await;
+        assert!(world.primaries()[nodes] > 0, "{:?}", world.primaries());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_node_without_tasks_shows_that_it_can_upload_and_relieves_one_that_cannot() {
+    let mut world = World::running(1, 2, 12).await;
+    world.ail(1, slow_disk());
+    world.run(30).await;
+    assert_eq!(world.primaries(), [12, 0]);
+    world.ail(0, uploading(30, 50));
+    for _ in 0..RECOVERY_S * 100 {
+        world.tick().await;
+        if world.store.lock().objects.keys().any(|path| path.starts_with("cluster/heartbeats/")) {
+            world.ail(1, Ailments { uploads: uploading(0, 0).uploads, ..slow_disk() });
+        }
+    }
+    assert_all_tasks_avoid(&world, &[0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_probation_ends_when_the_only_other_node_fails() {
+    for only_uploads in [false, true] {
+        let mut world = World::running(1, 2, 12).await;
+        for well_s in [15, 25, 40, 70, 10] {
+            *world.nodes[1].link.faults.lock() = slow_storage(1800);
+            world.run(12).await;
+            world.set_faults(Faults::default());
+            world.run(well_s).await;
+        }
+        assert_eq!(world.primaries(), [12, 0]);
+        match only_uploads {
+            true => fail_uploads(&world, &[0]),
+            false => *world.nodes[0].link.faults.lock() = slow_storage(1800),
+        }
+        world.run(RECOVERY_S).await;
+        assert_all_tasks_avoid(&world, &[0]);
+    }
+}

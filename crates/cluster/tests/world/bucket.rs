@@ -20,6 +20,7 @@ pub struct Faults {
     /// Only the PUTs that have a body and no condition.
     pub uploads_fail: bool,
     pub reads_fail: bool,
+    pub file_reads_fail: bool,
     /// This many GETs in a hundred fail.
     pub failing_reads_percent: u64,
     pub listing_delay: Duration,
@@ -103,7 +104,10 @@ impl Bucket for Link {
     }
 
     async fn get_range(&self, _: &str, _: Range<u64>) -> Result<Bytes, Error> {
-        unreachable!("leases and placements are read whole")
+        if self.faults.lock().file_reads_fail {
+            return Err(Error::Unavailable("reads of files fail".into()));
+        }
+        self.request("GET", |_| Ok(Bytes::new())).await
     }
 
     async fn put(&self, path: &str, bytes: Bytes, condition: Condition<'_>) -> Result<Tag, Error> {

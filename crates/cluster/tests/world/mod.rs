@@ -67,6 +67,7 @@ struct TestHost {
     env: Env,
     address: String,
     network: Arc<Network>,
+    link: Arc<Link>,
     reports: Arc<Reports>,
 }
 
@@ -89,6 +90,11 @@ impl Host for TestHost {
 
     fn uploads(&self) -> Uploads {
         self.network.ailments(&self.address).uploads
+    }
+
+    fn take_failed_read(&self) -> Option<(String, std::ops::Range<u64>)> {
+        let reads = self.network.ailments(&self.address).reads_files;
+        (reads && self.link.faults.lock().file_reads_fail).then(|| ("files/1".into(), 0..100))
     }
 
     fn probe<'a>(
@@ -222,6 +228,7 @@ impl World {
             env: env.clone(),
             address: address.clone(),
             network,
+            link: link.clone(),
             reports: reports.clone(),
         };
         let member = Arc::new(Member::join(env, storage, config, Arc::new(host)));

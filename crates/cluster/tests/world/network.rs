@@ -24,6 +24,8 @@ pub struct Ailments {
     pub answer_delay: Duration,
     pub disk_delay: Duration,
     pub uploads: Uploads,
+    /// It is not warm.
+    pub reads_files: bool,
     pub is_filling_for_reads: bool,
     pub refused_segments: u64,
     /// It is of a release that sends no probes, and refuses them.
