@@ -525,7 +525,7 @@ Each is a case that aims at one of the README's known issues, and showed just th
 ### What is fixed, and what is broken
 
 The second of those is what is left of the six bugs. Their other seven cases now pass. So do those of [a restored tombstone](bugs/backup-of-a-dropped-store-skips-a-trimmed-log.md) and of [a very late PUT](bugs/very-late-put-leaves-an-orphan.md), so P83 and P84 hold again.
-The case of large rows and a flood passed too, at 114 of 128 MiB, where it had reached 136. But [a harder flood](bugs/large-rows-and-a-flood-pass-memory.md#what-is-left) still passes the limit, and P78 stays broken.
+The case of large rows and a flood passed too, at 114 of 128 MiB, where it had reached 136. But [a harder flood](bugs/large-rows-and-a-flood-pass-memory.md#what-was-left) still passes the limit, and P78 stays broken.
 
 [The list](promises.md) now has 159 promises that held, 27 that are broken and 2 that were not checked. Nine were reached for the first time, and held.
 Nine are newly broken, by the README's known issues: P23, P43, P64, P91, P103, P115, P120, P144 and P152. A run showed only P64. P23 and P91 are broken by the issue that breaks P155, which the sixth check counted against that one alone.

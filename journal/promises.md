@@ -93,7 +93,7 @@ A disk cache may come back old, corrupt or full. Wall clocks may say anything. N
 | P40 | A reader that names the log's end gets an answer: markers and aborts are sent as empty segments. | protocol: Writing | While an owner runs. | held | histories | `c1b0c904` |
 | P41 | A store that is made anew answers no external reader until it has reached the end that the log had at the open. | guarantees: 3; protocol: Opening | | held | histories | `c1b0c904` |
 | P42 | A segment applies whole or not at all, also one in parts that is larger than memory. One that holds only each key's last record gives the same state. | protocol: rule 4, Writing | | held | histories, chaos, cases | `c1b0c904` |
-| P43 | Keys of 16 KiB and values of 8 MiB work, by every kind of read. Larger ones are refused as `Invalid`. | guarantees: What else; protocol: Limits | | **broken** | histories, cases. No run failed, but on a small node that is full of partitions, [a row of 8 MiB can hardly be written](bugs/flood-stops-the-writes-of-large-partitions.md#what-is-left), and slow readers of such rows can keep evicting each other | `a0262364` |
+| P43 | Keys of 16 KiB and values of 8 MiB work, by every kind of read. Larger ones are refused as `Invalid`. | guarantees: What else; protocol: Limits | | **broken** | histories, cases. No run failed, but on a small node that is full of partitions, [a row of 8 MiB can hardly be written](bugs/flood-stops-the-writes-of-large-partitions.md#what-was-left), and slow readers of such rows can keep evicting each other | `a0262364` |
 | P44 | A transaction may be larger than the tail and than a node's memory. | guarantees: What else | A write beyond `max_transaction_bytes` is refused, changes nothing, and the job can still commit. | held | cases | `04057e78` |
 | P45 | A replay of any length, streamed or not, gives the log's state, also if the primary changes on the way. | protocol: Writing | | held | histories, chaos | `c1b0c904` |
 | P46 | A replay into an empty store may use a compacted log, and brings back no deleted row. | guarantees: What else | If log compaction overtakes it, the open fails with `Corrupt`. Not for a store with retention. | held | Kafka chaos, cases | `0691778f` |
@@ -125,7 +125,7 @@ A disk cache may come back old, corrupt or full. Wall clocks may say anything. N
 | P62 | A planned move's target is at or above the floor when it takes over, and the floor never waits for it. | guarantees: What else | Segments wait up to 2 s. Not a target that is silent for 3 s. | held | cases. The floor rose all through a slow warm-up, and no read found the target behind. Its offset does not show from outside | `0691778f` |
 | P63 | An outage of storage costs no node its membership, and moves no task. Tasks read from the caches meanwhile. | guarantees: What else; concepts | Segments and external readers wait. A node cannot start meanwhile. | held | cases. It was broken on `3bec9320`: find 4 of [the finds](#what-it-found) | `c1b0c904` |
 | P64 | If one node loses its way to storage, or only its reads or its uploads of files fail, the others take over its tasks. | operations: TidemarkStorageFailing; slow-nodes | A node whose uploads fail keeps its tasks until another has uploaded something, or if only one of several buckets fails them. | held | chaos, cases | `04057e78` |
-| P65 | Once faults stop, every task commits again, and every row can be read, with nobody's help. | guarantees: Recovery 1 and 5 | The log, storage and nodes with room for the load are up. A Streams job stops for an operator if Kafka has removed records that its store lacks, as after a kill and over a day down. | **broken** | histories, chaos, the audit, cases. No run failed, but a Rust task with no other owner can get `Fenced`, after [requests that reach Kafka late](bugs/late-request-fences-the-only-owner.md#what-is-left) or [a large transaction on a slow link](bugs/burst-outlasts-the-transaction-timeout.md#what-is-left) | `2531ec0b` |
+| P65 | Once faults stop, every task commits again, and every row can be read, with nobody's help. | guarantees: Recovery 1 and 5 | The log, storage and nodes with room for the load are up. A Streams job stops for an operator if Kafka has removed records that its store lacks, as after a kill and over a day down. | **broken** | histories, chaos, the audit, cases. No run failed, but a Rust task with no other owner can get `Fenced`, after [requests that reach Kafka late](bugs/late-request-fences-the-only-owner.md#a-request-of-an-earlier-open) or [a large transaction on a slow link](bugs/burst-outlasts-the-transaction-timeout.md#on-a-slower-link) | `2531ec0b` |
 | P66 | No process ends or panics by itself, and no `Corrupt` error comes unless an object is corrupt. | guarantees: Recovery | | held | histories, chaos, the audit, the simulation | `c1b0c904` |
 | P67 | A node that refuses as busy blocks a task's reads, opens and commits, and fails none. | guarantees: What else | A read refused because too many wait for storage, and an external read, end in `Retry` after `timeout`. | held | cases. Opens only | `0691778f` |
 | P68 | A read, an open or an external call gives up with `Retry` after `timeout`. It does not hang. | api: `Config::timeout` | Unless the node says that it is busy. | held | cases | `9f79eec5` |
@@ -143,7 +143,7 @@ A disk cache may come back old, corrupt or full. Wall clocks may say anything. N
 | --- | --- | --- | --- | --- | --- | --- |
 | P76 | A tree never has more than 12 runs. | concepts: In the bucket; guarantees: What is measured | At 12 its writer is slowed. | held | histories, chaos, cases | `c1b0c904` |
 | P77 | A node keeps to `--storage-get-rate`, and jobs share it alike. Each kind of GET has one turn in eight. | guarantees: What else; caches: The GET budget | Leases and the placement are outside it. | held | cases. Not the turns of kinds | `c1b0c904` |
-| P78 | A node's resident size stays within `--memory`, whatever its callers do. | guarantees: What else; configuration: Memory | Kept by a ledger and by measuring. Socket buffers are outside it. | **broken** | histories, cases. No run failed, but rows of several MiB [take a small node past it](bugs/large-rows-and-a-flood-pass-memory.md#what-is-left) if it is full of partitions, and under a harder flood than these runs had | `e90e5e7e` |
+| P78 | A node's resident size stays within `--memory`, whatever its callers do. | guarantees: What else; configuration: Memory | Kept by a ledger and by measuring. Socket buffers are outside it. | **broken** | histories, cases. No run failed, but rows of several MiB [take a small node past it](bugs/large-rows-and-a-flood-pass-memory.md#what-was-left) if it is full of partitions, and under a harder flood than these runs had | `e90e5e7e` |
 | P79 | Reads of large rows hold at most an eighth of `--memory`, and one lookup more. One read cannot kill a node. | guarantees: What else | Rows over 16 KiB then wait. | held | histories, cases. Only the resident size. The eighth was not measured | `0691778f` |
 | P80 | The disk cache holds at most `--cache-size`. The default one leaves a tenth of its disk free, and ignores names that it did not make. | configuration: settings, The disk cache | | held | histories, cases. Not the free tenth. Under load, one sum of the files' blocks was 2% over, but they were not read at one moment | `49f3edf2` |
 | P81 | A task's committed and unflushed writes stay within `tail_bytes`, and its client's cache within `cache_bytes`. | sizing: Large transactions; caches | Beside twice what it writes between two commits. | held | cases. The tail only | `04057e78` |
@@ -195,7 +195,7 @@ A disk cache may come back old, corrupt or full. Wall clocks may say anything. N
 | P112 | TLS and tokens change no answer, and no fault gets a good token denied. | guarantees: What else | Tested for the Rust client only. | held | chaos, cases | `04057e78` |
 | P113 | Keys, values and tokens appear in no log, metric or error, at any level. `inspect` prints no key. | guarantees: What else; security: The threat model | Names do appear. The Java client's logs are untested. | held | chaos, cases. Not the Java client's logs | `2531ec0b` |
 | P114 | A job's token sees no other job on the page or in the status. No HTTP request changes anything. | guarantees: What else; operations: The HTTP port | It sees the nodes' addresses, states and read times. | held | cases | `0691778f` |
-| P115 | A greedy or hostile caller cannot lock the others out: at each limit, the token that holds most loses. | security: Limits | No limits on bandwidth or stored bytes. | **broken** | cases. No run failed, but on a small node that is full of partitions, [a flood holds up another job's writes](bugs/flood-stops-the-writes-of-large-partitions.md#what-is-left) to a large partition. And reads of huge rows make [another job's scans wait](bugs/small-scans-wait-behind-huge-reads.md) for up to 30 s | `0691778f` |
+| P115 | A greedy or hostile caller cannot lock the others out: at each limit, the token that holds most loses. | security: Limits | No limits on bandwidth or stored bytes. | **broken** | cases. No run failed, but on a small node that is full of partitions, [a flood holds up another job's writes](bugs/flood-stops-the-writes-of-large-partitions.md#what-was-left) to a large partition. And reads of huge rows make [another job's scans wait](bugs/small-scans-wait-behind-huge-reads.md) for up to 30 s | `0691778f` |
 | P116 | No name can leave its place in the bucket. | security: What a token allows | | held | cases | `0691778f` |
 | P117 | With `--tls-client-ca` nobody connects to either port without a certificate. Nobody on the network can listen or pose as a node. | security: Setting it up, The threat model | | held | cases. No attempt to listen | `0691778f` |
 | P118 | Cached files are readable by the node's user only. A node keeps only tokens' digests. A connection with no good token is closed after 10 s. | security; protocol: Tokens | Cached files are not encrypted. | held | cases | `0691778f` |

@@ -1,6 +1,6 @@
 # A request that reached Kafka late fenced a Rust task that had no other owner
 
-Found by a tester who delayed each request of a transaction in turn. Fixed, but for [a request of an earlier open](#what-is-left).
+Found by a tester who delayed each request of a transaction in turn.
 
 **How it showed.** A connection broke, the request's retry succeeded, and the first one arrived a second later. A later commit failed with `Fenced`, which tells a job that its task has moved. Nothing was lost.
 
@@ -13,7 +13,14 @@ After an unanswered `InitProducerId`, `Fenced` becomes `Reopen` unless another w
 
 **Cost.** An open after each connection that breaks as a transaction begins. If a task's own open has met a broken connection, it gets `Reopen` and not `Fenced` while a newer owner's open is under way.
 
-## What is left
+## A request of an earlier open
 
-The late `InitProducerId` of an earlier open, perhaps of a process that is gone, still fences the owner. That request names only the task. So neither Kafka nor the owner can tell it from the start of a newer owner's open.
-To say `Reopen` whenever no newer owner has written yet would send each zombie back to fence its successor. `or_it_comes_from_an_earlier_open` is expected to fail.
+known-31 of c591417b. The late `InitProducerId` of an earlier open, perhaps of a process that is gone, still fenced the owner. That request names only the task, so it looks like the start of a newer owner's open.
+To say `Reopen` at once would send each zombie back to fence its successor.
+
+**Fix.** One rule replaces that for an unanswered request: a producer that Kafka fences waits up to 15 s for a newer owner's write, and says `Reopen` if none comes. That also covers a transaction that has timed out.
+Each open now writes before it calls any node, so an outage of the nodes does not delay that write.
+
+**Test.** `or_it_comes_from_an_earlier_open`.
+
+**Cost.** One more transaction in each open. A zombie whose successor takes over 15 s to read its position opens again, and fences it.

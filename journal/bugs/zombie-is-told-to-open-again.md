@@ -12,4 +12,4 @@ To ask Kafka by a transaction would give `Fenced` also when only its own late re
 **Test.** `but_not_of_an_owner_that_has_a_successor`.
 
 **Cost.** Two lookups before that error. While the newer owner's first transaction is open, or if they fail, it is still `Reopen`.
-A second tester had three requests of one commit without rows arrive late. They added two markers, and the only owner got `Fenced`. It loses nothing, as with [a late request of an earlier open](late-request-fences-the-only-owner.md#what-is-left).
+A second tester had three requests of one commit without rows arrive late. They added two markers, and the only owner got `Fenced`. It loses nothing, as with [a late request of an earlier open](late-request-fences-the-only-owner.md#a-request-of-an-earlier-open).

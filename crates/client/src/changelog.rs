@@ -206,6 +206,11 @@ pub trait Producer: Send + Sync + 'static {
     /// is none. They may stay in a buffer until the transaction ends.
     async fn send(&mut self, store: usize, records: Records) -> Result<(), LogError>;
 
+    /// Waits until the log has all that was sent. A producer without a buffer need not.
+    async fn flush(&mut self) -> Result<(), LogError> {
+        Ok(())
+    }
+
     /// Commits the open transaction together with the input position. Once this returns, it is
     /// saved. Gives each store's end offset, markers included.
     async fn commit(&mut self, position: u64) -> Result<Vec<Offset>, LogError>;

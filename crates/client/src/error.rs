@@ -13,7 +13,7 @@ use crate::LogError;
 pub enum Error {
     /// A newer owner has the task. Drop it; open it again only if it is still assigned here.
     ///
-    /// If it is, do open it: a rebuild fences an owner too, and so may Kafka after a request that came late.
+    /// If it is, do open it: a rebuild fences an owner too.
     #[error("fenced: {0}")]
     Fenced(String),
     /// A commit's outcome is unknown, or the log is away. Drop the task and open it again: the log decides.

@@ -26,6 +26,9 @@ pub(crate) const SAMPLE_KEYS: usize = 200;
 pub(crate) const PRODUCER_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// How long the thread that polls a producer may take over one event.
 pub(crate) const LAST_EVENT_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a fenced producer waits for a newer owner's first write. Before that, an open may wait for
+/// [`MARKER_TIMEOUT`].
+pub(crate) const SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(15);
 /// librdkafka's default for a batch of records.
 pub(crate) const MAX_BATCH_BYTES: u64 = 1_000_000;
 /// Delay between attempts while leaders and coordinators move.

@@ -40,9 +40,11 @@ mod producer;
 mod producer_events;
 mod property_names;
 mod row_batch;
+mod skipped_records;
 mod store_format;
 mod topic_discovery;
 mod topic_settings;
+mod transactions;
 mod upgrade;
 mod zombie_records;
 

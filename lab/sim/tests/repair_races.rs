@@ -15,6 +15,8 @@ mod long_transactions;
 mod open_bugs;
 #[path = "repair_races/owners_snapshots.rs"]
 mod owners_snapshots;
+#[path = "repair_races/revoked_tokens.rs"]
+mod revoked_tokens;
 #[path = "repair_races/second_backups.rs"]
 mod second_backups;
 #[path = "repair_races/short_of_gets.rs"]
@@ -87,9 +89,13 @@ struct State {
     epoch: u64,
     /// In place of [`TRANSACTION_TIMEOUT`].
     transaction_timeout: Option<Duration>,
-    /// How long a producer takes over each batch, and how long it then needs to empty its queue.
+    /// How long a producer takes over each batch, and how long it needs to empty its full queue.
     send_delay: Duration,
     drain_delay: Duration,
+    /// The batches sent since the queue was last flushed. Until then it counts as full.
+    unflushed_batches: Option<u32>,
+    commit_delay: Duration,
+    loses_commits_answer: bool,
     /// When the open transaction began, and its records.
     open: Option<(Instant, Vec<Records>)>,
 }
@@ -112,6 +118,11 @@ impl State {
         let timeout = self.transaction_timeout.unwrap_or(TRANSACTION_TIMEOUT);
         self.epoch += u64::from(self.open.take_if(|(began, _)| now - *began > timeout).is_some());
         if self.epoch == epoch { Ok(()) } else { Err(LogError::Fenced) }
+    }
+
+    /// The queue has room for eight batches.
+    fn queue_delay(&self) -> Duration {
+        self.drain_delay * self.unflushed_batches.map_or(8, |batches| batches.min(8)) / 8
     }
 
     /// Every key is deleted in the end, so log compaction leaves nothing.
@@ -184,6 +195,7 @@ impl Producer for Log {
     async fn send(&mut self, _: usize, records: Records) -> Result<(), LogError> {
         self.pause(|state| state.send_delay).await;
         let mut state = self.state.lock();
+        state.unflushed_batches = state.unflushed_batches.map(|batches| batches + 1);
         let (_, open) = state.open.get_or_insert((self.env.now(), Vec::new()));
         for record in records.iter() {
             let mut one = RecordsBuilder::default();
@@ -193,17 +205,27 @@ impl Producer for Log {
         Ok(())
     }
 
+    async fn flush(&mut self) -> Result<(), LogError> {
+        self.pause(State::queue_delay).await;
+        self.state.lock().unflushed_batches = Some(0);
+        Ok(())
+    }
+
     async fn commit(&mut self, _: u64) -> Result<Vec<Offset>, LogError> {
+        self.pause(|state| state.commit_delay).await;
         let mut state = self.state.lock();
         state.check_owner(self.epoch, self.env.now())?;
         if let Some((_, records)) = state.open.take() {
             state.records.extend(records);
         }
+        if state.loses_commits_answer {
+            return Err(LogError::Unavailable("its answer was lost".into()));
+        }
         Ok(vec![state.extent().end])
     }
 
     async fn abort(&mut self) -> Result<Vec<Offset>, LogError> {
-        self.pause(|state| state.drain_delay).await;
+        self.pause(State::queue_delay).await;
         let mut state = self.state.lock();
         if state.is_away {
             return Err(LogError::Unavailable("it is away".into()));

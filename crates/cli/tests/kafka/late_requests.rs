@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 
 use rdkafka::ClientConfig;
 use rdkafka::consumer::{BaseConsumer, Consumer};
+use rdkafka::message::{Header, OwnedHeaders};
+use rdkafka::producer::{BaseRecord, Producer as _};
 use tidemark_client::{Changelog, LogError, PartitionId, Producer, Timestamp};
 use tidemark_kafka::{KafkaConfig, KafkaLog};
 use tidemark_protocol::{Record, Records, RecordsBuilder};
@@ -263,7 +265,7 @@ pub async fn so_does_a_late_request_for_an_epoch_unless_there_is_a_newer_owner(w
     }
 }
 
-/// A known issue: to the broker and to the owner, that request is the start of a newer open.
+/// To the broker, that request is the start of a newer open.
 pub async fn or_it_comes_from_an_earlier_open(world: &World) {
     let (proxy, mut late) = Proxy::start(world).await;
     let (log, cards) = proxy.job(world, "outlived").await;
@@ -272,6 +274,33 @@ pub async fn or_it_comes_from_an_earlier_open(world: &World) {
     let mut producer = fence(&world.log, &cards).await;
     deliver_init(&mut late).await;
     let outcome = producer.commit(1).await;
-    let check = async { assert_ne!(outcome, Err(LogError::Fenced), "it has no newer owner") };
-    should_panic("it has no newer owner", check).await;
+    assert!(matches!(outcome, Err(LogError::Unavailable(_))), "it has no newer owner: {outcome:?}");
+    fence(&world.log, &cards).await.commit(1).await.unwrap();
+}
+
+/// To the producer this is what a deposed leader's answer to its open comes to.
+pub async fn records_beyond_the_end_that_an_open_was_told_stop_its_first_transaction(
+    world: &World,
+) {
+    let (topic, cards) =
+        ("skipped-cards-tidemark", PartitionId::new("skipped", "cards", 0).unwrap());
+    world.create(topic, &[]).await;
+    let earlier = world.writer(topic).producer;
+    let end = async || world.log.extent(&cards).await.unwrap().end;
+    for (were_committed, commits) in [(false, true), (true, true), (true, false)] {
+        let mut producer = fence(&world.log, &cards).await;
+        let (told, time) = (end().await, Header { key: "tidemark-time", value: Some(&[0; 8]) });
+        let record = BaseRecord::to(topic).key("unseen").payload("row");
+        earlier.begin_transaction().unwrap();
+        earlier.send(record.headers(OwnedHeaders::new().insert(time))).unwrap();
+        block_in_place(|| match were_committed {
+            true => earlier.commit_transaction(TIMEOUT),
+            false => earlier.flush(TIMEOUT).and_then(|()| earlier.abort_transaction(TIMEOUT)),
+        })
+        .unwrap();
+        eventually(async || end().await > told).await;
+        producer.send(0, a_row()).await.unwrap();
+        let outcome = if commits { producer.commit(1).await } else { producer.abort().await };
+        assert_eq!(outcome.is_err(), were_committed, "{outcome:?}");
+    }
 }

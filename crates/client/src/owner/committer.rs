@@ -137,7 +137,11 @@ impl Committer {
             }
             Command::End(ending, done) => {
                 let outcome = self.end(ending).await;
-                _ = done.send(outcome.map_err(|error| self.owner.fail(error)));
+                // A node may have failed the task meanwhile, but it cannot know that nothing changed.
+                _ = done.send(outcome.map_err(|error| match self.owner.fail(error.clone()) {
+                    Error::Invalid(_) | Error::Denied(_) => error,
+                    failure => failure,
+                }));
             }
         }
     }
@@ -146,19 +150,22 @@ impl Committer {
         drop(self.owner.lock()?);
         self.sent[store].push(records.clone());
         let now = self.owner.client.env.now();
-        self.at_log = match self.at_log {
-            AtLog::Nothing => AtLog::Open(now, now),
-            AtLog::Open(first, _) => {
-                // While batches are queued, `run` does not look at the time.
-                let [_, latest] = self.withdrawal_times(first);
-                if now >= latest {
-                    return self.withdraw().await;
-                }
-                AtLog::Open(first, now)
-            }
+        let first = match self.at_log {
+            AtLog::Nothing => now,
+            AtLog::Open(first, _) => first,
             AtLog::Withdrawn => return Ok(()),
         };
-        let sent = self.producer.send(store, records).await;
+        // While batches are queued, `run` does not look at the time.
+        let [earliest, latest] = self.withdrawal_times(first);
+        if now >= latest {
+            return self.withdraw().await;
+        }
+        self.at_log = AtLog::Open(first, now);
+        let mut sent = self.producer.send(store, records).await;
+        // An abort waits for the producer's buffer, so that must be empty when the time is up.
+        if sent.is_ok() && now >= earliest {
+            sent = self.producer.flush().await;
+        }
         // A producer that has failed is not asked to abort.
         sent.map_err(lost_producer).inspect_err(|_| self.at_log = AtLog::Nothing)
     }

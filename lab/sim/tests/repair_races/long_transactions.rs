@@ -92,7 +92,6 @@ async fn one_that_ends_in_a_burst_is_not_timed_out() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the log has fenced this owner")]
 async fn nor_if_its_abort_waits_long_for_the_producers_queue() {
     end_in_a_burst(Duration::from_secs(10)).await;
 }
