@@ -24,6 +24,10 @@ public final class DslCalls {
         && !name.contains("Transform");
   }
 
+  static boolean isWindowAggregate(Object processor) {
+    return isOfDsl(processor) && processor.getClass().getName().contains("WindowAggregate");
+  }
+
   /**
    * Gives the aggregation that writes {@code store} the stream time that a restart has made it
    * forget.
@@ -36,7 +40,7 @@ public final class DslCalls {
         .filter(node -> RecordBuffers.uses(node, store))
         .flatMap(TaskInternals::processorOf)
         .map(unwrap)
-        .filter(it -> isOfDsl(it) && it.getClass().getName().contains("WindowAggregate"))
+        .filter(DslCalls::isWindowAggregate)
         .forEach(it -> Members.set(Members.field(it.getClass(), "observedStreamTime"), it, time));
   }
 

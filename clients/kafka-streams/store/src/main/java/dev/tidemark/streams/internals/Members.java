@@ -7,6 +7,14 @@ import java.lang.reflect.Method;
 final class Members {
   private Members() {}
 
+  static Class<?> type(String name) {
+    try {
+      return Class.forName(name);
+    } catch (ClassNotFoundException e) {
+      throw unsupported(e);
+    }
+  }
+
   static Field field(Class<?> type, String name) {
     try {
       var field = type.getDeclaredField(name);
@@ -26,6 +34,9 @@ final class Members {
       method.setAccessible(true);
       return method;
     } catch (NoSuchMethodException e) {
+      if (type.getSuperclass() != null) {
+        return method(type.getSuperclass(), name, parameters);
+      }
       throw unsupported(e);
     }
   }

@@ -16,9 +16,10 @@ public final class WindowEnds {
    * {@code processor} is such an operator.
    */
   public static LongUnaryOperator slackMs(Object processor) {
-    var name = processor.getClass().getName();
-    boolean joins = name.contains("KStreamKStreamJoin");
-    if (!DslCalls.isOfDsl(processor) || !(joins || name.contains("WindowAggregate"))) {
+    boolean joins =
+        DslCalls.isOfDsl(processor)
+            && processor.getClass().getName().contains("KStreamKStreamJoin");
+    if (!joins && !DslCalls.isWindowAggregate(processor)) {
       return null;
     }
     var supplier = get(processor, "this$0");

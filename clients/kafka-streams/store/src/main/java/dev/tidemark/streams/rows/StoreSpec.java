@@ -66,6 +66,11 @@ public record StoreSpec(
     return (streamTime - retentionMs) / segmentMs() * segmentMs();
   }
 
+  /** At this stream time, an emission on close finds all rows from the result on. */
+  public long emitsFrom(long streamTime) {
+    return layout == RowLayout.SESSION ? firstSegment(streamTime) : streamTime - retentionMs + 1;
+  }
+
   /** RocksDB's stores drop expired rows in segments of this length. */
   public long segmentMs() {
     return Math.max(retentionMs / 2, SHORTEST_SEGMENT_MS);

@@ -1,5 +1,7 @@
 package dev.tidemark.streams.stores;
 
+import static dev.tidemark.streams.internals.CachedDeletes.appliedTo;
+
 import dev.tidemark.streams.internals.ForwardingProxy;
 import dev.tidemark.streams.internals.StoreLayers;
 import dev.tidemark.streams.internals.StreamsVersion;
@@ -24,7 +26,8 @@ import org.apache.kafka.streams.state.internals.WrappedStateStore;
 /**
  * Streams puts an adapter around a store that lacks timestamps or headers, and none passes {@code
  * readOnly} on. So a layer of ours above it refuses {@code READ_COMMITTED}. For windows that is
- * {@link WindowStoreFront}. The record cache needs one too, since it answers a query by key itself.
+ * {@link WindowStoreFront}. The record cache needs one too, since it answers a query by key itself,
+ * and its scans show deleted rows.
  *
  * <p>In every version, that layer also answers range queries, since a key-value adapter casts their
  * iterator to RocksDB's.
@@ -63,15 +66,15 @@ final class AdapterFront {
 
   @SuppressWarnings("unchecked")
   private static void insertAboveCache(StateStore root) {
-    if (!StreamsVersion.hasQueryIsolation()
-        || !(StoreLayers.recordCache(root) instanceof KeyValueStore<?, ?> cache)) {
-      return;
-    }
+    var cache = StoreLayers.recordCache(root);
     for (var layer = root;
-        layer instanceof WrappedStateStore<?, ?, ?> above && !(layer instanceof Rows);
+        layer instanceof WrappedStateStore<?, ?, ?> above
+            && !(layer instanceof Rows || layer instanceof SessionCacheFront);
         layer = above.wrapped()) {
-      if (above.wrapped() == cache) {
+      if (above.wrapped() == cache && cache instanceof KeyValueStore) {
         StoreLayers.setWrapped(above, new Rows((KeyValueStore<Bytes, byte[]>) cache, null));
+      } else if (above.wrapped() == cache && cache instanceof SessionStore) {
+        StoreLayers.setWrapped(above, new SessionCacheFront((SessionStore<Bytes, byte[]>) cache));
       }
     }
   }
@@ -115,7 +118,7 @@ final class AdapterFront {
     @Override
     public ReadOnlyKeyValueStore<Bytes, byte[]> readOnly(IsolationLevel level) {
       RemoteStore.checkIsolation(level);
-      return wrapped().readOnly(level);
+      return this;
     }
 
     @Override
@@ -145,28 +148,28 @@ final class AdapterFront {
 
     @Override
     public KeyValueIterator<Bytes, byte[]> range(Bytes from, Bytes to) {
-      return wrapped().range(from, to);
+      return appliedTo(wrapped().range(from, to));
     }
 
     @Override
     public KeyValueIterator<Bytes, byte[]> reverseRange(Bytes from, Bytes to) {
-      return wrapped().reverseRange(from, to);
+      return appliedTo(wrapped().reverseRange(from, to));
     }
 
     @Override
     public KeyValueIterator<Bytes, byte[]> all() {
-      return wrapped().all();
+      return appliedTo(wrapped().all());
     }
 
     @Override
     public KeyValueIterator<Bytes, byte[]> reverseAll() {
-      return wrapped().reverseAll();
+      return appliedTo(wrapped().reverseAll());
     }
 
     @Override
     public <S extends Serializer<P>, P> KeyValueIterator<Bytes, byte[]> prefixScan(
         P prefix, S serializer) {
-      return wrapped().prefixScan(prefix, serializer);
+      return appliedTo(wrapped().prefixScan(prefix, serializer));
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.tidemark.streams.stores;
 
+import static dev.tidemark.streams.internals.CachedDeletes.appliedTo;
+
 import dev.tidemark.streams.internals.StoreLayers;
 import dev.tidemark.streams.rows.RowLayout;
 import java.util.ArrayDeque;
@@ -24,8 +26,8 @@ import org.apache.kafka.streams.state.internals.WrappedStateStore;
 
 /**
  * A layer of ours above Streams' record cache and changelog, for the answers that a store below
- * them cannot get right: the order of windows that close, a null among duplicates, and the end of a
- * range of keys.
+ * them cannot get right: the order of windows that close, a null among duplicates, cached deletes,
+ * and the end of a range of keys.
  */
 final class WindowStoreFront extends WrappedStateStore<WindowStore<Bytes, byte[]>, byte[], byte[]>
     implements WindowStore<Bytes, byte[]> {
@@ -72,7 +74,7 @@ final class WindowStoreFront extends WrappedStateStore<WindowStore<Bytes, byte[]
   @SuppressWarnings("unchecked")
   public KeyValueIterator<Windowed<Bytes>, byte[]> fetchAll(long from, long to) {
     if (!(wrapped() == StoreLayers.recordCache(this) && store.scansByTime())) {
-      return wrapped().fetchAll(from, to);
+      return appliedTo(wrapped().fetchAll(from, to));
     }
     var cached = cachedWindows(from, to);
     var logged = (WindowStore<Bytes, byte[]>) ((WrappedStateStore<?, ?, ?>) wrapped()).wrapped();
@@ -81,7 +83,7 @@ final class WindowStoreFront extends WrappedStateStore<WindowStore<Bytes, byte[]
 
   @Override
   public KeyValueIterator<Windowed<Bytes>, byte[]> all() {
-    return store.scansByTime() ? fetchAll(0, Long.MAX_VALUE) : wrapped().all();
+    return store.scansByTime() ? fetchAll(0, Long.MAX_VALUE) : appliedTo(wrapped().all());
   }
 
   /** The record cache's, by time. A delete has no value. */
@@ -113,25 +115,29 @@ final class WindowStoreFront extends WrappedStateStore<WindowStore<Bytes, byte[]
 
   @Override
   public WindowStoreIterator<byte[]> fetch(Bytes key, long from, long to) {
-    return wrapped().fetch(key, from, to);
+    return appliedTo(wrapped().fetch(key, from, to));
   }
 
   @Override
   public WindowStoreIterator<byte[]> backwardFetch(Bytes key, long from, long to) {
-    return wrapped().backwardFetch(key, from, to);
+    return appliedTo(wrapped().backwardFetch(key, from, to));
   }
 
   @Override
   public KeyValueIterator<Windowed<Bytes>, byte[]> fetch(
       Bytes keyFrom, Bytes keyTo, long from, long to) {
-    return range(keyFrom, keyTo, false, (first, last) -> wrapped().fetch(first, last, from, to));
+    return range(
+        keyFrom, keyTo, false, (first, last) -> appliedTo(wrapped().fetch(first, last, from, to)));
   }
 
   @Override
   public KeyValueIterator<Windowed<Bytes>, byte[]> backwardFetch(
       Bytes keyFrom, Bytes keyTo, long from, long to) {
     return range(
-        keyFrom, keyTo, true, (first, last) -> wrapped().backwardFetch(first, last, from, to));
+        keyFrom,
+        keyTo,
+        true,
+        (first, last) -> appliedTo(wrapped().backwardFetch(first, last, from, to)));
   }
 
   /**
@@ -172,12 +178,12 @@ final class WindowStoreFront extends WrappedStateStore<WindowStore<Bytes, byte[]
 
   @Override
   public KeyValueIterator<Windowed<Bytes>, byte[]> backwardFetchAll(long from, long to) {
-    return wrapped().backwardFetchAll(from, to);
+    return appliedTo(wrapped().backwardFetchAll(from, to));
   }
 
   @Override
   public KeyValueIterator<Windowed<Bytes>, byte[]> backwardAll() {
-    return wrapped().backwardAll();
+    return appliedTo(wrapped().backwardAll());
   }
 
   @Override
