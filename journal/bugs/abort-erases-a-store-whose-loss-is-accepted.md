@@ -1,16 +1,15 @@
-# An abort erased a local store with logging off
+# An abort erases a local store with logging off
 
-known-8 of c591417b. Found by the review of c591417b. Fixed on Streams 4.4.
+known-8 of c591417b. Found by the review of c591417b. Open.
 
-**How it showed.** An outage of the nodes aborted a transaction, and a store in `tidemark.allow.unlogged.loss` started over.
+**How it shows.** An outage of the nodes aborts a transaction, and a store in `tidemark.allow.unlogged.loss` starts over.
 
 **Cause.** Streams cannot tell that store's committed rows from the others, and wipes its folder.
 
-**Fix.** On 4.4, `Tidemark.configure` turns `enable.transactional.statestores` on for such a job, unless the job has set it. The abort then costs only its own writes.
+**Tried.** [An undo log of our own](outage-erases-unlogged-stores.md) was built, and [still lost rows](../weaker-modes-are-chosen.md).
 
-**Test.** `anOutageErasesNoStoreThoughItsLossIsAccepted`.
+Then `Tidemark.configure` turned `enable.transactional.statestores` on for such a job, on Streams 4.4. The outage then lost nothing.
+But an independent tester (a model) found that 4.4.0's transactional RocksDB ignores the bound of a range with one open end (f9-1): over a, b and c, `range(null, "b")` gave all three.
+A job that deletes what such a range gives would lose rows with no fault at all, so that fix was undone. It is worth another try on a Kafka release without that bug.
 
-**Cost.** Local stores buffer a transaction's writes in memory. After a kill, or a commit whose outcome is unknown, such a store may lack its last rows, where it was empty.
-
-**Left open.** Earlier versions cannot roll a store back. [An undo log of our own](outage-erases-unlogged-stores.md) was built, and [still lost rows](../weaker-modes-are-chosen.md).
-`anOutageErasesNoStoreBeforeStreams44` is expected to fail. A job that is configured by a file alone must set that property itself.
+**Test.** `anOutageErasesNoStoreWithLoggingOff` is expected to fail.

@@ -31,13 +31,6 @@ public final class Tidemark {
     if (theirs != null && !theirs.equals(ours) && theirs != TidemarkClientSupplier.class) {
       props.put(TidemarkConfig.CLIENT_SUPPLIER, theirs);
     }
-    // An abort then rolls the stores with logging off back, and no longer erases them.
-    if (StreamsVersion.hasTransactionalStores()
-        && !text(props, TidemarkConfig.ALLOW_UNLOGGED_LOSS).isEmpty()
-        && text(props, StreamsConfig.PROCESSING_GUARANTEE_CONFIG)
-            .equals(StreamsConfig.EXACTLY_ONCE_V2)) {
-      props.putIfAbsent(StreamsConfig.TRANSACTIONAL_STATE_STORES_CONFIG, "true");
-    }
     if (TidemarkConfig.usesStreamsProtocol(props)) {
       // The broker assigns the tasks.
       props.put(TidemarkConfig.CONSUMER_WRAPPER, TidemarkConfig.STREAMS_PROTOCOL_CONSUMER);
@@ -45,10 +38,6 @@ public final class Tidemark {
       props.putIfAbsent(StreamsConfig.TASK_ASSIGNOR_CLASS_CONFIG, TidemarkAssignor.class.getName());
     }
     return props;
-  }
-
-  private static String text(Properties props, String name) {
-    return props.getOrDefault(name, "").toString().strip();
   }
 
   /**

@@ -11,15 +11,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.Serdes;
+import org.apache.kafka.streams.KafkaStreams;
 import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.kstream.Materialized;
 import org.apache.kafka.streams.kstream.ValueTransformerWithKey;
 import org.apache.kafka.streams.processor.api.ContextualFixedKeyProcessor;
 import org.apache.kafka.streams.processor.api.ContextualProcessor;
 import org.apache.kafka.streams.processor.api.FixedKeyRecord;
+import org.apache.kafka.streams.processor.api.Processor;
 import org.apache.kafka.streams.processor.api.Record;
+import org.apache.kafka.streams.state.Stores;
 import org.apache.kafka.streams.state.TimestampedKeyValueStore;
 import org.apache.kafka.streams.state.ValueAndTimestamp;
 import org.junit.jupiter.api.Test;
@@ -200,6 +205,38 @@ class CachedCloseTest {
                   .allMatch(it -> it.activeTasks().size() == 1));
     }
     assertEquals("kk", Story.rows(job + "-out"));
+  }
+
+  /** The first would save a batch, and the second would send it. */
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void twoProcessorsThatShareAStoreCloseInStreamsOrder(boolean isFirstBehindTable) {
+    var job = DevCluster.newJob();
+    Broker.create(1, job);
+    var closed = new CopyOnWriteArrayList<String>();
+    record Closing(String name, List<String> closed)
+        implements Processor<Object, Object, Void, Void> {
+      @Override
+      public void process(Record<Object, Object> record) {}
+
+      @Override
+      public void close() {
+        closed.add(name);
+      }
+    }
+    var builder = new StreamsBuilder();
+    builder.addStateStore(
+        Stores.keyValueStoreBuilder(
+            TidemarkStores.persistentKeyValueStore("batch"), Serdes.String(), Serdes.String()));
+    var input = builder.stream(job);
+    var counts = input.groupByKey().count(Materialized.as("s")).toStream();
+    (isFirstBehindTable ? counts.<Object>mapValues(count -> count) : input)
+        .process(() -> new Closing("first", closed), "batch");
+    input.process(() -> new Closing("second", closed), "batch", "s");
+    try (var instance = new Instance(builder.build(), Instance.onTidemark(job, Map.of()))) {
+      instance.await("the start", () -> instance.streams.state() == KafkaStreams.State.RUNNING);
+    }
+    assertEquals(List.of("first", "second"), closed);
   }
 
   @Test

@@ -522,12 +522,16 @@ class DslDefaultsTest {
     var sessions = SessionWindows.ofInactivityGapAndGrace(ofMillis(300), grace);
     var results = new HashMap<String, KStream<?, ?>>();
     for (var emit : List.of(EmitStrategy.onWindowUpdate(), onClose)) {
+      // By default, RocksDB expires some sliding windows in a step of 4 s, and never emits them.
+      var kept =
+          Materialized.<String, Long, WindowStore<Bytes, byte[]>>with(null, null)
+              .withRetention(ofSeconds(emit == onClose ? 13 : 8));
       var tables =
           new TreeMap<>(
               Map.of(
                   "tumbling", keys.windowedBy(tumbling).emitStrategy(emit).count(),
                   "hopping", keys.windowedBy(hopping).emitStrategy(emit).count(),
-                  "sliding", keys.windowedBy(sliding).emitStrategy(emit).count(),
+                  "sliding", keys.windowedBy(sliding).emitStrategy(emit).count(kept),
                   "sessions", keys.windowedBy(sessions).emitStrategy(emit).count()));
       tables.forEach((name, table) -> results.put(name + "-" + emit.type(), table.toStream()));
       if (emit == onClose) {

@@ -73,8 +73,6 @@ class FailedCloseTest {
               job,
               Map.of(
                   "default.client.supplier", Fails.class, TidemarkConfig.ALLOW_UNLOGGED_LOSS, "u"));
-      // Streams then wipes the folder of a task that fails, as before 4.4.
-      props.put("enable.transactional.statestores", false);
       try (var instance = start(job, props, faults, new ConcurrentSkipListMap<>())) {
         instance.await("the input", () -> Broker.committed(job + "-seen").size() == TASKS);
       } finally {

@@ -25,7 +25,7 @@ class RecordAheadTest {
   public record Story(List<String> args) implements Callable<String> {
     private KStream<?, ?> results(KStream<String, String> input) {
       var keys = input.groupByKey();
-      var size = ofMinutes(2);
+      var size = ofMinutes(args.get(1).equals("wide") ? 40 : 2);
       return switch (args.get(0)) {
         case "tumbling" -> keys.windowedBy(TimeWindows.ofSizeWithNoGrace(size)).count().toStream();
         case "graceful" ->
@@ -92,6 +92,7 @@ class RecordAheadTest {
     "built,tumbling,default,refused",
     "built,tumbling,skips,2",
     "built,sliding,skips,2",
+    "built,sliding,wide,refused",
     "built,sessions,skips,2",
     "built,join,skips,4",
     "3.9.2,tumbling,skips,2",
@@ -105,7 +106,13 @@ class RecordAheadTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"graceful,default,2", "endless,default,2", "tumbling,allows,1"})
+  @CsvSource({
+    "graceful,default,2",
+    "endless,default,2",
+    "tumbling,allows,1",
+    "sessions,wide,2",
+    "join,wide,4"
+  })
   void itIsTakenIfItClosesNoneOrTheJobAllowsThat(String operator, String job, String last) {
     assertEquals(last, new Story(List.of(operator, job)).call());
   }

@@ -76,8 +76,6 @@ final class UnloggedJob {
     settings.put("default.client.supplier", Clients.class);
     settings.put("commit.interval.ms", 100);
     settings.put(TidemarkConfig.ALLOW_UNLOGGED_LOSS, "a,b");
-    // Streams then wipes the folder of a task that fails, as before 4.4.
-    settings.put("enable.transactional.statestores", false);
     settings.putAll(more);
     return Instance.onRocksDb(job, settings);
   }

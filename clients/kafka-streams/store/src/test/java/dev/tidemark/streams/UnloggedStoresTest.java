@@ -66,16 +66,11 @@ class UnloggedStoresTest {
     assertEquals(Collections.nCopies(TASKS, "vvvvvvvv").toString(), rows);
   }
 
-  /** The answers are "local row/moved row". */
-  @Test
-  void anOutageErasesNoStoreThoughItsLossIsAccepted() throws Exception {
-    assertEquals("v/v vv/vv vvv/vvv", new Outage(List.of()).call());
-  }
-
-  /** Expected to fail: see docs/known-issues.md. Those versions cannot roll a local store back. */
-  @Test
-  void anOutageErasesNoStoreBeforeStreams44() throws Exception {
-    var rows = OlderStreams.run("3.9.2", Outage.class);
+  /** Expected to fail: see docs/known-issues.md. The answers are "local row/moved row". */
+  @ParameterizedTest
+  @ValueSource(strings = {"3.9.2", OlderStreams.BUILT})
+  void anOutageErasesNoStoreWithLoggingOff(String version) throws Exception {
+    var rows = OlderStreams.run(version, Outage.class);
     var failure = assertThrows(AssertionError.class, () -> assertEquals("v/v vv/vv vvv/vvv", rows));
     assertSays("but was: <v/v v/vv vv/vvv>", failure);
   }
@@ -131,15 +126,10 @@ class UnloggedStoresTest {
   @Test
   void onlyItsNameAcceptsTheLossOfAStore() {
     for (var all : List.of(true, "true", "*")) {
-      assertRefused(ACCEPTS + "=local,rocks", DevCluster.newJob(), accepting(all));
+      assertRefused(ACCEPTS + "=local,rocks", DevCluster.newJob(), Map.of(ACCEPTS, all));
     }
-    assertRefused("The stores [local] have", DevCluster.newJob(), accepting("rocks"));
-    start(DevCluster.newJob(), accepting("rocks, local"));
-  }
-
-  /** As before Streams 4.4. */
-  private static Map<String, Object> accepting(Object names) {
-    return Map.of(ACCEPTS, names, "enable.transactional.statestores", false);
+    assertRefused("The stores [local] have", DevCluster.newJob(), Map.of(ACCEPTS, "rocks"));
+    start(DevCluster.newJob(), Map.of(ACCEPTS, "rocks, local"));
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.tidemark.streams.internals;
 import static dev.tidemark.streams.internals.Members.get;
 
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 import org.apache.kafka.streams.kstream.SessionWindows;
 import org.apache.kafka.streams.kstream.SlidingWindows;
 import org.apache.kafka.streams.kstream.Windows;
@@ -12,7 +13,7 @@ public final class WindowEnds {
   private WindowEnds() {}
 
   /**
-   * Gives how far stream time may pass a time before a window of that time closes. Null unless the
+   * Gives how far stream time may pass a time before a record of that time is late. Null unless the
    * {@code processor} is such an operator.
    */
   public static LongUnaryOperator slackMs(Object processor) {
@@ -23,7 +24,15 @@ public final class WindowEnds {
       return null;
     }
     var supplier = get(processor, "this$0");
-    var windows = get(supplier, joins ? "joinGraceMs" : "windows");
+    if (joins) {
+      // That is the retention of its stores, so they refuse the same records.
+      long retentionMs =
+          Stream.of("joinBeforeMs", "joinAfterMs", "joinGraceMs")
+              .mapToLong(part -> (long) get(supplier, part))
+              .sum();
+      return time -> retentionMs;
+    }
+    var windows = get(supplier, "windows");
     if (windows instanceof Windows<?> fixed) {
       return time -> {
         long leftMs =
@@ -35,9 +44,9 @@ public final class WindowEnds {
       };
     }
     if (windows instanceof SessionWindows sessions) {
-      return time -> sessions.gracePeriodMs();
+      return time -> sessions.inactivityGap() + sessions.gracePeriodMs();
     }
-    return time ->
-        windows instanceof SlidingWindows sliding ? sliding.gracePeriodMs() : (long) windows;
+    // A record's own window ends at its time.
+    return time -> ((SlidingWindows) windows).gracePeriodMs();
   }
 }
