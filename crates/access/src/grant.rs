@@ -110,6 +110,10 @@ fn need(request: &request::Body) -> Need<'_> {
 impl Grant {
     /// Refuses a request that is outside the grant.
     pub fn authorize(&self, request: &request::Body) -> Result<(), Refusal> {
+        // A standby reports the corrupt objects that it meets, though its token may read no row.
+        if matches!(request, request::Body::CheckObject(_)) && self.covers_cluster(Right::Node) {
+            return Ok(());
+        }
         self.check(need(request))
     }
 

@@ -15,7 +15,7 @@ use crate::constants::{
     CLAIM_TIMEOUT, CORRUPTION_REPORT_INTERVAL, MAX_CONCURRENT_VERIFIES, VERIFY_TIMEOUT,
 };
 use crate::corruption_log::CorruptionLog;
-use crate::refusals::{refusal, with_storage_timeout};
+use crate::refusals::{refusal, unknown_store, with_storage_timeout};
 use crate::registry::{Claimer, IfCorrupt, Registry, Replica};
 
 pub(crate) struct Verifier {
@@ -57,13 +57,20 @@ impl Verifier {
 
     pub async fn check_object(&self, request: wire::CheckObject) -> Result<(), Refusal> {
         let partition = PartitionId::from_wire(request.partition.as_ref())?;
+        // Any reader may ask.
+        let find = async || {
+            let PartitionId { task, store } = &partition;
+            let found =
+                self.registry.find_for_reader(task.job.as_str(), store.as_str(), task.index);
+            with_storage_timeout(&self.env, CLAIM_TIMEOUT, found).await?.ok_or_else(unknown_store)
+        };
         if request.path == manifest_path(&partition) {
-            let replica = self.registry.named(request.partition.as_ref())?;
+            let replica = find().await?;
             return Box::pin(self.claimer.confirmed_primary(&replica)).await.map(drop);
         }
         let queued = async {
             let _permit = self.running.acquire().await;
-            let replica = self.registry.named(request.partition.as_ref())?;
+            let replica = find().await?;
             let primary = self.claimer.primary(&replica, IfCorrupt::Refuse).await?;
             Box::pin(primary.writer.check_file(&request.path)).await.map_err(refusal)
         };

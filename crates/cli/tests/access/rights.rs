@@ -27,6 +27,7 @@ use crate::{
 const TOKENS: &str = "monitor read write admin monitor-all read-all write-all node-all admin-all";
 const ANYONE: &str = TOKENS;
 const READERS: &str = "read write admin read-all write-all admin-all";
+const READERS_AND_NODES: &str = "read write admin read-all write-all node-all admin-all";
 const WRITERS: &str = "write admin write-all admin-all";
 const ADMINS: &str = "admin admin-all";
 const FOR_ALL_JOBS: &str = "monitor-all read-all write-all node-all admin-all";
@@ -85,6 +86,10 @@ fn requests(job: &str, store: &str) -> Vec<(request::Body, &'static str)> {
         (ListFilters(wire::ListFilters { partition: partition(), ..none() }), WRITERS),
         (ReadFilter(wire::ReadFilter { partition: partition(), ..none() }), WRITERS),
         (Verify(wire::Verify { partition: partition(), cache_only: false }), ADMINS),
+        (
+            CheckObject(wire::CheckObject { partition: partition(), path: "".into() }),
+            READERS_AND_NODES,
+        ),
         (drop_store(true), WRITERS),
         (drop_store(false), ADMINS),
         (
