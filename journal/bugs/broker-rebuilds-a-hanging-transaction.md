@@ -12,3 +12,14 @@ was the log's start. The store was at 49,704, and nobody who reads only committe
 When all the brokers were started again from those files, the task ran; we did not look at which of them led then. An operator can move the partition's leader, or end the transaction with `kafka-transactions.sh abort`.
 
 **Test.** None: the cell was not run again. `an_open_takes_nothing_from_below_another_writers_open_transaction` has a hanging transaction.
+
+## The fix
+
+known-29 of c591417b, found by the review of c591417b. A client can end it after all. Log compaction removes a marker only after all its transaction's records, so this one has none left, and an abort loses nothing.
+An owner that waits for an open transaction now looks for such a one, and aborts it (`ReopenedTransactions`). One that has records is left to an operator, since the marker that it lacks may be a commit.
+
+**Test.** `ReopenedTransactionTest`, which now starts a job on that changelog.
+
+**Cost.** A task that waits for a dead owner's transaction makes a few more requests and one consumer.
+
+**Left open.** The abort needs `ClusterAction`. A job without that right waits, and logs the exact command. So does a Rust task wait, since librdkafka has no such request.

@@ -38,3 +38,13 @@ The job stops, and loses nothing, in these cases. In the first two, a changelog 
 - They have a transaction that does not show that a marker is before it: an owner's first, or one of RocksDB's or an earlier library's. Or the store is in the middle of one, after a replay that was cut short.
   Signs that the cleaner has not come by, such as two records of one key, hold only for the replica that showed them.
 - The second case at the top, with a plain supplier and no committed emission. There it is not a delete that is in doubt, but a row that a replay would lose: a processor may read expired sessions by their ends.
+
+## Safer defaults
+
+known-33 of c591417b, found by the review of c591417b. Once the records are gone the stop is right, so `Tidemark.configure` now has new changelogs keep them for four days of downtime.
+
+**Test.** `aNewChangelogKeepsAKilledJobsLastCommitsThroughALongWeekend`.
+
+**Cost.** The changelog of a short window takes four times the disk, and deletes stay for eight days.
+
+**Left open.** Changelogs that exist keep their settings. A library that raised them unasked could fill the brokers' disks.

@@ -1,6 +1,6 @@
 # A deleted row is back if a changelog's settings are changed and changed back while its store is behind
 
-Found by a developer while trying to break [the memory of log compaction](log-compaction-turned-off-hides-a-forgotten-delete.md). Open.
+Found by a developer while trying to break [the memory of log compaction](log-compaction-turned-off-hides-a-forgotten-delete.md). known-13 of c591417b. Fixed in part: see the last section.
 
 **How it shows.** A store lacks a delete, as after a crash. Before its next open, somebody turns log compaction on or lowers `delete.retention.ms`, Kafka removes the delete, and the setting is changed back.
 The open finds the settings that it knows, and keeps the row. RocksDB does too, if it has kept its files.
@@ -55,4 +55,16 @@ So an open would have found every number, and kept the row. To put the number fi
 
 Run `tidemark rebuild` after such a change, if a store was behind meanwhile.
 
-**Test.** `AutomaticDropTest.aDeletedRowIsBackIfTheTopicsSettingsAreChangedAndChangedBack` is expected to fail.
+## The fix
+
+It is the table's first idea. An open of a store that is behind looks for a *hole* in the offsets that it lacks: one with neither a record, committed or aborted, nor a marker. Only then does it compare all keys, and it starts over if a row has no record.
+Owners in Java and Rust do so, and so does an import. After an ordinary crash there is no hole, since log compaction leaves the newest segment alone.
+
+Neither of Kafka's clients shows markers. Java reads the batches' headers from its consumer's fetch responses (`BatchHeader`). Rust goes by librdkafka's statistics, which count a marker as a message (`holes.rs`).
+
+**Test.** `LogCompactionTest.onTidemarkItStaysDeleted` and `a_row_stays_deleted_though_the_topics_settings_are_changed_and_changed_back`, on real brokers. `onlyLogCompactionMakesAnOpenCompareAllKeys` guards the cost.
+
+**Cost.** Such an open makes one more consumer, and reads what it lacks twice. With a hole it reads the whole store and changelog, once for each few million keys. A restored backup, or a store that ran on RocksDB meanwhile, may well have one.
+
+**Left open.** A trimmed log, where no rule can be right, as shown above: `aDeletedRowIsBackIfATrimmedTopicsSettingsAreChangedAndChangedBack`. A clone's changelog counts as one.
+A replay of over ten million offsets is not checked when it resumes, or it might never end. Nor is a job whose wrapper hides Kafka's consumer.

@@ -13,3 +13,11 @@ known-12 of c591417b. Found by the review of c591417b. Fixed in part.
 **Cost.** About 28 bytes for each transaction and store, one more read of the changelog after a crash, and a stop for an operator. So does a tool that puts older offsets back with their metadata.
 
 **Left open.** A transaction that wrote no store in Tidemark, and a task's first one on this release, or after a reset. `aTransactionThatKafkaTearsCountsItsInputTwice` shows the second, and is expected to fail.
+
+## It stopped jobs that an operator had rewound
+
+A tester's lead, which a test then showed. A tool that puts saved offsets back with their metadata left what a torn transaction leaves. So did any tool with metadata of its own, on one of a task's inputs.
+
+**Fix.** Kafka tears one transaction, and the next commits later offsets. So offsets that are behind by two or more are obeyed. So is any offset whose metadata does not name the store.
+
+**Test.** `offsetsThatAnOperatorPutsBackWithTheirMetadataAreObeyed`. A rewind by exactly one transaction, with its metadata, still stops the job.

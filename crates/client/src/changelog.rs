@@ -105,6 +105,16 @@ pub trait Changelog: Send + Sync + 'static {
         Ok(None)
     }
 
+    /// Whether log compaction that does not show in the [`Extent`] may have emptied any of these offsets.
+    async fn has_hole(
+        &self,
+        _: &PartitionId,
+        _from: Offset,
+        _until: Offset,
+    ) -> Result<bool, LogError> {
+        Ok(false)
+    }
+
     /// The last one that was saved, by whomever.
     async fn checkpoint(&self, _partition: &PartitionId) -> Result<Option<Checkpoint>, LogError> {
         Ok(None)

@@ -7,7 +7,7 @@ use rdkafka::ClientConfig;
 use rdkafka::admin::{AdminClient, AdminOptions};
 use rdkafka::client::DefaultClientContext;
 use rdkafka::config::RDKafkaLogLevel;
-use rdkafka::consumer::BaseConsumer;
+use rdkafka::consumer::{BaseConsumer, ConsumerContext};
 use rdkafka::error::KafkaError;
 use rdkafka::producer::{FutureProducer, ProducerContext, ThreadedProducer};
 use rdkafka::types::RDKafkaConfRes;
@@ -95,6 +95,21 @@ impl KafkaConfig {
         self.layered(&defaults, &CONSUMER_FIXED)
             .set("group.id", group)
             .create()
+            .map(Disposable::new)
+            .map_err(refusal)
+    }
+
+    /// A consumer that gets aborted records too, and often gives its statistics to `context`.
+    pub(crate) fn counting_consumer<C: ConsumerContext + 'static>(
+        &self,
+        group: &str,
+        context: C,
+    ) -> Result<Disposable<BaseConsumer<C>>, LogError> {
+        let own =
+            [READ_UNCOMMITTED, ("enable.partition.eof", "false"), ("statistics.interval.ms", "20")];
+        self.layered(&CONSUMER_DEFAULTS, &[&CONSUMER_FIXED[..], &own].concat())
+            .set("group.id", group)
+            .create_with_context(context)
             .map(Disposable::new)
             .map_err(refusal)
     }

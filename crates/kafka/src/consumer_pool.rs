@@ -18,7 +18,7 @@ use crate::constants::{FETCH_WAIT, MAX_IDLE_CONSUMERS, POLL_TIMEOUT, TIERED_FETC
 use crate::librdkafka_ffi::Polled;
 
 /// librdkafka requires a group id. No consumer joins the group or commits to it.
-const GROUP: &str = "tidemark-reader";
+pub(crate) const GROUP: &str = "tidemark-reader";
 
 /// A topic, a partition and an offset.
 #[derive(Clone, PartialEq, Eq)]

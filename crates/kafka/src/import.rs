@@ -268,7 +268,12 @@ impl Importer {
                     }
                     _ => Some(fresh),
                 };
-                if let Some(checkpoint) = checkpoint {
+                if let Some(checkpoint) = checkpoint
+                    && !self
+                        .client
+                        .lacks_delete((partition, offset), &self.log, &extent, checkpoint)
+                        .await?
+                {
                     self.log.save_checkpoint(partition, checkpoint).await?;
                     return Ok(Some(OpenImport {
                         log: &self.log,

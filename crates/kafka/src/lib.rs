@@ -27,6 +27,7 @@ mod earlier_positions;
 mod elections;
 mod export;
 mod group_offsets;
+mod holes;
 mod import;
 mod job_cut;
 mod job_inputs;

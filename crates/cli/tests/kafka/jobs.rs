@@ -11,10 +11,10 @@ use tidemark_client::{
     Changelog, Error, PartitionId, Range, Store, StoreSpec, Task, TaskId, Timestamp,
 };
 use tidemark_kafka::{KafkaConfig, KafkaLog};
-use tidemark_protocol::{Record, RecordsBuilder};
+use tidemark_protocol::{Offset, Record, RecordsBuilder};
 use tokio::task::block_in_place;
 
-use crate::fixture::{CLEANED_SOON, TIMEOUT, World, eventually, should_panic};
+use crate::fixture::{CLEANED_SOON, TIMEOUT, World, eventually};
 
 pub async fn a_task_commits_aborts_is_fenced_and_replays(world: &World) {
     let (cards, seen) = (Store(0), Store(1));
@@ -201,8 +201,8 @@ pub async fn a_store_with_retention_that_this_version_has_made_is_never_in_doubt
     assert_a_replay_has_no_expired_row(world, &cards).await;
 }
 
-/// Expected to fail: the open finds the settings that it knows, and no trace of the delete.
-pub async fn a_deleted_row_is_back_if_the_topics_settings_are_changed_and_changed_back(
+/// The open finds the settings that it knows, and no trace of the delete.
+pub async fn a_row_stays_deleted_though_the_topics_settings_are_changed_and_changed_back(
     world: &World,
 ) {
     world.create("hurried-cards-tidemark", &[("cleanup.policy", "compact")]).await;
@@ -219,12 +219,17 @@ pub async fn a_deleted_row_is_back_if_the_topics_settings_are_changed_and_change
     let mut owner = log.fence(&cards.task, std::slice::from_ref(&cards.store)).await.unwrap();
     let mut delete = RecordsBuilder::default();
     delete.push(Record { key: b"other", value: None, timestamp: Timestamp(2) }).unwrap();
-    owner.producer.send(0, delete.finish()).await.unwrap();
+    let delete = delete.finish();
+    owner.producer.send(0, delete.clone()).await.unwrap();
     owner.producer.commit(2).await.unwrap();
+    owner.producer.send(0, delete).await.unwrap();
+    let end = owner.producer.abort().await.unwrap()[0];
+    // So an ordinary crash costs no comparison of all keys.
+    assert!(!log.has_hole(&cards, Offset::ZERO, end).await.unwrap());
 
     until_the_delete_is_forgotten(world, &cards).await;
     let found = open().await.get(Store(0), b"other").await.unwrap();
-    should_panic("the row is back", async { assert_eq!(found, None, "the row is back") }).await;
+    assert_eq!(found, None, "the row is back");
 }
 
 /// That of the key `other`. The task's position stays 3.

@@ -7,7 +7,7 @@ use tidemark_protocol::{Offset, PartitionId, Settings, Timestamp};
 use super::upgrade::trim_doubt;
 use super::verify::check_log;
 use crate::checkpoint::wall_clock;
-use crate::log_checks::is_covered;
+use crate::log_checks::{is_covered, lacks_delete};
 use crate::{Changelog, Checkpoint, Client, Error, Extent};
 
 impl Client {
@@ -119,6 +119,18 @@ impl Client {
         let checkpoint = Checkpoint { store: (&store).into(), offset, time, delete_retention };
         log.save_checkpoint(partition, checkpoint).await?;
         Ok(durable)
+    }
+
+    /// Whether a store at some offset has a row whose delete its log has forgotten, though `checkpoint` lets
+    /// it resume. If log compaction has passed that offset, this reads all of both.
+    pub async fn lacks_delete(
+        &self,
+        store: (&PartitionId, Offset),
+        log: &dyn Changelog,
+        extent: &Extent,
+        checkpoint: Checkpoint,
+    ) -> Result<bool, Error> {
+        lacks_delete(&self.0, log, store, extent, Some(checkpoint)).await
     }
 
     /// So that a checkpoint for this store does not count for a copy of its bucket, or for a backup.

@@ -10,10 +10,10 @@ use tidemark_protocol::{Ceiling, Offset, PartitionId, Settings, Timestamp};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::key_share::KeyShare;
-use crate::constants::COVERAGE_BYTES;
+use crate::constants::{COVERAGE_BYTES, LONG_REPLAY_OFFSETS};
 use crate::log_reader::read_log;
 use crate::shared::Shared;
-use crate::{Changelog, Error, Extent, Reader};
+use crate::{Changelog, Checkpoint, Error, Extent, Reader};
 
 /// A trimmed log does not cover a store that is too corrupt to be read.
 pub(crate) async fn is_covered(
@@ -27,6 +27,46 @@ pub(crate) async fn is_covered(
         Some(start) if !log.is_untrimmed(partition, extent).await? => start,
         start => return Ok(start.is_some()),
     };
+    has_all_keys(client, log, (partition, store), start, next).await
+}
+
+/// Whether a store at `applied` has a row whose delete is forgotten, whatever its `checkpoint` says: the
+/// log's settings may have been changed and changed back. Such a delete leaves a hole, and takes its
+/// key's older records along. After a trim that shows nothing.
+pub(crate) async fn lacks_delete(
+    client: &Shared,
+    log: &dyn Changelog,
+    (partition, applied): (&PartitionId, Offset),
+    extent: &Extent,
+    checkpoint: Option<Checkpoint>,
+) -> Result<bool, Error> {
+    // It would be checked again at each move of its task, and might never end.
+    let is_long_replay = match checkpoint.filter(|it| it.delete_retention.is_some()) {
+        Some(checkpoint) => checkpoint.offset == Offset::ZERO && extent.end.0 > LONG_REPLAY_OFFSETS,
+        None => extent.end.0.saturating_sub(applied.0) > LONG_REPLAY_OFFSETS,
+    };
+    if applied == Offset::ZERO
+        || applied >= extent.end
+        || extent.replay_from != Some(Offset::ZERO)
+        || is_long_replay
+        || !log.has_hole(partition, applied, extent.end).await?
+    {
+        return Ok(false);
+    }
+    tracing::info!(%partition, "log compaction has passed the store, so their keys are compared");
+    let store = client.describe_from_memory(partition).await?;
+    let next = (store.settings.unwrap_or_default().into(), None);
+    Ok(!has_all_keys(client, log, (partition, &store), Offset::ZERO, next).await?
+        && log.extent(partition).await?.start() == Offset::ZERO)
+}
+
+async fn has_all_keys(
+    client: &Shared,
+    log: &dyn Changelog,
+    (partition, store): (&PartitionId, &wire::Description),
+    start: Offset,
+    next: (Settings, Option<Timestamp>),
+) -> Result<bool, Error> {
     let mut search = UnloggedKeys::new(client, log, (partition, store), start, next);
     let mut next = Some(KeyShare::first(COVERAGE_BYTES));
     while let Some(mut unlogged) = next {

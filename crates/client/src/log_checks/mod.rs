@@ -8,7 +8,7 @@ mod doubt;
 mod key_share;
 mod stream_times;
 
-pub(crate) use self::coverage::{UnloggedKeys, is_covered};
+pub(crate) use self::coverage::{UnloggedKeys, is_covered, lacks_delete};
 pub use self::doubt::Doubt;
 pub(crate) use self::key_share::KeyShare;
 pub use self::stream_times::StoreTime;

@@ -10,7 +10,7 @@ use super::Target;
 use crate::checkpoint::wall_clock;
 use crate::constants::{LONGEST_RENEWAL, RENEWALS_PER_CHECKPOINT, SHORTEST_RENEWAL};
 use crate::future_timestamps::is_repeated;
-use crate::log_checks::is_covered;
+use crate::log_checks::{is_covered, lacks_delete};
 use crate::owner_state::{Opened, Owner};
 use crate::shared::Shared;
 use crate::{Changelog, Checkpoint, Error, Producer};
@@ -34,6 +34,24 @@ pub(super) struct Times {
 
 /// Decides for a store at `applied`.
 pub(super) async fn resumption(
+    client: &Shared,
+    log: &dyn Changelog,
+    (target, opened): (&Target, &Opened),
+    applied: Offset,
+    times: Times,
+) -> Result<Resumption, Error> {
+    let resumption = by_checkpoints(client, log, (target, opened), applied, times).await?;
+    let checkpoint = match resumption {
+        Resumption::Safe => None,
+        Resumption::Until(checkpoint) => Some(checkpoint),
+        Resumption::Unsafe => return Ok(resumption),
+    };
+    let is_unsafe =
+        lacks_delete(client, log, (&target.id, applied), &target.extent, checkpoint).await?;
+    Ok(if is_unsafe { Resumption::Unsafe } else { resumption })
+}
+
+async fn by_checkpoints(
     client: &Shared,
     log: &dyn Changelog,
     (target, opened): (&Target, &Opened),

@@ -3,6 +3,7 @@ package dev.tidemark.example;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.tidemark.streams.Tidemark;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,6 +16,9 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -25,10 +29,12 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.streams.KafkaStreams;
 import org.apache.kafka.streams.StreamsBuilder;
+import org.apache.kafka.streams.Topology;
 import org.apache.kafka.streams.kstream.Consumed;
 import org.apache.kafka.streams.kstream.Materialized;
 import org.apache.kafka.streams.processor.StateRestoreListener;
@@ -38,9 +44,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * A control with no Tidemark, for a bug of Kafka's in docs/known-issues.md. After a crash, a broker
- * loads an earlier snapshot of its open transactions, and replays its log from there. If the log
- * cleaner has removed an abort marker meanwhile, nothing ends that transaction.
+ * A bug of Kafka's in docs/known-issues.md. After a crash, a broker loads an earlier snapshot of
+ * its open transactions, and replays its log from there. If the log cleaner has removed an abort
+ * marker meanwhile, nothing ends that transaction.
  */
 class ReopenedTransactionTest {
   private static final TopicPartition CHANGELOG = new TopicPartition("job-rows-changelog", 0);
@@ -119,21 +125,47 @@ class ReopenedTransactionTest {
             .anyMatch(OptionalLong.of(0)::equals));
     assertTrue(end(IsolationLevel.READ_COMMITTED) <= firstRow, "so a restore gets no row");
     assertTrue(endOfRestoreOnRocksDb() > firstRow, "and waits for an offset that it cannot reach");
+
+    // No replay is safe from a topic that keeps no delete.
+    var usual = new AlterConfigOp(new ConfigEntry("delete.retention.ms", ""), OpType.DELETE);
+    var topic = new ConfigResource(ConfigResource.Type.TOPIC, CHANGELOG.topic());
+    admin.incrementalAlterConfigs(Map.of(topic, List.of(usual))).all().get();
+    var nodes = PortReservations.reserve();
+    var storage = processes.tidemark("s3", "s3 --dir {dir} --listen 127.0.0.1:0");
+    var words = "node --storage %s --listen %s --cache-dir none";
+    processes
+        .tidemark("node", words.formatted(ProcessGroup.createBucket(storage, "tidemark"), nodes))
+        .await(ProcessGroup.LISTENING);
+    try (var streams = new KafkaStreams(table(), Tidemark.configure(settings("moved"), nodes))) {
+      streams.start();
+      Wait.until("its task", () -> streams.state() == KafkaStreams.State.RUNNING);
+    }
+    awaitStable();
+  }
+
+  private static Topology table() {
+    var builder = new StreamsBuilder();
+    builder.table(
+        "input", Consumed.with(Serdes.String(), Serdes.String()), Materialized.as("rows"));
+    return builder.build();
+  }
+
+  private Properties settings(String folder) {
+    var props = new Properties();
+    props.put("application.id", "job");
+    props.put("bootstrap.servers", kafka);
+    props.put("processing.guarantee", "exactly_once_v2");
+    props.put("state.dir", processes.dir.resolve(folder).toString());
+    // The first instance does not leave its group in all versions.
+    props.put("session.timeout.ms", 10_000);
+    return props;
   }
 
   /** The offset up to which a stock job sets out to restore the changelog. */
   private long endOfRestoreOnRocksDb() throws Exception {
     admin.createTopics(List.of(new NewTopic("input", 1, (short) 1))).all().get();
-    var builder = new StreamsBuilder();
-    builder.table(
-        "input", Consumed.with(Serdes.String(), Serdes.String()), Materialized.as("rows"));
-    var props = new Properties();
-    props.put("application.id", "job");
-    props.put("bootstrap.servers", kafka);
-    props.put("processing.guarantee", "exactly_once_v2");
-    props.put("state.dir", processes.dir.resolve("job").toString());
     var end = new CompletableFuture<Long>();
-    try (var streams = new KafkaStreams(builder.build(), props)) {
+    try (var streams = new KafkaStreams(table(), settings("stock"))) {
       streams.setGlobalStateRestoreListener(
           new StateRestoreListener() {
             @Override

@@ -1,12 +1,16 @@
 package dev.tidemark.streams;
 
 import dev.tidemark.streams.internals.StreamsVersion;
+import java.time.Duration;
 import java.util.Properties;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.streams.StreamsConfig;
 import org.apache.kafka.streams.Topology;
 
 /** Moves a Kafka Streams job's state to Tidemark. docs/kafka-streams.md is the guide. */
 public final class Tidemark {
+  private static final Duration SAFE_DOWNTIME = Duration.ofDays(4);
+
   private Tidemark() {}
 
   /**
@@ -31,6 +35,7 @@ public final class Tidemark {
     if (theirs != null && !theirs.equals(ours) && theirs != TidemarkClientSupplier.class) {
       props.put(TidemarkConfig.CLIENT_SUPPLIER, theirs);
     }
+    keepChangelogsThroughDowntime(props);
     if (TidemarkConfig.usesStreamsProtocol(props)) {
       // The broker assigns the tasks.
       props.put(TidemarkConfig.CONSUMER_WRAPPER, TidemarkConfig.STREAMS_PROTOCOL_CONSUMER);
@@ -38,6 +43,18 @@ public final class Tidemark {
       props.putIfAbsent(StreamsConfig.TASK_ASSIGNOR_CLASS_CONFIG, TidemarkAssignor.class.getName());
     }
     return props;
+  }
+
+  /**
+   * A job that is killed has commits that only its changelogs have. Kafka's defaults keep those for
+   * less than a weekend. A checkpoint lasts for half of {@code delete.retention.ms}.
+   */
+  private static void keepChangelogsThroughDowntime(Properties props) {
+    long ms = SAFE_DOWNTIME.toMillis();
+    props.putIfAbsent(
+        StreamsConfig.WINDOW_STORE_CHANGE_LOG_ADDITIONAL_RETENTION_MS_CONFIG, Long.toString(ms));
+    props.putIfAbsent(
+        StreamsConfig.topicPrefix(TopicConfig.DELETE_RETENTION_MS_CONFIG), Long.toString(2 * ms));
   }
 
   /**

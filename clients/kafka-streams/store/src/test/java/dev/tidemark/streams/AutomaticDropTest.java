@@ -154,15 +154,29 @@ class AutomaticDropTest {
     assertNull(another().start(newStore()).get("deleted"));
   }
 
-  /** Expected to fail: see docs/known-issues.md. No open sees the settings that did it. */
   @ParameterizedTest
   @ValueSource(longs = {Long.MAX_VALUE, DAY_MS})
-  void aDeletedRowIsBackIfTheTopicsSettingsAreChangedAndChangedBack(long keepsDeletesMs) {
+  void aRowStaysDeletedThoughTheTopicsSettingsAreChangedAndChangedBack(long keepsDeletesMs) {
+    assertNull(rowAfterHurriedCompaction(keepsDeletesMs, 0));
+  }
+
+  /**
+   * Expected to fail: see docs/known-issues.md. The row looks like one whose record was trimmed.
+   */
+  @Test
+  void aDeletedRowIsBackIfATrimmedTopicsSettingsAreChangedAndChangedBack() {
+    var value = rowAfterHurriedCompaction(DAY_MS, 1);
+    var failure = assertThrows(AssertionError.class, () -> assertNull(value));
+    assertEquals("expected: <null> but was: <1>", failure.getMessage());
+  }
+
+  private String rowAfterHurriedCompaction(long keepsDeletesMs, long logStart) {
     log.keepsDeletesMs = keepsDeletesMs;
     var store = first.start(newStore());
     store.put("deleted", "1");
     save();
     store.close();
+    log.start = logStart;
     var writer = log.new Writer();
     writer.send(new ProducerRecord<>("t", 0, 1L, "before".getBytes(), "1".getBytes()));
     writer.send(new ProducerRecord<>("t", 0, 1L, "deleted".getBytes(), (byte[]) null));
@@ -171,9 +185,7 @@ class AutomaticDropTest {
     log.keepsDeletesMs = 0;
     log.compact();
     log.keepsDeletesMs = keepsDeletesMs;
-    var value = another().start(newStore()).get("deleted");
-    var failure = assertThrows(AssertionError.class, () -> assertNull(value));
-    assertEquals("expected: <null> but was: <1>", failure.getMessage());
+    return another().start(newStore()).get("deleted");
   }
 
   /**

@@ -1,10 +1,12 @@
 package dev.tidemark.streams;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.Client;
 import dev.tidemark.client.DevCluster;
 import dev.tidemark.client.Wire;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
@@ -18,8 +20,10 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.common.utils.Bytes;
+import org.apache.kafka.streams.KafkaStreams.State;
 import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.kstream.Materialized;
+import org.apache.kafka.streams.kstream.TimeWindows;
 import org.apache.kafka.streams.processor.api.ContextualProcessor;
 import org.apache.kafka.streams.processor.api.Record;
 import org.apache.kafka.streams.processor.internals.DefaultKafkaClientSupplier;
@@ -62,6 +66,24 @@ class ChangelogSettingsTest {
       set("unclean.leader.election.enable", "true");
       assertDies("unclean.leader.election.enable to false", instance);
     }
+  }
+
+  @Test
+  void aNewChangelogKeepsAKilledJobsLastCommitsThroughALongWeekend() throws Exception {
+    Broker.create(1, job);
+    var builder = new StreamsBuilder();
+    builder.<String, String>stream(job)
+        .groupByKey()
+        .windowedBy(TimeWindows.ofSizeWithNoGrace(Duration.ofMinutes(1)))
+        .count(Materialized.as("s"));
+    try (var instance = new Instance(builder.build(), Instance.onTidemark(job, Map.of()))) {
+      instance.await("the start", () -> instance.streams.state() == State.RUNNING);
+    }
+    var topic = new ConfigResource(ConfigResource.Type.TOPIC, job + "-s-changelog");
+    var settings = Broker.ADMIN.describeConfigs(List.of(topic)).all().get().get(topic);
+    long weekendMs = Duration.ofDays(4).toMillis();
+    assertTrue(Long.parseLong(settings.get("retention.ms").value()) > weekendMs);
+    assertTrue(Long.parseLong(settings.get("delete.retention.ms").value()) >= 2 * weekendMs);
   }
 
   @Test

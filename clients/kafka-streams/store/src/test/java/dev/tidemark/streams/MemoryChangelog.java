@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Future;
@@ -70,6 +71,7 @@ public final class MemoryChangelog implements Changelogs {
   volatile boolean transactional;
 
   private final List<Entry> entries = new ArrayList<>();
+  private final TreeSet<Long> holes = new TreeSet<>();
 
   public MemoryChangelog() {
     this(true);
@@ -208,6 +210,7 @@ public final class MemoryChangelog implements Changelogs {
           && entry.transaction.committed
           && (!seen.add(ByteBuffer.wrap(entry.record.key())) || entry.record.value() == null)) {
         entries.set(at, new Entry(null, entry.transaction));
+        holes.add((long) at);
       }
     }
   }
@@ -264,6 +267,11 @@ public final class MemoryChangelog implements Changelogs {
             .filter(entry -> entry.record != null && entry.transaction.committed);
     afterRead.run();
     return new Batch(committed.map(Entry::record).toList(), end);
+  }
+
+  @Override
+  public synchronized boolean hasHole(TopicPartition changelog, long from, long until) {
+    return !holes.subSet(from, until).isEmpty();
   }
 
   @Override

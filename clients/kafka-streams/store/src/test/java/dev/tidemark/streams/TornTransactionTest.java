@@ -1,15 +1,17 @@
 package dev.tidemark.streams;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.tidemark.client.DevCluster;
 import dev.tidemark.streams.internals.ForwardingProxy;
+import dev.tidemark.streams.thread.ThreadContext;
 import java.lang.reflect.Method;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import org.apache.kafka.clients.admin.AbortTransactionSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -23,9 +25,14 @@ import org.apache.kafka.streams.Topology;
 import org.apache.kafka.streams.processor.internals.DefaultKafkaClientSupplier;
 import org.junit.jupiter.api.Test;
 
-/** Kafka commits a transaction's changelog and output, but aborts its input offsets. */
+/** Kafka commits a transaction, but aborts its input offsets or its changelog's records. */
 class TornTransactionTest {
-  private static final AtomicBoolean TEARS_NEXT_COMMIT = new AtomicBoolean();
+  private static final String OFFSETS = Topic.GROUP_METADATA_TOPIC_NAME;
+  private static final Map<String, Object> SETTINGS =
+      Map.of("default.client.supplier", Tearing.class, "statestore.cache.max.bytes", 0);
+
+  /** The next commit is aborted in the topic whose name ends with this. */
+  private static final AtomicReference<String> TEARS_NEXT_COMMIT = new AtomicReference<>();
 
   /** Its producers have the broker write that abort marker just before a commit. */
   public static final class Tearing extends DefaultKafkaClientSupplier {
@@ -34,8 +41,8 @@ class TornTransactionTest {
       return new ForwardingProxy<>(super.getProducer(config)) {
         @Override
         public Object invoke(Object self, Method method, Object[] args) throws Throwable {
-          if (method.getName().equals("commitTransaction") && TEARS_NEXT_COMMIT.getAndSet(false)) {
-            abortOffsets((String) config.get("transactional.id"));
+          if (method.getName().equals("commitTransaction") && TEARS_NEXT_COMMIT.get() != null) {
+            abortIn(TEARS_NEXT_COMMIT.getAndSet(null), (String) config.get("transactional.id"));
           }
           return forward(method, args);
         }
@@ -43,14 +50,17 @@ class TornTransactionTest {
     }
   }
 
-  private static void abortOffsets(String id) throws Exception {
+  private static void abortIn(String topic, String id) throws Exception {
+    if (!topic.equals(OFFSETS)) {
+      ThreadContext.current().stores.feeders().forEach(it -> it.partition.limitSending(0));
+    }
     var transaction = Broker.ADMIN.describeTransactions(List.of(id)).description(id).get();
-    var offsets =
+    var torn =
         transaction.topicPartitions().stream()
-            .filter(partition -> partition.topic().equals(Topic.GROUP_METADATA_TOPIC_NAME))
+            .filter(partition -> partition.topic().endsWith(topic))
             .findFirst()
             .orElseThrow();
-    var producers = Broker.ADMIN.describeProducers(List.of(offsets)).partitionResult(offsets).get();
+    var producers = Broker.ADMIN.describeProducers(List.of(torn)).partitionResult(torn).get();
     var producer =
         producers.activeProducers().stream()
             .filter(each -> each.producerId() == transaction.producerId())
@@ -58,7 +68,7 @@ class TornTransactionTest {
             .orElseThrow();
     var abort =
         new AbortTransactionSpec(
-            offsets,
+            torn,
             producer.producerId(),
             (short) producer.producerEpoch(),
             producer.coordinatorEpoch().orElse(0));
@@ -77,11 +87,9 @@ class TornTransactionTest {
     var job = DevCluster.newJob();
     var out = job + "-out";
     Broker.create(1, job, out);
-    Map<String, Object> settings =
-        Map.of("default.client.supplier", Tearing.class, "statestore.cache.max.bytes", 0);
-    TEARS_NEXT_COMMIT.set(true);
+    TEARS_NEXT_COMMIT.set(OFFSETS);
     for (var key : List.of("a", "b")) {
-      try (var instance = new Instance(counting(job, out), on.apply(job, settings))) {
+      try (var instance = new Instance(counting(job, out), on.apply(job, SETTINGS))) {
         Broker.PRODUCER.send(new ProducerRecord<>(job, key, ""));
         instance.await(key, () -> lastValue(out, key) != null);
       }
@@ -99,12 +107,10 @@ class TornTransactionTest {
     var job = DevCluster.newJob();
     var out = job + "-out";
     Broker.create(1, job, out);
-    var props =
-        Instance.onTidemark(
-            job, Map.of("default.client.supplier", Tearing.class, "statestore.cache.max.bytes", 0));
+    var props = Instance.onTidemark(job, SETTINGS);
     try (var instance = new Instance(counting(job, out), props)) {
       for (var key : List.of("whole", "torn")) {
-        TEARS_NEXT_COMMIT.set(key.equals("torn"));
+        TEARS_NEXT_COMMIT.set(key.equals("torn") ? OFFSETS : null);
         Broker.PRODUCER.send(new ProducerRecord<>(job, key, ""));
         instance.await(key, () -> lastValue(out, key) != null);
       }
@@ -133,6 +139,41 @@ class TornTransactionTest {
       instance.await("the next record", () -> lastValue(out, "next") != null);
     }
     assertEquals("1", lastValue(out, "torn"));
+  }
+
+  /** Runs the job until it has counted "a" once more, or has stopped. Returns why it has. */
+  private static Throwable countOneMore(String job) {
+    var out = job + "-out";
+    int counts = Broker.committed(out).size();
+    try (var instance = new Instance(counting(job, out), Instance.onTidemark(job, SETTINGS))) {
+      Broker.PRODUCER.send(new ProducerRecord<>(job, "a", ""));
+      DevCluster.await(
+          "a count", () -> instance.death != null || Broker.committed(out).size() > counts);
+      return instance.death;
+    }
+  }
+
+  @Test
+  void aTaskStopsIfKafkaHasAbortedTheRowsOfInputThatItHasCommitted() {
+    var job = DevCluster.newJob();
+    Broker.create(1, job, job + "-out");
+    TEARS_NEXT_COMMIT.set("-changelog");
+    assertNull(countOneMore(job));
+    var death = countOneMore(job);
+    assertEquals(1, Broker.committed(job + "-out").size());
+    UnsupportedSettingsTest.assertSays("aborted its records up to offset 0", death);
+  }
+
+  @Test
+  void offsetsThatAnOperatorPutsBackWithTheirMetadataAreObeyed() throws Exception {
+    var job = DevCluster.newJob();
+    Broker.create(1, job, job + "-out");
+    assertNull(countOneMore(job));
+    var saved = Broker.ADMIN.listConsumerGroupOffsets(job).partitionsToOffsetAndMetadata().get();
+    assertNull(countOneMore(job));
+    assertNull(countOneMore(job));
+    Broker.ADMIN.alterConsumerGroupOffsets(job, saved).all().get();
+    assertNull(countOneMore(job));
   }
 
   /**

@@ -79,6 +79,12 @@ public interface Changelogs extends AutoCloseable {
     return 0;
   }
 
+  /** Whether log compaction has removed a record or a marker from any of these offsets. */
+  boolean hasHole(TopicPartition changelog, long from, long until);
+
+  /** See {@link ReopenedTransactions}. Only for an owner that has not written yet. */
+  default void abortReopenedTransactions(TopicPartition changelog) {}
+
   /** The last epoch of each producer id that has written. Null if the brokers do not tell. */
   default Map<Long, Integer> producerEpochs(TopicPartition changelog) {
     return null;

@@ -45,6 +45,9 @@ public final class Constants {
   /** To see whether a trimmed changelog covers a store takes this part of the memory, on top. */
   static final int COVERAGE_MEMORY_DIVISOR = 4;
 
+  /** A replay of a longer changelog is resumed without a comparison of all keys. */
+  static final long LONG_REPLAY_OFFSETS = 10_000_000;
+
   /** A replay reads {@code delete.retention.ms} again if it last did so longer ago than this. */
   public static final long REPLAY_SETTINGS_MS = 100;
 

@@ -143,7 +143,7 @@ public final class GapCheck {
     long decided = owned.log.decidedEnd(owned.changelog);
     boolean isAllDecided = owned.log.writtenEnd(owned.changelog) <= decided;
     if (!isAllDecided && decided == lastDecided && !commits.hasOpenWrites()) {
-      warnOfOpenTransaction(decided);
+      noteOpenTransaction(decided);
     }
     lastDecided = decided;
     long end = owned.emptyUntil(Math.max(start, owned.opened.start()), decided);
@@ -177,13 +177,16 @@ public final class GapCheck {
     }
   }
 
-  private void warnOfOpenTransaction(long offset) {
+  private void noteOpenTransaction(long offset) {
     if (System.nanoTime() - quietUntil >= 0) {
       quietUntil = System.nanoTime() + WARN_EVERY_NANOS;
       LOG.warn(
           "No task of {} can start yet: {}",
           partition,
           Changelogs.openTransaction(owned.changelog, offset));
+      if (!commits.hasLogged()) {
+        owned.log.abortReopenedTransactions(owned.changelog);
+      }
     }
   }
 

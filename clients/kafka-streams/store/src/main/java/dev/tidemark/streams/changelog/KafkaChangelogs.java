@@ -8,11 +8,14 @@ import dev.tidemark.client.Failure.Kind;
 import dev.tidemark.streams.changelog.Changelogs.Extent;
 import dev.tidemark.streams.fencing.BootstrapServers;
 import dev.tidemark.streams.fencing.ProducerIdentity;
+import dev.tidemark.streams.internals.BatchHeader;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,15 +23,19 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.CommonClientConfigs;
+import org.apache.kafka.clients.admin.AbortTransactionSpec;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.ProducerState;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.InvalidOffsetException;
@@ -74,6 +81,7 @@ public final class KafkaChangelogs implements Changelogs {
   private final Map<String, Object> ownAdminConfig;
   private volatile Admin admin;
   private final AtomicBoolean isReconnecting = new AtomicBoolean();
+  private final AtomicLong madeConsumers = new AtomicLong();
   private final Set<String> topicsWithAgeLimits = ConcurrentHashMap.newKeySet();
   private Consumer<byte[], byte[]> consumer;
   private boolean closed;
@@ -261,9 +269,7 @@ public final class KafkaChangelogs implements Changelogs {
 
   @Override
   public long countWritten(TopicPartition changelog, long from, long until) {
-    var config = renamed(BootstrapServers.withBrokers(consumerConfig, brokers()));
-    config.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_uncommitted");
-    try (var uncommitted = clients.getRestoreConsumer(config)) {
+    try (var uncommitted = newUncommittedConsumer()) {
       long count = 0;
       while (from < until) {
         var batch = read(uncommitted, changelog, from, until);
@@ -276,11 +282,70 @@ public final class KafkaChangelogs implements Changelogs {
     }
   }
 
+  private Consumer<byte[], byte[]> newUncommittedConsumer() {
+    var config = renamed(BootstrapServers.withBrokers(consumerConfig, brokers()));
+    // Opens do this at once, and Kafka warns of two clients with one id.
+    config.merge(
+        CommonClientConfigs.CLIENT_ID_CONFIG,
+        "-" + madeConsumers.incrementAndGet(),
+        (id, number) -> "" + id + number);
+    config.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_uncommitted");
+    return clients.getRestoreConsumer(config);
+  }
+
+  @Override
+  public boolean hasHole(TopicPartition changelog, long from, long until) {
+    var next = new AtomicLong(from);
+    Predicate<BatchHeader> showsHole =
+        batch ->
+            batch.start() > next.getAndSet(batch.end())
+                || batch.records() < batch.end() - batch.start();
+    return anyBatch(changelog, from, until, showsHole).orElse(false);
+  }
+
+  /**
+   * Tests the batches in order, up to the one that reaches {@code until}. Empty if the job's
+   * consumers do not show them.
+   */
+  Optional<Boolean> anyBatch(
+      TopicPartition changelog, long from, long until, Predicate<BatchHeader> test) {
+    try (var uncommitted = newUncommittedConsumer()) {
+      var fetched = new ArrayDeque<BatchHeader>();
+      if (!BatchHeader.collect(uncommitted, fetched)) {
+        return Optional.empty();
+      }
+      uncommitted.assign(List.of(changelog));
+      uncommitted.seek(changelog, from);
+      while (from < until) {
+        long position = poll(uncommitted, changelog, uncommitted.position(changelog), until).end();
+        for (var batch = fetched.poll(); batch != null && from < until; batch = fetched.poll()) {
+          if (batch.end() > from && test.test(batch)) {
+            return Optional.of(true);
+          }
+          from = Math.max(from, batch.end());
+        }
+        from = Math.max(from, position);
+      }
+      return Optional.of(false);
+    } catch (KafkaException e) {
+      throw failure(e, reading(changelog));
+    }
+  }
+
   private Batch read(
       Consumer<byte[], byte[]> consumer, TopicPartition changelog, long from, long until) {
     try {
       consumer.assign(List.of(changelog));
       consumer.seek(changelog, from);
+    } catch (KafkaException e) {
+      throw failure(e, reading(changelog));
+    }
+    return poll(consumer, changelog, from, until);
+  }
+
+  private Batch poll(
+      Consumer<byte[], byte[]> consumer, TopicPartition changelog, long from, long until) {
+    try {
       for (long end = System.nanoTime() + timeout.toNanos(); System.nanoTime() - end < 0; ) {
         var records = consumer.poll(POLL_TIMEOUT).records(changelog);
         long position = Math.min(consumer.position(changelog), until);
@@ -301,12 +366,9 @@ public final class KafkaChangelogs implements Changelogs {
 
   @Override
   public Map<Long, Integer> producerEpochs(TopicPartition changelog) {
-    var answer = admin.describeProducers(List.of(changelog)).partitionResult(changelog);
     var epochs = new HashMap<Long, Integer>();
     try {
-      await(answer, reading(changelog))
-          .activeProducers()
-          .forEach(it -> epochs.put(it.producerId(), it.producerEpoch()));
+      producers(changelog).forEach(it -> epochs.put(it.producerId(), it.producerEpoch()));
       return epochs;
     } catch (Failure failure) {
       if (failure.getCause() instanceof UnsupportedVersionException) {
@@ -314,6 +376,20 @@ public final class KafkaChangelogs implements Changelogs {
       }
       throw failure;
     }
+  }
+
+  List<ProducerState> producers(TopicPartition changelog) {
+    var answer = admin.describeProducers(List.of(changelog)).partitionResult(changelog);
+    return await(answer, reading(changelog)).activeProducers();
+  }
+
+  @Override
+  public void abortReopenedTransactions(TopicPartition changelog) {
+    new ReopenedTransactions(this, changelog).abortAll();
+  }
+
+  void abort(AbortTransactionSpec transaction) {
+    await(admin.abortTransaction(transaction).all(), "ClusterAction on the cluster");
   }
 
   @Override

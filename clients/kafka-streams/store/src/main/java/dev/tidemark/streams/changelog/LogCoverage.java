@@ -1,6 +1,7 @@
 package dev.tidemark.streams.changelog;
 
 import static dev.tidemark.streams.changelog.Constants.COVERAGE_MEMORY_DIVISOR;
+import static dev.tidemark.streams.changelog.Constants.LONG_REPLAY_OFFSETS;
 
 import dev.tidemark.client.Wire;
 import dev.tidemark.streams.changelog.Changelogs.Extent;
@@ -19,6 +20,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.utils.Bytes;
 import org.apache.kafka.streams.processor.internals.TopicPartitionMetadata;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Whether a changelog covers a store, so that the store may be dropped and replayed.
@@ -32,6 +35,30 @@ import org.apache.kafka.streams.processor.internals.TopicPartitionMetadata;
  */
 public record LogCoverage(
     ChangelogAccess access, StoreSpec spec, Wire.Partition id, TopicPartition changelog) {
+  private static final Logger LOG = LoggerFactory.getLogger(LogCoverage.class);
+
+  /**
+   * Whether a store at {@code applied} has a row whose delete is forgotten, whatever its {@code
+   * checkpoint} says: the topic's settings may have been changed and changed back. Such a delete
+   * leaves a hole, and takes its key's older records along. After a trim that shows nothing.
+   */
+  boolean lacksDelete(long applied, Extent extent, RetentionCheckpoint checkpoint) {
+    // It would be checked again at each move of its task, and might never end.
+    boolean isLongReplay =
+        extent.forgetsDeletes()
+            ? checkpoint.offset() == 0 && extent.end() > LONG_REPLAY_OFFSETS
+            : extent.end() - applied > LONG_REPLAY_OFFSETS;
+    if (applied == 0
+        || applied >= extent.end()
+        || extent.start() > 0
+        || isLongReplay
+        || !access.log.hasHole(changelog, applied, extent.end())) {
+      return false;
+    }
+    LOG.info("Log compaction has passed the store of {}, so their keys are compared", changelog);
+    return !hasAllKeys(access.client.describeFromMemory(id))
+        && access.log.extent(changelog).start() == 0;
+  }
 
   boolean covers(Wire.Description store) {
     return (access.log.extent(changelog).start() == 0 || hasAllKeys(store))

@@ -26,6 +26,9 @@ final class OwnedLog {
   final boolean transactional;
   final FutureTimestampLimit timeLimit;
 
+  /** The store's offset before any replay. */
+  final long openedAt;
+
   /** Asks the group whether the thread still has the task. */
   final BooleanSupplier isOwner;
 
@@ -41,6 +44,7 @@ final class OwnedLog {
     this.partition = partition;
     this.changelog = changelog;
     this.opened = opened;
+    openedAt = committed();
     this.isOwner = isOwner;
     this.log = log;
     layout = spec.layout();

@@ -7,6 +7,8 @@ import dev.tidemark.streams.fencing.ProducerIdentity;
 import dev.tidemark.streams.fencing.WriterHeader;
 import dev.tidemark.streams.fencing.ZombieRecords;
 import dev.tidemark.streams.rows.StoreSpec;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Producer;
@@ -98,7 +100,9 @@ public final class SegmentFeeder {
    */
   public void checkStart(Map<TopicPartition, OffsetAndMetadata> offsets) {
     try {
-      CommittedEnds.find(offsets.values(), this).ifPresent(new StartCheck(owned, offsets)::run);
+      var own = new HashMap<>(offsets);
+      own.values().removeIf(it -> it == null || CommittedEnds.find(List.of(it), this).isEmpty());
+      CommittedEnds.find(own.values(), this).ifPresent(new StartCheck(owned, own)::run);
     } catch (Failure failure) {
       partition.fail(failure);
     }

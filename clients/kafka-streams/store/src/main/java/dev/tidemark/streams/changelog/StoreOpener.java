@@ -129,7 +129,9 @@ public record StoreOpener(
               extent,
               found,
               () -> access.log.checkpoints(changelog));
-      if (checkpoint != null) {
+      boolean lacksOnlyMarker = marker == Marker.DUE && applied + 1 == extent.end();
+      if (checkpoint != null
+          && (lacksOnlyMarker || !coverage().lacksDelete(applied, extent, checkpoint))) {
         if (wasCompacted(found, applied, extent)) {
           access.log.saveCheckpoint(changelog, checkpoint);
         }
@@ -194,7 +196,8 @@ public record StoreOpener(
       return false;
     }
     var store = new Store(now.getIncarnation(), now.getStoreId());
-    if (findCheckpoint(store, now.getApplied(), false, extent, found, () -> saved) != null) {
+    var checkpoint = findCheckpoint(store, now.getApplied(), false, extent, found, () -> saved);
+    if (checkpoint != null && !coverage().lacksDelete(now.getApplied(), extent, checkpoint)) {
       return true;
     }
     // Only an import of rows that expire may fall behind its changelog's start by itself.
@@ -373,6 +376,7 @@ public record StoreOpener(
       return extent.checkpoint(store, applied);
     }
     if (applied + 1 >= extent.end() && extent.end() < written) {
+      access.log.abortReopenedTransactions(changelog);
       throw new Failure(Kind.RETRY, Changelogs.openTransaction(changelog, extent.end()));
     }
     return null;
@@ -461,12 +465,16 @@ public record StoreOpener(
     boolean covered =
         store.getEpoch() == epoch
             && !CloneMark.begins(access.log, changelog)
-            && new LogCoverage(access, spec, id, changelog).covers(store);
+            && coverage().covers(store);
     // A newer owner's checkpoint would explain it all.
     if (access.client.describeFromMemory(id).getEpoch() != epoch || !isOwner.getAsBoolean()) {
       throw new Failure(Kind.FENCED, "another owner has taken it during this open");
     }
     return covered;
+  }
+
+  private LogCoverage coverage() {
+    return new LogCoverage(access, spec, id, changelog);
   }
 
   private void checkUntrimmed(long start) {

@@ -1,0 +1,24 @@
+# After a lone broker had lost a marker, a task went on without rows whose input was committed
+
+known-14 of c591417b. Found by the review of c591417b. Fixed in part.
+
+**How it showed.** A lone broker that stops [skips the markers](../chaos.md#tests-that-were-changed-after-they-failed) of a transaction. That producer's next marker then decides it, partition by partition.
+With the changelog's part aborted by hand, a job counted two records as 1.
+
+**Cause.** The next owner believed the changelog, though its input offsets said that it went further.
+
+**Fix.** A task checks each way in which its rows and its offsets can part:
+
+| what the lost marker does | what the task does |
+| --- | --- |
+| The changelog's part stays open. | It waits, and a warning names the transaction. |
+| The offsets are aborted, and the rows committed. | [It stops](torn-transaction-counts-input-twice.md). |
+| The rows are aborted, and the offsets committed. | It now stops too, unless its store has those rows. The end that the offsets name follows an aborted record. |
+
+To refuse topics with one replica would also stop every job in development, so that was not built.
+
+**Test.** `TornTransactionTest.aTaskStopsIfKafkaHasAbortedTheRowsOfInputThatItHasCommitted`. It has a real broker write the wrong marker. No broker is restarted, since that loses one in a thousand.
+
+**Cost.** One more read of the changelog at the start of a task whose store was behind.
+
+**Left open.** A wrong marker in an output or repartition topic, which the client never reads back. A store that has the aborted rows is right, but differs from its changelog, as `verify` shows. A Rust task has neither check.
