@@ -13,3 +13,13 @@ known-11 of c591417b. Found by the review of c591417b. Fixed after an owner on T
 **Cost.** About 21 bytes for each store in each committed input offset.
 
 **Left open.** RocksDB and earlier releases commit no ends, nor does a task that has only punctuated since its start. Ends beyond 2,048 bytes of metadata, about 90 stores in one task, are left out. `onBothEnginesATaskReadsOldRows` shows the first.
+
+## After an owner on RocksDB
+
+**Fix.** If no input offset names the store, the open asks through each replica of the changelog where that ends. The true leader is one of them, and knows it. An admin client that gives less is replaced.
+
+**Test.** `soItDoesAfterAnOwnerOnRocksDb`, on two real brokers. One gets no more metadata, and goes on as the leader.
+
+**Cost.** Each open makes one more request, and with several replicas three. A store's first open makes a consumer for each replica, and waits 3 s for one that is silent.
+
+**Left open.** A true leader that is silent for those 3 s, which `onBothEnginesATaskReadsOldRows` now stands for. And an offset with old ends, as that of an input which the last owner did not read.

@@ -82,6 +82,10 @@ public final class DevCluster implements AutoCloseable {
     return sharedWithDisk;
   }
 
+  static synchronized boolean isShared(List<String> nodes) {
+    return Stream.of(shared, sharedWithDisk).anyMatch(it -> it != null && it.nodes().equals(nodes));
+  }
+
   public static String binary() {
     return System.getProperty("tidemark.binary");
   }

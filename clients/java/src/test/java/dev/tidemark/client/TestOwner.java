@@ -36,9 +36,12 @@ public final class TestOwner implements AutoCloseable {
     this(config, job, Wire.Settings.getDefaultInstance());
   }
 
-  /** An open that is repeated after a move or a lost reply is fenced by its own first copy. */
+  /**
+   * An open that is repeated after a move or a lost reply is fenced by its own first copy. The
+   * shared clusters have neither.
+   */
   private Partition open(Wire.Open.Builder open) {
-    for (int triesLeft = 5; ; triesLeft--) {
+    for (int triesLeft = DevCluster.isShared(client.config().seeds()) ? 1 : 5; ; triesLeft--) {
       open.setAfterEpoch(client.describe(open.getPartition()).getEpoch());
       try {
         return client.open(open.build(), new PartitionCounters());

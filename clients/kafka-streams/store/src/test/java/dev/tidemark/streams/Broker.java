@@ -43,13 +43,18 @@ final class Broker {
 
   /** Another one, for a test that restarts it or needs other {@code settings}. */
   static KafkaClusterTestKit start(Map<String, String> settings) {
+    return start(1, settings);
+  }
+
+  /** The first of the {@code brokers} is the controller too. */
+  static KafkaClusterTestKit start(int brokers, Map<String, String> settings) {
     try {
       // The kit's own folder is deleted at exit while the broker runs, which then halts the JVM.
       var folder = Files.createTempDirectory("tidemark-broker");
       var nodes = new TestKitNodes.Builder().setCombined(true).setBaseDirectory(folder);
       var builder =
           new KafkaClusterTestKit.Builder(
-              nodes.setNumBrokerNodes(1).setNumControllerNodes(1).build());
+              nodes.setNumBrokerNodes(brokers).setNumControllerNodes(1).build());
       for (var one :
           List.of(
               "offsets.topic.replication.factor",

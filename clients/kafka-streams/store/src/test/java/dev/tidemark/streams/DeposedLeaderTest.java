@@ -6,17 +6,31 @@ import dev.tidemark.client.DevCluster;
 import dev.tidemark.streams.internals.ForwardingProxy;
 import dev.tidemark.streams.thread.ThreadContext;
 import java.lang.reflect.Method;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.test.KafkaClusterTestKit;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.image.MetadataDelta;
+import org.apache.kafka.image.MetadataImage;
+import org.apache.kafka.image.loader.LoaderManifest;
+import org.apache.kafka.image.loader.MetadataLoader;
+import org.apache.kafka.image.publisher.MetadataPublisher;
 import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.Topology;
 import org.apache.kafka.streams.kstream.Materialized;
 import org.apache.kafka.streams.processor.internals.DefaultKafkaClientSupplier;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,12 +66,15 @@ class DeposedLeaderTest {
   }
 
   /** {@code onRow} runs on the stream thread. */
-  private static Topology joining(String job, Runnable onRow) {
+  private static Topology joining(String job, Runnable onRow, Consumer<String> onOutput) {
     var builder = new StreamsBuilder();
     var table = builder.<String, String>table(job + "-table", Materialized.as("s"));
     table.toStream().foreach((key, row) -> onRow.run());
     var input = builder.<String, String>stream(job);
-    input.leftJoin(table, (event, row) -> row == null ? "absent" : row).to(job + "-out");
+    input
+        .leftJoin(table, (event, row) -> row == null ? "absent" : row)
+        .peek((key, row) -> onOutput.accept(row))
+        .to(job + "-out");
     return builder.build();
   }
 
@@ -70,7 +87,7 @@ class DeposedLeaderTest {
     Broker.create(1, job, job + "-table", out);
     Runnable keepBack =
         () -> ThreadContext.current().stores.feeders().forEach(it -> it.partition.limitSending(0));
-    var topology = joining(job, row.equals("unsent") ? keepBack : () -> {});
+    var topology = joining(job, row.equals("unsent") ? keepBack : () -> {}, output -> {});
     var settings = new HashMap<String, Object>(Map.of("processing.guarantee", guarantee));
     Broker.PRODUCER.send(new ProducerRecord<>(job + "-table", 0, 1L, "k", "committed")).get();
     for (int outputs : List.of(1, 2)) {
@@ -81,6 +98,109 @@ class DeposedLeaderTest {
       settings.put("default.client.supplier", OldEndsAtFirst.class);
     }
     assertEquals("committed", Broker.committed(out).get(1).value());
+  }
+
+  /** The admin client of its stores is one that happens to ask the deposed leader. */
+  public static final class MeetsTheDeposed extends DefaultKafkaClientSupplier {
+    static volatile String deposed;
+    static volatile TopicPartition changelog;
+
+    private final AtomicInteger made = new AtomicInteger();
+
+    @Override
+    public Admin getAdmin(Map<String, Object> config) {
+      if (made.incrementAndGet() != 2) {
+        return Admin.create(config);
+      }
+      var found = new AtomicReference<Admin>();
+      DevCluster.await(
+          "an old end",
+          () -> {
+            Utils.closeQuietly(
+                found.getAndSet(Admin.create(Map.of("bootstrap.servers", deposed))), "admin");
+            var ends = found.get().listOffsets(Map.of(changelog, OffsetSpec.latest()));
+            return ends.partitionResult(changelog).get().offset() == 0;
+          });
+      return found.get();
+    }
+  }
+
+  /** RocksDB commits no ends of changelogs. The second of two real brokers is cut off. */
+  @Test
+  void soItDoesAfterAnOwnerOnRocksDb() throws Exception {
+    String job = DevCluster.newJob();
+    var changelog = new TopicPartition(job + "-s-changelog", 0);
+    var kafka = Broker.start(2, Map.of("controlled.shutdown.enable", "false"));
+    var isOver = new CompletableFuture<Void>();
+    try (var admin = kafka.admin()) {
+      var topics =
+          new ArrayList<>(List.of(new NewTopic(changelog.topic(), Map.of(0, List.of(1, 0)))));
+      for (var name : List.of(job, job + "-table", job + "-out", "__consumer_offsets")) {
+        topics.add(new NewTopic(name, Map.of(0, List.of(0))));
+      }
+      admin.createTopics(topics).all().get();
+      var addresses = new HashMap<Integer, String>();
+      admin
+          .describeCluster()
+          .nodes()
+          .get()
+          .forEach(it -> addresses.put(it.id(), it.host() + ":" + it.port()));
+      awaitLeader(kafka, 1, changelog);
+      stopMetadata(kafka.brokers().get(1).sharedServer().loader(), isOver);
+      admin.unregisterBroker(1).all().get();
+      awaitLeader(kafka, 0, changelog);
+      MeetsTheDeposed.deposed = addresses.get(1);
+      MeetsTheDeposed.changelog = changelog;
+
+      var settings = new HashMap<String, Object>(Map.of("bootstrap.servers", addresses.get(0)));
+      try (var producer = Broker.producer(settings)) {
+        producer.send(new ProducerRecord<>(changelog.topic(), "k", "committed")).get();
+        producer.send(new ProducerRecord<>(job, "k", "")).get();
+      }
+      settings.put("default.client.supplier", MeetsTheDeposed.class);
+      var joined = new CompletableFuture<String>();
+      var topology = joining(job, () -> {}, joined::complete);
+      try (var instance = new Instance(topology, Instance.onTidemark(job, settings))) {
+        instance.await("its output", joined::isDone);
+      }
+      assertEquals("committed", joined.join());
+    } finally {
+      isOver.complete(null);
+      kafka.close();
+    }
+  }
+
+  /** The broker hears nothing more from its controller. */
+  private static void stopMetadata(MetadataLoader loader, CompletableFuture<Void> until) {
+    var hasStopped = new CompletableFuture<Void>();
+    var blocking =
+        new MetadataPublisher() {
+          @Override
+          public String name() {
+            return "blocking";
+          }
+
+          @Override
+          public void onMetadataUpdate(
+              MetadataDelta delta, MetadataImage image, LoaderManifest manifest) {
+            hasStopped.complete(null);
+            until.join();
+          }
+        };
+    loader.installPublishers(List.of(blocking));
+    DevCluster.await("the cut", hasStopped::isDone);
+  }
+
+  private static void awaitLeader(KafkaClusterTestKit kafka, int broker, TopicPartition changelog) {
+    DevCluster.await(
+        "its leader",
+        () ->
+            kafka
+                .brokers()
+                .get(broker)
+                .replicaManager()
+                .onlinePartition(changelog)
+                .exists(it -> it.isLeader()));
   }
 
   /** What a new task commits for a key whose row an owner on RocksDB has logged. */
@@ -96,13 +216,13 @@ class DeposedLeaderTest {
         engine.equals("RocksDB")
             ? Instance.onRocksDb(job, settings)
             : Instance.onTidemark(job, settings);
-    try (var instance = new Instance(joining(job, () -> {}), props)) {
+    try (var instance = new Instance(joining(job, () -> {}, output -> {}), props)) {
       instance.await("its output", () -> !Broker.committed(out).isEmpty());
     }
     return Broker.committed(out).get(0).value();
   }
 
-  /** Expected to fail: see docs/known-issues.md. RocksDB commits no ends of changelogs. */
+  /** Expected to fail: see docs/known-issues.md. No other replica answers. */
   @ParameterizedTest
   @ValueSource(strings = {"RocksDB", "Tidemark"})
   void onBothEnginesATaskReadsOldRows(String engine) throws Exception {

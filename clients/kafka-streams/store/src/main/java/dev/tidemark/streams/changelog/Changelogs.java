@@ -71,6 +71,16 @@ public interface Changelogs extends AutoCloseable {
   /** The log's end, open transactions included. */
   long writtenEnd(TopicPartition changelog);
 
+  /** The addresses of the brokers that have a replica, as far as they run. */
+  default List<String> replicas(TopicPartition changelog) {
+    return List.of();
+  }
+
+  /** The {@link #writtenEnd} at the leader that {@code broker} names. 0 if that takes long. */
+  default long writtenEndThrough(String broker, TopicPartition changelog) {
+    return writtenEnd(changelog);
+  }
+
   /** Reads some way from {@code from} towards {@code until}, and at least one offset. */
   Batch read(TopicPartition changelog, long from, long until);
 

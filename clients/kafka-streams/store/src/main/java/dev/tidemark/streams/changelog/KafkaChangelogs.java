@@ -237,6 +237,31 @@ public final class KafkaChangelogs implements Changelogs {
     return offset(changelog, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED).getAsLong();
   }
 
+  @Override
+  public List<String> replicas(TopicPartition changelog) {
+    var topic = changelog.topic();
+    var answer = admin.describeTopics(List.of(topic)).topicNameValues().get(topic);
+    return await(answer, describing(topic)).partitions().stream()
+        .filter(each -> each.partition() == changelog.partition())
+        .flatMap(each -> each.replicas().stream())
+        .filter(node -> !node.isEmpty())
+        .map(node -> Utils.formatAddress(node.host(), node.port()))
+        .toList();
+  }
+
+  /** A new consumer has its first metadata from its bootstrap server. */
+  @Override
+  public long writtenEndThrough(String broker, TopicPartition changelog) {
+    try (var asking =
+        newUncommittedConsumer(Map.of(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, broker))) {
+      asking.assign(List.of(changelog));
+      return asking.endOffsets(List.of(changelog), Constants.REPLICA_TIMEOUT).get(changelog);
+    } catch (KafkaException e) {
+      LOG.info("{} gives no end of {}: {}", broker, changelog, e.toString());
+      return 0;
+    }
+  }
+
   /** Asks at once. The result waits for the answer. */
   private LongSupplier offset(TopicPartition changelog, OffsetSpec spec, IsolationLevel isolation) {
     var offsets = admin.listOffsets(Map.of(changelog, spec), new ListOffsetsOptions(isolation));
@@ -269,7 +294,7 @@ public final class KafkaChangelogs implements Changelogs {
 
   @Override
   public long countWritten(TopicPartition changelog, long from, long until) {
-    try (var uncommitted = newUncommittedConsumer()) {
+    try (var uncommitted = newUncommittedConsumer(Map.of())) {
       long count = 0;
       while (from < until) {
         var batch = read(uncommitted, changelog, from, until);
@@ -282,7 +307,7 @@ public final class KafkaChangelogs implements Changelogs {
     }
   }
 
-  private Consumer<byte[], byte[]> newUncommittedConsumer() {
+  private Consumer<byte[], byte[]> newUncommittedConsumer(Map<String, Object> more) {
     var config = renamed(BootstrapServers.withBrokers(consumerConfig, brokers()));
     // Opens do this at once, and Kafka warns of two clients with one id.
     config.merge(
@@ -290,6 +315,7 @@ public final class KafkaChangelogs implements Changelogs {
         "-" + madeConsumers.incrementAndGet(),
         (id, number) -> "" + id + number);
     config.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_uncommitted");
+    config.putAll(more);
     return clients.getRestoreConsumer(config);
   }
 
@@ -309,7 +335,7 @@ public final class KafkaChangelogs implements Changelogs {
    */
   Optional<Boolean> anyBatch(
       TopicPartition changelog, long from, long until, Predicate<BatchHeader> test) {
-    try (var uncommitted = newUncommittedConsumer()) {
+    try (var uncommitted = newUncommittedConsumer(Map.of())) {
       var fetched = new ArrayDeque<BatchHeader>();
       if (!BatchHeader.collect(uncommitted, fetched)) {
         return Optional.empty();

@@ -39,7 +39,7 @@ public record StoreOpener(
   public SegmentFeeder run() {
     long deadline = System.nanoTime() + access.client.config().timeout().toNanos();
     for (var backoff = new Backoff(); ; backoff.pause()) {
-      var extent = access.log.extent(changelog);
+      var extent = confirmedExtent();
       var written = access.transactional ? null : access.log.producerEpochs(changelog);
       var found = access.client.describeFromMemory(id);
       checkOwner();
@@ -60,6 +60,30 @@ public record StoreOpener(
         }
       }
     }
+  }
+
+  /**
+   * A leader that is cut off from Kafka's controller gives an old end. Unless the {@link
+   * StartCheck} will show that, each replica is asked, since one of them knows that it leads now.
+   */
+  private Extent confirmedExtent() {
+    var replicas = access.log.replicas(changelog);
+    if (replicas.size() <= 1
+        || CommittedEnds.names(
+            access.log.inputOffsets().values(), access.client.describeFromMemory(id))) {
+      return access.log.extent(changelog);
+    }
+    long end =
+        replicas.stream()
+            .mapToLong(it -> access.log.writtenEndThrough(it, changelog))
+            .max()
+            .orElseThrow();
+    var extent = access.log.extent(changelog);
+    if (extent.end() < end && access.log.writtenEnd(changelog) < end) {
+      access.log.forgetLeaders();
+      throw new Failure(Kind.RETRY, "a broker gave an old end of " + changelog);
+    }
+    return extent;
   }
 
   private void checkOwner() {
