@@ -253,12 +253,8 @@ impl Importer {
                 let (store, offset) = (import.store(), import.durable()?);
                 let may_lack_deletes =
                     delete_retention.is_some() || offset < import.compacted_until();
-                let fresh = Checkpoint {
-                    store,
-                    offset: offset.min(extent.end),
-                    time: now,
-                    delete_retention,
-                };
+                let reached = offset.min(extent.end);
+                let fresh = Checkpoint { store, offset: reached, time: now, delete_retention };
                 let checkpoint = match offset {
                     Offset::ZERO => Some(fresh),
                     _ if !(extent.intact_from..=extent.end).contains(&offset) => None,
