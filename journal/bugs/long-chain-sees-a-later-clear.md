@@ -6,8 +6,9 @@ Suspected by a model that read [the fix of f2-4](chain-of-cached-reads-overflows
 
 **Cause.** Once its stack was deep, the rest of the chain ran only after the timer's own code had returned.
 
-**Fix.** The first deep link becomes the base of a trampoline. Links that are 1,024 frames deeper still run in a loop there, before it returns.
+**Fix.** The first deep link becomes the base of a trampoline. Links that the stack has no room for run in a loop there, before it returns.
+We first put links off after 1,536 frames. An independent tester (a model) then got 385 of 600 from two nested chains (f8-2). So the stack's room is now probed.
 
-**Test.** `aTimersLongChainOfReadsEndsBeforeTheCallThatFollowsIt`.
+**Test.** `aTimersLongChainOfReadsEndsBeforeTheCallThatFollowsIt`, `noLinkIsPutOffWhileTheStackHasRoom`.
 
-**Cost.** A bounded stack must unwind somewhere. In a chain of over 1,500 frames, code that follows a call within a link's own callback can still run before that call's callback, as Flink's API allows.
+**Cost.** A probe of 3,072 frames for every 64 calls of a deep chain. A bounded stack must unwind somewhere: in a chain that nearly fills it, or that overflows it on RocksDB, code that follows a call within a link can still run before that call's callback. Flink's API allows that.

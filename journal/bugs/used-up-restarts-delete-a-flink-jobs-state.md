@@ -11,4 +11,4 @@ The rest of flink-1 to flink-5. Found by the review of c591417b. Fixed.
 **Test.** `FailedJobTest`, on a real JobManager.
 
 **Cost.** It sets a private field of Flink's. A failed job's checkpoints and their snapshots stay until they are claimed or disposed of, and so do those of other backends' jobs on that JobManager.
-Without `execution.checkpointing.dir` nothing can be restored, and the last snapshots stay all the same. With high availability, a checkpoint that an earlier jar took keeps its stored retention.
+With high availability, a checkpoint that an earlier jar took keeps its stored retention.

@@ -46,9 +46,11 @@ public final class TidemarkStateBackend extends AbstractStateBackend implements 
 
   /** Bad settings give an {@link IllegalConfigurationException}, here or in each task. */
   public TidemarkStateBackend(ReadableConfig config, ClassLoader classLoader) {
-    RetentionOnFailure.turnOn();
     userCode = classLoader;
     settings = new Settings(config);
+    if (settings.hasStateThatOutlivesTheJob()) {
+      RetentionOnFailure.turnOn();
+    }
     startCheck = StartCheck.run(config, settings);
 
     latencyTrackingConfigBuilder = latencyTrackingConfigBuilder.configure(config);

@@ -53,8 +53,16 @@ class AsyncTimersTest implements Triggerable<Integer, String> {
       readInAChain(10_000);
     } else if (timer.getTimestamp() == 5) {
       value.update(1);
-      sumInAChain(10_000);
+      sumInAChain(10_000, () -> {});
       value.clear();
+    } else if (timer.getTimestamp() == 6) {
+      value.update(1);
+      sumInAChain(
+          300,
+          () -> {
+            sumInAChain(300, () -> {});
+            value.clear();
+          });
     } else if (timer.getTimestamp() == 10) {
       afterAMiss(
           () -> {
@@ -114,12 +122,14 @@ class AsyncTimersTest implements Triggerable<Integer, String> {
     assertEquals(List.of(20L), fired);
   }
 
-  private void sumInAChain(int links) {
-    if (links > 0) {
+  private void sumInAChain(int links, Runnable last) {
+    if (links == 0) {
+      last.run();
+    } else {
       value
           .asyncValue()
           .thenApply(it -> sum += it == null ? 0 : it)
-          .thenAccept(it -> sumInAChain(links - 1));
+          .thenAccept(it -> sumInAChain(links - 1, last));
     }
   }
 
@@ -128,5 +138,12 @@ class AsyncTimersTest implements Triggerable<Integer, String> {
     subtask.record(KEY, () -> timers.registerEventTimeTimer("", 5));
     subtask.controller.processNonRecord(() -> timers.advanceWatermark(Long.MAX_VALUE), null);
     assertEquals(10_000, sum);
+  }
+
+  @Test
+  void noLinkIsPutOffWhileTheStackHasRoom() {
+    subtask.record(KEY, () -> timers.registerEventTimeTimer("", 6));
+    subtask.controller.processNonRecord(() -> timers.advanceWatermark(Long.MAX_VALUE), null);
+    assertEquals(600, sum);
   }
 }

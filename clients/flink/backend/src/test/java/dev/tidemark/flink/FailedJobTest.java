@@ -10,6 +10,7 @@ import dev.tidemark.client.JobLock;
 import dev.tidemark.flink.cluster.Releases;
 import dev.tidemark.flink.config.Settings;
 import dev.tidemark.flink.config.TidemarkOptions;
+import dev.tidemark.flink.internals.PrivateField;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +29,8 @@ import org.apache.flink.configuration.StateBackendOptions;
 import org.apache.flink.configuration.StateRecoveryOptions;
 import org.apache.flink.core.execution.RecoveryClaimMode;
 import org.apache.flink.core.execution.SavepointFormatType;
+import org.apache.flink.runtime.checkpoint.CheckpointProperties;
+import org.apache.flink.runtime.checkpoint.CheckpointRetentionPolicy;
 import org.apache.flink.runtime.minicluster.MiniCluster;
 import org.apache.flink.runtime.testutils.CommonTestUtils;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
@@ -64,6 +67,12 @@ class FailedJobTest {
 
   @BeforeEach
   void start() throws Exception {
+    // As in a new process.
+    new PrivateField(CheckpointProperties.class, "discardFailed")
+        .set(
+            CheckpointProperties.forCheckpoint(
+                CheckpointRetentionPolicy.NEVER_RETAIN_AFTER_TERMINATION),
+            true);
     flink = TestFlink.start(new Configuration(), 1);
     config =
         new Configuration()
@@ -173,5 +182,31 @@ class FailedJobTest {
       flink.cancelJob(job).get();
       DevCluster.await("a free name", () -> onlooker.unlock().join().equals(""));
     }
+  }
+
+  /** Fails a job whose checkpoints are only in its JobManager's memory. */
+  private long snapshotsLeftWithoutAFolder() throws Exception {
+    config.removeConfig(CheckpointingOptions.CHECKPOINTS_DIRECTORY);
+    config.set(RestartStrategyOptions.RESTART_STRATEGY, "none");
+    var job = run(1);
+    flink.triggerCheckpoint(job).get();
+    flink.terminateTaskManager(0).get();
+    assertHasEnded(job, JobStatus.FAILED);
+    try (var client = new Client(dev.config(Settings.MIN_MEMORY_BYTES))) {
+      var partitions = client.snapshots().partitions(config.get(TidemarkOptions.JOB)).join();
+      return partitions.stream().mapToLong(it -> client.snapshots().list(it).join().size()).sum();
+    }
+  }
+
+  @Test
+  void aCheckpointThatNothingCouldRestoreIsNotKept() throws Exception {
+    assertEquals(0, snapshotsLeftWithoutAFolder());
+  }
+
+  /** Expected to fail: see docs/known-issues.md. A JobManager's jobs share their retention. */
+  @Test
+  void butItIsBesideAJobWithAFolder() throws Exception {
+    new TidemarkStateBackend(config, getClass().getClassLoader());
+    assertEquals(1, snapshotsLeftWithoutAFolder());
   }
 }

@@ -43,13 +43,16 @@ final class RecordCalls {
     if (++uncheckedCalls < CALLS_PER_STACK_CHECK) {
       return false;
     }
-    long frames = StackWalker.getInstance().walk(Stream::count);
-    firstFrames = firstFrames == 0 ? frames : firstFrames;
-    // The base of a trampoline is deep already, and needs room above it.
-    boolean isDeep = frames > firstFrames + MAX_ADDED_FRAMES * (trampoline.isRunning() ? 3 : 1);
+    boolean isDeep = trampoline.isRunning() ? Trampoline.isStackNearlyFull() : hasStackGrown();
     // A deep call may have no callback, so the next is checked too.
     uncheckedCalls = isDeep ? CALLS_PER_STACK_CHECK : 0;
     return isDeep;
+  }
+
+  private boolean hasStackGrown() {
+    long frames = StackWalker.getInstance().walk(Stream::count);
+    firstFrames = firstFrames == 0 ? frames : firstFrames;
+    return frames > firstFrames + MAX_ADDED_FRAMES;
   }
 
   void end() {

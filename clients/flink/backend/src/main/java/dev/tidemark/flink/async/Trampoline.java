@@ -13,10 +13,13 @@ import org.apache.flink.util.function.ThrowingRunnable;
 
 /**
  * Bounds the stack of a long chain of calls, in a record that waits in each. One link becomes the
- * base, and runs the far deeper ones in a loop. So the chain has ended when its first call returns,
- * as on RocksDB.
+ * base, and runs in a loop those that the stack has no room for. So the chain has ended when its
+ * first call returns, as on RocksDB.
  */
 final class Trampoline {
+  /** They leave room for the links until the next check. */
+  private static final int PROBE_FRAMES = 3072;
+
   private final Queue<ThrowingRunnable<?>> deferred = new LinkedList<>();
   private boolean isRunning;
 
@@ -69,5 +72,25 @@ final class Trampoline {
     } finally {
       isRunning = false;
     }
+  }
+
+  /**
+   * Java tells that only by trying. To put a link off changes the order, so it is the last resort.
+   */
+  static boolean isStackNearlyFull() {
+    try {
+      probe(PROBE_FRAMES, 0, 0, 0, 0, 0, 0, 0, 0);
+      return false;
+    } catch (StackOverflowError e) {
+      return true;
+    }
+  }
+
+  /** The arguments outlive the call, so that a compiled frame is not much smaller than another. */
+  private static long probe(
+      int left, long a, long b, long c, long d, long e, long f, long g, long h) {
+    return left == 0
+        ? 0
+        : (((probe(left - 1, b, c, d, e, f, g, h, a) * a + b) * c + d) * e + f) * g + h;
   }
 }

@@ -68,6 +68,11 @@ public final class Settings implements Serializable {
     return get(TidemarkOptions.NATIVE_SAVEPOINTS) == TidemarkOptions.NativeSavepoints.CANONICAL;
   }
 
+  /** Checkpoints without a folder are only in the JobManager's memory. */
+  public boolean hasStateThatOutlivesTheJob() {
+    return checkpointDirectory != null || savepointPath != null;
+  }
+
   /** Where the settings put the job's checkpoints. Only for comparing: it need not be a path. */
   public String checkpointFolder(JobID job) {
     return checkpointDirectory + (hasFolderForEachJob ? "/" + job : "");
