@@ -11,4 +11,6 @@ streams-3 of c591417b. Found by the review of c591417b. Fixed.
 **Test.** `aFetchMayBeLargerThanAllDirectMemory`, `aClientKeepsToWhatOthersLeaveUntilTheyGiveItBack`.
 
 **Cost.** Three more private fields of Kafka's, and a system call for each 64 KiB. Instances that do not fit together get smaller caches as they fill, and each may have 16 MiB of that on the heap.
-A consumer is not reached if a job's wrapper holds it other than in a field of its own.
+
+**What failed.** We first searched the fields of a job's wrappers for Kafka's consumer. An independent tester (a model) showed that this missed one in a Spring proxy (f8-4), and threw on a field of an absent class (f8-3).
+The socket's owner is now found through `metrics()`, and no wrapper is looked into.

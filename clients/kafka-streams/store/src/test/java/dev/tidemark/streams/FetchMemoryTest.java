@@ -7,18 +7,23 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidemark.client.DevCluster;
 import dev.tidemark.streams.internals.StreamsVersion;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.streams.KafkaStreams;
 import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.kstream.Consumed;
+import org.apache.kafka.streams.processor.internals.DefaultKafkaClientSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,6 +35,26 @@ class FetchMemoryTest {
   private static final String VALUE = "v".repeat(900_000);
 
   private final String job = DevCluster.newJob();
+
+  /** As a Spring proxy does, its consumer has no field that holds Kafka's. */
+  private static final class Opaque extends DefaultKafkaClientSupplier {
+    @Override
+    @SuppressWarnings("unchecked")
+    public Consumer<byte[], byte[]> getConsumer(Map<String, Object> config) {
+      var hidden = List.of(super.getConsumer(config));
+      return (Consumer<byte[], byte[]>)
+          Proxy.newProxyInstance(
+              getClass().getClassLoader(),
+              new Class<?>[] {Consumer.class},
+              (proxy, method, args) -> {
+                try {
+                  return method.invoke(hidden.get(0), args);
+                } catch (InvocationTargetException e) {
+                  throw e.getCause();
+                }
+              });
+    }
+  }
 
   /** Runs a job until it has seen one record of each task. */
   public static void main(String[] words) throws InterruptedException {
@@ -55,7 +80,10 @@ class FetchMemoryTest {
     builder.stream(words[1], Consumed.with(Serdes.String(), Serdes.String()))
         .filter((key, value) -> VALUE.equals(value))
         .foreach((key, value) -> unseen.countDown());
-    var streams = new KafkaStreams(builder.build(), Tidemark.configure(props, words[4]));
+    var configured = Tidemark.configure(props, words[4]);
+    var streams =
+        new KafkaStreams(
+            builder.build(), configured, TidemarkClientSupplier.around(new Opaque(), configured));
     streams.setUncaughtExceptionHandler(
         thrown -> {
           thrown.printStackTrace();

@@ -10,12 +10,9 @@ import java.lang.reflect.Method;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.util.List;
-import org.apache.kafka.clients.KafkaClient;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.Consumer;
-import org.apache.kafka.clients.consumer.internals.ConsumerNetworkClient;
-import org.apache.kafka.clients.consumer.internals.ConsumerNetworkThread;
-import org.apache.kafka.clients.consumer.internals.NetworkClientDelegate;
-import org.apache.kafka.clients.consumer.internals.events.ApplicationEventHandler;
+import org.apache.kafka.common.metrics.KafkaMetric;
 import org.apache.kafka.common.network.ChannelBuilder;
 import org.apache.kafka.common.network.KafkaChannel;
 import org.apache.kafka.common.network.PlaintextTransportLayer;
@@ -33,17 +30,6 @@ public final class SmallReads extends PlaintextTransportLayer {
   private static final Field BUILDER = field(Selector.class, "channelBuilder");
   private static final Field SOCKETS = field(Selector.class, "nioSelector");
   private static final Field TRANSPORT = field(KafkaChannel.class, "transportLayer");
-
-  /** From a consumer of either protocol to its selector. */
-  private static final List<Class<?>> LAYERS =
-      List.of(
-          Consumer.class,
-          ConsumerNetworkClient.class,
-          ApplicationEventHandler.class,
-          ConsumerNetworkThread.class,
-          NetworkClientDelegate.class,
-          KafkaClient.class,
-          Selector.class);
 
   private SmallReads(SelectionKey key) {
     super(key);
@@ -64,7 +50,7 @@ public final class SmallReads extends PlaintextTransportLayer {
   }
 
   public static void install(Consumer<?, ?> consumer) {
-    for (var selector : ClientLayers.find(consumer, Selector.class, LAYERS)) {
+    for (var selector : selectors(consumer)) {
       var builder =
           new ForwardingProxy<>(get(BUILDER, selector)) {
             @Override
@@ -83,6 +69,28 @@ public final class SmallReads extends PlaintextTransportLayer {
         replaceTransport(key.attachment());
       }
     }
+  }
+
+  /** By way of the gauge of its connections, since any wrapper passes {@code metrics} on. */
+  private static List<Selector> selectors(Consumer<?, ?> consumer) {
+    return consumer.metrics().values().stream()
+        .filter(
+            it -> it instanceof KafkaMetric && it.metricName().name().equals("connection-count"))
+        .flatMap(it -> captured(((KafkaMetric) it).measurable()))
+        // Some builds of Kafka capture the selector, and others its metrics.
+        .flatMap(it -> it instanceof Selector ? Stream.of(it) : captured(it))
+        .filter(Selector.class::isInstance)
+        .map(Selector.class::cast)
+        .toList();
+  }
+
+  /** What a lambda or an inner object of a selector holds. */
+  private static Stream<Object> captured(Object inner) {
+    return inner == null || !inner.getClass().getName().startsWith(Selector.class.getName())
+        ? Stream.empty()
+        : Stream.of(inner.getClass().getDeclaredFields())
+            .filter(Field::trySetAccessible)
+            .map(it -> get(it, inner));
   }
 
   private static void replaceTransport(Object made) {
