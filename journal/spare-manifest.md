@@ -26,5 +26,5 @@ Snapshots, releases, drops, deletes of files and offsets to trim to all wait for
 **Cost.** One more PUT for each manifest, and one more GET for each claim, for each partition in `stores`, and for a partition that does not exist. By count that is about half as many PUTs again; it was not measured.
 A claim, a snapshot and a drop take one PUT longer. After a manifest is copied back, the offset to trim to stays at its own until the replay has ended.
 
-**What is left.** Below format 3 an earlier release may write the manifest, and would leave the spare behind, so there is none. A partition gets its first at its next claim or commit.
+**What is left.** Below format 3 an earlier release may write the manifest, and would leave the spare behind, so there is none. `raise-format` writes the first ones. A manifest that is copied back from before its changelog was made anew keeps no later rows.
 If a primary dies between the two writes and the manifest is lost before the next claim, the partition goes back by that flush, and its owner replays it.

@@ -15,7 +15,8 @@ This is t3-8 of c591417b. Found by an independent tester (a model).
 ## On an empty cluster
 
 A job that came up there before its restore did the same. No node can tell that from a job that comes from RocksDB, but Kafka can: it has the checkpoints of the job's earlier store.
-So `LostStore` stops an open if the cluster never had the partition, the job has a checkpoint, and the changelog is trimmed. A clone's changelog counts as whole, and so does one whose first record has expired by the time of its last.
+So `LostStore` stops an open if the cluster never had the partition, the job has a checkpoint or a record with our header, and the changelog is trimmed. A clone's changelog counts as whole.
+At first so did one whose first record had expired, and only checkpoints counted. An independent tester (a model) got past that with a late record (f10-1), and with a topic that is not compacted (f10-2).
 `LostStoreTest` has both sides. To stop on every trimmed changelog would have refused jobs that move in with windows.
 
-Without a backup the operator must now run `tidemark import`. The check is blind once Kafka has expired the checkpoints, or if the topic was never compacted. A plain `drop` remains the operator's word to replay what is left.
+Without a backup the operator must now run `tidemark import`. **Open:** the check is blind if Kafka has neither, and `aJobBeginsEmptyIfKafkaHasNeitherItsRecordsNorItsCheckpoint` is expected to fail. A plain `drop` remains the operator's word to replay what is left.

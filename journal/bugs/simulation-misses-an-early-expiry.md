@@ -8,6 +8,6 @@ This is known-65 of c591417b. Found by the review of c591417b.
 
 **Fix.** It may go once a node that has written the manifest has a clock past its end. Before that it must have been released: by an operator, as a failed attempt at its name, or as a restore's own copy.
 
-**Test.** `no_seed_has_a_wrong_named_snapshot_backup_restore_or_clone`. Five of its 40 seeds failed until the oracle knew of a restore's copies, which the old one never noticed.
+**Test.** `no_seed_has_a_wrong_named_snapshot_backup_restore_or_clone`. If snapshots expire at once, seed 4000000000002 fails with "snapshot lost".
 
 **Cost.** None.

@@ -97,6 +97,8 @@ pub(crate) const DRAIN_CALL_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) const MAX_CONCURRENT_TASKS: usize = 32;
 /// Partitions that `drop` drops at once.
 pub(crate) const MAX_CONCURRENT_DROPS: usize = 32;
+/// How many partitions `raise-format` gives their spares at once.
+pub(crate) const MAX_CONCURRENT_SPARES: usize = 16;
 /// How often the progress bar of a copy moves.
 pub(crate) const COPY_PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 /// Partitions in which `snapshot delete` releases at once. Each costs one manifest write.

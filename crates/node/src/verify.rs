@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tidemark_cluster::Role;
 use tidemark_env::Env;
 use tidemark_protocol::wire::{self, request};
-use tidemark_protocol::{PartitionId, Reason, Refusal};
+use tidemark_protocol::{Format, PartitionId, Reason, Refusal};
 use tidemark_rpc::{CallError, Lane};
 use tidemark_tree::{manifest_path, partition_of};
 use tokio::sync::Semaphore;
@@ -66,7 +66,10 @@ impl Verifier {
         };
         if request.path == manifest_path(&partition) {
             let replica = find().await?;
-            return Box::pin(self.claimer.confirmed_primary(&replica)).await.map(drop);
+            self.claimer.member.look_for_format(Format::V3).await?;
+            let primary = Box::pin(self.claimer.confirmed_primary(&replica)).await?;
+            let mend = async { primary.writer.mend_spare().await.map_err(refusal) };
+            return Box::pin(with_storage_timeout(&self.env, CLAIM_TIMEOUT, mend)).await;
         }
         let queued = async {
             let _permit = self.running.acquire().await;

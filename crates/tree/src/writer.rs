@@ -188,6 +188,11 @@ impl Writer {
         is_own.then_some(()).ok_or(Error::Superseded)
     }
 
+    /// Reads the spare of the manifest, and writes it again unless it is sound and up to date.
+    pub async fn mend_spare(&self) -> Result<(), Error> {
+        self.manifest.mend_spare().await
+    }
+
     /// Completes once all that is published would outlive the loss of the manifest.
     pub async fn wait_for_spare(&self) -> Result<(), Error> {
         self.manifest.wait_for_spare().await

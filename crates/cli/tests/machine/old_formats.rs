@@ -195,6 +195,7 @@ async fn a_bucket_keeps_its_format_until_an_operator_raises_it() {
     assert!(run(&["raise-format"]).contains("nothing was changed"));
     assert!(run(&["status"]).contains("format 1. `tidemark raise-format` raises it to 3.\n"));
     assert_eq!(run(&["raise-format", "--yes"]), "the cluster's format is now 3\n");
+    cluster.storage().get("spares/job/rows/0").await.expect("an idle partition has no spare");
     assert_eq!(run(&["raise-format"]), "the cluster's format is 3 already\n");
     assert!(run(&["status"]).contains("The cluster has format 3.\n"));
     job::check(&address, Offset(0), ROWS).await;

@@ -60,7 +60,7 @@ impl Rig {
         assert_eq!(self.update(update).await, None);
     }
 
-    async fn stored_snapshots(&self) -> Vec<wire::Snapshot> {
+    pub(super) async fn stored_snapshots(&self) -> Vec<wire::Snapshot> {
         let peek = wire::Peek { partition: partition(), snapshots: true };
         self.description(request::Body::Peek(peek)).await.unwrap().snapshots
     }

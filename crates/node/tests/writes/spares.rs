@@ -2,10 +2,13 @@
 
 use tidemark_protocol::Reason;
 use tidemark_protocol::wire::open::Start;
+use tidemark_protocol::wire::request::Body;
+use tidemark_protocol::wire::take_snapshot::Step;
 use tidemark_protocol::wire::{self};
 
+use super::named_snapshots::ID;
 use super::snapshots::{EMPTY, MANIFEST, of_format_1};
-use crate::{Rig, reason, segment};
+use crate::{Rig, partition, reason, segment};
 
 const SPARE: &str = "spares/job/store/0";
 
@@ -102,4 +105,73 @@ async fn no_spare_is_written_while_an_earlier_release_may_write_the_manifest() {
     rig.open(1, 0).await;
     rig.save("a").await;
     assert_eq!(rig.storage.list("spares").await.unwrap(), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_partition_gets_its_spare_when_the_format_is_raised() {
+    let rig = of_format_1().await;
+    rig.open(1, 0).await;
+    rig.save("a").await;
+    // The requests of `tidemark raise-format`.
+    rig.call(Body::RaiseFormat(wire::RaiseFormat { format: 3 })).await.unwrap();
+    let check = wire::CheckObject { partition: partition(), path: MANIFEST.into() };
+    rig.call(Body::CheckObject(check)).await.unwrap();
+    rig.damage(MANIFEST, false).await;
+    assert_eq!(rig.crash().await.keys_at(0).await.unwrap(), "a");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_spare_that_a_later_primary_has_left_behind_replaces_no_manifest() {
+    let rig = Rig::new().await;
+    rig.open(1, 0).await;
+    rig.save("a").await;
+    rig.sleep(1).await;
+    let stale = rig.storage.get(SPARE).await.unwrap().bytes;
+    let rig = rig.crash().await;
+    rig.save("b").await;
+    rig.sleep(1).await;
+    rig.storage.put(SPARE, stale).await.unwrap();
+    rig.damage(MANIFEST, false).await;
+    assert_eq!(rig.crash().await.keys_at(0).await, Err(Reason::Corrupt));
+}
+
+#[tokio::test(start_paused = true)]
+async fn later_rows_are_kept_though_the_copy_is_from_before_a_change_of_retention() {
+    let rig = Rig::new().await;
+    rig.open(1, 0).await;
+    rig.save("a").await;
+    let copy = rig.storage.get(MANIFEST).await.unwrap().bytes;
+    rig.drop_store(1).await;
+    let settings = Some(wire::Settings { retention_ms: 1000, ..Default::default() });
+    let open = |log_start| wire::Open { settings, log_start, log_end: 2, ..Default::default() };
+    let epoch = rig.open_with(3, open(0)).await.unwrap().epoch;
+    rig.append(segment(epoch, 0, 2, &["a", "b"], 1)).await;
+    rig.open_with(4, open(0)).await.unwrap();
+    rig.sleep(1).await;
+    rig.storage.put(MANIFEST, copy).await.unwrap();
+    let rig = rig.crash().await;
+    rig.sleep(600).await;
+    assert_eq!(reason(rig.open_with(5, open(2)).await), Some(Reason::Unavailable));
+    rig.sleep(1).await;
+    assert_eq!(rig.open_with(5, open(2)).await.unwrap().durable, 2);
+    assert_eq!(rig.keys_at(0).await.unwrap(), "ab");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_brings_no_snapshot_back_whose_name_has_been_used_again() {
+    let rig = Rig::new().await.with_named_snapshot(0).await;
+    let copy = rig.storage.get(MANIFEST).await.unwrap().bytes;
+    let label = rig.stored_snapshots().await.remove(0).label;
+    rig.release(ID, true).await;
+    for step in [Step::At(wire::Accept { epoch: 1, offset: 1 }), Step::Complete(wire::Done {})] {
+        let take = wire::TakeSnapshot {
+            partition: partition(),
+            id: ID + 1,
+            label: label.clone(),
+            step: Some(step),
+        };
+        rig.call(Body::TakeSnapshot(take.into())).await.unwrap();
+    }
+    rig.storage.put(MANIFEST, copy).await.unwrap();
+    assert_eq!(rig.crash().await.stored_ids().await, [ID + 1]);
 }

@@ -246,7 +246,7 @@ impl Snapshots {
         repack(self.list.iter().cloned().chain([new]), &table, &[])
     }
 
-    /// With those of `later`, a manifest of another history. They come last, in place of any of the same ids.
+    /// With those of `later`, a manifest of another history. They come last, in place of any of the same ids or names.
     pub fn followed_by(&self, later: &Self) -> Self {
         let moved = later.list.iter().cloned().map(|mut snapshot| {
             for run in &mut snapshot.runs {
@@ -255,7 +255,14 @@ impl Snapshots {
             }
             snapshot
         });
-        let own = self.list.iter().filter(|it| later.get(it.id).is_none()).cloned();
+        let names =
+            later.list.iter().filter(|it| it.is_complete).filter_map(|it| it.label.as_ref());
+        let names = BTreeSet::from_iter(names.map(|label| &label.name));
+        let is_replaced = |it: &Snapshot| {
+            later.get(it.id).is_some()
+                || it.label.as_ref().is_some_and(|it| names.contains(&it.name))
+        };
+        let own = self.list.iter().filter(|it| !is_replaced(it)).cloned();
         repack(own.chain(moved), &Vec::from_iter(self.files.iter().chain(&later.files)), &[])
     }
 

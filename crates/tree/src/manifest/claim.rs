@@ -79,8 +79,8 @@ pub async fn claim<F: Future<Output = ()>>(
     let last = parse(found.as_ref()).ok().filter(|_| !is_new).map(|it| Version::load(io, it));
     let warmed = OptionFuture::from(last.clone().map(warm));
     let spare = join(Spare::fetch(versions, found.as_ref(), priority), warmed).await.0?;
-    take_over(versions, (found, spare, fence), may_claim, Purpose::Serve, |found, spare| {
-        parse(found).or_else(|error| spare.stand_in(versions, error))
+    take_over(versions, (found, spare, fence), may_claim, Purpose::Serve, |found, spare, fence| {
+        parse(found).or_else(|error| spare.stand_in(versions, fence, error))
     })
     .await
 }
@@ -99,7 +99,7 @@ pub async fn drop_corrupt(
     let fence = FenceWriter::fetch(io).await?;
     let highest = fence.stored.clone().max(versions.fence());
     let spare = Spare::fetch(versions, found.as_ref(), Priority::Read).await?;
-    take_over(versions, (found, spare, fence), may_claim, Purpose::Drop, |found, _| {
+    take_over(versions, (found, spare, fence), may_claim, Purpose::Drop, |found, _, _| {
         // A rival may have dropped it first, with the same leap or a higher one.
         let old = match found.map(|found| io.paths.parse_manifest(&found.bytes)) {
             Some(Err(Error::Corrupt { .. })) => None,
@@ -145,7 +145,7 @@ pub async fn drop_unloaded(
     // A restore brings a manifest back, but leaves the fence as it is.
     let (fenced, tag) = (fence.stored.generation, found.as_ref().map(|it| it.tag.clone()));
     let spare = Spare::fetch(versions, found.as_ref(), Priority::Read).await?;
-    take_over(versions, (found, spare, fence), may_claim, Purpose::Drop, |found, _| {
+    take_over(versions, (found, spare, fence), may_claim, Purpose::Drop, |found, _, _| {
         let found = found.filter(|it| Some(&it.tag) == tag.as_ref()).ok_or(Error::TooManyFiles)?;
         let Manifest { generation, version, lineage, meta, purged, kept, .. } =
             io.paths.parse_manifest(&found.bytes)?;
@@ -278,11 +278,11 @@ async fn take_over(
     (mut found, mut spare, mut fence): (Option<Object>, Spare, FenceWriter),
     may_claim: MayClaim<'_>,
     purpose: Purpose,
-    read: impl Fn(Option<&Object>, &Spare) -> Result<Manifest, Error>,
+    read: impl Fn(Option<&Object>, &Spare, &Fence) -> Result<Manifest, Error>,
 ) -> Result<Claimed, Error> {
     let (io, resources) = (&versions.io, &versions.io.resources);
     loop {
-        let old = read(found.as_ref(), &spare)?;
+        let old = read(found.as_ref(), &spare, &fence.stored)?;
         // A node that has slept between its reads sees a restore too. Its copies would be of a generation
         // above the primary's, and make that one step down.
         if !old.added.is_empty() && fence.stored.shows_restore(&old) && !may_claim() {

@@ -13,14 +13,14 @@ use super::fetch::{fetch_spare, list_files};
 use super::version_set::VersionSet;
 use crate::constants::NEXT_MANIFEST_BYTES;
 use crate::error::Error;
-use crate::format::{Manifest, Paths, Predecessor, Replay, SstMeta, Stamp};
+use crate::format::{Fence, Manifest, Paths, Predecessor, Replay, SstMeta, Stamp};
 use crate::resources::{Need, Priority};
 use crate::sst::PartitionIo;
 
 /// What is known of the spare in storage. One that is corrupt counts as the oldest, and is replaced.
 #[derive(Default)]
 pub struct Spare {
-    stamp: Option<Stamp>,
+    pub(super) stamp: Option<Stamp>,
     /// `None` if there is no object.
     tag: Option<Tag>,
     /// Only during a claim, and only if it is sound and differs from the manifest.
@@ -56,9 +56,18 @@ impl Spare {
     }
 
     /// The manifest to claim in place of one that has this `error`.
-    pub fn stand_in(&self, versions: &VersionSet, error: Error) -> Result<Manifest, Error> {
+    pub fn stand_in(
+        &self,
+        versions: &VersionSet,
+        fence: &Fence,
+        error: Error,
+    ) -> Result<Manifest, Error> {
+        // A later primary has written no spare, so this one may lack anything.
+        let is_stale = |it: &Manifest| {
+            fence.generation > it.generation && !it.lineage.descends_from(&fence.lineage)
+        };
         match (&error, self.parse(&versions.io.paths)) {
-            (Error::Corrupt { .. }, Some(manifest)) => {
+            (Error::Corrupt { .. }, Some(manifest)) if !is_stale(&manifest) => {
                 versions.make_room_for(&manifest, Need::Serving)?;
                 tracing::error!(%error, "replacing a manifest with its spare");
                 Ok(manifest)
@@ -144,9 +153,8 @@ impl ReplacedState {
 
         let own = kept.predecessor.iter().map(|it| it.meta.offset).fold(meta.offset, Ord::max);
         let Some(rows) = later.predecessor.filter(|it| {
-            let is_same_store =
-                (&it.meta.changelog, it.meta.settings) == (&meta.changelog, meta.settings);
-            it.meta.offset > own && !it.meta.without_log && (is_same_store || !meta.exists())
+            let is_same_log = it.meta.changelog == meta.changelog;
+            it.meta.offset > own && !it.meta.without_log && (is_same_log || !meta.exists())
         }) else {
             return;
         };

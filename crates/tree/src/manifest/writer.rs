@@ -27,6 +27,7 @@ use super::version_set::VersionSet;
 use crate::constants::{COMMIT_COPIES_PART, SLOW_COMMIT, SMALL_UPDATE_BYTES};
 use crate::error::Error;
 use crate::format::{Manifest, NamesFiles, SstId, SstMeta, live_files};
+use crate::resources::Priority;
 use crate::row_cache::SuperVersion;
 use crate::sst::{PartitionIo, Sst};
 use crate::version::Version;
@@ -208,6 +209,22 @@ impl ManifestWriter {
             }
         });
         if is_repeatable { Ok(()) } else { self.wait_for_spare().await }
+    }
+
+    /// Commits once more if the spare in storage is missing, corrupt or behind.
+    pub async fn mend_spare(self: &Arc<Self>) -> Result<(), Error> {
+        let (io, own) = (&self.io, self.version());
+        if own.number == 0 || !io.resources.keeps_spares() {
+            return Ok(());
+        }
+        self.wait_for_spare().await?;
+        let found = Spare::fetch(&self.versions, None, Priority::Read).await?.stamp;
+        if found.is_none_or(|it| (it.generation, it.version) < (own.generation, own.number)) {
+            let again = |base: &Version| Some(base.next(base.meta.clone(), base.runs.clone()));
+            let writer = self.clone();
+            uncancelled(&io.resources.env, async move { writer.commit(again).await }).await?;
+        }
+        self.wait_for_spare().await
     }
 
     /// Completes once the spare has every commit that has ended.

@@ -82,25 +82,37 @@ class LostStoreTest {
 
   @Test
   void aJobThatIsNewToTidemarkBeginsWithWhatIsLeft() {
+    logWindow(1000);
+    log.start = logWindow(1010);
+    assertEquals("1", after.start(newWindows()).fetch("k", 1010));
+  }
+
+  @Test
+  void aLateRecordDoesNotMakeTheTrimmedWindowsLookExpired() {
+    before.start(newWindows()).close();
+    logWindow(100_000_000);
+    log.start = logWindow(1000);
+    logWindow(100_000_010);
+    assertStops(newWindows());
+  }
+
+  @Test
+  void withoutACheckpointTheRecordsShowThatTheJobHasUsedTidemark() {
     log.start = runWithTwoRows();
     log.checkpoint = null;
-    assertEquals("1", after.start(newStore()).get("left"));
+    assertStops(newStore());
   }
 
+  /**
+   * Expected to fail: see docs/known-issues.md. Nothing tells it from a job that was on RocksDB.
+   */
   @Test
-  void soDoesOneWhoseLogHasLostOnlyExpiredWindows() {
-    before.start(newWindows()).close();
-    logWindow(1000);
-    log.start = logWindow(1010);
-    logWindow(100_000_000);
-    assertEquals("1", after.start(newWindows()).fetch("k", 100_000_000));
-  }
-
-  @Test
-  void butNotIfTheyMayBeLive() {
-    before.start(newWindows()).close();
-    logWindow(1000);
-    log.start = logWindow(1010);
-    assertStops(newWindows());
+  void aJobBeginsEmptyIfKafkaHasNeitherItsRecordsNorItsCheckpoint() {
+    runWithTwoRows();
+    log.start = log.extent(new TopicPartition("t", 0)).end();
+    log.checkpoint = null;
+    var value = after.start(newStore()).get("left");
+    var failure = assertThrows(AssertionError.class, () -> assertEquals("1", value));
+    assertEquals("expected: <1> but was: <null>", failure.getMessage());
   }
 }

@@ -123,7 +123,7 @@ public record StoreOpener(
     if (imported && !canResumeImport(found, extent)) {
       return null;
     }
-    new LostStore(access.log, changelog, extent).check(id, found, spec.settings().getRetentionMs());
+    new LostStore(access.log, changelog, extent).check(id, found);
     boolean fits = found.getExists() && spec.accepts(found.getSettings());
     var open = Wire.Open.newBuilder().setPartition(id);
     open.setLogStart(extent.start()).setLogEnd(extent.end());
