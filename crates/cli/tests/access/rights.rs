@@ -62,6 +62,7 @@ fn requests(job: &str, store: &str) -> Vec<(request::Body, &'static str)> {
         Relay(wire::Relay { body: Some(wire::relay::Body::Append(append)), is_passed_on }.into())
     };
     let proof = Some(wire::open::Proof::LogEpoch(u64::MAX));
+    let check = CheckObject(wire::CheckObject { partition: partition(), ..none() });
     vec![
         (read(&[0]), READERS),
         (read(&[0, 1]), WRITERS),
@@ -86,10 +87,7 @@ fn requests(job: &str, store: &str) -> Vec<(request::Body, &'static str)> {
         (ListFilters(wire::ListFilters { partition: partition(), ..none() }), WRITERS),
         (ReadFilter(wire::ReadFilter { partition: partition(), ..none() }), WRITERS),
         (Verify(wire::Verify { partition: partition(), cache_only: false }), ADMINS),
-        (
-            CheckObject(wire::CheckObject { partition: partition(), path: "".into() }),
-            READERS_AND_NODES,
-        ),
+        (check, READERS_AND_NODES),
         (drop_store(true), WRITERS),
         (drop_store(false), ADMINS),
         (
