@@ -190,6 +190,7 @@ either what was chosen or a target that was missed.
 | [flink-failures](flink-failures.md) | Which errors may end a Flink job? |
 | [flink-overlap](flink-overlap.md) | Which async operators may overlap their reads? |
 | [leads-of-flink](leads-of-flink.md) | What came of the leads on Flink? |
+| [leads-of-streams](leads-of-streams.md) | What came of the leads on Kafka Streams? |
 | [flink-release-marks](flink-release-marks.md) | What proves that a Flink checkpoint is gone? |
 | [flink-stream-time](flink-stream-time.md) | What moves the stream time of a Flink state with a TTL? |
 | [several-faults](several-faults.md) | Who decides that a node is failing, when several are? |

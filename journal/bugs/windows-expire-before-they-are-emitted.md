@@ -13,4 +13,5 @@ To show expired rows to the emission would not do, since the nodes drop them a s
 
 **Cost.** In a backlog, an emission for each window's end, or each minute of sessions, where there was one a second. Results can come up to a second sooner than on RocksDB.
 
-**Not covered.** A local store, and an operator inside a `ProcessorWrapper` of the job's, which may drop or change the record.
+**Left open.** A local store, and an operator inside a `ProcessorWrapper` of the job's, which may drop or change the record. To emit before that could close a window that stays open.
+`noWindowOfAWrappedOperatorExpiresBeforeItIsEmitted` is expected to fail.

@@ -1,23 +1,37 @@
 package dev.tidemark.streams;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.DevCluster;
+import dev.tidemark.streams.internals.ForwardingProxy;
+import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.streams.KeyValue;
 import org.apache.kafka.streams.StreamsBuilder;
+import org.apache.kafka.streams.StreamsConfig;
+import org.apache.kafka.streams.TopologyConfig;
 import org.apache.kafka.streams.kstream.EmitStrategy;
 import org.apache.kafka.streams.kstream.KGroupedStream;
 import org.apache.kafka.streams.kstream.SessionWindows;
 import org.apache.kafka.streams.kstream.SlidingWindows;
 import org.apache.kafka.streams.kstream.TimeWindows;
+import org.apache.kafka.streams.processor.api.FixedKeyProcessorSupplier;
+import org.apache.kafka.streams.processor.api.Processor;
+import org.apache.kafka.streams.processor.api.ProcessorSupplier;
+import org.apache.kafka.streams.processor.api.ProcessorWrapper;
+import org.apache.kafka.streams.processor.api.WrappedFixedKeyProcessorSupplier;
+import org.apache.kafka.streams.processor.api.WrappedProcessorSupplier;
+import org.apache.kafka.streams.state.StoreBuilder;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -35,7 +49,11 @@ class EmissionInBacklogTest {
     public String call() {
       var job = DevCluster.newJob();
       Broker.create(1, job, job + "-seen", job + "-updates", job + "-closes");
-      var builder = new StreamsBuilder();
+      var props = Instance.onTidemark(job, Map.of("statestore.cache.max.bytes", args.get(0)));
+      if (args.contains("wrapped")) {
+        props.put("processor.wrapper.class", Wrapper.class);
+      }
+      var builder = new StreamsBuilder(new TopologyConfig(new StreamsConfig(props)));
       var input = builder.<String, String>stream(job);
       input.to(job + "-seen");
       count(input.groupByKey(), EmitStrategy.onWindowUpdate(), job + "-updates");
@@ -48,7 +66,7 @@ class EmissionInBacklogTest {
             new ProducerRecord<>(job, 0, time - random.nextInt(4000), "k" + random.nextInt(3), ""));
       }
       Broker.PRODUCER.send(new ProducerRecord<>(job, 0, time + 400_000, "last", ""));
-      var props = Instance.onTidemark(job, Map.of("statestore.cache.max.bytes", args.get(0)));
+
       try (var instance = new Instance(builder.build(), props)) {
         instance.await("the input", () -> Broker.committed(job + "-seen").size() == RECORDS);
       }
@@ -94,5 +112,43 @@ class EmissionInBacklogTest {
   @CsvSource({"built,0", "built,1000000", "3.9.2,0"})
   void noWindowExpiresBeforeItIsEmitted(String version, String cacheBytes) throws Exception {
     assertEquals("0 missing, 0 wrong", OlderStreams.run(version, Story.class, cacheBytes));
+  }
+
+  public static final class Wrapper implements ProcessorWrapper {
+    @Override
+    public <K, V, L, W> WrappedProcessorSupplier<K, V, L, W> wrapProcessorSupplier(
+        String name, ProcessorSupplier<K, V, L, W> supplier) {
+      return new WrappedProcessorSupplier<>() {
+        @Override
+        public Processor<K, V, L, W> get() {
+          return new ForwardingProxy<>(supplier.get()) {
+            @Override
+            public Object invoke(Object proxy, Method method, Object[] args) throws Throwable {
+              return forward(method, args);
+            }
+          }.as(Processor.class);
+        }
+
+        @Override
+        public Set<StoreBuilder<?>> stores() {
+          return supplier.stores();
+        }
+      };
+    }
+
+    @Override
+    public <K, V, W> WrappedFixedKeyProcessorSupplier<K, V, W> wrapFixedKeyProcessorSupplier(
+        String name, FixedKeyProcessorSupplier<K, V, W> supplier) {
+      return ProcessorWrapper.asWrappedFixedKey(supplier);
+    }
+  }
+
+  /** Expected to fail: see docs/known-issues.md. */
+  @Test
+  void noWindowOfAWrappedOperatorExpiresBeforeItIsEmitted() {
+    var results = new Story(List.of("0", "wrapped")).call();
+    var failure =
+        assertThrows(AssertionError.class, () -> assertEquals("0 missing, 0 wrong", results));
+    assertTrue(results.endsWith(", 0 wrong"), failure.getMessage());
   }
 }

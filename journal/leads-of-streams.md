@@ -1,0 +1,15 @@
+# What became of the leads on the Kafka Streams client?
+
+| lead | what was run | outcome |
+| --- | --- | --- |
+| A paused broker may stall joins | Three jobs on Streams 3.9.2 merged a steady and a quiet topic. A second broker, which led neither, got `SIGSTOP` for 40 s. | No stall: no record took over 645 ms, against 644 before the pause and 324 on stock Streams, at a load of 120. That was after [unanswered requests were repeated](bugs/join-misses-a-tables-newest-rows.md); the earlier code was not run. |
+| A task waits while its quiet input has no leader | Only read. | It does, on purpose: that input may have older records. `max.task.idle.ms=-1` goes on without them. |
+| A refusal with `SHUTDOWN_APPLICATION` leaves the instance in `REBALANCING` | Both group protocols, one and two threads. | [It did](bugs/refused-instance-stays-rebalancing.md). Fixed. |
+| The client needs `jdk.management` | A JVM without that module. | [It did](bugs/client-fails-on-a-trimmed-runtime.md). Fixed. |
+
+## Our consumer beside Kafka's
+
+`RandomHoldsTest` compares only outputs. `ConsumerComparisonTest` sits between Streams and our consumer, and repeats each seek, pause and assignment on a consumer of Kafka's.
+It compares each record and each lag, and all positions and pauses before each poll. It covers only the classic group protocol, since the other makes its consumer without a supplier.
+
+On c591417b both of CI's seeds fail on a position: 27 for 23, and 30 for 9. That is how [a table lost rows](bugs/source-table-loses-buffered-rows.md).
