@@ -100,7 +100,7 @@ class DeposedLeaderTest {
     assertEquals("committed", Broker.committed(out).get(1).value());
   }
 
-  /** The admin client of its stores is one that happens to ask the deposed leader. */
+  /** The two admin clients that an instance starts with happen to ask the deposed leader. */
   public static final class MeetsTheDeposed extends DefaultKafkaClientSupplier {
     static volatile String deposed;
     static volatile TopicPartition changelog;
@@ -109,7 +109,7 @@ class DeposedLeaderTest {
 
     @Override
     public Admin getAdmin(Map<String, Object> config) {
-      if (made.incrementAndGet() != 2) {
+      if (made.incrementAndGet() > 2) {
         return Admin.create(config);
       }
       var found = new AtomicReference<Admin>();
