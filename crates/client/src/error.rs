@@ -41,6 +41,16 @@ impl Error {
         Self::Corrupt(format!("a node's reply is malformed: {what}"))
     }
 
+    /// For a snapshot's failure once its commit is saved.
+    pub(crate) fn after_commit(self) -> Self {
+        match self {
+            Self::Invalid(why) | Self::Denied(why) => {
+                Self::Reopen(format!("a commit was made, but its snapshot was refused: {why}"))
+            }
+            error => error,
+        }
+    }
+
     /// For a failure once a drop has been sent. Nothing can call that back, so it is no [`Error::Retry`].
     #[must_use]
     pub fn after_drop(self, partition: &PartitionId) -> Self {

@@ -334,12 +334,7 @@ impl Task {
             committed.await?;
             tokio::select! {
                 biased;
-                outcome = owner.until(is_durable) => outcome.map_err(|error| match error {
-                    Error::Invalid(why) | Error::Denied(why) => {
-                        Error::Reopen(format!("a commit was made, but its snapshot was refused: {why}"))
-                    }
-                    error => error,
-                }),
+                outcome = owner.until(is_durable) => outcome.map_err(Error::after_commit),
                 _ = dropped.changed() => {
                     Err(Error::Reopen(format!("the task was dropped before snapshot {id} was durable")))
                 }

@@ -30,6 +30,10 @@ impl PendingSnapshots {
         Self { pending: VecDeque::new(), last_durable }
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.pending.is_empty()
+    }
+
     pub(crate) fn contains(&self, id: SnapshotId) -> bool {
         self.pending.iter().any(|snapshot| snapshot.id == id)
     }
