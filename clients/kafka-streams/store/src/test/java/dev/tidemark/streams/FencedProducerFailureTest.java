@@ -116,7 +116,8 @@ class FencedProducerFailureTest {
         .groupByKey()
         .windowedBy(TimeWindows.ofSizeWithNoGrace(Duration.ofMinutes(1)))
         .<String>aggregate(() -> "", (card, value, all) -> null, Materialized.as("t"));
-    runToEnd(builder.build(), Map.of());
+    // By default the record would be refused before it came to the store.
+    runToEnd(builder.build(), Map.of("tidemark.max.timestamp.ahead.ms", 3_600_000));
     assertEquals(logged, loggedKeys().size());
   }
 
