@@ -7,10 +7,13 @@
 //! Release 0.1.0 reads no marker, so it may replace a lost placement with one of format 1. The first member
 //! that knows better raises that again, and ends the leases of those who are too old.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tidemark_protocol::{Format, Reason, Refusal};
 use tidemark_storage::{Error, Storage, Swap};
+use tokio::sync::Notify;
 
 use crate::cluster_state::Shared;
 use crate::constants::MAX_LEASE_READS_IN_FLIGHT;
@@ -58,8 +61,8 @@ impl Shared {
         let marked = self.read_format_markers().await;
         let mut format = self.state.read().format.max(present.format());
         if format < Format::NEWEST && present.version == 0 {
-            let list = || self.storage.list(MANIFESTS);
-            if retry_until_available(&self.env, self.config.lease, list).await.is_empty() {
+            let look = || has_a_manifest(&self.storage);
+            if !retry_until_available(&self.env, self.config.lease, look).await {
                 format = Format::NEWEST;
             }
         }
@@ -167,6 +170,19 @@ impl Shared {
         let readings = stream::iter(nodes).map(address_if_older);
         let older: Vec<_> = readings.buffered(MAX_LEASE_READS_IN_FLIGHT).try_collect().await?;
         Ok(older.into_iter().flatten().collect())
+    }
+}
+
+/// It stops at the first, since a listing of all may outlast every attempt.
+async fn has_a_manifest(storage: &Storage) -> Result<bool, Error> {
+    let seen = Arc::new(Notify::new());
+    let visit = seen.clone();
+    tokio::select! {
+        biased;
+        () = seen.notified() => Ok(true),
+        walked = storage.walk(MANIFESTS, Arc::new(move |_| visit.notify_one())) => {
+            walked.map(|()| seen.notified().now_or_never().is_some())
+        }
     }
 }
 

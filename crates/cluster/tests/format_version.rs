@@ -72,6 +72,19 @@ async fn new_nodes_do_not_raise_the_format_of_a_bucket_by_themselves() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_cluster_is_founded_on_more_manifests_than_one_attempt_can_list() {
+    let mut world = World::new(1);
+    let tag = tidemark_storage::Tag { etag: Some("1".into()), version: None };
+    let manifest = tidemark_storage::Object { bytes: Bytes::new(), tag };
+    let paths = (0..100_000).map(|task| format!("manifests/job/store/{task}"));
+    world.store.lock().objects.extend(paths.map(|path| (path, manifest.clone())));
+    world.start(1);
+    world.run(30).await;
+    assert!(world.store.lock().objects.contains_key(PLACEMENT));
+    assert_format(&world, Format::V1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_raise_reaches_every_node_and_moves_no_task() {
     let mut world = of_format_1(1).await;
     let stall = world.longest_stall();

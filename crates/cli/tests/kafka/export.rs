@@ -60,3 +60,13 @@ pub async fn it_overwrites_nothing_that_a_job_writes_meanwhile(world: &World) {
     eventually(|| async { world.logged(&cards, 1 << 20).await.contains_key("last") }).await;
     assert_eq!(world.logged(&cards, 1 << 20).await, writer.rows);
 }
+
+pub async fn a_trimmed_changelog_is_not_rebuilt_into_an_empty_cluster(world: &World) {
+    let topic = "homeless-cards-changelog";
+    world.create(topic, &[]).await;
+    let mut writer = world.writer(topic);
+    writer.commit(&[("a", Some("1"))]);
+    trim(world, topic, world.end(&"homeless/cards/0".parse().unwrap(), &writer).await).await;
+    let rebuild = "rebuild homeless/cards/0 --retention 0s --prefix-bytes 0";
+    world.exit_with(1, rebuild, "this cluster never had").await;
+}

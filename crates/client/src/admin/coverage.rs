@@ -30,6 +30,7 @@ impl Client {
                 if let Some(doubt) = trim_doubt(partition, &store, log).await? {
                     return Err(doubt.error(partition));
                 }
+                check_not_lost(partition, &store, log).await?;
                 return check_set_aside(partition, &store, log).await.map(|()| Offset::ZERO);
             }
             Ok(store) => Some(store),
@@ -167,6 +168,27 @@ pub(super) fn open_as_it_is(
         proof: Some(proof),
         ..Default::default()
     }
+}
+
+/// A cluster that never had the partition may stand in for one that is lost. Kafka Streams' log could be replayed
+/// all the same, and its job would then start without the older rows.
+async fn check_not_lost(
+    partition: &PartitionId,
+    store: &wire::Description,
+    log: &dyn Changelog,
+) -> Result<(), Error> {
+    if store.incarnation > 0 || !log.segments_omit_markers(partition).await? {
+        return Ok(());
+    }
+    let extent = log.extent(partition).await?;
+    if log.is_untrimmed(partition, &extent).await? {
+        return Ok(());
+    }
+    Err(Error::Invalid(format!(
+        "this cluster never had {partition}, and its log has lost the records below offset {}. \
+         Restore a backup. To begin with what is left, run `tidemark import {}`",
+        extent.intact_from, partition.task.job
+    )))
 }
 
 /// The drop of an empty store names offset 0, so its primary cannot tell that the log is trimmed. The next

@@ -163,7 +163,19 @@ impl Bucket for Link {
                 .map(line)
                 .collect())
         };
-        self.request("LIST", list).await
+        let listed: Vec<_> = self.request("LIST", list).await?;
+        // Each further page of a thousand objects takes 200 ms.
+        for _ in listed.chunks(1000).skip(1).filter(|page| page[0].path.starts_with("manifests/")) {
+            self.env.sleep(Duration::from_millis(200)).await;
+        }
+        Ok(listed)
+    }
+
+    /// The first object shows before the later pages have come.
+    async fn walk(&self, prefix: &str, visit: tidemark_storage::Visitor) -> Result<(), Error> {
+        let first = self.store.lock().objects.keys().find(|it| it.starts_with(prefix)).cloned();
+        first.iter().for_each(|path| visit(path));
+        self.list(prefix).await.map(|listed| listed.iter().for_each(|it| visit(&it.path)))
     }
 
     async fn delete(&self, paths: &[String]) -> Result<(), Error> {

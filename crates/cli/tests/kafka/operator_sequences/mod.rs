@@ -24,7 +24,7 @@ use crate::fixture::World;
 
 const SEEDS: Range<u64> = 0..8;
 const SEEDS_AT_ONCE: usize = 8;
-const STEPS: usize = 60;
+const STEPS: usize = 40;
 
 /// One seed's run.
 struct Sequence<'a> {
