@@ -20,7 +20,31 @@ The review of c591417b ended two reports with leads that it had not shown.
 | lead | outcome |
 | --- | --- |
 | 3. `upgrade` passes over topics that it cannot see. | [Fixed](bugs/upgrade-calls-unseen-stores-sound.md). |
+| 4. One timeout covers all pages of a listing. | [Fixed](bugs/founding-waits-for-a-listing-of-all-manifests.md) where it could hang. The other callers outside the circuit breaker list only leases and markers. |
 | 5. `position` knows no added task. | [Fixed](bugs/position-denies-an-added-task.md). |
 | 6. A customer's key is ignored. | [Fixed](bugs/customers-key-is-ignored.md). |
 | 7. Throttling by KMS stops a starting node. | [Fixed](bugs/throttled-kms-stops-a-starting-node.md). |
 | 8. `raise-format` names an old node that has just left. | Only read. That node is a member until the next placement. The command changes nothing, and works when it is run again. |
+
+## Later leads, of an independent tester (a model)
+
+| lead | outcome |
+| --- | --- |
+| `snapshot create --allow-behind --timeout 8s` said that the node did not answer. | It asked the node to wait 8 s for an owner. Now that is at most half the timeout. There is no test. |
+| A bad deploy may begin to write one of its job's inputs, and its rollback is not refused. | Only read. The clone reads those records once, as any input. The snapshot's code does not write them again. |
+
+## No command deletes a backup
+
+known-26 stays a limit. Backups under one URL share files, and several clusters may write there. A command that deletes the files which no backup names can be paused just before a delete, while another
+backup finds that file sound and is confirmed. Excluding that needs names that are never used twice, and so a new format of backups. None was built. The manual's way has no such race: begin a new URL, and delete the old one whole.
+
+## Random sequences of commands
+
+[The check](../lab/README.md#the-operators-sequences) drives the real binary, so it also runs on c591417b's.
+
+| binary | seeds | outcome |
+| --- | --- | --- |
+| c591417b | 24 of 60 steps | One lost a task's rows, by a restore to a damaged snapshot. Four could not restore a sound part of a snapshot. Others stopped at a flag which that release lacks, which the check now passes over. |
+| this release, before manifests had spares | 8 of 60 steps, twice, and 24 of 100 | No violation. |
+
+It has only a Rust job on logs that are not compacted, and runs one command at a time. So it reaches neither the cuts of Kafka Streams nor `export`.

@@ -15,4 +15,5 @@
 **A clone that was made with the flag** gets its rows from [`tidemark export`](../export.md), under its own name: `an_earlier_clone_without_rows_gets_them_from_an_export`. The same tester's t3-16 is the same
 loss on the client of 0.1.0, and that mends it too. Until then neither RocksDB nor an earlier client can be stopped, since none of this release's code runs in them.
 
-**Still open** until that export: after a trim, an empty store is filled without those rows. The expected failure is `an_earlier_clone_without_rows_is_replayed_from_a_trimmed_changelog`.
+**Still open** until that export: after a trim, `import` and the replay after a `drop` begin without those rows. On an empty cluster `rebuild` now refuses
+(`a_trimmed_changelog_is_not_rebuilt_into_an_empty_cluster`), and [an open stops](drop-before-a-restore-lets-a-job-start-empty.md) if Kafka still shows that the job has used Tidemark. The expected failure is `an_earlier_clone_without_rows_is_replayed_from_a_trimmed_changelog`.

@@ -282,6 +282,16 @@ class StoreMovesTest {
     assertEquals("2", ask(counting(true, on(engine))));
   }
 
+  /** Expected to fail: see docs/known-issues.md. Nothing of ours runs in that restore. */
+  @Test
+  void aJobGoesBackToRocksDbWithTheRowsThatItsChangelogWasTrimmedOf() throws Exception {
+    assertEquals("1", ask(counting(true, on("Tidemark"))));
+    trimChangelog();
+    var count = ask(counting(true, on("RocksDB")));
+    var failure = assertThrows(AssertionError.class, () -> assertEquals("2", count));
+    UnsupportedSettingsTest.assertSays("but was: <1>", failure);
+  }
+
   private void trimChangelog() throws Exception {
     var changelog = new TopicPartition(job + "-s-changelog", 0);
     Broker.set(ConfigResource.Type.TOPIC, changelog.topic(), "cleanup.policy", "compact,delete");
