@@ -6,7 +6,7 @@
 
 **Cause.** The job did not declare the topics of its global stores.
 
-**Fix.** It does. For those that it may write, the cut has their ends from before the snapshot. `clone` refuses if a record follows, or the job runs.
+**Fix.** It does. For those that it may write, the cut has their ends from before the snapshot. `clone` refuses if a record follows, or the job runs. So it does if the topic was made anew, which another such tester found as f11-5.
 
 **Test.** `soIsALaterRecordOfAGlobalTableThatTheJobWrites`.
 

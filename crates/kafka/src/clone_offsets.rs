@@ -123,6 +123,13 @@ impl CloneOffsets {
                  and delete its offsets of that topic"
             )));
         }
+        for InputOffset { topic, topic_id, .. } in self.global_ends.values() {
+            if log.find(topic).await?.is_none_or(|it| it.id != topic_id[..]) {
+                return Err(invalid(format!(
+                    "{topic} was made anew since the snapshot, or is gone"
+                )));
+            }
+        }
         let Some(topology) = &self.topology else { return Ok(()) };
         let internal = topology.topics(|it| &it.internal_inputs);
         let written = topology.subtopologies.iter().flat_map(|it| topology.inputs_written_by(it));

@@ -47,7 +47,8 @@ impl KafkaLog {
         let (now, next) = (SystemTime::now(), self.high_watermark(partition).await?);
         let store = &client.refresh(partition).await?;
         if !store.exists {
-            return Err(Error::absent(partition, store));
+            let is_whole = self.is_untrimmed(partition, &self.extent(partition).await?).await?;
+            return is_whole.then_some(0).ok_or_else(|| Error::absent(partition, store));
         }
         let extent = &self.extent_with(partition, next.max(Offset(store.applied))).await?;
         let is_whole = !store.has_predecessor && reach(store) >= extent.intact_from;
@@ -114,6 +115,7 @@ impl Export<'_> {
         }
         self.log.until_stopped(&partition.task.job, &topic.name).await?;
         self.check_no_delete_is_missed().await?;
+        self.check_stream_time(&batch)?;
         self.check_retention(&batch).await?;
         let index = partition.task.index.cast_signed();
         let blank = || with_header(PlainRecord::to(&topic.name).partition(index), EXPORTED, &[]);
@@ -151,10 +153,32 @@ impl Export<'_> {
         found.map(drop).ok_or_else(|| behind(partition))
     }
 
+    /// A window that is ahead of stream time is below a ceiling, which covers neither a new record nor RocksDB.
+    fn check_stream_time(&self, batch: &RowBatch) -> Result<(), Error> {
+        let time = self.topic.format.key_time().filter(|_| self.store.ceiling.is_some());
+        let times = batch.rows.iter().filter_map(|row| Some(time?(&row.key).0));
+        if times.max() > Some(self.store.stream_time_ms) {
+            return Err(Error::Invalid(format!(
+                "{} has a window above its timestamp ceiling, whose record would close all others: run \
+                 the job on Tidemark until that row has expired",
+                self.partition
+            )));
+        }
+        Ok(())
+    }
+
     /// A record has its row's time, by which Kafka may remove it again at once.
     async fn check_retention(&self, batch: &RowBatch) -> Result<(), Error> {
         let (Topic { name, format, .. }, now) = (self.topic, self.began.1);
-        let policy = self.log.policy(name).await?;
+        let settings = self.log.settings(name).await?;
+        let policy = settings.policy()?;
+        if policy.expires && settings.get("retention.bytes").is_some_and(|it| !it.starts_with('-'))
+        {
+            return Err(Error::Invalid(format!(
+                "retention.bytes of {name} may remove these rows again: set that to -1 until the job \
+                 runs on RocksDB"
+            )));
+        }
         let Some(retention) = policy.retention.filter(|_| policy.expires) else { return Ok(()) };
         for row in &batch.rows {
             let (.., time_ms) = format.record(&row.key, &row.value)?;

@@ -40,10 +40,10 @@ impl KafkaLog {
         for name in topology.map(|it| it.written_global_inputs()).unwrap_or_default() {
             let Some(topic) = self.find(&name).await? else { continue };
             for partition in 0..topic.partitions {
-                let topic = topic.clone();
+                let (topic_id, topic) = (topic.id.to_vec().into(), topic.clone());
                 let (_, Offset(offset)) = self.call(move |it| it.bounds(&topic, partition)).await?;
                 let topic = name.clone();
-                ends.push(InputOffset { topic, partition, offset, ..Default::default() });
+                ends.push(InputOffset { topic, topic_id, partition, offset, ..Default::default() });
             }
         }
         Ok(ends)

@@ -1,5 +1,6 @@
 //! `tidemark export`.
 
+use std::collections::BTreeSet;
 use std::process::ExitCode;
 
 use futures::{StreamExt, stream};
@@ -50,15 +51,15 @@ pub async fn run(Args { target, output, kafka, nodes }: Args) -> anyhow::Result<
     Ok(ExitCode::SUCCESS)
 }
 
-/// Those that have rows, or are being rebuilt, store by store.
+/// Those of each store that is not dropped as a whole, store by store.
 async fn partitions(client: &Client, target: &Target) -> Result<Vec<PartitionId>, Error> {
-    let mut found = Vec::new();
-    for partition in client.partitions(target.job()).await? {
-        if target.contains(&partition) {
-            let store = client.describe_from_memory(&partition).await?;
-            found.extend((store.exists || store.has_predecessor).then_some(partition));
-        }
+    let (mut found, mut stores) = (client.partitions(target.job()).await?, BTreeSet::new());
+    found.retain(|partition| target.contains(partition));
+    for partition in &found {
+        let store = client.describe_from_memory(partition).await?;
+        stores.extend((store.exists || store.has_predecessor).then(|| partition.store.clone()));
     }
+    found.retain(|partition| stores.contains(&partition.store));
     found.sort_by(|a, b| a.store.cmp(&b.store));
     Ok(found)
 }

@@ -79,7 +79,7 @@ pub async fn join_group(world: &World, group: &str, topic: &str) -> BaseConsumer
     member
 }
 
-async fn add_partition(world: &World, topic: &str) {
+pub async fn add_partition(world: &World, topic: &str) {
     let (more, options) = (NewPartitions::new(topic, 2), AdminOptions::new());
     world.admin.create_partitions([&more], &options).await.unwrap().remove(0).unwrap();
     until_served(world, topic, 1).await;

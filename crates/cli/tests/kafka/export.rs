@@ -5,9 +5,9 @@ use std::time::Duration;
 use tidemark_client::PartitionId;
 use tokio::task::block_in_place;
 
-use crate::clone_refusals::join_group;
-use crate::coverage::{age_checkpoint, trim};
-use crate::fixture::{World, Writer, eventually};
+use crate::clone_refusals::{add_partition, join_group};
+use crate::coverage::{age_checkpoint, fail, trim};
+use crate::fixture::{World, Writer, eventually, now_ms};
 
 /// A store with the rows `a` to `c`, whose changelog has only the last.
 async fn trimmed_job(world: &World, job: &str) -> (PartitionId, Writer) {
@@ -69,4 +69,33 @@ pub async fn a_trimmed_changelog_is_not_rebuilt_into_an_empty_cluster(world: &Wo
     trim(world, topic, world.end(&"homeless/cards/0".parse().unwrap(), &writer).await).await;
     let rebuild = "rebuild homeless/cards/0 --retention 0s --prefix-bytes 0";
     world.exit_with(1, rebuild, "this cluster never had").await;
+}
+
+pub async fn it_refuses_where_its_records_would_not_last_or_would_close_windows(world: &World) {
+    let topic = "shortlived-seen-changelog";
+    let limited = [("cleanup.policy", "compact,delete"), ("retention.bytes", "1000000")];
+    world.create(topic, &limited).await;
+    let (mut writer, seen) = (world.writer(topic), "shortlived/seen/0".parse().unwrap());
+    for (time, saying) in [(now_ms(), "retention.bytes"), (now_ms() * 2, "timestamp ceiling")] {
+        writer.commit(&[([&b"a"[..], &time.to_be_bytes(), &[0; 4]].concat(), Some("1"))]);
+        let end = world.end(&seen, &writer).await;
+        world.succeed("import shortlived --timestamp-ceiling now", "1 filled").await;
+        trim(world, topic, end).await;
+        world.exit_with(1, "export shortlived", saying).await;
+        world.client.drop_store(&"shortlived/seen.window/0".parse().unwrap()).await.unwrap();
+        writer.rows.clear();
+    }
+}
+
+pub async fn it_does_not_pass_over_a_dropped_partition(world: &World) {
+    let topic = "gappy-cards-changelog";
+    world.create(topic, &[("cleanup.policy", "compact,delete")]).await;
+    let (mut writer, cards) = (world.writer(topic), "gappy/cards/0".parse().unwrap());
+    writer.commit(&[("a", Some("1"))]);
+    let end = world.end(&cards, &writer).await;
+    add_partition(world, topic).await;
+    world.succeed("import gappy", "2 filled").await;
+    trim(world, topic, end).await;
+    world.client.drop_store(&cards).await.unwrap();
+    fail(world, "export gappy", "gappy/cards/0").await;
 }

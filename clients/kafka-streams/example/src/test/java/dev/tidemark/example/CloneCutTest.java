@@ -182,6 +182,8 @@ class CloneCutTest {
     assertEquals(Map.of(0, 1L), cluster.offsets("global2"));
     send("blocked", "card", 1);
     assertRefused("clone global before global3", "reads blocked and may write it");
+    cluster.admin.deleteTopics(List.of("blocked")).all().get();
+    assertRefused("clone global before global3", "blocked was made anew");
   }
 
   @Test

@@ -19,11 +19,13 @@ import org.apache.kafka.clients.admin.DescribeTopicsResult;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.internals.KafkaFutureImpl;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.common.utils.Bytes;
 import org.apache.kafka.streams.KafkaStreams;
 import org.apache.kafka.streams.StreamsBuilder;
@@ -290,6 +292,22 @@ class StoreMovesTest {
     var count = ask(counting(true, on("RocksDB")));
     var failure = assertThrows(AssertionError.class, () -> assertEquals("2", count));
     UnsupportedSettingsTest.assertSays("but was: <1>", failure);
+  }
+
+  @Test
+  void anExportThatWasInterruptedDoesNotStopTheJob() throws Exception {
+    settings.put("processing.guarantee", "exactly_once_v2");
+    assertEquals("1", ask(counting(true, on("Tidemark"))));
+    trimChangelog();
+    Map<String, Object> own = Map.of("bootstrap.servers", Broker.ADDRESS, "transactional.id", job);
+    try (var export = new KafkaProducer<>(own, new StringSerializer(), new StringSerializer())) {
+      export.initTransactions();
+      export.beginTransaction();
+      export.send(new ProducerRecord<>(job + "-s-changelog", "k", "aborted")).get();
+      export.abortTransaction();
+    }
+    Commands.run("export " + job, 0, "logged 1 row:");
+    assertEquals("2", ask(counting(true, on("Tidemark"))));
   }
 
   private void trimChangelog() throws Exception {

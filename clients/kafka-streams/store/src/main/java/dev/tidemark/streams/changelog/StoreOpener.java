@@ -342,7 +342,8 @@ public record StoreOpener(
       }
       from = batch.end();
     }
-    return false;
+    // One that was interrupted has left a record that is not committed.
+    return access.log.countWritten(changelog, extent.start(), extent.start() + 1) == 1;
   }
 
   private void check(long applied, Extent extent) {
