@@ -21,3 +21,5 @@ It is `large_rows_and_floods_neither_take_the_smallest_node_past_its_memory_nor_
 Two older tests that need 1,000 partitions now run on 160 MiB.
 
 **The cost.** A node of 128 MiB keeps 307 replicas and 7,000 files. One of 1 GiB loses 3% of both.
+
+An independent tester (a model) found the new test weaker in two ways. It does not check that a large row is read during the flood, and it lets 20 of 80 segments be refused, where the test that it replaces allowed none.
