@@ -35,12 +35,12 @@ public final class Tidemark {
     if (theirs != null && !theirs.equals(ours) && theirs != TidemarkClientSupplier.class) {
       props.put(TidemarkConfig.CLIENT_SUPPLIER, theirs);
     }
-    keepChangelogsThroughDowntime(props);
     if (TidemarkConfig.usesStreamsProtocol(props)) {
       // The broker assigns the tasks.
       props.put(TidemarkConfig.CONSUMER_WRAPPER, TidemarkConfig.STREAMS_PROTOCOL_CONSUMER);
     } else {
       props.putIfAbsent(StreamsConfig.TASK_ASSIGNOR_CLASS_CONFIG, TidemarkAssignor.class.getName());
+      keepChangelogsThroughDowntime(props);
     }
     return props;
   }
@@ -48,6 +48,9 @@ public final class Tidemark {
   /**
    * A job that is killed has commits that only its changelogs have. Kafka's defaults keep those for
    * less than a weekend. A checkpoint lasts for half of {@code delete.retention.ms}.
+   *
+   * <p>With {@code group.protocol=streams} these settings are part of the topology, and the broker
+   * refuses a member whose topology is not the group's.
    */
   private static void keepChangelogsThroughDowntime(Properties props) {
     long ms = SAFE_DOWNTIME.toMillis();

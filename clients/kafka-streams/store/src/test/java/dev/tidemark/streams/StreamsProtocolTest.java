@@ -1,5 +1,6 @@
 package dev.tidemark.streams;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -14,9 +15,13 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.Serdes;
+import org.apache.kafka.streams.KafkaStreams.State;
 import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.Topology;
 import org.apache.kafka.streams.errors.TaskMigratedException;
+import org.apache.kafka.streams.kstream.JoinWindows;
+import org.apache.kafka.streams.kstream.SessionWindows;
+import org.apache.kafka.streams.kstream.TimeWindows;
 import org.apache.kafka.streams.processor.PunctuationType;
 import org.apache.kafka.streams.processor.api.ContextualProcessor;
 import org.apache.kafka.streams.processor.api.ProcessorContext;
@@ -37,6 +42,47 @@ class StreamsProtocolTest {
 
   /** The consumer's set of topics at each start of the task. It has a new one after it has left. */
   private final List<Object> subscriptions = new CopyOnWriteArrayList<>();
+
+  /** The broker refuses a member whose topology differs, as by a setting of an internal topic. */
+  @Test
+  void aRunningGroupMovesToTidemarkAndBack() {
+    assumeTrue(StreamsVersion.hasStableStreamsProtocol());
+    Broker.create(1, job, out);
+    Map<String, Object> settings = Map.of("group.protocol", "streams");
+    try (var rocksDb = new Instance(withAllKindsOfTopics(), Instance.onRocksDb(job, settings))) {
+      countTo(1, rocksDb);
+      try (var ours = new Instance(withAllKindsOfTopics(), Instance.onTidemark(job, settings))) {
+        ours.await("its join", () -> ours.streams.state() == State.RUNNING);
+        rocksDb.close();
+        countTo(2, ours);
+        try (var back = new Instance(withAllKindsOfTopics(), Instance.onRocksDb(job, settings))) {
+          back.await("its join", () -> back.streams.state() == State.RUNNING);
+          ours.close();
+          countTo(3, back);
+        }
+      }
+    }
+  }
+
+  private Topology withAllKindsOfTopics() {
+    var builder = new StreamsBuilder();
+    var input = builder.<String, String>stream(job).repartition();
+    var minute = Duration.ofMinutes(1);
+    input.groupByKey().count().toStream().mapValues(String::valueOf).to(out);
+    input.groupByKey().windowedBy(TimeWindows.ofSizeWithNoGrace(minute)).count();
+    input.groupByKey().windowedBy(SessionWindows.ofInactivityGapWithNoGrace(minute)).count();
+    input.outerJoin(
+        input.filter((key, value) -> true),
+        (left, right) -> left,
+        JoinWindows.ofTimeDifferenceWithNoGrace(minute));
+    return builder.build();
+  }
+
+  private void countTo(int count, Instance owner) {
+    Broker.PRODUCER.send(new ProducerRecord<>(job, "k", "v"));
+    owner.await("the count", () -> Broker.committed(out).size() == count);
+    assertEquals(Integer.toString(count), Broker.committed(out).get(count - 1).value());
+  }
 
   @Test
   void aThreadThatIsFencedWhileItGivesItsTasksUpJoinsAgain() {
