@@ -6,8 +6,8 @@ state-5 of c591417b. Found by the review of c591417b, and again in timers (f2-4)
 
 **Cause.** A hit gives a completed future, whose callback runs on the caller's stack.
 
-**Fix.** Every 64th call of a record looks at the stack. Once that has grown by 512 frames, its answer comes as mail. In timers and [operators that wait](../flink-overlap.md), a [trampoline](long-chain-sees-a-later-clear.md) runs it. A plain count would also have deferred calls in a wide loop.
+**Fix.** Every 32th call of a record looks at the stack. Once that has grown by 512 frames, its answer comes as mail. In timers and [operators that wait](../flink-overlap.md), the chain [goes on with a larger stack](long-chain-sees-a-later-clear.md). A plain count would also have deferred calls in a wide loop.
 
 **Test.** `aLongChainOfCachedReadsDoesNotOverflowTheStack`, `aTimersLongChainOfReadsEndsBeforeTheNextTimer`.
 
-**Cost.** A walk of the stack for every 64 calls of one record.
+**Cost.** A walk of the stack for every 32 calls of one record.

@@ -6,9 +6,14 @@ Suspected by a model that read [the fix of f2-4](chain-of-cached-reads-overflows
 
 **Cause.** Once its stack was deep, the rest of the chain ran only after the timer's own code had returned.
 
-**Fix.** The first deep link becomes the base of a trampoline. Links that the stack has no room for run in a loop there, before it returns.
-We first put links off after 1,536 frames. An independent tester (a model) then got 385 of 600 from two nested chains (f8-2). So the stack's room is now probed.
+**Fix.** No link is put off. When a probe finds the stack nearly full, the next callback runs in a thread with a stack of 512 MiB, while the task's thread waits (`DeepStack`). That thread has the task's mailbox, thread-locals, interrupts and cursors meanwhile.
 
-**Test.** `aTimersLongChainOfReadsEndsBeforeTheCallThatFollowsIt`, `noLinkIsPutOffWhileTheStackHasRoom`.
+| tried | outcome |
+| --- | --- |
+| A trampoline, which put links off after 1,536 frames. | An independent tester (a model) got 385 of 600 from two nested chains (f8-2). |
+| The same, only when a probe of 3,072 frames overflowed. | 385 of 600 again, on Flink 2.2.1 in CI. We think that the probe was not compiled yet, and so took most of the stack. Longer chains were reordered in any case. |
+| Running put-off links before the record's next call of state. | Not built. It would miss what follows a call and is no call of state, such as `collect`. To keep that order, every link's frame must stay on some stack. |
 
-**Cost.** A probe of 3,072 frames for every 64 calls of a deep chain. A bounded stack must unwind somewhere: in a chain that nearly fills it, or that overflows it on RocksDB, code that follows a call within a link can still run before that call's callback. Flink's API allows that.
+**Test.** `noLinkOfAChainThatOutgrowsTheStackIsReordered` (100,000 links), `noLinkIsPutOffWhileTheStackHasRoom`, and the others on long chains in `AsyncTimersTest`.
+
+**Cost.** A probe of 1,024 frames for every 32 calls of one record, and a thread's start for a chain that nearly fills the stack. Such a chain takes native memory for each link, and overflows at 512 MiB. If its thread holds a monitor it stays there, and overflows as on RocksDB. One that takes a `ReentrantLock` in every link would hang where RocksDB overflows. Thread-locals follow only if `java.lang` is open, as Flink's default options make it.

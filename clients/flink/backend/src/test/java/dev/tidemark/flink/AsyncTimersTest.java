@@ -1,9 +1,14 @@
 package dev.tidemark.flink;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertIterableEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.flink.api.common.state.v2.MapState;
+import org.apache.flink.api.common.state.v2.MapStateDescriptor;
 import org.apache.flink.api.common.state.v2.StateFuture;
 import org.apache.flink.api.common.state.v2.ValueStateDescriptor;
 import org.apache.flink.core.state.StateFutureUtils;
@@ -31,6 +36,7 @@ class AsyncTimersTest implements Triggerable<Integer, String> {
   private InternalTimerServiceImpl<Integer, String> timers;
   private int reads;
   private int sum;
+  private Runnable timerBody;
 
   @BeforeEach
   void restore() throws Exception {
@@ -63,6 +69,8 @@ class AsyncTimersTest implements Triggerable<Integer, String> {
             sumInAChain(300, () -> {});
             value.clear();
           });
+    } else if (timer.getTimestamp() == 7) {
+      timerBody.run();
     } else if (timer.getTimestamp() == 10) {
       afterAMiss(
           () -> {
@@ -145,5 +153,63 @@ class AsyncTimersTest implements Triggerable<Integer, String> {
     subtask.record(KEY, () -> timers.registerEventTimeTimer("", 6));
     subtask.controller.processNonRecord(() -> timers.advanceWatermark(Long.MAX_VALUE), null);
     assertEquals(600, sum);
+  }
+
+  private void inATimer(Runnable body) {
+    timerBody = body;
+    subtask.record(KEY, () -> timers.registerEventTimeTimer("", 7));
+    subtask.controller.processNonRecord(() -> timers.advanceWatermark(Long.MAX_VALUE), null);
+  }
+
+  /** Each link has code after its call, so none can be put off unseen. */
+  private void descend(int links, List<Integer> returned) {
+    if (links > 0) {
+      value.asyncValue().thenAccept(none -> descend(links - 1, returned));
+    }
+    returned.add(links);
+  }
+
+  @Test
+  void noLinkOfAChainThatOutgrowsTheStackIsReordered() {
+    var returned = new ArrayList<Integer>();
+    inATimer(() -> descend(100_000, returned));
+    assertIterableEquals(IntStream.rangeClosed(0, 100_000).boxed().toList(), returned);
+  }
+
+  @Test
+  void theEndOfALongChainHasTheTasksMailboxAndThreadLocals() {
+    var local = new ThreadLocal<String>();
+    local.set("first");
+    Runnable last =
+        () -> {
+          subtask.runMail();
+          local.set(local.get() + " last");
+        };
+    inATimer(() -> sumInAChain(10_000, last));
+    subtask.runMail();
+    assertEquals("first last", local.get());
+  }
+
+  @Test
+  void whatTheEndOfALongChainThrowsReachesItsStart() {
+    Runnable chain = () -> sumInAChain(10_000, () -> Integer.parseInt("no number"));
+    inATimer(() -> assertThrows(NumberFormatException.class, chain::run));
+    assertEquals(List.of(7L), fired);
+  }
+
+  @Test
+  void anIteratorDoesNotShowWhatTheEndOfALongChainWrites() throws Exception {
+    MapState<Integer, Integer> map =
+        subtask.state(new MapStateDescriptor<>("long map", Integer.class, Integer.class));
+    var keys = IntStream.range(0, 5_000).boxed().toList();
+    var seen = new ArrayList<Integer>();
+    inATimer(
+        () -> {
+          keys.forEach(it -> map.put(it, it));
+          var values = map.values().iterator();
+          sumInAChain(10_000, () -> map.put(4_999, -1));
+          values.forEachRemaining(seen::add);
+        });
+    assertIterableEquals(keys, seen);
   }
 }

@@ -6,6 +6,7 @@ import static dev.tidemark.client.read.Constants.MIN_CACHED_SCAN_ROWS;
 import static dev.tidemark.client.read.Constants.PAGES_BEFORE_READ_AHEAD;
 import static dev.tidemark.client.read.Constants.PAGE_GROWTH;
 
+import dev.tidemark.client.DelegateThread;
 import dev.tidemark.client.Prefix;
 import dev.tidemark.client.Range;
 import dev.tidemark.client.Row;
@@ -27,7 +28,7 @@ final class ScanCursor implements RowIterator {
   private final PartitionReader reader;
   private final PartitionState owner;
   private final boolean reverse;
-  private final Thread thread = Thread.currentThread();
+  private final Thread thread = DelegateThread.principal();
 
   /** The prefix that has all of the range, or null. */
   private final Prefix prefix;
@@ -84,7 +85,7 @@ final class ScanCursor implements RowIterator {
   /** Saves the old row of {@code key}, which is about to be written. */
   void preserve(byte[] key) {
     var range = unread;
-    if (thread == Thread.currentThread() && range != null && range.contains(key)) {
+    if (thread == DelegateThread.principal() && range != null && range.contains(key)) {
       var old = reader.row(key);
       synchronized (owner) {
         var kept = new Row(key, old.value, old.written);

@@ -1,6 +1,7 @@
 package dev.tidemark.flink.async;
 
 import dev.tidemark.client.Clock;
+import dev.tidemark.client.DelegateThread;
 import dev.tidemark.client.ReadBatch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -163,10 +164,10 @@ public final class BatchExecutor implements StateExecutor {
 
   private Clock.Timer handOverAfterLinger() {
     // The mailbox of Flink's test harnesses runs mail on its sender's thread.
-    var taskThread = Thread.currentThread();
+    var taskThread = DelegateThread.principal();
     ThrowingRunnable<RuntimeException> handOver =
         () -> {
-          if (Thread.currentThread() == taskThread) {
+          if (DelegateThread.principal() == taskThread) {
             linger = null;
             controller.triggerIfNeeded(true);
           }

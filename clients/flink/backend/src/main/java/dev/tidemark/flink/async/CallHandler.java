@@ -69,10 +69,11 @@ final class CallHandler<K, N> implements StateRequestHandler {
     var context = context();
     var record = records.calls(context);
     if (!overlap.allows(context)) {
-      O result = handleRequestSync(state, type, argument);
-      return record.isStackDeep()
-          ? record.trampoline.answer(result)
-          : InternalAsyncFutureUtils.completedFuture(result);
+      InternalAsyncFuture<O> answer =
+          InternalAsyncFutureUtils.completedFuture(handleRequestSync(state, type, argument));
+      return record.isStackNearlyFull()
+          ? DeepStack.wrap(answer, records.controller.getMailboxExecutor())
+          : answer;
     }
     var operation = plan(state, type, argument);
     operation.needsNewStack = record.isStackDeep();

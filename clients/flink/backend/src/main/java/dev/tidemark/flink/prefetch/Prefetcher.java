@@ -1,5 +1,6 @@
 package dev.tidemark.flink.prefetch;
 
+import dev.tidemark.client.DelegateThread;
 import dev.tidemark.client.PartitionCounters;
 import dev.tidemark.flink.rows.Codec;
 import dev.tidemark.flink.rows.SerializedKey;
@@ -39,7 +40,7 @@ public final class Prefetcher<K> {
   private final TypeSerializer<K> keys;
   private final KeyGroupRange keyGroups;
   private final int maxParallelism;
-  private final Thread taskThread = Thread.currentThread();
+  private final Thread taskThread = DelegateThread.principal();
   private final Codec codec = new Codec();
   private final Map<String, PrefetchedState<?>> states = new HashMap<>();
 
@@ -88,7 +89,7 @@ public final class Prefetcher<K> {
    * which may have overwritten the object of the {@code current} key.
    */
   public synchronized boolean onRecord(SerializedKey current) {
-    if (Thread.currentThread() != taskThread) {
+    if (DelegateThread.principal() != taskThread) {
       return false;
     }
     if (++records == RECORDS_PER_CHOICE) {
