@@ -4,10 +4,10 @@ f12-1 of c591417b. Found by an independent tester (a model). [A fix](slow-node-d
 
 **How it showed.** Every PUT under `files/` failed for all three nodes, one of which was idle. Tasks moved 9 times in 45 s, and all nodes were blamed.
 
-**Cause.** The idle node's trial upload goes to another folder, and counts as proof.
+**Cause.** The idle node's trial upload went to another folder, and counted as proof.
 
-**Fix.** **Open.** None was built. A trial under `files/` should do. The earlier fix stays, since tasks blocked without it.
+**Fix.** Trials are written as `files/trial-N-M`, which is in no partition's folder.
 
-**Test.** None yet.
+**Test.** `an_idle_node_proves_nothing_while_storage_refuses_all_files`
 
-**Cost.** None yet.
+**Cost.** A trial whose delete fails leaves 1 MiB under `files/`, where it was under `cluster/`. There are 1,024 such names for each stripe.

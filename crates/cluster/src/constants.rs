@@ -71,10 +71,17 @@ pub(crate) const RELAPSE_PROBATIONS: u32 = 8;
 pub(crate) const MAX_PROBATION_DOUBLINGS: u32 = 7;
 /// What a node whose uploads fail tries to upload, to learn when they work again.
 pub(crate) const TRIAL_UPLOAD_BYTES: usize = 1 << 20;
+/// The start of a trial's path. It lies among the files, so that a rule which refuses them refuses it, and in
+/// no partition's folder.
+pub(crate) const TRIAL_UPLOAD_PREFIX: &str = "files/trial-";
 /// A read that has failed is tried again with no more than this, which even a full link carries in time.
 pub(crate) const TRIAL_READ_BYTES: u64 = 64 << 10;
 /// It must fail this often in a row while it works for a peer. Requests that fail at random hardly do that.
 pub(crate) const TRIAL_READ_FAILURES: u32 = 4;
+/// The peers get this many of a probe's timeouts to read it. If none can, it is left alone for so many more
+/// that they have all given it up too.
+pub(crate) const TRIAL_READ_PERIODS: u32 = 8;
+pub(crate) const TRIAL_READ_REST_PERIODS: u32 = 14;
 /// The neighbours, and a few nodes that have left the placement. Probes from more are not kept.
 pub(crate) const MAX_HEARD_PEERS: usize = 32;
 /// Nor is one from a longer address than any host name makes.

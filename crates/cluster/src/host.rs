@@ -1,5 +1,6 @@
 //! The interface to the node that hosts a member: its roles, and its reports on its tasks.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -101,9 +102,9 @@ pub trait Host: Send + Sync + 'static {
         Uploads::default()
     }
 
-    /// The path and the range of the last read of a file or a manifest that has failed since the last call.
-    fn take_failed_read(&self) -> Option<(String, Range<u64>)> {
-        None
+    /// The paths and ranges of some reads of files or manifests that have failed since the last call.
+    fn take_failed_reads(&self) -> BTreeMap<String, Range<u64>> {
+        BTreeMap::new()
     }
 
     /// Sends `probe` to the member of `cluster` at `address`, the way that a client's read would go.

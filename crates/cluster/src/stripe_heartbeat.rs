@@ -20,8 +20,8 @@ use crate::overlapping_retry::retry_until_available;
 use crate::placement::MemberEntry;
 
 /// Of an object that nobody reads, and anybody may delete.
-pub(crate) fn any_name(env: &Env) -> String {
-    format!("cluster/heartbeats/{}", env.random() % HEARTBEAT_NAMES)
+pub(crate) fn any_name(env: &Env, prefix: &str) -> String {
+    format!("{prefix}{}", env.random() % HEARTBEAT_NAMES)
 }
 
 /// Writes to every stripe as often as a lease is renewed. With one bucket it does nothing.
@@ -37,7 +37,8 @@ pub(crate) async fn run(shared: &Shared) {
         if newest_round.load(Relaxed) > round {
             std::future::pending::<()>().await;
         }
-        storage.put(&storage.path_in_stripe(&any_name(env), stripe), Bytes::new()).await
+        let name = any_name(env, "cluster/heartbeats/");
+        storage.put(&storage.path_in_stripe(&name, stripe), Bytes::new()).await
     };
     let timeout = || shortest_lease(shared).max(config.lease.min(MIN_HEARTBEAT_TIMEOUT));
     let written_rounds =

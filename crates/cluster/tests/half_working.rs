@@ -13,6 +13,7 @@ use futures::FutureExt;
 use tidemark_protocol::TaskId;
 use tidemark_protocol::wire::Trouble;
 use tidemark_storage::Uploads;
+use world::bucket::is_never_read;
 use world::{Ailments, Faults, World};
 
 const fn ms(ms: u64) -> Duration {
@@ -562,7 +563,7 @@ async fn no_verdict_gives_a_task_two_writers_and_every_trouble_ends() {
         // Tasks are handed back whenever a probation ends, so at no one moment must all have a writer.
         assert!(world.longest_stall() < Duration::from_secs(2));
         // A trial upload may land again after its delete.
-        world.store.lock().objects.retain(|path, _| !path.starts_with("cluster/heartbeats/"));
+        world.store.lock().objects.retain(|path, _| !is_never_read(path));
         world.assert_settled();
     }
 }

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tidemark_env::{Env, Instant};
 
 use crate::constants::{
-    ATTEMPT_TIMEOUT, REFUSAL_WARN_INTERVAL, SILENCE_EXPIRY, SILENCE_WARN_AFTER,
+    ATTEMPT_TIMEOUT, MAX_FAILED_READS, REFUSAL_WARN_INTERVAL, SILENCE_EXPIRY, SILENCE_WARN_AFTER,
 };
 use crate::{Bucket, Condition, Error, Listed, Object, Storage, Tag, TooLarge, Visitor};
 
@@ -63,7 +63,7 @@ struct State {
     commits: UploadState,
     /// When an upload of no account last succeeded.
     trial_succeeded: Option<Instant>,
-    failed_read: Option<(String, Range<u64>)>,
+    failed_reads: BTreeMap<String, Range<u64>>,
     /// Counted apart from accounts and outages: a bucket that refuses only deletes stops no job.
     failed_deletes: u64,
     refusal_logged_at: Option<Instant>,
@@ -145,9 +145,9 @@ impl MeteredBucket {
         }
     }
 
-    /// The path and the range of the last GET for an account that has failed since the last call.
-    pub fn take_failed_read(&self) -> Option<(String, Range<u64>)> {
-        self.state.lock().failed_read.take()
+    /// The paths and ranges of some of the GETs for an account that have failed since the last call.
+    pub fn take_failed_reads(&self) -> BTreeMap<String, Range<u64>> {
+        std::mem::take(&mut self.state.lock().failed_reads)
     }
 
     /// How many requests to delete have been answered with an error.
@@ -272,8 +272,10 @@ impl Drop for Attempt<'_> {
             uploads.end(self.began, now, outcome.as_ref().map(Result::is_ok));
         }
         match (self.kind, &outcome, self.account.is_empty()) {
-            (Kind::Get(start, end), Some(Err(_)), false) => {
-                state.failed_read = Some((self.path.into(), start..end));
+            (Kind::Get(start, end), Some(Err(_)), false)
+                if state.failed_reads.len() < MAX_FAILED_READS =>
+            {
+                state.failed_reads.insert(self.path.into(), start..end);
             }
             (Kind::Upload, Some(Ok(())), true) => state.trial_succeeded = Some(now),
             _ => {}
@@ -426,12 +428,13 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_read_of_an_account_that_fails_is_told_once() {
         let (_, metered) = metered();
-        for path in ["files/1", "lease"] {
+        for path in ["files/1", "files/2", "files/2", "lease"] {
             let hanging = metered.count::<()>(Kind::Get(3, 7), path, std::future::pending());
             metered.env.timeout(ATTEMPT_TIMEOUT, hanging).await.unwrap_err();
         }
-        assert_eq!(metered.take_failed_read(), Some(("files/1".into(), 3..7)));
-        assert_eq!(metered.take_failed_read(), None);
+        let failed = [("files/1".into(), 3..7), ("files/2".into(), 3..7)];
+        assert_eq!(metered.take_failed_reads(), failed.into());
+        assert!(metered.take_failed_reads().is_empty());
     }
 
     /// Peers write no fence for hours, so they could not show that the fault is this node's.

@@ -34,7 +34,7 @@ pub(crate) struct Review {
     pub(super) may_be_one_stripe: bool,
     /// As in a [`Probe`].
     pub(super) failed_read: Option<FailedRead>,
-    /// The members whose failed reads worked here, at the last try.
+    /// The members whose failed reads worked here, at the last two tries.
     pub(super) has_read_for: Vec<u64>,
     /// See [`Evidence::reads_fail_alone`].
     pub(super) reads_fail_alone: bool,

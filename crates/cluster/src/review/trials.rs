@@ -1,12 +1,17 @@
 //! Trial requests to storage. They show whether a fault is one node's own where work would not: a node without
 //! tasks uploads nothing, and a warm one reads nothing.
 
+use std::collections::BTreeMap;
+
 use futures::future::{join_all, select_ok};
 use tidemark_protocol::wire::{FailedRead, Trouble};
 
 use super::Limits;
 use crate::cluster_state::Shared;
-use crate::constants::{TRIAL_READ_BYTES, TRIAL_READ_FAILURES, TRIAL_UPLOAD_BYTES};
+use crate::constants::{
+    TRIAL_READ_BYTES, TRIAL_READ_FAILURES, TRIAL_READ_PERIODS, TRIAL_READ_REST_PERIODS,
+    TRIAL_UPLOAD_BYTES, TRIAL_UPLOAD_PREFIX,
+};
 use crate::{Host, stripe_heartbeat};
 
 /// Uploads while its own uploads are held to fail, or a peer's do. On striped storage, trials to two stripes also
@@ -15,7 +20,8 @@ pub(super) async fn upload_loop(shared: &Shared, host: &dyn Host) {
     let Shared { env, storage, config, review, .. } = shared;
     let (limits, stripes) = (Limits::of(config.lease), storage.stripe_count());
     let trial = |stripe| {
-        let path = storage.path_in_stripe(&stripe_heartbeat::any_name(env), stripe % stripes);
+        let name = stripe_heartbeat::any_name(env, TRIAL_UPLOAD_PREFIX);
+        let path = storage.path_in_stripe(&name, stripe % stripes);
         Box::pin(async move {
             storage.put(&path, vec![0; TRIAL_UPLOAD_BYTES].into()).await.map(|_| path)
         })
@@ -38,31 +44,42 @@ pub(super) async fn upload_loop(shared: &Shared, host: &dyn Host) {
     }
 }
 
-/// Repeats a read that has failed until it works, and has the peers try it too. If they fail as well, the fault
-/// is the object's or the bucket's.
+/// Repeats a read that has failed, and has the peers try it too. If they fail as well, the fault is the object's or
+/// the bucket's, and the read gives way to others for a while.
 pub(super) async fn own_read_loop(shared: &Shared, host: &dyn Host) {
     let Shared { env, config, review, .. } = shared;
-    let (period, mut failures_alone) = (Limits::of(config.lease).probe_timeout, 0_u32);
+    let period = Limits::of(config.lease).probe_timeout;
+    let (mut failures_alone, mut last_hope) = (0_u32, env.now());
+    let mut resting_until = BTreeMap::new();
     loop {
         env.sleep(period).await;
-        let latest = host.take_failed_read();
-        let latest =
-            latest.map(|(path, range)| FailedRead { path, start: range.start, end: range.end });
-        let Some(read) = review.lock().failed_read.clone().or(latest) else { continue };
-        let works_for_a_peer =
-            review.lock().peers().any(|says| says.has_read && says.failed_read.is_none());
+        resting_until.retain(|_, until| env.now() < *until);
+        let next = (host.take_failed_reads().into_iter())
+            .find(|(path, _)| !resting_until.contains_key(path))
+            .map(|(path, range)| FailedRead { path, start: range.start, end: range.end });
+        let current = review.lock().failed_read.clone();
+        let works_for_a_peer = review.lock().peers().any(|says| says.has_read);
+        if works_for_a_peer || current.is_none() {
+            last_hope = env.now();
+        }
+        let Some(read) = current.or(next) else { continue };
         let has_failed = !try_read(shared, &read).await;
         failures_alone =
             if has_failed && works_for_a_peer { failures_alone.saturating_add(1) } else { 0 };
+        let gives_way = has_failed && env.now() - last_hope >= period * TRIAL_READ_PERIODS;
+        if gives_way {
+            resting_until.insert(read.path.clone(), env.now() + period * TRIAL_READ_REST_PERIODS);
+        }
         let mut review = review.lock();
-        review.failed_read = has_failed.then_some(read);
+        review.failed_read = (has_failed && !gives_way).then_some(read);
         review.reads_fail_alone = failures_alone >= TRIAL_READ_FAILURES;
     }
 }
 
-/// Tries the reads that fail for its peers.
+/// Tries the reads that fail for its peers. One counts as working from its second success in a row.
 pub(super) async fn peers_read_loop(shared: &Shared) {
     let Shared { env, config, review, .. } = shared;
+    let mut worked_before = Vec::new();
     loop {
         env.sleep(Limits::of(config.lease).probe_timeout).await;
         let asked: Vec<_> = review
@@ -70,11 +87,12 @@ pub(super) async fn peers_read_loop(shared: &Shared) {
             .peers()
             .filter_map(|says| Some((says.member, says.failed_read.clone()?)))
             .collect();
-        let tries = asked
-            .into_iter()
-            .map(|(member, read)| async move { try_read(shared, &read).await.then_some(member) });
-        let has_read_for = join_all(tries).await.into_iter().flatten().collect();
-        review.lock().has_read_for = has_read_for;
+        let tries =
+            asked.into_iter().map(|it| async move { try_read(shared, &it.1).await.then_some(it) });
+        let worked: Vec<_> = join_all(tries).await.into_iter().flatten().collect();
+        let twice = worked.iter().filter(|it| worked_before.contains(*it));
+        review.lock().has_read_for = twice.map(|(member, _)| *member).collect();
+        worked_before = worked;
     }
 }
 

@@ -221,6 +221,33 @@ async fn a_node_that_cannot_read_a_file_loses_its_tasks_only_if_others_can() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_file_that_nobody_can_read_hides_no_failure_to_read_the_others() {
+    for (seed, (nodes, reader)) in (0..12).zip([(3, 0), (2, 0), (2, 1)].into_iter().cycle()) {
+        let mut world = World::running(seed, nodes, 12).await;
+        for node in 0..nodes {
+            let reads_bad_file = node == reader;
+            world.ail(node, Ailments { reads_files: true, reads_bad_file, ..Ailments::default() });
+        }
+        assert_nothing_moves(&mut world, 30 + seed as u32).await;
+        world.nodes[0].link.faults.lock().file_reads_fail = true;
+        assert_loses_its_tasks(&mut world, 0, RECOVERY_S, Trouble::UploadsFail).await;
+        assert_nothing_moves(&mut world, 60).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_node_proves_nothing_while_storage_refuses_all_files() {
+    let mut world = World::running(1, 2, 12).await;
+    world.ail(1, slow_disk());
+    world.run(30).await;
+    assert_eq!(world.primaries(), [12, 0]);
+    world.set_faults(Faults { file_writes_fail: true, ..Faults::default() });
+    world.ail(0, uploading(30, 50));
+    run_with_trials_as_proof(&mut world).await;
+    assert_eq!(world.primaries(), [12, 0]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_node_that_is_cut_off_loses_its_tasks_although_its_storage_takes_a_second() {
     let mut world = World::running(1, 3, 12).await;
     *world.nodes[1].link.faults.lock() = slow_storage(1000);
@@ -242,6 +269,16 @@ async fn a_node_joins_while_the_planners_listings_hang() {
     }
 }
 
+/// The slow node 1 tells of an upload once a trial has landed, as its meter would.
+async fn run_with_trials_as_proof(world: &mut World) {
+    for _ in 0..RECOVERY_S * 100 {
+        world.tick().await;
+        if world.store.lock().objects.keys().any(|path| is_never_read(path)) {
+            world.ail(1, Ailments { uploads: uploading(0, 0).uploads, ..slow_disk() });
+        }
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_slow_node_without_tasks_shows_that_it_can_upload_and_relieves_one_that_cannot() {
     let mut world = World::running(1, 2, 12).await;
@@ -249,12 +286,7 @@ async fn a_slow_node_without_tasks_shows_that_it_can_upload_and_relieves_one_tha
     world.run(30).await;
     assert_eq!(world.primaries(), [12, 0]);
     world.ail(0, uploading(30, 50));
-    for _ in 0..RECOVERY_S * 100 {
-        world.tick().await;
-        if world.store.lock().objects.keys().any(|path| path.starts_with("cluster/heartbeats/")) {
-            world.ail(1, Ailments { uploads: uploading(0, 0).uploads, ..slow_disk() });
-        }
-    }
+    run_with_trials_as_proof(&mut world).await;
     assert_all_tasks_avoid(&world, &[0]);
 }
 

@@ -12,6 +12,14 @@ use tidemark_env::Env;
 use tidemark_storage::{Bucket, Condition, Error, Listed, Object, Tag};
 use xxhash_rust::xxh3::xxh3_64;
 
+/// Nobody can read it.
+pub const BAD_FILE: &str = "files/0";
+
+/// Whether it is a heartbeat or a trial upload.
+pub fn is_never_read(path: &str) -> bool {
+    path.starts_with("cluster/heartbeats/") || path.starts_with("files/trial-")
+}
+
 #[derive(Clone, Copy, Default)]
 pub struct Faults {
     /// No request is answered.
@@ -21,6 +29,8 @@ pub struct Faults {
     pub uploads_fail: bool,
     pub reads_fail: bool,
     pub file_reads_fail: bool,
+    /// Every PUT under `files/`.
+    pub file_writes_fail: bool,
     /// This many GETs in a hundred fail.
     pub failing_reads_percent: u64,
     pub listing_delay: Duration,
@@ -103,8 +113,8 @@ impl Bucket for Link {
         self.request("GET", get).await
     }
 
-    async fn get_range(&self, _: &str, _: Range<u64>) -> Result<Bytes, Error> {
-        if self.faults.lock().file_reads_fail {
+    async fn get_range(&self, path: &str, _: Range<u64>) -> Result<Bytes, Error> {
+        if self.faults.lock().file_reads_fail || path == BAD_FILE {
             return Err(Error::Unavailable("reads of files fail".into()));
         }
         self.request("GET", |_| Ok(Bytes::new())).await
@@ -113,7 +123,10 @@ impl Bucket for Link {
     async fn put(&self, path: &str, bytes: Bytes, condition: Condition<'_>) -> Result<Tag, Error> {
         let Faults { heartbeat_delay: delay, heartbeat_hang_percent: percent, .. } =
             *self.faults.lock();
-        if path.starts_with("cluster/heartbeats/") {
+        if self.faults.lock().file_writes_fail && path.starts_with("files/") {
+            return Err(Error::Unavailable("writes of files fail".into()));
+        }
+        if is_never_read(path) {
             if self.faults.lock().uploads_fail && !bytes.is_empty() {
                 return Err(Error::Unavailable("uploads fail".into()));
             }
@@ -127,7 +140,7 @@ impl Bucket for Link {
         let expected = match condition {
             Condition::Is(tag) => Some(Some(tag.clone())),
             Condition::Absent => Some(None),
-            Condition::None if bytes.is_empty() || path.starts_with("cluster/heartbeats/") => None,
+            Condition::None if bytes.is_empty() || is_never_read(path) => None,
             Condition::None => unreachable!("leases and placements change only by swap"),
         };
         // As in S3, the same bytes get the same tag.

@@ -1,6 +1,6 @@
 //! Members on machines that pause and whose clocks drift, with a check that no task has two writers.
 
-mod bucket;
+pub mod bucket;
 mod network;
 
 use std::collections::BTreeMap;
@@ -92,9 +92,11 @@ impl Host for TestHost {
         self.network.ailments(&self.address).uploads
     }
 
-    fn take_failed_read(&self) -> Option<(String, std::ops::Range<u64>)> {
-        let reads = self.network.ailments(&self.address).reads_files;
-        (reads && self.link.faults.lock().file_reads_fail).then(|| ("files/1".into(), 0..100))
+    fn take_failed_reads(&self) -> std::collections::BTreeMap<String, std::ops::Range<u64>> {
+        let Ailments { reads_files, reads_bad_file, .. } = self.network.ailments(&self.address);
+        let good = (reads_files && self.link.faults.lock().file_reads_fail).then_some("files/1");
+        let paths = good.into_iter().chain(reads_bad_file.then_some(bucket::BAD_FILE));
+        paths.map(|path| (path.into(), 0..100)).collect()
     }
 
     fn probe<'a>(

@@ -26,6 +26,8 @@ pub struct Ailments {
     pub uploads: Uploads,
     /// It is not warm.
     pub reads_files: bool,
+    /// It keeps asking for a file that nobody can read.
+    pub reads_bad_file: bool,
     pub is_filling_for_reads: bool,
     pub refused_segments: u64,
     /// It is of a release that sends no probes, and refuses them.
