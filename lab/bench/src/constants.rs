@@ -184,3 +184,5 @@ pub(crate) const SCAN_LIMIT: Duration = Duration::from_secs(90);
 pub(crate) const PHASE_LIMIT: Duration = Duration::from_secs(180);
 /// How many of the worst draws are printed with their files.
 pub(crate) const WORST_SHOWN: usize = 3;
+/// A run that leaves the machine less of its memory ends with an error.
+pub(crate) const LEAST_FREE_MEMORY_PERCENT: u64 = 3;

@@ -27,7 +27,7 @@ use crate::report::{Outcome, Report};
 use crate::sampler::Sampler;
 use crate::timeline::{EventSpan, Second, Timeline};
 use crate::worker_pool::WorkerPool;
-use crate::{Scenario, stores};
+use crate::{Scenario, machine_memory, stores};
 
 /// Runs a scenario. Dropping the future ends every process that it started and deletes their files.
 pub async fn run(
@@ -66,7 +66,10 @@ pub async fn run(
         }
         run.finish(seed).await
     };
-    let report = report.await;
+    let report = tokio::select! {
+        report = report => report,
+        shortage = machine_memory::until_short(), if matches!(launch, Launch::Local(_)) => Err(shortage),
+    };
     if report.is_err() {
         // A process that has died explains more than whoever noticed.
         sleep(POLL).await;

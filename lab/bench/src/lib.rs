@@ -14,6 +14,7 @@ mod deployment;
 mod event;
 mod fault_injector;
 mod latencies;
+mod machine_memory;
 mod manual_faults;
 mod message;
 mod peer_comparison;
