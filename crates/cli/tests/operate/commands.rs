@@ -146,12 +146,12 @@ async fn drain_waits_for_the_node_to_leave_and_asks_before_it_takes_the_last() {
     assert!(world.cluster.nodes[1].wait().await.success());
 }
 
-async fn until_draining(world: &World) {
-    let is_draining = async || {
+async fn until_a_node_is(world: &World, state: &str) {
+    let has_state = async || {
         let ran = world.run("status --json").await;
-        if ran.out.contains("\"draining\"") { Ok(()) } else { Err(ran) }
+        if ran.out.contains(&format!("\"{state}\"")) { Ok(()) } else { Err(ran) }
     };
-    eventually("the drain begins", is_draining).await;
+    eventually(state, has_state).await;
 }
 
 #[tokio::test]
@@ -159,9 +159,11 @@ async fn drain_does_not_take_a_crash_and_a_restart_for_a_departure() {
     let (world, _task) = filled(1).await;
     let node = &world.cluster.nodes[0];
     world.cluster.s3[0].pause();
+    // Until a renewal hangs, the last node can give up its partitions without storage.
+    until_a_node_is(&world, "lapsed").await;
     let args = ["drain", &world.address(0), "--yes", "--wait", "2m"];
     let drain = Process::start(world.cluster.spec.process("drain", args)).await.unwrap();
-    until_draining(&world).await;
+    until_a_node_is(&world, "draining").await;
     // Or it might see the port closed, and then the last node has indeed left.
     drain.pause();
     node.kill().await;
@@ -177,7 +179,7 @@ async fn drain_and_lose_sight(node_count: usize, lose: impl AsyncFn(&Process)) {
     let (world, _task) = filled(node_count).await;
     world.set_outage(Some(Outage::Refuse)).await;
     let lose_all = async {
-        until_draining(&world).await;
+        until_a_node_is(&world, "draining").await;
         for node in &world.cluster.nodes {
             lose(node).await;
         }

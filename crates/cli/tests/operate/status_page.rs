@@ -7,6 +7,10 @@ use crate::background_job::Load;
 use crate::browser::Browser;
 use crate::{CARD, World};
 
+/// On a busy machine reads are slow indeed, and the page is right to say so.
+const WELL_BUT_FOR_SPEED: &str = "(text('#findings').includes('Nothing is wrong') || \
+    all('#findings > *').length == 1 && text('#findings').includes('Reads of job fraud are slow'))";
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_page_shows_the_whole_cluster_and_follows_its_failures() {
     let world = World::start_with(3, "--flush-age 1s", |spec| spec.secured().unwrap()).await;
@@ -14,9 +18,7 @@ async fn the_page_shows_the_whole_cluster_and_follows_its_failures() {
     let pages = world.cluster.pages().await.unwrap();
     let token = world.cluster.spec.credentials().current_token().unwrap().unwrap();
     browser.open(&pages[0].replace("//", &format!("//anyone:{}@", token.reveal()))).await;
-    browser
-        .until("text('#findings').includes('Nothing is wrong') && all('.node.serving').length == 3")
-        .await;
+    browser.until(&format!("{WELL_BUT_FOR_SPEED} && all('.node.serving').length == 3")).await;
     browser.until("all('#nodes .cell').length == 9 && text('#jobs').includes('fraud')").await;
     browser
         .until("all('.plot').length == 4 && all('.plot').every((it) => it.querySelector('.curve'))")
@@ -45,8 +47,9 @@ async fn the_page_shows_the_whole_cluster_and_follows_its_failures() {
     browser.until(&format!("text('.node.silent').includes('{}')", world.address(2))).await;
     world.set_outage(None).await;
     browser.until("all('.node').length == 2 && all('#nodes .cell').length == 9").await;
-    browser.until("text('#findings').includes('Nothing is wrong')").await;
+    browser.until(WELL_BUT_FOR_SPEED).await;
     load.stop().await;
+    browser.until("text('#findings').includes('Nothing is wrong')").await;
 
     let elsewhere = "performance.getEntriesByType('resource').filter((it) => new URL(it.name).origin != location.origin)";
     assert_eq!((browser.evaluate(elsewhere).await, browser.errors().await), (json!([]), json!([])));
