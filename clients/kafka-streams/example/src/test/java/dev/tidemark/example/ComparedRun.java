@@ -101,6 +101,10 @@ final class ComparedRun implements AutoCloseable {
     long events = cluster.ends(JobInstance.INPUT).values().stream().mapToLong(end -> end).sum();
     ChildProcess reference =
         cluster.instance(REFERENCE, REFERENCE, false, REPEATS + "statestore.cache.max.bytes=0");
+    // RocksDB gets the whole run's input at once, of which a slow machine has made more.
+    for (int quarter = 1; quarter < 4; quarter++) {
+      cluster.await(REFERENCE, events * quarter / 4);
+    }
     var scores =
         List.of(JobOutput.of(cluster, REFERENCE, events), JobOutput.of(cluster, JOB, events));
     reference.kill();
