@@ -183,9 +183,8 @@ impl<'a> StreamsCut<'a> {
                 };
                 others.push(position);
             }
-            if !internal.contains(&name) {
-                ids.insert(name, topic.id.to_vec());
-            }
+            let id = if internal.contains(&name) { Vec::new() } else { topic.id.to_vec() };
+            ids.insert(name, id);
         }
         let mut cuts = Vec::from_iter(cuts_mut(self.parts));
         // They are dealt out, so that no manifest grows much.
@@ -193,7 +192,9 @@ impl<'a> StreamsCut<'a> {
             cuts[turn].inputs.push(input);
         }
         for input in cuts.into_iter().flat_map(|cut| &mut cut.inputs) {
-            input.topic_id = ids.get(&input.topic).cloned().unwrap_or_default().into();
+            if let Some(id) = ids.get(&input.topic) {
+                input.topic_id = id.clone().into();
+            }
         }
         Ok(None)
     }
