@@ -5,7 +5,10 @@ import dev.tidemark.client.Failure.Kind;
 import dev.tidemark.client.Wire;
 import dev.tidemark.streams.changelog.Changelogs.Extent;
 import dev.tidemark.streams.fencing.WriterHeader;
+import dev.tidemark.streams.rows.RowLayout;
+import dev.tidemark.streams.rows.StoreSpec;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 
@@ -13,7 +16,7 @@ import org.apache.kafka.common.TopicPartition;
  * Stops a job that comes up on an empty cluster before its restore. Its log may have been trimmed
  * up to the offset of the store that it had, and a replay would begin without that store's rows.
  */
-record LostStore(Changelogs log, TopicPartition changelog, Extent extent) {
+record LostStore(ChangelogAccess access, StoreSpec spec, TopicPartition changelog, Extent extent) {
   /**
    * An operator's drop or import lets a store begin with what is left. Timestamps cannot show that
    * only expired rows were trimmed, since the first record that is left may be a late one.
@@ -24,25 +27,34 @@ record LostStore(Changelogs log, TopicPartition changelog, Extent extent) {
     }
     var first = recordsFrom(extent.start());
     boolean isWholeClone = !first.isEmpty() && CloneMark.isFirstRow(first.get(0));
-    if (!isWholeClone && hasUsedTidemark(found, first)) {
+    if (!isWholeClone && hasUsedTidemark(found, first) && !hasAnotherKind(id)) {
       throw new Failure(
           Kind.CORRUPT,
-          "its job has used Tidemark before, but this cluster never had the store, and %s has lost the records below offset %d. Check the nodes' addresses, or restore a backup. To begin with what is left, run `tidemark import %s`"
-              .formatted(changelog, extent.start(), id.getJob()));
+          "its job has used Tidemark before, but this cluster never had the store, and %s has lost the records below offset %d. Check the nodes' addresses, or restore a backup. To begin with what is left, run `tidemark import %s --store %s`"
+              .formatted(
+                  changelog, extent.start(), id.getJob(), spec.layout().nameToImport(spec.name())));
     }
+  }
+
+  /** An import that has guessed the wrong kind has saved checkpoints too. */
+  private boolean hasAnotherKind(Wire.Partition id) {
+    return Stream.of(RowLayout.values())
+        .filter(kind -> kind != spec.layout())
+        .map(kind -> id.toBuilder().setStore(kind.storeName(spec.name())).build())
+        .anyMatch(other -> access.client.describeFromMemory(other).getIncarnation() > 0);
   }
 
   private boolean hasUsedTidemark(
       Wire.Description found, List<ConsumerRecord<byte[], byte[]>> records) {
     return found.getSnapshotCount() > 0
         || records.stream().anyMatch(it -> WriterHeader.ofAny(it, extent.id().hashCode()) != null)
-        || !log.checkpoints(changelog).isEmpty();
+        || !access.log.checkpoints(changelog).isEmpty();
   }
 
   /** The first committed ones from there on. */
   private List<ConsumerRecord<byte[], byte[]>> recordsFrom(long from) {
     while (from < extent.end()) {
-      var batch = log.read(changelog, from, extent.end());
+      var batch = access.log.read(changelog, from, extent.end());
       if (!batch.records().isEmpty()) {
         return batch.records();
       }

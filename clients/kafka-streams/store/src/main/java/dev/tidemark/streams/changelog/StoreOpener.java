@@ -68,7 +68,7 @@ public record StoreOpener(
    */
   private Extent confirmedExtent() {
     var replicas = access.log.replicas(changelog);
-    if (replicas.size() <= 1
+    if (replicas.isEmpty()
         || CommittedEnds.names(
             access.log.inputOffsets().values(), access.client.describeFromMemory(id))) {
       return access.log.extent(changelog);
@@ -123,7 +123,7 @@ public record StoreOpener(
     if (imported && !canResumeImport(found, extent)) {
       return null;
     }
-    new LostStore(access.log, changelog, extent).check(id, found);
+    new LostStore(access, spec, changelog, extent).check(id, found);
     boolean fits = found.getExists() && spec.accepts(found.getSettings());
     var open = Wire.Open.newBuilder().setPartition(id);
     open.setLogStart(extent.start()).setLogEnd(extent.end());

@@ -38,6 +38,11 @@ public enum RowLayout {
     return name + (looksTimed ? ".kv" : ending);
   }
 
+  /** For {@code tidemark import --store}, which then need not guess the kind. */
+  public String nameToImport(String name) {
+    return name + (this == KEY_VALUE ? ".kv" : ending);
+  }
+
   /** The keys of the rows that a changelog's records stand for. {@link IndexRows} lie below. */
   public Range loggedKeys() {
     return this == KEY_VALUE ? Range.ALL : new Range(new byte[] {0, 1}, null);
