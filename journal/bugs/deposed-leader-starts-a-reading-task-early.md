@@ -23,3 +23,9 @@ known-11 of c591417b. Found by the review of c591417b. Fixed after an owner on T
 **Cost.** Each open makes one more request, and with several replicas three. A store's first open makes a consumer for each replica, and waits 3 s for one that is silent.
 
 **Left open.** A true leader that is silent for those 3 s, which `onBothEnginesATaskReadsOldRows` now stands for. And an offset with old ends, as that of an input which the last owner did not read.
+
+## With two replicas
+
+Found as `soItDoesAfterAnOwnerOnRocksDb` failed once. The open asked no replica if only one was running, and the true leader does not count the deposed one as running. The next request could still go to that one.
+
+**Fix.** Only a partition that has but one replica is spared the question. **Test.** The same test's second case, in which the true leader describes the topic. **Cost.** A consumer at a first open while one of two replicas is down.

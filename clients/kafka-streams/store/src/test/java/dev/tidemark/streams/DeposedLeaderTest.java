@@ -30,7 +30,6 @@ import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.Topology;
 import org.apache.kafka.streams.kstream.Materialized;
 import org.apache.kafka.streams.processor.internals.DefaultKafkaClientSupplier;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -105,6 +104,9 @@ class DeposedLeaderTest {
     static volatile String deposed;
     static volatile TopicPartition changelog;
 
+    /** Describes topics in their place, if it is set. Kafka's admin client asks any broker. */
+    static volatile Admin describing;
+
     private final AtomicInteger made = new AtomicInteger();
 
     @Override
@@ -121,13 +123,21 @@ class DeposedLeaderTest {
             var ends = found.get().listOffsets(Map.of(changelog, OffsetSpec.latest()));
             return ends.partitionResult(changelog).get().offset() == 0;
           });
-      return found.get();
+      return new ForwardingProxy<>(found.get()) {
+        @Override
+        public Object invoke(Object proxy, Method method, Object[] args) throws Throwable {
+          return describing != null && method.getName().equals("describeTopics")
+              ? method.invoke(describing, args)
+              : forward(method, args);
+        }
+      }.as(Admin.class);
     }
   }
 
   /** RocksDB commits no ends of changelogs. The second of two real brokers is cut off. */
-  @Test
-  void soItDoesAfterAnOwnerOnRocksDb() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soItDoesAfterAnOwnerOnRocksDb(boolean trueLeaderDescribes) throws Exception {
     String job = DevCluster.newJob();
     var changelog = new TopicPartition(job + "-s-changelog", 0);
     var kafka = Broker.start(2, Map.of("controlled.shutdown.enable", "false"));
@@ -160,7 +170,8 @@ class DeposedLeaderTest {
       settings.put("default.client.supplier", MeetsTheDeposed.class);
       var joined = new CompletableFuture<String>();
       var topology = joining(job, () -> {}, joined::complete);
-      try (var instance = new Instance(topology, Instance.onTidemark(job, settings))) {
+      try (var ofLeader = Admin.create(Map.of("bootstrap.servers", addresses.get(0)));
+          var instance = start(topology, job, settings, trueLeaderDescribes ? ofLeader : null)) {
         instance.await("its output", joined::isDone);
       }
       assertEquals("committed", joined.join());
@@ -168,6 +179,12 @@ class DeposedLeaderTest {
       isOver.complete(null);
       kafka.close();
     }
+  }
+
+  private static Instance start(
+      Topology topology, String job, Map<String, Object> settings, Admin describing) {
+    MeetsTheDeposed.describing = describing;
+    return new Instance(topology, Instance.onTidemark(job, settings));
   }
 
   /** The broker hears nothing more from its controller. */

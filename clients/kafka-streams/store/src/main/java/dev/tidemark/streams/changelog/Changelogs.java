@@ -71,7 +71,7 @@ public interface Changelogs extends AutoCloseable {
   /** The log's end, open transactions included. */
   long writtenEnd(TopicPartition changelog);
 
-  /** The addresses of the brokers that have a replica, as far as they run. */
+  /** The addresses of the running brokers that have a replica. None if it has but one replica. */
   default List<String> replicas(TopicPartition changelog) {
     return List.of();
   }

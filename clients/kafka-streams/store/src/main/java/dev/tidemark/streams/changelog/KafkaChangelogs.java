@@ -243,6 +243,8 @@ public final class KafkaChangelogs implements Changelogs {
     var answer = admin.describeTopics(List.of(topic)).topicNameValues().get(topic);
     return await(answer, describing(topic)).partitions().stream()
         .filter(each -> each.partition() == changelog.partition())
+        // One that counts as down may be the deposed leader, and still answer.
+        .filter(each -> each.replicas().size() > 1)
         .flatMap(each -> each.replicas().stream())
         .filter(node -> !node.isEmpty())
         .map(node -> Utils.formatAddress(node.host(), node.port()))
