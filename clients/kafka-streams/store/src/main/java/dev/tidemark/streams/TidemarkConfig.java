@@ -150,6 +150,12 @@ public final class TidemarkConfig extends AbstractConfig {
   /** Streams' default, which it does not publish. */
   private static final String STREAMS_TRANSACTION_TIMEOUT_MS = "10000";
 
+  /**
+   * With {@code group.protocol=streams} only the broker knows the session timeout, and the job may
+   * have no right to ask. This is the least that Kafka allows a classic member by default.
+   */
+  private static final Duration SHORT_SESSION = Duration.ofSeconds(6);
+
   final ClientConfig client;
 
   TidemarkConfig(Map<String, ?> props) {
@@ -267,7 +273,10 @@ public final class TidemarkConfig extends AbstractConfig {
   }
 
   private Duration memberTimeout() {
-    var session = consumerDuration(ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG);
+    var session =
+        usesStreamsProtocol(originals())
+            ? SHORT_SESSION
+            : consumerDuration(ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG);
     return Collections.min(List.of(session, maxPollInterval()));
   }
 

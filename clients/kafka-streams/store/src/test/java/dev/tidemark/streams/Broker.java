@@ -66,6 +66,7 @@ final class Broker {
       }
       builder.setConfigProp("group.initial.rebalance.delay.ms", "0");
       builder.setConfigProp("group.streams.initial.rebalance.delay.ms", "0");
+      builder.setConfigProp("group.streams.min.session.timeout.ms", "6000");
       builder.setConfigProp("group.streams.min.heartbeat.interval.ms", "200");
       builder.setConfigProp("group.streams.heartbeat.interval.ms", "200");
       builder.setConfigProp("log.retention.ms", "-1");

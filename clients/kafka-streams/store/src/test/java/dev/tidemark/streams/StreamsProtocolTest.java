@@ -11,15 +11,19 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.streams.KafkaStreams.State;
 import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.Topology;
 import org.apache.kafka.streams.errors.TaskMigratedException;
 import org.apache.kafka.streams.kstream.JoinWindows;
+import org.apache.kafka.streams.kstream.Materialized;
 import org.apache.kafka.streams.kstream.SessionWindows;
 import org.apache.kafka.streams.kstream.TimeWindows;
 import org.apache.kafka.streams.processor.PunctuationType;
@@ -157,6 +161,66 @@ class StreamsProtocolTest {
     public void close() {
       throw new TaskMigratedException("on purpose");
     }
+  }
+
+  /** The broker would take its record, since the successor is on RocksDB. */
+  @Test
+  void aZombieLogsNothingThoughOnlyTheBrokerKnowsItsSessionTimeout() throws Exception {
+    assumeTrue(StreamsVersion.hasStableStreamsProtocol());
+    Broker.create(1, job, out);
+    Broker.set(ConfigResource.Type.GROUP, job, "streams.session.timeout.ms", "6000");
+    Map<String, Object> settings =
+        Map.of(
+            "group.protocol",
+            "streams",
+            "processing.guarantee",
+            "at_least_once",
+            "session.timeout.ms",
+            300_000,
+            "statestore.cache.max.bytes",
+            0);
+    var frozen = new CompletableFuture<Void>();
+    var woken = new CompletableFuture<Void>();
+    Runnable freeze =
+        () -> {
+          // The consumer's own thread needs this lock, so its heartbeats end too.
+          synchronized (follow("mainConsumer delegate metadata")) {
+            frozen.complete(null);
+            woken.join();
+          }
+        };
+    Broker.PRODUCER.send(new ProducerRecord<>(job, "k", "first"));
+    Broker.PRODUCER.send(new ProducerRecord<>(job, "k", "second"));
+    var changelog = job + "-last-changelog";
+    try (var zombie = new Instance(keepingLast(freeze), Instance.onTidemark(job, settings))) {
+      zombie.await("the freeze", frozen::isDone);
+      Broker.PRODUCER.send(new ProducerRecord<>(job, "k", "third"));
+      try (var owner = new Instance(keepingLast(() -> {}), Instance.onRocksDb(job, settings))) {
+        owner.await("its row", () -> lastValue(changelog).equals("third"));
+      } finally {
+        zombie.streams.close(Duration.ZERO);
+        woken.complete(null);
+      }
+      DevCluster.await("its end", () -> zombie.streams.state().hasCompletedShutdown());
+    }
+    assertEquals("third", lastValue(changelog));
+  }
+
+  private Topology keepingLast(Runnable beforeSecond) {
+    var builder = new StreamsBuilder();
+    builder.<String, String>stream(job)
+        .peek(
+            (key, value) -> {
+              if (value.equals("second")) {
+                beforeSecond.run();
+              }
+            })
+        .toTable(Materialized.as("last"));
+    return builder.build();
+  }
+
+  private static String lastValue(String topic) {
+    return Broker.committed(topic).stream().map(ConsumerRecord::value).reduce("", (a, b) -> b);
   }
 
   private static void spoilEpoch() {
