@@ -1,6 +1,8 @@
 package dev.tidemark.example;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.streams.Tidemark;
@@ -15,10 +17,15 @@ import java.util.Properties;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.clients.admin.AbortTransactionOptions;
+import org.apache.kafka.clients.admin.AbortTransactionResult;
+import org.apache.kafka.clients.admin.AbortTransactionSpec;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.ForwardingAdmin;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -30,6 +37,8 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.ClusterAuthorizationException;
+import org.apache.kafka.common.internals.KafkaFutureImpl;
 import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.streams.KafkaStreams;
@@ -38,6 +47,7 @@ import org.apache.kafka.streams.Topology;
 import org.apache.kafka.streams.kstream.Consumed;
 import org.apache.kafka.streams.kstream.Materialized;
 import org.apache.kafka.streams.processor.StateRestoreListener;
+import org.apache.kafka.streams.processor.internals.DefaultKafkaClientSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -136,11 +146,49 @@ class ReopenedTransactionTest {
     processes
         .tidemark("node", words.formatted(ProcessGroup.createBucket(storage, "tidemark"), nodes))
         .await(ProcessGroup.LISTENING);
+    expectToWaitWithoutClusterAction(nodes);
     try (var streams = new KafkaStreams(table(), Tidemark.configure(settings("moved"), nodes))) {
       streams.start();
       Wait.until("its task", () -> streams.state() == KafkaStreams.State.RUNNING);
     }
     awaitStable();
+  }
+
+  /** Its admin clients answer an abort as a broker does if the job lacks {@code ClusterAction}. */
+  public static final class MayNotAbort extends DefaultKafkaClientSupplier {
+    static final AtomicInteger REFUSALS = new AtomicInteger();
+
+    @Override
+    public Admin getAdmin(Map<String, Object> config) {
+      return new ForwardingAdmin(config) {
+        @Override
+        public AbortTransactionResult abortTransaction(
+            AbortTransactionSpec transaction, AbortTransactionOptions options) {
+          REFUSALS.incrementAndGet();
+          var refused = new KafkaFutureImpl<Void>();
+          refused.completeExceptionally(new ClusterAuthorizationException("on purpose"));
+          var result = AbortTransactionResult.class.getDeclaredConstructors()[0];
+          result.setAccessible(true);
+          return (AbortTransactionResult)
+              assertDoesNotThrow(() -> result.newInstance(Map.of(CHANGELOG, refused)));
+        }
+      };
+    }
+  }
+
+  /** Expected to fail: see docs/known-issues.md. The job waits for an operator, and stays up. */
+  private void expectToWaitWithoutClusterAction(String nodes) throws Exception {
+    var props = settings("waits");
+    props.put("default.client.supplier", MayNotAbort.class);
+    try (var streams = new KafkaStreams(table(), Tidemark.configure(props, nodes))) {
+      streams.start();
+      Wait.until("the refusal", () -> MayNotAbort.REFUSALS.get() > 0);
+      Wait.pause(Duration.ofSeconds(1));
+      var state = streams.state();
+      var failure =
+          assertThrows(AssertionError.class, () -> assertEquals(KafkaStreams.State.RUNNING, state));
+      assertEquals("expected: <RUNNING> but was: <REBALANCING>", failure.getMessage());
+    }
   }
 
   private static Topology table() {

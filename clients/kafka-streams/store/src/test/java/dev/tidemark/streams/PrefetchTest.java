@@ -233,6 +233,35 @@ class PrefetchTest {
     assertTrue(line.contains("Tidemark finds its keys"), line);
   }
 
+  /** The windows are there, since the owner's filter may answer a get of an absent one. */
+  @Test
+  void theLogDoesNotBlameThemForGetsEither() {
+    class Older extends ContextualProcessor<String, String, String, String> {
+      private long time = 1_000_000;
+
+      @Override
+      public void process(Record<String, String> record) {
+        WindowStore<String, String> events = context().getStateStore("events");
+        var outcome = "new";
+        // A prefetch reaches twice as far back as the last reads, and so has every other record's.
+        for (int window = 0; window < 4; window++) {
+          if (record.value().equals("new")) {
+            events.put(record.key(), "event", time--);
+          } else {
+            outcome = "was " + events.fetch(record.key(), time--);
+          }
+        }
+        context().forward(record.withValue(outcome));
+      }
+    }
+    var topology = withEvents(Older::new);
+    sendAll(in, 0, card -> "new");
+    run(topology, props(), card -> "new");
+    sendAll(in, 0, card -> "known");
+    var line = warning("events", () -> run(topology, props(), card -> "was event"));
+    assertTrue(line.contains("Tidemark finds its keys"), line);
+  }
+
   /** The one line that is logged about the waits of {@code store}. */
   private String warning(String store, Runnable work) {
     var lines = new CopyOnWriteArrayList<String>();

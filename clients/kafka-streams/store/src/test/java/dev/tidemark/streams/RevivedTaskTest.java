@@ -1,6 +1,7 @@
 package dev.tidemark.streams;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.DevCluster;
@@ -34,6 +35,7 @@ import org.apache.kafka.streams.KafkaStreams;
 import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.kstream.Materialized;
 import org.apache.kafka.streams.processor.api.ContextualFixedKeyProcessor;
+import org.apache.kafka.streams.processor.api.FixedKeyProcessorContext;
 import org.apache.kafka.streams.processor.api.FixedKeyRecord;
 import org.apache.kafka.streams.processor.internals.DefaultKafkaClientSupplier;
 import org.apache.kafka.streams.processor.internals.StreamThread;
@@ -337,6 +339,51 @@ class RevivedTaskTest {
             return written().size() == records;
           });
     }
+  }
+
+  /** How often the task of partition 1 starts, if a send of the other task fails. */
+  private int startsOfTheOtherTask() {
+    var starts = new AtomicInteger();
+    class CountsStarts extends ContextualFixedKeyProcessor<String, String, String> {
+      @Override
+      public void init(FixedKeyProcessorContext<String, String> context) {
+        super.init(context);
+        starts.addAndGet(context.taskId().partition());
+      }
+
+      @Override
+      public void process(FixedKeyRecord<String, String> record) {
+        context().forward(record);
+      }
+    }
+    var builder = new StreamsBuilder();
+    var input = builder.<String, String>stream(job).processValues(CountsStarts::new);
+    input.toTable(Materialized.as("t")).toStream().to(out);
+    var props = settings("-out");
+    props.put("commit.interval.ms", 100);
+    try (var instance = new Instance(builder.build(), props)) {
+      instance.await("the start", () -> instance.streams.state() == KafkaStreams.State.RUNNING);
+      for (int task = 0; task < 2; task++) {
+        var record = new ProducerRecord<>(job, task, "k" + task, "x");
+        instance.await(
+            "its output",
+            () -> {
+              Broker.PRODUCER.send(record);
+              return written().contains(record.key());
+            });
+      }
+    }
+    return starts.get();
+  }
+
+  /** Expected to fail: see docs/known-issues.md. Streams cannot tell which tasks are whole. */
+  @Test
+  void oneTasksFailedSendCostsTheThreadItsOtherTasks() {
+    Broker.create(2, job);
+    Broker.create(1, out);
+    int starts = startsOfTheOtherTask();
+    var failure = assertThrows(AssertionError.class, () -> assertEquals(1, starts));
+    assertEquals("expected: <1> but was: <2>", failure.getMessage());
   }
 
   /** On the stream thread. Returns once that has been told to stop. */
