@@ -13,6 +13,6 @@ The brokers' logs are not detailed enough to show that. We have seen it once, on
 **Why we cannot fix it.** Streams takes a task's input position from the group's offsets, and its state from the changelogs. Only Kafka's transaction ties them together, which is [the first assumption](../../docs/guarantees.md#what-every-promise-assumes).
 The output is in the log twice whatever a store does. RocksDB is restored from the same changelogs.
 
-**Test.** `aTransactionThatKafkaTearsCountsItsInputTwice` is expected to fail. It tears a transaction by hand. The cell was not run again.
+**Test.** `TornTransactionTest` tears a transaction by hand. The cell was not run again.
 
 **Later:** the second copy comes only when the next owner runs, and [that one now stops](torn-transaction-counts-input-twice.md).

@@ -15,6 +15,6 @@ The broker aborts any open transaction of that transactional id before it looks 
 - A new producer with another transactional id would be out of the copy's reach. But a restarted process would not know that id, and so could not abort its open transaction. That is too large a change to make without a long test.
 - To undo the guard brings back a wrong count, which is worse and needs only one broken connection.
 
-**Test.** `LateRequestTest.aLateRequestForAnEpochMakesNoRecordCountTwice` has the fault, and checks the count. This is known-48 of c591417b.
+**Test.** `LateRequestTest.aLateRequestForAnEpochMakesNoRecordCountTwice` has the fault, and checks the count. `aLateRequestForAnEpochCostsTheThreadItsTasks` counts the task's starts, and is expected to fail. This is known-48 of c591417b.
 
 **Cost.** The aborted transaction's input is processed again, and local stores with a changelog are restored.

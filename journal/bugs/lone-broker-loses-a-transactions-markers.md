@@ -21,4 +21,4 @@ To refuse topics with one replica would also stop every job in development, so t
 
 **Cost.** One more read of the changelog at the start of a task whose store was behind.
 
-**Left open.** A wrong marker in an output or repartition topic, which the client never reads back. A store that has the aborted rows is right, but differs from its changelog, as `verify` shows. A Rust task has neither check.
+**Left open.** A wrong marker in an output or repartition topic, which the client never reads back. `anOutputThatHasLostItsCommitMarkerLacksAResult` has the broker write that marker, and is expected to fail. A store that has the aborted rows is right, but differs from its changelog, as `verify` shows. A Rust task has neither check.

@@ -56,7 +56,7 @@ class CommitDuringTimeoutTest {
 
   private final AtomicReference<Throwable> death = new AtomicReference<>();
 
-  /** The job's first commit waits for the timeout, and is sent between those two steps. */
+  /** The first record's commit waits for the timeout, and is sent between those two steps. */
   public static final class Racing extends DefaultKafkaClientSupplier {
     @Override
     public Producer<byte[], byte[]> getProducer(Map<String, Object> config) {
@@ -163,9 +163,10 @@ class CommitDuringTimeoutTest {
     }
     var builder = new StreamsBuilder();
     var records = builder.stream(input, Consumed.with(Serdes.String(), Serdes.String()));
+    var isFirst = new AtomicBoolean(true);
+    records.foreach((key, value) -> IS_RACE_DUE.compareAndSet(false, isFirst.getAndSet(false)));
     records.groupByKey().count().toStream().to(output);
     var counts = new ArrayList<Long>();
-    IS_RACE_DUE.set(true);
     try (var streams = new KafkaStreams(builder.build(), props);
         var reader = new KafkaConsumer<>(kafka, new StringDeserializer(), new LongDeserializer())) {
       streams.setUncaughtExceptionHandler(

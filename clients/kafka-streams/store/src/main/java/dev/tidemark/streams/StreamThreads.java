@@ -3,6 +3,7 @@ package dev.tidemark.streams;
 import dev.tidemark.streams.changelog.Changelogs;
 import dev.tidemark.streams.commit.AtLeastOnce;
 import dev.tidemark.streams.commit.ExactlyOnce;
+import dev.tidemark.streams.commit.FirstOffsets;
 import dev.tidemark.streams.commit.WantedSnapshots;
 import dev.tidemark.streams.prefetch.ThreadPrefetch;
 import dev.tidemark.streams.prefetch.WorkerPrefetch;
@@ -32,9 +33,12 @@ final class StreamThreads {
     thread.listeners.addAll(List.of(new InputGate(thread), writes, new ThreadPrefetch(prefetch)));
     thread.listeners.addAll(List.of(holds, new InputTurns()));
     thread.listeners.add(new WantedSnapshots(thread));
-    // Last, since it may throw as a store closes, and the others must still hear of that.
-    thread.listeners.add(
-        worker.settings.transactional() ? new ExactlyOnce(thread) : new AtLeastOnce(thread, holds));
+    // Last, since a guarantee may throw as a store closes, and the others must still hear of that.
+    // FirstOffsets adds an offset only where ExactlyOnce has added none.
+    thread.listeners.addAll(
+        worker.settings.transactional()
+            ? List.of(new ExactlyOnce(thread), new FirstOffsets(thread, holds))
+            : List.of(new AtLeastOnce(thread, holds)));
     return thread;
   }
 }

@@ -103,7 +103,7 @@ class LateRequestTest {
       var props = Instance.onTidemark(job, Map.of("default.client.supplier", supplier));
       try (var opened = new LateRequestProxy()) {
         proxy = opened;
-        opened.holdsNext.set(true);
+        holdFirstRecordsCommit(hooks);
         try (var instance = new Instance(hooks.topology(job, out), props)) {
           for (var key : List.of("a", "b", "c")) {
             FAILS_NEXT_COMMIT.set(key.equals("b"));
@@ -114,6 +114,14 @@ class LateRequestTest {
       }
       return keys(out) + ", " + count;
     }
+  }
+
+  /** The commit before that one has only the input's offset. */
+  private static void holdFirstRecordsCommit(Hooks hooks) {
+    var isFirst = new AtomicBoolean(true);
+    hooks.process =
+        hooks.process.andThen(
+            (store, record) -> proxy.holdsNext.compareAndSet(false, isFirst.getAndSet(false)));
   }
 
   private static String keys(String topic) {
@@ -249,7 +257,7 @@ class LateRequestTest {
       var props = Instance.onTidemark(job, settings);
       try (var opened = new LateRequestProxy()) {
         proxy = opened;
-        opened.holdsNext.set(true);
+        holdFirstRecordsCommit(hooks);
         hooks.init = store -> opened.dropsEpochRequests = hooks.starts.get() == 1;
         hooks.close = store -> opened.dropsEpochRequests = false;
         try (var instance = new Instance(hooks.topology(job, out), props)) {
@@ -279,7 +287,6 @@ class LateRequestTest {
       var props = Instance.onTidemark(job, Map.of("default.client.supplier", Proxied.class));
       try (var opened = new LateRequestProxy()) {
         proxy = opened;
-        opened.holdsNext.set(true);
         hooks.process =
             (store, record) -> {
               store.put(record.key(), new byte[1]);
@@ -289,6 +296,7 @@ class LateRequestTest {
                 DELIVERS_AT_NEXT_COMMIT.set(true);
               }
             };
+        holdFirstRecordsCommit(hooks);
         try (var instance = new Instance(hooks.topology(job, out), props)) {
           for (var key : List.of("a", "b")) {
             Broker.PRODUCER.send(new ProducerRecord<>(job, key, ""));
@@ -296,8 +304,16 @@ class LateRequestTest {
           }
         }
       }
-      return keys(out);
+      return keys(out) + (args.isEmpty() ? "" : ", starts " + hooks.starts);
     }
+  }
+
+  /** Expected to fail: see docs/known-issues.md. The broker aborts before it reads the epoch. */
+  @Test
+  void aLateRequestForAnEpochCostsTheThreadItsTasks() throws Exception {
+    var outcome = OlderStreams.run("3.9.2", LateEpoch.class, "with starts");
+    var failure = assertThrows(AssertionError.class, () -> assertEquals("ab, starts 1", outcome));
+    UnsupportedSettingsTest.assertSays("but was: <ab, starts 2>", failure);
   }
 
   /** The thread may give its tasks up once. That is the price of a right count. */

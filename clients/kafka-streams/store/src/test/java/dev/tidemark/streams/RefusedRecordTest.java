@@ -6,9 +6,11 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import dev.tidemark.client.DevCluster;
 import dev.tidemark.streams.thread.ConsumerWrapper;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.MockConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.Serdes;
@@ -56,7 +58,9 @@ class RefusedRecordTest {
       UnsupportedSettingsTest.assertSays("max.request.size", instance.death);
     }
     var offsets = Broker.ADMIN.listConsumerGroupOffsets(job).partitionsToOffsetAndMetadata().get();
-    assertEquals(Map.of(), offsets);
+    // With transactions the offset of the first record is committed before that is taken.
+    var committed = offsets.values().stream().map(OffsetAndMetadata::offset).toList();
+    assertEquals(guarantee.equals("at_least_once") ? List.of() : List.of(0L), committed);
   }
 
   @Test

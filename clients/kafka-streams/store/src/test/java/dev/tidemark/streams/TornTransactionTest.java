@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.AbortTransactionSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -24,6 +24,8 @@ import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.Topology;
 import org.apache.kafka.streams.processor.internals.DefaultKafkaClientSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Kafka commits a transaction, but aborts its input offsets or its changelog's records. */
 class TornTransactionTest {
@@ -31,7 +33,7 @@ class TornTransactionTest {
   private static final Map<String, Object> SETTINGS =
       Map.of("default.client.supplier", Tearing.class, "statestore.cache.max.bytes", 0);
 
-  /** The next commit is aborted in the topic whose name ends with this. */
+  /** The next commit that has a record is aborted in the topic whose name ends with this. */
   private static final AtomicReference<String> TEARS_NEXT_COMMIT = new AtomicReference<>();
 
   /** Its producers have the broker write that abort marker just before a commit. */
@@ -39,9 +41,13 @@ class TornTransactionTest {
     @Override
     public Producer<byte[], byte[]> getProducer(Map<String, Object> config) {
       return new ForwardingProxy<>(super.getProducer(config)) {
+        private boolean hasRecord;
+
         @Override
         public Object invoke(Object self, Method method, Object[] args) throws Throwable {
-          if (method.getName().equals("commitTransaction") && TEARS_NEXT_COMMIT.get() != null) {
+          var call = method.getName();
+          hasRecord = call.equals("send") || (hasRecord && !call.equals("beginTransaction"));
+          if (call.equals("commitTransaction") && hasRecord && TEARS_NEXT_COMMIT.get() != null) {
             abortIn(TEARS_NEXT_COMMIT.getAndSet(null), (String) config.get("transactional.id"));
           }
           return forward(method, args);
@@ -76,25 +82,14 @@ class TornTransactionTest {
   }
 
   private static Topology counting(String in, String out) {
+    return counting(List.of(in), out);
+  }
+
+  private static Topology counting(List<String> in, String out) {
     var builder = new StreamsBuilder();
     var counts = builder.<String, String>stream(in).groupByKey().count();
     counts.toStream().mapValues(count -> count.toString()).to(out);
     return builder.build();
-  }
-
-  /** The last count of "a", which is sent once. The record after the restart has another key. */
-  private static String count(BiFunction<String, Map<String, Object>, Properties> on) {
-    var job = DevCluster.newJob();
-    var out = job + "-out";
-    Broker.create(1, job, out);
-    TEARS_NEXT_COMMIT.set(OFFSETS);
-    for (var key : List.of("a", "b")) {
-      try (var instance = new Instance(counting(job, out), on.apply(job, SETTINGS))) {
-        Broker.PRODUCER.send(new ProducerRecord<>(job, key, ""));
-        instance.await(key, () -> lastValue(out, key) != null);
-      }
-    }
-    return lastValue(out, "a");
   }
 
   private static String lastValue(String topic, String key) {
@@ -176,15 +171,94 @@ class TornTransactionTest {
     assertNull(countOneMore(job));
   }
 
+  /** Before it the group has no offset, RocksDB's, or an operator's. */
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing", "RocksDB", "a reset"})
+  void soDoesATaskWhoseFirstTransactionIsTorn(String after) throws Exception {
+    var job = DevCluster.newJob();
+    var out = job + "-out";
+    Broker.create(1, job, out);
+    if (after.equals("RocksDB")) {
+      assertNull(runUntil(counting(job, out), Instance.onRocksDb(job, SETTINGS), job, "b"));
+    } else if (after.equals("a reset")) {
+      assertNull(runUntil(counting(job, out), Instance.onTidemark(job, SETTINGS), job, "b"));
+      var same = Map.of(new TopicPartition(job, 0), new OffsetAndMetadata(1));
+      Broker.ADMIN.alterConsumerGroupOffsets(job, same).all().get();
+    }
+    assertStopsAfterATear(() -> counting(job, out), job, job);
+  }
+
+  @Test
+  void andOneWhoseTornTransactionHasTheFirstRecordOfItsSecondInput() {
+    var job = DevCluster.newJob();
+    var second = job + "-second";
+    Broker.create(1, job, second, job + "-out");
+    Supplier<Topology> counting = () -> counting(List.of(job, second), job + "-out");
+    assertNull(runUntil(counting.get(), Instance.onTidemark(job, SETTINGS), job, "b"));
+    assertStopsAfterATear(counting, job, second);
+  }
+
+  private static void assertStopsAfterATear(Supplier<Topology> counting, String job, String in) {
+    TEARS_NEXT_COMMIT.set(OFFSETS);
+    assertNull(runUntil(counting.get(), Instance.onTidemark(job, SETTINGS), in, "torn"));
+    var death = runUntil(counting.get(), Instance.onTidemark(job, SETTINGS), in, "next");
+    assertEquals("1", lastValue(job + "-out", "torn"));
+    UnsupportedSettingsTest.assertSays("of " + in + "-0, but the job would read", death);
+  }
+
+  /** Sends {@code key}, and runs the job until it has that output. Returns why it has stopped. */
+  private static Throwable runUntil(Topology topology, Properties props, String in, String key) {
+    var out = props.get("application.id") + "-out";
+    try (var instance = new Instance(topology, props)) {
+      Broker.PRODUCER.send(new ProducerRecord<>(in, key, ""));
+      DevCluster.await(key, () -> instance.death != null || lastValue(out, key) != null);
+      return instance.death;
+    }
+  }
+
+  /** Its store gets no record. */
+  private static Topology passingOn(String in, String out) {
+    var builder = new StreamsBuilder();
+    var input = builder.<String, String>stream(in);
+    input.to(out);
+    input.filter((key, value) -> false).groupByKey().count();
+    return builder.build();
+  }
+
+  /** Expected to fail: see docs/known-issues.md. Only the output itself shows it. */
+  @Test
+  void aTornTransactionThatWroteNoStoreRepeatsItsOutput() {
+    var job = DevCluster.newJob();
+    var out = job + "-out";
+    Broker.create(1, job, out);
+    TEARS_NEXT_COMMIT.set(OFFSETS);
+    for (var key : List.of("torn", "next")) {
+      assertNull(runUntil(passingOn(job, out), Instance.onTidemark(job, SETTINGS), job, key));
+    }
+    var failure = assertThrows(AssertionError.class, () -> assertEquals("torn next", keys(out)));
+    UnsupportedSettingsTest.assertSays("but was: <torn torn next>", failure);
+  }
+
   /**
-   * Expected to fail: see docs/known-issues.md. It is the task's first, so the group looks like one
-   * that an operator has deleted. RocksDB has the same wrong count.
+   * Expected to fail: see docs/known-issues.md. The marker is the one that an output gets if a lone
+   * broker has skipped the commit's, and the producer's next transaction is aborted.
    */
   @Test
-  void aTransactionThatKafkaTearsCountsItsInputTwice() {
-    assertEquals("2", count(Instance::onRocksDb));
-    var count = count(Instance::onTidemark);
-    var failure = assertThrows(AssertionError.class, () -> assertEquals("1", count));
-    UnsupportedSettingsTest.assertSays("but was: <2>", failure);
+  void anOutputThatHasLostItsCommitMarkerLacksAResult() {
+    var job = DevCluster.newJob();
+    var out = job + "-out";
+    Broker.create(1, job, out);
+    TEARS_NEXT_COMMIT.set(out);
+    try (var instance = new Instance(counting(job, out), Instance.onTidemark(job, SETTINGS))) {
+      Broker.PRODUCER.send(new ProducerRecord<>(job, "torn", ""));
+      instance.await("the commit", () -> TEARS_NEXT_COMMIT.get() == null);
+    }
+    assertNull(runUntil(counting(job, out), Instance.onTidemark(job, SETTINGS), job, "next"));
+    var failure = assertThrows(AssertionError.class, () -> assertEquals("torn next", keys(out)));
+    UnsupportedSettingsTest.assertSays("but was: <next>", failure);
+  }
+
+  private static String keys(String topic) {
+    return String.join(" ", Broker.committed(topic).stream().map(ConsumerRecord::key).toList());
   }
 }

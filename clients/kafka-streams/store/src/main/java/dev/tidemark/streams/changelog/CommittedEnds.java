@@ -146,6 +146,11 @@ public final class CommittedEnds {
             .isPresent();
   }
 
+  /** Whether an owner of {@code store} has committed this {@code offset}, which may be null. */
+  public static boolean names(OffsetAndMetadata offset, SegmentFeeder store) {
+    return offset != null && find(List.of(offset), store).isPresent();
+  }
+
   private static ByteBuffer entries(OffsetAndMetadata offset) {
     var metadata = offset == null ? "" : offset.metadata();
     try {

@@ -8,7 +8,6 @@ import dev.tidemark.streams.fencing.WriterHeader;
 import dev.tidemark.streams.fencing.ZombieRecords;
 import dev.tidemark.streams.rows.StoreSpec;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Producer;
@@ -101,7 +100,7 @@ public final class SegmentFeeder {
   public void checkStart(Map<TopicPartition, OffsetAndMetadata> offsets) {
     try {
       var own = new HashMap<>(offsets);
-      own.values().removeIf(it -> it == null || CommittedEnds.find(List.of(it), this).isEmpty());
+      own.values().removeIf(it -> !CommittedEnds.names(it, this));
       CommittedEnds.find(own.values(), this).ifPresent(new StartCheck(owned, own)::run);
     } catch (Failure failure) {
       partition.fail(failure);

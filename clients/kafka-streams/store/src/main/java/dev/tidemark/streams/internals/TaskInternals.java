@@ -113,6 +113,13 @@ public record TaskInternals(StreamTask task) {
     set(COMMIT_NEEDED, task, true);
   }
 
+  /** Has Streams commit a transaction soon, even if that has neither a record nor an offset. */
+  public void requestTransaction() {
+    call(method(StreamsProducer.class, "maybeBeginTransaction"), get(PRODUCER, collector()));
+    set(COMMIT_NEEDED, task, true);
+    task.processorContext().commit();
+  }
+
   /** What its processors keep with the input's offsets, as the progress of an emission on close. */
   public ProcessorMetadata processorMetadata() {
     return (ProcessorMetadata) get(METADATA, task.processorContext());

@@ -150,6 +150,8 @@ public final class ConsumerWrapper extends ForwardingProxy<Consumer<byte[], byte
     // A rebalance within the poll may have lost a task or a transaction.
     threadContext.checkRejoin();
     writes.review(gate.isFillingIndex());
+    var inputs = records.partitions();
+    threadContext.emit(listener -> listener.afterPoll(inputs));
     if (gate.stopsClock()) {
       holds.parkClockPunctuators();
     }

@@ -166,6 +166,19 @@ public final class StoreOwnership {
     }
   }
 
+  /** What was committed for {@code input} when the task started. May be null. */
+  public OffsetAndMetadata startOffset(TopicPartition input) {
+    return startOffsets.get(input);
+  }
+
+  /** Whether its task has that {@code input}, and started from no commit of this store's owners. */
+  public boolean startedUnnamedIn(TopicPartition input) {
+    var open = feeder;
+    return open != null
+        && startOffsets.containsKey(input)
+        && !CommittedEnds.names(startOffset(input), open);
+  }
+
   /** Null if it has none, or the next owner can tell it from the input's offset. */
   Long positionToCommit(TopicPartition input) {
     return isBehindBuffer

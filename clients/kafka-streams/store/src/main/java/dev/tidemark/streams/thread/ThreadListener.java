@@ -25,6 +25,9 @@ public interface ThreadListener {
 
   default void polled(ConsumerRecords<byte[], byte[]> records) {}
 
+  /** Streams is about to get records of these inputs. A hold from here on lasts. */
+  default void afterPoll(Set<TopicPartition> inputs) {}
+
   /** The task of these inputs starts from its committed offsets. */
   default void taskStarting(Set<TopicPartition> inputs) {}
 
