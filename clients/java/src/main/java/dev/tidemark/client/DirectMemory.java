@@ -62,11 +62,18 @@ public final class DirectMemory implements AutoCloseable {
     }
   }
 
+  /** Undoes a {@link #tryTake}. */
+  public void giveBack(long bytes) {
+    synchronized (DirectMemory.class) {
+      allBytes -= bytes;
+      ownBytes -= bytes;
+    }
+  }
+
   @Override
   public void close() {
     synchronized (DirectMemory.class) {
-      allBytes -= ownBytes;
-      ownBytes = 0;
+      giveBack(ownBytes);
     }
   }
 }

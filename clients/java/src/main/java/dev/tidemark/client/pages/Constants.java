@@ -11,6 +11,13 @@ final class Constants {
   /** Direct memory is taken from the JVM this much at a time. */
   static final int SLAB_BYTES = 4 << 20;
 
+  /**
+   * Back-off after the JVM has refused a slab. A refusal costs a full collection and half a second.
+   */
+  static final long FIRST_RETRY_NANOS = 4_000_000_000L;
+
+  static final long MAX_RETRY_NANOS = 256 * FIRST_RETRY_NANOS;
+
   /** A pool that gets no more direct memory may have this much on the heap, so that it can work. */
   static final long HEAP_BYTES = 16 << 20;
 

@@ -1,12 +1,15 @@
 package dev.tidemark.client.pages;
 
+import static dev.tidemark.client.pages.Constants.FIRST_RETRY_NANOS;
 import static dev.tidemark.client.pages.Constants.HEAP_BYTES;
 import static dev.tidemark.client.pages.Constants.MAX_PAGE_BYTES;
+import static dev.tidemark.client.pages.Constants.MAX_RETRY_NANOS;
 import static dev.tidemark.client.pages.Constants.MIN_PAGES;
 import static dev.tidemark.client.pages.Constants.MIN_PAGE_BYTES;
 import static dev.tidemark.client.pages.Constants.SLAB_BYTES;
 
 import dev.tidemark.client.ClientConfig;
+import dev.tidemark.client.Clock;
 import dev.tidemark.client.DirectMemory;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -41,6 +44,8 @@ public final class PagePool {
   private long budgetBytes;
   private long directBytes;
   private boolean hasWarned;
+  private long retryAtNanos = Clock.SYSTEM.nanos();
+  private long retryNanos = FIRST_RETRY_NANOS;
   private final DirectMemory taken = new DirectMemory();
   private final LongConsumer setBudget;
 
@@ -77,7 +82,7 @@ public final class PagePool {
 
   /** A page with any contents. */
   synchronized Page take() {
-    if (free.isEmpty() && pagesLeft > 0) {
+    if (free.isEmpty() && pagesLeft > 0 && Clock.SYSTEM.nanos() - retryAtNanos >= 0) {
       addSlab();
     }
     return free.isEmpty()
@@ -97,7 +102,9 @@ public final class PagePool {
     } catch (OutOfMemoryError e) {
       // The caller is in the middle of a write, which must not be left half done.
       lowerBudget(e.getMessage());
-      pagesLeft = 0;
+      taken.giveBack(pages * pageBytes);
+      retryAtNanos = Clock.SYSTEM.nanos() + retryNanos;
+      retryNanos = Math.min(2 * retryNanos, MAX_RETRY_NANOS);
       return;
     }
     pagesLeft -= pages;
