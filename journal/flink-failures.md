@@ -25,6 +25,9 @@ A job with a limited restart strategy still fails. We first thought that a backe
 | Wait for ever in each read and open | Checkpoints then expire, which uses up restarts too. |
 | Veto the discard of `_metadata` | Flink deletes the operator state's files all the same, and does not say whether the job has failed or was cancelled. |
 | Set the retention in the job's settings | Flink has read it when the graph was built, before any code of ours runs. |
-| **Change Flink's one object for "never retained", so that it keeps on failure** | Reflection, and it holds for the whole JobManager. No call gives a backend its own job's coordinator. |
+| Change Flink's one object for "never retained", so that it keeps on failure | We built this first. It holds for the whole JobManager, so other backends' jobs kept their checkpoints too, and a job without a folder [its snapshots](bugs/failed-job-without-a-folder-leaves-snapshots.md). |
+| **Give the job's own coordinator a changed copy of that object** | More reflection. No call gives a backend the coordinator. But its constructor makes the checkpoint storage, so the JDK's `LiveStackFrame` finds it on the stack. |
 
 A claimed savepoint gets the same object, and high availability stores it with each checkpoint, so both are covered.
+
+`LiveStackFrame` needs `java.lang` to be open, as Flink's default options make it. A JobManager without that warns and falls back on the shared object, since a leak is better than a loss.

@@ -19,6 +19,15 @@ Subtasks now sweep only temporary snapshots.
 
 The price beside the requests: with high availability, Flink stores two of our classes with each completed checkpoint. So a running job's JobManager cannot go back to the released jar.
 
+## A sweep without a later checkpoint
+
+The old JobManager may only be paused, so a sweep must stop it from completing what it releases. The sweep writes `tidemark-release-ID-vetoed`, and then looks for `_metadata` and the mark.
+The JobManager writes `_metadata`, and then fails the checkpoint unless it finds no veto and its mark. So no checkpoint that Flink counts as complete is released, and the veto can go after the mark.
+The checkpoint that a job was started from is never swept, even if it has a mark and was moved.
+
+We had rejected this, since a second submission with a running job's id and folder would veto that one's checkpoints. So the sweep takes only marks that were there at the start, a minute later or when the process exits.
+Such a submission can still fail a checkpoint that takes longer.
+
 ## Savepoints
 
 A later checkpoint proves nothing of a savepoint, since a deposed JobManager can still complete one and report it. So the two exclude each other as in Dekker's algorithm.

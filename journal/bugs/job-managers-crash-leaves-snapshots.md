@@ -6,12 +6,14 @@ known-45 of c591417b. Found by the review of c591417b. Fixed in part.
 
 **Cause.** Nothing told a savepoint that was never completed from one that was moved. And only a later checkpoint proves that the old JobManager will not complete its own.
 
-**Fix.** A pending savepoint has a [mark](../flink-release-marks.md#savepoints) too, and the next JobManager sweeps it.
+**Fix.** A pending savepoint has a [mark](../flink-release-marks.md#savepoints) too, and the next JobManager sweeps it. It sweeps a minute after its start or at its exit, if no checkpoint has completed by then. A [veto](../flink-release-marks.md#a-sweep-without-a-later-checkpoint) keeps the old one from completing what is swept.
 
-**Test.** `aJobManagersCrashDuringASavepointOfSnapshotsLeavesNothing`, and the three after it for what must stay.
+**Test.** `aJobManagersCrashDuringASavepointOfSnapshotsLeavesNothing`, and the three after it for what must stay. `theNextJobManagerSweepsThoughItCompletesNoCheckpoint`, and the three after that.
 
-**Cost.** With `tidemark.native-savepoints: snapshot`, a savepoint needs the checkpoints' folder too. Each one that is swept leaves an empty file there.
+**Cost.** With `tidemark.native-savepoints: snapshot`, a savepoint needs the checkpoints' folder too. Each one that is swept leaves an empty file there. Each checkpoint costs two more HEADs, and a start from a savepoint reads its `_metadata` twice.
 
-**Left open.** `aJobThatEndsRightAfterItsJobManagersCrashLeavesSnapshots` is expected to fail. A job that gets no JobManager again runs none of our code.
-One that does could veto the old checkpoints at its start, with no loss. But a second submission with the same id would then fail the running job's checkpoints, so we did not build that.
-By reading, what was pending when a JobManager of c591417b crashed stays too. It has no mark, and so looks like a checkpoint that was moved.
+**Left open.** In each case nothing tells the snapshots from those of a checkpoint that a restore needs, so they stay.
+
+- A job that gets no JobManager again runs none of our code: `aJobThatEndsRightAfterItsJobManagersCrashLeavesSnapshots`. Nor does the adaptive scheduler run any until it has slots. Without periodic checkpoints, the sweep waits for one.
+- A crash between a savepoint's withdrawal of its mark and its `_metadata`: `aCrashJustBeforeASavepointsMetadataLeavesItsSnapshots`. The two writes cannot be atomic. In the other order, a savepoint that was written and then moved would be released.
+- What was pending when a JobManager of c591417b crashed, if the next has this jar. It has no mark, and so looks like a checkpoint that was moved. Its number does not help, since a job may be restored from an older checkpoint.

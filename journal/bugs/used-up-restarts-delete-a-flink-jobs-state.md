@@ -6,9 +6,8 @@ The rest of flink-1 to flink-5. Found by the review of c591417b. Fixed.
 
 **Cause.** By default Flink retains nothing of a job that has failed.
 
-**Fix.** The backend changes that default in the JobManager's process, so a failed job keeps both. [The decision](../flink-failures.md) has the options.
+**Fix.** The backend changes that default for its own job, which then keeps both. [The decision](../flink-failures.md) has the options.
 
 **Test.** `FailedJobTest`, on a real JobManager.
 
-**Cost.** It sets a private field of Flink's. A failed job's checkpoints and their snapshots stay until they are claimed or disposed of, and so do those of other backends' jobs on that JobManager.
-With high availability, a checkpoint that an earlier jar took keeps its stored retention.
+**Cost.** It sets a private field of Flink's. A failed job's checkpoints and their snapshots stay until they are claimed or disposed of. At first those of other backends' jobs on that JobManager stayed too: `anotherBackendsJobKeepsItsOwnRetention`.

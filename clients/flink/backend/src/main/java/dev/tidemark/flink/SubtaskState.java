@@ -3,6 +3,7 @@ package dev.tidemark.flink;
 import dev.tidemark.flink.checkpoint.CheckpointRestore;
 import dev.tidemark.flink.checkpoint.Checkpointer;
 import dev.tidemark.flink.cluster.ChosenId;
+import dev.tidemark.flink.cluster.JobManagersLock;
 import dev.tidemark.flink.cluster.LastRefusal;
 import dev.tidemark.flink.cluster.NameLock;
 import dev.tidemark.flink.cluster.SharedClient;
@@ -145,6 +146,7 @@ final class SubtaskState<K> {
         ownsState,
         new LastRefusal(environment::getGlobalAggregateManager));
     lock.keep(environment.getUserCodeClassLoader());
+    JobManagersLock.request(environment, lock);
     keys =
         isCanonical
             ? new CanonicalRestore<>(catalog, parameters.getKeySerializer(), maxParallelism)

@@ -4,7 +4,6 @@ import dev.tidemark.flink.cluster.ReleaseTargets;
 import dev.tidemark.flink.cluster.ReleasingStorage;
 import dev.tidemark.flink.config.Settings;
 import dev.tidemark.flink.config.TidemarkOptions;
-import dev.tidemark.flink.internals.RetentionOnFailure;
 import java.io.IOException;
 import org.apache.flink.api.common.JobID;
 import org.apache.flink.configuration.Configuration;
@@ -39,18 +38,13 @@ public final class TidemarkStateBackend extends AbstractStateBackend implements 
   private final Settings settings;
   private final StartCheck startCheck;
   private final CheckpointStorage storage;
-  private final transient ClassLoader userCode;
 
   /** For operators of the synchronous API, unless they use Tidemark too. Then it is null. */
   private final StateBackend rocksDb;
 
   /** Bad settings give an {@link IllegalConfigurationException}, here or in each task. */
   public TidemarkStateBackend(ReadableConfig config, ClassLoader classLoader) {
-    userCode = classLoader;
     settings = new Settings(config);
-    if (settings.hasStateThatOutlivesTheJob()) {
-      RetentionOnFailure.turnOn();
-    }
     startCheck = StartCheck.run(config, settings);
 
     latencyTrackingConfigBuilder = latencyTrackingConfigBuilder.configure(config);
@@ -115,7 +109,7 @@ public final class TidemarkStateBackend extends AbstractStateBackend implements 
 
   @Override
   public CheckpointStorageAccess createCheckpointStorage(JobID job) throws IOException {
-    return new ReleasingStorage(storage.createCheckpointStorage(job), settings, job, userCode);
+    return new ReleasingStorage(storage.createCheckpointStorage(job), settings, job);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.tidemark.flink;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -10,13 +11,13 @@ import dev.tidemark.client.JobLock;
 import dev.tidemark.flink.cluster.Releases;
 import dev.tidemark.flink.config.Settings;
 import dev.tidemark.flink.config.TidemarkOptions;
-import dev.tidemark.flink.internals.PrivateField;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.apache.flink.api.common.JobID;
@@ -24,6 +25,8 @@ import org.apache.flink.api.common.JobStatus;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.configuration.CheckpointingOptions;
 import org.apache.flink.configuration.Configuration;
+import org.apache.flink.configuration.HighAvailabilityOptions;
+import org.apache.flink.configuration.JobManagerOptions;
 import org.apache.flink.configuration.RestartStrategyOptions;
 import org.apache.flink.configuration.StateBackendOptions;
 import org.apache.flink.configuration.StateRecoveryOptions;
@@ -31,7 +34,16 @@ import org.apache.flink.core.execution.RecoveryClaimMode;
 import org.apache.flink.core.execution.SavepointFormatType;
 import org.apache.flink.runtime.checkpoint.CheckpointProperties;
 import org.apache.flink.runtime.checkpoint.CheckpointRetentionPolicy;
+import org.apache.flink.runtime.checkpoint.CheckpointsCleaner;
+import org.apache.flink.runtime.checkpoint.CompletedCheckpoint;
+import org.apache.flink.runtime.checkpoint.CompletedCheckpointStore;
+import org.apache.flink.runtime.checkpoint.PerJobCheckpointRecoveryFactory;
+import org.apache.flink.runtime.checkpoint.StandaloneCompletedCheckpointStore;
+import org.apache.flink.runtime.highavailability.HighAvailabilityServices;
+import org.apache.flink.runtime.highavailability.HighAvailabilityServicesFactory;
+import org.apache.flink.runtime.highavailability.nonha.embedded.EmbeddedHaServicesWithLeadershipControl;
 import org.apache.flink.runtime.minicluster.MiniCluster;
+import org.apache.flink.runtime.state.filesystem.AbstractFsCheckpointStorageAccess;
 import org.apache.flink.runtime.testutils.CommonTestUtils;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.functions.sink.v2.DiscardingSink;
@@ -40,6 +52,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A real job that does not retain its checkpoints, and may restart only once. */
 class FailedJobTest {
@@ -67,12 +81,6 @@ class FailedJobTest {
 
   @BeforeEach
   void start() throws Exception {
-    // As in a new process.
-    new PrivateField(CheckpointProperties.class, "discardFailed")
-        .set(
-            CheckpointProperties.forCheckpoint(
-                CheckpointRetentionPolicy.NEVER_RETAIN_AFTER_TERMINATION),
-            true);
     flink = TestFlink.start(new Configuration(), 1);
     config =
         new Configuration()
@@ -104,10 +112,7 @@ class FailedJobTest {
         .reduce(Long::sum)
         .filter(count -> COUNTS.add(count))
         .sinkTo(new DiscardingSink<>());
-    var graph = env.getStreamGraph().getJobGraph();
-    // As with a jar, the job gets a class loader of its own.
-    graph.setClasspaths(List.of(folder.toUri().toURL()));
-    return flink.submitJob(graph).get().getJobID();
+    return flink.submitJob(env.getStreamGraph().getJobGraph()).get().getJobID();
   }
 
   private JobID run(long expectedCount) throws Exception {
@@ -128,6 +133,13 @@ class FailedJobTest {
 
   private static boolean exists(String checkpoint) {
     return Files.exists(Path.of(URI.create(checkpoint)).resolve("_metadata"));
+  }
+
+  private String stopWithASavepoint(JobID job) throws Exception {
+    var target = folder.toUri().toString();
+    var savepoint = flink.triggerSavepoint(job, target, true, SavepointFormatType.CANONICAL).get();
+    flink.requestJobResult(job).get();
+    return savepoint;
   }
 
   private void claim(String checkpoint) {
@@ -156,11 +168,7 @@ class FailedJobTest {
 
   @Test
   void aJobWhoseRestartsRunOutOnARefusalKeepsTheSavepointThatItClaims() throws Exception {
-    var target = folder.toUri().toString();
-    var first = run(1);
-    var savepoint =
-        flink.triggerSavepoint(first, target, true, SavepointFormatType.CANONICAL).get();
-    flink.requestJobResult(first).get();
+    var savepoint = stopWithASavepoint(run(1));
     claim(savepoint);
     assertHasEnded(
         submit(new Configuration(config).set(TidemarkOptions.SHARDS, 7)), JobStatus.FAILED);
@@ -168,10 +176,14 @@ class FailedJobTest {
     run(2);
   }
 
-  @Test
-  void aJobWithoutTaskManagersKeepsItsNameUntilItEnds() throws Exception {
+  /** It has no jar, and no checkpoint yet. */
+  @ParameterizedTest
+  @EnumSource(names = {"Default", "Adaptive"})
+  void aJobWithoutTaskManagersKeepsItsNameUntilItEnds(JobManagerOptions.SchedulerType scheduler)
+      throws Exception {
+    flink.close();
+    flink = TestFlink.start(new Configuration().set(JobManagerOptions.SCHEDULER, scheduler), 1);
     var job = run(1);
-    flink.triggerCheckpoint(job).get();
     try (var client = new Client(dev.config(Settings.MIN_MEMORY_BYTES))) {
       var onlooker = new JobLock(client, config.get(TidemarkOptions.JOB), "an onlooker");
       var holder = onlooker.unlock().join();
@@ -185,10 +197,10 @@ class FailedJobTest {
   }
 
   /** Fails a job whose checkpoints are only in its JobManager's memory. */
-  private long snapshotsLeftWithoutAFolder() throws Exception {
+  private long snapshotsLeftWithoutAFolder(long expectedCount) throws Exception {
     config.removeConfig(CheckpointingOptions.CHECKPOINTS_DIRECTORY);
     config.set(RestartStrategyOptions.RESTART_STRATEGY, "none");
-    var job = run(1);
+    var job = run(expectedCount);
     flink.triggerCheckpoint(job).get();
     flink.terminateTaskManager(0).get();
     assertHasEnded(job, JobStatus.FAILED);
@@ -200,13 +212,87 @@ class FailedJobTest {
 
   @Test
   void aCheckpointThatNothingCouldRestoreIsNotKept() throws Exception {
-    assertEquals(0, snapshotsLeftWithoutAFolder());
+    assertEquals(0, snapshotsLeftWithoutAFolder(1));
   }
 
-  /** Expected to fail: see docs/known-issues.md. A JobManager's jobs share their retention. */
   @Test
-  void butItIsBesideAJobWithAFolder() throws Exception {
-    new TidemarkStateBackend(config, getClass().getClassLoader());
-    assertEquals(1, snapshotsLeftWithoutAFolder());
+  void norIsItBesideAJobWithAFolder() throws Exception {
+    var first = run(1);
+    flink.cancelJob(first).get();
+    flink.requestJobResult(first).get();
+    assertEquals(0, snapshotsLeftWithoutAFolder(1));
+  }
+
+  @Test
+  void norIsItAfterAStartFromASavepoint() throws Exception {
+    claim(stopWithASavepoint(run(1)));
+    assertEquals(0, snapshotsLeftWithoutAFolder(2));
+  }
+
+  @Test
+  void aJobWithoutAFolderKeepsTheSavepointThatItClaims() throws Exception {
+    var savepoint = stopWithASavepoint(run(1));
+    claim(savepoint);
+    config.removeConfig(CheckpointingOptions.CHECKPOINTS_DIRECTORY);
+    assertHasEnded(submit(config.set(TidemarkOptions.SHARDS, 7)), JobStatus.FAILED);
+    assertTrue(exists(savepoint));
+  }
+
+  @Test
+  void anotherBackendsJobKeepsItsOwnRetention() throws Exception {
+    stopWithASavepoint(run(1));
+    config.set(StateBackendOptions.STATE_BACKEND, "hashmap");
+    config.set(RestartStrategyOptions.RESTART_STRATEGY, "none");
+    var job = run(1);
+    var checkpoint = flink.triggerCheckpoint(job).get();
+    flink.terminateTaskManager(0).get();
+    assertHasEnded(job, JobStatus.FAILED);
+    assertFalse(exists(checkpoint));
+  }
+
+  /** Recovers one checkpoint for any job. */
+  public static final class Recovery implements HighAvailabilityServicesFactory {
+    private static volatile CompletedCheckpoint stored;
+
+    @Override
+    public HighAvailabilityServices createHAServices(Configuration config, Executor executor) {
+      return new EmbeddedHaServicesWithLeadershipControl(
+          executor, PerJobCheckpointRecoveryFactory.withoutCheckpointStoreRecovery(max -> store()));
+    }
+
+    private static CompletedCheckpointStore store() {
+      var store = new StandaloneCompletedCheckpointStore(1);
+      assertDoesNotThrow(
+          () -> store.addCheckpointAndSubsumeOldestOne(stored, new CheckpointsCleaner(), () -> {}));
+      return store;
+    }
+  }
+
+  @Test
+  void aFailedJobKeepsTheCheckpointThatAnEarlierJarTook() throws Exception {
+    var metadata =
+        Files.createFile(Files.createDirectory(folder.resolve("chk-1")).resolve("_metadata"));
+    var pointer = metadata.getParent().toUri().toString();
+    Recovery.stored =
+        new CompletedCheckpoint(
+            new JobID(),
+            1,
+            0,
+            0,
+            Map.of(),
+            null,
+            CheckpointProperties.forCheckpoint(
+                CheckpointRetentionPolicy.NEVER_RETAIN_AFTER_TERMINATION),
+            AbstractFsCheckpointStorageAccess.resolveCheckpointPointer(pointer),
+            null);
+    flink.close();
+    flink =
+        TestFlink.start(
+            new Configuration()
+                .set(HighAvailabilityOptions.HA_MODE, Recovery.class.getName())
+                .set(HighAvailabilityOptions.HA_STORAGE_PATH, folder.toUri().toString()),
+            1);
+    assertHasEnded(submit(config.set(TidemarkOptions.SHARDS, 7)), JobStatus.FAILED);
+    assertTrue(exists(pointer));
   }
 }

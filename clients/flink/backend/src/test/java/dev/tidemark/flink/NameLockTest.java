@@ -44,7 +44,7 @@ class NameLockTest {
     assertEquals(expected, new Sample(job.sync(later)).read());
   }
 
-  /** That it can be taken from a job without TaskManagers is in docs/known-issues.md. */
+  /** That it can be taken from a job without any process is in docs/known-issues.md. */
   @Test
   @Execution(ExecutionMode.CONCURRENT)
   void aJobWhoseNameWasTakenWhileItWasDownKeepsItsCheckpointAndTriesAgain() throws Exception {

@@ -459,10 +459,7 @@ class SweepTest {
     assertEquals(snapshotsOf(last.handle, savepoint, checkpoint().handle), job.storedSnapshots());
   }
 
-  /**
-   * Expected to fail: see docs/known-issues.md. Nothing proves that the job has ended, or that the
-   * JobManager is dead and will not complete its checkpoint yet.
-   */
+  /** Expected to fail: see docs/known-issues.md. The job never gets a JobManager again. */
   @Test
   void aJobThatEndsRightAfterItsJobManagersCrashLeavesSnapshots() throws Exception {
     var forgotten = checkpoint();
@@ -521,5 +518,68 @@ class SweepTest {
     restore(restored);
     checkpoint();
     restore(savepoint);
+  }
+
+  /** As Flink starts one, with periodic checkpoints. */
+  private void startJobManager() throws Exception {
+    jobManager = job.backend().createCheckpointStorage(job.id);
+    jobManager.initializeBaseLocationsForCheckpoint();
+  }
+
+  @Test
+  void theNextJobManagerSweepsThoughItCompletesNoCheckpoint() throws Exception {
+    var forgotten = checkpoint();
+    var last = checkpoint();
+    forgotten.forget();
+    unreportedSavepoint();
+    unreported();
+    end();
+    startJobManager();
+    assertEquals(snapshotsOf(last.handle), job.storedSnapshots());
+    restore(last);
+  }
+
+  @Test
+  void aJobManagerThatWakesCannotCompleteACheckpointThatWasSwept() throws Exception {
+    checkpoint();
+    unreported();
+    startJobManager();
+    Releases.flush();
+    TestJob.assertFails("has given this checkpoint up", () -> complete(pending));
+  }
+
+  @Test
+  void aCheckpointThatCompletesBesideAnotherJobManagerStaysThoughItIsMoved() throws Exception {
+    var handle = unreported();
+    startJobManager();
+    var completed = new Completed(handle, complete(pending), new Sample(subtask).read());
+    completed.moveTo(folder.resolve("archive"));
+    Releases.flush();
+    restore(completed);
+  }
+
+  /** Its JobManager crashed between writing its metadata and deleting its mark. */
+  @Test
+  void theCheckpointThatAJobStartsFromStaysThoughItIsMarkedAndMoved() throws Exception {
+    var moved = checkpoint();
+    var path = snapshotsOf(moved.handle).iterator().next();
+    var id = path.substring(path.lastIndexOf('/') + 1);
+    Files.createFile(folder.resolve("my checkpoints/%s/tidemark-release-%s".formatted(job.id, id)));
+    end();
+    moved.moveTo(folder.resolve("archive"));
+    startJobManager();
+    jobManager.resolveCheckpoint(folder.resolve("archive").toString());
+    assertEquals(snapshotsOf(moved.handle), job.storedSnapshots());
+  }
+
+  /** Expected to fail: see docs/known-issues.md. It looks like one that was completed and moved. */
+  @Test
+  void aCrashJustBeforeASavepointsMetadataLeavesItsSnapshots() throws Exception {
+    var restored = checkpoint();
+    var lost = unreportedSavepoint();
+    var own = folder.resolve("my checkpoints/" + job.id).toFile();
+    Files.delete(own.listFiles(File::isFile)[0].toPath());
+    restore(restored);
+    assertEquals(snapshotsOf(restored.handle, lost, checkpoint().handle), job.storedSnapshots());
   }
 }

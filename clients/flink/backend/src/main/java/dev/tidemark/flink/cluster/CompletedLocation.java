@@ -67,7 +67,7 @@ interface CompletedLocation extends CompletedCheckpointStorageLocation {
       snapshots.forEach(SnapshotFileSystem::discard);
     }
 
-    private List<SnapshotPath> snapshots() throws IOException {
+    List<SnapshotPath> snapshots() throws IOException {
       var snapshots = new ArrayList<SnapshotPath>();
       try (var in = new DataInputStream(files.getMetadataHandle().openInputStream())) {
         var paths =

@@ -40,12 +40,7 @@ public record NameLock(ClientConfig config, String name, String flinkJob) {
 
   /** Jobs of two Flink clusters may have one id, but then not one tag. */
   public NameLock(ClientConfig config, String name, JobID job, SnapshotIds ids) {
-    this(config, name, describe(job) + ids);
-  }
-
-  /** How the holders with this id begin. */
-  static String describe(JobID job) {
-    return "the Flink job " + job + " ";
+    this(config, name, "the Flink job " + job + " " + ids);
   }
 
   /** Another job has the name, and is running. */

@@ -133,9 +133,15 @@ public final class Releases {
     new Task(Snapshots.EMPTY, subject, () -> FutureUtils.runAsync(step, SWEEPS)).repeat();
   }
 
+  /** The same, in a minute or when the process exits. */
+  static void repeatLater(String subject, RunnableWithException step) {
+    LATER.execute(
+        new Task(Snapshots.EMPTY, subject, () -> FutureUtils.runAsync(step, SWEEPS))::repeat);
+  }
+
   /**
-   * The same, once no release of this id is unconfirmed. Never, if it waits for one that is given
-   * up.
+   * Like {@link #repeat}, once no release of this id is unconfirmed. Never, if it waits for one
+   * that is given up.
    */
   static void afterReleases(long id, String subject, RunnableWithException step) {
     UNCONFIRMED.stream()

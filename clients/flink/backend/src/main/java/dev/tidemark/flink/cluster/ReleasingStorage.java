@@ -29,15 +29,14 @@ public final class ReleasingStorage implements CheckpointStorageAccess {
   private final Settings settings;
   private final SnapshotIds ids;
   private final SnapshotSweeper sweeper;
-  private final JobManagersLock lock;
+  private final JobManagersRole role;
 
-  /** {@code userCode} is the job's class loader, or null if that is unknown. */
-  public ReleasingStorage(
-      CheckpointStorageAccess files, Settings settings, JobID job, ClassLoader userCode) {
+  public ReleasingStorage(CheckpointStorageAccess files, Settings settings, JobID job)
+      throws IOException {
     this.files = files;
     this.settings = settings;
     ids = SnapshotIds.of(job, settings);
-    lock = new JobManagersLock(settings, job, userCode);
+    role = JobManagersRole.take(job, settings);
     sweeper = new SnapshotSweeper(settings, ids);
   }
 
@@ -45,8 +44,8 @@ public final class ReleasingStorage implements CheckpointStorageAccess {
   public CheckpointStorageLocation initializeLocationForCheckpoint(long checkpoint)
       throws IOException {
     ReleaseTargets.addRunning(settings, ids);
-    lock.onCheckpoint();
     var location = files.initializeLocationForCheckpoint(checkpoint);
+    role.onCheckpoint(checkpoint, location);
     var folder = CheckpointFolder.of(location);
     long id = ids.next(checkpoint);
     return new Location(location, id, folder == null ? null : sweeper.onBegin(folder, id), null);
@@ -56,7 +55,6 @@ public final class ReleasingStorage implements CheckpointStorageAccess {
   public CheckpointStorageLocation initializeLocationForSavepoint(long checkpoint, String folder)
       throws IOException {
     ReleaseTargets.addRunning(settings, ids);
-    lock.onCheckpoint();
     var location = files.initializeLocationForSavepoint(checkpoint, folder);
     if (settings.savepointsAreCanonical()) {
       return new Location(location, SnapshotIds.temporary(), null, null);
@@ -92,12 +90,17 @@ public final class ReleasingStorage implements CheckpointStorageAccess {
 
   @Override
   public CompletedCheckpointStorageLocation resolveCheckpoint(String pointer) throws IOException {
-    return new CompletedLocation.Restored(files.resolveCheckpoint(pointer));
+    var restored = new CompletedLocation.Restored(files.resolveCheckpoint(pointer));
+    sweeper.onRestore(restored);
+    return restored;
   }
 
   @Override
   public void initializeBaseLocationsForCheckpoint() throws IOException {
     files.initializeBaseLocationsForCheckpoint();
+    if (files instanceof FsCheckpointStorageAccess own) {
+      sweeper.onStart(new CheckpointFolder(own.getCheckpointsDirectory()));
+    }
   }
 
   @Override
@@ -158,7 +161,7 @@ public final class ReleasingStorage implements CheckpointStorageAccess {
       if (mark == null) {
         return completed;
       }
-      mark.delete();
+      mark.withdraw();
       sweeper.onComplete(id);
       return new CompletedLocation.Own(completed, mark);
     }

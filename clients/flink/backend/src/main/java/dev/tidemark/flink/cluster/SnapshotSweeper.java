@@ -1,28 +1,64 @@
 package dev.tidemark.flink.cluster;
 
+import dev.tidemark.client.Snapshots;
 import dev.tidemark.flink.config.Settings;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import org.apache.flink.core.fs.Path;
+import org.apache.flink.util.function.RunnableWithException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Releases what an earlier JobManager of the job had not completed or released when it crashed.
  *
- * <p>A snapshot is released only if that one has left its {@link ReleaseMark}, a later checkpoint
- * has completed, and its own has no metadata. So whatever can be restored stays.
+ * <p>A snapshot is released only if that one has left its mark, the mark has been vetoed, and there
+ * is no metadata. So whatever can be restored stays.
  */
 final class SnapshotSweeper {
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotSweeper.class);
+  private static final long NO_CHECKPOINT = -1;
+
+  private record Marks(List<ReleaseMark> checkpoints, List<SavepointMark> savepoints) {
+    static final Marks NONE = new Marks(List.of(), List.of());
+  }
+
   private final Settings settings;
   private final SnapshotIds ids;
 
-  /** Null until the first mark, and empty once a checkpoint has completed. */
-  private List<ReleaseMark> earlier;
+  /** Null until the first mark, and none once a checkpoint has completed. */
+  private Marks earlier;
 
-  private List<SavepointMark> earlierSavepoints;
+  /** The ids in the checkpoint that the job was started from, which may have been moved. */
+  private volatile Set<Long> restored = Set.of();
 
   SnapshotSweeper(Settings settings, SnapshotIds ids) {
     this.settings = settings;
     this.ids = ids;
+  }
+
+  /**
+   * Sweeps even if no checkpoint ever completes. It waits a minute, so that a second submission
+   * with a running job's id and folder does not veto that one's pending checkpoint.
+   */
+  synchronized void onStart(CheckpointFolder folder) {
+    if (earlier != null) {
+      // Without periodic checkpoints, a savepoint of this JobManager's may have come first.
+      return;
+    }
+    try {
+      sweep(list(folder, Snapshots.EMPTY), NO_CHECKPOINT, Releases::repeatLater);
+    } catch (IOException e) {
+      // A failure here would end the job. Its first checkpoint lists them again.
+      LOG.warn("Could not look for the marks of lost checkpoints: {}", e.toString());
+    }
+  }
+
+  void onRestore(CompletedLocation.Restored checkpoint) throws IOException {
+    restored = checkpoint.snapshots().stream().map(SnapshotPath::id).collect(Collectors.toSet());
   }
 
   /** Marks a checkpoint that begins. */
@@ -45,28 +81,32 @@ final class SnapshotSweeper {
   /** Only at the first mark, since a later listing might have a successor's pending checkpoint. */
   private void listEarlier(CheckpointFolder folder, long id) throws IOException {
     if (earlier == null) {
-      earlierSavepoints =
-          SavepointMark.list(folder, ids).stream().filter(it -> it.id() != id).toList();
-      // Jobs may share a folder.
-      earlier =
-          ReleaseMark.list(folder.path()).stream()
-              .filter(it -> it.id() != id && ids.equals(SnapshotIds.containing(it.id())))
-              .toList();
+      earlier = list(folder, id);
     }
+  }
+
+  private Marks list(CheckpointFolder folder, long own) throws IOException {
+    return new Marks(
+        // Jobs may share a folder.
+        ReleaseMark.list(folder.path()).stream()
+            .filter(it -> it.id() != own && ids.equals(SnapshotIds.containing(it.id())))
+            .toList(),
+        SavepointMark.list(folder, ids).stream().filter(it -> it.id() != own).toList());
   }
 
   /** Does not wait. */
   synchronized void onComplete(long id) {
-    earlier.forEach(
-        mark ->
-            Releases.repeat(
-                "the lost snapshots %016x".formatted(mark.id()),
-                () -> sweep(mark, SnapshotIds.number(id))));
-    earlierSavepoints.forEach(
-        mark ->
-            Releases.repeat("the lost savepoint %016x".formatted(mark.id()), () -> sweep(mark)));
-    earlier = List.of();
-    earlierSavepoints = List.of();
+    sweep(earlier, SnapshotIds.number(id), Releases::repeat);
+    earlier = Marks.NONE;
+  }
+
+  private void sweep(Marks marks, long completed, BiConsumer<String, RunnableWithException> run) {
+    for (var mark : marks.checkpoints) {
+      run.accept("the lost snapshots %016x".formatted(mark.id()), () -> sweep(mark, completed));
+    }
+    for (var mark : marks.savepoints) {
+      run.accept("the lost savepoint %016x".formatted(mark.id()), () -> sweep(mark));
+    }
   }
 
   private void sweep(SavepointMark mark) throws IOException {
@@ -77,14 +117,17 @@ final class SnapshotSweeper {
   }
 
   private void sweep(ReleaseMark mark, long completed) throws IOException {
+    if (!mark.tryVeto()) {
+      return;
+    }
     long number = SnapshotIds.number(mark.id());
     // Numbers repeat after a restore by hand. That metadata is then the new checkpoint's.
     boolean lacksMetadata =
         number == completed || new CheckpointFolder(mark.folder()).lacks(number);
     // In this order: one that has completed and was moved since the listing has no mark any more.
-    if (lacksMetadata && mark.exists()) {
+    if (lacksMetadata && mark.exists() && !restored.contains(mark.id())) {
       Releases.releaseEverywhere(settings, mark.id());
     }
-    mark.deleteAfterReleases();
+    mark.deleteWithVetoAfterReleases();
   }
 }
