@@ -558,6 +558,17 @@ class SweepTest {
     restore(completed);
   }
 
+  @Test
+  void aMountThatIsAwayDuringASweepCostsNoCheckpoint() throws Exception {
+    var written = unreported();
+    Files.createFile(
+        folder.resolve("my checkpoints/%s/chk-%d/_metadata".formatted(job.id, number)));
+    end();
+    startJobManager();
+    Files.move(folder.resolve("my checkpoints"), folder.resolve("away"));
+    assertEquals(snapshotsOf(written), job.storedSnapshots());
+  }
+
   /** Its JobManager crashed between writing its metadata and deleting its mark. */
   @Test
   void theCheckpointThatAJobStartsFromStaysThoughItIsMarkedAndMoved() throws Exception {

@@ -244,24 +244,24 @@ final class Audit {
 
   private void inflict(Fault fault) throws Exception {
     switch (fault) {
-      case KILL_TASK_MANAGER -> restart(List.of(any(cluster.taskManagers)));
+      case KILL_TASK_MANAGER -> cluster.restart(List.of(any(cluster.taskManagers)));
       case FREEZE_TASK_MANAGER -> freeze(any(cluster.taskManagers), job::awaitHealthy);
-      case KILL_JOB_MANAGER -> restart(List.of(cluster.jobManager));
+      case KILL_JOB_MANAGER -> cluster.restart(List.of(cluster.jobManager));
       case FREEZE_JOB_MANAGER ->
           freeze(cluster.jobManager, () -> Wait.pause(Duration.ofSeconds(random.nextInt(2, 20))));
-      case KILL_NODE -> restart(List.of(any(cluster.nodes)));
+      case KILL_NODE -> cluster.restart(List.of(any(cluster.nodes)));
       case FREEZE_NODE -> freeze(any(cluster.nodes), job::awaitHealthy);
       case KILL_IN_CHECKPOINT ->
           freeze(
               cluster.storage,
               () -> {
                 Wait.pause(Duration.ofMillis(MAX_PAUSE_MS));
-                restart(List.of(any(cluster.taskManagers)));
+                cluster.restart(List.of(any(cluster.taskManagers)));
               });
       case KILL_IN_RESTORE -> killInRestore();
       case SECOND_JOB -> startSecondJob();
       case KILL_ALL ->
-          restart(
+          cluster.restart(
               Stream.of(cluster.nodes, cluster.taskManagers, List.of(cluster.jobManager))
                   .flatMap(List::stream)
                   .toList());
@@ -280,7 +280,7 @@ final class Audit {
 
   /** Frozen nodes hold the restore up until it is seen. */
   private void killInRestore() throws Exception {
-    restart(cluster.taskManagers);
+    cluster.restart(cluster.taskManagers);
     for (var node : cluster.nodes) {
       node.signal("STOP");
     }
@@ -304,7 +304,7 @@ final class Audit {
     // It must stay out even once the name is free, and all TaskManagers are new.
     cluster.taskManagers.forEach(ChildProcess::kill);
     Wait.pause(NAME_LOCK_TIME);
-    restart(cluster.taskManagers);
+    cluster.restart(cluster.taskManagers);
     long restartMs = System.currentTimeMillis();
     job.await(
         "a checkpoint",
@@ -337,16 +337,6 @@ final class Audit {
     job.await(
         "a restore",
         () -> job.hasTask(ExecutionState.INITIALIZING) || job.hasTask(ExecutionState.RUNNING));
-  }
-
-  private void restart(List<ChildProcess> processes) throws Exception {
-    processes.forEach(ChildProcess::kill);
-    for (var process : processes) {
-      if (cluster.nodes.contains(process)) {
-        cluster.wipe("node-" + cluster.nodes.indexOf(process));
-      }
-      process.start();
-    }
   }
 
   private static void freeze(ChildProcess process, ThrowingRunnable<Exception> meanwhile)

@@ -199,6 +199,17 @@ final class FlinkCluster extends ProcessGroup {
         "us-east-1");
   }
 
+  /** Kills them and starts them again. A node comes back with an empty disk. */
+  void restart(List<ChildProcess> processes) throws Exception {
+    processes.forEach(ChildProcess::kill);
+    for (var process : processes) {
+      if (nodes.contains(process)) {
+        wipe("node-" + nodes.indexOf(process));
+      }
+      process.start();
+    }
+  }
+
   /** The rest of each line of the TaskManagers that starts so. */
   List<String> said(String start) throws IOException {
     var lines = new ArrayList<String>();

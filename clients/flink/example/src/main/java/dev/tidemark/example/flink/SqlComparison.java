@@ -4,6 +4,7 @@ import dev.tidemark.example.Options;
 import dev.tidemark.example.ProcessGroup;
 import dev.tidemark.example.flink.sql.AuctionJob;
 import dev.tidemark.example.flink.sql.Query;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,10 +28,13 @@ final class SqlComparison {
   }
 
   static void run(List<String> words, IntFunction<FlinkCluster.Plan> plans) throws Exception {
-    var options = new Options(words, "on", "queries", "events", "memory-mib", "dir");
+    var options = new Options(words, "on", "queries", "events", "memory-mib", "kills", "dir");
     var backends = Names.list(options, "on", Backend.class, List.of(Backend.values()));
     var queries = Names.list(options, "queries", Query.class, List.of(Query.values()));
-    var plan = plans.apply(options.number("memory-mib", 512));
+    var plan =
+        options.number("kills", 0) > 0
+            ? FlinkCluster.Plan.small()
+            : plans.apply(options.number("memory-mib", 512));
     try (var cluster = new FlinkCluster(ProcessGroup.folder(options), plan)) {
       System.out.println(
           "Thousands of events a second / for each core (against " + backends.get(0) + ")");
@@ -76,20 +80,45 @@ final class SqlComparison {
                 backend.needsNodes() ? cluster.nodes.stream() : Stream.empty())
             .toList();
     var before = FlinkCluster.cpu(processes);
-    var settings =
-        FlinkJob.settings(cluster.plan.fewShards(), options, PARALLELISM, Duration.ofSeconds(10));
-    var result =
+    int kills = backend.needsNodes() ? options.number("kills", 0) : 0;
+    var interval = Duration.ofSeconds(kills > 0 ? 1 : 10);
+    var settings = FlinkJob.settings(cluster.plan.fewShards(), options, PARALLELISM, interval);
+    var brake = kills > 0 ? Files.createFile(cluster.dir.resolve("brake")).toFile() : null;
+    var job =
         FlinkJob.submit(
-                cluster,
-                backend,
-                settings,
-                env -> AuctionJob.define(env, query, events, backend.isAsync))
-            .result();
-    long cpuMs = FlinkCluster.cpu(processes).minus(before).toMillis();
+            cluster,
+            backend,
+            settings,
+            env -> AuctionJob.define(env, query, events, backend.isAsync, brake));
+    if (kills > 0) {
+      kill(job, kills);
+      Files.delete(brake.toPath());
+    }
+    var result = job.result();
+    // A process that was killed has started again from zero.
+    long cpuMs = Math.max(1, FlinkCluster.cpu(processes).minus(before).toMillis());
     List<Long> output =
         List.of(
             result.getAccumulatorResult(AuctionJob.ROWS),
             result.getAccumulatorResult(AuctionJob.CHECKSUM));
     return new Result(output, events * 1000L / result.getNetRuntime(), events * 1000L / cpuMs);
+  }
+
+  /** In turn a node, the TaskManagers and the JobManager. Throws if the job ends first. */
+  private static void kill(FlinkJob job, int kills) throws Exception {
+    var cluster = job.cluster();
+    for (int kill = 0; ; kill++) {
+      long startMs = System.currentTimeMillis();
+      job.await("two checkpoints", () -> job.checkpointsMsSince(startMs).size() >= 2);
+      if (kill == kills) {
+        return;
+      }
+      cluster.restart(
+          switch (kill % 3) {
+            case 0 -> List.of(cluster.nodes.get(kill / 3 % cluster.nodes.size()));
+            case 1 -> cluster.taskManagers;
+            default -> List.of(cluster.jobManager);
+          });
+    }
   }
 }

@@ -11,4 +11,11 @@ class SqlComparisonTest {
         "--events 30000 --on rocksdb,tidemark,tidemark-sync --dir target/trials tidemark.shards=4";
     SqlComparison.run(List.of(words.split(" ")), memoryMib -> FlinkCluster.Plan.small());
   }
+
+  @Test
+  void soItDoesIfANodeAndTheTaskManagersAreKilled() throws Exception {
+    var words =
+        "--events 200000 --kills 2 --queries interval-join --on rocksdb,tidemark --dir target/trials";
+    SqlComparison.run(List.of(words.split(" ")));
+  }
 }
