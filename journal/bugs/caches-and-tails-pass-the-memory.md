@@ -1,6 +1,6 @@
 # The Java client's caches and tails pass `tidemark.memory.bytes`
 
-Found by a tester who checked the promises. Fixed, but for what one record writes.
+Found by a tester who checked the promises. Fixed.
 
 **How it showed.** With storage away and a backlog of large writes, they took 1.3 to 1.46 times the setting. After a first fix they still took 1.1 to 1.2 times, with punctuators or a commit after each record. Nothing was lost.
 
@@ -13,4 +13,4 @@ They stop 1/16 short of it: with none to spare, the test now and then saw a writ
 **Test.** `OutageTest`: `whileStorageIsAwayCachesAndTailsKeepToTheMemory`, `soTheyDoWithPunctuatorsOrACommitAfterEachRecord`.
 
 **Cost.** One early commit each time that the tails fill. Buffered records and punctuators wait sooner, and uncommitted writes push rows out of the caches, which are smaller by that 1/16. A thread that waits in a write, as without transactions it now does
-after 1/32 of the memory where it used to after 1/8, gives its tasks up if storage is away for `max.poll.interval.ms`. As before, a transaction cannot end within one record or one call of a punctuator, so what that writes comes on top. `soTheyDoIfOneRecordWritesMoreThanTheMemory` is expected to fail for that.
+after 1/32 of the memory where it used to after 1/8, gives its tasks up if storage is away for `max.poll.interval.ms`. What [one record writes](one-record-writes-more-than-the-memory.md) came on top until later.

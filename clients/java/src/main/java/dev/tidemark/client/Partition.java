@@ -13,6 +13,7 @@ import dev.tidemark.client.read.RoundTrips;
 import dev.tidemark.client.route.Router;
 import dev.tidemark.client.send.SegmentSender;
 import dev.tidemark.client.state.PartitionState;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
@@ -251,6 +252,37 @@ public final class Partition implements RowReader, AutoCloseable {
   /** What open cursors keep of old rows, so as not to show the writes that were made since. */
   public long preservedBytes() {
     return reader.preservedBytes();
+  }
+
+  /** The heap that ranges have taken to sort the writes above the floor. */
+  public long orderBytes() {
+    synchronized (state) {
+      return state.overlay.orderBytes();
+    }
+  }
+
+  /**
+   * Before each write of a transaction that has outgrown the memory. From then until the floor
+   * passes it, its writes are in a temporary file in {@code folder}. Returns false if that fails,
+   * and they take memory as before.
+   *
+   * @param records those for {@link #commit(long, boolean, RecordPacker)}, which go there too
+   */
+  public boolean spill(Path folder, RecordPacker records) {
+    List<byte[]> full;
+    synchronized (state) {
+      state.check();
+      if (!state.overlay.spill(folder)) {
+        return false;
+      }
+      full = records.takeFull();
+      state.overlay.hold(full);
+    }
+    if (!full.isEmpty()) {
+      // Writes add to the ranges that the cache knows.
+      state.settle();
+    }
+    return true;
   }
 
   /**

@@ -67,6 +67,11 @@ public final class RecordPacker {
     if (roomy) {
       open = new byte[SMALL_BYTES];
     }
+    return takeFull();
+  }
+
+  /** The same, but for the batch that is being filled. */
+  List<byte[]> takeFull() {
     var taken = batches;
     batches = new ArrayList<>();
     return taken;

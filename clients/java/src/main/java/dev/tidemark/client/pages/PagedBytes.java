@@ -19,6 +19,10 @@ public final class PagedBytes {
   private static final byte[] ZEROS = new byte[Constants.MAX_PAGE_BYTES];
 
   private final PagePool pool;
+
+  /** Null if all its pages are the pool's. */
+  private final SpillFile spill;
+
   private final int pageBytes;
   private final int pageShift;
 
@@ -41,14 +45,23 @@ public final class PagedBytes {
   private int preloaded;
 
   public PagedBytes(PagePool pool) {
+    this(pool, null);
+  }
+
+  public PagedBytes(PagePool pool, SpillFile spill) {
     this.pool = pool;
+    this.spill = spill;
     pageBytes = pool.pageBytes;
     pageShift = Integer.numberOfTrailingZeros(pageBytes);
   }
 
   /** So many zeros, from address 0. */
   public static PagedBytes zeros(PagePool pool, long length) {
-    var bytes = new PagedBytes(pool);
+    return zeros(pool, null, length);
+  }
+
+  public static PagedBytes zeros(PagePool pool, SpillFile spill, long length) {
+    var bytes = new PagedBytes(pool, spill);
     for (long at = bytes.append(length); at < length; at += bytes.pageBytes) {
       bytes.write(at, ZEROS, 0, (int) Math.min(bytes.pageBytes, length - at));
     }
@@ -75,7 +88,8 @@ public final class PagedBytes {
       if (endPage - firstPage == buffers.length) {
         growRing();
       }
-      var page = pool.take();
+      var spilled = spill == null ? null : spill.take();
+      var page = spilled == null ? pool.take() : spilled;
       buffers[slot(endPage)] = page.buffer();
       starts[slot(endPage)] = page.start();
     }
@@ -99,7 +113,10 @@ public final class PagedBytes {
     first = address;
     for (long kept = first == end ? endPage : first >>> pageShift; firstPage < kept; firstPage++) {
       int slot = slot(firstPage);
-      pool.give(new PagePool.Page(buffers[slot], starts[slot]));
+      var page = new PagePool.Page(buffers[slot], starts[slot]);
+      if (spill == null || !spill.give(page)) {
+        pool.give(page);
+      }
       buffers[slot] = null;
     }
     if (first == end) {

@@ -253,7 +253,12 @@ public final class PartitionState implements MemoryBudget.User {
     long filterBytes = keyFilter.sizeBytes() + prefixFilter.sizeBytes();
     long sizeBytes =
         failure == null
-            ? cacheBytes + overlay.sizeBytes() + packedBytes + indexBytes + filterBytes
+            ? cacheBytes
+                + overlay.sizeBytes()
+                - overlay.spilledBytes()
+                + packedBytes
+                + indexBytes
+                + filterBytes
             : 0;
     memory.addBytes(sizeBytes - reportedBytes, cacheBytes - reportedCacheBytes);
     reportedBytes = sizeBytes;

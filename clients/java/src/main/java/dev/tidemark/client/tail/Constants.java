@@ -20,6 +20,9 @@ final class Constants {
   /** A prefix that has more writes than this is kept sorted once it is read. */
   static final int MAX_WALKED_WRITES = 16;
 
+  /** So many writes are sorted at once, with their keys on the heap. */
+  static final int MAX_SORTED_WRITES = 64 << 10;
+
   /** An overlay that has writes has at least this many hash buckets. A power of two. */
   static final int MIN_BUCKETS = 32;
 

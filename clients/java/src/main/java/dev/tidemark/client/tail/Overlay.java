@@ -1,6 +1,7 @@
 package dev.tidemark.client.tail;
 
 import static dev.tidemark.client.Constants.MAX_PAGE_BYTES;
+import static dev.tidemark.client.tail.Constants.MAX_SORTED_WRITES;
 import static dev.tidemark.client.tail.Constants.MAX_WALKED_WRITES;
 
 import dev.tidemark.client.Prefix;
@@ -9,6 +10,7 @@ import dev.tidemark.client.Row;
 import dev.tidemark.client.Slice;
 import dev.tidemark.client.Wire;
 import dev.tidemark.client.pages.PagePool;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -74,7 +76,27 @@ public final class Overlay {
   }
 
   public long sizeBytes() {
-    return log.sizeBytes() + ordered.sizeBytes() + busyPrefixBytes - sharedBytes;
+    return log.sizeBytes() + orderBytes() - sharedBytes;
+  }
+
+  /** The part of that which is on the heap. */
+  public long orderBytes() {
+    return ordered.sizeBytes() + busyPrefixBytes;
+  }
+
+  /** The part of it, and of the tail, which is in a file. */
+  public long spilledBytes() {
+    return log.spill.sizeBytes();
+  }
+
+  /** The rest of the open transaction goes to a file. Returns false if that has no room. */
+  public boolean spill(Path folder) {
+    return log.spill.start(folder);
+  }
+
+  /** Takes the first of the records that {@link #seal} would be given. */
+  public void hold(List<byte[]> logged) {
+    logged.forEach(log::hold);
   }
 
   public Prefix prefix(byte[] key) {
@@ -241,8 +263,8 @@ public final class Overlay {
     if (prefix != null) {
       return orderOf(prefix.hashCode());
     }
-    if (ordered.end < log.end) {
-      ordered.add(LongStream.range(Math.max(ordered.end, log.first), log.end));
+    for (long from = Math.max(ordered.end, log.first); from < log.end; from += MAX_SORTED_WRITES) {
+      ordered.add(LongStream.range(from, Math.min(from + MAX_SORTED_WRITES, log.end)));
     }
     return ordered;
   }

@@ -6,6 +6,7 @@ import dev.tidemark.client.RecordPacker;
 import dev.tidemark.client.Row;
 import dev.tidemark.client.pages.PagePool;
 import dev.tidemark.client.pages.PagedBytes;
+import dev.tidemark.client.pages.SpillFile;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -41,9 +42,15 @@ final class WriteLog {
   static final int INDEX_BYTES = SLOT_BYTES + Long.BYTES;
 
   private final PagePool pool;
+  final SpillFile spill;
 
   /** The records of the open transaction. */
   private final PagedBytes staged;
+
+  /** The first batches that it has sent to the log, if it spills. */
+  private final PagedBytes held;
+
+  private final List<Integer> heldSizes = new ArrayList<>();
 
   private final PagedBytes committed;
   private final PagedBytes slots;
@@ -66,14 +73,20 @@ final class WriteLog {
 
   WriteLog(PagePool pool) {
     this.pool = pool;
-    staged = new PagedBytes(pool);
-    committed = new PagedBytes(pool);
-    slots = new PagedBytes(pool);
+    spill = new SpillFile(pool);
+    staged = new PagedBytes(pool, spill);
+    held = new PagedBytes(pool, spill);
+    committed = new PagedBytes(pool, spill);
+    slots = new PagedBytes(pool, spill);
     buckets = new PagedBytes(pool);
   }
 
   long sizeBytes() {
-    return staged.sizeBytes() + committed.sizeBytes() + slots.sizeBytes() + buckets.sizeBytes();
+    return staged.sizeBytes()
+        + held.sizeBytes()
+        + committed.sizeBytes()
+        + slots.sizeBytes()
+        + buckets.sizeBytes();
   }
 
   private int field(long write, int field) {
@@ -123,7 +136,7 @@ final class WriteLog {
 
   private void rehash(long count) {
     buckets.clear();
-    buckets = PagedBytes.zeros(pool, count * Long.BYTES);
+    buckets = PagedBytes.zeros(pool, spill, count * Long.BYTES);
     bucketCount = count;
     for (long write = first; write < end; write++) {
       link(write);
@@ -145,31 +158,52 @@ final class WriteLog {
     return committed.end();
   }
 
+  /** Keeps a batch of the open transaction's logged records until its commit. */
+  void hold(byte[] batch) {
+    held.write(held.append(batch.length), batch);
+    heldSizes.add(batch.length);
+  }
+
   /**
-   * Commits the open transaction, and returns its {@code logged} records. They can be read until
-   * they are forgotten. A write takes the record in its place for its own, if that has its key and
-   * its length: only the log knows a write's timestamp. Any other write keeps a copy.
+   * Commits the open transaction, and returns its records: those held, and the {@code logged}. They
+   * can be read until they are forgotten. A write takes the record in its place for its own, if
+   * that has its key and its length: only the log knows a write's timestamp. Any other write keeps
+   * a copy.
    */
   List<Batch> commit(List<byte[]> logged) {
     var batches = new ArrayList<Batch>();
-    for (var batch : logged) {
-      int length = batch.length;
-      long start = committed.append(length);
-      committed.write(start, batch);
-      batches.add(new Batch(length, () -> committed.read(start, length)));
-      for (var record = new RecordPacker.Cursor(batch); open < end && record.next(); ) {
-        boolean isOwn =
-            record.keyBytes == field(open, KEY_BYTES)
-                && record.valueBytes == field(open, VALUE_BYTES)
-                && staged.compareStart(keyAddress(open), batch, record.start, record.keyBytes) == 0;
-        commitWrite(isOwn ? start + record.start : copyStaged());
-      }
+    for (int size : heldSizes) {
+      var batch = held.read(held.first(), size);
+      held.release(held.first() + size);
+      batches.add(commitBatch(batch));
     }
+    logged.forEach(batch -> batches.add(commitBatch(batch)));
     while (open < end) {
       commitWrite(copyStaged());
     }
-    staged.clear();
+    endTransaction();
     return batches;
+  }
+
+  private Batch commitBatch(byte[] batch) {
+    int length = batch.length;
+    long start = committed.append(length);
+    committed.write(start, batch);
+    for (var record = new RecordPacker.Cursor(batch); open < end && record.next(); ) {
+      boolean isOwn =
+          record.keyBytes == field(open, KEY_BYTES)
+              && record.valueBytes == field(open, VALUE_BYTES)
+              && staged.compareStart(keyAddress(open), batch, record.start, record.keyBytes) == 0;
+      commitWrite(isOwn ? start + record.start : copyStaged());
+    }
+    return new Batch(length, () -> committed.read(start, length));
+  }
+
+  private void endTransaction() {
+    staged.clear();
+    held.clear();
+    heldSizes.clear();
+    spill.stop();
   }
 
   private void commitWrite(long keyAddress) {
@@ -185,7 +219,7 @@ final class WriteLog {
 
   /** Forgets all, and gives its memory back. */
   void clear() {
-    staged.clear();
+    endTransaction();
     open = end;
     forget(end, committed.end());
   }
@@ -203,7 +237,9 @@ final class WriteLog {
       count /= 2;
     }
     first = write;
-    if (count < bucketCount) {
+    // The buckets alone must not keep a spill file.
+    if (count < bucketCount
+        || (spill.sizeBytes() > 0 && spill.sizeBytes() <= buckets.sizeBytes())) {
       rehash(count);
     }
   }

@@ -490,7 +490,7 @@ class OutageTest {
     assertEquals(sent, Broker.committed(out).size());
   }
 
-  /** An expected failure: a transaction cannot end within a record. */
+  /** A transaction cannot end within a record, so the rest goes to a file. */
   @Test
   void soTheyDoIfOneRecordWritesMoreThanTheMemory() {
     int memoryBytes = 2_000_000;
@@ -502,14 +502,16 @@ class OutageTest {
         (store, record) -> {
           for (int row = 0; row < 3 * memoryBytes / valueBytes; row++) {
             store.put("row" + row, new byte[valueBytes]);
+            var memory = ThreadContext.current().worker.client.memory();
+            peakBytes.accumulateAndGet(
+                Math.max(memory.addOpenBytes(0), memory.usedBytes()), Math::max);
           }
-          peakBytes.set(ThreadContext.current().worker.client.memory().addOpenBytes(0));
         };
     send(0, 1);
     try (var instance = start()) {
       awaitOutput(instance);
     }
-    assertTrue(peakBytes.get() > memoryBytes, "the known issue is gone");
+    assertTrue(peakBytes.get() <= memoryBytes, peakBytes + " bytes");
   }
 
   @Test

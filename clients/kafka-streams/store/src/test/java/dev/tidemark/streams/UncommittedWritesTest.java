@@ -1,6 +1,8 @@
 package dev.tidemark.streams;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -8,18 +10,25 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.tidemark.client.DevCluster;
 import dev.tidemark.streams.thread.ThreadContext;
 import dev.tidemark.streams.thread.WriteLimiter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.serialization.Serdes;
+import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.streams.KeyValue;
 import org.apache.kafka.streams.errors.StreamsException;
 import org.apache.kafka.streams.state.KeyValueStore;
 import org.apache.kafka.streams.state.Stores;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -118,13 +127,74 @@ class UncommittedWritesTest {
     IntStream.range(0, 200).forEach(at -> store.put("k" + at, new byte[VALUE_BYTES]));
   }
 
+  private static byte[] filled(int number) {
+    var value = new byte[VALUE_BYTES];
+    new Random(number).nextBytes(value);
+    return value;
+  }
+
+  /** The keys from "k100" on have the values of these numbers, and every tenth is deleted. */
+  private static void assertRows(KeyValueStore<String, byte[]> store, int from, int until) {
+    try (var rows = store.range("k", "l")) {
+      for (int at = from; at < until; at += at % 10 == 9 ? 2 : 1) {
+        var row = rows.next();
+        assertEquals("k" + at, row.key);
+        assertArrayEquals(filled(at), row.value);
+      }
+      assertFalse(rows.hasNext());
+    }
+  }
+
+  private static long spillFiles() throws IOException {
+    try (var open = Files.list(Path.of("/proc/self/fd"))) {
+      return open.filter(UncommittedWritesTest::isSpillFile).count();
+    }
+  }
+
+  private static boolean isSpillFile(Path descriptor) {
+    try {
+      return Files.readSymbolicLink(descriptor).toString().contains("tidemark-writes-");
+    } catch (IOException closedMeanwhile) {
+      return false;
+    }
+  }
+
   @Test
-  void aTransactionThatCannotBeSplitFailsBeforeTheHeapIsGoneAndCannotCommit() {
+  @EnabledOnOs(OS.LINUX)
+  void aTransactionThatCannotBeSplitGoesToAFileUntilItIsDurable() throws IOException {
+    try (var thread = fakeThread(true);
+        var next = thread.next()) {
+      var store = thread.start(newStore());
+      long earlier = spillFiles();
+      IntStream.range(100, 500).forEach(at -> store.put("k" + at, filled(at)));
+      IntStream.range(10, 50).forEach(at -> store.delete("k" + at + "0"));
+      assertRows(store, 101, 500);
+      assertEquals(earlier + 1, spillFiles());
+      thread.commit();
+      assertRows(store, 101, 500);
+      long usedBytes = thread.threadContext.worker.client.memory().usedBytes();
+      assertTrue(usedBytes <= MEMORY_BYTES, usedBytes + " bytes");
+      DevCluster.flushAndEvict(thread.partition());
+      assertEquals(earlier, spillFiles());
+      assertRows(store, 101, 500);
+
+      IntStream.range(100, 500).forEach(at -> store.put("k" + at, filled(0)));
+      thread.producer.abortTransaction();
+      assertEquals(earlier, spillFiles());
+      assertRows(next.start(newStore()), 101, 500);
+    }
+  }
+
+  @Test
+  void withoutRoomForThatFileItFailsBeforeTheHeapIsGoneAndCannotCommit() throws IOException {
     try (var thread = fakeThread(true);
         var next = thread.next()) {
       var store = thread.start(newStore());
       store.put("saved", new byte[1]);
       thread.commit();
+      var folder = thread.ownership().context.stateDir();
+      Utils.delete(folder);
+      Files.createFile(folder.toPath());
       var thrown = assertThrows(StreamsException.class, () -> putMany(store));
       UnsupportedSettingsTest.assertSays("more than a transaction can hold", thrown);
       assertThrows(KafkaException.class, thread::commit);

@@ -13,6 +13,7 @@ import dev.tidemark.streams.fencing.InputHeader;
 import dev.tidemark.streams.fencing.WriterHeader;
 import dev.tidemark.streams.fencing.ZombieRecords;
 import dev.tidemark.streams.rows.RowLayout;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -73,6 +74,11 @@ public final class SegmentCommitter {
     partition.put(key, value, timestamp);
     unsent += digest(key, value);
     written = true;
+  }
+
+  /** See {@link Partition#spill}. */
+  public boolean spill(Path folder) {
+    return partition.spill(folder, sent);
   }
 
   /** Whether each put of the open transaction has been sent to the changelog. */

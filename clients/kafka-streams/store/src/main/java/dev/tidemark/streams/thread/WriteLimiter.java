@@ -9,6 +9,8 @@ import dev.tidemark.client.MemoryBudget;
 import dev.tidemark.client.Partition;
 import dev.tidemark.streams.config.JobSettings;
 import dev.tidemark.streams.internals.TaskInternals;
+import java.util.HashSet;
+import java.util.Set;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
@@ -19,7 +21,8 @@ import org.apache.kafka.clients.producer.ProducerRecord;
  * without transactions, and with them after the record in hand. While the tails are full, tasks
  * take no further record, so that the thread comes to its poll and waits there, in its group and
  * outside any transaction. What cannot be split, as one call of a punctuator, waits in the write if
- * it has nothing uncommitted, and otherwise fails before the heap is gone.
+ * it has nothing uncommitted, and otherwise spills to a file. If that has no room, it fails before
+ * the heap is gone.
  */
 public final class WriteLimiter implements ThreadListener {
   /** What the overlay and the packer take for a write, beside two copies of its bytes. */
@@ -38,6 +41,9 @@ public final class WriteLimiter implements ThreadListener {
   /** What has been written since a write last found room for the tails. */
   private long excessBytes;
 
+  /** The stores whose writes go to a file, until the transaction ends. */
+  private final Set<StoreOwnership> spilling = new HashSet<>();
+
   public WriteLimiter(ThreadContext threadContext, TaskHolds holds) {
     this.holds = holds;
     this.threadContext = threadContext;
@@ -52,7 +58,7 @@ public final class WriteLimiter implements ThreadListener {
   @Override
   public Callback sending(
       ProducerRecord<byte[], byte[]> record, StoreOwnership store, Callback callback) {
-    if (store != null) {
+    if (store != null && !spilling.contains(store)) {
       var value = record.value();
       long bytes = WRITE_BYTES + 2L * (record.key().length + (value == null ? 0 : value.length));
       var feeder = store.openFeeder();
@@ -82,7 +88,7 @@ public final class WriteLimiter implements ThreadListener {
 
   /** What was sent has been committed, or is lost. */
   private void noteEnd() {
-
+    spilling.clear();
     openBytes = 0;
     report();
   }
@@ -105,6 +111,11 @@ public final class WriteLimiter implements ThreadListener {
         || (!memory.isFull() && memory.isFullWith(openBytes))
         || (mustStop && openBytes > 0)) {
       commitEarly(store);
+    }
+    boolean isOvergrown =
+        openBytes >= shareBytes + shareBytes / EXCESS_WRITES_SHARE || (mustStop && openBytes > 0);
+    if (worker.settings.transactional() && (isOvergrown || spilling.contains(store))) {
+      spill(store, partition);
     }
     if (partition.preservedBytes() > worker.maxOpenBytes) {
       throw tooLarge("an open iterator keeps the old rows of all that was written ahead of it");
@@ -134,10 +145,24 @@ public final class WriteLimiter implements ThreadListener {
       // would be called once more before that commit.
       store.context.commit();
     }
+    report();
+  }
+
+  private void spill(StoreOwnership store, Partition partition) {
+    var folder = store.context.stateDir().toPath();
+    if (store.feeder().commits.spill(folder)) {
+      spilling.add(store);
+    } else {
+      spilling.remove(store);
+    }
     if (report() > worker.maxOpenBytes && openBytes > worker.maxOpenBytes / worker.threads) {
       throw tooLarge(
           "one record, one call of a punctuator or one flush of the record cache writes more than"
-              + " a transaction can hold");
+              + " a transaction can hold without room in "
+              + folder);
+    }
+    if (partition.orderBytes() > worker.maxOpenBytes) {
+      throw tooLarge("a range must sort all that its transaction has written");
     }
   }
 
