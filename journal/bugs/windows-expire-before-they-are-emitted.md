@@ -13,5 +13,13 @@ To show expired rows to the emission would not do, since the nodes drop them a s
 
 **Cost.** In a backlog, an emission for each window's end, or each minute of sessions, where there was one a second. Results can come up to a second sooner than on RocksDB.
 
-**Left open.** A local store, and an operator inside a `ProcessorWrapper` of the job's, which may drop or change the record. To emit before that could close a window that stays open.
-`noWindowOfAWrappedOperatorExpiresBeforeItIsEmitted` is expected to fail.
+## A local store, or a wrapped operator
+
+The first fix stood before the operator, and only in tasks with a remote store. A `ProcessorWrapper` may drop or change the record, so to emit before that could close a window that stays open.
+
+**Fix.** `FinalResults` now stands between the operator and its store, in every task. The operator moves its stream time before it uses the store, so that time is the one of the record that has really arrived.
+The operator is found through the wrapper's fields that hold a processor.
+
+**Test.** `norDoesOneOfAWrappedOperatorOrOfALocalStore`, in place of an expected failure.
+
+**Cost.** A reflective call for each use of such a store. A local store is taken to have the least retention that the DSL allows, so its sessions are looked through at each record that moves stream time.

@@ -7,6 +7,7 @@ import dev.tidemark.streams.commit.FirstOffsets;
 import dev.tidemark.streams.commit.WantedSnapshots;
 import dev.tidemark.streams.prefetch.ThreadPrefetch;
 import dev.tidemark.streams.prefetch.WorkerPrefetch;
+import dev.tidemark.streams.thread.EarlyEmissions;
 import dev.tidemark.streams.thread.InputGate;
 import dev.tidemark.streams.thread.InputTurns;
 import dev.tidemark.streams.thread.TaskHolds;
@@ -31,7 +32,7 @@ final class StreamThreads {
     var holds = new TaskHolds();
     var writes = new WriteLimiter(thread, holds);
     thread.listeners.addAll(List.of(new InputGate(thread), writes, new ThreadPrefetch(prefetch)));
-    thread.listeners.addAll(List.of(holds, new InputTurns()));
+    thread.listeners.addAll(List.of(holds, new InputTurns(), new EarlyEmissions(thread)));
     thread.listeners.add(new WantedSnapshots(thread));
     // Last, since a guarantee may throw as a store closes, and the others must still hear of that.
     // FirstOffsets adds an offset only where ExactlyOnce has added none.

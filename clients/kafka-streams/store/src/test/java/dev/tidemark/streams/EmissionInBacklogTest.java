@@ -1,7 +1,6 @@
 package dev.tidemark.streams;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.DevCluster;
@@ -30,8 +29,8 @@ import org.apache.kafka.streams.processor.api.ProcessorSupplier;
 import org.apache.kafka.streams.processor.api.ProcessorWrapper;
 import org.apache.kafka.streams.processor.api.WrappedFixedKeyProcessorSupplier;
 import org.apache.kafka.streams.processor.api.WrappedProcessorSupplier;
+import org.apache.kafka.streams.state.BuiltInDslStoreSuppliers;
 import org.apache.kafka.streams.state.StoreBuilder;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -52,6 +51,11 @@ class EmissionInBacklogTest {
       var props = Instance.onTidemark(job, Map.of("statestore.cache.max.bytes", args.get(0)));
       if (args.contains("wrapped")) {
         props.put("processor.wrapper.class", Wrapper.class);
+      }
+      if (args.contains("ROCKS_DB")) {
+        props.put("dsl.store.suppliers.class", BuiltInDslStoreSuppliers.ROCKS_DB.getClass());
+      } else if (args.contains("IN_MEMORY")) {
+        props.put("dsl.store.suppliers.class", BuiltInDslStoreSuppliers.IN_MEMORY.getClass());
       }
       var builder = new StreamsBuilder(new TopologyConfig(new StreamsConfig(props)));
       var input = builder.<String, String>stream(job);
@@ -143,12 +147,15 @@ class EmissionInBacklogTest {
     }
   }
 
-  /** Expected to fail: see docs/known-issues.md. */
-  @Test
-  void noWindowOfAWrappedOperatorExpiresBeforeItIsEmitted() {
-    var results = new Story(List.of("0", "wrapped")).call();
-    var failure =
-        assertThrows(AssertionError.class, () -> assertEquals("0 missing, 0 wrong", results));
-    assertTrue(results.endsWith(", 0 wrong"), failure.getMessage());
+  @ParameterizedTest
+  @CsvSource({
+    "built,wrapped",
+    "4.2.2,wrapped",
+    "built,ROCKS_DB",
+    "3.9.2,ROCKS_DB",
+    "built,IN_MEMORY"
+  })
+  void norDoesOneOfAWrappedOperatorOrOfALocalStore(String version, String kind) throws Exception {
+    assertEquals("0 missing, 0 wrong", OlderStreams.run(version, Story.class, "0", kind));
   }
 }

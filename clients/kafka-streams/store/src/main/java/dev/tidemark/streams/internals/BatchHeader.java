@@ -37,7 +37,7 @@ public record BatchHeader(long start, long end, int records, long producer) {
    */
   public static boolean collect(Consumer<?, ?> consumer, Collection<BatchHeader> fetched) {
     var layers = List.<Class<?>>of(Consumer.class, ConsumerNetworkClient.class);
-    var found = ClientLayers.find(consumer, ConsumerNetworkClient.class, layers);
+    var found = Wrappers.find(consumer, ConsumerNetworkClient.class, layers);
     if (found.size() != 1) {
       return false;
     }

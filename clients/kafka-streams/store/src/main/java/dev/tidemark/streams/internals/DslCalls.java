@@ -1,9 +1,11 @@
 package dev.tidemark.streams.internals;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.kafka.streams.processor.api.Processor;
 import org.apache.kafka.streams.processor.internals.ProcessorNode;
 
 /**
@@ -28,19 +30,20 @@ public final class DslCalls {
     return isOfDsl(processor) && processor.getClass().getName().contains("WindowAggregate");
   }
 
+  /** The windowed aggregation that {@code processor} is or wraps, if any. */
+  static Stream<Object> windowAggregateIn(Object processor) {
+    return Wrappers.find(processor, DslCalls::isWindowAggregate, List.of(Processor.class)).stream();
+  }
+
   /**
    * Gives the aggregation that writes {@code store} the stream time that a restart has made it
    * forget.
-   *
-   * @param unwrap gives the processor that is inside one of the library's wrappers
    */
-  public static void restoreStreamTime(
-      TaskInternals task, String store, long time, UnaryOperator<Object> unwrap) {
+  public static void restoreStreamTime(TaskInternals task, String store, long time) {
     task.topology().processors().stream()
         .filter(node -> RecordBuffers.uses(node, store))
         .flatMap(TaskInternals::processorOf)
-        .map(unwrap)
-        .filter(DslCalls::isWindowAggregate)
+        .flatMap(DslCalls::windowAggregateIn)
         .forEach(it -> Members.set(Members.field(it.getClass(), "observedStreamTime"), it, time));
   }
 

@@ -13,7 +13,7 @@ public final class WrappedProducers {
 
   /** Null unless there is exactly one. */
   public static KafkaProducer<?, ?> unwrap(Producer<?, ?> producer) {
-    var found = ClientLayers.find(producer, KafkaProducer.class, List.of(Producer.class));
+    var found = Wrappers.find(producer, KafkaProducer.class, List.of(Producer.class));
     return found.size() == 1 ? found.get(0) : null;
   }
 }

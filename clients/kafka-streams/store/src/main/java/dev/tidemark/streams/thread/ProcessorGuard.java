@@ -3,11 +3,9 @@ package dev.tidemark.streams.thread;
 import dev.tidemark.client.Failure;
 import dev.tidemark.streams.internals.CloseOrder;
 import dev.tidemark.streams.internals.ClosedProcessors;
-import dev.tidemark.streams.internals.FinalResults;
 import dev.tidemark.streams.internals.TaskInternals;
 import dev.tidemark.streams.internals.WindowEnds;
 import dev.tidemark.streams.rows.FutureTimestampLimit;
-import dev.tidemark.streams.rows.StoreSpec;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.LongUnaryOperator;
@@ -46,12 +44,6 @@ final class ProcessorGuard<K, V, L, W>
   /** The highest timestamp that has passed {@link #checkTime}. */
   private long checkedTime;
 
-  /** Null unless it emits on close. */
-  private final FinalResults results;
-
-  /** Null unless it does so from a remote store. */
-  private final StoreSpec emitted;
-
   private boolean isAbandoned;
 
   /** Its {@code close} has run, and may have freed what it needs for a record. */
@@ -68,13 +60,6 @@ final class ProcessorGuard<K, V, L, W>
   private ProcessorGuard(Object inner, StoreOwnership store) {
     this.inner = inner;
     this.store = store;
-    results = FinalResults.of(inner);
-    emitted =
-        store.threadContext.stores.all().stream()
-            .map(other -> other.spec)
-            .filter(spec -> results != null && spec.name().equals(results.store))
-            .findAny()
-            .orElse(null);
     slackMs =
         store.threadContext.worker.settings.guardsWindows() ? WindowEnds.slackMs(inner) : null;
   }
@@ -129,9 +114,6 @@ final class ProcessorGuard<K, V, L, W>
   public void process(Record<K, V> record) {
     if (admitRecord()) {
       checkTime(record);
-      if (emitted != null) {
-        results.emitBefore(record, emitted.emitsFrom(record.timestamp()));
-      }
       plain().process(record);
     }
   }

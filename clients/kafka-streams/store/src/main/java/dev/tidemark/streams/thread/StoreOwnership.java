@@ -147,8 +147,7 @@ public final class StoreOwnership {
       // It lacks the windows that late records would be added to, and cannot be replayed.
       if (threadContext.worker.changelogs.replayAttempts.getOrDefault(changelog, -1) == 0
           && !spec.keepsSegment(open.partition.retentionMs())) {
-        DslCalls.restoreStreamTime(
-            task, spec.name(), open.partition.streamTime(), ProcessorGuard::unwrap);
+        DslCalls.restoreStreamTime(task, spec.name(), open.partition.streamTime());
       }
     }
     isBehindBuffer = new RecordBuffers(task, ProcessorGuard::unwrap).comeBefore(spec.name());
