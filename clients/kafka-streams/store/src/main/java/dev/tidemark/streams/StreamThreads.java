@@ -5,6 +5,7 @@ import dev.tidemark.streams.commit.AtLeastOnce;
 import dev.tidemark.streams.commit.ExactlyOnce;
 import dev.tidemark.streams.commit.FirstOffsets;
 import dev.tidemark.streams.commit.WantedSnapshots;
+import dev.tidemark.streams.migration.UnloggedRollbacks;
 import dev.tidemark.streams.prefetch.ThreadPrefetch;
 import dev.tidemark.streams.prefetch.WorkerPrefetch;
 import dev.tidemark.streams.thread.EarlyEmissions;
@@ -34,6 +35,9 @@ final class StreamThreads {
     thread.listeners.addAll(List.of(new InputGate(thread), writes, new ThreadPrefetch(prefetch)));
     thread.listeners.addAll(List.of(holds, new InputTurns(), new EarlyEmissions(thread)));
     thread.listeners.add(new WantedSnapshots(thread));
+    if (!worker.unloggedSubtopologies.isEmpty()) {
+      thread.listeners.add(new UnloggedRollbacks(thread));
+    }
     // Last, since a guarantee may throw as a store closes, and the others must still hear of that.
     // FirstOffsets adds an offset only where ExactlyOnce has added none.
     thread.listeners.addAll(

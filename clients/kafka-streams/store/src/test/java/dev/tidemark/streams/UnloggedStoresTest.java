@@ -66,13 +66,11 @@ class UnloggedStoresTest {
     assertEquals(Collections.nCopies(TASKS, "vvvvvvvv").toString(), rows);
   }
 
-  /** Expected to fail: see docs/known-issues.md. The answers are "local row/moved row". */
+  /** The answers are "local row/moved row". */
   @ParameterizedTest
   @ValueSource(strings = {"3.9.2", OlderStreams.BUILT})
   void anOutageErasesNoStoreWithLoggingOff(String version) throws Exception {
-    var rows = OlderStreams.run(version, Outage.class);
-    var failure = assertThrows(AssertionError.class, () -> assertEquals("v/v vv/vv vvv/vvv", rows));
-    assertSays("but was: <v/v v/vv vv/vvv>", failure);
+    assertEquals("v/v vv/vv vvv/vvv", OlderStreams.run(version, Outage.class));
   }
 
   @Test

@@ -26,6 +26,16 @@ public final class CallStack {
     return hasMethod("handleRevocation") && !hasMethod("closeDirtyAndRevive");
   }
 
+  /** Whether Streams is closing a task's stores, and will keep their files. */
+  public static boolean isClosingCleanly() {
+    return hasMethod("closeClean");
+  }
+
+  /** Whether Streams is closing the stores of a task that has failed or was lost. */
+  public static boolean isClosingDirty() {
+    return hasMethod("closeDirty");
+  }
+
   /** Whether Streams is pausing a task's input, to start it again from its committed offsets. */
   public static boolean isReviving() {
     return hasMethod("addPartitionsForOffsetReset");

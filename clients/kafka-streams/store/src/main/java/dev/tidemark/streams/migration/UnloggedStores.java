@@ -17,8 +17,8 @@ import org.apache.kafka.streams.processor.internals.StoreFactory;
 
 /**
  * Finds, at a job's start, the stores on disk that have logging off and that Streams would erase
- * because of Tidemark. With {@code exactly_once_v2} it deletes a task's folder when a transaction
- * aborts, as in a long outage of the nodes, and when a store has no offset, as after a switch back.
+ * with {@code exactly_once_v2}. It deletes a task's folder after a crash, and when a store has no
+ * offset, as after a switch back. {@link UnloggedRollbacks} keeps them through an abort.
  */
 public final class UnloggedStores {
   private static final String KEPT_FOLDER = "global/tidemark-kept";
@@ -69,7 +69,7 @@ public final class UnloggedStores {
     var refused = unlogged.stream().filter(store -> !accepted.contains(store)).toList();
     if (!refused.isEmpty()) {
       throw new ConfigException(
-          "The stores %s have logging off. With exactly_once_v2, Streams erases them when a transaction aborts, as it does if Tidemark is away for longer than transaction.timeout.ms. Copy their rows to stores that have a changelog, or set enable.transactional.statestores=true in Streams 4.4, or accept their loss by name: %s=%s"
+          "The stores %s have logging off. With exactly_once_v2, Streams erases them after a crash, and since 4.3 when the job goes back to RocksDB. Copy their rows to stores that have a changelog, or accept their loss by name: %s=%s"
               .formatted(refused, JobSettings.ALLOW_UNLOGGED_LOSS, String.join(",", unlogged)));
     }
   }

@@ -180,7 +180,9 @@ public final class ProducerWrapper extends ForwardingProxy<Producer<byte[], byte
         args[0] = offsets;
       }
       threadContext.stores.checkReads(ProducerFencedException::new);
-
+      if (method.getName().equals("commitTransaction")) {
+        threadContext.emit(ThreadListener::committing);
+      }
       forward(method, args);
     } catch (RuntimeException | Error e) {
       isInDoubt = true;

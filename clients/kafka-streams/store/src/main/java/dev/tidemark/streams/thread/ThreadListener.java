@@ -72,6 +72,9 @@ public interface ThreadListener {
   default void addingOffsets(
       Map<TopicPartition, OffsetAndMetadata> offsets, Producer<byte[], byte[]> producer) {}
 
+  /** Kafka is about to be asked to commit the transaction. Until then a failure is an abort. */
+  default void committing() {}
+
   /** All that was sent is committed. */
   default void committed() {}
 

@@ -1,0 +1,88 @@
+package dev.tidemark.streams.internals;
+
+import static dev.tidemark.streams.internals.Members.call;
+import static dev.tidemark.streams.internals.Members.field;
+import static dev.tidemark.streams.internals.Members.get;
+import static dev.tidemark.streams.internals.Members.method;
+import static dev.tidemark.streams.internals.Members.set;
+
+import java.lang.reflect.Method;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.apache.kafka.streams.processor.StateStore;
+import org.apache.kafka.streams.processor.StateStoreContext;
+import org.apache.kafka.streams.processor.internals.InternalProcessorContext;
+import org.apache.kafka.streams.processor.internals.ProcessorTopology;
+import org.apache.kafka.streams.processor.internals.StreamTask;
+import org.apache.kafka.streams.processor.internals.StreamThread;
+import org.apache.kafka.streams.processor.internals.Task;
+import org.apache.kafka.streams.processor.internals.TaskManager;
+
+/**
+ * Runs code just before and just after a task opens its stores, whoever has supplied them. By then
+ * Streams has locked the task's folder, and has noted whether it is empty.
+ */
+public final class StoreStarts {
+  private static final Method ALL_TASKS = method(TaskManager.class, "allTasks");
+
+  private StoreStarts() {}
+
+  /** It never registers, so Streams calls {@code init} at each start, and nothing else. */
+  private record Hook(String name, Consumer<InternalProcessorContext<?, ?>> action)
+      implements StateStore {
+    @Override
+    public void init(StateStoreContext context, StateStore root) {
+      action.accept((InternalProcessorContext<?, ?>) context);
+    }
+
+    @Override
+    public void close() {}
+
+    @Override
+    public boolean persistent() {
+      return false;
+    }
+
+    @Override
+    public boolean isOpen() {
+      return false;
+    }
+  }
+
+  /** After a poll: the calling thread's active tasks that are yet to start, and have no hooks. */
+  public static Stream<TaskInternals> newTasks() {
+    if (!(Thread.currentThread() instanceof StreamThread thread)) {
+      return Stream.empty();
+    }
+    return ((Map<?, ?>) call(ALL_TASKS, get(thread, "taskManager")))
+        .values().stream()
+            .filter(task -> task instanceof StreamTask it && it.state() == Task.State.CREATED)
+            .map(task -> new TaskInternals((StreamTask) task))
+            .filter(
+                task -> task.topology().stateStores().stream().noneMatch(Hook.class::isInstance));
+  }
+
+  /** The task's stores on disk that have logging off. */
+  public static List<StateStore> unlogged(TaskInternals task) {
+    var logged = task.topology().storeToChangelogTopic();
+    return task.topology().stateStores().stream()
+        .filter(store -> store.persistent() && !logged.containsKey(store.name()))
+        .toList();
+  }
+
+  /** They outlast a revival, and a time as a standby. */
+  public static void hook(
+      TaskInternals task,
+      Consumer<InternalProcessorContext<?, ?>> before,
+      Consumer<InternalProcessorContext<?, ?>> after) {
+    var stores = new ArrayList<StateStore>();
+    // No store's name has a space.
+    stores.add(new Hook("before the stores", before));
+    stores.addAll(task.topology().stateStores());
+    stores.add(new Hook("after the stores", after));
+    set(field(ProcessorTopology.class, "stateStores"), task.topology(), List.copyOf(stores));
+  }
+}

@@ -1,0 +1,265 @@
+package dev.tidemark.streams;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import dev.tidemark.client.DevCluster;
+import dev.tidemark.streams.internals.ForwardingProxy;
+import java.lang.reflect.Method;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.Queue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.errors.ProducerFencedException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.serialization.Serdes;
+import org.apache.kafka.streams.Topology;
+import org.apache.kafka.streams.errors.TaskMigratedException;
+import org.apache.kafka.streams.processor.PunctuationType;
+import org.apache.kafka.streams.processor.api.ContextualProcessor;
+import org.apache.kafka.streams.processor.api.ProcessorContext;
+import org.apache.kafka.streams.processor.api.Record;
+import org.apache.kafka.streams.processor.internals.DefaultKafkaClientSupplier;
+import org.apache.kafka.streams.state.KeyValueStore;
+import org.apache.kafka.streams.state.Stores;
+import org.apache.kafka.streams.state.WindowStore;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** After an abort, stores with logging off have just their committed rows, or none at all. */
+class RolledBackStoresTest {
+  private static final long TEN_MINUTES_MS = 600_000;
+
+  enum Fault {
+    /** The record has made its writes, and its thread gives its tasks up. */
+    GIVES_UP,
+    /** The same, and its instance stops. */
+    THROWS,
+    /** The commit does, and Streams revives the task. */
+    TIMES_OUT,
+    FAILS_TO_COMMIT,
+    COMMITS_UNHEARD
+  }
+
+  /** The faults to come, in their order. The tests of one class loader run one at a time. */
+  private static final Queue<Fault> FAULTS = new ConcurrentLinkedQueue<>();
+
+  /** The open transaction has a record's or a punctuator's writes. */
+  private static final AtomicBoolean HAS_WRITES = new AtomicBoolean();
+
+  private static boolean comes(Fault fault) {
+    return FAULTS.peek() == fault && FAULTS.poll() == fault;
+  }
+
+  public static final class Clients extends DefaultKafkaClientSupplier {
+    @Override
+    public Producer<byte[], byte[]> getProducer(Map<String, Object> config) {
+      return new ForwardingProxy<>(super.getProducer(config)) {
+        @Override
+        public Object invoke(Object proxy, Method method, Object[] args) throws Throwable {
+          boolean commits =
+              method.getName().equals("commitTransaction") && HAS_WRITES.getAndSet(false);
+          if (commits && comes(Fault.FAILS_TO_COMMIT)) {
+            throw new ProducerFencedException("on purpose");
+          }
+          if (commits && comes(Fault.TIMES_OUT)) {
+            throw new TimeoutException("on purpose");
+          }
+          var result = forward(method, args);
+          if (commits && comes(Fault.COMMITS_UNHEARD)) {
+            throw new ProducerFencedException("on purpose");
+          }
+          return result;
+        }
+      }.as(Producer.class);
+    }
+  }
+
+  /** Its subtopology has "rows" and "windows" with logging off, and the local "logged". */
+  public static final class Story implements Callable<String> {
+    private final String job = DevCluster.newJob();
+    private final List<String> args;
+    private final AtomicBoolean punctuates = new AtomicBoolean();
+    private final Properties props;
+
+    public Story(List<String> args) {
+      this.args = args;
+      Broker.create(1, job + "-in", job + "-other", job + "-out");
+      props = settings();
+    }
+
+    private Properties settings() {
+      var more = new HashMap<String, Object>();
+      more.put("default.client.supplier", Clients.class);
+      more.put(TidemarkConfig.ALLOW_UNLOGGED_LOSS, "rows,windows");
+      if (args.contains("streams")) {
+        more.put("group.protocol", "streams");
+      }
+      return Instance.onTidemark(job, more);
+    }
+
+    /** Answers with all the rows that it has found. Then it overwrites, deletes and adds one. */
+    private final class Step extends ContextualProcessor<String, String, String, String> {
+      @Override
+      public void init(ProcessorContext<String, String> context) {
+        super.init(context);
+        context.schedule(
+            ofMillis(10),
+            PunctuationType.WALL_CLOCK_TIME,
+            now -> {
+              if (punctuates.getAndSet(false)) {
+                process(new Record<>("k", "2", 2));
+              }
+            });
+      }
+
+      @Override
+      public void process(Record<String, String> record) {
+        KeyValueStore<String, String> rows = context().getStateStore("rows");
+        WindowStore<String, String> windows = context().getStateStore("windows");
+        KeyValueStore<String, String> logged = context().getStateStore("logged");
+        var found = new ArrayList<String>();
+        try (var all = rows.all();
+            var times = windows.all()) {
+          all.forEachRemaining(row -> found.add(row.key + "=" + row.value));
+          times.forEachRemaining(row -> found.add("w" + row.value));
+        }
+        found.add("logged=" + logged.get("all"));
+        context().forward(record.withValue(String.join(" ", found)));
+        int step = Integer.parseInt(record.value());
+        rows.put("all", (rows.get("all") == null ? "" : rows.get("all")) + step);
+        logged.put("all", (logged.get("all") == null ? "" : logged.get("all")) + step);
+        rows.delete("k" + (step - 1));
+        rows.put("k" + step, "" + step);
+        // Each drops the segment of the one before.
+        windows.put("k", "" + step, step * TEN_MINUTES_MS);
+        HAS_WRITES.set(true);
+        if (comes(Fault.GIVES_UP)) {
+          throw new TaskMigratedException("on purpose");
+        } else if (comes(Fault.THROWS)) {
+          throw new IllegalStateException("on purpose");
+        }
+      }
+    }
+
+    private Topology topology() {
+      var text = Serdes.String();
+      var rows =
+          Stores.keyValueStoreBuilder(TidemarkStores.persistentKeyValueStore("rows"), text, text);
+      var windows =
+          Stores.windowStoreBuilder(
+              Stores.persistentWindowStore("windows", ofMinutes(1), ofMinutes(1), false),
+              text,
+              text);
+      var logged =
+          Stores.keyValueStoreBuilder(Stores.persistentKeyValueStore("logged"), text, text);
+      var moved =
+          Stores.keyValueStoreBuilder(TidemarkStores.persistentKeyValueStore("moved"), text, text);
+      return new Topology()
+          .addSource("in", job + "-in")
+          .addProcessor("step", Step::new, "in")
+          .addSink("out", job + "-out", "step")
+          .addStateStore(rows.withLoggingDisabled().withCachingEnabled(), "step")
+          .addStateStore(windows.withLoggingDisabled(), "step")
+          .addStateStore(logged, "step")
+          .addSource("other", job + "-other")
+          .addProcessor("idle", Step::new, "other")
+          .addStateStore(moved, args.contains("apart") ? "idle" : "step");
+    }
+
+    private void send(int step) {
+      Broker.PRODUCER.send(new ProducerRecord<>(job + "-in", "k", "" + step));
+    }
+
+    private String answer(Instance instance, int step) {
+      instance.await("the answer", () -> Broker.committed(job + "-out").size() >= step);
+      return Broker.committed(job + "-out").get(step - 1).value();
+    }
+
+    private String ask(Instance instance, int step) {
+      send(step);
+      return answer(instance, step);
+    }
+
+    /** Gives the answers of the second step, which meets the faults, and of the third. */
+    @Override
+    public String call() {
+      try (var instance = new Instance(topology(), props)) {
+        ask(instance, 1);
+        DevCluster.await("the commit", () -> !HAS_WRITES.get());
+        List.of(args.get(0).split(" ")).forEach(fault -> FAULTS.add(Fault.valueOf(fault)));
+        if (args.contains("punctuator")) {
+          punctuates.set(true);
+        } else {
+          send(2);
+        }
+        var answers = answer(instance, 2) + " | " + ask(instance, 3);
+        assertEquals(List.of(), List.copyOf(FAULTS));
+        return answers;
+      } finally {
+        FAULTS.clear();
+      }
+    }
+
+    /** The instance dies in the second step. */
+    String answerAfterRestart(boolean hasRunElsewhere) {
+      try (var instance = new Instance(topology(), props)) {
+        ask(instance, 1);
+        FAULTS.add(Fault.THROWS);
+        send(2);
+        DevCluster.await("the failure", () -> instance.streams.state().hasCompletedShutdown());
+      }
+      if (hasRunElsewhere) {
+        try (var instance = new Instance(topology(), settings())) {
+          answer(instance, 2);
+        }
+      }
+      try (var instance = new Instance(topology(), props)) {
+        return ask(instance, 3);
+      }
+    }
+  }
+
+  private static final String AFTER_TWO = "all=12 k2=2 w2 logged=12";
+  private static final String RIGHT = "all=1 k1=1 w1 logged=1 | " + AFTER_TWO;
+
+  @ParameterizedTest
+  @CsvSource({
+    "built, GIVES_UP GIVES_UP FAILS_TO_COMMIT COMMITS_UNHEARD, together",
+    "built, TIMES_OUT GIVES_UP, apart",
+    "built, GIVES_UP COMMITS_UNHEARD, streams",
+    "4.2.2, GIVES_UP FAILS_TO_COMMIT COMMITS_UNHEARD, together",
+    "3.9.2, TIMES_OUT GIVES_UP FAILS_TO_COMMIT COMMITS_UNHEARD, apart"
+  })
+  void anAbortCostsOnlyItsOwnWrites(String version, String faults, String job) throws Exception {
+    assertEquals(RIGHT, OlderStreams.run(version, Story.class, faults, job));
+  }
+
+  @Test
+  void soDoesAFailureThatStopsTheInstance() {
+    assertEquals(AFTER_TWO, new Story(List.of()).answerAfterRestart(false));
+  }
+
+  @Test
+  void aTaskThatHasRunElsewhereGetsNoStaleRows() {
+    assertEquals("logged=12", new Story(List.of()).answerAfterRestart(true));
+  }
+
+  /** Expected to fail: see docs/known-issues.md. No offset tells whether it has committed. */
+  @Test
+  void soDoesACommitInDoubtThatHasOnlyAPunctuatorsWrites() {
+    var answers = new Story(List.of("COMMITS_UNHEARD", "punctuator")).call();
+    var failure = assertThrows(AssertionError.class, () -> assertEquals(RIGHT, answers));
+    UnsupportedSettingsTest.assertSays(" | logged=12>", failure);
+  }
+}
