@@ -10,11 +10,21 @@ known-7 of c591417b. Found by the review of c591417b. Fixed, but for a cycle.
 
 **A processor whose own `close` had run** still could not take them. With `at_least_once` it missed the rows, and with `exactly_once_v2` [nothing of that close committed](close-commits-a-row-without-its-join.md).
 So a processor of the job's that is connected to a table's store now closes before all that are behind that table (`CloseOrder`), and caches are flushed after each `close` with either guarantee.
-To start a closed processor again was not chosen: its second `close` would repeat its writes.
 
 **Test.** `CachedCloseTest`, in place of a test that asserted the loss. It compares the keys and values of the changelog and of the output.
 
 **Cost.** Such a job's processors close in another order than on RocksDB. Parents still come before their children.
 
-**Left open.** A writer that is itself behind the table makes a cycle. Its rows come back to itself and to the processors above it, which must close first, since they may forward to it.
-No order serves both. `soTheyAreIfTheyComeBackToAProcessorAboveTheirWriter` is expected to fail.
+## In a cycle
+
+A writer that is itself behind the table makes a cycle. Its rows come back to itself and to the processors above it, which must close first, since they may forward to it. No order serves both.
+
+**Fix.** With `exactly_once_v2`, a closed processor that gets such a row is started once more, takes the rows, and closes again. If that `close` sends no more rows round, all commits.
+
+**Test.** `soTheyAreInACycleIfTheNextCloseHasNothingToSave`.
+
+**Cost.** One more `init` and `close` of each processor in the cycle, where all of that close was lost.
+
+**Left open, with no fix possible.** A processor whose every `close` writes rows that come back to it. It may get a record only between an `init` and a `close`, so no number of lives ends that. The attempt above runs on it, and fails.
+With `at_least_once` it is not tried, since nothing could undo the repeated writes of such a job. There the rows are logged, and only the closed processors miss them.
+`soTheyAreIfTheyComeBackToAProcessorAboveTheirWriter` is expected to fail.

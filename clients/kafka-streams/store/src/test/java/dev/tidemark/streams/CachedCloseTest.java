@@ -23,6 +23,7 @@ import org.apache.kafka.streams.processor.api.ContextualFixedKeyProcessor;
 import org.apache.kafka.streams.processor.api.ContextualProcessor;
 import org.apache.kafka.streams.processor.api.FixedKeyRecord;
 import org.apache.kafka.streams.processor.api.Processor;
+import org.apache.kafka.streams.processor.api.ProcessorContext;
 import org.apache.kafka.streams.processor.api.Record;
 import org.apache.kafka.streams.state.Stores;
 import org.apache.kafka.streams.state.TimestampedKeyValueStore;
@@ -37,6 +38,12 @@ class CachedCloseTest {
 
   private static final class SavesThreeRows
       extends ContextualProcessor<String, String, Void, Void> {
+    private final boolean savesAgain;
+
+    SavesThreeRows(boolean savesAgain) {
+      this.savesAgain = savesAgain;
+    }
+
     @Override
     public void process(Record<String, String> record) {}
 
@@ -44,13 +51,21 @@ class CachedCloseTest {
     public void close() {
       TimestampedKeyValueStore<String, Long> store = context().getStateStore("s");
       var keys = List.of("x", "y", "z");
-      keys.forEach(key -> store.put(key, ValueAndTimestamp.make(2L + keys.indexOf(key), 1)));
+      if (savesAgain || store.get("x") == null) {
+        keys.forEach(key -> store.put(key, ValueAndTimestamp.make(2L + keys.indexOf(key), 1)));
+      }
     }
   }
 
   private static final class FreesItsResources
       extends ContextualProcessor<String, String, String, String> {
     private boolean isClosed;
+
+    @Override
+    public void init(ProcessorContext<String, String> context) {
+      super.init(context);
+      isClosed = false;
+    }
 
     @Override
     public void process(Record<String, String> record) {
@@ -99,11 +114,11 @@ class CachedCloseTest {
       }
       // The DSL's join has a close of its own.
       var counts = table.leftJoin(other, (count, none) -> "" + count).toStream();
-      if (args.get(2).matches("own|loop")) {
+      if (args.get(2).matches("own|loop.*")) {
         counts = counts.process(FreesItsResources::new);
       }
       counts.to(out);
-      (args.get(2).equals("loop") ? counts : input).process(SavesThreeRows::new, "s");
+      (args.get(2).startsWith("loop") ? counts : input).process(() -> new SavesThreeRows(!args.get(2).equals("loop that ends")), "s");
       Map<String, Object> settings =
           Map.of("processing.guarantee", args.get(1), "commit.interval.ms", 100);
       var props =
@@ -151,6 +166,13 @@ class CachedCloseTest {
   void soTheyAreThroughCodeOfTheJobsThatHasACloseOfItsOwn(
       String version, String guarantee, String code) throws Exception {
     assertEquals(ALL_ROWS, OlderStreams.run(version, Story.class, "Tidemark", guarantee, code));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"built", "3.9.2"})
+  void soTheyAreInACycleIfTheNextCloseHasNothingToSave(String version) throws Exception {
+    var rows = OlderStreams.run(version, Story.class, "Tidemark", "exactly_once_v2", "loop that ends");
+    assertEquals(ALL_ROWS, rows);
   }
 
   /** Expected to fail: see docs/known-issues.md. A transaction takes all of a close or nothing. */

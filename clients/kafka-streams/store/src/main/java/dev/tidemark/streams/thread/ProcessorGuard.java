@@ -51,6 +51,9 @@ final class ProcessorGuard<K, V, L, W>
 
   private boolean hasWarned;
 
+  /** Its {@code init}, until that has been repeated for the rows of a later {@code close}. */
+  private Runnable restart;
+
   /** The task's guards share it. Null until the first of them closes. */
   private Queue<ProcessorGuard<?, ?, ?, ?>> unclosed;
 
@@ -101,6 +104,7 @@ final class ProcessorGuard<K, V, L, W>
     takesNoRecords = false;
     unclosed = null;
     failedClose = null;
+    restart = init;
     isAbandoned = !guard(init);
     store.threadContext.mustRejoin |= hasReadFailed();
     // Punctuators run before the next poll, and may count on what any init has loaded.
@@ -125,30 +129,33 @@ final class ProcessorGuard<K, V, L, W>
     }
   }
 
-  /** First closes those that come before it in the {@link CloseOrder}. */
+  /** The first that Streams calls closes them all, in their {@link CloseOrder}. */
   @Override
   public void close() {
-    var task = TaskInternals.of(store.context).orElseThrow();
     if (unclosed == null) {
-      ClosedProcessors.letCachesForward(task);
-      var order = new ArrayDeque<ProcessorGuard<?, ?, ?, ?>>();
-      CloseOrder.of(task, ProcessorGuard::unwrap)
-          .forEach(it -> order.add((ProcessorGuard<?, ?, ?, ?>) it));
-      order.forEach(guard -> guard.unclosed = order);
+      closeAll(TaskInternals.of(store.context).orElseThrow());
     }
-    while (unclosed.contains(this)) {
-      boolean isFirst = unclosed.size() == task.processors().size();
+    if (failedClose != null) {
+      throw failedClose;
+    }
+  }
+
+  private static void closeAll(TaskInternals task) {
+    ClosedProcessors.letCachesForward(task);
+    var unclosed = new ArrayDeque<ProcessorGuard<?, ?, ?, ?>>();
+    CloseOrder.of(task, ProcessorGuard::unwrap)
+        .forEach(it -> unclosed.add((ProcessorGuard<?, ?, ?, ?>) it));
+    unclosed.forEach(guard -> guard.unclosed = unclosed);
+    for (boolean isFirst = true; !unclosed.isEmpty(); isFirst = false) {
       var next = unclosed.remove();
-      var place = new ThreadListener.Closing(task, isFirst, unclosed.isEmpty());
+      var place = new ThreadListener.Closing(task, isFirst, unclosed::isEmpty);
       try {
         task.runAs(next, () -> next.closeInner(place));
       } catch (RuntimeException e) {
         next.failedClose = e;
       }
     }
-    if (failedClose != null) {
-      throw failedClose;
-    }
+    task.processors().forEach(guard -> ((ProcessorGuard<?, ?, ?, ?>) guard).restart = null);
   }
 
   private void closeInner(ThreadListener.Closing place) {
@@ -178,9 +185,7 @@ final class ProcessorGuard<K, V, L, W>
       throw new TaskMigratedException("Tidemark gave the task up while it was starting");
     }
     if (takesNoRecords && store.threadContext.worker.settings.transactional()) {
-      // The row must not commit without its consequences. No handler of the job's gets this one.
-      throw new TaskMigratedException(
-          inner.getClass().getName() + " has closed, and cannot take what a later close writes");
+      startAgain();
     }
     if (takesNoRecords && !hasWarned) {
       hasWarned = true;
@@ -191,6 +196,22 @@ final class ProcessorGuard<K, V, L, W>
     }
     store.threadContext.emit(listener -> listener.processing(store));
     return !takesNoRecords;
+  }
+
+  /**
+   * In a cycle no order of closes will do, so it gets one more life. Only a transaction can undo a
+   * second {@code close} that writes again.
+   */
+  private void startAgain() {
+    var init = restart;
+    restart = null;
+    if (init == null || failedClose != null || !guard(init)) {
+      // The row must not commit without its consequences. No handler of the job's gets this one.
+      throw new TaskMigratedException(
+          inner.getClass().getName() + " has closed, and cannot take what a later close writes");
+    }
+    takesNoRecords = false;
+    unclosed.add(this);
   }
 
   /**

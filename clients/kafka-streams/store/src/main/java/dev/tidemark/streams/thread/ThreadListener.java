@@ -5,6 +5,7 @@ import dev.tidemark.streams.internals.TaskInternals;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Callback;
@@ -100,7 +101,12 @@ public interface ThreadListener {
   default void processing(StoreOwnership store) {}
 
   /** Where a processor is among those of its task, in the order in which they close. */
-  record Closing(TaskInternals task, boolean isFirst, boolean isLast) {}
+  record Closing(TaskInternals task, boolean isFirst, BooleanSupplier areAllClosed) {
+    /** Ask after the flush of what it has written, which may start others again. */
+    public boolean isLast() {
+      return areAllClosed.getAsBoolean();
+    }
+  }
 
   /** Returns what to run in place of the processor's {@code close}. */
   default Runnable closingProcessor(Closing place, Runnable close) {
