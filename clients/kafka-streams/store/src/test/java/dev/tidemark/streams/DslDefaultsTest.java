@@ -343,12 +343,27 @@ class DslDefaultsTest {
         countAfterTrim(Map.of("processing.guarantee", guarantee), lateAfterTwoRestarts(70_500)));
   }
 
-  /** Expected to fail: see docs/known-issues.md. Nothing tells which task wrote a late row. */
+  /** The last task but one has only these late records. */
+  private static String countAfterLateTask(long... times) {
+    var bursts = new ArrayList<>(lateAfterTwoRestarts(70_500));
+    bursts.add(3, burst(Before.RESTART, times));
+    return countAfterTrim(Map.of(), bursts);
+  }
+
   @Test
   void aDroppedWindowStartsOverAfterATaskThatHadOnlyLateRecords() {
-    var bursts = new ArrayList<>(lateAfterTwoRestarts(70_500));
-    bursts.add(3, burst(Before.RESTART, 57_000));
-    var late = countAfterTrim(Map.of(), bursts);
+    assertEquals("1", countAfterLateTask(57_000));
+  }
+
+  @Test
+  void butGoesOnIfThatTaskHasStartedItOver() {
+    assertEquals("2", countAfterLateTask(55_600));
+  }
+
+  /** Expected to fail: see docs/known-issues.md. The offsets name only 32 late rows. */
+  @Test
+  void aDroppedWindowStartsOverAfterATaskWithManyLateWindows() {
+    var late = countAfterLateTask(LongStream.rangeClosed(1, 40).map(at -> 1000 * at).toArray());
     var failure = assertThrows(AssertionError.class, () -> assertEquals("1", late));
     UnsupportedSettingsTest.assertSays("expected: <1> but was: <2>", failure);
   }

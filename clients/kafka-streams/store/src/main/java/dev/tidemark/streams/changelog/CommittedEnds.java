@@ -11,7 +11,9 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.Uuid;
@@ -63,14 +65,7 @@ public final class CommittedEnds {
     local.stream()
         .limit(bytes.remaining() / ENTRY_BYTES)
         .forEach(store -> bytes.putLong(localKey(store)).putLong(0));
-    stores.stream()
-        .filter(store -> store.droppedBelow > 0)
-        .limit(bytes.remaining() / ENTRY_BYTES)
-        .forEach(
-            store ->
-                bytes
-                    .putLong(droppedKey(store, store.commits.loggedEnd()))
-                    .putLong(store.droppedBelow));
+    stores.forEach(store -> putDropped(bytes, store));
     var metadata =
         Base64.getEncoder().encodeToString(Arrays.copyOf(bytes.array(), bytes.position()));
     return new OffsetAndMetadata(offset.offset(), offset.leaderEpoch(), metadata);
@@ -89,12 +84,34 @@ public final class CommittedEnds {
     return find(List.of(offset), positionKey(store));
   }
 
-  /** Its last {@link SegmentFeeder#droppedBelow}, or 0 if it may have been written since. */
-  public static long findDropped(Collection<OffsetAndMetadata> offsets, SegmentFeeder store) {
+  private static void putDropped(ByteBuffer bytes, SegmentFeeder store) {
+    int room = bytes.remaining() / ENTRY_BYTES - 1;
+    store.dropped.fit(Math.max(0, room));
+    if (room >= 0 && store.dropped.below() > 0) {
+      long key = droppedKey(store, store.commits.loggedEnd());
+      bytes.putLong(key).putLong(store.dropped.below());
+      store.dropped.late().forEach(row -> bytes.putLong(lateKey(key)).putLong(row));
+    }
+  }
+
+  /** Its last {@link SegmentFeeder#dropped}, or none if it may have been written since. */
+  public static DroppedRows findDropped(Collection<OffsetAndMetadata> offsets, SegmentFeeder store) {
     long end = store.opened.end();
     // A transaction's marker follows its records.
-    return find(offsets, droppedKey(store, end))
-        .orElse(find(offsets, droppedKey(store, end - 1)).orElse(0));
+    for (long key : List.of(droppedKey(store, end), droppedKey(store, end - 1))) {
+      for (var offset : offsets) {
+        var below = findAll(offset, key).max();
+        if (below.isPresent()) {
+          var late = findAll(offset, lateKey(key)).boxed().collect(Collectors.toSet());
+          return new DroppedRows(below.getAsLong(), late);
+        }
+      }
+    }
+    return new DroppedRows(0, Set.of());
+  }
+
+  private static long lateKey(long droppedKey) {
+    return droppedKey ^ Long.MIN_VALUE;
   }
 
   private static long droppedKey(SegmentFeeder store, long end) {
@@ -116,17 +133,19 @@ public final class CommittedEnds {
   }
 
   private static OptionalLong find(Collection<OffsetAndMetadata> offsets, long wanted) {
-    var ends = LongStream.builder();
-    for (var offset : offsets) {
-      for (var entries = entries(offset); entries.remaining() >= ENTRY_BYTES; ) {
-        long key = entries.getLong();
-        long end = entries.getLong();
-        if (key == wanted) {
-          ends.add(end);
-        }
+    return offsets.stream().flatMapToLong(offset -> findAll(offset, wanted)).max();
+  }
+
+  private static LongStream findAll(OffsetAndMetadata offset, long wanted) {
+    var values = LongStream.builder();
+    for (var entries = entries(offset); entries.remaining() >= ENTRY_BYTES; ) {
+      long key = entries.getLong();
+      long value = entries.getLong();
+      if (key == wanted) {
+        values.add(value);
       }
     }
-    return ends.build().max();
+    return values.build();
   }
 
   /** An end says nothing of a topic or a store that was made anew, nor of a clone's. */

@@ -69,5 +69,8 @@ public final class Constants {
   /** And to this many of all its stores, far below Kafka's 4 KiB for an offset's metadata. */
   static final int KEPT_CHECKPOINTS = 24;
 
+  /** So many late rows of a store are named with the input's offsets, in 16 bytes each. */
+  static final int MAX_NOTED_LATE_ROWS = 32;
+
   private Constants() {}
 }

@@ -9,6 +9,7 @@ import dev.tidemark.streams.fencing.ZombieRecords;
 import dev.tidemark.streams.rows.StoreSpec;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.TopicPartition;
@@ -28,11 +29,8 @@ public final class SegmentFeeder {
   public final ZombieRepair repair;
   public final TimeIndex index;
 
-  /** RocksDB would have no window or session below this time. It is committed with the input. */
-  public volatile long droppedBelow;
-
-  /** The same, as the last owner left it. */
-  public volatile long droppedAtOpen;
+  /** Set as its task starts. */
+  public volatile DroppedRows dropped = new DroppedRows(0, Set.of());
 
   /** Null with transactions, and if the brokers are too old for it. The open sets it. */
   public volatile ProducerIdentity identity;

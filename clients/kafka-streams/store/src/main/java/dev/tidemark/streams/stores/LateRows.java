@@ -21,7 +21,7 @@ import org.apache.kafka.common.utils.Bytes;
  * <p>A late row is one of a segment that RocksDB had dropped. A task that has forgotten its stream
  * time makes that segment anew, and the next write that is on time drops it again. A row does not
  * show whether such a write came after it, but the changelog's last records do. Log compaction
- * keeps their order. The input's offsets tell what the last owner had dropped, in case Kafka has
+ * keeps their order. The input's offsets tell what earlier owners had dropped, in case Kafka has
  * deleted those records. Where neither tells, the row counts as kept.
  */
 final class LateRows {
@@ -56,7 +56,7 @@ final class LateRows {
     if (own == null || own.contains(key)) {
       return true;
     }
-    if (spec.layout().time(rowKey) < feeder.droppedAtOpen) {
+    if (feeder.dropped.has(spec, rowKey)) {
       return false;
     }
     if (lastWrites == null) {

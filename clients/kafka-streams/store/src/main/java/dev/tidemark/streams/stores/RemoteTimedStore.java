@@ -153,6 +153,7 @@ abstract class RemoteTimedStore extends RemoteStore {
         && isTask()
         && time < spec.firstSegment(read(RowReader::streamTime))) {
       lateRows().add(rowKey);
+      feeder().dropped.add(spec, rowKey);
     }
     if (time < expired()) {
       dropped.record();
@@ -170,7 +171,7 @@ abstract class RemoteTimedStore extends RemoteStore {
     if (time > observed) {
       observed = time;
       if (isTask()) {
-        feeder().droppedBelow = spec.firstSegment(time);
+        feeder().dropped.advance(spec, time);
       }
     }
   }

@@ -143,7 +143,7 @@ public final class StoreOwnership {
     var open = feeder;
     if (open != null) {
       open.checkStart(offsets);
-      open.droppedBelow = open.droppedAtOpen = CommittedEnds.findDropped(offsets.values(), open);
+      open.dropped = CommittedEnds.findDropped(offsets.values(), open);
       // It lacks the windows that late records would be added to, and cannot be replayed.
       if (threadContext.worker.changelogs.replayAttempts.getOrDefault(changelog, -1) == 0
           && !spec.keepsSegment(open.partition.retentionMs())) {
