@@ -6,6 +6,7 @@
 | A task waits while its quiet input has no leader | Only read. | It does, on purpose: that input may have older records. `max.task.idle.ms=-1` goes on without them. |
 | A refusal with `SHUTDOWN_APPLICATION` leaves the instance in `REBALANCING` | Both group protocols, one and two threads. | [It did](bugs/refused-instance-stays-rebalancing.md). Fixed. |
 | The client needs `jdk.management` | A JVM without that module. | [It did](bugs/client-fails-on-a-trimmed-runtime.md). Fixed. |
+| The index by time may get the entry of a row that was deleted before its turn | `aRowThatIsDeletedWhileItWaitsForItsEntryStaysDeleted`. | It does, with no harm: an emission looks each entry's row up, finds none, and the entry expires. |
 
 ## Our consumer beside Kafka's
 

@@ -12,5 +12,8 @@ known-47 of c591417b. Found by the review of c591417b. Fixed in part.
 
 **Cost.** One more scan, of at most a page for each commit.
 
-**Left open.** It takes one owner as many writes as the store has such windows, and a move starts it over. `windowsWithoutAnIndexAreScannedAgainAfterEachMove` is still expected to fail.
+**After a move** that work started over, so a job that moved often never finished it. The coverage row now has the key that it has come to, and the next owner goes on there.
+`theNextOwnerGoesOnWithThem` shows that. The row is longer by that key meanwhile, and c591417b passes over those bytes.
+
+**Left open.** It takes as many writes as the store has such windows. `windowsWithoutAnIndexAreScannedAgainAfterEachMove` is still expected to fail.
 To go faster, nodes would have to take segments without offsets, which changes the protocol.

@@ -118,6 +118,45 @@ class TimeIndexTest {
     assertNextOwnerHasAllWindows(0);
   }
 
+  /** Each adds two entries, and writes an earlier window behind the rows that it has come to. */
+  @Test
+  void theNextOwnerGoesOnWithThem() {
+    writeAndFlush(ON_UPDATE, 10, 11, 12, 13, 14, 15, 500);
+    for (long time = 100; time < 108; time++) {
+      long earlier = time;
+      own(
+          ON_CLOSE,
+          thread -> {
+            for (int commits = 0; commits < 3; commits++) {
+              write(thread, earlier, 600);
+              thread.admitsInput();
+            }
+            DevCluster.flushAndEvict(thread.partition());
+          });
+    }
+    assertNextOwnerHasAllWindows(0);
+  }
+
+  @Test
+  void aRowThatIsDeletedWhileItWaitsForItsEntryStaysDeleted() {
+    writeAndFlush(ON_UPDATE, 10, 11, 12, 13, 14, 15, 500);
+    own(
+        ON_CLOSE,
+        thread -> {
+          for (int commits = 0; commits < 10; commits++) {
+            if (commits == 2) {
+              // Its key is the last.
+              store.put("k989", null, 10);
+              written.remove(10L);
+            }
+            write(thread, 600, 601);
+            thread.admitsInput();
+          }
+          DevCluster.flushAndEvict(thread.partition());
+        });
+    assertNextOwnerHasAllWindows(0);
+  }
+
   @Test
   void theNextOwnerDoesNotTrustThoseUntilAllAreAdded() {
     writeAndFlush(ON_UPDATE, 10, 11, 12, 13, 14, 15, 500);

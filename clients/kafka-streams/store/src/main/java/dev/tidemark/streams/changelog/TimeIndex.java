@@ -2,11 +2,13 @@ package dev.tidemark.streams.changelog;
 
 import dev.tidemark.client.PageCursor;
 import dev.tidemark.client.Partition;
+import dev.tidemark.client.Range;
 import dev.tidemark.client.RecordPacker;
 import dev.tidemark.streams.rows.IndexRows;
 import dev.tidemark.streams.rows.StoreSpec;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Queue;
 import org.apache.kafka.common.Uuid;
 
@@ -18,7 +20,7 @@ import org.apache.kafka.common.Uuid;
  * <p>An import, a rebuild and an earlier version write rows without entries. So each segment also
  * says from which time on the index is complete, and up to which offset. If the store has later
  * records than that, the index starts again at the store's stream time. The owner's commits then
- * add the entries of earlier rows, as far as they have room.
+ * add the entries of earlier rows, as far as they have room, and the next owner goes on from there.
  */
 public final class TimeIndex {
   private static final byte[] PRESENT = {};
@@ -36,23 +38,49 @@ public final class TimeIndex {
 
   private boolean hasMetLongKey;
 
-  /** Finds the rows from the time {@code from} on. Only the stream thread uses it. */
-  private record Backfill(long from, PageCursor pages, Queue<byte[]> keys) {}
+  /** Finds the rows from the time {@code from} on. Only the stream thread reads its pages. */
+  private final class Backfill {
+    final long from;
+    final PageCursor pages;
+    final Queue<byte[]> keys = new ArrayDeque<>();
+
+    /** Where the next page starts. */
+    byte[] unread;
+
+    Backfill(long from, byte[] start) {
+      this.from = from;
+      unread = start;
+      pages = partition.pages(new Range(start, owned.layout.loggedKeys().end()));
+    }
+
+    /** The rows below this key have their entries. */
+    byte[] doneUntil() {
+      return keys.isEmpty() ? unread : keys.peek();
+    }
+  }
 
   /**
    * The value of {@link IndexRows#COVERAGE}. A clone has its source's, with another {@code log}.
+   *
+   * @param filledUntil null, or the key below which the index is complete from {@code filledFrom}
    */
-  private record Coverage(Uuid log, long offset, long from) {
+  private record Coverage(Uuid log, long offset, long from, long filledFrom, byte[] filledUntil) {
     static Coverage of(byte[] value) {
       var bytes = ByteBuffer.wrap(value);
       return new Coverage(
-          new Uuid(bytes.getLong(), bytes.getLong()), bytes.getLong(), bytes.getLong());
+          new Uuid(bytes.getLong(), bytes.getLong()),
+          bytes.getLong(),
+          bytes.getLong(),
+          bytes.hasRemaining() ? bytes.getLong() : 0,
+          bytes.hasRemaining() ? Arrays.copyOfRange(value, bytes.position(), value.length) : null);
     }
 
     byte[] bytes() {
-      var bytes = ByteBuffer.allocate(4 * Long.BYTES);
+      int fillBytes = filledUntil == null ? 0 : Long.BYTES + filledUntil.length;
+      var bytes = ByteBuffer.allocate(4 * Long.BYTES + fillBytes);
       bytes.putLong(log.getMostSignificantBits()).putLong(log.getLeastSignificantBits());
-      return bytes.putLong(offset).putLong(from).array();
+      bytes.putLong(offset).putLong(from);
+      return (filledUntil == null ? bytes : bytes.putLong(filledFrom).put(filledUntil)).array();
     }
   }
 
@@ -64,8 +92,12 @@ public final class TimeIndex {
     if (stored != null || spec.emitsFinal()) {
       start();
     }
-    if (stored != null && isUpToDate(Coverage.of(stored))) {
-      completeFrom = Math.min(completeFrom, Coverage.of(stored).from);
+    var coverage = stored == null ? null : Coverage.of(stored);
+    if (coverage != null && isUpToDate(coverage)) {
+      completeFrom = Math.min(completeFrom, coverage.from);
+      if (coverage.filledUntil != null && coverage.filledFrom < completeFrom) {
+        backfill = new Backfill(coverage.filledFrom, coverage.filledUntil);
+      }
     } else if (isKept && owned.committed() == 0) {
       completeFrom = 0;
     }
@@ -123,7 +155,7 @@ public final class TimeIndex {
     }
     wantsPage = false;
     if (backfill == null) {
-      backfill = new Backfill(from, partition.pages(owned.layout.loggedKeys()), new ArrayDeque<>());
+      backfill = new Backfill(from, owned.layout.loggedKeys().start());
     }
     var page = backfill.pages.next();
     if (page == null) {
@@ -132,6 +164,7 @@ public final class TimeIndex {
       return;
     }
     for (var row : page) {
+      backfill.unread = Arrays.copyOf(row.key, row.key.length + 1);
       long time = owned.layout.time(row.key);
       if (time >= backfill.from && time < completeFrom) {
         if (!RecordPacker.fits(IndexRows.entry(owned.layout, row.key))) {
@@ -146,7 +179,8 @@ public final class TimeIndex {
 
   /**
    * Adds entries of earlier rows to a commit of so many {@code records}. A node takes three rows
-   * for each: its own, its entry, and one of these or the coverage.
+   * for each: its own, its entry, and one of these or the coverage. One whose row has been deleted
+   * meanwhile costs a lookup, and expires with the others.
    */
   void addEarlier(RecordPacker segment, int records) {
     int room = records - 1;
@@ -159,7 +193,11 @@ public final class TimeIndex {
   /** Ends {@code segment}. The changelog has no other records below {@code offset}. */
   void seal(RecordPacker segment, long offset) {
     if (isKept) {
-      var coverage = new Coverage(owned.opened.id(), offset, completeFrom);
+      var coverage =
+          backfill == null
+              ? new Coverage(owned.opened.id(), offset, completeFrom, 0, null)
+              : new Coverage(
+                  owned.opened.id(), offset, completeFrom, backfill.from, backfill.doneUntil());
       write(segment, IndexRows.COVERAGE, coverage.bytes(), 0);
     }
   }
