@@ -23,7 +23,9 @@ import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.streams.KafkaStreams;
 import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.kstream.Consumed;
+import org.apache.kafka.streams.kstream.Materialized;
 import org.apache.kafka.streams.processor.internals.DefaultKafkaClientSupplier;
+import org.apache.kafka.streams.state.Stores;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,6 +75,8 @@ class FetchMemoryTest {
             "exactly_once_v2",
             "fetch.max.bytes",
             Integer.MAX_VALUE,
+            "global.consumer.max.partition.fetch.bytes",
+            Integer.MAX_VALUE,
             TidemarkConfig.MEMORY_BYTES,
             1 << 20));
     var unseen = new CountDownLatch(TASKS);
@@ -80,6 +84,11 @@ class FetchMemoryTest {
     builder.stream(words[1], Consumed.with(Serdes.String(), Serdes.String()))
         .filter((key, value) -> VALUE.equals(value))
         .foreach((key, value) -> unseen.countDown());
+    // Its consumer is another one, and the job starts only once that has read all.
+    builder.globalTable(
+        words[1] + "-global",
+        Consumed.with(Serdes.String(), Serdes.String()),
+        Materialized.as(Stores.inMemoryKeyValueStore("global")));
     var configured = Tidemark.configure(props, words[4]);
     var streams =
         new KafkaStreams(
@@ -100,8 +109,10 @@ class FetchMemoryTest {
       throws Exception {
     assumeTrue(protocol.equals("classic") || StreamsVersion.hasStableStreamsProtocol());
     Broker.create(TASKS, job);
+    Broker.create(1, job + "-global");
     for (int task = 0; task < TASKS; task++) {
       Broker.PRODUCER.send(new ProducerRecord<>(job, task, "k", VALUE)).get();
+      Broker.PRODUCER.send(new ProducerRecord<>(job + "-global", "k", VALUE)).get();
     }
     var log = folder.resolve("log");
     var process =
