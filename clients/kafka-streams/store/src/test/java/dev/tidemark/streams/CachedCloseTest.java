@@ -118,7 +118,8 @@ class CachedCloseTest {
         counts = counts.process(FreesItsResources::new);
       }
       counts.to(out);
-      (args.get(2).startsWith("loop") ? counts : input).process(() -> new SavesThreeRows(!args.get(2).equals("loop that ends")), "s");
+      (args.get(2).startsWith("loop") ? counts : input)
+          .process(() -> new SavesThreeRows(!args.get(2).equals("loop that ends")), "s");
       Map<String, Object> settings =
           Map.of("processing.guarantee", args.get(1), "commit.interval.ms", 100);
       var props =
@@ -171,7 +172,8 @@ class CachedCloseTest {
   @ParameterizedTest
   @CsvSource({"built", "3.9.2"})
   void soTheyAreInACycleIfTheNextCloseHasNothingToSave(String version) throws Exception {
-    var rows = OlderStreams.run(version, Story.class, "Tidemark", "exactly_once_v2", "loop that ends");
+    var rows =
+        OlderStreams.run(version, Story.class, "Tidemark", "exactly_once_v2", "loop that ends");
     assertEquals(ALL_ROWS, rows);
   }
 

@@ -95,7 +95,8 @@ public final class CommittedEnds {
   }
 
   /** Its last {@link SegmentFeeder#dropped}, or none if it may have been written since. */
-  public static DroppedRows findDropped(Collection<OffsetAndMetadata> offsets, SegmentFeeder store) {
+  public static DroppedRows findDropped(
+      Collection<OffsetAndMetadata> offsets, SegmentFeeder store) {
     long end = store.opened.end();
     // A transaction's marker follows its records.
     for (long key : List.of(droppedKey(store, end), droppedKey(store, end - 1))) {
