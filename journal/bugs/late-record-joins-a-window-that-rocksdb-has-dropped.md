@@ -1,6 +1,6 @@
 # After a restart, a late record was added to a window that RocksDB has dropped
 
-Found by a tester who checked the promises. Fixed, but for one history of three restarts and a trim.
+Found by a tester who checked the promises. Fixed, but for over 32 late rows among three restarts and a trim.
 
 **How it showed.** A job and its twin on RocksDB were restarted, and the first record was 16 s late, with a retention of 7 s. The twin began a new session, and Tidemark merged the record into the old one. Counts and joins differed too.
 
@@ -58,5 +58,19 @@ The two runs above now differ: 60,000 after the record that was on time, and 0 a
 
 **Cost.** 16 bytes in an offset for each window or session store.
 
-**Left open.** If the last task had only late records, its number cannot tell its rows from an earlier task's. `aDroppedWindowStartsOverAfterATaskThatHadOnlyLateRecords` is expected to fail.
-A reset of the offsets, or aborted records at the changelog's end, lose the number too.
+## After a task that had only late records
+
+Its number could not tell its own rows from an earlier task's.
+
+**Fix.** The number is carried from owner to owner, with hashes of the late rows that RocksDB would have kept below it (`DroppedRows`).
+
+**Test.** `aDroppedWindowStartsOverAfterATaskThatHadOnlyLateRecords`, which was an expected failure, and `butGoesOnIfThatTaskHasStartedItOver`.
+
+**Cost.** 16 bytes in an offset for each of up to 32 late rows of a store.
+
+**To give every operator its stream time back was built, and loses records.** It drops each late record, as with no restart, and so ends this bug. But four other tests then failed.
+A late record that RocksDB adds to its window was dropped: 3 for 4. And a restart no longer cured a job of one record that was ahead: its present windows got no count at all, for 3 and for 4.
+No rule can tell those records from late ones, since the two histories are the same.
+
+**Left open.** With more late rows the offsets say only what the last task has dropped. `aDroppedWindowStartsOverAfterATaskWithManyLateWindows` is expected to fail.
+A reset of the offsets, or aborted records at the changelog's end, lose the number too. Each of those matters only once Kafka has deleted the changelog's last records.

@@ -1,6 +1,6 @@
 # After a restart, a late record reset a closed window of a store that cannot be replayed
 
-known-15 of c591417b. Found by the review of c591417b. Fixed in part.
+known-15 of c591417b. Found by the review of c591417b. Fixed.
 
 **How it showed.** A window had closed with a count of 2. After a restart, a late record made it 1.
 
@@ -12,4 +12,4 @@ known-15 of c591417b. Found by the review of c591417b. Fixed in part.
 
 **Cost.** None.
 
-**Left open.** An operator that the job has wrapped. The other half of known-15 is [a window that RocksDB has dropped](late-record-joins-a-window-that-rocksdb-has-dropped.md).
+An operator that the job has wrapped is now found inside its wrapper too. The other half of known-15 is [a window that RocksDB has dropped](late-record-joins-a-window-that-rocksdb-has-dropped.md).
