@@ -37,8 +37,8 @@ final class SavedStores {
   static void deleteOld(Path stateFolder, Duration age) throws IOException {
     for (var task : list(stateFolder.resolve(ALL_TASKS).toFile(), ".*")) {
       for (var commit : list(task, ".*")) {
-        long sealedMs = new File(commit, OFFSETS).lastModified();
-        if (sealedMs > 0 && System.currentTimeMillis() - sealedMs > age.toMillis()) {
+        long savedMs = commit.lastModified();
+        if (savedMs > 0 && System.currentTimeMillis() - savedMs > age.toMillis()) {
           delete(commit);
         }
       }
