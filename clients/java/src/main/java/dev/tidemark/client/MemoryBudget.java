@@ -48,6 +48,7 @@ public final class MemoryBudget {
   private final AtomicLong indexBytes = new AtomicLong();
   private final AtomicLong openBytes = new AtomicLong();
   private final AtomicLong filterBytes = new AtomicLong();
+  private final AtomicLong spilledBytes = new AtomicLong();
   private final ReentrantLock evicting = new ReentrantLock();
 
   /** Whether writers report to {@link #addOpenBytes}, and so stop when it is exhausted. */
@@ -148,6 +149,11 @@ public final class MemoryBudget {
     cacheBytes.addAndGet(cached);
   }
 
+  /** Counts writes that are in a file, and so are no part of {@link #usedBytes}. */
+  public void addSpilledBytes(long bytes) {
+    spilledBytes.addAndGet(bytes);
+  }
+
   /** What caches may still take. Negative if they must evict. */
   public long freeBytes() {
     long leastBytes = reserveBytes / LEAST_CACHE_SHARE;
@@ -166,10 +172,10 @@ public final class MemoryBudget {
 
   /**
    * Whether writes go on that nothing can stop, as the plain client's or one punctuator's. They
-   * come on top of the budget, and must not evict the pages that their scan is working through.
+   * come on top of the budget or go to a file, and must not evict the pages that their scan is working through.
    */
   private boolean isOverrun() {
-    return !hasLimitedWriters || openBytes.get() >= budgetBytes / 2 || pinnedBytes() >= budgetBytes;
+    return !hasLimitedWriters || spilledBytes.get() > 0 || openBytes.get() >= budgetBytes / 2 || pinnedBytes() >= budgetBytes;
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.tidemark.client;
 
 import static dev.tidemark.client.Constants.MAX_PAGE_BYTES;
+import static dev.tidemark.client.Constants.MAX_READ_AHEAD_BYTES;
 import static dev.tidemark.client.read.Constants.SAMPLED_ROWS;
 
 import dev.tidemark.client.Wire.Description;
@@ -269,17 +270,18 @@ public final class Partition implements RowReader, AutoCloseable {
    * @param records those for {@link #commit(long, boolean, RecordPacker)}, which go there too
    */
   public boolean spill(Path folder, RecordPacker records) {
-    List<byte[]> full;
+    boolean mustEvict;
     synchronized (state) {
       state.check();
       if (!state.overlay.spill(folder)) {
         return false;
       }
-      full = records.takeFull();
-      state.overlay.hold(full);
+      state.overlay.hold(records.takeFull());
+      // Writes add to the ranges that the cache knows. But it must keep the page of their scan.
+      long slackBytes = Math.max(state.memory.prefetchBytes(), 2 * MAX_READ_AHEAD_BYTES);
+      mustEvict = state.unsettledCacheBytes() >= slackBytes;
     }
-    if (!full.isEmpty()) {
-      // Writes add to the ranges that the cache knows.
+    if (mustEvict) {
       state.settle();
     }
     return true;

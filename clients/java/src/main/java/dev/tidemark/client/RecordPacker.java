@@ -72,6 +72,9 @@ public final class RecordPacker {
 
   /** The same, but for the batch that is being filled. */
   List<byte[]> takeFull() {
+    if (batches.isEmpty()) {
+      return List.of();
+    }
     var taken = batches;
     batches = new ArrayList<>();
     return taken;

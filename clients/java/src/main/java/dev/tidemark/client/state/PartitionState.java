@@ -52,6 +52,7 @@ public final class PartitionState implements MemoryBudget.User {
   private long reportedBytes;
 
   private long reportedCacheBytes;
+  private long reportedSpilledBytes;
 
   /** The size of the cache when the budget could last evict. */
   private long settledCacheBytes;
@@ -245,7 +246,12 @@ public final class PartitionState implements MemoryBudget.User {
    * Whether a read that needs no node, and so evicts nothing, may add to the cache. Needs the lock.
    */
   public boolean mayCacheMore() {
-    return cache.sizeBytes() - settledCacheBytes < memory.prefetchBytes();
+    return unsettledCacheBytes() < memory.prefetchBytes();
+  }
+
+  /** How far the cache has grown since the budget could last evict. Needs the lock. */
+  public long unsettledCacheBytes() {
+    return cache.sizeBytes() - settledCacheBytes;
   }
 
   public synchronized void report() {
@@ -263,6 +269,10 @@ public final class PartitionState implements MemoryBudget.User {
     memory.addBytes(sizeBytes - reportedBytes, cacheBytes - reportedCacheBytes);
     reportedBytes = sizeBytes;
     reportedCacheBytes = cacheBytes;
+    if (overlay.spilledBytes() != reportedSpilledBytes) {
+      memory.addSpilledBytes(overlay.spilledBytes() - reportedSpilledBytes);
+      reportedSpilledBytes = overlay.spilledBytes();
+    }
   }
 
   @Override
