@@ -29,8 +29,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Whatever fails as one task closes in a clean stop, the other tasks keep their unlogged stores.
- * Streams erases that of a task whose own close throws, as it does on RocksDB.
+ * Whatever fails as one task closes in a clean stop, all tasks keep their unlogged stores. That of a task
+ * whose own close throws is rolled back, where Streams would erase it.
  */
 class FailedCloseTest {
   private static final int TASKS = 3;
@@ -145,7 +145,7 @@ class FailedCloseTest {
   @CsvSource({"3.9.2", "built"})
   void ifOneCloseThrowsTheOtherTasksCommitTheirs(String version) throws Exception {
     assertEquals(
-        "null running | kept closed | kept closed", OlderStreams.run(version, Stop.class, "job"));
+        "kept running | kept closed | kept closed", OlderStreams.run(version, Stop.class, "job"));
   }
 
   @ParameterizedTest
@@ -157,9 +157,8 @@ class FailedCloseTest {
     "built, commitTransaction"
   })
   void ifKafkaFailsOnlyTheWritesInCloseAreLost(String version, String faults) throws Exception {
-    var first = faults.contains("job") ? "null" : "kept";
     assertEquals(
-        first + " running | kept running | kept running",
+        "kept running | kept running | kept running",
         OlderStreams.run(version, Stop.class, faults.split(" ")));
   }
 }
