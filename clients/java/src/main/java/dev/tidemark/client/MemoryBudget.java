@@ -172,10 +172,14 @@ public final class MemoryBudget {
 
   /**
    * Whether writes go on that nothing can stop, as the plain client's or one punctuator's. They
-   * come on top of the budget or go to a file, and must not evict the pages that their scan is working through.
+   * come on top of the budget or go to a file, and must not evict the pages that their scan is
+   * working through.
    */
   private boolean isOverrun() {
-    return !hasLimitedWriters || spilledBytes.get() > 0 || openBytes.get() >= budgetBytes / 2 || pinnedBytes() >= budgetBytes;
+    return !hasLimitedWriters
+        || spilledBytes.get() > 0
+        || openBytes.get() >= budgetBytes / 2
+        || pinnedBytes() >= budgetBytes;
   }
 
   /**

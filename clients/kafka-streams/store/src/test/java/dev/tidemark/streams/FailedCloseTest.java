@@ -29,8 +29,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Whatever fails as one task closes in a clean stop, all tasks keep their unlogged stores. That of a task
- * whose own close throws is rolled back, where Streams would erase it.
+ * Whatever fails as one task closes in a clean stop, all tasks keep their unlogged stores. That of
+ * a task whose own close throws is rolled back, where Streams would erase it.
  */
 class FailedCloseTest {
   private static final int TASKS = 3;
