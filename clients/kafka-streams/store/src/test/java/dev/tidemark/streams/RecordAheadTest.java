@@ -36,6 +36,11 @@ class RecordAheadTest {
             keys.windowedBy(SlidingWindows.ofTimeDifferenceWithNoGrace(size)).count().toStream();
         case "sessions" ->
             keys.windowedBy(SessionWindows.ofInactivityGapWithNoGrace(size)).count().toStream();
+        case "outer" ->
+            input.outerJoin(
+                input.mapValues(value -> value),
+                (left, right) -> "",
+                JoinWindows.ofTimeDifferenceWithNoGrace(size));
         default ->
             input
                 .join(
@@ -68,7 +73,9 @@ class RecordAheadTest {
       }
       long now = System.currentTimeMillis();
       Broker.PRODUCER.send(new ProducerRecord<>(job, 0, now, "k", ""));
-      Broker.PRODUCER.send(new ProducerRecord<>(job, 0, now + 1_800_000, "ahead", ""));
+      var key = args.get(1).equals("no key") ? null : "ahead";
+      var value = args.get(1).equals("no value") ? null : "";
+      Broker.PRODUCER.send(new ProducerRecord<>(job, 0, now + 1_800_000, key, value));
       Broker.PRODUCER.send(new ProducerRecord<>(job, 0, now, "k", ""));
       try (var instance = new Instance(builder.build(), Instance.onTidemark(job, settings))) {
         DevCluster.await(
@@ -115,5 +122,20 @@ class RecordAheadTest {
   })
   void itIsTakenIfItClosesNoneOrTheJobAllowsThat(String operator, String job, String last) {
     assertEquals(last, new Story(List.of(operator, job)).call());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "built,tumbling,no key,2",
+    "built,tumbling,no value,refused",
+    "built,sessions,no key,2",
+    "built,sliding,no value,2",
+    "built,join,no key,4",
+    "3.9.2,join,no value,4",
+    "built,outer,no key,refused"
+  })
+  void itIsNotRefusedIfItsOperatorTakesNoNoticeOfIt(
+      String version, String operator, String record, String last) throws Exception {
+    assertEquals(last, OlderStreams.run(version, Story.class, operator, record));
   }
 }

@@ -2,11 +2,13 @@ package dev.tidemark.streams.internals;
 
 import static dev.tidemark.streams.internals.Members.get;
 
+import java.util.Optional;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.apache.kafka.streams.kstream.SessionWindows;
 import org.apache.kafka.streams.kstream.SlidingWindows;
 import org.apache.kafka.streams.kstream.Windows;
+import org.apache.kafka.streams.processor.api.Record;
 
 /** When the DSL's windowed aggregations and joins close their windows. */
 public final class WindowEnds {
@@ -48,5 +50,18 @@ public final class WindowEnds {
     }
     // A record's own window ends at its time.
     return time -> ((SlidingWindows) windows).gracePeriodMs();
+  }
+
+  /** For such an operator: whether it skips {@code record}, and takes no notice of its time. */
+  public static boolean ignores(Object processor, Record<?, ?> record) {
+    if (record.key() != null && record.value() != null) {
+      return false;
+    }
+    if (DslCalls.isWindowAggregate(processor)) {
+      var windows = get(get(processor, "this$0"), "windows");
+      return record.key() == null || windows instanceof SlidingWindows;
+    }
+    // A left or outer join closes its windows by that time too.
+    return ((Optional<?>) get(processor, "outerJoinStore")).isEmpty();
   }
 }

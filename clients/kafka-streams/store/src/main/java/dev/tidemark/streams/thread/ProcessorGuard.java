@@ -219,7 +219,7 @@ final class ProcessorGuard<K, V, L, W>
    * seen it then, so the job's {@code ProcessingExceptionHandler} may go on without it.
    */
   private void checkTime(Record<K, V> record) {
-    if (slackMs == null || record.timestamp() <= checkedTime) {
+    if (slackMs == null || record.timestamp() <= checkedTime || WindowEnds.ignores(inner, record)) {
       return;
     }
     long slack =
