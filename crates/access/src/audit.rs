@@ -75,7 +75,9 @@ fn describe(request: &Body) -> Option<(&'static str, &Option<wire::Partition>, O
             }
             _ => ("take-snapshot", &it.partition, snapshot(it.id)),
         },
-        Body::UpdateSnapshots(it) if !it.release.is_empty() && !it.only_without_log => {
+        Body::UpdateSnapshots(it)
+            if !it.release.is_empty() && (it.by_operator || !it.only_without_log) =>
+        {
             let (count, first) = (it.release.len(), it.release.iter().take(AUDITED_SNAPSHOTS));
             (
                 "delete-snapshots",

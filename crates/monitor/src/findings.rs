@@ -163,6 +163,9 @@ impl<'a> List<'a> {
                 .values()
                 .find_map(|it| it.corrupt_snapshots.get(object))
             {
+                None if self.nodes_where(|it| it.corrupt_without_log.contains(object)).is_some() => {
+                    "it has no log, so stop its job, restore a snapshot from a backup, and start from that".into()
+                }
                 None => "rebuild its partition".into(),
                 Some(name) => format!(
                     "restore snapshot {name} from its backup, or delete it. No present row needs the file"

@@ -97,8 +97,8 @@ async fn delete(args: DeleteArgs) -> anyhow::Result<ExitCode> {
         }
     }
     let (client, bar) = (nodes.client()?, progress("releasing", Some(updates.len() as u64)));
-    let release = async |(&partition, update)| {
-        client.update_snapshots(partition, update).await.map(|()| bar.inc(1))
+    let release = async |(&partition, update): (_, &SnapshotUpdate)| {
+        client.delete_snapshots(partition, update.release.clone()).await.map(|()| bar.inc(1))
     };
     let releases = stream::iter(&updates).map(release).buffer_unordered(MAX_CONCURRENT_RELEASES);
     let outcome = releases.try_collect::<()>().await;

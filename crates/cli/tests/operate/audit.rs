@@ -2,7 +2,7 @@
 
 use serde_json::Value;
 use tidemark_access::Credentials;
-use tidemark_client::Client;
+use tidemark_client::{Client, SnapshotId, SnapshotUpdate, StoreSpec};
 
 use crate::background_job::{JOB, Load};
 use crate::{CARD, World, eventually, http_client};
@@ -26,6 +26,23 @@ fn audit(world: &World, fields: &[&str]) -> Vec<String> {
             .join(" ")
     };
     lines.filter(|line| line["target"] == "tidemark::audit").map(words).collect()
+}
+
+#[tokio::test]
+async fn an_operators_delete_of_a_snapshot_without_a_log_has_a_line_and_a_jobs_release_has_none() {
+    let world = secured().await;
+    let (client, stores) = (Client::new(world.config()), [(StoreSpec::new("cards"), None)]);
+    let partition: tidemark_client::PartitionId = "bare/cards/0".parse().unwrap();
+    let mut task = client.open_without_log(partition.task.clone(), &stores).await.unwrap();
+    let ids = [1, 2].map(|number| SnapshotId::new(number).unwrap());
+    for id in ids {
+        task.snapshot(0, id).await.unwrap();
+    }
+    let release = SnapshotUpdate { release: vec![ids[0]], ..Default::default() };
+    client.update_snapshots(&partition, &release).await.unwrap();
+    assert_eq!(audit(&world, &[]), [""; 0]);
+    world.run("snapshot delete bare 2 --yes").await.expect(0, "");
+    assert_eq!(audit(&world, &["act", "detail"]), ["act delete-snapshots 1: [2]"]);
 }
 
 #[tokio::test]

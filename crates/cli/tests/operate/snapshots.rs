@@ -103,6 +103,9 @@ async fn verify_checks_the_files_of_a_store_without_a_log_and_rebuild_refuses_it
     let file = world.cluster.storage().list("files").await.unwrap().remove(0).path;
     world.cluster.storage().put(&file, "noise".into()).await.unwrap();
     world.run(&format!("verify pay {logs}")).await.expect(5, &file);
+    let advice =
+        "it has no log, so stop its job, restore a snapshot from a backup, and start from that";
+    world.until_status(&format!("critical: object {file} is corrupt or missing: {advice}")).await;
 }
 
 #[tokio::test]

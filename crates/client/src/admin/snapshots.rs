@@ -57,6 +57,24 @@ impl Client {
         partition: &PartitionId,
         update: &SnapshotUpdate,
     ) -> Result<(), Error> {
+        self.send_update(partition, update, false).await
+    }
+
+    /// [Releases](Self::update_snapshots) snapshots as an operator's act, which the audit log records.
+    pub async fn delete_snapshots(
+        &self,
+        partition: &PartitionId,
+        release: Vec<SnapshotId>,
+    ) -> Result<(), Error> {
+        self.send_update(partition, &SnapshotUpdate { release, ..Default::default() }, true).await
+    }
+
+    async fn send_update(
+        &self,
+        partition: &PartitionId,
+        update: &SnapshotUpdate,
+        by_operator: bool,
+    ) -> Result<(), Error> {
         let numbers = |ids: &[SnapshotId]| ids.iter().map(|id| id.number()).collect();
         let router = self.0.router(&partition.task);
         let send = |flush, only_without_log| {
@@ -66,6 +84,7 @@ impl Client {
                 release: numbers(&update.release),
                 flush,
                 only_without_log,
+                by_operator,
             });
             router.request(body, self.0.config.timeout, IfBusy::TimeOut)
         };

@@ -70,12 +70,16 @@ impl Reporter {
         // Only a partition's replicas hear of its repair.
         let is_replica = |id: PartitionId| self.member.role(&id.task) != Role::None;
         corrupt.retain(|object| partition_of(object).is_some_and(is_replica));
-        let snapshot_needing = |object: &String| {
+        let view_of = |object: &String| {
             let PartitionId { task, store } = partition_of(object)?;
-            let replica = self.registry.existing(task.job.as_str(), store.as_str(), task.index)?;
-            Some((object.clone(), replica.tree.view()?.snapshot_needing(object)?.to_wire().name()))
+            self.registry.existing(task.job.as_str(), store.as_str(), task.index)?.tree.view()
+        };
+        let snapshot_needing = |object: &String| {
+            Some((object.clone(), view_of(object)?.snapshot_needing(object)?.to_wire().name()))
         };
         let corrupt_snapshots = corrupt.iter().filter_map(snapshot_needing).collect();
+        let has_no_log = |object: &&String| view_of(object).is_some_and(|it| it.meta().without_log);
+        let corrupt_without_log = corrupt.iter().filter(has_no_log).cloned().collect();
         let status = if request.job.is_empty() {
             self.metrics.status(self.metrics.read_added())
         } else {
@@ -97,6 +101,7 @@ impl Reporter {
             stuck_joining_ms: self.member.stuck_joining_for().as_millis() as u64,
             corrupt,
             corrupt_snapshots,
+            corrupt_without_log,
             partitions,
             ..wire::NodeReport::default()
         };

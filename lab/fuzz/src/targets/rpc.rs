@@ -248,6 +248,7 @@ fn update_snapshots(random: &mut Rng) -> Body {
         release: (0..8).map(|_| any_snapshot(random)).collect(),
         flush: random.bool(),
         only_without_log: random.bool(),
+        by_operator: false,
     })
 }
 
