@@ -10,4 +10,4 @@ t9-1, the rest of [an earlier fix](used-up-restarts-delete-a-flink-jobs-state.md
 
 **Test.** `aFailedJobKeepsTheCheckpointThatAnEarlierJarTook`.
 
-**Cost.** None. The stored copy stays as it was. If the JobManager also crashes between that failure and Flink's cleanup, the next one cleans up by that copy, without loading the backend.
+**Cost.** None. The stored copy stays as it was. If the JobManager also crashes between that failure and Flink's cleanup, the next one cleans up by that copy, without loading the backend. So does an adaptive scheduler that fails the job before it has had any slot. No code of ours runs then, so the changelog advises a savepoint before the upgrade.

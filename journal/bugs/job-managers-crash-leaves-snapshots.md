@@ -12,8 +12,8 @@ known-45 of c591417b. Found by the review of c591417b. Fixed in part.
 
 **Cost.** With `tidemark.native-savepoints: snapshot`, a savepoint needs the checkpoints' folder too. Each one that is swept leaves an empty file there. Each checkpoint costs two more HEADs, and a start from a savepoint reads its `_metadata` twice.
 
-**Left open.** In each case nothing tells the snapshots from those of a checkpoint that a restore needs, so they stay.
+**Left open.** These snapshots stay, since a wrong guess would release what a restore needs.
 
 - A job that gets no JobManager again runs none of our code: `aJobThatEndsRightAfterItsJobManagersCrashLeavesSnapshots`. Nor does the adaptive scheduler run any until it has slots. Without periodic checkpoints, the sweep waits for one.
-- A crash between a savepoint's withdrawal of its mark and its `_metadata`: `aCrashJustBeforeASavepointsMetadataLeavesItsSnapshots`. The two writes cannot be atomic. In the other order, a savepoint that was written and then moved would be released.
-- What was pending when a JobManager of c591417b crashed, if the next has this jar. It has no mark, and so looks like a checkpoint that was moved. Its number does not help, since a job may be restored from an older checkpoint.
+- A crash between a savepoint's withdrawal of its mark and its `_metadata`: `whatWasPendingWithoutAMarkLeavesItsSnapshots`. The two writes cannot be atomic. In the other order, a savepoint that was written and then moved would be released.
+- What was pending when a JobManager of c591417b crashed, if the next has this jar (t9-7, shown by an independent tester, a model). It has no mark, and so looks like a checkpoint that was moved. Its number alone does not help, since a job may be restored from an older checkpoint. With high availability, its epoch and the recovered checkpoint's might. We did not build that: it would be one more rule that releases, for one leak at one upgrade.

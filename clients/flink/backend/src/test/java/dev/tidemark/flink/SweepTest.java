@@ -40,6 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** After crashes, the bucket holds the snapshots of what Flink can restore, and no others. */
 class SweepTest {
@@ -583,11 +584,15 @@ class SweepTest {
     assertEquals(snapshotsOf(moved.handle), job.storedSnapshots());
   }
 
-  /** Expected to fail: see docs/known-issues.md. It looks like one that was completed and moved. */
-  @Test
-  void aCrashJustBeforeASavepointsMetadataLeavesItsSnapshots() throws Exception {
+  /**
+   * Expected to fail: see docs/known-issues.md. An earlier jar wrote no marks, and a savepoint's
+   * goes just before its metadata is written. Each looks like one that was completed and moved.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatWasPendingWithoutAMarkLeavesItsSnapshots(boolean isSavepoint) throws Exception {
     var restored = checkpoint();
-    var lost = unreportedSavepoint();
+    var lost = isSavepoint ? unreportedSavepoint() : unreported();
     var own = folder.resolve("my checkpoints/" + job.id).toFile();
     Files.delete(own.listFiles(File::isFile)[0].toPath());
     restore(restored);
