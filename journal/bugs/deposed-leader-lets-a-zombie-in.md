@@ -10,4 +10,4 @@ Found by a tester who was trying to break [a fix of the catch-up](outage-ends-an
 
 **Test.** `a_retired_producer_is_fenced_though_no_read_shows_its_successor`. It replaces a test that wanted the opposite.
 
-**Cost.** The catch-up's [narrow case](outage-ends-an-idle-owners-catch-up.md#what-is-left) is open again.
+**Cost.** The catch-up's [narrow case](outage-ends-an-idle-owners-catch-up.md#an-outage-that-begins-during-that-very-call) needed another fix.

@@ -19,6 +19,8 @@ If that write has no answer and storage stays away, there are two runs that look
 
 An open is the same. So the one true answer is "in doubt", which is what the node gives.
 
+**The Rust client's open** still said `Retry` then (known-43 of c591417b), though without a log it discards rows. Now it says `Reopen` too: `and_so_has_an_open`. The commands already repeat a drop until their `--timeout`.
+
 **Test.** `a_drop_or_a_rebuild_that_says_retry_has_changed_nothing` cuts the replies off at each step, and `a_drop_that_is_refused_after_it_has_begun_is_in_doubt` with the one after it.
 
 **Cost.** A caller that repeats a drop or a rebuild after `Retry` must do so after `Reopen` too. The commands exit with 4 for both.

@@ -24,3 +24,9 @@ Each open now writes before it calls any node, so an outage of the nodes does no
 **Test.** `or_it_comes_from_an_earlier_open`.
 
 **Cost.** One more transaction in each open. A zombie whose successor takes over 15 s to read its position opens again, and fences it.
+
+## Its own record was taken for a successor's
+
+Found by an independent tester (a model), as t7-3. The answer to a position's record was lost, and the transaction timed out. That record and two markers made three offsets, which counted as a newer owner's write, so the only owner got `Fenced`.
+
+**Fix.** Only a committed record after the producer's last acknowledged one shows a successor. **Test.** `a_position_without_an_answer_is_not_taken_for_a_newer_owners`. **Cost.** That check reads a record.

@@ -1,11 +1,17 @@
 # A restored store stays at its snapshot while its owner is idle
 
-This is known-42 of c591417b. Found by the review of c591417b, among the manual's warnings. **Open.**
+This is known-42 of c591417b. Found by the review of c591417b, among the manual's warnings. **Fixed only for a `restore` that is given the log.**
 
 **How it shows.** External readers get the snapshot's rows, or wait, until the task is next used.
 
 **Cause.** An owner with no tail makes no request, so nothing tells it that it is fenced, and nodes never read the log.
 
-**What was tried.** No fix was built. To poll would cost every idle task. The command could replay the log itself, but an import is refused once a store has had an owner.
+**Fix.** `restore --kafka` replays the log itself, for Rust and Streams stores, if the store has stood still for 3 s. Its open names the epoch and the offset, so it yields to an owner that is at work.
+It goes by an import's rules for log compaction and for zombies, but never starts over, and names each partition that it leaves behind. Without the log, the command says that idle owners must be restarted.
 
-**Test.** `a_restored_store_catches_up_though_its_owner_is_idle` is expected to fail.
+**Why not by default.** The released command has no address of the log, and must keep working. An idle owner could poll. But that an idle task makes no request is a tested promise, and a poll would
+have nodes load the idle tasks that they now leave cold. That was not built.
+
+**Test.** `a_restore_that_is_given_the_log_replays_it_for_an_idle_owner`. Without the log, `a_restored_store_catches_up_though_its_owner_is_idle` is expected to fail.
+
+**Cost.** The command's replay writes no index by time, so a store that emits on close is scanned at its next open.

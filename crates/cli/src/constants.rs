@@ -103,9 +103,12 @@ pub(crate) const MAX_CONCURRENT_SPARES: usize = 16;
 pub(crate) const COPY_PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 /// Partitions in which `snapshot delete` releases at once. Each costs one manifest write.
 pub(crate) const MAX_CONCURRENT_RELEASES: usize = 1024;
-/// The partitions whose rows `clone` or `export` writes to Kafka at once. Each has a producer, and a batch in memory.
-#[cfg(feature = "kafka")]
+/// The partitions whose rows a command writes to their logs at once, or replays. Each has a batch or a tail in memory.
+#[cfg(any(feature = "kafka", feature = "lab"))]
 pub const CLONED_LOGS_AT_ONCE: usize = 16;
+/// A store that is behind, and has stood still for this long, has no owner at work. One may hold its commits for 1 s.
+#[cfg(any(feature = "kafka", feature = "lab"))]
+pub const OWNER_REPLAYS_WITHIN: Duration = Duration::from_secs(3);
 /// The audit log's acts may fill that queue up to this, so that no other lines can push them out.
 pub(crate) const ACT_QUEUE_BYTES: usize = 1 << 20;
 

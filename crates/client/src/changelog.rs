@@ -231,6 +231,12 @@ pub trait Producer: Send + Sync + 'static {
     /// Succeeds only if this producer was still the owner at some moment during the call.
     async fn confirm(&mut self) -> Result<(), LogError>;
 
+    /// Fails if the [`Ownership::extents`] have turned out to end before the task's last commit. An open asks once it
+    /// has held the stores against them, since a store that is ahead of its log says more.
+    fn check_extents(&self) -> Result<(), LogError> {
+        Ok(())
+    }
+
     /// How long the log lets a transaction stay open, if it is known.
     fn transaction_timeout(&self) -> Option<Duration> {
         None

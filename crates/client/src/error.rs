@@ -18,7 +18,7 @@ pub enum Error {
     Fenced(String),
     /// A commit's outcome is unknown, or the log is away. Drop the task and open it again: the log decides.
     ///
-    /// From a drop, a rebuild or a restore: it may take effect, now or later. Call it again to finish.
+    /// From an open, a drop, a rebuild or a restore: it may take effect, now or later. Call it again to finish.
     #[error("open the task again: {0}")]
     Reopen(String),
     /// Nothing changed. Try the same call again.

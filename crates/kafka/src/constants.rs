@@ -17,6 +17,8 @@ pub(crate) const TIERED_FETCH_WAIT: Duration = Duration::from_millis(500);
 pub(crate) const MARKER_TIMEOUT: Duration = Duration::from_secs(10);
 /// How often the partition's end is checked meanwhile.
 pub(crate) const MARKER_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How long a loaded broker may take to hear of a new topic. A test saw 3 s.
+pub(crate) const NEW_TOPIC_TIMEOUT: Duration = Duration::from_secs(10);
 /// Keys sampled to tell a window store's changelog from a session store's.
 pub(crate) const SAMPLE_KEYS: usize = 200;
 
@@ -81,3 +83,5 @@ pub(crate) const MAX_CONCURRENT_POSITION_READS: usize = 64;
 /// room for 100,000.
 pub(crate) const ROW_BATCH_BYTES: usize = 8 << 20;
 pub(crate) const ROW_BATCH_ROWS: usize = 50_000;
+/// Kafka must keep an export's records for this long, or for a tenth of the topic's retention if that is less.
+pub(crate) const EXPORT_LASTS: Duration = Duration::from_secs(3600);

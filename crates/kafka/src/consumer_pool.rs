@@ -12,10 +12,11 @@ use rdkafka::error::RDKafkaErrorCode;
 use tidemark_client::LogError;
 use tidemark_protocol::Offset;
 
-use crate::KafkaConfig;
 use crate::blocking_calls::{Disposable, coded_error, log_error};
+use crate::changelog::Shared;
 use crate::constants::{FETCH_WAIT, MAX_IDLE_CONSUMERS, POLL_TIMEOUT, TIERED_FETCH_WAIT};
 use crate::librdkafka_ffi::Polled;
+use crate::{KafkaConfig, StoreFormat};
 
 /// librdkafka requires a group id. No consumer joins the group or commits to it.
 pub(crate) const GROUP: &str = "tidemark-reader";
@@ -50,15 +51,20 @@ impl ConsumerPool {
     /// more. Returns the offset below which there are no others. It blocks.
     pub(crate) fn read(
         &self,
-        config: &KafkaConfig,
+        shared: &Shared,
         from: Position,
         until: Offset,
         take: impl FnMut(&Polled<'_>) -> Result<bool, LogError>,
     ) -> Result<Offset, LogError> {
+        let config = &shared.config;
         let is_tiered = self.reads_tiered_storage.load(Relaxed);
         let fetch_wait = if is_tiered { TIERED_FETCH_WAIT } else { FETCH_WAIT };
         let consumer = self.consumer_at(config, &from, fetch_wait)?;
-        let offset = poll(&consumer, (from.offset, until), config.timeout / 2, take)?;
+        let (offset, refusal) = poll(&consumer, (from.offset, until), config.timeout / 2, take)?;
+        if let Some(refusal) = refusal {
+            // A deposed leader refuses what is beyond its own end. The next consumer may ask another.
+            return if has_offset(shared, &from, offset)? { Ok(offset) } else { Err(refusal) };
+        }
         if offset == from.offset && offset < until && self.has_tiered_topics.load(Relaxed) {
             self.reads_tiered_storage.store(true, Relaxed);
         }
@@ -125,15 +131,23 @@ impl Drop for ConsumerPool {
     }
 }
 
+fn has_offset(shared: &Shared, at: &Position, offset: Offset) -> Result<bool, LogError> {
+    let topic = shared.describe(at.topic.clone(), StoreFormat::Plain)?;
+    let Some(topic) = topic.filter(|topic| topic.id == at.topic_id) else { return Ok(false) };
+    let admin = shared.uncommitted_admin.inner();
+    let (start, end) = shared.bounds_for(admin, &topic, at.partition.cast_unsigned())?;
+    Ok((start..=end).contains(&offset))
+}
+
 /// Markers, aborted records and what log compaction has removed are never delivered. They are known
 /// to be passed once a later record comes, or the end. After `limit` it gives what it has, so that
-/// a slow read is not given up with all its progress.
+/// a slow read is not given up with all its progress. The error is set if a broker has no such offset.
 fn poll(
     consumer: &BaseConsumer,
     (from, until): (Offset, Offset),
     limit: Duration,
     mut take: impl FnMut(&Polled<'_>) -> Result<bool, LogError>,
-) -> Result<Offset, LogError> {
+) -> Result<(Offset, Option<LogError>), LogError> {
     let (mut reached, since) = (from, Instant::now());
     while reached < until
         && since.elapsed() < limit
@@ -141,7 +155,7 @@ fn poll(
     {
         let offset = Offset(polled.offset().try_into().unwrap_or(0));
         match polled.code() {
-            RDKafkaErrorCode::NoError if offset >= until => return Ok(until),
+            RDKafkaErrorCode::NoError if offset >= until => return Ok((until, None)),
             RDKafkaErrorCode::NoError if offset < reached => {
                 return Err(LogError::Lost(format!("offset {offset} came after {reached}")));
             }
@@ -154,9 +168,12 @@ fn poll(
             RDKafkaErrorCode::PartitionEOF => reached = reached.max(offset.min(until)),
             code => {
                 let why = String::from_utf8_lossy(polled.value().unwrap_or_default());
-                return Err(coded_error(code, why.into()));
+                let error = coded_error(code, why.into());
+                use RDKafkaErrorCode::{AutoOffsetReset, OffsetOutOfRange};
+                let is_out_of_range = matches!(code, AutoOffsetReset | OffsetOutOfRange);
+                return if is_out_of_range { Ok((reached, Some(error))) } else { Err(error) };
             }
         }
     }
-    Ok(reached)
+    Ok((reached, None))
 }

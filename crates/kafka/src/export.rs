@@ -12,6 +12,7 @@ use crate::blocking_calls::{invalid, log_error, retry_async};
 use crate::changelog::Topic;
 use crate::clone_producer::CloneProducer;
 use crate::clone_topics::{AFTER_MARKS, PlainRecord};
+use crate::constants::EXPORT_LASTS;
 use crate::row_batch::{RowBatch, with_header};
 use crate::{KafkaLog, StoreFormat};
 
@@ -180,14 +181,16 @@ impl Export<'_> {
             )));
         }
         let Some(retention) = policy.retention.filter(|_| policy.expires) else { return Ok(()) };
+        // The job has yet to start on RocksDB and read them.
+        let retention = retention - EXPORT_LASTS.min(retention / 10);
         for row in &batch.rows {
             let (.., time_ms) = format.record(&row.key, &row.value)?;
             let time =
                 SystemTime::UNIX_EPOCH + Duration::from_millis(time_ms.max(0).cast_unsigned());
             if now.duration_since(time).is_ok_and(|age| age > retention) {
                 return Err(Error::Invalid(format!(
-                    "{} has rows that are older than retention.ms of {name}: set that to -1 until the \
-                     job runs on RocksDB",
+                    "{} has rows that are about as old as retention.ms of {name}, or older: set that to -1 \
+                     until the job runs on RocksDB",
                     self.partition
                 )));
             }

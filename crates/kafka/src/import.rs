@@ -4,17 +4,17 @@ use std::num::NonZeroUsize;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant, SystemTime};
 
-use tidemark_client::{Changelog, Checkpoint, Client, Error, Extent, Import, LogError};
+use tidemark_client::{Changelog, Client, Error, Extent, LogError};
 use tidemark_protocol::{Ceiling, Name, Offset, PartitionId, Settings, Timestamp};
 use tokio::sync::Semaphore;
 
 use crate::KafkaLog;
 use crate::constants::{
-    FOLLOW_POLL_INTERVAL, IMPORT_RETRY_DELAY, LONGEST_RENEWAL, MAX_IMPORT_FAILURES,
-    PROGRESS_POLL_INTERVAL, SAVES_PER_CHECKPOINT_LIFETIME,
+    FOLLOW_POLL_INTERVAL, IMPORT_RETRY_DELAY, MAX_IMPORT_FAILURES, PROGRESS_POLL_INTERVAL,
+    SAVES_PER_CHECKPOINT_LIFETIME,
 };
+use crate::open_import::OpenImport;
 use crate::store_format::{StoreFormat, settings_to_resume};
-use crate::zombie_records::Search;
 
 /// How an import ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,7 +30,7 @@ pub enum Outcome {
 #[derive(Debug, Default)]
 pub struct Progress {
     start: AtomicU64,
-    applied: AtomicU64,
+    pub(crate) applied: AtomicU64,
     end: AtomicU64,
     caught_up: AtomicBool,
 }
@@ -49,7 +49,7 @@ impl Progress {
         self.caught_up.load(Relaxed)
     }
 
-    fn set_extent(&self, extent: &Extent) {
+    pub(crate) fn set_extent(&self, extent: &Extent) {
         self.start.store(extent.intact_from.0, Relaxed);
         self.end.store(extent.end.0, Relaxed);
     }
@@ -250,36 +250,11 @@ impl Importer {
                     .client
                     .import_with(partition, settings, &extent, ceiling, is_compacted, is_of_streams)
                     .await?;
-                let (store, offset) = (import.store(), import.durable()?);
-                let may_lack_deletes =
-                    delete_retention.is_some() || offset < import.compacted_until();
-                let reached = offset.min(extent.end);
-                let fresh = Checkpoint { store, offset: reached, time: now, delete_retention };
-                let checkpoint = match offset {
-                    Offset::ZERO => Some(fresh),
-                    _ if !(extent.intact_from..=extent.end).contains(&offset) => None,
-                    _ if offset < written && may_lack_deletes => {
-                        let saved = self.log.checkpoints(partition).await?;
-                        Checkpoint::find(&saved, delete_retention, (store, offset), now)
-                    }
-                    _ => Some(fresh),
-                };
-                if let Some(checkpoint) = checkpoint
-                    && !self
-                        .client
-                        .lacks_delete((partition, offset), &self.log, &extent, checkpoint)
-                        .await?
-                {
-                    self.log.save_checkpoint(partition, checkpoint).await?;
-                    return Ok(Some(OpenImport {
-                        log: &self.log,
-                        partition,
-                        import,
-                        end: offset,
-                        is_held: false,
-                        search: Search::default(),
-                        checkpoint,
-                    }));
+                let (offset, seen) = (import.durable()?, (now, written, delete_retention));
+                let resumed =
+                    OpenImport::resume((&self.client, &self.log), partition, import, &extent, seen);
+                if let Some(open) = resumed.await? {
+                    return Ok(Some(open));
                 }
                 // Only once that is decided does it show whether the store lacks anything.
                 if (extent.end..=written).contains(&offset) && extent.end < written {
@@ -332,67 +307,5 @@ impl Importer {
             Err(error) => return Err(error),
         };
         Err(Error::Invalid(format!("the import must start over, since {why}. But {refusal}")))
-    }
-}
-
-/// A partition that is open for an import.
-struct OpenImport<'a> {
-    log: &'a KafkaLog,
-    partition: &'a PartitionId,
-    import: Import,
-    /// How far the log has been read.
-    end: Offset,
-    /// A zombie's record is there, and no owner has replaced it yet.
-    is_held: bool,
-    search: Search,
-    /// Covers what has been read, durable or not.
-    checkpoint: Checkpoint,
-}
-
-impl OpenImport<'_> {
-    async fn catch_up(&mut self, progress: &Progress) -> Result<(), Error> {
-        let (time, written) = (SystemTime::now(), self.log.high_watermark(self.partition).await?);
-        // A busy job nearly always has a transaction open, which must not keep the checkpoint old.
-        let awaited = if self.is_renewal_due() { written } else { Offset::ZERO };
-        let extent = self.log.extent_with(self.partition, awaited).await?;
-        let delete_retention = self.log.delete_retention(self.partition).await?;
-        let limited = self.checkpoint.limited_by_any(delete_retention);
-        if std::mem::replace(&mut self.checkpoint, limited) != limited {
-            self.log.limit_checkpoints(self.partition, delete_retention).await?;
-        }
-        let end =
-            self.log.end_before_zombie(self.partition, self.end, &extent, &mut self.search).await?;
-        let was_held = std::mem::replace(&mut self.is_held, end < extent.end);
-        if self.is_held && !was_held {
-            tracing::warn!(
-                partition = %self.partition,
-                "the import stops before a zombie's record at offset {end}: the job replays the rest"
-            );
-        }
-        let extent = Extent { end, ..extent };
-        progress.set_extent(&extent);
-        let log = self.log.until(self.checkpoint);
-        let report = async {
-            while let Ok(applied) = self.import.applied() {
-                progress.applied.store(applied.0, Relaxed);
-                tokio::time::sleep(PROGRESS_POLL_INTERVAL).await;
-            }
-            std::future::pending().await
-        };
-        tokio::select! {
-            replayed = self.import.replay(&log, &extent) => replayed?,
-            () = report => {}
-        }
-        self.end = self.end.max(end);
-        if !self.is_held && end >= written {
-            self.checkpoint = Checkpoint { offset: end, time, delete_retention, ..self.checkpoint };
-        }
-        Ok(())
-    }
-
-    fn is_renewal_due(&self) -> bool {
-        let retention = self.checkpoint.delete_retention.unwrap_or(Duration::MAX);
-        let every = (retention / 2 / SAVES_PER_CHECKPOINT_LIFETIME).min(LONGEST_RENEWAL);
-        !self.is_held && self.checkpoint.time.elapsed().unwrap_or(Duration::MAX) >= every
     }
 }

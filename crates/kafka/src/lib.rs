@@ -34,6 +34,7 @@ mod job_inputs;
 mod job_topology;
 mod last_deletes;
 mod librdkafka_ffi;
+mod open_import;
 mod position_admin;
 mod position_rules;
 mod positions;

@@ -88,7 +88,7 @@ impl JobPositions {
 
     /// The task's last committed position. It fences nobody.
     pub async fn show(&self, index: u32) -> Result<TaskPosition, LogError> {
-        let (found, _) = self.find(self.positions.clone(), index).await?;
+        let (found, _) = self.find(self.positions.clone(), index, Offset::ZERO).await?;
         Ok(self.summary(&found))
     }
 
@@ -106,6 +106,8 @@ impl JobPositions {
         let change = |found: &Found| {
             let saved =
                 if let Found::Saved(saved) = found { saved.clone() } else { Default::default() };
+            // The operator knows better, should Kafka have lost records.
+            let saved = SavedPosition { ends: Default::default(), ..saved };
             match answer {
                 // The job has fewer tasks than it once had.
                 PositionAnswer::Keep | PositionAnswer::Set(_) if changelogs.is_empty() => None,
@@ -140,7 +142,7 @@ impl JobPositions {
         };
         let task = TaskId { job: self.job.clone(), index };
         let producer = KafkaProducer::start(log, &task, (&[], Vec::new()), &positions).await?;
-        let (before, is_first) = self.find(Some(positions), index).await?;
+        let (before, is_first) = self.find(Some(positions), index, producer.first_probe).await?;
         let after = change(&before).await?;
         if let Some(after) = &after {
             let marks = is_first && !changelogs.is_empty();
@@ -154,16 +156,21 @@ impl JobPositions {
 
     /// As [`JobPositions::show`], with all that is saved.
     pub(crate) async fn load(&self, index: u32) -> Result<Found, LogError> {
-        Ok(self.find(self.positions.clone(), index).await?.0)
+        Ok(self.find(self.positions.clone(), index, Offset::ZERO).await?.0)
     }
 
     /// The task's position, and whether `positions` has yet to get a record of it.
-    async fn find(&self, positions: Option<Topic>, index: u32) -> Result<(Found, bool), LogError> {
+    async fn find(
+        &self,
+        positions: Option<Topic>,
+        index: u32,
+        own: Offset,
+    ) -> Result<(Found, bool), LogError> {
         let (changelogs, earlier) = (self.changelogs_of(index), self.earlier.clone());
         self.log
             .call(move |shared| {
                 if let Some(topic) = positions.filter(|topic| index < topic.partitions) {
-                    match SavedPosition::load(shared, &topic, index)? {
+                    match SavedPosition::load_below(shared, &topic, index, own)? {
                         Found::Nothing => {}
                         found => return Ok((found, false)),
                     }

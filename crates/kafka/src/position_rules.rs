@@ -4,14 +4,11 @@
 //! takes the position if that goes with one of the task's changelogs, and none of them was made anew.
 //! Otherwise it stops, and an operator answers with `tidemark position`.
 
-use std::time::Instant;
-
 use rdkafka::consumer::ConsumerGroupMetadata;
-use tidemark_client::{Changelog, Extent, LogError};
+use tidemark_client::{Extent, LogError};
 use tidemark_protocol::{Name, Offset, TaskId};
 
 use crate::changelog::Topic;
-use crate::constants::MARKER_POLL_INTERVAL;
 use crate::earlier_positions::EarlierPositions;
 use crate::last_deletes::LastDeletes;
 use crate::positions::{Found, SavedPosition};
@@ -54,8 +51,9 @@ pub(crate) async fn resume(
     (own, extents): (&[Topic], &[Extent]),
     positions: &Topic,
 ) -> Result<SavedPosition, LogError> {
-    let (positions, index) = (positions.clone(), task.index);
-    let found = log.call(move |shared| SavedPosition::load(shared, &positions, index)).await?;
+    let (positions, index, probe) = (positions.clone(), task.index, producer.first_probe);
+    let load = move |shared: &_| SavedPosition::load_below(shared, &positions, index, probe);
+    let found = log.call(load).await?;
     let (saved, group) = match found {
         Found::Saved(saved) => (Some(saved), None),
         Found::Lost => (None, None),
@@ -129,26 +127,10 @@ async fn has_had_records(
     stores: &[Name],
     extents: &[Extent],
 ) -> Result<bool, LogError> {
-    let since = Instant::now();
     for (store, extent) in stores.iter().zip(extents) {
-        let (partition, mut from) = (task.partition(store.clone()), extent.start());
-        if from > Offset::ZERO {
+        let (partition, start) = (task.partition(store.clone()), extent.start());
+        if start > Offset::ZERO || log.has_record(&partition, start..extent.end).await? {
             return Ok(true);
-        }
-        while from < extent.end {
-            let segment = log.read(&partition, from, extent.end, 1).await?;
-            if !segment.records.is_empty() {
-                return Ok(true);
-            }
-            if segment.end == from {
-                if since.elapsed() >= log.shared.config.timeout {
-                    return Err(LogError::Unavailable(format!(
-                        "the log of {partition} cannot be read yet"
-                    )));
-                }
-                tokio::time::sleep(MARKER_POLL_INTERVAL).await;
-            }
-            from = segment.end;
         }
     }
     Ok(false)

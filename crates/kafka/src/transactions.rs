@@ -17,6 +17,7 @@ use crate::last_deletes::LAST_DELETES_HEADER;
 use crate::positions::{OwnPositions, POSITION_KEY, SavedPosition};
 use crate::producer::TIME_HEADER;
 use crate::producer_events::ProducerEvents;
+use crate::skipped_records::ENDS_HEADER;
 
 /// The key of a record that only tests whether its writer is fenced.
 const PROBE_KEY: &[u8] = b"probe";
@@ -34,6 +35,8 @@ pub(crate) struct Transactions {
     pub written: Option<Vec<Written>>,
     /// It has begun no transaction, since a request may still be on its way.
     pub has_declined: bool,
+    /// A transaction that has only a probe is still open.
+    pub has_unfinished_probe: bool,
     /// As of the last commit.
     pub saved: SavedPosition,
 }
@@ -98,7 +101,11 @@ impl Transactions {
         for record in records.iter() {
             let mut message = BaseRecord::with_opaque_to(&self.changelogs[store].name, store)
                 .key(record.key)
-                .headers(header(TIME_HEADER, &record.timestamp.0.to_be_bytes()));
+                .headers(with_header(
+                    OwnedHeaders::new(),
+                    TIME_HEADER,
+                    &record.timestamp.0.to_be_bytes(),
+                ));
             message.payload = record.value;
             self.enqueue(message)?;
         }
@@ -130,14 +137,23 @@ impl Transactions {
     }
 
     pub(crate) fn commit(&mut self) -> Result<Vec<Offset>, KafkaError> {
-        let mut headers = OwnedHeaders::new();
+        let acknowledged = self.producer.context().acknowledged.lock().clone();
+        for (store, written) in self.written.iter().flatten().enumerate() {
+            if written.records > 0 {
+                // Its last records may still be on their way.
+                let least = Offset(self.ends[store].0 + written.records);
+                let end = acknowledged[store].map_or(least, |end| end.max(least));
+                self.saved.ends.insert(&self.changelogs[store], end);
+            }
+        }
+        let mut headers = with_header(OwnedHeaders::new(), ENDS_HEADER, &self.saved.ends.encode());
         if let Some(last_deletes) = &mut self.saved.last_deletes {
             for (topic, written) in self.changelogs.iter().zip(self.written.iter().flatten()) {
                 if let Some((offset, timestamp)) = written.last_delete {
                     last_deletes.insert(topic, offset, timestamp);
                 }
             }
-            headers = header(LAST_DELETES_HEADER, &last_deletes.encode());
+            headers = with_header(headers, LAST_DELETES_HEADER, &last_deletes.encode());
         }
         self.send_to_positions(POSITION_KEY, self.saved.encode().as_bytes(), headers)?;
         self.end(true)
@@ -162,20 +178,33 @@ impl Transactions {
 
     /// Kafka takes a record only from the owner, so to have one acknowledged proves that we still are.
     pub(crate) fn confirm(&mut self) -> Result<(), KafkaError> {
+        self.finish_probe()?;
         let (was_open, before) = (self.written.is_some(), self.positions_end());
         // A late request can do no harm to a transaction that has only this.
         self.begin_unchecked()?;
+        self.has_unfinished_probe = !was_open;
         self.send_to_positions(PROBE_KEY, b"", OwnedHeaders::new())?;
         if !was_open {
-            return self.end(true).map(drop);
+            return self.finish_probe();
         }
         self.until_delivered()?;
         let unknown = KafkaError::MessageProduction(RDKafkaErrorCode::NoOffset);
         if self.positions_end() > before { Ok(()) } else { Err(unknown) }
     }
 
+    /// Commits the transaction of a [`Self::confirm`] that an outage has cut short. librdkafka takes up the call
+    /// that had no answer, unless the probe has expired meanwhile.
+    fn finish_probe(&mut self) -> Result<(), KafkaError> {
+        if self.has_unfinished_probe {
+            self.written = Some(vec![Written::default(); self.changelogs.len()]);
+            self.end(true)?;
+            self.has_unfinished_probe = false;
+        }
+        Ok(())
+    }
+
     /// The offset after this producer's last record in the topic of positions.
-    fn positions_end(&self) -> Option<Offset> {
+    pub(crate) fn positions_end(&self) -> Option<Offset> {
         self.producer.context().acknowledged.lock()[self.changelogs.len()]
     }
 
@@ -215,7 +244,7 @@ impl Transactions {
     }
 }
 
-fn header(name: &CStr, value: &[u8]) -> OwnedHeaders {
+fn with_header(headers: OwnedHeaders, name: &CStr, value: &[u8]) -> OwnedHeaders {
     let key = name.to_str().expect("it is ASCII");
-    OwnedHeaders::new().insert(Header { key, value: Some(value) })
+    headers.insert(Header { key, value: Some(value) })
 }

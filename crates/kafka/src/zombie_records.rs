@@ -232,6 +232,6 @@ fn read(
         Ok(size_bytes < SEARCHED_BYTES)
     };
     let position = topic.position(partition.task.index, offsets.start);
-    let end = shared.consumers.read(&shared.config, position, offsets.end, take)?;
+    let end = shared.consumers.read(shared, position, offsets.end, take)?;
     Ok((records, end))
 }

@@ -1,6 +1,23 @@
 //! Verifies, rebuilds and replays that race with an owner, with trimming and with log compaction.
 //! None may report corruption, or leave the store behind its log.
 
+/// Makes two tests of each function that takes a [`Spare`].
+macro_rules! both_ways {
+    ($($case:ident),* $(,)?) => {$(
+        mod $case {
+            #[tokio::test(start_paused = true)]
+            async fn with_a_spare() {
+                super::$case(crate::Spare::Left).await;
+            }
+
+            #[tokio::test(start_paused = true)]
+            async fn without_one() {
+                super::$case(crate::Spare::Lost).await;
+            }
+        }
+    )*};
+}
+
 #[path = "repair_races/dropped_snapshots.rs"]
 mod dropped_snapshots;
 #[path = "repair_races/empty_backups.rs"]
@@ -280,12 +297,27 @@ struct World {
     log: Log,
     slow_log: Log,
     partition: PartitionId,
+    spare: Spare,
+}
+
+/// What becomes of the spare when a manifest is copied back.
+#[derive(Clone, Copy, PartialEq)]
+enum Spare {
+    /// As the manual says.
+    Left,
+    /// As in a cluster of format 2, where nothing else knows of the later state.
+    Lost,
 }
 
 impl World {
-    /// As in a cluster of format 2, where nothing else knows of the later state.
-    async fn copy_back_without_spare(&self, manifest: bytes::Bytes) {
-        self.storage.delete(&["spares/job/store/0".into()]).await.unwrap();
+    async fn with(spare: Spare) -> Self {
+        Self { spare, ..Self::new().await }
+    }
+
+    async fn copy_back(&self, manifest: bytes::Bytes) {
+        if self.spare == Spare::Lost {
+            self.storage.delete(&["spares/job/store/0".into()]).await.unwrap();
+        }
         self.storage.put("manifests/job/store/0", manifest).await.unwrap();
     }
 
@@ -314,7 +346,7 @@ impl World {
         let log = Log { env: env.clone(), delay: Duration::ZERO, state: Arc::default(), epoch: 0 };
         let slow_log = Log { delay: SLOW, ..log.clone() };
         let partition = PartitionId::new("job", "store", 0).unwrap();
-        Self { env, network, storage, client, log, slow_log, partition }
+        Self { env, network, storage, client, log, slow_log, partition, spare: Spare::Left }
     }
 
     fn slow_client(&self) -> Client {
@@ -588,6 +620,19 @@ async fn and_if_it_goes_away_just_as_the_owner_asks_whether_it_still_is() {
         let (world, mut task) = World::with_owner(hides_epochs).await;
         world.rebuild().await.unwrap();
         world.log.state.lock().spares_retired = true;
+        world.log.state.lock().goes_away_at_confirm = true;
+        commit_a_row(&mut task).await;
+        world.env.sleep(HOUR).await;
+        assert!(std::mem::take(&mut world.log.state.lock().is_away));
+        world.assert_catches_up().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn even_if_its_producer_never_works_again() {
+    for hides_epochs in [false, true] {
+        let (world, mut task) = World::with_owner(hides_epochs).await;
+        world.rebuild().await.unwrap();
         world.log.state.lock().goes_away_at_confirm = true;
         commit_a_row(&mut task).await;
         world.env.sleep(HOUR).await;

@@ -27,15 +27,20 @@ pub enum Log {
 impl LogArgs {
     /// On the current Tokio runtime.
     pub fn connect(self) -> Result<Log> {
+        Ok(self.connect_if_named()?.expect("the parser requires one flag of the group `changelog`"))
+    }
+
+    /// For a command that does not require the group.
+    pub fn connect_if_named(self) -> Result<Option<Log>> {
         #[cfg(feature = "kafka")]
         if let Some(log) = self.kafka.connect()? {
-            return Ok(Log::Kafka(log));
+            return Ok(Some(Log::Kafka(log)));
         }
         #[cfg(feature = "lab")]
         if !self.logs.is_empty() {
-            return Ok(Log::StandIn(tidemark_log::LogClient::new(self.logs)));
+            return Ok(Some(Log::StandIn(tidemark_log::LogClient::new(self.logs))));
         }
-        unreachable!("the parser requires one flag of the group `changelog`")
+        Ok(None)
     }
 }
 

@@ -8,8 +8,9 @@ use serde_json::json;
 use tidemark_backup::Target;
 use tidemark_client::{Client, Error, PartitionId};
 
+use super::catch_up::catch_up;
 use super::snapshot_copy::copy_error;
-use crate::connect::{KafkaArgs, NodeArgs};
+use crate::connect::{KafkaArgs, Log, NodeArgs};
 use crate::console_io::{Output, progress, some};
 use crate::constants::CLONED_LOGS_AT_ONCE;
 use crate::exit_code::Exit;
@@ -36,18 +37,29 @@ pub async fn run(Args { target, output, kafka, nodes }: Args) -> anyhow::Result<
         return Err(Exit::Absent.because(format!("there is no {target}")));
     }
     let bar = progress("exporting", Some(partitions.len() as u64));
-    let exports = stream::iter(&partitions).map(|partition| log.export(&client, partition));
+    let export =
+        async |it: &PartitionId| log.export(&client, it).await.map(|rows| (it.clone(), rows));
+    let exports = stream::iter(&partitions).map(export);
     // One that fails does not stop the others, which would leave their transactions open.
     let outcomes: Vec<_> =
         exports.buffer_unordered(CLONED_LOGS_AT_ONCE).inspect(|_| bar.inc(1)).collect().await;
-    let rows = outcomes.into_iter().sum::<Result<u64, _>>().map_err(copy_error)?;
+    let exported: Vec<_> = outcomes.into_iter().collect::<Result<_, _>>().map_err(copy_error)?;
+    let rows = exported.iter().map(|(_, rows)| rows).sum();
     for store in partitions.chunk_by(|a, b| a.store == b.store) {
         log.finish_export(store).await.map_err(|error| copy_error(error.into()))?;
     }
     bar.finish_and_clear();
-    output.print(&json!({"partitions": partitions.len(), "rows": rows}), || {
-        format!("logged {}: the changelogs of {target} lack none now", some(rows, "row"))
-    })?;
+    // Other commands would take the new records for commits that these stores lack.
+    let written = Vec::from_iter(exported.into_iter().filter(|it| it.1 > 0).map(|it| it.0));
+    let behind = catch_up(&client, &Log::Kafka(log), &written).await.map_err(copy_error)?;
+    output.print(
+        &json!({"partitions": partitions.len(), "rows": rows, "behind": behind}),
+        || {
+            let done =
+                format!("logged {}: the changelogs of {target} lack none now", some(rows, "row"));
+            [&[done], &behind[..]].concat().join("\n")
+        },
+    )?;
     Ok(ExitCode::SUCCESS)
 }
 

@@ -1,6 +1,8 @@
 //! The commands for those who run a cluster.
 
 mod backup;
+#[cfg(any(feature = "kafka", feature = "lab"))]
+mod catch_up;
 #[cfg(feature = "kafka")]
 mod clone;
 mod drain;

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use serde_json::json;
-use tidemark_backup::{Copier, Target};
+use tidemark_backup::{Copier, JobSnapshot, Target};
 use tidemark_protocol::Name;
 
 use super::snapshot_copy::{TakenIn, copy, find, open};
@@ -12,6 +12,7 @@ use crate::console_io::{Confirmation, Output, some, waiting};
 use crate::exit_code::log_work_error;
 
 #[derive(clap::Args)]
+#[cfg_attr(any(feature = "kafka", feature = "lab"), command(mut_group("changelog", |it| it.required(false))))]
 pub struct Args {
     /// A job, one of its stores, or one partition. Tasks that have it open are fenced
     #[arg(value_name = "JOB[/STORE[/NUMBER]]")]
@@ -24,6 +25,9 @@ pub struct Args {
     /// First drop each partition whose manifest is corrupt, with its files and snapshots
     #[arg(long, requires = "from")]
     drop_corrupt: bool,
+    #[cfg(any(feature = "kafka", feature = "lab"))]
+    #[command(flatten)]
+    log: crate::connect::LogArgs,
     #[command(flatten)]
     taken_in: TakenIn,
     #[command(flatten)]
@@ -36,10 +40,14 @@ pub struct Args {
 
 #[tokio::main]
 pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let Args { target, snapshot: name, from, drop_corrupt, taken_in, confirmation, output, nodes } =
+    let Args { target, snapshot: name, from, drop_corrupt, taken_in, confirmation, output, .. } =
         args;
-    let client = nodes.client()?;
-    let confirm = |partitions: usize| {
+    let (client, mut logged) = (args.nodes.client()?, Vec::new());
+    #[cfg(any(feature = "kafka", feature = "lab"))]
+    let log = args.log.connect_if_named()?;
+    let mut confirm = |JobSnapshot { parts, .. }: &JobSnapshot| {
+        logged.extend(parts.iter().filter(|(_, it)| !it.without_log).map(|(at, _)| at.clone()));
+        let partitions = parts.len();
         let drops = match drop_corrupt {
             true => {
                 " It first drops each one whose manifest is corrupt, with its snapshots and any \
@@ -63,7 +71,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     };
     let (partitions, mut facts, copied) = if from.is_some() {
         let backup = open(&client, from.as_deref(), &target, &name, taken_in).await?;
-        let partitions = confirm(backup.snapshot().parts.len())?;
+        let partitions = confirm(backup.snapshot())?;
         let restore = async |copier: &Copier| {
             if drop_corrupt {
                 copier.drop_corrupt(&client).await?;
@@ -74,12 +82,28 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         (partitions, copied.facts(), format!(": {}", copied.text()))
     } else {
         let snapshot = find(&client, &target, &name, taken_in).await?;
-        let (partitions, _spinner) = (confirm(snapshot.parts.len())?, waiting("restoring"));
+        let (partitions, _spinner) = (confirm(&snapshot)?, waiting("restoring"));
         snapshot.restore(&client).await.map_err(log_work_error).map_err(stopped(partitions))?;
         (partitions, json!({}), String::new())
     };
     facts["partitions"] = partitions.into();
     let count = some(partitions as u64, "partition");
-    output.print(&facts, || format!("restored {count} of {target} to snapshot {name}{copied}"))?;
+    let advice = "They stay there while their owners are idle: restart those, or give --kafka.";
+    let notes = Vec::from_iter((!logged.is_empty()).then(|| advice.to_owned()));
+    #[cfg(any(feature = "kafka", feature = "lab"))]
+    let notes = match log {
+        Some(log) => {
+            let behind = super::catch_up::catch_up(&client, &log, &logged).await;
+            let behind =
+                behind.map_err(|it| log_work_error(it).context("restored, but not replayed"))?;
+            facts["behind"] = behind.clone().into();
+            behind
+        }
+        None => notes,
+    };
+    output.print(&facts, || {
+        let done = format!("restored {count} of {target} to snapshot {name}{copied}");
+        [&[done], &notes[..]].concat().join("\n")
+    })?;
     Ok(ExitCode::SUCCESS)
 }

@@ -1,12 +1,11 @@
 //! `tidemark clone`. `RollbackTest` does the same with a real Kafka Streams job.
 
 use std::future::poll_fn;
-use std::pin::{Pin, pin};
+use std::pin::Pin;
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use futures::future::join_all;
 use futures::{StreamExt, stream};
 use rdkafka::admin::AdminOptions;
 use rdkafka::consumer::{BaseConsumer, CommitMode, Consumer};
@@ -15,9 +14,9 @@ use rdkafka::producer::{BaseRecord, FutureProducer, FutureRecord, Producer};
 use rdkafka::{ClientConfig, TopicPartitionList};
 use tidemark_backup::{Census, JobSnapshot, Target};
 use tidemark_client::{
-    Changelog, Error, PartitionId, Range, Row, Store, StoreSpec, Task, TaskId, Timestamp,
+    Changelog, Client, Error, PartitionId, Row, Store, StoreSpec, Task, TaskId, Timestamp,
 };
-use tidemark_kafka::CloneLogs;
+use tidemark_kafka::{CloneLogs, KafkaLog};
 use tokio::task::block_in_place;
 
 use crate::fixture::{TIMEOUT, World, Writer, eventually};
@@ -226,10 +225,18 @@ pub async fn make_logs(
     snapshot: &JobSnapshot,
     clone: &str,
 ) -> Result<CloneLogs, Error> {
+    make_logs_by((&world.client, &world.log), snapshot, clone).await
+}
+
+pub async fn make_logs_by(
+    (client, log): (&Client, &KafkaLog),
+    snapshot: &JobSnapshot,
+    clone: &str,
+) -> Result<CloneLogs, Error> {
     let clone = clone.parse()?;
-    let stage = snapshot.clone_stage(&world.client, &clone).await?;
-    let plan = world.log.plan_clone(&clone, &snapshot.parts, stage).await?;
-    snapshot.reserve_clone(&world.client, &clone).await?;
+    let stage = snapshot.clone_stage(client, &clone).await?;
+    let plan = log.plan_clone(&clone, &snapshot.parts, stage).await?;
+    snapshot.reserve_clone(client, &clone).await?;
     Ok(plan.make().await?)
 }
 
@@ -262,46 +269,4 @@ pub async fn pause_after<T>(mut wakes: usize, mut work: Pin<&mut impl Future<Out
         }
     })
     .await
-}
-
-/// At 32 steps that are evenly spread. With `EVERY_STEP=1` it makes hundreds of clones, which takes many minutes.
-#[tokio::test(flavor = "multi_thread", worker_threads = 8)]
-async fn a_clone_that_is_paused_at_any_step_changes_no_row_and_no_position() {
-    let world = &World::start().await;
-    for store in ["cards", "seen"] {
-        world.create(&format!("paused-{store}-tidemark"), &[]).await;
-    }
-    let mut task = open(world, "paused").await.unwrap();
-    write(&mut task, "good", 7).await;
-    world.succeed("snapshot create paused first", "in 2 partitions").await;
-    let snapshot = first_snapshot(world, "paused").await;
-
-    let pause_at = async |wakes| {
-        let job = format!("woken{wakes}");
-        let mut paused = pin!(make_logs(world, &snapshot, &job));
-        if pause_after(wakes, paused.as_mut()).await {
-            return;
-        }
-        // Its last request goes on, and must not fence the next command.
-        tokio::time::sleep(Duration::from_secs(3)).await;
-        world.succeed(&format!("clone paused first {job}"), "is ready").await;
-        let mut clone = open(world, &job).await.unwrap();
-        assert_has(&mut clone, 7, "good").await;
-        write(&mut clone, "mended", 9).await;
-        _ = paused.await;
-        drop(clone);
-        let mut clone = open(world, &job).await.unwrap();
-        assert_has(&mut clone, 9, "good mended").await;
-        assert_eq!(clone.range(Store(0), Range::all()).await.unwrap().len(), 2);
-    };
-    let (mut all_wakes, mut unpaused) = (0usize, pin!(make_logs(world, &snapshot, "unpaused")));
-    let count_wakes = poll_fn(|context| {
-        all_wakes += 1;
-        unpaused.as_mut().poll(context)
-    });
-    count_wakes.await.unwrap();
-    let stride = if std::env::var("EVERY_STEP").is_ok() { 1 } else { all_wakes.div_ceil(32) };
-    for steps in Vec::from_iter((1..all_wakes).step_by(stride)).chunks(16) {
-        join_all(steps.iter().copied().map(&pause_at)).await;
-    }
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rdkafka::producer::{BaseRecord, Producer};
 use tidemark_client::PartitionId;
 use tokio::task::block_in_place;
 
@@ -30,7 +31,12 @@ pub async fn it_logs_only_the_rows_that_have_no_record(world: &World) {
     // The store has yet to get this.
     writer.commit(&[("a", None)]);
     world.succeed("export exported", "logged 1 row:").await;
-    world.end(&cards, &writer).await;
+    // The store is not left behind its own rows.
+    assert_eq!(
+        world.client.describe(&cards).await.unwrap().durable,
+        world.end(&cards, &writer).await.0
+    );
+    world.succeed("verify exported", "2 rows").await;
     world.succeed("export exported", "logged 0 rows").await;
     world.succeed("rebuild exported/cards/0", "is rebuilt").await;
     world.succeed("verify exported", "2 rows").await;
@@ -85,6 +91,22 @@ pub async fn it_refuses_where_its_records_would_not_last_or_would_close_windows(
         world.client.drop_store(&"shortlived/seen.window/0".parse().unwrap()).await.unwrap();
         writer.rows.clear();
     }
+}
+
+pub async fn or_where_they_would_last_only_for_minutes(world: &World) {
+    let (topic, hour_ms) = ("fleeting-cards-changelog", 3_600_000);
+    let kept = [("cleanup.policy", "compact,delete"), ("retention.ms", "86400000")];
+    world.create(topic, &kept).await;
+    let (mut writer, cards) = (world.writer(topic), "fleeting/cards/0".parse().unwrap());
+    writer.producer.begin_transaction().unwrap();
+    let old = BaseRecord::to(topic).key("a").payload("1").timestamp(now_ms() - hour_ms * 47 / 2);
+    writer.producer.send(old).unwrap();
+    writer.finish();
+    writer.rows.insert("a".into(), "1".into());
+    let end = world.end(&cards, &writer).await;
+    world.succeed("import fleeting", "1 filled").await;
+    trim(world, topic, end).await;
+    world.exit_with(1, "export fleeting", "retention.ms").await;
 }
 
 pub async fn it_does_not_pass_over_a_dropped_partition(world: &World) {

@@ -1,43 +1,27 @@
 //! A producer's requests that reach the broker after their retries have been answered, or not at all.
 
-use std::net::SocketAddr;
-use std::sync::atomic::AtomicBool;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use rdkafka::ClientConfig;
+use rdkafka::admin::{NewTopic, TopicReplication};
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::message::{Header, OwnedHeaders};
 use rdkafka::producer::{BaseRecord, Producer as _};
-use tidemark_client::{Changelog, LogError, PartitionId, Producer, Timestamp};
+use tidemark_client::{
+    Changelog, Error, LogError, PartitionId, Producer, Store, StoreSpec, Timestamp,
+};
 use tidemark_kafka::{KafkaConfig, KafkaLog};
-use tidemark_protocol::{Record, Records, RecordsBuilder};
-use tokio::io::{self, AsyncRead, AsyncReadExt, AsyncWriteExt};
-use tokio::net::tcp::OwnedWriteHalf;
-use tokio::net::{TcpListener, TcpStream};
+use tidemark_protocol::{Offset, Record, Records, RecordsBuilder};
+use tokio::io::AsyncWriteExt;
 use tokio::sync::mpsc;
 use tokio::task::block_in_place;
 
-use crate::fixture::{TIMEOUT, World, eventually, should_panic};
-
-// The API keys, with which a request begins after its length.
-const INIT_PRODUCER_ID: [u8; 2] = 22_u16.to_be_bytes();
-const ADD_PARTITIONS_TO_TXN: [u8; 2] = 24_u16.to_be_bytes();
-const END_TXN: [u8; 2] = 26_u16.to_be_bytes();
-
-/// Stands before the broker. When armed, it keeps the next request of one kind, and cuts its sender off.
-struct Proxy {
-    broker: SocketAddr,
-    address: SocketAddr,
-    armed_for: Mutex<Option<[u8; 2]>>,
-    /// It closes each connection that carries a request.
-    is_down: AtomicBool,
-    kept: mpsc::UnboundedSender<Kept>,
-}
-
-/// A request, and a connection to the broker.
-type Kept = (Vec<u8>, TcpStream);
+use crate::fixture::{TIMEOUT, World, eventually};
+use crate::proxy::{
+    ADD_PARTITIONS_TO_TXN, END_TXN, INIT_PRODUCER_ID, Kept, PRODUCE, Proxy, read_frame,
+};
 
 async fn deliver(late: &mut mpsc::UnboundedReceiver<Kept>) {
     let (request, mut connection) = late.recv().await.unwrap();
@@ -68,85 +52,6 @@ fn a_row() -> Records {
     row.push(Record { key: b"a", value: Some(b"a value of a row"), timestamp: Timestamp(1) })
         .unwrap();
     row.finish()
-}
-
-pub async fn read_frame(from: &mut (impl AsyncRead + Unpin)) -> io::Result<Vec<u8>> {
-    let length = from.read_u32().await?;
-    let mut frame = length.to_be_bytes().to_vec();
-    frame.resize(frame.len() + length as usize, 0);
-    from.read_exact(&mut frame[size_of::<u32>()..]).await?;
-    Ok(frame)
-}
-
-pub fn as_advertised(address: SocketAddr) -> Vec<u8> {
-    [address.ip().to_string().as_bytes(), &u32::from(address.port()).to_be_bytes()].concat()
-}
-
-impl Proxy {
-    async fn start(world: &World) -> (Arc<Self>, mpsc::UnboundedReceiver<Kept>) {
-        let (listener, (kept, late)) =
-            (TcpListener::bind("127.0.0.1:0").await.unwrap(), mpsc::unbounded_channel());
-        let (broker, address) = (world.broker.address(), listener.local_addr().unwrap());
-        let (armed_for, is_down) = Default::default();
-        let proxy = Arc::new(Self { broker, address, armed_for, is_down, kept });
-        let serving = proxy.clone();
-        tokio::spawn(async move {
-            while let Ok((client, _)) = listener.accept().await {
-                tokio::spawn(serving.clone().serve(client));
-            }
-        });
-        (proxy, late)
-    }
-
-    /// Makes a job's changelog, and a way to it that leads through here.
-    async fn job(&self, world: &World, job: &str) -> (KafkaLog, PartitionId) {
-        world.create(&format!("{job}-cards-tidemark"), &[]).await;
-        let config =
-            KafkaConfig { timeout: TIMEOUT, ..KafkaConfig::new(&self.address.to_string()) };
-        (KafkaLog::new(config).unwrap(), PartitionId::new(job, "cards", 0).unwrap())
-    }
-
-    fn keep_next(&self, key: [u8; 2]) {
-        *self.armed_for.lock().unwrap() = Some(key);
-    }
-
-    async fn serve(self: Arc<Self>, client: TcpStream) -> io::Result<()> {
-        let (mut requests, replies) = client.into_split();
-        let (answers, mut broker) = TcpStream::connect(self.broker).await?.into_split();
-        let forward = async {
-            loop {
-                let request = read_frame(&mut requests).await?;
-                if self.is_down.load(SeqCst) {
-                    return Ok(());
-                }
-                if self.armed_for.lock().unwrap().take_if(|key| request[4..6] == *key).is_some() {
-                    _ = self.kept.send((request, TcpStream::connect(self.broker).await?));
-                    return Ok(());
-                }
-                broker.write_all(&request).await?;
-            }
-        };
-        tokio::select! {
-            ended = forward => ended,
-            ended = self.reply(answers, replies) => ended,
-        }
-    }
-
-    /// Puts its own address in place of the broker's, so that all connections come here.
-    async fn reply(
-        &self,
-        mut from: impl AsyncRead + Unpin,
-        mut to: OwnedWriteHalf,
-    ) -> io::Result<()> {
-        let (theirs, ours) = (as_advertised(self.broker), as_advertised(self.address));
-        loop {
-            let mut reply = read_frame(&mut from).await?;
-            while let Some(at) = reply.windows(theirs.len()).position(|it| it == theirs) {
-                reply[at..at + ours.len()].copy_from_slice(&ours);
-            }
-            to.write_all(&reply).await?;
-        }
-    }
 }
 
 /// The broker cannot tell which of a producer's transactions a request is for.
@@ -192,11 +97,12 @@ pub async fn a_retired_producer_is_fenced_though_no_read_shows_its_successor(wor
     assert_eq!(producer.confirm().await, Err(LogError::Fenced));
 }
 
-/// A known issue: the confirm leaves the producer in a transaction.
+/// The outage begins during a confirm, which leaves the producer in a transaction.
 pub async fn a_retired_producer_outlasts_an_outage(world: &World) {
     let (proxy, _) = Proxy::start(world).await;
     let (_, cards) = proxy.job(world, "cut").await;
-    let config = KafkaConfig::new(&proxy.address.to_string());
+    let mut config = KafkaConfig::new(&proxy.address.to_string());
+    config.properties.insert("transaction.timeout.ms".into(), "600000".into());
     let log = KafkaLog::new(KafkaConfig { timeout: Duration::from_secs(15), ..config }).unwrap();
     let since = Instant::now();
     let mut producer = loop {
@@ -213,12 +119,71 @@ pub async fn a_retired_producer_outlasts_an_outage(world: &World) {
         assert!(producer.confirm().await.is_err());
     }
     proxy.is_down.store(false, SeqCst);
-    let outcome = producer.confirm().await;
-    assert_ne!(outcome, Err(LogError::Fenced), "it has no newer owner");
+    // The catch-up asks again too, while the client has yet to reconnect.
+    let since = Instant::now();
+    while let Err(error) = producer.confirm().await {
+        assert_ne!(error, LogError::Fenced, "it has no newer owner");
+        assert!(since.elapsed() < TIMEOUT, "it is of no more use: {error}");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
     fence(&world.log, &cards).await.confirm().await.unwrap();
     assert!(producer.confirm().await.is_err(), "it has a newer owner");
-    let check = async { assert_eq!(outcome, Ok(()), "it is of no more use") };
-    should_panic("it is of no more use", check).await;
+}
+
+/// The broker times the probe's transaction out, so the producer is lost.
+pub async fn an_idle_task_fills_a_rebuilt_store_after_a_longer_one(world: &World) {
+    let (proxy, _late) = Proxy::start(world).await;
+    world.create("outlasted-cards-tidemark", &[("cleanup.policy", "compact")]).await;
+    let cards = PartitionId::new("outlasted", "cards", 0).unwrap();
+    let mut config = KafkaConfig::new(&proxy.address.to_string());
+    config.properties.insert("transaction.timeout.ms".into(), "20000".into());
+    let log = Arc::new(KafkaLog::new(KafkaConfig { timeout: TIMEOUT, ..config }).unwrap());
+    let stores = [StoreSpec::new("cards")];
+    let mut task = world.client.open(cards.task.clone(), log, &stores).await.unwrap();
+    world.succeed("rebuild outlasted/cards/0", "is rebuilt").await;
+    task.put(Store(0), b"last", b"1", Timestamp(1)).unwrap();
+    task.commit(1).await.unwrap();
+    proxy.keep_next(PRODUCE);
+    eventually(async || proxy.is_down.load(SeqCst)).await;
+    tokio::time::sleep(Duration::from_secs(35)).await;
+    proxy.is_down.store(false, SeqCst);
+    let end = task.offsets(Store(0)).committed;
+    eventually(async || world.client.describe(&cards).await.unwrap().durable == end.0).await;
+}
+
+/// Opens the task through a proxy that gives an old end for `topic`, as its deposed leader would.
+async fn open_beside_a_deposed_leader(world: &World, job: &str, topic: &str) -> Error {
+    let (proxy, _) = Proxy::start(world).await;
+    let (log, cards) = proxy.job(world, job).await;
+    let mut producer = fence(&world.log, &cards).await;
+    producer.send(0, a_row()).await.unwrap();
+    producer.commit(1).await.unwrap();
+    let (topic, admin) = (format!("{job}-{topic}"), world.admin.inner());
+    // This waits for the commit's markers.
+    let mut producer = fence(&world.log, &cards).await;
+    let (_, old_end) = block_in_place(|| admin.fetch_watermarks(&topic, 0, TIMEOUT)).unwrap();
+    producer.send(0, a_row()).await.unwrap();
+    producer.commit(2).await.unwrap();
+
+    let (log, stores) = (Arc::new(log), [StoreSpec::new("cards")]);
+    let open = || world.client.open(cards.task.clone(), log.clone(), &stores);
+    *proxy.old_end.lock().unwrap() = Some((topic, old_end));
+    let refusal = open().await.err().expect("the task lacks its last commit");
+    *proxy.old_end.lock().unwrap() = None;
+    assert_eq!(open().await.unwrap().position(), Some(2));
+    refusal
+}
+
+/// It would read its input again, onto rows that have it.
+pub async fn a_deposed_leader_gives_no_open_an_old_position(world: &World) {
+    let refusal = open_beside_a_deposed_leader(world, "repeated", "tidemark-positions").await;
+    assert!(matches!(&refusal, Error::Reopen(why) if why.contains("has reached")), "{refusal}");
+}
+
+/// A store that is only read has no first record to show it.
+pub async fn nor_old_rows(world: &World) {
+    let refusal = open_beside_a_deposed_leader(world, "misled", "cards-tidemark").await;
+    assert!(matches!(&refusal, Error::Reopen(why) if why.contains("have reached")), "{refusal}");
 }
 
 /// It begins a transaction that nobody ends, and the broker fences the producer when that times out.
@@ -282,13 +247,15 @@ pub async fn or_it_comes_from_an_earlier_open(world: &World) {
 pub async fn records_beyond_the_end_that_an_open_was_told_stop_its_first_transaction(
     world: &World,
 ) {
-    let (topic, cards) =
-        ("skipped-cards-tidemark", PartitionId::new("skipped", "cards", 0).unwrap());
-    world.create(topic, &[]).await;
+    let (topic, (proxy, _)) = ("skipped-cards-tidemark", Proxy::start(world).await);
+    let (log, cards) = proxy.job(world, "skipped").await;
     let earlier = world.writer(topic).producer;
     let end = async || world.log.extent(&cards).await.unwrap().end;
     for (were_committed, commits) in [(false, true), (true, true), (true, false)] {
-        let mut producer = fence(&world.log, &cards).await;
+        proxy.is_slow.store(false, SeqCst);
+        let mut producer = fence(&log, &cards).await;
+        // A read that gives nothing for a while must not be taken for a record.
+        proxy.is_slow.store(true, SeqCst);
         let (told, time) = (end().await, Header { key: "tidemark-time", value: Some(&[0; 8]) });
         let record = BaseRecord::to(topic).key("unseen").payload("row");
         earlier.begin_transaction().unwrap();
@@ -303,4 +270,56 @@ pub async fn records_beyond_the_end_that_an_open_was_told_stop_its_first_transac
         let outcome = if commits { producer.commit(1).await } else { producer.abort().await };
         assert_eq!(outcome.is_err(), were_committed, "{outcome:?}");
     }
+}
+
+/// To the open, the broker has yet to hear of its topic.
+pub async fn an_open_waits_for_a_topic_that_is_just_being_made(world: &World) {
+    let cards = PartitionId::new("newborn", "cards", 0).unwrap();
+    let make = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let topic = NewTopic::new("newborn-cards-tidemark", 1, TopicReplication::Fixed(1));
+        world.admin.create_topics([&topic], &Default::default()).await.unwrap();
+    };
+    let stores = [cards.store.clone()];
+    let (opened, ()) = tokio::join!(world.log.fence(&cards.task, &stores), make);
+    assert!(!matches!(opened, Err(LogError::Invalid(_))), "{:?}", opened.err());
+}
+
+/// Its own record and its markers take as many offsets as a newer owner's first write would.
+pub async fn a_position_without_an_answer_is_not_taken_for_a_newer_owners(world: &World) {
+    let (proxy, mut late) = Proxy::start(world).await;
+    let (_, cards) = proxy.job(world, "unanswered").await;
+    let mut config =
+        KafkaConfig { timeout: TIMEOUT, ..KafkaConfig::new(&proxy.address.to_string()) };
+    config.properties.insert("transaction.timeout.ms".into(), "10000".into());
+    config.properties.insert("message.timeout.ms".into(), "0".into());
+    let mut producer = fence(&KafkaLog::new(config).unwrap(), &cards).await;
+    let (topic, admin) = ("unanswered-tidemark-positions", world.admin.inner());
+    let end = || block_in_place(|| admin.fetch_watermarks(topic, 0, TIMEOUT)).unwrap().1;
+    // Each of the open's records has its marker by then.
+    eventually(async || end() == 4).await;
+    proxy.keep_next(PRODUCE);
+    let outage = async {
+        eventually(async || proxy.is_down.load(SeqCst)).await;
+        deliver(&mut late).await;
+        // The broker times the transaction out.
+        eventually(async || end() >= 6).await;
+        proxy.is_down.store(false, SeqCst);
+    };
+    let (outcome, ()) = tokio::join!(producer.commit(1), outage);
+    assert!(matches!(outcome, Err(LogError::Unavailable(_))), "it has no newer owner: {outcome:?}");
+}
+
+pub async fn a_deposed_leader_that_lacks_an_offset_has_lost_no_record(world: &World) {
+    let (proxy, _) = Proxy::start(world).await;
+    let (log, cards) = proxy.job(world, "lagging").await;
+    let mut producer = fence(&world.log, &cards).await;
+    for _ in 0..5 {
+        producer.send(0, a_row()).await.unwrap();
+    }
+    let end = producer.commit(1).await.unwrap()[0];
+    proxy.lacks_offset.store(true, SeqCst);
+    eventually(async || log.read(&cards, Offset(3), end, 1).await.unwrap().records.len() == 1)
+        .await;
+    assert!(!proxy.lacks_offset.load(SeqCst));
 }

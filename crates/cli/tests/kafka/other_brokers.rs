@@ -9,7 +9,7 @@ use tokio::io::{self, AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::fixture::{TIMEOUT, World, Writer};
-use crate::late_requests::{as_advertised, read_frame};
+use crate::proxy::{as_advertised, read_frame};
 
 const FETCH: [u8; 2] = 1_u16.to_be_bytes();
 const CREATE_TOPICS: [u8; 2] = 19_u16.to_be_bytes();

@@ -6,9 +6,11 @@
 
 use std::sync::Arc;
 
-use tidemark_protocol::wire::Description;
+use tidemark_protocol::wire::open::Proof;
+use tidemark_protocol::wire::{Description, Done};
 use tidemark_protocol::{LogEpoch, Offset};
 
+use super::checkpoints::{Resumption, Times, resumption};
 use super::open::{IfDropped, take_up};
 use super::{Import, Target};
 use crate::checkpoint::wall_clock;
@@ -46,6 +48,10 @@ impl CatchUp {
                         Ok(()) => self.catch_up(store, &found, producer).await,
                         // A newer owner replays the log itself.
                         Err(LogError::Fenced) => return,
+                        // Its producer may never work again. An import needs none, and fences no owner.
+                        Err(error) if !found.owned => {
+                            self.import(store, found.applied).await.map_err(|_| error.into())
+                        }
                         Err(error) => Err(error.into()),
                     },
                     Err(error) => Err(error),
@@ -105,16 +111,29 @@ impl CatchUp {
     async fn import(&self, store: &Opened, applied: u64) -> Result<(), Error> {
         let client = &self.owner.client;
         client.env.sleep(FENCED_CATCH_UP_DELAY).await;
-        if self.log.delete_retention(&store.id).await?.is_some() {
-            return Err(Error::Invalid("its log may have forgotten deletes that it lacks".into()));
+        let (now, extent) = (wall_clock(&client.env), self.log.extent(&store.id).await?);
+        if extent.end < self.committed(store) {
+            return Err(Error::Retry(extent.open_transaction(&store.id)));
         }
-        let extent = self.log.extent(&store.id).await?;
         let found = client.describe_from_memory(&store.id).await?;
         if !found.exists || (found.applied, found.durable) != (applied, applied) {
             return Err(Error::Retry("it is still being rebuilt".into()));
         }
         let target = Target::of_owner(&*self.log, store.id.clone(), store.settings, extent.clone());
-        let import = Import::open(client, Target { must_exist: true, ..target.await? }).await?;
+        let target = Target { must_exist: true, ..target.await? };
+        let (mut opened, partition) = target.open(client, Proof::Import(Done {})).await?;
+        let (offset, times) = (partition.tail.durable(), Times { fenced_at: now, opened_at: now });
+        let resumed = resumption(client, &*self.log, (&target, &opened), offset, times).await?;
+        opened.resumed_by = match resumed {
+            Resumption::Safe => None,
+            Resumption::Until(checkpoint) => Some(checkpoint),
+            Resumption::Unsafe => {
+                return Err(Error::Invalid(
+                    "its log may have forgotten deletes that it lacks".into(),
+                ));
+            }
+        };
+        let import = Import::start(client, target, (opened, partition));
         import.replay(&*self.log, &extent).await?;
         import.flush().await
     }

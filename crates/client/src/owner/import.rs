@@ -7,7 +7,8 @@ use tidemark_protocol::wire::{self, open::Proof};
 use tidemark_protocol::{ChangelogId, Epoch, Incarnation, Offset};
 
 use super::{Target, replay, start_senders};
-use crate::owner_state::Owner;
+use crate::owner_state::{Opened, Owner};
+use crate::partition::Partition;
 use crate::shared::Shared;
 use crate::{Changelog, Error, Extent, StoreIdentity};
 
@@ -21,9 +22,14 @@ pub struct Import {
 impl Import {
     pub(crate) async fn open(client: &Arc<Shared>, target: Target) -> Result<Self, Error> {
         let store = target.open(client, Proof::Import(wire::Done {})).await?;
+        Ok(Self::start(client, target, store))
+    }
+
+    /// For the `store` that an open of `target` has given.
+    pub(crate) fn start(client: &Arc<Shared>, target: Target, store: (Opened, Partition)) -> Self {
         let router = client.router(&target.id.task);
         let owner = Owner::new(client.clone(), router, vec![store], true);
-        Ok(Self { _senders: start_senders(&owner), changelog: target.extent.id, owner })
+        Self { _senders: start_senders(&owner), changelog: target.extent.id, owner }
     }
 
     /// Sends the log's records up to the end of `extent`. It may be called again with a later one.

@@ -40,8 +40,9 @@ pub(crate) async fn open_without_log(
     // A node of format 1 may not know the request's fields, and would open the store as it is.
     client.require_format(&targets[0].id, Format::V2, "a store without a log").await?;
     let mut counter = Counter::default();
-    let stores =
-        open_without_log_epoch(client, (&targets, IfDropped::Create), &mut counter).await?;
+    let stores = open_without_log_epoch(client, (&targets, IfDropped::Create), &mut counter).await;
+    // Some may have been opened by then.
+    let stores = stores.map_err(|error| error.in_doubt(&targets[0].id, "opened"))?;
     counter.committed = stores.iter().map(|(_, partition)| partition.tail.durable()).collect();
     counter.ends.clone_from(&counter.committed);
     let owner = Owner::new(client.clone(), client.router(&task), stores, false);

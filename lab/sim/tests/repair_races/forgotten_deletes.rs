@@ -619,3 +619,24 @@ async fn a_rebuild_drops_nothing_if_the_log_is_trimmed_while_its_coverage_is_che
     );
     assert_eq!(incarnation(&world).await, 1);
 }
+
+/// Its producer is of no more use, so it can only import. A rebuild on Kafka leaves a checkpoint, as `keep_rows` does.
+#[tokio::test(start_paused = true)]
+async fn an_idle_owner_imports_its_last_commit_only_while_no_delete_can_be_forgotten() {
+    for (away, catches_up) in [(RETENTION / 10, true), (RETENTION * 2, false)] {
+        let world = World::new().await;
+        let log = SilentLog::new(&world);
+        let mut task = log.open(&world).await.unwrap();
+        commit_a_row(&mut task).await;
+        task.flush().await.unwrap();
+        world.client.rebuild(&world.partition, &log, None, None).await.unwrap();
+        world.client.keep_rows(&world.partition, &log).await.unwrap();
+        world.log.state.lock().goes_away_at_confirm = true;
+        commit_a_row(&mut task).await;
+        world.env.sleep(away).await;
+        assert!(std::mem::take(&mut world.log.state.lock().is_away));
+        world.env.sleep(100 * SLOW).await;
+        let durable = world.client.describe(&world.partition).await.unwrap().durable;
+        assert_eq!(durable, 1 + u64::from(catches_up));
+    }
+}

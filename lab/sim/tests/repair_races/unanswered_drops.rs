@@ -76,6 +76,34 @@ async fn so_has_a_restore() {
     assert!(unknown > 0);
 }
 
+/// Without a log, an open discards the rows that its snapshot lacks.
+#[tokio::test(start_paused = true)]
+async fn and_so_has_an_open() {
+    for has_log in [false, true] {
+        let mut unknown = 0;
+        for replies in 0.. {
+            let world = World::new().await;
+            let network = DeafNetwork(Arc::new(replies.into()), world.network.clone());
+            let client = Client::on(world.env.clone(), Arc::new(network), Config::new([NODE]));
+            let (task, store) = (world.partition.task.clone(), StoreSpec::new("store"));
+            let outcome = match has_log {
+                true => client.open(task, Arc::new(world.log.clone()), &[store]).await,
+                false => client.open_without_log(task, &[(store, None)]).await,
+            };
+            match outcome {
+                Ok(_) => break,
+                Err(Error::Retry(why)) => {
+                    let store = world.client.describe(&world.partition).await.unwrap();
+                    assert!(!store.exists, "after {replies} replies: {why}");
+                }
+                Err(Error::Reopen(_)) => unknown += 1,
+                Err(error) => panic!("{error}"),
+            }
+        }
+        assert!(unknown > 0);
+    }
+}
+
 /// Keeps a copy of every message that it passes on.
 struct RecordingNetwork(Arc<Mutex<Vec<Requests>>>, Arc<PerfectNetwork>);
 

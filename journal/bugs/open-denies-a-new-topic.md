@@ -1,0 +1,13 @@
+# An open just after its topic was made said that Kafka has no changelog
+
+A lead of an independent tester (a model).
+
+**How it showed.** Twice on loaded brokers, 1 to 3 s after the topic was made, the open gave `Invalid`, on which a job stops.
+
+**Cause.** Brokers hear of a new topic one by one, and the first answer was final.
+
+**Fix.** An open asks for up to 10 s. So does any call for a topic that the process has seen before.
+
+**Test.** `an_open_waits_for_a_topic_that_is_just_being_made`.
+
+**Cost.** A topic that is truly missing is named 10 s later.
