@@ -181,6 +181,7 @@ either what was chosen or a target that was missed.
 | entry | the question |
 | --- | --- |
 | [restore-checks-first](restore-checks-first.md) | How does a restore know that it loses nothing? |
+| [deleting-backups](deleting-backups.md) | How is a backup deleted while others are being made? |
 | [export](export.md) | How does a changelog get back the rows that only its store has? |
 | [leads-of-the-tools](leads-of-the-tools.md) | What came of the review's leads on the operator's tools, and of random sequences of commands? |
 | [a-cut-comes-from-the-job](a-cut-comes-from-the-job.md) | How does a snapshot know that it can be cloned? |

@@ -32,11 +32,9 @@ The review of c591417b ended two reports with leads that it had not shown.
 | --- | --- |
 | `snapshot create --allow-behind --timeout 8s` said that the node did not answer. | It asked the node to wait 8 s for an owner. Now that is at most half the timeout. There is no test. |
 | A bad deploy may begin to write one of its job's inputs, and its rollback is not refused. | Only read. The clone reads those records once, as any input. The snapshot's code does not write them again. |
-
-## No command deletes a backup
-
-known-26 stays a limit. Backups under one URL share files, and several clusters may write there. A command that deletes the files which no backup names can be paused just before a delete, while another
-backup finds that file sound and is confirmed. Excluding that needs names that are never used twice, and so a new format of backups. None was built. The manual's way has no such race: begin a new URL, and delete the old one whole.
+| `export` has no margin before `retention.ms`. | Its records must now last an hour, or a tenth of that: `or_where_they_would_last_only_for_minutes`. |
+| A Flink partition that has released a savepoint and all later checkpoints is excused by another's mark. | Not if its last snapshot is a later one that others still have. Once none has, it looks like one that its job had left before. |
+| A job with a `TopicNameExtractor` is refused a clone for a later record in a global table. | It stays so: nothing shows that the job did not write that record. |
 
 ## Random sequences of commands
 

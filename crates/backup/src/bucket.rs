@@ -5,6 +5,8 @@
 //! | `files/STORE/N/FILE` | a file as the cluster had it. Snapshots share these. |
 //! | `images/STORE/N/ID` | a partition's snapshot. It is written once its files have been read back. |
 //! | `snapshots/NAME` | the [`Catalog`]. It is written last. |
+//! | `needs/NAME/MARK-CHECKSUM` | the images and files of a backup. It is written first. |
+//! | `deleting/RANDOM` | the images and files that a deletion may remove, until none of its requests can land. |
 //!
 //! Several clusters may share a bucket. So images and catalogs change only by compare-and-swap.
 
@@ -16,10 +18,11 @@ use tidemark_client::Error;
 use tidemark_env::Env;
 use tidemark_protocol::{Name, PartitionId, SnapshotId};
 use tidemark_storage::{Bucket, Error as StorageError, Object, Storage};
-use tidemark_tree::ImageFile;
+use tidemark_tree::{ImageFile, SnapshotImage};
 
 use crate::catalog::Catalog;
 use crate::constants::MAX_UPDATE_ROUNDS;
+use crate::job_snapshot::for_all;
 use crate::link_window::LinkWindow;
 
 /// A bucket that holds backups.
@@ -46,7 +49,34 @@ impl BackupBucket {
 
     /// The names of the job's finished backups.
     pub async fn names(&self, job: &Name) -> Result<Vec<String>, Error> {
-        Ok(self.sizes(&format!("backups/{job}/snapshots")).await?.into_keys().collect())
+        let mut catalogs = self.catalogs(job).await?;
+        catalogs.retain(|_, catalog| !catalog.as_ref().is_ok_and(Catalog::is_empty));
+        Ok(catalogs.into_keys().collect())
+    }
+
+    /// By their names, the malformed ones too.
+    pub(crate) async fn catalogs(
+        &self,
+        job: &Name,
+    ) -> Result<BTreeMap<String, Result<Catalog, Error>>, Error> {
+        let folder = job_folder(job, "snapshots");
+        let read = async |name: String| {
+            let path = format!("{folder}/{name}");
+            Ok((name, parse_catalog(&path, self.get(&path).await?)))
+        };
+        let names = self.sizes(&folder).await?.into_keys();
+        Ok(for_all(names.map(read).collect()).await?.into_iter().collect())
+    }
+
+    pub(crate) async fn image(
+        &self,
+        partition: &PartitionId,
+        id: SnapshotId,
+    ) -> Result<SnapshotImage, Error> {
+        let path = image_path(partition, id);
+        let bytes = self.get(&path).await?.ok_or("it is missing");
+        let image = bytes.and_then(|bytes| SnapshotImage::parse(partition, bytes));
+        image.map_err(|problem| corrupt(&path, problem))
     }
 
     /// The size of each of the partition's files, by its name.
@@ -123,11 +153,22 @@ impl BackupBucket {
     }
 
     async fn sizes(&self, folder: &str) -> Result<BTreeMap<String, u64>, Error> {
+        let named = |(path, size): (String, _)| Some((path.rsplit_once('/')?.1.into(), size));
+        Ok(self.list(folder).await?.into_iter().filter_map(named).collect())
+    }
+
+    /// The size of each object under `folder`, by its path.
+    pub(crate) async fn list(&self, folder: &str) -> Result<BTreeMap<String, u64>, Error> {
         let listed = self.storage.list(folder).await.map_err(|error| failure(folder, error))?;
-        Ok(listed
-            .iter()
-            .filter_map(|it| Some((it.path.rsplit_once('/')?.1.into(), it.size_bytes)))
-            .collect())
+        Ok(listed.into_iter().map(|it| (it.path, it.size_bytes)).collect())
+    }
+
+    /// Deletes the objects, and says whether an attempt has failed, and so may yet land.
+    pub(crate) async fn remove(&self, paths: &[String]) -> Result<bool, Error> {
+        if self.storage.delete_once(paths).await.is_ok() {
+            return Ok(false);
+        }
+        self.storage.delete(paths).await.map(|()| true).map_err(|error| failure(&paths[0], error))
     }
 }
 
@@ -140,11 +181,15 @@ pub(crate) fn image_path(partition: &PartitionId, id: SnapshotId) -> String {
 }
 
 pub(crate) fn catalog_path(job: &Name, name: &Name) -> String {
-    format!("backups/{job}/snapshots/{name}")
+    format!("{}/{name}", job_folder(job, "snapshots"))
+}
+
+pub(crate) fn job_folder(job: &Name, kind: &str) -> String {
+    format!("backups/{job}/{kind}")
 }
 
 fn folder(kind: &str, PartitionId { task, store }: &PartitionId) -> String {
-    format!("backups/{}/{kind}/{store}/{}", task.job, task.index)
+    format!("{}/{store}/{}", job_folder(&task.job, kind), task.index)
 }
 
 pub(crate) fn parse_catalog(path: &str, stored: Option<Bytes>) -> Result<Catalog, Error> {

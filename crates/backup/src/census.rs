@@ -26,19 +26,38 @@ pub struct Census {
 impl Census {
     /// Reads each manifest.
     pub async fn take(client: &Client, job: &Name) -> Result<Self, Error> {
+        let mut census = Self { sound: BTreeMap::new(), corrupt: BTreeMap::new(), taken_in: None };
+        census.read(client, client.partitions(job).await?).await?;
+        // A manifest that was copied back lacks the later snapshots until its primary has seen it, and would look as
+        // if its job had left it behind.
+        let all = census.sound.values().flat_map(|it| &it.snapshots);
+        let ids = BTreeSet::from_iter(all.filter(|it| it.label.is_none()).map(|it| it.id));
+        let has_all = |it: &wire::Description| {
+            it.snapshots.iter().filter(|it| it.label.is_none()).count() == ids.len()
+        };
+        let doubted = census.sound.iter().filter(|(_, it)| !has_all(it)).map(|(at, _)| at.clone());
+        let refresh = async |partition: PartitionId| match client.refresh(&partition).await {
+            Ok(_) | Err(Error::Corrupt(_)) => Ok(partition),
+            Err(error) => Err(error),
+        };
+        let doubted = for_all(doubted.map(refresh).collect()).await?;
+        census.read(client, doubted).await?;
+        Ok(census)
+    }
+
+    async fn read(&mut self, client: &Client, partitions: Vec<PartitionId>) -> Result<(), Error> {
         let peek = async |partition: PartitionId| match client.peek(&partition).await {
             found @ (Ok(_) | Err(Error::Corrupt(_))) => Ok((partition, found)),
             Err(error) => Err(error),
         };
-        let mut census = Self { sound: BTreeMap::new(), corrupt: BTreeMap::new(), taken_in: None };
-        let listed = client.partitions(job).await?;
-        for (partition, found) in for_all(listed.into_iter().map(peek).collect()).await? {
+        for (partition, found) in for_all(partitions.into_iter().map(peek).collect()).await? {
+            self.sound.remove(&partition);
             match found {
-                Ok(description) => _ = census.sound.insert(partition, description),
-                Err(error) => _ = census.corrupt.insert(partition, error),
+                Ok(description) => _ = self.sound.insert(partition, description),
+                Err(error) => _ = self.corrupt.insert(partition, error),
             }
         }
-        Ok(census)
+        Ok(())
     }
 
     /// Each partition that has a snapshot of that name.
@@ -82,7 +101,7 @@ impl Census {
     /// The partitions that may belong with these `parts`. Only a label tells how many there are. Without one, each
     /// partition counts unless it shows that it took no part.
     fn lacking(&self, parts: &Parts) -> BTreeSet<PartitionId> {
-        let id = parts.values().find(|it| it.label.is_none()).map(|it| it.id);
+        let is_unlabelled = parts.values().any(|it| it.label.is_none());
         let is_complete = parts.iter().any(|(partition, part)| {
             let all = self.sound[partition].snapshots.iter();
             is_of_flink(partition)
@@ -94,8 +113,13 @@ impl Census {
         let earlier = BTreeSet::from_iter(parts.iter().flat_map(|(partition, part)| {
             self.sound[partition].snapshots.iter().map(|it| it.id).take_while(|&it| it != part.id)
         }));
+        let since = BTreeSet::from_iter(parts.iter().flat_map(|(partition, part)| {
+            self.sound[partition].snapshots.iter().map(|it| it.id).skip_while(|&it| it != part.id)
+        }));
         let may_belong = |(partition, found): &(&PartitionId, &wire::Description)| {
-            let Some(id) = id.filter(|_| found.epoch < EPOCH_AFTER_A_LOSS) else { return true };
+            if !is_unlabelled || found.epoch >= EPOCH_AFTER_A_LOSS {
+                return true;
+            }
             if !found.exists && !found.has_predecessor {
                 // The job has given it up, unless its store goes on above it.
                 return last_tasks.get(&partition.store) > Some(&partition.task.index);
@@ -103,7 +127,9 @@ impl Census {
             // Flink marks a checkpoint only once no task has yet to take it, or an earlier one. A partition
             // that has released it has come at least as far.
             !is_complete
-                || [found.last_snapshot, found.opened_at_snapshot].contains(&id)
+                || [found.last_snapshot, found.opened_at_snapshot]
+                    .iter()
+                    .any(|id| since.contains(id))
                 || found.snapshots.iter().any(|it| !earlier.contains(&it.id))
         };
         let expected = self.sound.iter().filter(may_belong).map(|(partition, _)| partition);

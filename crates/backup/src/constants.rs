@@ -39,6 +39,8 @@ pub(crate) const LINK_WINDOW_BEST_TIMES: f64 = 2.0;
 pub(crate) const MAX_COPY_ROUNDS: usize = 8;
 /// How often an image or a catalog is written, while other commands keep changing it.
 pub(crate) const MAX_UPDATE_ROUNDS: usize = 8;
+/// Some providers delete one object at a time, and all must be gone within one request's timeout.
+pub(crate) const DELETES_PER_REQUEST: usize = 100;
 /// A restore that stops between its copy and its switch can be taken up for this long.
 pub(crate) const RESTORE_COPY_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 /// How long a read of a snapshot's rows may wait for a node that is taking the partition over.

@@ -18,12 +18,22 @@ impl Copier {
     pub async fn back_up(&self, bucket: &BackupBucket) -> Result<(), Error> {
         let snapshot = &self.from.snapshot;
         let path = catalog_path(&snapshot.job, &snapshot.name);
+        let first = bucket.get(&path).await?;
+        let mark = parse_catalog(&path, first.clone())?.mark;
         let catalog = |stored| {
-            let catalog = Catalog::of(snapshot, &parse_catalog(&path, stored)?);
+            let stored = parse_catalog(&path, stored)?;
+            if stored.mark != mark {
+                return Err(Error::Invalid(format!(
+                    "backup {} was deleted meanwhile",
+                    snapshot.name
+                )));
+            }
+            let catalog = Catalog::of(snapshot, &stored);
             Ok(Bytes::from(catalog.ok_or_else(|| self.name_is_taken())?.text()))
         };
         // So that a refusal comes before the copy, if it can.
-        catalog(bucket.get(&path).await?)?;
+        catalog(first)?;
+        bucket.reserve((&snapshot.job, &snapshot.name), mark, &self.from.images).await?;
         self.for_each_partition(|partition| self.back_up_partition(bucket, partition)).await?;
         bucket.update(&path, catalog).await
     }

@@ -2,6 +2,7 @@
 //!
 //! `create` takes a `job_snapshot`, and a `census` finds it again. A `copier` reads one from a `source`, and writes it to a backup's `bucket`
 //! (`copy_out`) or to a cluster's partitions (`copy_in`). A `link_window` paces the transfers to and from the bucket.
+//! A `deletion` of backups and a copy keep out of each other's way by an `object_list` each.
 //!
 //! A cluster's files are read and written only through its nodes. So tokens govern a copy, and each file is
 //! written by its partition's primary.
@@ -15,8 +16,10 @@ mod copier;
 mod copy_in;
 mod copy_out;
 mod create;
+mod deletion;
 mod job_snapshot;
 mod link_window;
+mod object_list;
 mod source;
 mod target;
 
@@ -25,6 +28,7 @@ pub use crate::census::Census;
 pub use crate::copier::{Copier, CopyProgress};
 pub use crate::copy_in::{CLONE_ORIGIN, LogStart};
 pub use crate::create::SnapshotTaker;
+pub use crate::deletion::Deleted;
 pub use crate::job_snapshot::JobSnapshot;
 pub use crate::source::OpenSnapshot;
 pub use crate::target::Target;

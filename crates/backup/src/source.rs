@@ -9,7 +9,7 @@ use tidemark_limits::ByteSemaphore;
 use tidemark_protocol::{Name, PartitionId, SNAPSHOT_PIECE_BYTES, SnapshotId, wire};
 use tidemark_tree::{ImageFile, SnapshotImage};
 
-use crate::bucket::{BackupBucket, corrupt, file_path, image_path};
+use crate::bucket::{BackupBucket, corrupt, file_path};
 use crate::constants::PIECES_IN_FLIGHT_BYTES;
 use crate::job_snapshot::{JobSnapshot, for_all};
 use crate::target::Target;
@@ -58,21 +58,18 @@ impl OpenSnapshot {
         name: &Name,
     ) -> Result<Option<Self>, Error> {
         let read = async |(partition, id): (PartitionId, SnapshotId)| {
-            let path = image_path(&partition, id);
-            let bytes = bucket.get(&path).await?.ok_or("it is missing");
-            let image = bytes.and_then(|bytes| SnapshotImage::parse(&partition, bytes));
-            Ok((partition, image.map_err(|problem| corrupt(&path, problem))?))
+            bucket.image(&partition, id).await.map(|image| (partition, image))
         };
         let mut catalog = bucket.catalog(target.job(), name).await?;
         // An id may lack its leading zeros.
-        if let (true, Ok(id)) = (catalog.0.is_empty(), name.as_str().parse::<SnapshotId>()) {
+        if let (true, Ok(id)) = (catalog.is_empty(), name.as_str().parse::<SnapshotId>()) {
             catalog = bucket.catalog(target.job(), &Name::new(&id.to_string())?).await?;
         }
         let wanted = catalog.images().filter(|(partition, _)| target.contains(partition));
         let images = BTreeMap::from_iter(for_all(wanted.map(read).collect()).await?);
         let parts =
             images.iter().map(|(partition, it)| (partition.clone(), it.snapshot().to_wire()));
-        let lacking = catalog.0.into_iter().filter(|(_, id)| id.is_none()).map(|(at, _)| at);
+        let lacking = catalog.ids.into_iter().filter(|(_, id)| id.is_none()).map(|(at, _)| at);
         let found = JobSnapshot::of(parts.collect(), lacking.collect())?;
         Ok(found.map_or(Ok(None), |it| it.within(target))?.map(|snapshot| Self {
             snapshot,

@@ -1,13 +1,16 @@
-//! `tidemark backup`.
+//! `tidemark backup`, and `tidemark snapshot delete --from`.
 
 use std::process::ExitCode;
 
-use tidemark_backup::Target;
+use serde_json::json;
+use tidemark_backup::{Deleted, Target};
+use tidemark_env::Env;
 use tidemark_protocol::Name;
 
-use super::snapshot_copy::{TakenIn, copy, open, open_bucket};
+use super::snapshot_copy::{TakenIn, copy, copy_error, open, open_bucket};
 use crate::connect::NodeArgs;
-use crate::console_io::{Output, some};
+use crate::console_io::{Confirmation, Output, size, some, waiting};
+use crate::exit_code::Exit;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -39,6 +42,37 @@ pub async fn run(
     facts["partitions"] = partitions.into();
     output.print(&facts, || {
         format!("backed up snapshot {snapshot} of {target} in {count}: {}", copied.text())
+    })?;
+    Ok(ExitCode::SUCCESS)
+}
+
+pub async fn delete(
+    url: &str,
+    (target, asked): (&Target, &[Name]),
+    confirmation: Confirmation,
+    output: Output,
+) -> anyhow::Result<ExitCode> {
+    let Target::Stores(job, None) = target else {
+        return Err(Exit::Usage.because("a backup is deleted whole, so name only its job"));
+    };
+    let (bucket, mut names) = (open_bucket(url)?, Vec::new());
+    for name in asked {
+        let why = format!("the bucket has no backup {name} of {job}; nothing was changed");
+        names.push(bucket.find(job, name).await?.ok_or_else(|| Exit::Absent.because(why))?);
+    }
+    let count = some(names.len() as u64, "backup");
+    let effect = "They may have the only copy of some rows.";
+    confirmation.ask(&format!("This deletes {count} of {job}. {effect}"), "delete")?;
+    let spinner = waiting("deleting");
+    let Deleted { files, size_bytes, unfinished } =
+        bucket.delete(&Env::system(), job, &names).await.map_err(copy_error)?;
+    drop(spinner);
+    let facts = json!({"files": files, "deleted_bytes": size_bytes, "unfinished": unfinished});
+    output.print(&facts, || {
+        let kept = |name| format!("\nbackup {name} is not finished, and keeps its files");
+        let (files, size) = (some(files, "file"), size(size_bytes));
+        format!("deleted {count} of {job}, with {files} of {size}")
+            + &String::from_iter(unfinished.iter().map(kept))
     })?;
     Ok(ExitCode::SUCCESS)
 }

@@ -9,6 +9,7 @@ use tidemark_client::SnapshotUpdate;
 use tidemark_monitor::{SnapshotListing, SnapshotSummary};
 use tidemark_protocol::{Name, SnapshotId};
 
+use super::backup;
 use super::stores::manifest_progress;
 use crate::connect::NodeArgs;
 use crate::console_io::{Confirmation, Output, age, progress, size, some, table};
@@ -51,6 +52,9 @@ struct DeleteArgs {
     /// The snapshots, as `list` shows them
     #[arg(value_name = "NAME", required = true)]
     ids: Vec<Name>,
+    /// Delete the job's backups of these names from this bucket instead, with the files that no other backup needs
+    #[arg(long, value_name = "URL")]
+    from: Option<String>,
     #[command(flatten)]
     confirmation: Confirmation,
     #[command(flatten)]
@@ -74,7 +78,10 @@ pub async fn run(Args { command }: Args) -> anyhow::Result<ExitCode> {
 }
 
 async fn delete(args: DeleteArgs) -> anyhow::Result<ExitCode> {
-    let DeleteArgs { target, ids, confirmation, output, nodes } = args;
+    let DeleteArgs { target, ids, from, confirmation, output, nodes } = args;
+    if let Some(url) = from {
+        return backup::delete(&url, (&target, &ids), confirmation, output).await;
+    }
     let mut listing = list(&nodes, Some(&target)).await?;
     let is_named = |snapshot: &SnapshotSummary, name: &Name| {
         snapshot.id == name.as_str()

@@ -5,19 +5,21 @@ use std::num::NonZeroUsize;
 use std::process::ExitCode;
 
 use bytesize::ByteSize;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, stream};
 use serde_json::json;
+use tidemark_backup::Target;
 use tidemark_client::{Client, PartitionId, Verified};
 #[cfg(feature = "kafka")]
 use tidemark_kafka::StoreFormat;
 use tidemark_protocol::{Name, wire};
 
-use super::stores;
+use super::{snapshot, stores};
 use crate::connect::{Log, LogArgs, NodeArgs};
 use crate::console_io::{Output, progress};
 use crate::exit_code::{Exit, log_work_error};
 
 #[derive(clap::Args)]
+#[command(mut_group("changelog", |it| it.required(false)))]
 pub struct Args {
     /// The job whose partitions to check. It can keep running
     job: Name,
@@ -43,13 +45,13 @@ pub struct Args {
 pub async fn run(
     Args { job, only, output, log, memory, parallel, nodes }: Args,
 ) -> anyhow::Result<ExitCode> {
-    let (client, log) = (nodes.client()?, log.connect()?);
-    let Partitions { paired, unpaired, without_log, only_stored } =
-        partitions(&client, &nodes, &log, &job, &only).await?;
-    let log = log.changelog();
+    let (client, log) = (nodes.client()?, log.connect_if_named()?);
+    let Partitions { paired, unpaired, without_log, only_stored, only_snapshots } =
+        partitions(&client, &nodes, log.as_ref(), &job, &only).await?;
+    let log = || log.as_ref().expect("only a log pairs a partition").changelog();
     let memory_bytes = memory.as_u64() / paired.len().clamp(1, parallel.get()) as u64;
     let mut outcomes = stream::iter(&paired)
-        .map(async |partition| (partition, client.verify(partition, log, memory_bytes).await))
+        .map(async |partition| (partition, client.verify(partition, log(), memory_bytes).await))
         .buffered(parallel.get());
     let (mut agreed, mut uncompared, mut failures) = (0, unpaired.len(), Vec::new());
     let bar = progress("verifying", Some(paired.len() as u64));
@@ -76,8 +78,12 @@ pub async fn run(
         bar.inc(1);
     }
     bar.finish_and_clear();
-    failures.extend(verify_files(&client, &without_log, None, parallel, output).await?);
-    let why = Some("it has no changelog");
+    for (partitions, why) in
+        [(without_log, Files::WithoutLog), (only_snapshots, Files::OfSnapshots)]
+    {
+        failures.extend(verify_files(&client, &partitions, why, parallel, output).await?);
+    }
+    let why = Files::Uncompared("it has no changelog");
     let corrupt = verify_files(&client, &only_stored, why, parallel, output).await?;
     uncompared += only_stored.len() - corrupt.len();
     failures.extend(corrupt);
@@ -93,16 +99,31 @@ pub async fn run(
     Ok(worst.or((uncompared > 0).then_some(Exit::Uncompared)).map_or(ExitCode::SUCCESS, Into::into))
 }
 
-/// For partitions whose rows there is nothing to compare with. Those that should have a log come with the reason
-/// `why` not. Returns their errors.
+/// Why only the files of a partition are checked.
+#[derive(Clone, Copy)]
+enum Files {
+    WithoutLog,
+    /// It has no present rows.
+    OfSnapshots,
+    /// It should have a log.
+    Uncompared(&'static str),
+}
+
+/// For partitions whose rows there is nothing to compare with. Returns their errors.
 async fn verify_files(
     client: &Client,
     partitions: &[PartitionId],
-    why: Option<&str>,
+    why: Files,
     parallel: NonZeroUsize,
     output: Output,
 ) -> anyhow::Result<Vec<anyhow::Error>> {
-    let verify = async |partition| (partition, client.verify_on_nodes(partition).await);
+    // An idle primary does not know that an operator has put another manifest back.
+    let verify = |partition| {
+        let refreshed = client.describe_for_drop(partition);
+        refreshed
+            .and_then(move |_| client.verify_on_nodes(partition))
+            .map(move |it| (partition, it))
+    };
     let (mut outcomes, mut failures) =
         (stream::iter(partitions).map(verify).buffered(parallel.get()), Vec::new());
     while let Some((partition, outcome)) = outcomes.next().await {
@@ -110,10 +131,14 @@ async fn verify_files(
             Ok(wire::Verified { files, bytes }) => {
                 let intact = format!("{files} intact files of {}", ByteSize(bytes));
                 let (mut facts, line) = match why {
-                    None => {
+                    Files::WithoutLog => {
                         (json!({"without_log": true}), format!("ok: it has no log, and {intact}"))
                     }
-                    Some(why) => (
+                    Files::OfSnapshots => (
+                        json!({"only_snapshots": true}),
+                        format!("ok: it has only snapshots, with {intact}"),
+                    ),
+                    Files::Uncompared(why) => (
                         json!({"compared": false, "reason": why}),
                         format!("not compared, since {why}: {intact}"),
                     ),
@@ -142,6 +167,8 @@ struct Partitions {
     without_log: Vec<PartitionId>,
     /// Those whose changelog is gone or hidden, so that the store may have their only copy.
     only_stored: Vec<PartitionId>,
+    /// Those that were dropped, or have yet to be opened at a snapshot that was restored.
+    only_snapshots: Vec<PartitionId>,
 }
 
 #[cfg_attr(
@@ -151,7 +178,7 @@ struct Partitions {
 async fn partitions(
     client: &Client,
     nodes: &NodeArgs,
-    log: &Log,
+    log: Option<&Log>,
     job: &Name,
     only: &[Name],
 ) -> anyhow::Result<Partitions> {
@@ -163,7 +190,15 @@ async fn partitions(
             without_log.extend(store.partitions()?);
         }
     }
-    let mut logged = log.partitions(job).await?;
+    let snapshots =
+        snapshot::list(nodes, Some(&Target::Stores(job.clone(), None))).await?.snapshots;
+    let existing = BTreeSet::from_iter(stored.iter().cloned());
+    let with_snapshots = BTreeSet::from_iter(snapshots.into_iter().flat_map(|it| it.partitions));
+    stored.extend(with_snapshots.difference(&existing).cloned());
+    let mut logged = match log {
+        Some(log) => log.partitions(job).await?,
+        None => Vec::new(),
+    };
     let is_known = |name| stored.iter().chain(&logged).any(|partition| is_of(partition, name));
     if let Some(name) = only.iter().find(|name| !is_known(name)) {
         return Err(Exit::Absent.because(format!("{job} has no store named {name}")));
@@ -172,13 +207,14 @@ async fn partitions(
     stored.retain(is_wanted);
     logged.retain(is_wanted);
     let (mut found, absent) = match log {
+        None => (Partitions::default(), format!("there is no {job}")),
         #[cfg(feature = "lab")]
-        Log::StandIn(_) => (
+        Some(Log::StandIn(_)) => (
             Partitions { paired: logged, ..Partitions::default() },
             format!("the log knows no job named {job}"),
         ),
         #[cfg(feature = "kafka")]
-        Log::Kafka(log) => (
+        Some(Log::Kafka(log)) => (
             partitions_in_kafka(client, log, logged).await?,
             format!("no changelog of a job named {job} is in the store"),
         ),
@@ -190,6 +226,10 @@ async fn partitions(
     for partition in stored.into_iter().filter(|id| !paired.contains(id)) {
         match without_log.contains(&partition) {
             true => found.without_log.push(partition),
+            false if !existing.contains(&partition) => found.only_snapshots.push(partition),
+            false if log.is_none() => {
+                return Err(Exit::Usage.because(format!("{partition} has a log, so give --kafka")));
+            }
             false => found.only_stored.push(partition),
         }
     }

@@ -16,12 +16,12 @@ use crate::{TIMEOUT, World, eventually, root};
 const OPERATOR: &str = "cbc357ccb763df2852fee8c4fc7d55f2";
 
 impl World {
-    async fn create(&self, args: &str) -> crate::Ran {
+    pub async fn create(&self, args: &str) -> crate::Ran {
         self.run(&format!("snapshot create {args} --logs {}", self.cluster.logs[0].address())).await
     }
 
     /// Backups have a folder of their own, so they can share the cluster's bucket.
-    fn backup_url(&self) -> String {
+    pub fn backup_url(&self) -> String {
         format!("http://{}/{BUCKET}", self.cluster.s3[0].address())
     }
 
@@ -31,7 +31,7 @@ impl World {
     }
 
     /// Task 0 of the job `pay` sets a key in both its stores, and stops.
-    async fn pay(&self, position: u64, key: &str) {
+    pub async fn pay(&self, position: u64, key: &str) {
         let mut task = self.open(&Client::new(self.config()), "pay", 0, &["cards", "seen"]).await;
         for store in [Store(0), Store(1)] {
             task.put(store, key.as_bytes(), b"paid", Timestamp::ZERO).unwrap();
@@ -405,9 +405,11 @@ async fn a_savepoint_needs_no_partition_that_a_later_checkpoint_has_left_behind(
     world.run("snapshot list bare").await.expect(0, "unknown");
     let backup = format!("backup bare 2 --to {}", world.backup_url());
     world.run(&backup).await.expect(0, "in 2 partitions");
-    let release = SnapshotUpdate { release: vec![id(2)], ..Default::default() };
-    client.update_snapshots(&partition(1), &release).await.unwrap();
-    world.run(&backup).await.expect(1, "/1:");
+    for number in [2, 3] {
+        let release = SnapshotUpdate { release: vec![id(number)], ..Default::default() };
+        client.update_snapshots(&partition(1), &release).await.unwrap();
+        world.run(&backup).await.expect(1, "/1:");
+    }
 }
 
 #[tokio::test]
@@ -465,5 +467,70 @@ async fn a_mark_excuses_neither_a_rust_task_that_is_late_nor_a_manifest_that_was
         open(1).await.unwrap();
         let backup = format!("backup {job} 1 --to {}", world.backup_url());
         world.run(&backup).await.expect(1, &format!("lacks {}", partition(1)));
+    }
+}
+
+#[tokio::test]
+async fn a_restore_that_is_given_the_log_replays_it_for_an_idle_owner() {
+    let world = World::start(1, "").await;
+    world.pay(1, "first").await;
+    world.create("pay first").await.expect(0, "took");
+    world.pay(2, "second").await;
+    let mut idle = world.open(&Client::new(world.config()), "pay", 0, &["cards", "seen"]).await;
+    world.run("restore pay first --yes").await.expect(0, "or give --kafka");
+    let restore = format!("restore pay first --yes --logs {}", world.cluster.logs[0].address());
+    world.run(&restore).await.expect(0, "restored 2 partitions");
+    world.run("get pay/seen/0 second").await.expect(0, "paid");
+
+    idle.put(Store(1), b"third", b"paid", Timestamp::ZERO).unwrap();
+    idle.commit(3).await.unwrap();
+    assert!(matches!(idle.flush().await, Err(Error::Fenced(_))));
+    drop(idle);
+    world.pay(4, "fourth").await;
+    world.run("get pay/seen/0 third").await.expect(0, "paid");
+}
+
+#[tokio::test]
+async fn verify_checks_a_partition_that_has_only_snapshots_and_needs_no_log_for_that() {
+    let world = World::start(1, "").await;
+    let storage = world.cluster.storage();
+    for index in 0..2 {
+        world.checkpoint(index, "paid").await;
+    }
+    world.run("drop bare/cards/1 --yes --snapshots keep").await.expect(0, "dropped");
+    world.run("verify bare").await.expect(0, "bare/cards/1 ok: it has only snapshots");
+    let files = storage.list("files").await.unwrap();
+    let file = files.iter().find(|file| file.path.contains("/cards/1/")).unwrap();
+    storage.put(&file.path, vec![7; file.size_bytes as usize].into()).await.unwrap();
+    world.run("verify bare").await.expect(5, &file.path);
+    world.pay(1, "first").await;
+    world.run("verify pay").await.expect(2, "give --kafka");
+}
+
+#[tokio::test]
+async fn a_manifest_that_was_copied_back_hides_no_later_checkpoint() {
+    let world = World::start(1, "").await;
+    let (client, storage) = (Client::new(world.config()), world.cluster.storage());
+    let (id, stores) = (|it| SnapshotId::new(it).unwrap(), [(StoreSpec::new(OPERATOR), None)]);
+    let backup = |job| format!("backup {job} 2 --to {}", world.backup_url());
+    for (job, command, saying) in [
+        ("backed", backup("backed"), "in 2 partitions"),
+        ("checked", "verify checked".into(), "/1 ok: it has no log, and 1 intact"),
+    ] {
+        let partition = |index| PartitionId::new(job, OPERATOR, index).unwrap();
+        let (path, mut earlier) = (format!("manifests/{}", partition(1)), None);
+        for index in 0..2 {
+            let mut task = client.open_without_log(partition(index).task, &stores).await.unwrap();
+            task.snapshot(0, id(1)).await.unwrap();
+            earlier = storage.get(&path).await.ok();
+            task.put(Store(0), b"key", b"paid", Timestamp::ZERO).unwrap();
+            task.snapshot(0, id(2)).await.unwrap();
+        }
+        let complete = SnapshotUpdate { complete: vec![id(2)], ..Default::default() };
+        client.update_snapshots(&partition(0), &complete).await.unwrap();
+        // This waits for the spare.
+        client.describe(&partition(1)).await.unwrap();
+        storage.put(&path, earlier.unwrap().bytes).await.unwrap();
+        world.run(&command).await.expect(0, saying);
     }
 }

@@ -2,6 +2,7 @@
 
 mod audit;
 mod background_job;
+mod backup_deletion;
 mod backups;
 mod browser;
 mod commands;

@@ -1,0 +1,153 @@
+//! Deletes backups, and the files that no other backup needs.
+//!
+//! Any command may pause at any step, and a DELETE may land late, so there is no lock and no timeout. As in Dekker's
+//! algorithm, each side writes its list before it reads the other's: a backup what it needs, and a deletion what it
+//! may delete. So the deletion spares those objects, or the backup stops. See journal/deleting-backups.md.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use tidemark_client::Error;
+use tidemark_env::Env;
+use tidemark_protocol::{Name, PartitionId};
+use tidemark_tree::SnapshotImage;
+
+use crate::bucket::{BackupBucket, catalog_path, file_path, image_path, job_folder};
+use crate::catalog::Catalog;
+use crate::constants::DELETES_PER_REQUEST;
+use crate::job_snapshot::for_all;
+use crate::object_list::ObjectList;
+
+/// What a deletion has done.
+#[derive(Debug, Default)]
+pub struct Deleted {
+    /// The files that no other backup needed.
+    pub files: u64,
+    /// Their size.
+    pub size_bytes: u64,
+    /// The backups that are being made, or were left unfinished. They keep their files.
+    pub unfinished: BTreeSet<String>,
+}
+
+/// What the backups of a job need, finished or not.
+#[derive(Default)]
+struct Needs {
+    objects: BTreeSet<String>,
+    unfinished: BTreeSet<String>,
+    /// The lists of backups that have been deleted.
+    void_lists: Vec<String>,
+}
+
+fn objects_of(partition: &PartitionId, image: &SnapshotImage) -> Vec<String> {
+    let files = image.files().into_iter().map(|file| file_path(partition, &file));
+    files.chain([image_path(partition, image.snapshot().id)]).collect()
+}
+
+impl BackupBucket {
+    /// Keeps the `images` and their files from every deletion but that of `name`, whose catalog has had this `mark`.
+    pub(crate) async fn reserve(
+        &self,
+        (job, name): (&Name, &Name),
+        mark: u64,
+        images: &BTreeMap<PartitionId, SnapshotImage>,
+    ) -> Result<(), Error> {
+        let needed = ObjectList(images.iter().flat_map(|(at, it)| objects_of(at, it)).collect());
+        let path = format!("{}/{name}/{mark}-{:016x}", job_folder(job, "needs"), needed.checksum());
+        self.update(&path, |_| Ok(needed.bytes())).await?;
+        for path in self.list(&job_folder(job, "deleting")).await?.into_keys() {
+            if !ObjectList::read(self, &path).await?.0.is_disjoint(&needed.0) {
+                return Err(Error::Retry(format!(
+                    "another command is deleting objects that this backup needs. If that one has \
+                     ended, and no request of it can still land, remove {path} from the bucket"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// How the bucket names a backup that is finished, unfinished or deleted. An id may lack its leading zeros.
+    pub async fn find(&self, job: &Name, name: &Name) -> Result<Option<Name>, Error> {
+        let id = name.as_str().parse::<tidemark_protocol::SnapshotId>().ok();
+        for name in [name.clone()].into_iter().chain(id.and_then(|it| it.to_string().parse().ok()))
+        {
+            let lists = self.list(&format!("{}/{name}", job_folder(job, "needs"))).await?;
+            if !lists.is_empty() || self.get(&catalog_path(job, &name)).await?.is_some() {
+                return Ok(Some(name));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Deletes these backups, finished or not, and then every file of the job that no other backup needs. A command
+    /// that is making one of them fails. After an error, call it again.
+    pub async fn delete(&self, env: &Env, job: &Name, names: &[Name]) -> Result<Deleted, Error> {
+        for name in names {
+            // It is not removed, since a late DELETE could take a later backup of that name.
+            let emptied = Catalog { mark: env.random().max(1), ..Catalog::default() };
+            self.update(&catalog_path(job, name), |_| Ok(Bytes::from(emptied.text()))).await?;
+        }
+        let mut found = self.list(&job_folder(job, "files")).await?;
+        found.extend(self.list(&job_folder(job, "images")).await?);
+        let before = self.needs(job).await?;
+        found.retain(|path, _| !before.objects.contains(path));
+
+        let list = format!("{}/{:016x}", job_folder(job, "deleting"), env.random());
+        let candidates = ObjectList(found.keys().cloned().collect()).bytes();
+        self.update(&list, |_| Ok(candidates.clone())).await?;
+        let needs = match self.needs(job).await {
+            Ok(needs) => needs,
+            Err(error) => return self.remove(&[list]).await.and(Err(error)),
+        };
+        found.retain(|path, _| !needs.objects.contains(path));
+        let mut may_land_late = false;
+        for paths in Vec::from_iter(found.keys().cloned()).chunks(DELETES_PER_REQUEST) {
+            may_land_late |= self.remove(paths).await?;
+        }
+        for paths in needs.void_lists.chunks(DELETES_PER_REQUEST) {
+            self.remove(paths).await?;
+        }
+        if !may_land_late {
+            self.remove(&[list]).await?;
+        }
+        found.retain(|path, _| path.starts_with(&job_folder(job, "files")));
+        let (files, size_bytes) = (found.len() as u64, found.values().sum());
+        Ok(Deleted { files, size_bytes, unfinished: needs.unfinished })
+    }
+
+    async fn needs(&self, job: &Name) -> Result<Needs, Error> {
+        // These come first: a list is void only if its mark was the catalog's before, and is no longer.
+        let lists = self.list(&job_folder(job, "needs")).await?;
+        let (catalogs, mut needs) = (self.catalogs(job).await?, Needs::default());
+        for path in lists.into_keys() {
+            let mut parts = path.rsplit('/');
+            let (file, name) = (parts.next().unwrap_or_default(), parts.next().unwrap_or_default());
+            let catalog =
+                catalogs.get(name).map(Result::as_ref).transpose().map_err(Error::clone)?;
+            if file.starts_with(&format!("{}-", catalog.map_or(0, |it| it.mark))) {
+                needs.objects.extend(ObjectList::read(self, &path).await?.0);
+                needs.unfinished.extend(catalog.is_none_or(Catalog::is_empty).then(|| name.into()));
+            } else {
+                needs.void_lists.push(path);
+            }
+        }
+        // An earlier version's backups have no list.
+        for (name, catalog) in catalogs {
+            let (name, catalog) = (Name::new(&name)?, catalog?);
+            let read = async |(partition, id)| {
+                Ok(objects_of(&partition, &self.image(&partition, id).await?))
+            };
+            match for_all(catalog.images().map(read).collect()).await {
+                Ok(objects) => needs.objects.extend(objects.into_iter().flatten()),
+                // Another command has deleted it, and a later backup of that name has a list.
+                Err(_) if self.catalog(job, &name).await?.mark != catalog.mark => {}
+                Err(Error::Corrupt(why)) => {
+                    return Err(Error::Corrupt(format!(
+                        "{why}. So backup {name} may need any file: make it again, or delete it too"
+                    )));
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(needs)
+    }
+}
