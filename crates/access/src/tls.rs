@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tokio_rustls::rustls::crypto::{CryptoProvider, aws_lc_rs};
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
-use tokio_rustls::rustls::server::WebPkiClientVerifier;
+use tokio_rustls::rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use tokio_rustls::rustls::sign::{CertifiedKey, SingleCertAndKey};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
@@ -109,6 +109,9 @@ impl ServerTls {
             .map_err(|error| Error(error.to_string()))?
             .with_client_cert_verifier(verifier)
             .with_cert_resolver(self.identity.resolver(files)?);
+        // Neither side checks the certificates of a session that is resumed, and they may have expired.
+        (config.session_storage, config.send_tls13_tickets) =
+            (Arc::new(NoServerSessionStorage {}), 0);
         config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
         Ok(Arc::new(config).into())
     }
@@ -136,4 +139,35 @@ fn authorities(files: &FileContents, path: &Path) -> Result<Arc<RootCertStore>, 
         }
         Ok::<_, String>(Arc::new(roots))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio_rustls::rustls::HandshakeKind;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn every_connection_has_its_certificates_checked() {
+        let (dir, made) = (
+            tempfile::tempdir().unwrap(),
+            rcgen::generate_simple_self_signed(["n".into()]).unwrap(),
+        );
+        let identity = Identity { cert: dir.path().join("cert"), key: dir.path().join("key") };
+        std::fs::write(&identity.cert, made.cert.pem()).unwrap();
+        std::fs::write(&identity.key, made.signing_key.serialize_pem()).unwrap();
+        let files = FileContents::read(identity.paths().into());
+        let connector = ClientTls::new(&identity.cert).connector(&files).unwrap();
+        let acceptor = ServerTls { identity, client_ca: None }.acceptor(&files).unwrap();
+        for _ in 0..2 {
+            let (near, far) = tokio::io::duplex(1 << 16);
+            let connect = connector.connect("n".try_into().unwrap(), near);
+            let (mut client, mut server) = tokio::try_join!(connect, acceptor.accept(far)).unwrap();
+            // A ticket would come with this.
+            server.write_u8(1).await.unwrap();
+            client.read_u8().await.unwrap();
+            assert_eq!(client.get_ref().1.handshake_kind(), Some(HandshakeKind::Full));
+        }
+    }
 }
