@@ -10,4 +10,15 @@ This is t3-1 of c591417b. Found by an independent tester (a model).
 
 **Test.** `readers_wait_for_the_replay_after_a_restore_if_the_log_is_compacted`.
 
-**Cost.** Readers and snapshots wait for that replay. A store that is behind for another reason still serves readers meanwhile.
+**Cost.** Readers and snapshots wait for that replay.
+
+## A store that is behind for another reason
+
+A crash of both its owner and its primary leaves the same replay, and so does an import that was stopped.
+
+**Fix.** From format 3 on, each open that finds a store behind a compacted log notes the log's end (`catch_up_end`). The first segment that stops short of it raises `ready_at`.
+To raise that at the open would lock readers out of sound rows if the owner then stops. A note in memory would not outlast a failover.
+
+**Test.** `so_they_do_once_any_other_replay_has_begun_even_on_another_primary`.
+
+**Cost.** Readers and snapshots wait for such a replay once it has begun, and for the next owner if it is cut short. Formats 1 and 2 keep the bug.

@@ -36,6 +36,7 @@ impl OwnerRequests {
         open.has_streams_rows &= self.claimer.member.format() >= Format::V2;
         if self.claimer.member.format() < Format::V3 {
             open.topology.clear();
+            open.notes_catch_up = false;
         }
         let mut primary = self.primary(request.partition.as_ref()).await?;
         // An operator may have put a manifest in place that needs no replay, and an idle primary has not seen it.

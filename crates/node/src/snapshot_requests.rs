@@ -157,6 +157,8 @@ fn check_offer(
             on_new_log(&image.snapshot().meta, ChangelogId::new(&offer.changelog_id)?, offset)
         }
     };
+    // The next open sets it anew.
+    meta.catch_up_end = Offset::ZERO;
     if format < Format::V3 {
         meta.topology.clear();
     }

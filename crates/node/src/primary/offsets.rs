@@ -89,7 +89,8 @@ impl<B: Clone> Offsets<B> {
     /// Whether no open or drop is waiting for its manifest.
     pub fn is_settled(&self) -> bool {
         let ownership = |meta: &PartitionMeta| {
-            (meta.epoch, meta.incarnation, meta.store_id, meta.ready_at, meta.compacted_until)
+            let replay_end = meta.ready_at.max(meta.catch_up_end);
+            (meta.epoch, meta.incarnation, meta.store_id, replay_end, meta.compacted_until)
         };
         ownership(&self.applied) == ownership(&self.durable)
     }
@@ -139,6 +140,9 @@ impl<B: Clone> Offsets<B> {
     ) {
         assert!(stream_time >= self.applied.stream_time, "stream time went back");
         self.unflushed.extend(batches);
+        if self.applied.offset < end && end < self.applied.catch_up_end {
+            self.applied.ready_at = self.applied.ready_at.max(self.applied.catch_up_end);
+        }
         self.applied.offset = end;
         self.applied.stream_time = stream_time;
         self.applied.replay.take_if(|replay| end >= replay.end);

@@ -169,6 +169,22 @@ async fn readers_wait_for_the_replay_after_a_restore_if_the_log_is_compacted() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn so_they_do_once_any_other_replay_has_begun_even_on_another_primary() {
+    for (is_compacted, refusal) in [(Some(true), Some(Reason::Behind)), (Some(false), None)] {
+        let rig = Rig::new().await;
+        rig.append(segment(rig.open(1, 0).await.epoch, 0, 1, &["a"], 1)).await;
+        let open = wire::Open { is_compacted, log_end: 3, ..Default::default() };
+        let epoch = rig.open_with(2, open).await.unwrap().epoch;
+        let rig = rig.crash().await;
+        assert_eq!(reason(rig.read_at(1).await), None);
+        assert_eq!(rig.append(segment(epoch, 1, 2, &[], 0)).await, None);
+        assert_eq!(reason(rig.read_at(2).await), refusal);
+        assert_eq!(rig.append(segment(epoch, 2, 3, &["a"], 1)).await, None);
+        assert_eq!(reason(rig.read_at(2).await), None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_reader_waits_through_a_drop_that_a_replay_follows() {
     let rig = Rig::new().await.with_named_snapshot(0).await;
     let rebuild = async {

@@ -40,6 +40,9 @@ pub struct PartitionMeta {
     /// Below this offset the partition is still being filled, and serves no external reader. Without a log,
     /// only the snapshots from before a drop are below it.
     pub ready_at: Offset,
+    /// Where a compacted log ended at an open that found the partition behind it. A segment that stops short
+    /// of this raises `ready_at` to it.
+    pub catch_up_end: Offset,
     /// Which of the log's timestamps do not count. A tombstone keeps it for the next incarnation.
     pub ceiling: Option<Ceiling>,
     /// While this is set, the manifest keeps its predecessor: the state from before the drop.
@@ -106,6 +109,7 @@ impl PartitionMeta {
             // A node of format 1 drops `Some(true)`. That leaves `None`, which an open distrusts.
             expects_marker: _,
             ready_at: _,
+            catch_up_end,
             ceiling: _,
             replay: _,
             // Only a spare leads to it.
@@ -119,7 +123,7 @@ impl PartitionMeta {
             has_streams_rows,
             ref topology,
         } = *self;
-        if !topology.is_empty() {
+        if catch_up_end > Offset::ZERO || !topology.is_empty() {
             return Format::V3;
         }
         let knows_of_snapshots = opened_at_snapshot.or(last_snapshot).is_some();

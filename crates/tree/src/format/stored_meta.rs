@@ -71,6 +71,8 @@ pub(super) struct StoredMeta {
     covered_from: Option<u64>,
     #[prost(uint64, tag = 31)]
     copied_back_at: u64,
+    #[prost(uint64, tag = 33)]
+    catch_up_end: u64,
 }
 
 impl StoredMeta {
@@ -94,6 +96,7 @@ impl StoredMeta {
             expects_marker: meta.expects_marker == Some(true),
             expects_no_marker: meta.expects_marker == Some(false),
             ready_at: meta.ready_at.0,
+            catch_up_end: meta.catch_up_end.0,
             ceiling: meta.ceiling.map(Ceiling::into),
             replay_start: meta.replay.map_or(0, |replay| replay.start.0),
             replay_end: meta.replay.map(|replay| replay.end.0),
@@ -129,6 +132,7 @@ impl StoredMeta {
             expects_marker: (self.expects_marker || self.expects_no_marker)
                 .then_some(!self.expects_no_marker),
             ready_at: Offset(self.ready_at),
+            catch_up_end: Offset(self.catch_up_end),
             ceiling: self.ceiling.map(Ceiling::from),
             replay: (self.replay_end)
                 .map(|end| Replay { start: Offset(self.replay_start), end: Offset(end) }),
