@@ -23,7 +23,7 @@ Each open now writes before it calls any node, so an outage of the nodes does no
 
 **Test.** `or_it_comes_from_an_earlier_open`.
 
-**Cost.** One more transaction in each open. A zombie whose successor takes over 15 s to read its position opens again, and fences it.
+**Cost.** One more transaction in each open. A zombie whose successor stalls for 15 s before that write opens again, and fences it. That loses no commit. No rule can avoid it, since the broker has then seen just what it sees of a late request.
 
 ## Its own record was taken for a successor's
 

@@ -103,7 +103,11 @@ class LateRequestTest {
       var props = Instance.onTidemark(job, Map.of("default.client.supplier", supplier));
       try (var opened = new LateRequestProxy()) {
         proxy = opened;
-        holdFirstRecordsCommit(hooks);
+        if (args.contains("of the first offset")) {
+          opened.holdsNext.set(true);
+        } else {
+          holdFirstRecordsCommit(hooks);
+        }
         try (var instance = new Instance(hooks.topology(job, out), props)) {
           for (var key : List.of("a", "b", "c")) {
             FAILS_NEXT_COMMIT.set(key.equals("b"));
@@ -133,6 +137,12 @@ class LateRequestTest {
   @CsvSource({"3.9.2", OlderStreams.BUILT})
   void aLateCommitMakesNoRecordCountTwice(String version) throws Exception {
     assertEquals("abc, count 3, starts 2", OlderStreams.run(version, Count.class, "wrapped"));
+  }
+
+  @Test
+  void norDoesTheLateCommitOfATasksFirstOffset() throws Exception {
+    var outcome = OlderStreams.run("3.9.2", Count.class, "of the first offset");
+    assertEquals("abc, count 3, starts 2", outcome);
   }
 
   @ParameterizedTest
