@@ -25,8 +25,8 @@ The old JobManager may only be paused, so a sweep must stop it from completing w
 The JobManager writes `_metadata`, and then fails the checkpoint unless it finds no veto and its mark. So no checkpoint that Flink counts as complete is released, and the veto can go after the mark.
 The checkpoint that a job was started from is never swept, even if it has a mark and was moved.
 
-We had rejected this, since a second submission with a running job's id and folder would veto that one's checkpoints. So the sweep takes only marks that were there at the start, a minute later or when the process exits.
-Such a submission can still fail a checkpoint that takes longer.
+We had rejected this, since a second submission with a running job's id and folder would veto that one's checkpoints. To take only marks that outlast a minute was [not enough](bugs/refused-submission-fails-a-running-jobs-checkpoint.md).
+So the sweep also waits until its own job has the name, or nobody has.
 
 ## Savepoints
 

@@ -16,4 +16,4 @@ Suspected by a model that read [the fix of f2-4](chain-of-cached-reads-overflows
 
 **Test.** `noLinkOfAChainThatOutgrowsTheStackIsReordered` (100,000 links), `noLinkIsPutOffWhileTheStackHasRoom`, and the others on long chains in `AsyncTimersTest`.
 
-**Cost.** A probe of 1,024 frames for every 32 calls of one record, and a thread's start for a chain that nearly fills the stack. Such a chain takes native memory for each link, and overflows at 512 MiB. If its thread holds a monitor it stays there, and overflows as on RocksDB. One that takes a `ReentrantLock` in every link would hang where RocksDB overflows. Thread-locals follow only if `java.lang` is open, as Flink's default options make it.
+**Cost.** A probe of 1,024 frames for every 32 calls of one record, and a thread's start for a chain that nearly fills the stack. Such a chain takes native memory for each link, and overflows at 512 MiB. If its thread holds a monitor it stays there, and overflows as on RocksDB. So does one that [takes a lock in every link](long-chain-hangs-under-a-lock.md). Thread-locals follow only if `java.lang` is open, as Flink's default options make it.

@@ -4,6 +4,9 @@ package dev.tidemark.client;
 public final class DelegateThread extends Thread {
   private final Thread principal = principal();
 
+  /** Set once that thread no longer waits. The call should then end at once. */
+  public volatile boolean isAbandoned;
+
   public DelegateThread(Runnable call, long stackBytes) {
     super(null, call, currentThread().getName(), stackBytes);
   }

@@ -3,9 +3,16 @@ package dev.tidemark.flink;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertIterableEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.tidemark.client.DevCluster;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
 import org.apache.flink.api.common.state.v2.MapState;
 import org.apache.flink.api.common.state.v2.MapStateDescriptor;
@@ -211,5 +218,51 @@ class AsyncTimersTest implements Triggerable<Integer, String> {
           values.forEachRemaining(seen::add);
         });
     assertIterableEquals(keys, seen);
+  }
+
+  private void descendUnder(Lock lock, int links) {
+    lock.lock();
+    try {
+      if (links > 0) {
+        value.asyncValue().thenAccept(none -> descendUnder(lock, links - 1));
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** The overflow is in docs/known-issues.md. */
+  @Test
+  void aChainThatOutgrowsTheStackUnderALockOverflowsAndDoesNotHang() {
+    assertTimeoutPreemptively(
+        DevCluster.LIMIT,
+        () -> {
+          // This thread must own the mailbox.
+          job.end();
+          restore();
+          inATimer(
+              () ->
+                  assertThrows(
+                      StackOverflowError.class, () -> descendUnder(new ReentrantLock(), 100_000)));
+        });
+    assertEquals(List.of(7L), fired);
+  }
+
+  private StateFuture<Void> returnThrough(int links, Set<Thread> threads) {
+    return links == 0
+        ? StateFutureUtils.completedVoidFuture()
+        : value
+            .asyncValue()
+            .thenCompose(
+                none ->
+                    returnThrough(links - 1, threads)
+                        .thenAccept(done -> threads.add(Thread.currentThread())));
+  }
+
+  @Test
+  void theWayBackFromALongChainStartsFewThreads() {
+    var threads = new HashSet<Thread>();
+    inATimer(() -> returnThrough(10_000, threads));
+    assertTrue(threads.size() < 100, threads.size() + " threads");
   }
 }

@@ -3,8 +3,11 @@ package dev.tidemark.flink;
 import static dev.tidemark.flink.TestJob.snapshotsOf;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import dev.tidemark.client.Client;
 import dev.tidemark.client.DevCluster;
+import dev.tidemark.client.JobLock;
 import dev.tidemark.flink.cluster.Releases;
+import dev.tidemark.flink.config.Settings;
 import dev.tidemark.flink.config.TidemarkOptions;
 import java.io.File;
 import java.nio.file.Files;
@@ -527,6 +530,28 @@ class SweepTest {
     jobManager.initializeBaseLocationsForCheckpoint();
   }
 
+  /** A sweep without a checkpoint waits for that. */
+  private void endAndFreeTheName() throws Exception {
+    end();
+    try (var client = new Client(DevCluster.shared().config(Settings.MIN_MEMORY_BYTES))) {
+      var onlooker = new JobLock(client, job.config.get(TidemarkOptions.JOB), "an onlooker");
+      DevCluster.await("a free name", () -> onlooker.unlock().join().equals(""));
+    }
+  }
+
+  @Test
+  void aSecondSubmissionWithItsIdAndFolderFailsNothingOfARunningJob() throws Exception {
+    new Sample(subtask).write(1);
+    var savepoint = unreportedSavepoint();
+    var slow = pending;
+    var checkpoint = unreported();
+    startJobManager();
+    Releases.flush();
+    complete(slow);
+    complete(pending);
+    assertEquals(snapshotsOf(savepoint, checkpoint), job.storedSnapshots());
+  }
+
   @Test
   void theNextJobManagerSweepsThoughItCompletesNoCheckpoint() throws Exception {
     var forgotten = checkpoint();
@@ -534,7 +559,7 @@ class SweepTest {
     forgotten.forget();
     unreportedSavepoint();
     unreported();
-    end();
+    endAndFreeTheName();
     startJobManager();
     assertEquals(snapshotsOf(last.handle), job.storedSnapshots());
     restore(last);
@@ -544,6 +569,7 @@ class SweepTest {
   void aJobManagerThatWakesCannotCompleteACheckpointThatWasSwept() throws Exception {
     checkpoint();
     unreported();
+    endAndFreeTheName();
     startJobManager();
     Releases.flush();
     TestJob.assertFails("has given this checkpoint up", () -> complete(pending));
@@ -552,8 +578,10 @@ class SweepTest {
   @Test
   void aCheckpointThatCompletesBesideAnotherJobManagerStaysThoughItIsMoved() throws Exception {
     var handle = unreported();
+    var rows = new Sample(subtask).read();
+    endAndFreeTheName();
     startJobManager();
-    var completed = new Completed(handle, complete(pending), new Sample(subtask).read());
+    var completed = new Completed(handle, complete(pending), rows);
     completed.moveTo(folder.resolve("archive"));
     Releases.flush();
     restore(completed);
@@ -564,7 +592,7 @@ class SweepTest {
     var written = unreported();
     Files.createFile(
         folder.resolve("my checkpoints/%s/chk-%d/_metadata".formatted(job.id, number)));
-    end();
+    endAndFreeTheName();
     startJobManager();
     Files.move(folder.resolve("my checkpoints"), folder.resolve("away"));
     assertEquals(snapshotsOf(written), job.storedSnapshots());
@@ -577,7 +605,7 @@ class SweepTest {
     var path = snapshotsOf(moved.handle).iterator().next();
     var id = path.substring(path.lastIndexOf('/') + 1);
     Files.createFile(folder.resolve("my checkpoints/%s/tidemark-release-%s".formatted(job.id, id)));
-    end();
+    endAndFreeTheName();
     moved.moveTo(folder.resolve("archive"));
     startJobManager();
     jobManager.resolveCheckpoint(folder.resolve("archive").toString());

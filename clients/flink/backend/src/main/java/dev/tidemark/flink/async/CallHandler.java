@@ -87,6 +87,7 @@ final class CallHandler<K, N> implements StateRequestHandler {
 
   @Override
   public <I, O> O handleRequestSync(State state, StateRequestType type, I argument) {
+    DeepStack.checkNotAbandoned();
     N namespace = namespace(state);
     var operation = plan(state, type, argument);
     O result =

@@ -3,11 +3,14 @@ package dev.tidemark.flink.async;
 import dev.tidemark.client.DelegateThread;
 import dev.tidemark.flink.internals.PrivateField;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.lang.reflect.InaccessibleObjectException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
+import java.util.stream.Stream;
 import org.apache.flink.api.common.operators.MailboxExecutor;
 import org.apache.flink.core.asyncprocessing.CompletedAsyncFuture;
 import org.apache.flink.core.asyncprocessing.InternalAsyncFuture;
@@ -25,6 +28,12 @@ final class DeepStack {
 
   /** They take 80 kB or more, which leaves room for the links until the next check. */
   private static final int PROBE_FRAMES = 1024;
+
+  /** A link may add its callbacks this far above its call of state. */
+  private static final int FRAMES_OF_A_LINK = 64;
+
+  private static final long DEADLOCK_CHECK_MS = 500;
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private static final PrivateField MAILBOX =
       new PrivateField(MailboxExecutorImpl.class, "mailbox");
@@ -52,16 +61,30 @@ final class DeepStack {
   }
 
   /** A completed future whose callbacks run on the large stack. */
-  @SuppressWarnings("unchecked")
   static <T> InternalAsyncFuture<T> wrap(InternalAsyncFuture<T> future, MailboxExecutor mail) {
+    return wrap(future, mail, frames() - FRAMES_OF_A_LINK);
+  }
+
+  private static long frames() {
+    return StackWalker.getInstance().walk(Stream::count);
+  }
+
+  /** With fewer than {@code deepFrames} on the stack, the chain is on its way back. */
+  @SuppressWarnings("unchecked")
+  private static <T> InternalAsyncFuture<T> wrap(
+      InternalAsyncFuture<T> future, MailboxExecutor mail, long deepFrames) {
     InvocationHandler handler =
         (proxy, method, arguments) -> {
           Callable<Object> call = () -> method.invoke(future, arguments);
           try {
-            boolean moves = method.getName().startsWith("then") && canMove();
-            var next = moves ? new DeepStack(call).move(mail) : call.call();
+            if (!method.getName().startsWith("then") || isCurrent() || frames() < deepFrames) {
+              return call.call();
+            }
+            var next = holdsMonitor() ? call.call() : new DeepStack(call).move(mail);
             // The chain may go on from this one.
-            return next instanceof CompletedAsyncFuture<?> done ? wrap(done, mail) : next;
+            return next instanceof CompletedAsyncFuture<?> done
+                ? wrap(done, mail, deepFrames)
+                : next;
           } catch (InvocationTargetException e) {
             throw e.getCause();
           }
@@ -71,12 +94,17 @@ final class DeepStack {
         Proxy.newProxyInstance(types[0].getClassLoader(), types, handler);
   }
 
-  /** A later link could wait for ever for a monitor that this thread holds. */
-  private static boolean canMove() {
+  /** A later link might need it. To look for other locks would walk the whole heap. */
+  private static boolean holdsMonitor() {
     long[] ids = {Thread.currentThread().getId()};
-    var threads = ManagementFactory.getThreadMXBean();
-    return !isCurrent()
-        && threads.getThreadInfo(ids, true, false)[0].getLockedMonitors().length == 0;
+    return THREADS.getThreadInfo(ids, true, false)[0].getLockedMonitors().length > 0;
+  }
+
+  /** Throws in a delegate whose task has given it up. */
+  static void checkNotAbandoned() {
+    if (Thread.currentThread() instanceof DelegateThread it && it.isAbandoned) {
+      throw new CancellationException("the chain's task has failed");
+    }
   }
 
   static boolean isCurrent() {
@@ -109,15 +137,23 @@ final class DeepStack {
     return result;
   }
 
-  private void await(Thread delegate) {
+  private void await(DelegateThread delegate) {
+    if (isInterrupted) {
+      delegate.interrupt();
+    }
     while (delegate.isAlive()) {
       try {
-        if (isInterrupted) {
-          delegate.interrupt();
-        }
-        delegate.join();
+        delegate.join(DEADLOCK_CHECK_MS);
       } catch (InterruptedException e) {
         isInterrupted = true;
+        delegate.interrupt();
+      }
+      var waiting = delegate.isAlive() ? THREADS.getThreadInfo(delegate.getId()) : null;
+      if (waiting != null && waiting.getLockOwnerId() == Thread.currentThread().getId()) {
+        delegate.isAbandoned = true;
+        throw new StackOverflowError(
+            "a chain of async calls has filled the stack, and cannot go on with another since its links hold a lock: "
+                + waiting.getLockName());
       }
     }
   }

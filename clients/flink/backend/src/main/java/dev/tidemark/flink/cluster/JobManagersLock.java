@@ -75,6 +75,11 @@ public final class JobManagersLock {
     }
   }
 
+  /** Whether the job's tasks have told this JobManager that they have the name. */
+  static synchronized boolean isKept(JobID job) {
+    return JOBS.values().stream().anyMatch(it -> it.job.equals(job) && it.isRenewing);
+  }
+
   private static synchronized void start(Request request) {
     JOBS.forEach(
         (cleaner, it) -> {

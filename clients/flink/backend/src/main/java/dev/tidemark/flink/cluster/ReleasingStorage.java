@@ -37,7 +37,7 @@ public final class ReleasingStorage implements CheckpointStorageAccess {
     this.settings = settings;
     ids = SnapshotIds.of(job, settings);
     role = JobManagersRole.take(job, settings);
-    sweeper = new SnapshotSweeper(settings, ids);
+    sweeper = new SnapshotSweeper(settings, job, ids);
   }
 
   @Override

@@ -43,6 +43,10 @@ record SavepointMark(CheckpointFolder folder, SnapshotIds job, long id) {
     }
   }
 
+  boolean exists() throws IOException {
+    return files().exists(file());
+  }
+
   private void delete() throws IOException {
     CheckpointFolder.delete(file());
   }
@@ -50,7 +54,7 @@ record SavepointMark(CheckpointFolder folder, SnapshotIds job, long id) {
   /** Throws unless the savepoint may complete. */
   void withdraw() throws IOException {
     // A mount that is away would hide both files.
-    boolean wasThere = files().exists(file());
+    boolean wasThere = exists();
     delete();
     if (!wasThere || !CheckpointFolder.isAbsent(file()) || !CheckpointFolder.isAbsent(veto())) {
       throw new IOException(
@@ -60,7 +64,7 @@ record SavepointMark(CheckpointFolder folder, SnapshotIds job, long id) {
 
   /** Returns whether the savepoint can never complete. The veto then stays for good. */
   boolean tryVeto() throws IOException {
-    if (!files().exists(file())) {
+    if (!exists()) {
       return false;
     }
     files().create(veto(), FileSystem.WriteMode.OVERWRITE).close();

@@ -2,11 +2,13 @@ package dev.tidemark.flink.cluster;
 
 import dev.tidemark.client.Snapshots;
 import dev.tidemark.flink.config.Settings;
+import dev.tidemark.flink.config.TidemarkOptions;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
+import org.apache.flink.api.common.JobID;
 import org.apache.flink.core.fs.Path;
 import org.apache.flink.util.function.RunnableWithException;
 import org.slf4j.Logger;
@@ -27,6 +29,7 @@ final class SnapshotSweeper {
   }
 
   private final Settings settings;
+  private final JobID job;
   private final SnapshotIds ids;
 
   /** Null until the first mark, and none once a checkpoint has completed. */
@@ -35,15 +38,13 @@ final class SnapshotSweeper {
   /** The ids in the checkpoint that the job was started from, which may have been moved. */
   private volatile Set<Long> restored = Set.of();
 
-  SnapshotSweeper(Settings settings, SnapshotIds ids) {
+  SnapshotSweeper(Settings settings, JobID job, SnapshotIds ids) {
+    this.job = job;
     this.settings = settings;
     this.ids = ids;
   }
 
-  /**
-   * Sweeps even if no checkpoint ever completes. It waits a minute, so that a second submission
-   * with a running job's id and folder does not veto that one's pending checkpoint.
-   */
+  /** Sweeps even if no checkpoint ever completes: in a minute, or when the process exits. */
   synchronized void onStart(CheckpointFolder folder) {
     if (earlier != null) {
       // Without periodic checkpoints, a savepoint of this JobManager's may have come first.
@@ -105,11 +106,29 @@ final class SnapshotSweeper {
       run.accept("the lost snapshots %016x".formatted(mark.id()), () -> sweep(mark, completed));
     }
     for (var mark : marks.savepoints) {
-      run.accept("the lost savepoint %016x".formatted(mark.id()), () -> sweep(mark));
+      run.accept("the lost savepoint %016x".formatted(mark.id()), () -> sweep(mark, completed));
     }
   }
 
-  private void sweep(SavepointMark mark) throws IOException {
+  /**
+   * A second submission with a running job's id and folder finds that one's marks. Its sweep must
+   * not fail that one's checkpoints, so it is repeated until the mark is gone or the name is free.
+   */
+  private void checkNoOtherRuns() throws IOException {
+    if (!JobManagersLock.isKept(job)) {
+      try (var shared = new SharedClient(settings.client(Settings.MIN_MEMORY_BYTES))) {
+        var holder = NameLock.holder(shared.client, settings.get(TidemarkOptions.JOB));
+        if (!holder.isEmpty()) {
+          throw new IOException(holder + " is running, and may still complete them");
+        }
+      }
+    }
+  }
+
+  private void sweep(SavepointMark mark, long completed) throws IOException {
+    if (completed == NO_CHECKPOINT && mark.exists()) {
+      checkNoOtherRuns();
+    }
     if (mark.tryVeto()) {
       Releases.releaseEverywhere(settings, mark.id());
     }
@@ -117,6 +136,9 @@ final class SnapshotSweeper {
   }
 
   private void sweep(ReleaseMark mark, long completed) throws IOException {
+    if (completed == NO_CHECKPOINT && mark.exists()) {
+      checkNoOtherRuns();
+    }
     if (!mark.tryVeto()) {
       return;
     }
