@@ -341,6 +341,16 @@ class RevivedTaskTest {
     }
   }
 
+  /** With no rebalance. */
+  public static final class OnlyTimesOutOnce extends DefaultKafkaClientSupplier {
+    private final TimesOutOnce failing = new TimesOutOnce();
+
+    @Override
+    public Producer<byte[], byte[]> getProducer(Map<String, Object> config) {
+      return failing.getProducer(config);
+    }
+  }
+
   /** How often the task of partition 1 starts, if a send of the other task fails. */
   private int startsOfTheOtherTask() {
     var starts = new AtomicInteger();
@@ -361,6 +371,7 @@ class RevivedTaskTest {
     input.toTable(Materialized.as("t")).toStream().to(out);
     var props = settings("-out");
     props.put("commit.interval.ms", 100);
+    props.put(TidemarkConfig.CLIENT_SUPPLIER, OnlyTimesOutOnce.class);
     try (var instance = new Instance(builder.build(), props)) {
       instance.await("the start", () -> instance.streams.state() == KafkaStreams.State.RUNNING);
       for (int task = 0; task < 2; task++) {
