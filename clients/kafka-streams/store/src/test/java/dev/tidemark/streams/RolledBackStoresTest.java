@@ -22,6 +22,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.Serdes;
+import org.apache.kafka.streams.KafkaStreams;
 import org.apache.kafka.streams.Topology;
 import org.apache.kafka.streams.errors.TaskMigratedException;
 import org.apache.kafka.streams.processor.PunctuationType;
@@ -48,7 +49,8 @@ class RolledBackStoresTest {
     /** The commit does, and Streams revives the task. */
     TIMES_OUT,
     FAILS_TO_COMMIT,
-    COMMITS_UNHEARD
+    COMMITS_UNHEARD,
+    CLOSE_THROWS
   }
 
   /** The faults to come, in their order. The tests of one class loader run one at a time. */
@@ -150,6 +152,14 @@ class RolledBackStoresTest {
           throw new IllegalStateException("on purpose");
         }
       }
+
+      @Override
+      public void close() {
+        if (context().taskId().subtopology() == 0 && comes(Fault.CLOSE_THROWS)) {
+          context().<KeyValueStore<String, String>>getStateStore("rows").put("all", "half closed");
+          throw new IllegalStateException("on purpose");
+        }
+      }
     }
 
     private Topology topology() {
@@ -211,6 +221,25 @@ class RolledBackStoresTest {
       }
     }
 
+    /** The second step is a punctuator's, in a task with no input, and only the stop commits it. */
+    String answerAfterFailedClose() {
+      try (var instance = new Instance(topology(), props)) {
+        ask(instance, 1);
+      }
+      props.put("commit.interval.ms", DevCluster.LIMIT.toMillis() / 2);
+      try (var instance = new Instance(topology(), props)) {
+        instance.await("the start", () -> instance.streams.state() == KafkaStreams.State.RUNNING);
+        punctuates.set(true);
+        instance.await("the punctuator", () -> !punctuates.get());
+        FAULTS.add(Fault.CLOSE_THROWS);
+      }
+      assertEquals(List.of(), List.copyOf(FAULTS));
+      props.remove("commit.interval.ms");
+      try (var instance = new Instance(topology(), props)) {
+        return ask(instance, 3);
+      }
+    }
+
     /** The instance dies in the second step. */
     String answerAfterRestart(boolean hasRunElsewhere) {
       try (var instance = new Instance(topology(), props)) {
@@ -248,6 +277,11 @@ class RolledBackStoresTest {
   @Test
   void soDoesAFailureThatStopsTheInstance() {
     assertEquals(AFTER_TWO, new Story(List.of()).answerAfterRestart(false));
+  }
+
+  @Test
+  void aCloseThatThrowsCostsNothingOfTheStopsLastCommit() {
+    assertEquals(AFTER_TWO, new Story(List.of()).answerAfterFailedClose());
   }
 
   @Test

@@ -52,7 +52,7 @@ final class TaskRollback {
   /** Whether Streams has accepted the files, which after a crash have uncommitted rows. */
   private boolean isTrusted;
 
-  /** A database could not be saved since the last commit. */
+  /** Since the last commit, a database could not be saved, or its writes are in doubt. */
   private boolean hasFailed;
 
   /** One has been saved since then: a segment that has expired. */
@@ -121,19 +121,25 @@ final class TaskRollback {
   /** Kafka is about to be asked to commit all its writes, with these offsets. */
   void committing(Map<TopicPartition, OffsetAndMetadata> committed) {
     var offsets = after(last.offsets, committed);
-    var open = open();
-    boolean hasWrites =
-        open.stream()
-            .anyMatch(it -> !last.points.containsKey(it) || last.points.get(it).isBehind());
     if (inDoubt != null) {
       hasFailed = true;
       inDoubt.release();
       inDoubt = null;
     }
-    if (hasWrites || !offsets.equals(last.offsets)) {
+    if (hasWrites() || !offsets.equals(last.offsets)) {
       inDoubt = new Commit(last.number + 1, offsets, new HashMap<>());
-      open.forEach(database -> inDoubt.points.put(database, new RollbackPoint(database)));
+      open().forEach(database -> inDoubt.points.put(database, new RollbackPoint(database)));
     }
+  }
+
+  private boolean hasWrites() {
+    return open().stream()
+        .anyMatch(it -> !last.points.containsKey(it) || last.points.get(it).isBehind());
+  }
+
+  /** A commit may have some of its writes. Until the next one, no state is known to be right. */
+  void distrustWrites() {
+    hasFailed |= hasWrites();
   }
 
   void committed() {

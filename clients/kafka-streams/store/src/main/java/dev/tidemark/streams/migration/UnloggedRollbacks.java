@@ -106,10 +106,22 @@ public final class UnloggedRollbacks implements ThreadListener {
 
   @Override
   public void committing() {
-    boolean hasFailedTasks = !tasks.isEmpty() && CallStack.isCommittingSurvivors();
+    if (tasks.isEmpty()) {
+      return;
+    }
+    boolean hasFailedTasks = CallStack.isCommittingSurvivors();
+    boolean isStopping = hasFailedTasks && CallStack.isStoppingCleanly();
     for (var rollback : tasks.values()) {
       var inputs = rollback.task.task().inputPartitions();
-      if (!hasFailedTasks || !Collections.disjoint(inputs, committedByStreams)) {
+      if (isStopping) {
+        // One that has stopped is still here if its close has thrown, and that was aborted.
+        if (rollback.task.isRunning()) {
+          rollback.committing(offsets);
+        }
+      } else if (hasFailedTasks && Collections.disjoint(inputs, committedByStreams)) {
+        // It has failed, or has had no input.
+        rollback.distrustWrites();
+      } else {
         rollback.committing(offsets);
       }
     }
