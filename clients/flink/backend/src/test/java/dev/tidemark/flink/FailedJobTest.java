@@ -268,8 +268,8 @@ class FailedJobTest {
     }
   }
 
-  @Test
-  void aFailedJobKeepsTheCheckpointThatAnEarlierJarTook() throws Exception {
+  /** Starts a JobManager that recovers one with the usual retention, and returns its path. */
+  private String recoverAnEarlierJarsCheckpoint(Configuration cluster) throws Exception {
     var metadata =
         Files.createFile(Files.createDirectory(folder.resolve("chk-1")).resolve("_metadata"));
     var pointer = metadata.getParent().toUri().toString();
@@ -288,11 +288,32 @@ class FailedJobTest {
     flink.close();
     flink =
         TestFlink.start(
-            new Configuration()
+            cluster
                 .set(HighAvailabilityOptions.HA_MODE, Recovery.class.getName())
                 .set(HighAvailabilityOptions.HA_STORAGE_PATH, folder.toUri().toString()),
             1);
+    return pointer;
+  }
+
+  @Test
+  void aFailedJobKeepsTheCheckpointThatAnEarlierJarTook() throws Exception {
+    var checkpoint = recoverAnEarlierJarsCheckpoint(new Configuration());
     assertHasEnded(submit(config.set(TidemarkOptions.SHARDS, 7)), JobStatus.FAILED);
-    assertTrue(exists(pointer));
+    assertTrue(exists(checkpoint));
+  }
+
+  /** Expected to fail: see docs/known-issues.md. Flink has not loaded the backend by then. */
+  @Test
+  void butNotIfTheAdaptiveSchedulerFailsItBeforeItHasASlot() throws Exception {
+    var cluster =
+        new Configuration()
+            .set(JobManagerOptions.SCHEDULER, JobManagerOptions.SchedulerType.Adaptive)
+            .set(
+                JobManagerOptions.SCHEDULER_SUBMISSION_RESOURCE_WAIT_TIMEOUT,
+                Duration.ofSeconds(1));
+    var checkpoint = recoverAnEarlierJarsCheckpoint(cluster);
+    flink.terminateTaskManager(0).get();
+    assertHasEnded(submit(config), JobStatus.FAILED);
+    assertFalse(exists(checkpoint));
   }
 }

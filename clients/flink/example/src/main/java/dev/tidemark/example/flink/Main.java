@@ -24,7 +24,8 @@ public final class Main {
       sql [--on BACKEND,...] [--queries QUERY,...] [--events 2000000] [--memory-mib 512]
           [--kills 0] [--dir DIR] [SETTING=VALUE...]
           Runs stateful SQL queries on each backend, and compares their results and speed.
-          With kills, each job on Tidemark loses nodes, TaskManagers and its JobManager.
+          With kills, each job on Tidemark loses nodes, TaskManagers and its JobManager,
+          and the speeds mean nothing.
       audit [--seed 1] [--rounds 1] [--faults FAULT,...] [--back-to-back FAULT,...]
             [--rate 10000] [--state-mib 100] [--dir DIR] [SETTING=VALUE...]
           Kills and freezes TaskManagers, the JobManager and nodes, rescales the job and moves it
