@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use futures::{StreamExt, TryStreamExt, stream};
-use tidemark_client::LogError;
+use tidemark_client::{Changelog, LogError};
 use tidemark_protocol::wire::{self, InputOffset};
 use tidemark_protocol::{Name, Offset, PartitionId, TaskId};
 
@@ -49,17 +49,14 @@ impl KafkaLog {
         Ok(ends)
     }
 
-    /// See [`Changelog::input_position`](tidemark_client::Changelog::input_position).
+    /// See [`Changelog::input_position`].
     pub(crate) async fn cut(&self, partition: &PartitionId) -> Result<wire::Cut, LogError> {
-        let (_turn, task) = (self.shared.position_reads.acquire().await, &partition.task);
+        let task = &partition.task;
         if self.topic(partition).await?.format == StoreFormat::Plain {
-            let read = || {
-                let task = task.clone();
-                self.call(move |shared| shared.decided_position(&task))
-            };
-            let position = retry_async(self.shared.config.timeout, read).await?;
+            let position = self.decided_position(task).await?.position;
             return Ok(wire::Cut { position, ..Default::default() });
         }
+        let _turn = self.shared.position_reads.acquire().await;
         let all = self.group_offsets(task.job.as_str()).await?;
         let topics =
             Vec::from_iter(BTreeSet::from_iter(all.into_values().map(|input| input.topic)));
@@ -93,6 +90,9 @@ impl KafkaLog {
         found: &[wire::Description],
         cut: &wire::Cut,
     ) -> Result<bool, LogError> {
+        if self.topic(&stores[0]).await?.format == StoreFormat::Plain {
+            return self.is_ahead_of_position(stores, found, cut.position).await;
+        }
         let (index, offsets) = (stores[0].task.index, by_place(cut.inputs.clone()));
         let Some(topology) =
             JobTopology::declared(found.iter().map(|it| &*it.topology), &topics_of(&offsets))
@@ -113,6 +113,36 @@ impl KafkaLog {
             }
         }
         Ok(false)
+    }
+
+    /// A deposed leader gives an old position. That has the offsets which the changelogs had reached by then.
+    async fn is_ahead_of_position(
+        &self,
+        stores: &[PartitionId],
+        found: &[wire::Description],
+        position: Option<u64>,
+    ) -> Result<bool, LogError> {
+        let saved = self.decided_position(&stores[0].task).await?;
+        for (store, found) in stores.iter().zip(found) {
+            // That offset is a marker's, or on some brokers the last record's.
+            let end = saved.ends.of(&self.topic(store).await?);
+            if end > Offset::ZERO && end.next().0 < found.applied {
+                let from = end.next().max(self.extent(store).await?.start());
+                if self.has_record(store, from..Offset(found.applied)).await? {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(saved.position != position)
+    }
+
+    async fn decided_position(&self, task: &TaskId) -> Result<SavedPosition, LogError> {
+        let _turn = self.shared.position_reads.acquire().await;
+        let read = || {
+            let task = task.clone();
+            self.call(move |shared| shared.decided_position(&task))
+        };
+        retry_async(self.shared.config.timeout, read).await
     }
 
     pub(crate) async fn group_offsets(&self, group: &str) -> Result<Offsets, LogError> {
@@ -217,7 +247,7 @@ fn was_committed_with(input: &InputOffset, changelog: &Topic, store: &wire::Desc
 
 impl Shared {
     /// Fails as unavailable while a transaction has written a position, and its outcome does not show yet.
-    fn decided_position(&self, task: &TaskId) -> Result<Option<u64>, LogError> {
+    fn decided_position(&self, task: &TaskId) -> Result<SavedPosition, LogError> {
         let lost =
             || invalid(format!("Kafka has no input position of {task}: see `tidemark position`"));
         let topic =
@@ -227,7 +257,7 @@ impl Shared {
             return Err(LogError::Unavailable(format!("{} has an open transaction", topic.name)));
         }
         match SavedPosition::load(self, &topic, task.index)? {
-            Found::Saved(saved) if !saved.starts_over => Ok(saved.position),
+            Found::Saved(saved) if !saved.starts_over => Ok(saved),
             _ => Err(lost()),
         }
     }

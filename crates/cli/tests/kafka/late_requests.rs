@@ -323,3 +323,26 @@ pub async fn a_deposed_leader_that_lacks_an_offset_has_lost_no_record(world: &Wo
         .await;
     assert!(!proxy.lacks_offset.load(SeqCst));
 }
+
+/// A clone would read its input again, onto rows that have it.
+pub async fn nor_does_it_give_a_snapshot_an_old_position(world: &World) {
+    let (proxy, _) = Proxy::start(world).await;
+    let (_, cards) = proxy.job(world, "outdone").await;
+    let (topic, admin) = ("outdone-tidemark-positions", world.admin.inner());
+    let (log, stores) = (Arc::new(world.log.clone()), [StoreSpec::new("cards")]);
+    let mut old_end = 0;
+    for position in [1, 2] {
+        let mut task = world.client.open(cards.task.clone(), log.clone(), &stores).await.unwrap();
+        old_end = block_in_place(|| admin.fetch_watermarks(topic, 0, TIMEOUT)).unwrap().1;
+        task.put(Store(0), b"a", b"1", Timestamp(1)).unwrap();
+        task.commit(position).await.unwrap();
+        task.flush().await.unwrap();
+    }
+    *proxy.old_end.lock().unwrap() = Some((topic.into(), old_end));
+    let create = |name| format!("snapshot create outdone {name} --kafka {}", proxy.address);
+    let (_, said) = world.run(&(create("old") + " --timeout 10s")).await;
+    assert!(said.contains("input that it had not committed"), "{said}");
+    *proxy.old_end.lock().unwrap() = None;
+    let (is_taken, said) = world.run(&create("new")).await;
+    assert!(is_taken && !said.contains("cloned"), "{said}");
+}

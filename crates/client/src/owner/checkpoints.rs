@@ -220,6 +220,8 @@ async fn renew(owner: &Owner, store: usize, log: &dyn Changelog) -> Result<Check
         Some(end) => end,
         None => log.extent(&opened.id).await?.end,
     };
+    // A deposed leader gives an old end for as long as it is cut off.
+    let offset = offset.max(owner.lock()?.partitions[store].tail.offsets().committed);
     let delete_retention = log.delete_retention(&opened.id).await?;
     owner.until(|state| state.partitions[store].tail.durable() >= offset).await?;
     let checkpoint = Checkpoint { store: opened.identity(), offset, time, delete_retention };

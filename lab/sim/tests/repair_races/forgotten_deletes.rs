@@ -17,6 +17,8 @@ struct SilentLog {
     retention: Arc<Mutex<Duration>>,
     /// The leader takes a transaction for open from here on, whatever earlier leaders have done.
     hangs_at: Arc<Mutex<Option<Offset>>>,
+    /// The end that a deposed leader gives.
+    old_end: Arc<Mutex<Option<Offset>>>,
 }
 
 #[async_trait]
@@ -32,7 +34,7 @@ impl Changelog for SilentLog {
     }
 
     async fn written_end(&self, _: &PartitionId) -> Result<Option<Offset>, LogError> {
-        Ok(Some(self.log.state.lock().extent().end))
+        Ok(self.old_end.lock().or(Some(self.log.state.lock().extent().end)))
     }
 
     async fn delete_retention(&self, _: &PartitionId) -> Result<Option<Duration>, LogError> {
@@ -78,6 +80,7 @@ impl SilentLog {
             settings_delay: Duration::ZERO,
             read_delay: Duration::ZERO,
             hangs_at: Arc::default(),
+            old_end: Arc::default(),
         }
     }
 
@@ -639,4 +642,16 @@ async fn an_idle_owner_imports_its_last_commit_only_while_no_delete_can_be_forgo
         let durable = world.client.describe(&world.partition).await.unwrap().durable;
         assert_eq!(durable, 1 + u64::from(catches_up));
     }
+}
+
+/// A backup from that offset would pass for one that has every delete until now.
+#[tokio::test(start_paused = true)]
+async fn no_checkpoint_is_renewed_for_the_end_that_a_deposed_leader_gives() {
+    let world = World::new().await;
+    let log = SilentLog::new(&world);
+    let mut task = log.open(&world).await.unwrap();
+    *log.old_end.lock() = Some(Offset::ZERO);
+    commit_a_row(&mut task).await;
+    world.env.sleep(RETENTION).await;
+    assert_eq!(log.checkpoints.lock().last().unwrap().offset, Offset(1));
 }
