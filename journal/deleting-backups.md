@@ -14,7 +14,7 @@ These were weighed on paper, and only the last was built.
 
 **A backup** writes the list of all that it needs, and stops if a deletion lists any of that. **A deletion** lists what no backup needs, reads the backups' lists again, and deletes the rest. Whichever is second sees the first.
 
-**A deletion removes its list only if each DELETE was answered at the first attempt.** Otherwise the list stays, and refuses only backups that need those very objects. Those are few: a file that the cluster still has is mostly in
+**A deletion removes its list only if each DELETE was answered at the first attempt.** Otherwise it keeps the objects of the others there, or all if it is killed. The list then refuses only backups that need those very objects. Those are few: a file that the cluster still has is mostly in
 the newest backup too. The error names the list, which an operator may remove.
 
 **An unfinished backup keeps its files** until it is deleted by its name, since nothing tells a dead command from a paused one. A deletion does not remove the catalog, but gives it a random mark. A backup commits by

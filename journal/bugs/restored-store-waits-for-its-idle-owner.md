@@ -15,3 +15,6 @@ have nodes load the idle tasks that they now leave cold. That was not built.
 **Test.** `a_restore_that_is_given_the_log_replays_it_for_an_idle_owner`. Without the log, `a_restored_store_catches_up_though_its_owner_is_idle` is expected to fail.
 
 **Cost.** The command's replay writes no index by time, so a store that emits on close is scanned at its next open.
+
+**Our fix shut readers out** (f15-3, found by an independent tester, a model). For a snapshot that is too old for its compacted log, the command opened the store before it found no checkpoint. Readers then waited for a replay that
+never came. It now looks first: `a_restore_replays_the_log_or_leaves_the_snapshot_readable`. Such a store still waits for its owner, who can start it over.

@@ -10,7 +10,7 @@
 //!
 //! Several clusters may share a bucket. So images and catalogs change only by compare-and-swap.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -21,7 +21,7 @@ use tidemark_storage::{Bucket, Error as StorageError, Object, Storage};
 use tidemark_tree::{ImageFile, SnapshotImage};
 
 use crate::catalog::Catalog;
-use crate::constants::MAX_UPDATE_ROUNDS;
+use crate::constants::{DELETES_PER_REQUEST, MAX_UPDATE_ROUNDS};
 use crate::job_snapshot::for_all;
 use crate::link_window::LinkWindow;
 
@@ -163,12 +163,21 @@ impl BackupBucket {
         Ok(listed.into_iter().map(|it| (it.path, it.size_bytes)).collect())
     }
 
-    /// Deletes the objects, and says whether an attempt has failed, and so may yet land.
-    pub(crate) async fn remove(&self, paths: &[String]) -> Result<bool, Error> {
-        if self.storage.delete_once(paths).await.is_ok() {
-            return Ok(false);
+    /// Deletes the objects. If an attempt has no good answer, and so may yet land, it adds them to `doubted`.
+    pub(crate) async fn remove(
+        &self,
+        paths: &[String],
+        doubted: &mut BTreeSet<String>,
+    ) -> Result<(), Error> {
+        for paths in paths.chunks(DELETES_PER_REQUEST) {
+            let mut outcome = self.storage.delete_once(paths).await;
+            if outcome.as_ref().is_err_and(|it| !matches!(it, StorageError::Refused(_))) {
+                doubted.extend(paths.iter().cloned());
+                outcome = self.storage.delete(paths).await;
+            }
+            outcome.map_err(|error| failure(&paths[0], error))?;
         }
-        self.storage.delete(paths).await.map(|()| true).map_err(|error| failure(&paths[0], error))
+        Ok(())
     }
 }
 

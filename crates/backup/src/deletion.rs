@@ -5,6 +5,7 @@
 //! may delete. So the deletion spares those objects, or the backup stops. See journal/deleting-backups.md.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::OnceLock;
 
 use bytes::Bytes;
 use tidemark_client::Error;
@@ -12,9 +13,8 @@ use tidemark_env::Env;
 use tidemark_protocol::{Name, PartitionId};
 use tidemark_tree::SnapshotImage;
 
-use crate::bucket::{BackupBucket, catalog_path, file_path, image_path, job_folder};
+use crate::bucket::{BackupBucket, catalog_path, file_path, image_path, job_folder, parse_catalog};
 use crate::catalog::Catalog;
-use crate::constants::DELETES_PER_REQUEST;
 use crate::job_snapshot::for_all;
 use crate::object_list::ObjectList;
 
@@ -27,6 +27,8 @@ pub struct Deleted {
     pub size_bytes: u64,
     /// The backups that are being made, or were left unfinished. They keep their files.
     pub unfinished: BTreeSet<String>,
+    /// The object that lists those whose DELETE may yet land. No backup can need them while it is there.
+    pub kept_list: Option<String>,
 }
 
 /// What the backups of a job need, finished or not.
@@ -82,9 +84,7 @@ impl BackupBucket {
     /// that is making one of them fails. After an error, call it again.
     pub async fn delete(&self, env: &Env, job: &Name, names: &[Name]) -> Result<Deleted, Error> {
         for name in names {
-            // It is not removed, since a late DELETE could take a later backup of that name.
-            let emptied = Catalog { mark: env.random().max(1), ..Catalog::default() };
-            self.update(&catalog_path(job, name), |_| Ok(Bytes::from(emptied.text()))).await?;
+            self.give_mark(&catalog_path(job, name), env.random().max(1)).await?;
         }
         let mut found = self.list(&job_folder(job, "files")).await?;
         found.extend(self.list(&job_folder(job, "images")).await?);
@@ -94,24 +94,37 @@ impl BackupBucket {
         let list = format!("{}/{:016x}", job_folder(job, "deleting"), env.random());
         let candidates = ObjectList(found.keys().cloned().collect()).bytes();
         self.update(&list, |_| Ok(candidates.clone())).await?;
-        let needs = match self.needs(job).await {
-            Ok(needs) => needs,
-            Err(error) => return self.remove(&[list]).await.and(Err(error)),
+        let mut doubted = ObjectList(BTreeSet::new());
+        let swept = async {
+            let needs = self.needs(job).await?;
+            found.retain(|path, _| !needs.objects.contains(path));
+            self.remove(&Vec::from_iter(found.keys().cloned()), &mut doubted.0).await?;
+            Ok::<_, Error>(needs)
         };
-        found.retain(|path, _| !needs.objects.contains(path));
-        let mut may_land_late = false;
-        for paths in Vec::from_iter(found.keys().cloned()).chunks(DELETES_PER_REQUEST) {
-            may_land_late |= self.remove(paths).await?;
-        }
-        for paths in needs.void_lists.chunks(DELETES_PER_REQUEST) {
-            self.remove(paths).await?;
-        }
-        if !may_land_late {
-            self.remove(&[list]).await?;
-        }
+        let needs = swept.await;
+        // A bucket that refuses deletes may still take this.
+        self.update(&list, |_| Ok(doubted.bytes())).await?;
+        let mut needs = needs?;
+        let kept_list = (!doubted.0.is_empty()).then(|| list.clone());
+        needs.void_lists.extend(kept_list.is_none().then_some(list));
+        // No path of these is ever used again.
+        self.remove(&needs.void_lists, &mut BTreeSet::new()).await?;
         found.retain(|path, _| path.starts_with(&job_folder(job, "files")));
         let (files, size_bytes) = (found.len() as u64, found.values().sum());
-        Ok(Deleted { files, size_bytes, unfinished: needs.unfinished })
+        Ok(Deleted { files, size_bytes, unfinished: needs.unfinished, kept_list })
+    }
+
+    /// Empties a catalog. It is not removed, since a late DELETE could take a later backup of that name.
+    async fn give_mark(&self, path: &str, mark: u64) -> Result<(), Error> {
+        let first = OnceLock::new();
+        let empty = |stored: Option<Bytes>| {
+            let found = parse_catalog(path, stored.clone()).ok().map(|it| it.mark);
+            // Any new mark has deleted it. To write this one again would bring a void list back.
+            let is_done = *first.get_or_init(|| found) != found && found.is_some();
+            let emptied = || Catalog { mark, ..Catalog::default() }.text().into();
+            Ok(stored.filter(|_| is_done).unwrap_or_else(emptied))
+        };
+        self.update(path, empty).await
     }
 
     async fn needs(&self, job: &Name) -> Result<Needs, Error> {

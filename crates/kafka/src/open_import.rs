@@ -21,12 +21,23 @@ impl KafkaLog {
         let (now, written) = (SystemTime::now(), self.high_watermark(partition).await?);
         let seen = (now, written, self.delete_retention(partition).await?);
         self.limit_checkpoints(partition, seen.2).await?;
+        let forgotten =
+            || Error::Invalid("its log may have forgotten deletes that it lacks".into());
+        // Before the open, from which on readers would wait for the whole replay.
+        let applied = Offset(store.applied);
+        if applied > Offset::ZERO && (seen.2.is_some() || store.applied < store.compacted_until) {
+            let saved = self.checkpoints(partition).await?;
+            if Checkpoint::find(&saved, seen.2, (store.into(), applied), now).is_none() {
+                let latest = client.describe_from_memory(partition).await?;
+                let lacks_nothing = store.applied + u64::from(store.expects_marker) >= written.0;
+                let has_owner = (latest.epoch, latest.applied) != (store.epoch, store.applied);
+                return if lacks_nothing || has_owner { Ok(()) } else { Err(forgotten()) };
+            }
+        }
         let Some((import, extent)) = client.resume_import(partition, store, self).await? else {
             return Ok(());
         };
         let open = OpenImport::resume((client, self), partition, import, &extent, seen).await?;
-        let forgotten =
-            || Error::Invalid("its log may have forgotten deletes that it lacks".into());
         let mut open = open.ok_or_else(forgotten)?;
         open.catch_up(&Progress::default()).await?;
         open.import.flush().await?;

@@ -303,3 +303,26 @@ pub async fn a_producer_tells_its_transaction_timeout(world: &World) {
     let owner = log.fence(&cards.task, &[cards.store]).await.unwrap();
     assert_eq!(owner.producer.transaction_timeout(), Some(Duration::from_secs(50)));
 }
+
+pub async fn a_restore_replays_the_log_or_leaves_the_snapshot_readable(world: &World) {
+    for (job, is_recent) in [("replayed", true), ("stale", false)] {
+        world.create(&format!("{job}-cards-tidemark"), &[("cleanup.policy", "compact")]).await;
+        let (cards, log) =
+            (PartitionId::new(job, "cards", 0).unwrap(), Arc::new(world.log.clone()));
+        let stores = [StoreSpec::new("cards")];
+        let mut task = world.client.open(cards.task.clone(), log, &stores).await.unwrap();
+        task.put(Store(0), b"key", b"early", Timestamp(1)).unwrap();
+        task.snapshot(1, "1".parse().unwrap()).await.unwrap();
+        task.put(Store(0), b"key", b"later", Timestamp(1)).unwrap();
+        task.commit(2).await.unwrap();
+        task.flush().await.unwrap();
+        if !is_recent {
+            crate::coverage::age_checkpoint(world, &cards).await;
+        }
+        let restore = format!("restore {job} 1 --yes --kafka {}", world.broker.address());
+        world.succeed(&restore, if is_recent { "restored" } else { "stays behind" }).await;
+        let reader = world.client.reader(cards, Offset::ZERO, Duration::from_secs(1));
+        let row = reader.get(b"key").await.unwrap().value.unwrap();
+        assert_eq!(row, if is_recent { "later" } else { "early" });
+    }
+}

@@ -95,7 +95,7 @@ async fn a_clone_that_is_paused_at_any_step_changes_no_row_and_no_position() {
     for first in (1..).step_by(16) {
         let pauses = (first..first + 16).map(|number| pause_at_write(world, snapshot, number));
         let were_held = join_all(pauses).await;
-        println!("held the writes from {first} on: {were_held:?}");
+        assert!(first > 1 || were_held[..8] == [true; 8], "the proxy sees no write");
         if were_held.last() == Some(&false) {
             break;
         }

@@ -227,3 +227,31 @@ async fn nor_does_a_delete_that_lands_after_its_command_has_ended() {
     assert_eq!(copy(bucket, "same", in_memory().1).await, Ok(false), "{made:?}");
     assert!(made.is_err_and(|it| it.to_string().contains("remove backups/pay/deleting/")));
 }
+
+#[tokio::test]
+async fn nor_does_a_slow_deletion_that_another_overtakes() {
+    let source = two_backups().await;
+    for (slow_stop, backup_stop) in (0..4).flat_map(|it| (0..24).map(move |stop| (it, stop))) {
+        let (cloud, bucket) = in_memory();
+        let slow = Gate::new(&cloud, slow_stop).start(delete_first).await;
+        let backup = Gate::new(&cloud, backup_stop).start(|to| copy(source.clone(), "first", to));
+        let backup = backup.await;
+        delete_first(bucket.clone()).await;
+        slow.await;
+        let (made, _) = backup.await;
+        let found = copy(bucket, "first", in_memory().1).await;
+        assert!(found.is_ok(), "{slow_stop}, {backup_stop}: {made:?}, {found:?}");
+    }
+}
+
+/// Expected to fail: see docs/known-issues.md.
+#[tokio::test]
+#[should_panic(expected = "another command is deleting")]
+async fn a_backup_can_follow_a_deletion_that_had_a_failed_request() {
+    let (source, (cloud, bucket)) = (two_backups().await, in_memory());
+    copy(source.clone(), "first", bucket.clone()).await.unwrap();
+    let gate = Gate { late: Some(Mutex::default()), ..Gate::new(&cloud, usize::MAX) };
+    delete_first(BackupBucket::new(&Env::system(), Arc::new(gate))).await;
+    delete_first(bucket.clone()).await;
+    copy(source, "same", bucket).await.unwrap();
+}
