@@ -22,10 +22,13 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.Serdes;
+import org.apache.kafka.common.utils.Bytes;
 import org.apache.kafka.streams.KafkaStreams;
 import org.apache.kafka.streams.Topology;
 import org.apache.kafka.streams.errors.TaskMigratedException;
 import org.apache.kafka.streams.processor.PunctuationType;
+import org.apache.kafka.streams.processor.StateStore;
+import org.apache.kafka.streams.processor.StateStoreContext;
 import org.apache.kafka.streams.processor.api.ContextualProcessor;
 import org.apache.kafka.streams.processor.api.ProcessorContext;
 import org.apache.kafka.streams.processor.api.Record;
@@ -33,6 +36,8 @@ import org.apache.kafka.streams.processor.internals.DefaultKafkaClientSupplier;
 import org.apache.kafka.streams.state.KeyValueStore;
 import org.apache.kafka.streams.state.Stores;
 import org.apache.kafka.streams.state.WindowStore;
+import org.apache.kafka.streams.state.internals.InMemoryKeyValueBytesStoreSupplier;
+import org.apache.kafka.streams.state.internals.InMemoryKeyValueStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -50,7 +55,9 @@ class RolledBackStoresTest {
     TIMES_OUT,
     FAILS_TO_COMMIT,
     COMMITS_UNHEARD,
-    CLOSE_THROWS
+    CLOSE_THROWS,
+    /** In the other task, as both start between the same two polls. */
+    STORE_FAILS_TO_OPEN
   }
 
   /** The faults to come, in their order. The tests of one class loader run one at a time. */
@@ -84,6 +91,25 @@ class RolledBackStoresTest {
           return result;
         }
       }.as(Producer.class);
+    }
+  }
+
+  private static final class Fragile extends InMemoryKeyValueBytesStoreSupplier {
+    Fragile() {
+      super("fragile");
+    }
+
+    @Override
+    public KeyValueStore<Bytes, byte[]> get() {
+      return new InMemoryKeyValueStore(name()) {
+        @Override
+        public void init(StateStoreContext context, StateStore root) {
+          if (comes(Fault.STORE_FAILS_TO_OPEN)) {
+            throw new IllegalStateException("on purpose");
+          }
+          super.init(context, root);
+        }
+      };
     }
   }
 
@@ -184,6 +210,8 @@ class RolledBackStoresTest {
           .addStateStore(logged, "step")
           .addSource("other", job + "-other")
           .addProcessor("idle", Step::new, "other")
+          .addStateStore(
+              Stores.keyValueStoreBuilder(new Fragile(), text, text).withLoggingDisabled(), "idle")
           .addStateStore(moved, args.contains("apart") ? "idle" : "step");
     }
 
@@ -240,6 +268,20 @@ class RolledBackStoresTest {
       }
     }
 
+    String answerAfterFailedStart() {
+      try (var instance = new Instance(topology(), props)) {
+        ask(instance, 1);
+        ask(instance, 2);
+      }
+      FAULTS.add(Fault.STORE_FAILS_TO_OPEN);
+      try (var instance = new Instance(topology(), props)) {
+        DevCluster.await("the failure", () -> instance.streams.state().hasCompletedShutdown());
+      }
+      try (var instance = new Instance(topology(), props)) {
+        return ask(instance, 3);
+      }
+    }
+
     /** The instance dies in the second step. */
     String answerAfterRestart(boolean hasRunElsewhere) {
       try (var instance = new Instance(topology(), props)) {
@@ -282,6 +324,11 @@ class RolledBackStoresTest {
   @Test
   void aCloseThatThrowsCostsNothingOfTheStopsLastCommit() {
     assertEquals(AFTER_TWO, new Story(List.of()).answerAfterFailedClose());
+  }
+
+  @Test
+  void aTaskThatHasJustOpenedItsStoresKeepsThemWhenAnotherFails() {
+    assertEquals(AFTER_TWO, new Story(List.of()).answerAfterFailedStart());
   }
 
   @Test

@@ -85,4 +85,24 @@ public final class StoreStarts {
     stores.add(new Hook("after the stores", after));
     set(field(ProcessorTopology.class, "stateStores"), task.topology(), List.copyOf(stores));
   }
+
+  /**
+   * Runs {@code accepted} once Streams has checked the files of a task that is opening its stores.
+   * The task's own log line is all that follows that check before anything else can fail.
+   */
+  public static void whenAccepted(TaskInternals task, Runnable accepted) {
+    var log = field(StreamTask.class, "log");
+    var watching =
+        new ForwardingProxy<>(get(log, task.task())) {
+          @Override
+          public Object invoke(Object proxy, Method method, Object[] args) throws Throwable {
+            if (task.task().state() == Task.State.RESTORING) {
+              set(log, task.task(), inner);
+              accepted.run();
+            }
+            return forward(method, args);
+          }
+        };
+    set(log, task.task(), watching.as(log.getType()));
+  }
 }

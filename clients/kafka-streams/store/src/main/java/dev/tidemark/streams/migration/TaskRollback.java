@@ -4,6 +4,7 @@ import static dev.tidemark.streams.migration.SavedStores.NO_OFFSET;
 
 import dev.tidemark.streams.internals.CallStack;
 import dev.tidemark.streams.internals.LocalDatabases;
+import dev.tidemark.streams.internals.StoreStarts;
 import dev.tidemark.streams.internals.TaskInternals;
 import dev.tidemark.streams.thread.ThreadContext;
 import java.io.IOException;
@@ -18,7 +19,6 @@ import org.apache.kafka.common.errors.UnknownMemberIdException;
 import org.apache.kafka.streams.errors.LockException;
 import org.apache.kafka.streams.errors.ProcessorStateException;
 import org.apache.kafka.streams.processor.StateStore;
-import org.apache.kafka.streams.processor.internals.Task;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
@@ -100,6 +100,7 @@ final class TaskRollback {
   void watch(List<StateStore> unlogged) {
     stores = unlogged.stream().flatMap(store -> LocalDatabases.of(store).stream()).toList();
     stores.forEach(store -> store.onClose(this::closing));
+    StoreStarts.whenAccepted(task, () -> isTrusted = true);
     committing(Map.of());
     committed();
   }
@@ -110,7 +111,6 @@ final class TaskRollback {
 
   /** Between polls. {@code isIdle} if the thread has nothing to commit. */
   void review(boolean isIdle) {
-    isTrusted |= task.isRunning() || task.task().state() == Task.State.RESTORING;
     // Streams makes no transaction for a punctuator that has only written such a store.
     if (isIdle && inDoubt == null && task.isRunning() && !task.hasUncommittedWork()) {
       committing(Map.of());
