@@ -99,6 +99,8 @@ pub(crate) const PROBE_WRITERS: usize = 8;
 pub(crate) const PROBE_PAUSE: Duration = Duration::from_secs(1);
 /// It does so for this long. A loser may be refused for the last round's write, and then for the winner's.
 pub(crate) const PROBE_PATIENCE: Duration = Duration::from_secs(5);
+/// Storage is held to refuse all conditional writes once so many swaps in a row have conflicted with no other.
+pub(crate) const PROBE_CONFLICTS: u32 = 3;
 
 /// How many objects whose reads have failed are remembered, so that one that keeps failing hides no other.
 pub(crate) const MAX_FAILED_READS: usize = 16;

@@ -20,6 +20,8 @@ enum Flaw {
     IgnoresIfNoneMatch,
     /// Each PUT and GET takes 2 s.
     IsSlow(Env),
+    /// PUTs hang until that time. For 2 s after it they conflict with no rival.
+    ConflictsAfterAHang(Env, Instant),
     /// As GCS does for each object. It has the time from which the next write is taken.
     TakesOneWriteASecond(Env, Mutex<Instant>),
 }
@@ -29,6 +31,12 @@ struct Flawed(Cloud, Flaw);
 #[async_trait]
 impl Bucket for Flawed {
     async fn put(&self, path: &str, bytes: Bytes, condition: Condition<'_>) -> Result<Tag, Error> {
+        if let Flaw::ConflictsAfterAHang(env, until) = &self.1 {
+            env.sleep_until(*until).await;
+            if env.now() < *until + Duration::from_secs(2) {
+                return Err(Error::ConditionFailed);
+            }
+        }
         let condition = match (&self.1, condition) {
             (Flaw::IgnoresIfMatch, Condition::Is(_)) => Condition::None,
             (Flaw::IgnoresIfNoneMatch, Condition::Absent) => Condition::None,
@@ -125,4 +133,13 @@ async fn a_conflict_is_read_back_and_the_probe_passes_when_each_request_takes_2_
 async fn the_probe_passes_on_a_bucket_that_takes_one_write_a_second() {
     let flaw = Flaw::TakesOneWriteASecond(Env::seeded(1), Mutex::default());
     assert_eq!(storage(flaw).probe().await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn conflicts_at_the_end_of_an_outage_are_no_verdict_on_the_storage() {
+    for seconds in 1..30 {
+        let env = Env::seeded(1);
+        let flaw = Flaw::ConflictsAfterAHang(env.clone(), env.now() + Duration::from_secs(seconds));
+        assert_ne!(storage(flaw).probe().await, Err(ProbeError::NoSwaps), "after {seconds} s");
+    }
 }
