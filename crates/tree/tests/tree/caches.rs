@@ -382,6 +382,14 @@ async fn the_disk_cache_fills_by_itself_and_serves_after_a_restart() {
     assert!(node.metric("miss_gets") <= view.stored_bytes().div_ceil(CHUNK_BYTES));
     world.settle().await;
     assert!(node.tree.lacking_bytes() == 0 && disk.files().len() == 1);
+
+    // The download does not wait for more misses.
+    disk.files().clear();
+    let misses = node.metric("miss_gets");
+    view.get(&key(50)).await.unwrap().unwrap();
+    world.settle().await;
+    assert!(node.tree.lacking_bytes() == 0 && disk.files().len() == 1);
+    assert_eq!(node.metric("miss_gets"), misses + 1);
 }
 
 #[tokio::test(start_paused = true)]

@@ -77,11 +77,10 @@ async fn misses_fetch_only_their_chunks_and_those_serve_after_a_restart() {
     assert_eq!(read_hot_rows(&second, 0).await, 0);
 }
 
-#[tokio::test(start_paused = true)]
-async fn hot_rows_stay_on_the_disks_of_the_primary_and_its_standby_through_compactions() {
-    let world = World::new(1);
-    // The files grow to twice their size, and each young run has a hot chunk for each hot range.
-    let (primary, writer) = warm_primary(&world, &Disk::new(2 * DISK_BYTES)).await;
+/// The misses after each of eight flushes, and then those of the primary and its standby after the last compaction.
+async fn misses_through_compactions(disk_bytes: u64) -> (Vec<u64>, [u64; 2]) {
+    let (world, mut after_flushes) = (World::new(1), Vec::new());
+    let (primary, writer) = warm_primary(&world, &Disk::new(disk_bytes)).await;
     let (standby, mut reporter) = (node(&world, &Disk::new(DISK_BYTES)), writer.heat_reporter());
     let first_file = writer.view().unwrap().files().next().unwrap().to_owned();
     let follow = async {
@@ -97,15 +96,53 @@ async fn hot_rows_stay_on_the_disks_of_the_primary_and_its_standby_through_compa
             world.env.sleep(Duration::from_secs(1)).await;
             // They are in the new files now.
             for round in [1, 2, 3] {
-                assert_eq!(read_hot_rows(&primary, round).await, 0, "after flush {first}");
+                after_flushes.push(read_hot_rows(&primary, round).await);
             }
         }
         world.settle().await;
     };
     tokio::select! { biased; () = rewrite => {}, () = follow => {} }
     assert!(writer.view().unwrap().files().all(|path| path != first_file));
-    let misses = [read_hot_rows(&primary, 5).await, read_hot_rows(&standby, 5).await];
-    assert_eq!(misses, [0, 0]);
+    (after_flushes, [read_hot_rows(&primary, 5).await, read_hot_rows(&standby, 5).await])
+}
+
+#[tokio::test(start_paused = true)]
+async fn hot_rows_stay_on_the_disks_of_the_primary_and_its_standby_through_compactions() {
+    assert_eq!(misses_through_compactions(2 * DISK_BYTES).await, (vec![0; 24], [0, 0]));
+    // Each young run has a hot chunk for each hot range. Until the compaction, those do not fit here.
+    let small = misses_through_compactions(DISK_BYTES).await;
+    assert_eq!(small.1, [0, 0], "{small:?}");
+}
+
+/// All rows are rewritten four times, on a disk that holds half of them.
+async fn misses_through_rewrites(file_bytes: usize) -> u64 {
+    let (world, config) = (World::new(1), Config { file_bytes, ..Config::default() });
+    let node = world.node(&config, Some(Disk::new(2 * DISK_BYTES)));
+    let (writer, mut misses) = (node.claim().await, 0);
+    put(&writer, 0..ROWS).await.unwrap();
+    for round in [0, 9] {
+        read_hot_rows(&node, round).await;
+    }
+    for round in 1..5 {
+        put(&writer, 0..ROWS).await.unwrap();
+        world.settle().await;
+        misses += read_hot_rows(&node, round).await;
+    }
+    misses
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_they_do_if_new_files_are_large_for_the_disk() {
+    for file_bytes in [4 << 20, 8 << 20] {
+        assert_eq!(misses_through_rewrites(file_bytes).await, 0, "{file_bytes}");
+    }
+}
+
+/// See journal/bugs/small-disk-cache-loses-its-hot-chunks.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "hot chunks were lost")]
+async fn and_however_far_rewrites_spread_their_heat() {
+    assert_eq!(misses_through_rewrites(2 << 20).await, 0, "hot chunks were lost");
 }
 
 #[tokio::test(start_paused = true)]

@@ -7,6 +7,9 @@
 //! Within a rank, a file waits in one of two queues. It enters the first whole, and at its end loses
 //! its cold chunks. The second has the files that are left with hot chunks. It is a CLOCK, which turns
 //! only while the first has nothing to give. So a stream of new files evicts no hot chunk.
+//!
+//! A file that is larger than the room of all new ones never turns the CLOCK for its cold chunks. If it
+//! does not fit otherwise, only its hot ones are written.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -175,7 +178,7 @@ impl CacheIndex {
     /// Evicts what no longer fits.
     pub fn set_capacity_bytes(&self, capacity_bytes: u64) {
         self.state.lock().capacity_bytes = capacity_bytes;
-        while self.state.lock().evict_for(Rank::Served, 0) == Some(false) {}
+        while self.state.lock().evict_for(Rank::Served, 0, false) == Some(false) {}
     }
 
     /// What all cached chunks take.
@@ -214,7 +217,7 @@ impl CacheIndex {
         Some(state.entries[&key].file.clone())
     }
 
-    /// Narrows `write` to the chunks that are missing, and evicts others until they fit. `None` if
+    /// Narrows `write` to the chunks that are missing, or to the hot ones among those, and evicts others until they fit. `None` if
     /// nothing is to be written. The caller then frees the [discards](CacheIndex::take_discards), writes,
     /// and passes the result to [`CacheIndex::commit`].
     pub fn make_room(&self, write: &mut FileWrite) -> Option<u32> {
@@ -222,13 +225,28 @@ impl CacheIndex {
         let rank = state.entry_of(file)?.rank;
         write.chunks = write.chunks.without(&file.chunks.cached());
         let size_bytes = file.chunks.footprint_bytes(&write.chunks);
-        if size_bytes == 0 || size_bytes > state.most_bytes(rank) {
-            return None;
-        }
+        let is_large = rank < Rank::Spill && size_bytes > state.capacity_bytes / NEW_FILES_PART;
         drop(state);
-        // The lock is let go after each file.
-        while !self.state.lock().evict_for(rank, size_bytes)? {}
+        if !self.evict(rank, size_bytes, is_large) {
+            write.chunks = write.chunks.and(&file.chunks.hot());
+            let size_bytes = file.chunks.footprint_bytes(&write.chunks);
+            (is_large && self.evict(rank, size_bytes, false)).then_some(())?;
+        }
         Some(file.chunks.removals())
+    }
+
+    /// Whether it has made room for `size_bytes`, which are not 0.
+    fn evict(&self, rank: Rank, size_bytes: u64, spares_hot: bool) -> bool {
+        if size_bytes == 0 || size_bytes > self.state.lock().most_bytes(rank) {
+            return false;
+        }
+        // The lock is let go after each file.
+        loop {
+            match self.state.lock().evict_for(rank, size_bytes, spares_hot) {
+                Some(false) => {}
+                outcome => return outcome.is_some(),
+            }
+        }
     }
 
     /// Adds chunks that have been written, unless their file was removed meanwhile.
@@ -283,8 +301,8 @@ impl State {
     }
 
     /// True if `size_bytes` more fit. Otherwise it takes one step of eviction, and gives `None` if
-    /// `rank` may evict nothing more.
-    fn evict_for(&mut self, rank: Rank, size_bytes: u64) -> Option<bool> {
+    /// `rank` may evict nothing more. If it `spares_hot` chunks, it takes only those that a standby has beyond its share.
+    fn evict_for(&mut self, rank: Rank, size_bytes: u64, spares_hot: bool) -> Option<bool> {
         if self.cached_bytes(Rank::Unused) + size_bytes <= self.capacity_bytes {
             return Some(true);
         }
@@ -293,10 +311,13 @@ impl State {
             standby.cached_bytes + if rank > Rank::Standby { 0 } else { size_bytes };
         let spares_standbys = standby_bytes <= self.standby_hot_bytes();
         let any_served = served.oldest().filter(|_| rank > Rank::Standby);
+        let due = |files: &Files| files.due(&self.entries, spares_hot);
         if let Some(key) = unused.oldest() {
             self.remove(key);
-        } else if let Some(key) = standby.due().or(served.due().filter(|_| spares_standbys)) {
+        } else if let Some(key) = due(standby).or(due(served).filter(|_| spares_standbys)) {
             self.drop_cold_chunks(key);
+        } else if spares_hot && (spares_standbys || rank == Rank::Standby) {
+            return None;
         } else {
             let key = standby.oldest().or(any_served)?;
             self.entries[&key].file.chunks.age();
@@ -389,11 +410,12 @@ impl State {
 }
 
 impl Files {
-    /// The next file to lose its cold chunks, unless it is still new.
-    fn due(&self) -> Option<FileKey> {
+    /// The next file to lose its cold chunks. One that is new and small keeps them, unless the write `spares_hot` chunks.
+    fn due(&self, entries: &BTreeMap<FileKey, Entry>, spares_hot: bool) -> Option<FileKey> {
         let (position, key) = self.mixed.first_key_value()?;
-        let is_new = self.clock - position < self.cached_bytes / NEW_FILES_PART;
-        (!is_new || self.hot.is_empty()).then_some(*key)
+        let room_bytes = self.cached_bytes / NEW_FILES_PART;
+        let is_new = self.clock - position < room_bytes && entries[key].cached_bytes <= room_bytes;
+        (!is_new || spares_hot || self.hot.is_empty()).then_some(*key)
     }
 
     /// The next of the hot files, or else of the others.

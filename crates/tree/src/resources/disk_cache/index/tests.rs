@@ -87,6 +87,16 @@ fn where_served_files_do_not_fit_a_standby_takes_room_from_their_cold_chunks_onl
 }
 
 #[test]
+fn a_standbys_hot_chunks_keep_their_room_however_many_cold_files_come() {
+    let cache = cache(100);
+    add(&cache, "served", Rank::Served, 200, 1);
+    let standby = add(&cache, "standby", Rank::Standby, 100, 2);
+    add(&cache, "rival", Rank::Standby, 1000, 0);
+    add(&cache, "new", Rank::Served, 1000, 0);
+    assert!(all_have(&standby, 0..2));
+}
+
+#[test]
 fn a_spill_is_never_evicted() {
     let cache = cache(4);
     let spills = add(&cache, "spill", Rank::Spill, 1, 0);
