@@ -4,6 +4,7 @@
 //! deleted unless a commit comes to name it. So a copy that is given up, or loses its primary, leaves nothing.
 //!
 //! The partition's own snapshots may have some of the same files. Those are checked, and a copy replaces each that is damaged.
+//! So it does in the present rows of a store without a log, which no restore replaces.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
@@ -24,7 +25,7 @@ use crate::format::{
 use crate::manifest::{ManifestWriter, uncancelled};
 use crate::resources::{FileListCharge, Grant, Priority};
 use crate::sst::{CheckedFiles, FileChecks, Sst};
-use crate::version::Version;
+use crate::version::{Run, Version};
 
 /// A primary's part in copying snapshots. It takes in one at a time.
 pub struct SnapshotCopier {
@@ -72,7 +73,7 @@ struct Incoming {
     id: SnapshotId,
     /// Under the names that they have in the image.
     files: Vec<SstMeta>,
-    /// The damaged files of the partition's snapshots, and which of those files mends each.
+    /// The partition's damaged files, and which of those files mends each.
     damaged: BTreeMap<SstId, u32>,
     /// Those of which some pieces have come.
     partial: Mutex<BTreeMap<u32, (Vec<u8>, Grant)>>,
@@ -177,9 +178,18 @@ impl SnapshotCopier {
             let index = *by_seed.get(&own.id().seed(0))?;
             files[index as usize].has_same_bytes(own).then_some((own.id(), index))
         };
-        let mut own = self.manifest.version().kept.snapshots.ssts().to_vec();
-        let indexes: BTreeMap<_, _> = own.iter().filter_map(index_of).collect();
-        own.retain(|file| indexes.contains_key(&file.id()));
+        let (mut own, mut indexes) = (Vec::new(), BTreeMap::new());
+        {
+            let version = self.manifest.version();
+            let present = version.files().filter(|_| has_no_log(&version)).map(|file| &file.meta);
+            for file in version.kept.snapshots.ssts().iter().chain(present) {
+                if let Some((id, index)) = index_of(file)
+                    && indexes.insert(id, index).is_none()
+                {
+                    own.push(file.clone());
+                }
+            }
+        }
         let checked = self.checks.poll(&self.manifest.io, own, OFFER_CHECK_WAIT).await?;
         Ok(checked.map(|it| it.into_damage().into_keys().map(|id| (id, indexes[&id])).collect()))
     }
@@ -337,6 +347,23 @@ impl WholeCopy {
         // Only a manifest with metadata has a view.
         let mut next = base.next(Some(base.meta.clone().unwrap_or_default()), base.runs.clone());
         next.kept.snapshots = snapshots.into();
+        if has_no_log(base) && base.files().any(|file| self.copy_of(file).is_some()) {
+            self.manifest.give_up_after_this_commit();
+            next.runs = base.runs.iter().map(|run| self.mended(run)).collect();
+        }
         Some(next)
     }
+
+    fn copy_of(&self, file: &Sst) -> Option<&Arc<Sst>> {
+        self.damaged.get(&file.meta.id()).map(|index| &self.uploads[index])
+    }
+
+    fn mended(&self, run: &Run) -> Arc<Run> {
+        let files = run.files.iter().map(|file| self.copy_of(file).unwrap_or(file).clone());
+        Arc::new(Run { files: files.collect(), ..*run })
+    }
+}
+
+fn has_no_log(version: &Version) -> bool {
+    version.meta.as_ref().is_some_and(|meta| meta.without_log)
 }

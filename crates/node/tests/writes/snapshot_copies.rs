@@ -121,6 +121,28 @@ async fn a_copy_of_an_older_snapshot_does_not_take_external_readers_back() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_copy_mends_the_rows_of_a_running_job_without_a_log_and_so_its_next_snapshots() {
+    for (is_deleted, is_released) in [(false, false), (true, false), (false, true)] {
+        let rig = Rig::new().await;
+        let mut owner = rig.open_at(EMPTY, 0).await.unwrap();
+        owner.snapshot("a", 1, 1).await;
+        let backup = rig.back_up(1).await;
+        if is_released {
+            rig.release(1, true).await;
+        }
+        rig.damage(&rig.file_paths().await[0], is_deleted).await;
+        assert_eq!(rig.copy_in(1, &backup).await, Ok(1));
+        rig.sleep(1).await;
+        owner.snapshot("", 1, 2).await;
+        rig.release(1, true).await;
+        rig.sleep(600).await;
+        let rig = rig.crash().await;
+        assert_eq!(rig.keys_at(2).await.as_deref(), Ok("a"));
+        assert_eq!(rig.file_paths().await.len(), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn one_offer_waits_for_a_check_that_takes_seconds() {
     let rig =
         Rig::with_faulty_files(|it| it.read_delay = std::time::Duration::from_millis(1500)).await;

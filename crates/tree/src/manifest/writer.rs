@@ -48,6 +48,8 @@ pub struct ManifestWriter {
     spare: Arc<tokio::sync::Mutex<Spare>>,
     /// The last commit took several attempts, so one of them may be on its way. Changes only under `etag`.
     has_stray_write: AtomicBool,
+    /// The commit that is under way is its last. Changes only under `etag`.
+    is_retiring: AtomicBool,
     pub missing: MissingFiles,
     pub updates: Arc<UpdateFeed>,
     superseded: watch::Sender<bool>,
@@ -79,6 +81,7 @@ impl ManifestWriter {
             fence: fence.into(),
             spare: Arc::new(spare.into()),
             has_stray_write: AtomicBool::default(),
+            is_retiring: AtomicBool::default(),
             missing,
             updates: UpdateFeed::new(),
             superseded: watch::Sender::default(),
@@ -178,7 +181,10 @@ impl ManifestWriter {
                 }
                 self.update_spare((base, next.clone()), bytes, uploads.to_vec()).await?;
                 self.check_fence(&next, io.resources.env.now() - began >= SLOW_COMMIT).await?;
-                *etag = EtagState::Ours(tag);
+                match self.is_retiring.load(Relaxed) {
+                    true => _ = self.give_up(),
+                    false => *etag = EtagState::Ours(tag),
+                }
                 Ok(())
             }
             Swap::Lost(found) => {
@@ -186,6 +192,12 @@ impl ManifestWriter {
                 Err(self.give_up())
             }
         }
+    }
+
+    /// For a `change` that replaces runs which a flush or a compaction may be working on. No commit follows
+    /// it until the next claim.
+    pub fn give_up_after_this_commit(&self) {
+        self.is_retiring.store(true, Relaxed);
     }
 
     /// Writes the spare of a commit, and then deletes the files that it has made obsolete. If the log can repeat
