@@ -9,6 +9,7 @@ and an older manifest that was [copied back](bugs/manifest-copied-back-by-hand-l
 | --- | --- |
 | a corrupt or missing manifest | claims the spare in its place |
 | a manifest older than the spare | keeps the spare's snapshots, and its rows as a predecessor, as `restore` does. It leaves out what lacks a file |
+| one that is also of another changelog | claims the spare in its place |
 | a later spare, once it has written its own manifest | gives up |
 
 Snapshots, releases, drops, deletes of files and offsets to trim to all wait for the spare. A flush and an open do not: the log and the fence have what they add.
@@ -26,5 +27,5 @@ Snapshots, releases, drops, deletes of files and offsets to trim to all wait for
 **Cost.** One more PUT for each manifest, and one more GET for each claim, for each partition in `stores`, and for a partition that does not exist. By count that is about half as many PUTs again; it was not measured.
 A claim, a snapshot and a drop take one PUT longer. After a manifest is copied back, the offset to trim to stays at its own until the replay has ended.
 
-**What is left.** Below format 3 an earlier release may write the manifest, and would leave the spare behind, so there is none. `raise-format` writes the first ones. A manifest that is copied back from before its changelog was made anew keeps no later rows.
+**What is left.** Below format 3 an earlier release may write the manifest, and would leave the spare behind, so there is none. `raise-format` writes the first ones.
 If a primary dies between the two writes and the manifest is lost before the next claim, the partition goes back by that flush, and its owner replays it.

@@ -12,3 +12,16 @@ This is known-3 of c591417b. Found by the eleventh check.
 The older tests of empty and second backups now delete the spare, since they are about what happens without one.
 
 **Cost.** It needs format 3. The offset to trim to stays at the copy's until that replay has ended.
+
+## A copy from an earlier changelog
+
+**How it showed.** The store had been dropped for a topic that was made anew, and that was trimmed. The copy then replaced its rows, whose files were deleted. `stores` also gave the old topic's offset as the one to trim to.
+
+**Cause.** A predecessor is kept until the replay has passed its offset, and offsets of two changelogs cannot be compared. So the claim kept none.
+
+**Fix.** The claim takes the spare in place of such a copy, and logs that. `restore` has the same rule. A listing gives no offset of the copy.
+We also worked through keeping the copy, with the later rows as its predecessor. Every drop for a replay would then have to know which of the two logs it is for, and `import` makes such drops by itself. That was not built.
+
+**Test.** `a_copy_from_an_earlier_changelog_costs_no_later_row`, and `but_after_a_drop_that_copy_stands`.
+
+**Cost.** To go back to an earlier changelog, the operator must drop the store before the copy.

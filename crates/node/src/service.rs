@@ -222,22 +222,25 @@ impl tidemark_rpc::Session for Session {
 
 /// It claims nothing, so it has the primary mend a corrupt manifest.
 async fn peek(node: Arc<Handlers>, peek: wire::Peek) -> Result<wire::Description, Refusal> {
-    let (partition, mut is_mended) = (PartitionId::from_wire(peek.partition.as_ref())?, false);
-    loop {
-        let refusal = match node.lister.peek(partition.clone(), peek.snapshots).await {
-            Err(refusal) if refusal.reason() == Reason::Corrupt && !is_mended => refusal,
-            outcome => return outcome,
-        };
-        match Box::pin(node.verifier.report(&partition, &manifest_path(&partition))).await {
-            Ok(()) => is_mended = true,
-            Err(other) if is_transient(&other) => {
-                return Err(Refusal::new(
-                    Reason::Unavailable,
-                    format!("{refusal}, and its primary has yet to look for a spare: {other}"),
-                ));
-            }
-            Err(_) => return Err(refusal),
+    let partition = PartitionId::from_wire(peek.partition.as_ref())?;
+    let look = || node.lister.peek(partition.clone(), peek.snapshots);
+    let (found, trouble) = match look().await {
+        Ok((description, false)) => return Ok(description),
+        Ok((description, true)) => {
+            (Ok(description), format!("the manifest of {partition} differs from its spare"))
         }
+        Err(refusal) if refusal.reason() == Reason::Corrupt => {
+            (Err(refusal.clone()), refusal.to_string())
+        }
+        Err(refusal) => return Err(refusal),
+    };
+    match Box::pin(node.verifier.report(&partition, &manifest_path(&partition))).await {
+        Ok(()) => Ok(look().await?.0),
+        Err(other) if is_transient(&other) => {
+            let why = format!("{trouble}, and its primary has yet to look for a spare: {other}");
+            Err(Refusal::new(Reason::Unavailable, why))
+        }
+        Err(_) => found,
     }
 }
 

@@ -206,6 +206,8 @@ pub const FILE_LIST_SHRINK_SIXTEENTHS: u64 = 1;
 pub const FILE_LIST_ALLOWANCE_PARTS: (u64, u64) = (64, 8);
 /// What decoding a manifest or an update takes at most: for each entry of a list that is growing, and for each byte.
 pub const DECODED_UPDATE_BYTES: (u64, u64) = (384, 3);
+/// What an outline takes for each entry: a file's id, in a list that is growing.
+pub const OUTLINED_ENTRY_BYTES: u64 = 48;
 /// One that takes no more is decoded or copied without a charge, which would evict blocks at every flush.
 pub const SMALL_UPDATE_BYTES: u64 = 512 << 10;
 /// A list of the bucket's partitions takes at most this part of the memory, and never more than

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidemark_env::{CpuAccount, Env, Pool};
-use tidemark_protocol::{Format, Name, Offset, PartitionId};
+use tidemark_protocol::{Format, Name, PartitionId};
 use tidemark_storage::Storage;
 
 use crate::config::Config;
@@ -15,7 +15,7 @@ use crate::error::Error;
 use crate::format::{FENCES, MANIFESTS, Paths};
 use crate::gc::DeletionQueue;
 use crate::inspect;
-use crate::inspect::{FileSummary, ListPosition, ManifestSummary, PartitionList};
+use crate::inspect::{FileSummary, ListPosition, ManifestSummary, PartitionList, StoredPartition};
 use crate::manifest::{VersionSet, VersionSets};
 use crate::resources::{
     BlockCachePurge, FileCache, ObsoleteFiles, Purpose, Rank, ReadMemory, Resources, purge_loop,
@@ -107,15 +107,13 @@ impl Forest {
         inspect::summarize_manifest(&self.resources, &Paths::new(partition)).await
     }
 
-    /// That manifest, or an empty one, and how far its log may be trimmed unless [a file is damaged](Self::find_damaged_file).
-    ///
-    /// After a restore by hand, the manifest may be a late write whose files are about to be deleted. Until a
-    /// claim has copied those, the log must keep their records.
-    pub async fn inspect_durable(
+    /// What a listing says of it. It takes little more memory than the manifest's bytes, but `with_snapshots`.
+    pub async fn describe(
         &self,
         partition: PartitionId,
-    ) -> Result<(ManifestSummary, Offset), Error> {
-        inspect::summarize_durable(&self.resources, &Paths::new(partition)).await
+        with_snapshots: bool,
+    ) -> Result<StoredPartition, Error> {
+        inspect::describe(&self.resources, &Paths::new(partition), with_snapshots).await
     }
 
     /// The files that the present rows do not need, and that a snapshot or an earlier state does.
@@ -123,13 +121,15 @@ impl Forest {
         inspect::kept_files(&self.resources, &Paths::new(partition)).await
     }
 
-    /// The path of a file that has some of the rows of `summary`, and that is marked as corrupt or missing from a listing.
+    /// The path of a file that has some of the rows of `stored`, and that is `reported`, marked as corrupt, or
+    /// missing from a listing.
     pub async fn find_damaged_file(
         &self,
         partition: PartitionId,
-        summary: ManifestSummary,
+        stored: StoredPartition,
+        reported: Vec<String>,
     ) -> Result<Option<String>, Error> {
-        inspect::find_damaged_file(&self.resources, Paths::new(partition), summary).await
+        inspect::find_damaged_file(&self.resources, Paths::new(partition), stored, reported).await
     }
 
     /// Lists the partition's files, and reads its manifest.

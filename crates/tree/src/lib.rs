@@ -47,7 +47,9 @@ pub use crate::format::{
     ImageFile, MANIFESTS, PartitionMeta, Replay, Row, Snapshot, SnapshotChanges, SnapshotImage,
     job_of, manifest_path, partition_of,
 };
-pub use crate::inspect::{FileSummary, Garbage, ListPosition, ManifestSummary, PartitionList};
+pub use crate::inspect::{
+    FileSummary, Garbage, ListPosition, ManifestSummary, PartitionList, StoredPartition,
+};
 pub use crate::manifest::ManifestUpdate;
 pub use crate::read::{
     DeadRows, LookupBlocks, ReadLimits, ReadOutput, SoundFiles, View, multi_read,

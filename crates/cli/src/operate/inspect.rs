@@ -39,16 +39,18 @@ pub async fn run(Args { object, bucket, output }: Args) -> anyhow::Result<ExitCo
         let facts = [file_facts(&file), vec![("sound", true.into())]].concat();
         output.print(&Value::from_iter(facts.clone()), || lines(&facts))?;
     } else {
-        let (summary, durable) = forest.inspect_durable(partition.clone()).await?;
+        let stored = forest.describe(partition.clone(), false).await?;
+        let (durable, corrupt_file) = (stored.trim_limit, stored.corrupt_file.clone());
+        let summary = forest.inspect(partition.clone()).await?.unwrap_or_default();
         if summary.version == 0 {
             return Err(Exit::Absent.because(format!("{partition} was never opened")));
         }
         // As in `stores`, since the log may be trimmed up to this offset.
-        let damaged = forest.find_damaged_file(partition.clone(), summary.clone()).await?;
+        let damaged = forest.find_damaged_file(partition.clone(), stored, Vec::new()).await?;
         let durable = if damaged.is_some() { Offset::ZERO } else { durable };
         let mut facts = manifest_facts(&partition, &summary, durable);
-        facts.push(("missing_file", json!(damaged.filter(|_| summary.corrupt_file.is_none()))));
-        facts.push(("corrupt_file", json!(summary.corrupt_file)));
+        facts.push(("missing_file", json!(damaged.filter(|_| corrupt_file.is_none()))));
+        facts.push(("corrupt_file", json!(corrupt_file)));
         let kept = forest.kept_files(partition.clone()).await?;
         let listed =
             |files: &Vec<_>| Value::from_iter(files.iter().map(file_facts).map(Value::from_iter));

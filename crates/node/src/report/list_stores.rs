@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use futures::TryFutureExt;
 use tidemark_env::Env;
-use tidemark_protocol::{Invalid, Name, Offset, PartitionId, Refusal, SnapshotId, wire};
-use tidemark_tree::{Forest, ManifestSummary};
+use tidemark_protocol::{Invalid, Name, PartitionId, Refusal, SnapshotId, wire};
+use tidemark_tree::{Forest, StoredPartition};
 use tokio::sync::Mutex;
 
 use crate::constants::LIST_TIMEOUT;
@@ -44,32 +44,23 @@ impl StoreLister {
         Ok(wire::Listing { stores: stores.collect() })
     }
 
+    /// Also tells whether it [awaits its primary](StoredPartition::awaits_primary).
     pub async fn peek(
         &self,
         partition: PartitionId,
         with_snapshots: bool,
-    ) -> Result<wire::Description, Refusal> {
-        let (mut description, summary) = self.read(partition.clone(), with_snapshots).await?;
+    ) -> Result<(wire::Description, bool), Refusal> {
+        let (mut description, stored) = self.read(partition.clone(), with_snapshots).await?;
+        let (awaits_primary, reported) =
+            (stored.awaits_primary, self.corruption.objects_of(&partition));
+        let finding = self.forest.find_damaged_file(partition, stored, reported).map_err(refusal);
         // The log may be trimmed up to this offset, and has the only copy of a damaged file's rows.
         if description.durable > 0
-            && let Some(path) = self.damaged_file(partition, summary).await?
+            && let Some(path) = with_storage_timeout(&self.env, LIST_TIMEOUT, finding).await?
         {
             (description.durable, description.damaged_file) = (0, path);
         }
-        Ok(description)
-    }
-
-    async fn damaged_file(
-        &self,
-        partition: PartitionId,
-        summary: ManifestSummary,
-    ) -> Result<Option<String>, Refusal> {
-        let has_rows = |path: &String| summary.runs.iter().flatten().any(|it| it.path == *path);
-        if let Some(path) = self.corruption.objects_of(&partition).into_iter().find(has_rows) {
-            return Ok(Some(path));
-        }
-        let finding = self.forest.find_damaged_file(partition, summary).map_err(refusal);
-        with_storage_timeout(&self.env, LIST_TIMEOUT, finding).await
+        Ok((description, awaits_primary))
     }
 
     /// What the manifest says, whether or not its files are there.
@@ -77,18 +68,11 @@ impl StoreLister {
         &self,
         partition: PartitionId,
         with_snapshots: bool,
-    ) -> Result<(wire::Description, ManifestSummary), Refusal> {
-        let reading = async {
-            match with_snapshots {
-                true => {
-                    Ok((self.forest.inspect(partition).await?.unwrap_or_default(), Offset::ZERO))
-                }
-                false => self.forest.inspect_durable(partition).await,
-            }
-        };
+    ) -> Result<(wire::Description, StoredPartition), Refusal> {
+        let reading = self.forest.describe(partition, with_snapshots);
         let reading = reading.map_err(|error| self.corruption.refuse(error));
-        let (mut summary, durable) = with_storage_timeout(&self.env, LIST_TIMEOUT, reading).await?;
-        let meta = summary.meta.clone().unwrap_or_default();
+        let mut stored = with_storage_timeout(&self.env, LIST_TIMEOUT, reading).await?;
+        let meta = &stored.meta;
         let description = wire::Description {
             format: 0,
             newest_format: 0,
@@ -97,13 +81,13 @@ impl StoreLister {
             incarnation: meta.incarnation.0,
             store_id: meta.store_id,
             applied: meta.offset.0,
-            durable: durable.0,
+            durable: stored.trim_limit.0,
             stream_time_ms: meta.stream_time.0,
             settings: Some(meta.wire_settings()),
             changelog_id: meta.changelog.bytes().clone(),
-            generation: summary.generation.0,
-            runs: summary.runs.len() as u32,
-            stored_bytes: summary.files().map(|file| file.size_bytes).sum(),
+            generation: stored.generation.0,
+            runs: stored.runs as u32,
+            stored_bytes: stored.stored_bytes,
             owned: meta.exists() && meta.owned,
             ceiling: meta.ceiling.map(Into::into),
             has_predecessor: meta.replay.is_some(),
@@ -112,12 +96,8 @@ impl StoreLister {
             is_unloaded: false,
             last_snapshot: SnapshotId::number_or_zero(meta.last_snapshot),
             opened_at_snapshot: SnapshotId::number_or_zero(meta.opened_at_snapshot),
-            snapshot_count: summary.snapshots.len() as u32,
-            snapshots: if with_snapshots {
-                std::mem::take(&mut summary.snapshots)
-            } else {
-                Vec::new()
-            },
+            snapshot_count: stored.snapshot_count as u32,
+            snapshots: std::mem::take(&mut stored.snapshots),
             is_put_back: meta.is_put_back,
             compacted_until: meta.compacted_until.0,
             has_streams_rows: meta.has_streams_rows,
@@ -127,6 +107,6 @@ impl StoreLister {
             damaged_file: String::new(),
             shortens_retention: false,
         };
-        Ok((description, summary))
+        Ok((description, stored))
     }
 }

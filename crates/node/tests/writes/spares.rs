@@ -1,5 +1,6 @@
 //! A manifest that is corrupt, lost or copied back by hand, while its spare is sound.
 
+use bytes::Bytes;
 use tidemark_protocol::Reason;
 use tidemark_protocol::wire::open::Start;
 use tidemark_protocol::wire::request::Body;
@@ -174,4 +175,135 @@ async fn a_copy_brings_no_snapshot_back_whose_name_has_been_used_again() {
     }
     rig.storage.put(MANIFEST, copy).await.unwrap();
     assert_eq!(rig.crash().await.stored_ids().await, [ID + 1]);
+}
+
+/// Its store has had the row `a` from the changelog `old`, and then `b` and `c` from `new`. Gives a manifest of the first.
+async fn with_a_changelog_made_anew() -> (Rig, Bytes) {
+    let rig = Rig::new().await;
+    let epoch = rig.open_with(8, open_of("old", 0)).await.unwrap().epoch;
+    rig.append(segment(epoch, 0, 3, &["a"], 1)).await;
+    rig.open_with(9, open_of("old", 0)).await.unwrap();
+    let copy = rig.storage.get(MANIFEST).await.unwrap().bytes;
+    rig.drop_store(1).await;
+    let epoch = rig.open_with(1, open_of("new", 0)).await.unwrap().epoch;
+    rig.append(segment(epoch, 0, 2, &["b", "c"], 1)).await;
+    rig.open_with(2, open_of("new", 0)).await.unwrap();
+    rig.sleep(1).await;
+    (rig, copy)
+}
+
+fn open_of(changelog: &'static str, log_start: u64) -> wire::Open {
+    wire::Open { changelog_id: changelog.into(), log_start, log_end: 2, ..Default::default() }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_from_an_earlier_changelog_costs_no_later_row() {
+    for crashes in [false, true] {
+        let (mut rig, copy) = with_a_changelog_made_anew().await;
+        rig.storage.put(MANIFEST, copy).await.unwrap();
+        if crashes {
+            rig = rig.crash().await;
+        }
+        assert_eq!(rig.offset_by_peek().await, 2, "that is no offset of this changelog");
+        rig.sleep(600).await;
+        assert_eq!(reason(rig.open_with(1, open_of("new", 2)).await), Some(Reason::Fenced));
+        assert_eq!(rig.open_with(3, open_of("new", 2)).await.unwrap().durable, 2);
+        assert_eq!(rig.keys_at(0).await.unwrap(), "bc");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn but_after_a_drop_that_copy_stands() {
+    let (rig, copy) = with_a_changelog_made_anew().await;
+    rig.drop_store(rig.describe().await.unwrap().incarnation).await;
+    rig.storage.put(MANIFEST, copy).await.unwrap();
+    let rig = rig.crash().await;
+    assert_eq!(rig.open_with(10, open_of("old", 0)).await.unwrap().durable, 3);
+    assert_eq!(rig.keys_at(0).await.unwrap(), "a");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_later_snapshot_is_listed_right_after_a_copy() {
+    let rig = Rig::new().await;
+    let mut owner = rig.open_at(EMPTY, 0).await.unwrap();
+    owner.snapshot("a", 1, 1).await;
+    let copy = rig.storage.get(MANIFEST).await.unwrap().bytes;
+    owner.snapshot("b", 1, 2).await;
+    rig.storage.put(MANIFEST, copy).await.unwrap();
+    assert_eq!(rig.stored_ids().await, [1, 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_that_a_listing_lacks_does_not_come_back_with_the_spare() {
+    let rig = Rig::new().await;
+    rig.open_at(EMPTY, 0).await.unwrap().snapshot("a", 1, 1).await;
+    let behind = rig.storage.get(SPARE).await.unwrap().bytes;
+    rig.release(1, true).await;
+    // As if the spare of the release had not been written.
+    rig.storage.put(SPARE, behind).await.unwrap();
+    assert!(rig.stored_ids().await.is_empty());
+    rig.damage(MANIFEST, false).await;
+    assert!(rig.crash().await.stored_ids().await.is_empty(), "the snapshot is back");
+}
+
+#[tokio::test(start_paused = true)]
+async fn verify_mends_a_spare() {
+    for is_deleted in [false, true] {
+        let rig = Rig::new().await;
+        rig.open(1, 0).await;
+        rig.save("a").await;
+        rig.sleep(1).await;
+        rig.damage(SPARE, is_deleted).await;
+        let verify = wire::Verify { partition: partition(), ..Default::default() };
+        rig.call(Body::Verify(verify)).await.unwrap();
+        rig.damage(MANIFEST, false).await;
+        assert_eq!(rig.crash().await.keys_at(0).await.as_deref(), Ok("a"));
+    }
+}
+
+/// Its own files may be about to be deleted as orphans.
+#[tokio::test(start_paused = true)]
+async fn a_listing_does_not_call_a_late_write_durable_before_a_claim_has_copied_its_files() {
+    let rig = of_format_1().await;
+    rig.open(1, 0).await;
+    rig.save("a").await;
+    rig.save("b").await;
+    let late = rig.storage.get(MANIFEST).await.unwrap().bytes;
+    let rig = rig.crash().await;
+    rig.save("c").await;
+    rig.storage.put(MANIFEST, late).await.unwrap();
+    assert_eq!(rig.offset_by_peek().await, 1);
+    assert_eq!(rig.offsets_to_trim_to().await, [2, 2]);
+}
+
+/// A claim of a copy can land on a second one at any time, just as if it were copied back itself.
+#[tokio::test(start_paused = true)]
+async fn what_a_late_claim_has_kept_gives_way_to_the_spare_once_its_files_are_gone() {
+    let rig = Rig::new().await;
+    rig.open(1, 0).await;
+    rig.save("a").await;
+    let copy = rig.storage.get(MANIFEST).await.unwrap().bytes;
+    rig.save("b").await;
+    let epoch = rig.describe().await.unwrap().epoch;
+    let snapshot = wire::Append { snapshot: 1, ..segment(epoch, 2, 2, &[], 0) };
+    assert_eq!(rig.append(snapshot).await, None);
+    rig.sleep(1).await;
+    let early = rig.file_paths().await;
+    rig.storage.put(MANIFEST, copy).await.unwrap();
+    let rig = rig.crash().await;
+    assert_eq!(rig.stored_ids().await, [1]);
+    let claim = rig.storage.get(MANIFEST).await.unwrap().bytes;
+
+    // The replay writes the same rows to another file.
+    let epoch = rig.open(8, 2).await.epoch;
+    assert_eq!(rig.append(segment(epoch, 1, 2, &["b"], 1)).await, None);
+    rig.release(1, true).await;
+    rig.sleep(600).await;
+    let now = rig.file_paths().await;
+    assert!(!early.iter().all(|it| now.contains(it)));
+    rig.storage.put(MANIFEST, claim).await.unwrap();
+    let rig = rig.crash().await;
+    rig.sleep(600).await;
+    assert_eq!(rig.file_paths().await, now, "the later rows are deleted");
+    assert!(rig.stored_ids().await.is_empty());
 }

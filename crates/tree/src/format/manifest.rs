@@ -7,9 +7,10 @@ use bytes::Bytes;
 use prost::Message;
 use tidemark_protocol::{Format, Generation, Offset, PartitionId, sum_fields};
 
-use super::checksum::{CHECKSUM_BYTES, encode_with_checksum, verify_checksum};
+use super::checksum::{CHECKSUM_BYTES, append_checksum, encode_with_checksum, verify_checksum};
 use super::live_files::{Kept, NamesFiles};
-use super::manifest_lineage::{Claim, Lineage};
+use super::manifest_head::StoredHead;
+use super::manifest_lineage::Lineage;
 use super::partition_meta::PartitionMeta;
 use super::snapshots::{Snapshot, StoredSnapshots};
 use super::sst_meta::SstMeta;
@@ -140,32 +141,14 @@ pub struct HotSetInfo {
     pub revision: u32,
 }
 
+/// The fields of a stored manifest that are not in its [`StoredHead`].
 #[derive(Message)]
 #[prost(skip_debug)]
-struct StoredManifest {
-    #[prost(uint32, tag = 1)]
-    format: u32,
-    #[prost(string, tag = 2)]
-    partition: String,
-    #[prost(uint64, tag = 3)]
-    generation: u64,
-    #[prost(uint64, tag = 4)]
-    version: u64,
-    /// Lets a writer whose response was lost tell its own write from a rival's.
-    #[prost(fixed64, tag = 5)]
-    nonce: u64,
-    #[prost(message, optional, tag = 6)]
-    meta: Option<StoredMeta>,
+struct StoredLists {
     #[prost(message, repeated, tag = 7)]
     runs: Vec<RunInfo>,
-    #[prost(uint64, tag = 8)]
-    flush_id: u64,
     #[prost(message, optional, tag = 9)]
     hot_set: Option<HotSetInfo>,
-    #[prost(uint64, tag = 10)]
-    purged: u64,
-    #[prost(message, repeated, tag = 11)]
-    claims: Vec<Claim>,
     #[prost(message, optional, tag = 12)]
     undo: Option<Undo>,
     #[prost(message, optional, tag = 13)]
@@ -176,17 +159,17 @@ struct StoredManifest {
     set_aside: Option<SetAside>,
     #[prost(message, optional, tag = 16)]
     snapshots: Option<StoredSnapshots>,
-    #[prost(uint64, tag = 17)]
-    rewound: u64,
-    #[prost(fixed64, repeated, tag = 18)]
-    corrupt_files: Vec<u64>,
 }
 
-/// The one field that the manifests of all formats share.
-#[derive(Message)]
-struct StoredFormat {
-    #[prost(uint32, tag = 1)]
-    format: u32,
+/// For walks over a manifest that do not decode it. prost's attributes take only literals.
+pub(super) mod tags {
+    pub const RUNS: u32 = 7;
+    pub const HOT_SET: u32 = 9;
+    pub const UNDO: u32 = 12;
+    pub const SNAPSHOTS: u32 = 16;
+    pub const RUN_FILES: u32 = 1;
+    pub const HOT_SET_PARTS: u32 = 2;
+    pub const UNDO_META: u32 = 1;
 }
 
 impl NamesFiles for Manifest {
@@ -227,12 +210,6 @@ impl Manifest {
         let released = base.kept.predecessor.filter(|_| self.kept.predecessor.is_none());
         let (purged, predecessor) = (base.purged.0, released.map(StoredPredecessor::new));
         Self { undo: Some(Undo { meta, runs: base.runs, flush_id, purged, predecessor }), ..self }
-    }
-
-    /// The offset that is left if its write is [undone](Self::undone).
-    pub fn offset_if_undone(&self) -> Offset {
-        let before = |undo: &Undo| Offset(undo.meta.as_ref().map_or(0, |meta| meta.offset));
-        self.undo.as_ref().map_or(self.offset(), before).min(self.offset())
     }
 
     /// The manifest before it, with no hot set, and without what this one has released. `None` if it does not say, or that is malformed. It tells only once.
@@ -286,76 +263,73 @@ impl Manifest {
 
     pub fn encode(self, partition: &PartitionId, nonce: u64) -> Bytes {
         assert_eq!(self.check(), Ok(()));
-        let stored = StoredManifest {
+        let head = StoredHead {
             format: self.format().number(),
             partition: partition.to_string(),
             generation: self.generation.0,
             version: self.version,
             nonce,
             meta: self.meta.map(StoredMeta::new),
-            snapshots: self.kept.snapshots.to_stored(&self.runs),
-            runs: self.runs,
             flush_id: self.flush_id.0,
             purged: self.purged.0,
             rewound: self.rewound.0,
-            hot_set: self.hot_set,
             claims: self.lineage.into_claims(),
+            corrupt_files: Vec::from_iter(self.corrupt_files),
+        };
+        let lists = StoredLists {
+            snapshots: self.kept.snapshots.to_stored(&self.runs),
+            runs: self.runs,
+            hot_set: self.hot_set,
             undo: self.undo,
             predecessor: self.kept.predecessor.map(StoredPredecessor::new),
             added: self.added,
-            corrupt_files: Vec::from_iter(self.corrupt_files),
             set_aside: self.kept.set_aside.map(Arc::unwrap_or_clone),
         };
-        encode_with_checksum(&stored, MANIFEST_SEED)
+        let mut bytes = head.encode_to_vec();
+        bytes.reserve_exact(lists.encoded_len() + CHECKSUM_BYTES);
+        lists.encode_raw(&mut bytes);
+        append_checksum(&mut bytes, 0, MANIFEST_SEED);
+        bytes.into()
+    }
+
+    /// Whether an encoded one has any.
+    pub fn has_snapshots(checksummed: &[u8]) -> bool {
+        without_checksum(checksummed).and_then(|it| count_list(it, tags::SNAPSHOTS)) > Some(0)
     }
 
     /// How many files, runs and claims an encoded one names, or `None` if it is malformed. It allocates
     /// nothing: an empty one takes two bytes here, and a hundred times that once it is decoded.
     pub fn count_entries(checksummed: &[u8]) -> Option<usize> {
-        let runs =
-            |bytes: &[u8], tag| sum_fields(bytes, &[tag], |run| Some(1 + count_list(run, 1)?));
+        let files = |run: &[u8]| Some(1 + count_list(run, tags::RUN_FILES)?);
+        let runs = |bytes: &[u8], tag| sum_fields(bytes, &[tag], files);
         let kept =
             |bytes: &[u8], tag| sum_fields(bytes, &[tag], |predecessor| runs(predecessor, 2));
         let bytes = without_checksum(checksummed)?;
-        let hot_parts = sum_fields(bytes, &[9], |hot_set| count_list(hot_set, 2))?;
-        let undone = sum_fields(bytes, &[12], |undo| Some(runs(undo, 2)? + kept(undo, 5)?))?;
+        let hot_parts =
+            sum_fields(bytes, &[tags::HOT_SET], |it| count_list(it, tags::HOT_SET_PARTS))?;
+        let undone = sum_fields(bytes, &[tags::UNDO], |it| Some(runs(it, 2)? + kept(it, 5)?))?;
         let set_aside = sum_fields(bytes, &[15], |set_aside| count_list(set_aside, 3))?;
-        let snapshots = sum_fields(bytes, &[16], StoredSnapshots::count_entries)?;
+        let snapshots = sum_fields(bytes, &[tags::SNAPSHOTS], StoredSnapshots::count_entries)?;
         let not_live = undone + kept(bytes, 13)? + set_aside + snapshots;
-        Some(runs(bytes, 7)? + hot_parts + count_list(bytes, 11)? + not_live)
+        Some(runs(bytes, tags::RUNS)? + hot_parts + count_list(bytes, 11)? + not_live)
     }
 
     pub fn parse(bytes: &[u8], partition: &PartitionId) -> Result<Self, Problem> {
-        let bytes = verify_checksum(bytes, MANIFEST_SEED)?;
-        // First and by itself, since a later format may give any other field another type.
-        let StoredFormat { format } = StoredFormat::decode(bytes).map_err(|_| MALFORMED)?;
-        if !(1..=Format::NEWEST.number()).contains(&format) {
-            return Err(if format == 0 { MALFORMED } else { UNKNOWN_FORMAT });
-        }
-        let stored = StoredManifest::decode(bytes).map_err(|_| MALFORMED)?;
-        if stored.partition != partition.to_string() {
-            return Err("it belongs to another partition");
-        }
-        check(&stored.runs)?;
-        let snapshots = stored.snapshots.map(|it| it.parse(&stored.runs)).transpose()?;
+        let (head, bytes) = StoredHead::parse(bytes, partition)?;
+        let lists = StoredLists::decode(bytes).map_err(|_| MALFORMED)?;
+        check(&lists.runs)?;
+        let snapshots = lists.snapshots.map(|it| it.parse(&lists.runs)).transpose()?;
         Ok(Self {
-            generation: Generation(stored.generation),
-            version: stored.version,
-            lineage: Lineage::parse(stored.claims, Generation(stored.generation)),
-            meta: stored.meta.map(StoredMeta::parse).transpose()?,
-            runs: stored.runs,
-            flush_id: FlushId(stored.flush_id),
-            purged: FlushId(stored.purged),
-            rewound: FlushId(stored.rewound),
-            hot_set: stored.hot_set,
-            undo: stored.undo,
-            added: stored.added,
-            corrupt_files: BTreeSet::from_iter(stored.corrupt_files),
+            runs: lists.runs,
+            hot_set: lists.hot_set,
+            undo: lists.undo,
+            added: lists.added,
             kept: Kept {
-                predecessor: stored.predecessor.map(StoredPredecessor::parse).transpose()?,
-                set_aside: stored.set_aside.map(Arc::new),
+                predecessor: lists.predecessor.map(StoredPredecessor::parse).transpose()?,
+                set_aside: lists.set_aside.map(Arc::new),
                 snapshots: snapshots.unwrap_or_default().into(),
             },
+            ..head.into_manifest()?
         })
     }
 }
@@ -443,6 +417,31 @@ mod tests {
         field
     }
 
+    #[test]
+    fn an_outline_agrees_with_its_manifest() {
+        let partition = PartitionId::new("job", "store", 0).unwrap();
+        let file = |nonce| SstMeta { nonce, blocks_bytes: 10, ..SstMeta::default() };
+        let run = |nonces: &[u64]| RunInfo {
+            files: nonces.iter().copied().map(file).collect(),
+            ..RunInfo::default()
+        };
+        let at = |offset| Some(PartitionMeta { offset: Offset(offset), ..Default::default() });
+        let mut manifest = Manifest {
+            meta: at(9),
+            runs: vec![run(&[1, 2]), run(&[3])],
+            hot_set: Some(HotSetInfo { parts: vec![file(4)], ..Default::default() }),
+            ..Manifest::default()
+        };
+        let id = tidemark_protocol::SnapshotId::new(7).unwrap();
+        manifest.kept.snapshots =
+            manifest.kept.snapshots.with(id, 0, PartitionMeta::default(), &[run(&[5])]).into();
+        let bytes = manifest.undoable_to(Manifest { meta: at(6), ..Manifest::default() });
+        let it = crate::format::Outline::parse(&bytes.encode(&partition, 0), &partition).unwrap();
+        assert_eq!(Vec::from_iter(it.ssts.iter().map(|id| id.nonce)), [1, 2, 3]);
+        assert_eq!((it.runs, it.stored_bytes, it.snapshot_ids), (2, 40, vec![7]));
+        assert_eq!((it.head.offset(), it.offset_if_undone), (Offset(9), Offset(6)));
+    }
+
     /// It finds the lists by trying every tag, so it knows of one that is added later.
     #[test]
     fn every_list_of_a_manifest_is_counted() {
@@ -450,7 +449,10 @@ mod tests {
         let (mut paths, mut lists) = (vec![Vec::new()], 0);
         while let Some(path) = paths.pop() {
             let nest = |bytes| path.iter().rfold(bytes, |bytes, &tag| field(tag, bytes));
-            let kept_bytes = |bytes: &[u8]| Some(StoredManifest::decode(bytes).ok()?.encoded_len());
+            let kept_bytes = |bytes: &[u8]| {
+                let (head, lists) = (StoredHead::decode(bytes), StoredLists::decode(bytes));
+                Some(head.ok()?.encoded_len() + lists.ok()?.encoded_len())
+            };
             // Any field takes bytes, but only a message rejects these.
             let is_message = |tag| {
                 kept_bytes(&nest(field(tag, Vec::new()))).is_some()

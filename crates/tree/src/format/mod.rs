@@ -15,8 +15,9 @@ mod index_filter;
 mod live_files;
 mod lz4_prefix;
 mod manifest;
+mod manifest_head;
 mod manifest_lineage;
-mod manifest_stamp;
+mod manifest_outline;
 mod partition_meta;
 mod paths;
 mod result_page;
@@ -43,8 +44,9 @@ pub(crate) use self::manifest::{
     FlushId, HOT_SET_REVISION, HotSetInfo, MAX_RUNS, Manifest, Predecessor, RunInfo, SetAside,
     StoredManifestUpdate,
 };
+pub(crate) use self::manifest_head::Stamp;
 pub(crate) use self::manifest_lineage::Lineage;
-pub(crate) use self::manifest_stamp::Stamp;
+pub(crate) use self::manifest_outline::Outline;
 pub use self::partition_meta::{PartitionMeta, Replay};
 pub(crate) use self::paths::{FENCES, Paths};
 pub use self::paths::{MANIFESTS, job_of, manifest_path, partition_of};

@@ -4,8 +4,9 @@ use tidemark_protocol::PartitionId;
 
 use super::abbreviated_key;
 use super::manifest::{Manifest, UNKNOWN_FORMAT};
+use super::manifest_outline::Outline;
 use super::sst_meta::SstId;
-use crate::error::Error;
+use crate::error::{Error, Problem};
 
 /// The folder of all manifests.
 pub const MANIFESTS: &str = "manifests";
@@ -51,10 +52,19 @@ impl Paths {
 
     /// Parses this partition's manifest. An error names its path.
     pub fn parse_manifest(&self, bytes: &[u8]) -> Result<Manifest, Error> {
-        Manifest::parse(bytes, &self.partition).map_err(|problem| match problem {
+        Manifest::parse(bytes, &self.partition).map_err(|problem| self.name_manifest(problem))
+    }
+
+    /// As [`Paths::parse_manifest`].
+    pub fn parse_outline(&self, bytes: &[u8]) -> Result<Outline, Error> {
+        Outline::parse(bytes, &self.partition).map_err(|problem| self.name_manifest(problem))
+    }
+
+    fn name_manifest(&self, problem: Problem) -> Error {
+        match problem {
             UNKNOWN_FORMAT => Error::UnknownFormat(self.manifest.clone()),
             _ => Error::corrupt(&self.manifest, problem),
-        })
+        }
     }
 }
 

@@ -341,6 +341,14 @@ impl StoredSnapshots {
         Ok(snapshots)
     }
 
+    /// Decodes one snapshot at a time, and no file. Gives their number, or `None` if they are malformed.
+    pub fn visit_ids(bytes: &[u8], visit: impl Fn(u64)) -> Option<usize> {
+        sum_fields(bytes, &[2], |snapshot| {
+            visit(StoredSnapshot::decode(snapshot).ok()?.id);
+            Some(1)
+        })
+    }
+
     /// As [`Manifest::count_entries`](super::Manifest::count_entries).
     pub fn count_entries(bytes: &[u8]) -> Option<usize> {
         let run = |run: &[u8]| Some(1 + count_list(run, 1)?);

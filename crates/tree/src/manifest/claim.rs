@@ -9,7 +9,7 @@ use tidemark_protocol::{Epoch, Generation, Incarnation, Offset};
 use tidemark_storage::{Error as StorageError, Object, Swap};
 
 use super::fence_writer::FenceWriter;
-use super::fetch::{fetch_manifest, list_files};
+use super::fetch::{Decoding, fetch_manifest, list_files};
 use super::file_copies::{Copies, with_copies};
 use super::missing_files::{MissingFiles, unlisted};
 use super::spare::Spare;
@@ -80,7 +80,10 @@ pub async fn claim<F: Future<Output = ()>>(
     let warmed = OptionFuture::from(last.clone().map(warm));
     let spare = join(Spare::fetch(versions, found.as_ref(), priority), warmed).await.0?;
     take_over(versions, (found, spare, fence), may_claim, Purpose::Serve, |found, spare, fence| {
-        parse(found).or_else(|error| spare.stand_in(versions, fence, error))
+        match parse(found) {
+            Ok(manifest) => spare.unless_of_earlier_log(versions, manifest),
+            Err(error) => spare.stand_in(versions, fence, error),
+        }
     })
     .await
 }
@@ -139,8 +142,9 @@ pub async fn drop_unloaded(
     may_claim: MayClaim<'_>,
 ) -> Result<Claimed, Error> {
     let (io, limit) = (&versions.io, (&versions.io.resources.manifests.first_loads, 0));
+    let decoding = if releases_snapshots { Decoding::Outline } else { Decoding::Snapshots };
     let (found, _charge) =
-        fetch_manifest(&io.resources, &io.paths, Priority::Read, limit).await?.unzip();
+        fetch_manifest(&io.resources, &io.paths, Priority::Read, limit, decoding).await?.unzip();
     let fence = FenceWriter::fetch(io).await?;
     // A restore brings a manifest back, but leaves the fence as it is.
     let (fenced, tag) = (fence.stored.generation, found.as_ref().map(|it| it.tag.clone()));
@@ -148,12 +152,14 @@ pub async fn drop_unloaded(
     take_over(versions, (found, spare, fence), may_claim, Purpose::Drop, |found, _, _| {
         let found = found.filter(|it| Some(&it.tag) == tag.as_ref()).ok_or(Error::TooManyFiles)?;
         let Manifest { generation, version, lineage, meta, purged, kept, .. } =
-            io.paths.parse_manifest(&found.bytes)?;
+            match decoding.is_whole(&found.bytes) {
+                true => io.paths.parse_manifest(&found.bytes)?,
+                false => io.paths.parse_outline(&found.bytes)?.head,
+            };
         let meta = meta.and_then(|meta| tombstone(&meta, generation.max(fenced)));
         let meta = Some(meta.ok_or(Error::TooManyFiles)?);
         let flush_id = FlushId(version.saturating_add(1));
-        let snapshots = if releases_snapshots { Arc::default() } else { kept.snapshots };
-        let kept = Kept { snapshots, ..Kept::default() };
+        let kept = Kept { snapshots: kept.snapshots, ..Kept::default() };
         Ok(Manifest {
             generation,
             version,

@@ -2,7 +2,7 @@
 
 use tidemark_storage::{Error as StorageError, Object, TooLarge};
 
-use crate::constants::{DECODED_UPDATE_BYTES, SMALL_UPDATE_BYTES};
+use crate::constants::{DECODED_UPDATE_BYTES, OUTLINED_ENTRY_BYTES, SMALL_UPDATE_BYTES};
 use crate::error::Error;
 use crate::format::{Manifest, Paths, SstId};
 use crate::resources::{Charge, ManifestGets, Priority, Resources};
@@ -10,6 +10,34 @@ use crate::sst::PartitionIo;
 
 /// A manifest as it is stored. If it is large it comes with a charge, to be kept until it is decoded.
 type Fetched = (Object, Option<Charge>);
+
+/// How much of a manifest its caller decodes, and so needs memory for.
+#[derive(Clone, Copy)]
+pub enum Decoding {
+    Whole,
+    /// Its [`Outline`](crate::format::Outline).
+    Outline,
+    /// Its outline, and all of it if it has snapshots, since those share the lists of its runs.
+    Snapshots,
+}
+
+impl Decoding {
+    pub fn is_whole(self, manifest: &[u8]) -> bool {
+        match self {
+            Self::Whole => true,
+            Self::Outline => false,
+            Self::Snapshots => Manifest::has_snapshots(manifest),
+        }
+    }
+
+    fn memory_bytes(self, manifest: &[u8]) -> u64 {
+        let entries = Manifest::count_entries(manifest).unwrap_or(0);
+        match self.is_whole(manifest) {
+            true => decoded_bytes(entries, manifest),
+            false => entries as u64 * OUTLINED_ENTRY_BYTES + manifest.len() as u64,
+        }
+    }
+}
 
 /// `None` if the partition has never had one. If it has files or a spare, but no manifest, it is corrupt.
 ///
@@ -19,10 +47,11 @@ pub async fn fetch_manifest(
     paths: &Paths,
     priority: Priority,
     limit: (&ManifestGets, u64),
+    decoding: Decoding,
 ) -> Result<Option<Fetched>, Error> {
     // The manifest comes before its spare, but may have been written just now.
     for _ in 0..2 {
-        let found = fetch_unless_empty(resources, paths, priority, limit).await?;
+        let found = fetch_unless_empty(resources, paths, priority, limit, decoding).await?;
         if found.is_some() || fetch_spare(resources, paths, priority, limit).await?.is_none() {
             return Ok(found);
         }
@@ -35,11 +64,11 @@ async fn fetch_unless_empty(
     resources: &Resources,
     paths: &Paths,
     priority: Priority,
-    (limit, counted_bytes): (&ManifestGets, u64),
+    limit: (&ManifestGets, u64),
+    decoding: Decoding,
 ) -> Result<Option<Fetched>, Error> {
     resources.gets.acquire(&paths.partition.task.job, priority).await?;
-    let get =
-        || get_within_limit(resources, (paths, &paths.manifest), priority, (limit, counted_bytes));
+    let get = || get_within_limit(resources, (paths, &paths.manifest), priority, limit, decoding);
     let fetched = match get().await? {
         Err(StorageError::NotFound) if list_files(resources, paths).await?.is_empty() => {
             return Ok(None);
@@ -59,7 +88,9 @@ pub async fn fetch_spare(
     limit: (&ManifestGets, u64),
 ) -> Result<Option<Object>, Error> {
     resources.gets.acquire(&paths.partition.task.job, priority).await?;
-    match get_within_limit(resources, (paths, &paths.spare()), priority, limit).await? {
+    match get_within_limit(resources, (paths, &paths.spare()), priority, limit, Decoding::Outline)
+        .await?
+    {
         Ok((object, _charge)) => Ok(Some(object)),
         Err(StorageError::NotFound) => Ok(None),
         Err(error) => Err(Error::Unavailable(error.to_string())),
@@ -72,6 +103,7 @@ async fn get_within_limit(
     (paths, path): (&Paths, &str),
     priority: Priority,
     (limit, counted_bytes): (&ManifestGets, u64),
+    decoding: Decoding,
 ) -> Result<Result<Fetched, StorageError>, Error> {
     let (job, mut known_bytes) = (&paths.partition.task.job, 0);
     let permit = || async { resources.gets.acquire(job, priority).await.is_ok() };
@@ -110,8 +142,7 @@ async fn get_within_limit(
         limit.note_size(object.bytes.len() as u64);
         drop(charge);
         // Still within the turn. Otherwise any number could be waiting for memory, or for a core.
-        let entries = Manifest::count_entries(&object.bytes).unwrap_or(0);
-        let charge = match decoded_bytes(entries, &object.bytes) {
+        let charge = match decoding.memory_bytes(&object.bytes) {
             ..=SMALL_UPDATE_BYTES => None,
             bytes => Some(resources.manifests.charge(bytes, true).await?),
         };
@@ -131,7 +162,8 @@ pub async fn read_manifest(
     paths: &Paths,
     priority: Priority,
 ) -> Result<Option<Manifest>, Error> {
-    match fetch_unless_empty(resources, paths, priority, (&resources.manifests.checks, 0)).await {
+    let limit = (&resources.manifests.checks, 0);
+    match fetch_unless_empty(resources, paths, priority, limit, Decoding::Whole).await {
         Err(Error::NoRoom) => Err(Error::Unavailable("no memory to read a manifest".into())),
         fetched => {
             fetched?.map(|(object, _charge)| paths.parse_manifest(&object.bytes)).transpose()

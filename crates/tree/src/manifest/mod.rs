@@ -17,7 +17,7 @@ mod writer;
 pub(crate) use self::claim::{Claimed, claim, drop_corrupt, drop_unloaded};
 pub(crate) use self::fence_writer::FenceWriter;
 pub(crate) use self::fetch::{
-    decoded_bytes, fetch_manifest, fetch_spare, list_files, read_manifest,
+    Decoding, decoded_bytes, fetch_manifest, fetch_spare, list_files, read_manifest,
 };
 pub(crate) use self::missing_files::unlisted;
 pub(crate) use self::spare::Spare;

@@ -7,13 +7,16 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tidemark_protocol::{Offset, SnapshotId};
 use tidemark_storage::{Object, Swap, Tag};
 
 use super::fetch::{fetch_spare, list_files};
 use super::version_set::VersionSet;
 use crate::constants::NEXT_MANIFEST_BYTES;
 use crate::error::Error;
-use crate::format::{Fence, Manifest, Paths, Predecessor, Replay, SstMeta, Stamp};
+use crate::format::{
+    Fence, Manifest, PartitionMeta, Paths, Predecessor, Replay, Snapshot, SstId, SstMeta, Stamp,
+};
 use crate::resources::{Need, Priority};
 use crate::sst::PartitionIo;
 
@@ -76,6 +79,32 @@ impl Spare {
         }
     }
 
+    /// The manifest to claim if that was `found`. A copy from an earlier changelog cannot be replayed up to the
+    /// present rows, and so must not replace them. `tidemark restore` has the same rule.
+    pub fn unless_of_earlier_log(
+        &self,
+        versions: &VersionSet,
+        found: Manifest,
+    ) -> Result<Manifest, Error> {
+        let is_later = |it: Stamp| (it.generation, it.version) > (found.generation, found.version);
+        let later =
+            self.stamp.filter(|&it| is_later(it)).and_then(|_| self.parse(&versions.io.paths));
+        let has_other_rows = |later: &Manifest| {
+            let is_logged = |it: &&PartitionMeta| it.offset > Offset::ZERO && !it.without_log;
+            let copied = stores_of(&found).next();
+            let rows = stores_of(later).find(is_logged);
+            copied.zip(rows).is_some_and(|(copied, rows)| copied.changelog != rows.changelog)
+        };
+        let Some(later) = later.filter(has_other_rows) else { return Ok(found) };
+        versions.make_room_for(&later, Need::Serving)?;
+        tracing::error!(
+            partition = %versions.io.paths.partition,
+            "undoing the copy of a manifest that is of another changelog than the store; \
+             to give the present rows up, drop the store first"
+        );
+        Ok(later)
+    }
+
     /// `None` if it is corrupt or missing, or the same as the manifest that was found.
     pub fn parse(&self, paths: &Paths) -> Option<Manifest> {
         paths.parse_manifest(self.bytes.as_ref()?).ok()
@@ -104,8 +133,9 @@ impl Spare {
         }
         later.kept.predecessor.take_if(|it| !it.ssts().all(is_listed));
         let all = &later.kept.snapshots;
+        let spared = all.list().iter().map(|it| it.id).collect();
         later.kept.snapshots = all.filtered(|it| all.ssts_of(it).all(is_listed)).into();
-        Ok(Some(ReplacedState(later)))
+        Ok(Some(ReplacedState { later, listed, spared }))
     }
 
     /// Copies a `manifest` that has just been written. Outlasts any outage. `Superseded` if the spare is of a
@@ -135,14 +165,32 @@ impl Spare {
     }
 }
 
-/// Its rows are its predecessor.
-pub struct ReplacedState(Manifest);
+/// The present store and its predecessor, if they exist.
+fn stores_of(manifest: &Manifest) -> impl Iterator<Item = &PartitionMeta> {
+    let predecessor = manifest.kept.predecessor.iter().map(|it| &it.meta);
+    manifest.meta.iter().chain(predecessor).filter(|it| it.exists())
+}
+
+pub struct ReplacedState {
+    /// Its rows are its predecessor.
+    later: Manifest,
+    /// The files that storage has.
+    listed: BTreeSet<SstId>,
+    /// All the snapshots of the spare.
+    spared: BTreeSet<SnapshotId>,
+}
 
 impl ReplacedState {
     /// Has `restored` keep its snapshots, and its rows until a replay has passed them, as `tidemark restore` does.
+    ///
+    /// `restored` may be a claim that did so long ago, and has landed on a second copy. What it kept may be deleted by now.
     pub fn keep_in(self, restored: &mut Manifest) {
-        let Self(Manifest { kept: later, corrupt_files, .. }) = self;
+        let Self { later: Manifest { kept: later, corrupt_files, .. }, listed, spared } = self;
         let (meta, kept) = (restored.meta.get_or_insert_default(), &mut restored.kept);
+        let is_listed = |file: &SstMeta| listed.contains(&file.id());
+        let all = &kept.snapshots;
+        let is_gone = |it: &Snapshot| !all.ssts_of(it).all(is_listed) && !spared.contains(&it.id);
+        kept.snapshots = all.filtered(|it| !is_gone(it)).into();
         let snapshots = kept.snapshots.followed_by(&later.snapshots);
         // Its owner might take one of them a second time.
         if meta.owned && snapshots.list().len() > kept.snapshots.list().len() {
@@ -151,7 +199,8 @@ impl ReplacedState {
         kept.snapshots = snapshots.into();
         restored.corrupt_files.extend(corrupt_files);
 
-        let own = kept.predecessor.iter().map(|it| it.meta.offset).fold(meta.offset, Ord::max);
+        let whole = kept.predecessor.iter().filter(|it| it.ssts().all(is_listed));
+        let own = whole.map(|it| it.meta.offset).fold(meta.offset, Ord::max);
         let Some(rows) = later.predecessor.filter(|it| {
             let is_same_log = it.meta.changelog == meta.changelog;
             it.meta.offset > own && !it.meta.without_log && (is_same_log || !meta.exists())

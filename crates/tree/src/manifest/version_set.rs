@@ -9,7 +9,7 @@ use tidemark_protocol::Generation;
 use tidemark_storage::Object;
 use tokio::sync::watch;
 
-use super::fetch::fetch_manifest;
+use super::fetch::{Decoding, fetch_manifest};
 use super::file_copies::FileCopier;
 use crate::constants::{FEW_FILES_BYTES, NEXT_MANIFEST_BYTES};
 use crate::error::Error;
@@ -138,7 +138,8 @@ impl VersionSet {
         let open_bytes = current.map(|version| version.file_list_bytes());
         let limit = (&manifests.first_loads, open_bytes.map_or(0, |it| it / part + least_bytes));
         let (object, decoding) =
-            match fetch_manifest(&io.resources, &io.paths, priority, limit).await? {
+            match fetch_manifest(&io.resources, &io.paths, priority, limit, Decoding::Whole).await?
+            {
                 Some(fetched) => fetched,
                 None if open_bytes.is_some() => return Err(Error::missing(&io.paths.manifest)),
                 None => return Ok((None, None)),

@@ -52,8 +52,8 @@ async fn a_late_write_is_reported_durable_only_once_a_claim_has_copied_its_files
         land_a_flush(&world, claims).await;
         let node = node(&world);
         let offsets = async || {
-            let (summary, durable) = node.forest.inspect_durable(partition()).await.unwrap();
-            (summary.meta.unwrap().offset, durable)
+            let stored = node.forest.describe(partition(), false).await.unwrap();
+            (stored.meta.offset, stored.trim_limit)
         };
         assert_eq!(offsets().await, (Offset(2), Offset(1)));
         node.claim().await;

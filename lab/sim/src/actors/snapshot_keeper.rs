@@ -112,11 +112,11 @@ async fn update(
     world.note(format_args!("the operator asks for {update:?} of {partition}"));
     client.update_snapshots(partition, &update).await?;
     world.trace.add("snapshot update that waited for a flush", may_wait.into());
-    let (is_excused, facts) = (was_tampered_with(world, partition), world.snapshots.of(partition));
-    let is_unmarked = |&id: &SnapshotId| facts.stored(id).is_some_and(|it| !it.is_complete);
-    let is_there = |&id: &SnapshotId| facts.stored(id).is_some();
-    if !is_excused
-        && (update.complete.iter().any(is_unmarked) || update.release.iter().any(is_there))
+    let is_undone = |it: &snapshots::Stored| {
+        update.release.contains(&it.id) || update.complete.contains(&it.id) && !it.is_complete
+    };
+    if !was_tampered_with(world, partition)
+        && snapshots::in_each_copy(world, partition).iter().flatten().any(is_undone)
     {
         world.violate(
             "update confirmed before it was durable",

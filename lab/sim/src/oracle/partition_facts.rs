@@ -88,13 +88,14 @@ impl PartitionFacts {
         self.waiting_backups == 0 && !self.names_lost_file()
     }
 
+    /// By an operator.
     pub(crate) fn was_restored(&self) -> bool {
-        self.restores.count > 0
+        self.restores.count > self.restores.by_spare
     }
 
     /// Whether a drop or a restore may have ended its owner.
     pub(crate) fn was_replaced(&self) -> bool {
-        self.dropped || self.was_restored()
+        self.dropped || self.restores.count > 0
     }
 
     /// Whether a tombstone was restored, and no store has been made since.

@@ -13,6 +13,8 @@ use crate::world::World;
 pub(super) struct Restores {
     /// How many there have been. A manifest write from before one that lands after it counts as another.
     pub(super) count: u64,
+    /// How many of those were a node's, which went back to a spare that was behind. That takes back nothing confirmed.
+    pub(super) by_spare: u64,
     /// The highest epoch and durable offset before the last.
     epoch: Epoch,
     durable: Offset,

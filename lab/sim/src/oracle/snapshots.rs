@@ -74,6 +74,14 @@ impl SnapshotFacts {
             || self.expiring.get(&id).is_some_and(|&end| end <= self.latest_clock_ms)
     }
 
+    /// A node has gone back to a spare that has only these. Whatever was confirmed had been in that spare.
+    pub(super) fn go_back_to(&mut self, spared: Vec<Stored>) {
+        let is_spared = |id: &SnapshotId| spared.iter().any(|it| it.id == *id);
+        self.given_up.extend(self.stored.iter().map(|it| it.id).filter(|id| !is_spared(id)));
+        self.gone.retain(|id| !is_spared(id));
+        self.stored = spared;
+    }
+
     fn live_files(&self) -> impl Iterator<Item = &String> {
         self.current_files.iter().chain(self.stored.iter().flat_map(|snapshot| &snapshot.files))
     }
@@ -87,6 +95,14 @@ pub(crate) fn was_tampered_with(world: &World, partition: &PartitionId) -> bool 
         let facts = world.facts.of(partition);
         facts.was_restored() || facts.corrupt.contains(&path)
     })
+}
+
+/// The snapshots of the manifest in the bucket, and then those of its spare, if the oracle follows that.
+/// What has been confirmed must hold for each.
+pub(crate) fn in_each_copy(world: &World, partition: &PartitionId) -> Vec<Vec<Stored>> {
+    let spared = partition_of(world, &format!("spares/{partition}"))
+        .and_then(|it| Some(world.facts.of(it).spare.as_ref()?.snapshots.clone()));
+    [world.snapshots.of(partition).stored.clone()].into_iter().chain(spared).collect()
 }
 
 /// The snapshots of `view`, each with the files that a read of it would use.
@@ -260,8 +276,10 @@ pub(crate) fn check_read(
 /// An owner has been told that the snapshot is durable.
 pub(crate) fn confirmed(world: &World, partition: &PartitionId, id: SnapshotId) {
     world.trace.count("snapshot confirmed");
-    let (is_excused, facts) = (was_tampered_with(world, partition), world.snapshots.of(partition));
-    if facts.stored(id).is_none() && !facts.may_be_released(id) && !is_excused {
+    let is_excused =
+        was_tampered_with(world, partition) || world.snapshots.of(partition).may_be_released(id);
+    let lacks_it = |stored: &Vec<Stored>| !stored.iter().any(|it| it.id == id);
+    if in_each_copy(world, partition).iter().any(lacks_it) && !is_excused {
         world.violate("snapshot confirmed before it was durable", format!("{id} of {partition}"));
     }
 }

@@ -13,8 +13,8 @@ pub(super) fn offset_to_trim_to(
     partition: Partition,
     manifest: &Manifest,
 ) -> Option<Offset> {
-    let listed = with_forest(world, async |forest| forest.inspect_durable(partition.id()).await);
-    let (offset, head) = (listed.ok()?.1, &manifest.head);
+    let listed = with_forest(world, async |forest| forest.describe(partition.id(), false).await);
+    let (offset, head) = (listed.ok()?.trim_limit, &manifest.head);
     // The next drop gives up the rows of an unfinished replay. An operator's copy stays.
     if offset > head.offset
         || head.replay.is_some_and(|replay| offset > replay.start.max(head.copied_back_at))
@@ -61,6 +61,9 @@ pub(super) fn note_if_mended(world: &World, partition: Partition, replaced: Opti
     world.trace.count("manifest replaced by its spare");
     if last.bytes != spare.bytes {
         let spare = spare.clone();
+        world.trace.count("manifest replaced by a spare that was behind");
+        world.snapshots.of(&partition.id()).go_back_to(spare.snapshots.clone());
         facts.restore(spare);
+        facts.restores.by_spare += 1;
     }
 }

@@ -1,18 +1,21 @@
 //! Summaries of manifests and files, for operators. It loads no tree, and shows no key or value.
 
+mod listing;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidemark_protocol::{Generation, Name, Offset, PartitionId, TaskId, Timestamp, wire};
+use tidemark_protocol::{Generation, Name, PartitionId, TaskId, Timestamp, wire};
 
+pub use self::listing::{StoredPartition, describe, find_damaged_file};
 use crate::constants::{LISTED_BYTES, PARTITION_LIST_BYTES};
 use crate::error::Error;
 use crate::format::{
-    Manifest, NamesFiles, PartitionMeta, Paths, Snapshot, SstMeta, Stamp, live_files, partition_of,
+    Manifest, NamesFiles, PartitionMeta, Paths, Snapshot, SstMeta, live_files, partition_of,
     verify_file,
 };
-use crate::manifest::{FenceWriter, fetch_manifest, fetch_spare, list_files, read_manifest};
+use crate::manifest::{Decoding, fetch_manifest, list_files, read_manifest};
 use crate::resources::{Priority, Resources};
 
 /// A manifest.
@@ -30,8 +33,6 @@ pub struct ManifestSummary {
     pub hot_set: Vec<FileSummary>,
     /// In the order in which they were taken.
     pub snapshots: Vec<wire::Snapshot>,
-    /// The path of a file of its runs that is marked as corrupt.
-    pub corrupt_file: Option<String>,
 }
 
 /// What a manifest says about a file.
@@ -139,59 +140,6 @@ pub async fn summarize_manifest(
     with_manifest(resources, paths, |manifest| summary_of(paths, manifest)).await
 }
 
-/// See [`Forest::inspect_durable`](crate::Forest::inspect_durable).
-pub async fn summarize_durable(
-    resources: &Resources,
-    paths: &Paths,
-) -> Result<(ManifestSummary, Offset), Error> {
-    // A fence that is newer than the manifest would look like a restore.
-    let fence = FenceWriter::fetch_from(resources, paths, Priority::Read).await?.stored;
-    let spare = fetch_spare(resources, paths, Priority::Read, (&resources.manifests.summaries, 0));
-    let spare = spare.await?.and_then(|it| Stamp::parse(&it.bytes, &paths.partition));
-    let summarize = |manifest: Manifest| {
-        let durable = match fence.shows_restore(&manifest) {
-            true => manifest.offset_if_undone(),
-            false => manifest.offset(),
-        };
-        let meta = manifest.meta.clone().unwrap_or_default();
-        // Until the spare has them too, the last rows are not confirmed.
-        let is_behind =
-            |it: &Stamp| (it.generation, it.version) < (manifest.generation, manifest.version);
-        let confirmed = spare.filter(is_behind).map_or(durable, |spare| {
-            if spare.incarnation == meta.incarnation { spare.trim_limit } else { Offset::ZERO }
-        });
-        (summary_of(paths, manifest), durable.min(confirmed).min(meta.trim_limit()))
-    };
-    Ok(with_manifest(resources, paths, summarize).await?.unwrap_or_default())
-}
-
-/// See [`Forest::find_damaged_file`](crate::Forest::find_damaged_file).
-pub async fn find_damaged_file(
-    resources: &Resources,
-    paths: Paths,
-    summary: ManifestSummary,
-) -> Result<Option<String>, Error> {
-    if summary.corrupt_file.is_some() {
-        return Ok(summary.corrupt_file);
-    }
-    let ids = { summary }.runs.into_iter().flatten().filter_map(|file| paths.file_id(&file.path));
-    let (unlisted, paths) = (Arc::new(Mutex::new(BTreeSet::from_iter(ids))), Arc::new(paths));
-    if !unlisted.lock().is_empty() {
-        let shared = (unlisted.clone(), paths.clone());
-        let visit =
-            move |path: &str| _ = shared.1.file_id(path).map(|id| shared.0.lock().remove(&id));
-        let walked = resources.storage.walk(&paths.folder, Arc::new(visit)).await;
-        walked.map_err(|error| Error::Unavailable(error.to_string()))?;
-    }
-    let unlisted = std::mem::take(&mut *unlisted.lock());
-    if unlisted.is_empty() {
-        return Ok(None);
-    }
-    // A compaction may have replaced them since the summary was made.
-    let still_named = |it: Manifest| it.ssts().map(SstMeta::id).find(|id| unlisted.contains(id));
-    Ok(with_manifest(resources, &paths, still_named).await?.flatten().map(|id| paths.file(id)))
-}
-
 /// See [`Forest::kept_files`](crate::Forest::kept_files).
 pub async fn kept_files(resources: &Resources, paths: &Paths) -> Result<Vec<FileSummary>, Error> {
     let list = |manifest: Manifest| {
@@ -208,15 +156,14 @@ async fn with_manifest<T>(
     look: impl FnOnce(Manifest) -> T,
 ) -> Result<Option<T>, Error> {
     let limit = (&resources.manifests.summaries, 0);
-    let (object, _charge) = fetch_manifest(resources, paths, Priority::Read, limit).await?.unzip();
+    let (object, _charge) =
+        fetch_manifest(resources, paths, Priority::Read, limit, Decoding::Whole).await?.unzip();
     Ok(object.map(|object| paths.parse_manifest(&object.bytes)).transpose()?.map(look))
 }
 
 fn summary_of(paths: &Paths, manifest: Manifest) -> ManifestSummary {
     let summaries = |files: &[SstMeta]| files.iter().map(|it| summarize(paths, it)).collect();
-    let corrupt = manifest.ssts().find(|file| manifest.corrupt_files.contains(&file.nonce));
     ManifestSummary {
-        corrupt_file: corrupt.map(|file| paths.file(file.id())),
         generation: manifest.generation,
         version: manifest.version,
         snapshots: summarize_snapshots(&manifest),
