@@ -1,13 +1,13 @@
-# The simulation wanted a former primary's last upload gone sooner than is promised
+# A former primary's last upload stayed for 15 minutes
 
 This is known-52 of c591417b. Found by the eighth check.
 
-**How it showed.** Seed 1000770000385 failed with "an orphan stays". Its history has shifted since.
+**How it showed.** Seed 1000770000385 failed with "an orphan stays". A node that had lost its slot earlier got an upload through, and exited.
 
-**Cause.** The promise is 15 minutes, and the oracle's last check gave every orphan 150 s.
+**Cause.** When a member left, a node scanned only the slots that it gained by that. The next scan of the others came after 15 minutes.
 
-**Fix.** That check gives 15 minutes from its landing to a file whose node has gone, and 150 s to all others. The store is unchanged.
+**Fix.** 45 s after a member has left, each node scans all its slots. Our first change only gave the oracle 15 minutes for such a file. An independent tester (a model) judged that weaker, and it has its 150 s again.
 
-**Test.** `the_last_upload_of_a_node_that_exits_leaves_an_idle_partition_within_15_minutes` holds the store to that. No seed is known that needs the oracle's change.
+**Test.** `the_last_upload_of_a_former_primary_goes_soon_after_it_exits`.
 
-**Cost.** Such a file stays for up to 15 minutes, as before.
+**Cost.** A listing and a GET for each partition whenever a member leaves. An upload that lands even later waits for the scans after 15, 30 and 60 minutes, since nothing tells when the last can land.

@@ -159,6 +159,11 @@ impl Member {
         if self.format() >= format { Ok(()) } else { Box::pin(self.shared.refresh_format()).await }
     }
 
+    /// Reads the placement now. That waits out an outage of storage.
+    pub async fn refresh_placement(&self) {
+        Box::pin(self.shared.refresh()).await;
+    }
+
     /// Raises the cluster's format for good, unless a node that has a lease cannot read `format`.
     pub async fn raise_format(&self, format: Format) -> Result<(), Refusal> {
         self.shared.raise_format(format).await

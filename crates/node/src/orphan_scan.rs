@@ -3,6 +3,7 @@
 //! A node's deletion queue is in memory, and ends with its process. A primary scans each partition
 //! that it claims, but nobody claims one that was dropped or is no longer used. So when a member
 //! leaves, each node scans the partitions of the slots that it has gained since the last one left.
+//! Once that member's last uploads have landed it scans all its slots, which the member may have had long before.
 //!
 //! Nothing tells when a PUT that had no answer can no longer land. So its partition is scanned again at
 //! doubling intervals, and so are all once a member has left, or a node has started on a bucket that
@@ -25,11 +26,11 @@ use tidemark_env::{Backoff, Env};
 use tidemark_protocol::wire::{self, request};
 use tidemark_protocol::{PartitionId, Reason, Refusal};
 use tidemark_rpc::{CallError, Lane};
-use tidemark_tree::Forest;
+use tidemark_tree::{Forest, LATE_PUT_WINDOW};
 use tokio::sync::Mutex;
 
 use crate::constants::{
-    LATE_PUT_SCAN_PERIOD, MAX_CONCURRENT_ORPHAN_SCANS, ORPHAN_SCAN_BACKOFF, ORPHAN_SCAN_DELAYS,
+    LATE_PUT_SCAN_PERIOD, MAX_CONCURRENT_ORPHAN_SCANS, ORPHAN_SCAN_BACKOFF, ORPHAN_SCAN_DELAY,
     ORPHAN_SCAN_TIMEOUT,
 };
 use crate::expiry_times::ExpiryTimes;
@@ -69,11 +70,13 @@ impl OrphanScanner {
             {
                 let slots = member.primary_slots();
                 let gained = slots.iter().filter(|(slot, term)| scanned.get(slot) != Some(term));
-                let gained: BTreeSet<_> = gained.map(|(&slot, _)| slot).collect();
+                let gained = gained.map(|(&slot, _)| slot).collect();
+                scans.push(self.scan_slots(
+                    gained,
+                    slots.keys().copied().collect(),
+                    &one_at_a_time,
+                ));
                 scanned = slots;
-                if !gained.is_empty() {
-                    scans.push(self.scan_slots(gained, &one_at_a_time));
-                }
             }
             tokio::select! {
                 biased;
@@ -84,13 +87,23 @@ impl OrphanScanner {
     }
 
     /// Goes on with slots that move away meanwhile, since their next primary has seen nobody leave.
-    async fn scan_slots(&self, slots: BTreeSet<u32>, one_at_a_time: &Mutex<()>) {
+    async fn scan_slots(
+        &self,
+        gained: BTreeSet<u32>,
+        all: BTreeSet<u32>,
+        one_at_a_time: &Mutex<()>,
+    ) {
         let (env, began) = (&self.env, self.env.now());
-        for delay in ORPHAN_SCAN_DELAYS {
-            env.sleep_until(began + delay).await;
+        if !gained.is_empty() {
+            env.sleep(ORPHAN_SCAN_DELAY).await;
             let _one_at_a_time = one_at_a_time.lock().await;
             // A partition that this node has claimed is scanned by that claim.
-            self.scan_listed(|id| self.is_in(&slots, id) && !self.registry.is_primary(id)).await;
+            self.scan_listed(|id| self.is_in(&gained, id) && !self.registry.is_primary(id)).await;
+        }
+        if !all.is_empty() {
+            env.sleep_until(began + LATE_PUT_WINDOW).await;
+            let _one_at_a_time = one_at_a_time.lock().await;
+            self.scan_listed(|id| self.is_in(&all, id)).await;
         }
     }
 

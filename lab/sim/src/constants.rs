@@ -87,8 +87,6 @@ pub(crate) const AUDIT_ONE_IN: u64 = 16;
 pub(crate) const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(150);
 /// Orphan scans get rarer as a primary ages, and run only while its tree is written.
 pub(crate) const ORPHAN_SCAN_TIMEOUT: Duration = Duration::from_secs(450);
-/// As promised of a former primary's last upload.
-pub(crate) const LAST_UPLOAD_KEPT: Duration = Duration::from_secs(900);
 /// How long an idle cluster must stay silent.
 pub(crate) const SILENCE: Duration = Duration::from_secs(30);
 

@@ -14,7 +14,8 @@ const FILTER_SEEDS: u64 = 60;
 const HALF_WORKING_SEEDS: u64 = 80;
 const SLOW_STORAGE_SEEDS: u64 = 20;
 
-/// Seeds that once failed; `journal/simulation.md` says how.
+/// Seeds that once failed; `journal/simulation.md` says how. Any new message changes their stories, so they guard
+/// no fix: its directed test and its mutant do.
 const REGRESSIONS: &[u64] = &[
     9120,
     1_110_001_619,
@@ -83,6 +84,7 @@ const SITUATIONS: &[&str] = &[
     "late write undone",
     "manifest corrupt through a restart",
     "manifest replaced by its spare",
+    "manifest without a spare through a restart",
     "manifest restored to an earlier epoch",
     "compaction",
     "disk pressure compaction",

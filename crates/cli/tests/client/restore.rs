@@ -188,24 +188,7 @@ async fn status_stops_naming_an_object_once_it_is_put_back_and_verified() {
     world.expect("status", false, MANIFEST).await;
     world.restore_manifest(saved).await;
     world.expect("verify job", true, "job/rows/0 ok").await;
-    let placement_version = async |node: &str| {
-        let locate = request::Body::Locate(wire::Locate { job: "job".into(), task: 0 });
-        let reply = peers.call(node, Lane::Bulk, locate, TIMEOUT).await;
-        let Ok(reply::Body::Route(route)) = reply else { panic!("{reply:?}") };
-        route.version
-    };
-    let mut newest = 0;
     for node in &world.config().seeds {
-        newest = newest.max(placement_version(node).await);
-    }
-    for node in &world.config().seeds {
-        // Slots still move in a new cluster, and a node may not know yet that it has lost this one.
-        let has_seen_newest = async {
-            while placement_version(node).await < newest {
-                tokio::time::sleep(std::time::Duration::from_millis(10)).await;
-            }
-        };
-        tokio::time::timeout(TIMEOUT, has_seen_newest).await.unwrap();
         let report = request::Body::Report(wire::Report::default());
         let reply = peers.call(node, Lane::Bulk, report, TIMEOUT).await;
         let Ok(reply::Body::Report(report)) = reply else { panic!("{reply:?}") };

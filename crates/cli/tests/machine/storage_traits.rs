@@ -152,13 +152,13 @@ async fn a_node_keeps_to_the_limit_of_a_server_that_takes_one_write_a_second() {
     let front = Front::start({
         let (taken, refused, last) = (taken.clone(), refused.clone(), Mutex::new(HashMap::new()));
         move |head| {
-            let (path, mut last) =
-                (written(head).filter(|path| path.contains("/leases/"))?, last.lock().unwrap());
+            let (path, mut last) = (written(head)?, last.lock().unwrap());
             if last.get(path).is_some_and(|at: &Instant| at.elapsed() < Duration::from_secs(1)) {
-                refused.fetch_add(1, SeqCst);
+                // The probe's writers race on purpose.
+                refused.fetch_add(u64::from(!path.contains("probe")), SeqCst);
                 return refusal(429, "SlowDown");
             }
-            taken.fetch_add(1, SeqCst);
+            taken.fetch_add(u64::from(path.contains("/leases/")), SeqCst);
             last.insert(path.to_owned(), Instant::now());
             None
         }
@@ -167,7 +167,10 @@ async fn a_node_keeps_to_the_limit_of_a_server_that_takes_one_write_a_second() {
     let mut spec = front.node(0, &front.url(), "");
     // It would be renewed every 750 ms.
     spec.args.extend(["--lease", "3s"].map(String::from));
-    let _node = Process::start(spec).await.unwrap();
+    let node = Process::start(spec).await.unwrap();
+    let (address, log) = (node.address().to_string(), front.cluster.logs[0].address().to_string());
+    let end = crate::job::write(&address, &log, 0..1000).await;
+    crate::job::check(&address, end, 1000).await;
     eventually("the lease is renewed", async || taken.load(SeqCst) >= 10).await;
     // Without spacing each renewal is refused several times. With it, only the first is, and one that a busy machine delays.
     assert!(refused.load(SeqCst) < 5, "{refused:?}");

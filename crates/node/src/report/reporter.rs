@@ -15,6 +15,7 @@ use super::{History, Metrics};
 use crate::Config;
 use crate::constants::{
     HISTORY_S, MAX_REPORTED_JOBS, MAX_REPORTED_PARTITIONS, RECENT_S, RELAYED_OWNER_TTL,
+    REPORT_PLACEMENT_TIMEOUT,
 };
 use crate::corruption_log::CorruptionLog;
 use crate::membership::Membership;
@@ -41,6 +42,10 @@ impl Reporter {
         request: wire::Report,
     ) -> Result<wire::NodeReport, Refusal> {
         (!request.job.is_empty()).then(|| Name::new(&request.job)).transpose()?;
+        // It may not know yet that it has lost a slot, and so has not heard of a repair there.
+        if !self.corruption.recent_objects().is_empty() {
+            _ = self.env.timeout(REPORT_PLACEMENT_TIMEOUT, self.member.refresh_placement()).await;
+        }
         let (_one_at_a_time, reporter) = (self.answering.lock().await, self.clone());
         Ok(self.env.spawn_on(Pool::Flush, async move { reporter.report(&request) }).await)
     }

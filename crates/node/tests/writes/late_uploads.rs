@@ -1,13 +1,15 @@
 //! A file that lands in storage long after its node has given it up, or has died.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidemark_env::Env;
+use tidemark_node::{Config, Node};
 use tidemark_storage::Storage;
 
 use super::shared_link::SharedLink;
-use crate::{Rig, segment};
+use crate::{NoNetwork, Rig, segment};
 
 const MINUTE: Duration = Duration::from_secs(60);
 
@@ -32,7 +34,22 @@ async fn nor_does_a_dead_nodes_put_leave_one_of_an_idle_store() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_last_upload_of_a_node_that_exits_leaves_an_idle_partition_within_15_minutes() {
+async fn the_last_upload_of_a_former_primary_goes_soon_after_it_exits() {
+    let (rig, path) = idle_store().await;
+    for _ in 0..2 {
+        let (env, storage) = (rig.env.clone(), rig.storage.clone());
+        let config = Config::new("former".into());
+        let former = Node::start(env, storage, None, Arc::new(NoNetwork), config).await.unwrap();
+        rig.env.sleep(2 * MINUTE).await;
+        rig.storage.put(&path, "rows".into()).await.unwrap();
+        drop(former);
+        rig.env.sleep(2 * MINUTE).await;
+        assert_eq!(rig.storage.list("files").await.unwrap().len(), 1, "an orphan stays");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_that_lands_minutes_later_leaves_an_idle_partition_within_15_minutes() {
     let (rig, path) = idle_store().await;
     let rig = rig.crash().await;
     rig.open(3, 1).await;

@@ -205,7 +205,6 @@ impl Bucket for BucketClient {
             let replaced = world.objects.object(path);
             let tag = world.objects.write(path, bytes, condition)?;
             world.trace.absorb(tag.etag.as_deref().unwrap_or_default().as_bytes());
-            world.uploads.note_stored(path, &node, world.executor.now());
             manifests::written(world, &node, sender, (path, replaced));
             snapshots::written(world, sent_ms, path);
             Ok(tag)

@@ -3,9 +3,7 @@
 use std::sync::Arc;
 
 use crate::actors::ensure_running;
-use crate::constants::{
-    CONVERGENCE_TIMEOUT, LAST_UPLOAD_KEPT, ORPHAN_SCAN_TIMEOUT, SILENCE, STOPPED_COPY_KEPT,
-};
+use crate::constants::{CONVERGENCE_TIMEOUT, ORPHAN_SCAN_TIMEOUT, SILENCE, STOPPED_COPY_KEPT};
 use crate::oracle::{manifests, snapshots};
 use crate::plan::Partition;
 use crate::world::World;
@@ -62,17 +60,6 @@ pub(crate) async fn check(world: &Arc<World>) {
             || manifests::orphans(world).is_empty() && snapshots::any_orphan(world).is_none();
         world.until(STOPPED_COPY_KEPT, has_none).await;
     }
-    let may_stay = |path: &String| {
-        world
-            .uploads
-            .abandoned_at(path)
-            .is_some_and(|at| world.executor.now() < at + LAST_UPLOAD_KEPT)
-    };
-    expect(world, "an orphan stays", || {
-        manifests::orphans(world).into_iter().find(|it| !may_stay(it))
-    })
-    .await;
-    world.until(LAST_UPLOAD_KEPT, || !manifests::orphans(world).iter().any(may_stay)).await;
     expect(world, "an orphan stays", || manifests::orphans(world).pop()).await;
     expect(world, "an orphan stays", || snapshots::any_orphan(world)).await;
     snapshots::audit_all(world);

@@ -119,5 +119,10 @@ fn corrupt_manifest(world: &World, partition: Partition) -> Option<Corrupt> {
     world.note(format_args!("{path} is {}", if corrupt.is_some() { "corrupt" } else { "removed" }));
     world.trace.count("manifest corrupt through a restart");
     world.objects.tamper(&path, corrupt);
+    // Otherwise the first node that looks mends it.
+    if world.rng.one_in(2) {
+        world.trace.count("manifest without a spare through a restart");
+        world.objects.tamper(&format!("spares/{}", partition.id()), None);
+    }
     Some(Corrupt { partition, path, whole })
 }

@@ -1,5 +1,6 @@
 //! A small node that is at its limits on replicas and files still has room for its largest requests.
 
+use std::cell::Cell;
 use std::time::Instant;
 
 use super::*;
@@ -73,12 +74,19 @@ async fn flood_a_full_node(memory_bytes: u64) {
     let unfinished = [header(MAX_MESSAGE_BYTES as u32), most];
     let waiting = [framed_requests(repeat_n(gets([0], u64::MAX), 10_000))];
     let reader = siege.world.token("reader", "hostile", "read").await;
+    let (scanned, values) = (Cell::new(0), [0, 1, 2, 3].map(|key| noise(key, MAX_VALUE_BYTES)));
     let scan = async |key: u8| {
         let ranges = vec![wire::Range { start: vec![key % 4].into(), ..Default::default() }];
         let scan = read("hostile", wire::StoreRead { ranges, ..Default::default() }, 0);
         loop {
-            if hostile[0].call(scan.clone()).await.is_err() {
-                tokio::time::sleep(Duration::from_millis(20)).await;
+            match hostile[0].call(scan.clone()).await {
+                Ok(reply::Body::Answers(answers)) => {
+                    let row = &answers.stores[0].pages[0].rows[0];
+                    assert!(row.key == [key % 4][..] && row.value == values[usize::from(key % 4)]);
+                    scanned.set(scanned.get() + 1);
+                }
+                Ok(_) => panic!("a scan has no answers"),
+                Err(_) => tokio::time::sleep(Duration::from_millis(20)).await,
             }
         }
     };
@@ -100,7 +108,11 @@ async fn flood_a_full_node(memory_bytes: u64) {
         _ = join_all((0..8).map(scan)) => unreachable!(),
         refusals = write => refusals,
     };
-    println!("{} of 80 segments were refused", refusals.len());
+    println!(
+        "{} large rows were read, and these of 80 segments were refused: {refusals:?}",
+        scanned.get()
+    );
+    assert!(scanned.get() > 0, "the floods keep all large rows from being read");
     siege.expect_within_memory("large rows and floods together");
     assert!(refusals.len() <= 20, "the floods keep another job's segments out: {refusals:?}");
 }
