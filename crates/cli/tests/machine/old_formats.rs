@@ -2,6 +2,7 @@
 //! set and a disk cache. Each folder under `tests/fixtures` is one such version's, and never changes:
 //! `0.1` is of a build before the first release, and `format-1` of release 0.1.0. `format-2-named` also has a zone,
 //! a packed placement, a named snapshot and its backup. So has `format-2-released`, which is of the last release with format 2.
+//! `format-3-without-spares` is of a build that had format 3, and wrote no spares yet.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -117,7 +118,8 @@ async fn a_node_takes_over_the_bucket_of_each_earlier_version() {
 
 #[tokio::test]
 async fn a_node_keeps_the_tombstone_and_the_rows_from_before_a_drop_of_each_release() {
-    for fixture in ["format-1", "format-2", "format-2-released"].map(|name| fixtures().join(name)) {
+    let names = ["format-1", "format-2", "format-2-released", "format-3-without-spares"];
+    for fixture in names.map(|name| fixtures().join(name)) {
         let dir = TempDir::new().unwrap();
         let mut cluster = restore(&fixture, &dir).await;
         cluster.spec.node_args = vec!["--delete-grace=0s".into()];
@@ -135,7 +137,7 @@ async fn a_node_keeps_the_tombstone_and_the_rows_from_before_a_drop_of_each_rele
 
 #[tokio::test]
 async fn a_node_reads_and_opens_the_snapshots_of_format_2() {
-    for fixture in ["format-2", "format-2-released"] {
+    for fixture in ["format-2", "format-2-released", "format-3-without-spares"] {
         read_and_open_snapshots(fixture).await;
     }
 }
@@ -161,7 +163,7 @@ async fn read_and_open_snapshots(fixture: &str) {
 
 #[tokio::test]
 async fn a_named_snapshot_of_format_2_and_its_backup_keep_their_rows_and_their_position() {
-    for fixture in ["format-2-named", "format-2-released"] {
+    for fixture in ["format-2-named", "format-2-released", "format-3-without-spares"] {
         restore_named_snapshot(fixture).await;
     }
 }
