@@ -19,7 +19,7 @@ So a processor of the job's that is connected to a table's store now closes befo
 
 A writer that is itself behind the table makes a cycle. Its rows come back to itself and to the processors above it, which must close first, since they may forward to it. No order serves both.
 
-**Fix.** With `exactly_once_v2`, a closed processor that gets such a row is started once more, takes the rows, and closes again. If that `close` sends no more rows round, all commits.
+**Fix.** With `exactly_once_v2`, a closed processor that gets such a row is replaced, once, by a new one from its supplier, which starts, takes the rows, and closes. If that `close` sends no more rows round, all commits.
 
 **Test.** `soTheyAreInACycleIfTheNextCloseHasNothingToSave`.
 

@@ -117,6 +117,9 @@ class CachedCloseTest {
       if (args.get(2).matches("own|loop.*")) {
         counts = counts.process(FreesItsResources::new);
       }
+      if (args.contains("batches")) {
+        counts = counts.processValues(ForwardsInClose::new);
+      }
       counts.to(out);
       (args.get(2).startsWith("loop") ? counts : input)
           .process(() -> new SavesThreeRows(!args.get(2).equals("loop that ends")), "s");
@@ -128,7 +131,8 @@ class CachedCloseTest {
               : Instance.onTidemark(job, settings);
       try (var instance = new Instance(builder.build(), props)) {
         Broker.PRODUCER.send(new ProducerRecord<>(job, "k", ""));
-        instance.await("the count", () -> !Broker.committed(out).isEmpty());
+        var first = args.contains("batches") ? job + "-s-changelog" : out;
+        instance.await("the count", () -> !Broker.committed(first).isEmpty());
       }
       return rows(job + "-s-changelog") + " " + rows(out);
     }
@@ -174,6 +178,16 @@ class CachedCloseTest {
   void soTheyAreInACycleIfTheNextCloseHasNothingToSave(String version) throws Exception {
     var rows =
         OlderStreams.run(version, Story.class, "Tidemark", "exactly_once_v2", "loop that ends");
+    assertEquals(ALL_ROWS, rows);
+  }
+
+  /** It keeps its batch after its close, as it may if Streams never starts it again. */
+  @ParameterizedTest
+  @CsvSource({"built", "3.9.2"})
+  void aProcessorInThatCycleForwardsItsBatchOnce(String version) throws Exception {
+    var rows =
+        OlderStreams.run(
+            version, Story.class, "Tidemark", "exactly_once_v2", "loop that ends", "batches");
     assertEquals(ALL_ROWS, rows);
   }
 

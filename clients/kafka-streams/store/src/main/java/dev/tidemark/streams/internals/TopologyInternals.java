@@ -45,6 +45,15 @@ public final class TopologyInternals {
     return ((InternalTopologyBuilder) get(BUILDER, job)).buildSubtopology(subtopology);
   }
 
+  /** On a stream thread: a new processor from the job's supplier, as a task that moves gets. */
+  public static Object newProcessor(String node) {
+    var tasks = (TaskManager) get(Thread.currentThread(), "taskManager");
+    var job = tasks.topologyMetadata().lookupBuilderForNamedTopology(null);
+    var factory = ((Map<?, ?>) get(job, "nodeFactories")).get(node);
+    var built = (ProcessorNode<?, ?, ?, ?>) call(method(factory.getClass(), "build"), factory);
+    return TaskInternals.processorOf(built).findAny().orElseThrow();
+  }
+
   /** That of the thread whose consumer has this configuration. Null for any other consumer. */
   public static InternalTopologyBuilder ofConsumer(Map<String, Object> config) {
     var tasks = taskManager(config);

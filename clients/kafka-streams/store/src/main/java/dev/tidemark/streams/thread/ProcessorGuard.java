@@ -4,6 +4,7 @@ import dev.tidemark.client.Failure;
 import dev.tidemark.streams.internals.CloseOrder;
 import dev.tidemark.streams.internals.ClosedProcessors;
 import dev.tidemark.streams.internals.TaskInternals;
+import dev.tidemark.streams.internals.TopologyInternals;
 import dev.tidemark.streams.internals.WindowEnds;
 import dev.tidemark.streams.rows.FutureTimestampLimit;
 import java.util.ArrayDeque;
@@ -33,7 +34,7 @@ final class ProcessorGuard<K, V, L, W>
   private static final int MAX_CAUSES = 16;
 
   /** Of the two kinds, the one that Streams calls this as. */
-  private final Object inner;
+  private Object inner;
 
   /** Any store of the task. It may have been closed since. */
   private final StoreOwnership store;
@@ -199,13 +200,18 @@ final class ProcessorGuard<K, V, L, W>
   }
 
   /**
-   * In a cycle no order of closes will do, so it gets one more life. Only a transaction can undo a
-   * second {@code close} that writes again.
+   * In a cycle no order of closes will do, so a new processor takes its place. The old one may
+   * still have the batch that it has sent. Only a transaction can undo a second {@code close} that
+   * writes again.
    */
   private void startAgain() {
     var init = restart;
     restart = null;
-    if (init == null || failedClose != null || !guard(init)) {
+    boolean mayStart = init != null && failedClose == null;
+    if (mayStart) {
+      inner = TopologyInternals.newProcessor(store.context.currentNode().name());
+    }
+    if (!mayStart || !guard(init)) {
       // The row must not commit without its consequences. No handler of the job's gets this one.
       throw new TaskMigratedException(
           inner.getClass().getName() + " has closed, and cannot take what a later close writes");
