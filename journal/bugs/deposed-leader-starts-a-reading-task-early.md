@@ -29,3 +29,7 @@ known-11 of c591417b. Found by the review of c591417b. Fixed after an owner on T
 Found as `soItDoesAfterAnOwnerOnRocksDb` failed once. The open asked no replica if only one was running, and the true leader does not count the deposed one as running. The next request could still go to that one.
 
 **Fix.** Only a partition that has but one replica is spared the question. **Test.** The same test's second case, in which the true leader describes the topic. **Cost.** A consumer at a first open while one of two replicas is down.
+
+That test failed once more. An end below the replicas' passed for an open transaction if the written end was right, but those two answers can come from different leaders, as while the admin client is replaced.
+
+**Fix.** The open then asks the replicas for the last stable offset too. **Test.** In that second case the true leader now gives the written end as well. **Cost.** One more consumer for each replica, at a first open that meets an open transaction.

@@ -15,9 +15,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.test.KafkaClusterTestKit;
 import org.apache.kafka.common.utils.Utils;
@@ -107,6 +109,15 @@ class DeposedLeaderTest {
     /** Describes topics in their place, if it is set. Kafka's admin client asks any broker. */
     static volatile Admin describing;
 
+    /** It gives the written end too, so that only the last stable offset is old. */
+    private static boolean isForTheTrueLeader(String call, Object[] args) {
+      return call.equals("describeTopics")
+          || (call.equals("listOffsets")
+              && args.length > 1
+              && ((ListOffsetsOptions) args[1]).isolationLevel()
+                  == IsolationLevel.READ_UNCOMMITTED);
+    }
+
     private final AtomicInteger made = new AtomicInteger();
 
     @Override
@@ -126,7 +137,8 @@ class DeposedLeaderTest {
       return new ForwardingProxy<>(found.get()) {
         @Override
         public Object invoke(Object proxy, Method method, Object[] args) throws Throwable {
-          return describing != null && method.getName().equals("describeTopics")
+          boolean isOurs = config.get("client.id").toString().endsWith("tidemark");
+          return describing != null && isOurs && isForTheTrueLeader(method.getName(), args)
               ? method.invoke(describing, args)
               : forward(method, args);
         }

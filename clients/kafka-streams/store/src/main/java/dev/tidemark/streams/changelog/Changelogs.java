@@ -7,6 +7,7 @@ import java.util.concurrent.CompletionStage;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 
@@ -76,8 +77,8 @@ public interface Changelogs extends AutoCloseable {
     return List.of();
   }
 
-  /** The {@link #writtenEnd} at the leader that {@code broker} names. 0 if that takes long. */
-  default long writtenEndThrough(String broker, TopicPartition changelog) {
+  /** The end at the leader that {@code broker} names. 0 if that takes long. */
+  default long endThrough(String broker, TopicPartition changelog, IsolationLevel isolation) {
     return writtenEnd(changelog);
   }
 

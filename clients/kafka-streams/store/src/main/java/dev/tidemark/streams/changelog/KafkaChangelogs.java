@@ -253,9 +253,14 @@ public final class KafkaChangelogs implements Changelogs {
 
   /** A new consumer has its first metadata from its bootstrap server. */
   @Override
-  public long writtenEndThrough(String broker, TopicPartition changelog) {
-    try (var asking =
-        newUncommittedConsumer(Map.of(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, broker))) {
+  public long endThrough(String broker, TopicPartition changelog, IsolationLevel isolation) {
+    Map<String, Object> config =
+        Map.of(
+            CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG,
+            broker,
+            ConsumerConfig.ISOLATION_LEVEL_CONFIG,
+            isolation.toString());
+    try (var asking = newUncommittedConsumer(config)) {
       asking.assign(List.of(changelog));
       return asking.endOffsets(List.of(changelog), Constants.REPLICA_TIMEOUT).get(changelog);
     } catch (KafkaException e) {

@@ -22,6 +22,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,17 +74,27 @@ public record StoreOpener(
             access.log.inputOffsets().values(), access.client.describeFromMemory(id))) {
       return access.log.extent(changelog);
     }
-    long end =
-        replicas.stream()
-            .mapToLong(it -> access.log.writtenEndThrough(it, changelog))
-            .max()
-            .orElseThrow();
+    long written = highestEnd(replicas, IsolationLevel.READ_UNCOMMITTED);
     var extent = access.log.extent(changelog);
-    if (extent.end() < end && access.log.writtenEnd(changelog) < end) {
+    if (extent.end() >= written) {
+      return extent;
+    }
+    // An open transaction may explain that. Each of the admin client's answers may be another
+    // leader's.
+    long decided = highestEnd(replicas, IsolationLevel.READ_COMMITTED);
+    extent = access.log.extent(changelog);
+    if (extent.end() < decided || access.log.writtenEnd(changelog) < written) {
       access.log.forgetLeaders();
       throw new Failure(Kind.RETRY, "a broker gave an old end of " + changelog);
     }
     return extent;
+  }
+
+  private long highestEnd(List<String> replicas, IsolationLevel isolation) {
+    return replicas.stream()
+        .mapToLong(it -> access.log.endThrough(it, changelog, isolation))
+        .max()
+        .orElseThrow();
   }
 
   private void checkOwner() {
