@@ -19,4 +19,10 @@ So `LostStore` stops an open if the cluster never had the partition, the job has
 At first so did one whose first record had expired, and only checkpoints counted. An independent tester (a model) got past that with a late record (f10-1), and with a topic that is not compacted (f10-2).
 `LostStoreTest` has both sides. To stop on every trimmed changelog would have refused jobs that move in with windows.
 
-Without a backup the operator must now run `tidemark import`. **Open:** the check is blind if Kafka has neither, and `aJobBeginsEmptyIfKafkaHasNeitherItsRecordsNorItsCheckpoint` is expected to fail. A plain `drop` remains the operator's word to replay what is left.
+Without a backup the operator must now run `tidemark import`.
+
+With neither a checkpoint nor a record left, that check was blind. It now goes by the job's input offsets too, whose metadata name the changelog. And it stops any job whose topic has no retention, since only an operator can have trimmed that.
+The tests are `withoutEitherItsInputOffsetsShowIt` and `aTrimOfATopicWithoutRetentionStopsAnyJob`. The cost is that a job which moves in from RocksDB with such a topic needs `tidemark import` first.
+
+**Open:** the topic has retention, and Kafka has forgotten the job's records, checkpoints and input offsets, which takes seven days by default. Then Kafka and the cluster hold just what they would for a job from RocksDB whose records have expired, so no check can tell the two apart.
+`aJobBeginsEmptyIfKafkaHasForgottenAllOfIt` is expected to fail. A plain `drop` remains the operator's word to replay what is left.

@@ -6,8 +6,14 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.DevCluster;
+import dev.tidemark.streams.changelog.CommittedEnds;
+import dev.tidemark.streams.changelog.TopicSettings;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.Serdes;
@@ -18,6 +24,8 @@ import org.apache.kafka.streams.state.Stores;
 import org.apache.kafka.streams.state.WindowStore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A job comes up on a cluster that never had its store. Another job's name stands for that. */
 class LostStoreTest {
@@ -103,14 +111,57 @@ class LostStoreTest {
     assertStops(newStore());
   }
 
-  /**
-   * Expected to fail: see docs/known-issues.md. Nothing tells it from a job that was on RocksDB.
-   */
-  @Test
-  void aJobBeginsEmptyIfKafkaHasNeitherItsRecordsNorItsCheckpoint() {
-    runWithTwoRows();
+  private void forgetRecordsAndCheckpoint() {
     log.start = log.extent(new TopicPartition("t", 0)).end();
     log.checkpoint = null;
+  }
+
+  @Test
+  void withoutEitherItsInputOffsetsShowIt() {
+    var store = before.start(newStore());
+    store.put("trimmed", "1");
+    before.commit();
+    var stores = List.of(before.ownership().openFeeder());
+    var offset = CommittedEnds.addTo(new OffsetAndMetadata(1), stores, Map.of(), List.of());
+    log.inputOffsets = Map.of(new TopicPartition("in", 0), offset);
+    store.close();
+    forgetRecordsAndCheckpoint();
+    assertStops(newStore());
+  }
+
+  @Test
+  void aTrimOfATopicWithoutRetentionStopsAnyJob() {
+    runWithTwoRows();
+    forgetRecordsAndCheckpoint();
+    log.hasRetention = false;
+    assertStops(newStore());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "compact, 1000, 1000, false",
+    "'compact,delete', -1, -1, false",
+    "'compact,delete', 1000, -1, true",
+    "delete, -1, 1000, true"
+  })
+  void retentionIsByTimeOrBySize(String policy, String ms, String bytes, boolean expected) {
+    var config =
+        new Config(
+            List.of(
+                new ConfigEntry("cleanup.policy", policy),
+                new ConfigEntry("retention.ms", ms),
+                new ConfigEntry("retention.bytes", bytes)));
+    assertEquals(expected, new TopicSettings("t", config).hasRetention());
+  }
+
+  /**
+   * Expected to fail: see docs/known-issues.md. Kafka has just what it would of a job that was on
+   * RocksDB, and whose records have expired.
+   */
+  @Test
+  void aJobBeginsEmptyIfKafkaHasForgottenAllOfIt() {
+    runWithTwoRows();
+    forgetRecordsAndCheckpoint();
     var value = after.start(newStore()).get("left");
     var failure = assertThrows(AssertionError.class, () -> assertEquals("1", value));
     assertEquals("expected: <1> but was: <null>", failure.getMessage());

@@ -37,6 +37,7 @@ public final class MemoryChangelog implements Changelogs {
   volatile Uuid id = Uuid.randomUuid();
   volatile long start;
   volatile long keepsDeletesMs = 86_400_000;
+  volatile boolean hasRetention = true;
 
   /** The leader takes a transaction for open from here on, whatever earlier leaders have done. */
   volatile long hangsAt = Long.MAX_VALUE;
@@ -280,6 +281,11 @@ public final class MemoryChangelog implements Changelogs {
     long count = range.stream().filter(entry -> entry.record != null).count();
     afterCount.run();
     return count;
+  }
+
+  @Override
+  public boolean hasRetention(String topic) {
+    return hasRetention;
   }
 
   @Override

@@ -63,6 +63,11 @@ public interface Changelogs extends AutoCloseable {
     return false;
   }
 
+  /** See {@link TopicSettings#hasRetention}. */
+  default boolean hasRetention(String topic) {
+    return true;
+  }
+
   /** The last stable offset: the start of the oldest open transaction, or else the log's end. */
   long decidedEnd(TopicPartition changelog);
 

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -138,11 +139,15 @@ public final class CommittedEnds {
   }
 
   private static LongStream findAll(OffsetAndMetadata offset, long wanted) {
+    return findAll(offset, key -> key == wanted);
+  }
+
+  private static LongStream findAll(OffsetAndMetadata offset, LongPredicate isWanted) {
     var values = LongStream.builder();
     for (var entries = entries(offset); entries.remaining() >= ENTRY_BYTES; ) {
       long key = entries.getLong();
       long value = entries.getLong();
-      if (key == wanted) {
+      if (isWanted.test(key)) {
         values.add(value);
       }
     }
@@ -169,6 +174,12 @@ public final class CommittedEnds {
   /** Whether an owner of {@code store} has committed this {@code offset}, which may be null. */
   public static boolean names(OffsetAndMetadata offset, SegmentFeeder store) {
     return offset != null && find(List.of(offset), store).isPresent();
+  }
+
+  /** The same of any store of that changelog. An incarnation leaves a key's first 16 bits alone. */
+  static boolean namesAnyStore(Collection<OffsetAndMetadata> offsets, Uuid changelog) {
+    LongPredicate isOfIt = key -> (key ^ key(changelog, 0)) >>> 48 == 0;
+    return offsets.stream().flatMapToLong(offset -> findAll(offset, isOfIt)).count() > 0;
   }
 
   private static ByteBuffer entries(OffsetAndMetadata offset) {

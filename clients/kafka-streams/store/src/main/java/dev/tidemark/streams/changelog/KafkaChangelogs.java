@@ -211,6 +211,11 @@ public final class KafkaChangelogs implements Changelogs {
   }
 
   @Override
+  public boolean hasRetention(String topic) {
+    return settings(topic).get().hasRetention();
+  }
+
+  @Override
   public boolean keepsOldOffsets(String topic) {
     return !topicsWithAgeLimits.contains(topic);
   }

@@ -27,10 +27,13 @@ record LostStore(ChangelogAccess access, StoreSpec spec, TopicPartition changelo
     }
     var first = recordsFrom(extent.start());
     boolean isWholeClone = !first.isEmpty() && CloneMark.isFirstRow(first.get(0));
-    if (!isWholeClone && hasUsedTidemark(found, first) && !hasAnotherKind(id)) {
+    // Only an operator trims a topic that has no retention, and counts on a store for those rows.
+    if (!isWholeClone
+        && (!access.log.hasRetention(changelog.topic()) || hasUsedTidemark(found, first))
+        && !hasAnotherKind(id)) {
       throw new Failure(
           Kind.CORRUPT,
-          "its job has used Tidemark before, but this cluster never had the store, and %s has lost the records below offset %d. Check the nodes' addresses, or restore a backup. To begin with what is left, run `tidemark import %s --store %s`"
+          "this cluster never had the store, and %s has lost the records below offset %d. Check the nodes' addresses, or restore a backup. To begin with what is left, run `tidemark import %s --store %s`"
               .formatted(
                   changelog, extent.start(), id.getJob(), spec.layout().nameToImport(spec.name())));
     }
@@ -48,7 +51,8 @@ record LostStore(ChangelogAccess access, StoreSpec spec, TopicPartition changelo
       Wire.Description found, List<ConsumerRecord<byte[], byte[]>> records) {
     return found.getSnapshotCount() > 0
         || records.stream().anyMatch(it -> WriterHeader.ofAny(it, extent.id().hashCode()) != null)
-        || !access.log.checkpoints(changelog).isEmpty();
+        || !access.log.checkpoints(changelog).isEmpty()
+        || CommittedEnds.namesAnyStore(access.log.inputOffsets().values(), extent.id());
   }
 
   /** The first committed ones from there on. */

@@ -5,6 +5,8 @@ import static org.apache.kafka.common.config.TopicConfig.CLEANUP_POLICY_CONFIG;
 import static org.apache.kafka.common.config.TopicConfig.CLEANUP_POLICY_DELETE;
 import static org.apache.kafka.common.config.TopicConfig.DELETE_RETENTION_MS_CONFIG;
 import static org.apache.kafka.common.config.TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG;
+import static org.apache.kafka.common.config.TopicConfig.RETENTION_BYTES_CONFIG;
+import static org.apache.kafka.common.config.TopicConfig.RETENTION_MS_CONFIG;
 import static org.apache.kafka.common.config.TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG;
 
 import dev.tidemark.client.Failure;
@@ -19,6 +21,7 @@ import org.apache.kafka.clients.admin.Config;
  */
 public record TopicSettings(String topic, Config config) {
   private static final long DEFAULT_DELETE_RETENTION_MS = Duration.ofDays(1).toMillis();
+  private static final long DEFAULT_RETENTION_MS = Duration.ofDays(7).toMillis();
 
   /** Throws if the changelog could come to differ from its store. */
   public void check() {
@@ -50,6 +53,13 @@ public record TopicSettings(String topic, Config config) {
     return hasPolicy(CLEANUP_POLICY_DELETE)
         || Stream.of("message.timestamp.before.max.ms", "message.timestamp.difference.max.ms")
             .anyMatch(name -> limitMs(name, Long.MAX_VALUE) != Long.MAX_VALUE);
+  }
+
+  /** Whether the broker trims the topic by itself. */
+  public boolean hasRetention() {
+    return hasPolicy(CLEANUP_POLICY_DELETE)
+        && (limitMs(RETENTION_MS_CONFIG, DEFAULT_RETENTION_MS) != Long.MAX_VALUE
+            || !text(RETENTION_BYTES_CONFIG, "-1").startsWith("-"));
   }
 
   private boolean hasPolicy(String policy) {
