@@ -71,6 +71,18 @@ impl KafkaLog {
         Ok(export.rows)
     }
 
+    /// Whether the last record of the partition's changelog is an export's.
+    pub async fn ends_with_export(&self, partition: &PartitionId) -> Result<bool, LogError> {
+        let (topic, index) = (self.topic(partition).await?, partition.task.index);
+        self.call(move |shared| {
+            let (start, end) = shared.bounds(&topic, index)?;
+            let last = shared
+                .last_record(&topic, index, start..end, |it| Some(it.header(EXPORTED).is_some()));
+            Ok(last? == Some(true))
+        })
+        .await
+    }
+
     /// Once `partitions` of one store are [exported](Self::export), removes the mark by which the changelog of an
     /// earlier release's clone tells that it lacks rows.
     pub async fn finish_export(&self, partitions: &[PartitionId]) -> Result<(), LogError> {

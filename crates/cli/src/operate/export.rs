@@ -50,7 +50,13 @@ pub async fn run(Args { target, output, kafka, nodes }: Args) -> anyhow::Result<
     }
     bar.finish_and_clear();
     // Other commands would take the new records for commits that these stores lack.
-    let written = Vec::from_iter(exported.into_iter().filter(|it| it.1 > 0).map(|it| it.0));
+    let mut written = Vec::new();
+    for (partition, rows) in exported {
+        // An earlier command may have stopped before its replay.
+        if rows > 0 || log.ends_with_export(&partition).await.map_err(|it| copy_error(it.into()))? {
+            written.push(partition);
+        }
+    }
     let behind = catch_up(&client, &Log::Kafka(log), &written).await.map_err(copy_error)?;
     output.print(
         &json!({"partitions": partitions.len(), "rows": rows, "behind": behind}),

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rdkafka::message::{Header, OwnedHeaders};
 use rdkafka::producer::{BaseRecord, Producer};
 use tidemark_client::PartitionId;
 use tokio::task::block_in_place;
@@ -41,6 +42,20 @@ pub async fn it_logs_only_the_rows_that_have_no_record(world: &World) {
     world.succeed("rebuild exported/cards/0", "is rebuilt").await;
     world.succeed("verify exported", "2 rows").await;
     assert_eq!(world.stored(&cards).await, writer.rows);
+}
+
+pub async fn it_replays_what_an_interrupted_export_has_logged(world: &World) {
+    let (cards, writer) = trimmed_job(world, "resumed").await;
+    writer.producer.begin_transaction().unwrap();
+    for (key, value) in [("a", "1"), ("b", "")] {
+        let header = OwnedHeaders::new().insert(Header { key: "tidemark-export", value: Some("") });
+        let record = BaseRecord::to("resumed-cards-changelog").key(key).payload(value);
+        writer.producer.send(record.headers(header)).unwrap();
+    }
+    writer.finish();
+    let end = world.end(&cards, &writer).await;
+    world.succeed("export resumed", "logged 0 rows").await;
+    assert_eq!(world.client.describe(&cards).await.unwrap().durable, end.0);
 }
 
 pub async fn it_brings_no_row_back_whose_delete_may_be_forgotten(world: &World) {
