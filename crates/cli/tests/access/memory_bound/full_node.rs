@@ -46,6 +46,20 @@ async fn fill_with_files(writer: &mut Writer) {
     }
 }
 
+/// Gives the refusals of its 80 segments.
+async fn write_steadily(honest: &mut Writer) -> Vec<tidemark_rpc::CallError> {
+    let (one_row, mut refusals) = (records([(&b"key"[..], &b"value"[..])]), Vec::new());
+    for _ in 0..80 {
+        match honest.call(honest.segment(&one_row, None)).await {
+            Ok(_) => honest.applied += SEGMENT_OFFSETS,
+            Err(error) => refusals.push(error),
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    honest.flush(&one_row).await;
+    refusals
+}
+
 async fn flood_a_full_node(memory_bytes: u64) {
     let args = "--file-size 4KiB --storage-get-rate 20000 --cache-dir none";
     let siege = Siege::start(Transport::Frames, memory_bytes, args).await;
@@ -90,23 +104,11 @@ async fn flood_a_full_node(memory_bytes: u64) {
             }
         }
     };
-    let write = async {
-        let (one_row, mut refusals) = (records([(&b"key"[..], &b"value"[..])]), Vec::new());
-        for _ in 0..80 {
-            match honest.call(honest.segment(&one_row, None)).await {
-                Ok(_) => honest.applied += SEGMENT_OFFSETS,
-                Err(error) => refusals.push(error),
-            }
-            tokio::time::sleep(Duration::from_millis(100)).await;
-        }
-        honest.flush(&one_row).await;
-        refusals
-    };
     let refusals = tokio::select! {
         _ = join_all((0..3).map(|_| flood(&siege.hostile, &unfinished))) => unreachable!(),
         () = flood(&reader, &waiting) => unreachable!(),
         _ = join_all((0..8).map(scan)) => unreachable!(),
-        refusals = write => refusals,
+        refusals = write_steadily(&mut honest) => refusals,
     };
     let during_floods = scanned.replace(0);
     println!(
