@@ -176,6 +176,27 @@ No cell found a wrong answer, but those that timed out never came to their last 
 - **In at least three of the 14, the job that was too slow was the reference on RocksDB,** which has no faults. In five others we read the committed offsets. Every task was still committing, but the job was slower than its input. For the other six, the load is only a guess.
 - **The thread died on RocksDB, before the move to Tidemark.** A fenced member asked for its offsets, which is (2) above, and stock Streams ends the thread. The audit counts deaths on either engine, where `compare` counts only ours. It is unchanged.
 
+### The oldest and the newest version
+
+known-54 of c591417b. The client of `746c8f0f` and the nodes of `e40e0249` ran two cells at a time on six cores, which builds and tests shared for part of the time. The machine's load was 70 to 175. No cell found a wrong answer, and no thread died in those that passed.
+
+| cell | 3.9.0 | 4.4.0, classic | 4.4.0, streams |
+| --- | --- | --- | --- |
+| `library` | passed | **failed:** 1 of 108 tests | |
+| `migration` | passed | passed | passed |
+| `compare` | **did not catch up** | **did not catch up** | not started |
+| `import` | passed | passed | passed |
+| `faults`, `exactly_once_v2` | passed | passed | passed |
+| `faults`, `at_least_once` | passed | passed | stopped for time, after ten of its steps |
+| `audit`, both guarantees | passed | passed | passed |
+
+- **The library's failure was a new test's own.** Its consumer asserted that no record comes in a rebalance, and the test kept sending. Mended, it passed 15 times. The cell was not run again.
+- **Both `compare` cells were slower than their input of 600 events a second, on either engine.** By the committed offsets, 3.9.0 did about 320 on RocksDB and 375 on Tidemark, and 4.4.0 about 205 on both. The figures for RocksDB are from 20 and 40 s. A commit took about a second.
+  Every task went on committing, though some stood still for up to two minutes, probably while another on its thread worked off a fetch. So the outputs were not compared, and known-54 and known-55 still need quiet cores.
+- **An earlier start,** on `176b2071`, shared its cores with a build and a whole suite. Of six cells of 3.9.0, `compare` and `faults` with `at_least_once` did not catch up. In the second, each failed send cost about 3.5 s for a rejoin, which is known-36.
+
+On a slow broker the warning "No task of ... can start yet" also came for tasks that ran. We think that it takes the owner's own transaction for another's, if that commits during the check. It is not mended.
+
 ## As a new user
 
 Two fresh projects followed the guide. One was a fat jar with protobuf 3.21, gRPC 1.53, a global table, a versioned store and `suppress()`: on 3.9.2 with

@@ -16,5 +16,5 @@ Work is counted in sends and calls of processors. These are ordinary commits of 
 **Test.** `RevivedTaskTest.aBacklogIsWorkedOffThoughSendsFailMoreOftenThanStreamsCommits`, with and without the record cache. In the first minute of the matrix's cell, the job now processed 22,500 events and committed 19,600.
 
 **Cost.** After a failed send a thread commits more often for a while: about 100 commits take the limit from nothing to a million. Each flushes the record cache, so more intermediate results are sent.
-While the limit is reached during a rebalance, in which Streams does not commit, each task takes one record for each poll. A failed send still costs a rebalance.
+While the limit is reached during a rebalance, in which Streams does not commit, each task takes one record for each poll. A failed send still costs a rebalance, and all the thread's tasks (known-36 of c591417b): `oneTasksFailedSendCostsTheThreadItsOtherTasks` is expected to fail.
 A task without a remote store counts only its sends, so what its record cache holds is not limited.
