@@ -14,6 +14,7 @@ pub struct FaultyFiles {
     env: Env,
     cloud: Cloud,
     pub read_delay: Duration,
+    pub upload_delay: Duration,
     /// Once a partition exists.
     pub fails_listings: bool,
 }
@@ -30,6 +31,9 @@ impl Bucket for FaultyFiles {
     }
 
     async fn put(&self, path: &str, bytes: Bytes, condition: Condition<'_>) -> Result<Tag, Error> {
+        if path.starts_with("files") && !self.upload_delay.is_zero() {
+            self.env.sleep(self.upload_delay).await;
+        }
         self.cloud.put(path, bytes, condition).await
     }
 
@@ -55,6 +59,7 @@ impl Rig {
             env: env.clone(),
             cloud: Cloud::in_memory(env.clone()),
             read_delay,
+            upload_delay: Duration::ZERO,
             fails_listings: false,
         };
         set_faults(&mut bucket);

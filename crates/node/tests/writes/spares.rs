@@ -305,5 +305,58 @@ async fn what_a_late_claim_has_kept_gives_way_to_the_spare_once_its_files_are_go
     let rig = rig.crash().await;
     rig.sleep(600).await;
     assert_eq!(rig.file_paths().await, now, "the later rows are deleted");
-    assert!(rig.stored_ids().await.is_empty());
+    assert_eq!(rig.stored_ids().await, [1], "an operator may yet put its file back");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_that_is_copied_back_waits_for_its_files() {
+    let rig = Rig::new().await;
+    let mut owner = rig.open_at(EMPTY, 0).await.unwrap();
+    owner.snapshot("a", 1, 1).await;
+    let (copy, path) =
+        (rig.storage.get(MANIFEST).await.unwrap().bytes, rig.file_paths().await.remove(0));
+    let file = rig.storage.get(&path).await.unwrap().bytes;
+    rig.release(1, true).await;
+    rig.drop_store(rig.describe().await.unwrap().incarnation).await;
+    rig.sleep(600).await;
+    assert_eq!(rig.file_paths().await, [""; 0]);
+    rig.storage.put(MANIFEST, copy).await.unwrap();
+    let rig = rig.crash().await;
+    rig.sleep(60).await;
+    assert_eq!(rig.stored_ids().await, [1]);
+    rig.storage.put(&path, file).await.unwrap();
+    let rig = rig.crash().await;
+    assert_eq!(rig.open_at(Start::Snapshot(1), 0).await.unwrap().keys().await.unwrap(), "a");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_from_before_a_compaction_gives_way_to_the_later_files_if_it_lacks_one() {
+    let upload_delay = std::time::Duration::from_millis(200);
+    let rig = Rig::with_faulty_files(|it| it.upload_delay = upload_delay).await;
+    rig.open(1, 0).await;
+    let mut end = 0;
+    let copy = loop {
+        end += 1;
+        assert!(end < 60, "each compaction was part of a flush");
+        // So large that a flush does not merge them all.
+        let keys = Vec::from_iter((0..100).map(|row| format!("{}-{row}", end % 5)));
+        let keys = Vec::from_iter(keys.iter().map(String::as_str));
+        let epoch = rig.describe().await.unwrap().epoch;
+        assert_eq!(
+            rig.append(segment(epoch, (end - 1) * 100, end * 100, &keys, 30_000)).await,
+            None
+        );
+        rig.open(end + 1, end * 100).await;
+        let copy = rig.storage.get(MANIFEST).await.unwrap().bytes;
+        rig.sleep(600).await;
+        if copy != rig.storage.get(MANIFEST).await.unwrap().bytes {
+            break copy;
+        }
+    };
+    let keys = rig.keys_at(0).await.unwrap();
+    rig.storage.put(MANIFEST, copy).await.unwrap();
+    let rig = rig.crash().await;
+    assert_eq!(rig.keys_at(0).await.unwrap(), keys);
+    rig.sleep(600).await;
+    assert_eq!(rig.crash().await.keys_at(0).await.unwrap(), keys);
 }

@@ -35,7 +35,7 @@ pub struct Claimed {
 }
 
 /// What a claim is for.
-#[derive(PartialEq)]
+#[derive(Clone, Copy, PartialEq)]
 enum Purpose {
     Serve,
     Drop,
@@ -269,6 +269,33 @@ async fn check_files(
     Ok((found, MissingFiles::new(missing), copies))
 }
 
+/// What a claim of `old` writes, with what it keeps of a later spare. The rest is as [`check_files`] gives it.
+async fn next_manifest(
+    versions: &VersionSet,
+    (old, found): (Manifest, Option<&Object>),
+    (spare, fence): (&Spare, &FenceWriter),
+    purpose: Purpose,
+) -> Result<(Manifest, MissingFiles, Copies), Error> {
+    let claim = async |old| {
+        let (old, missing, copies) = check_files(versions, old, fence).await?;
+        let number = old.version.saturating_add(1);
+        Ok::<_, Error>((claimed(versions, old, fence, number), missing, copies))
+    };
+    let mut next = claim((old, found)).await?;
+    if purpose == Purpose::Serve
+        && let Some(later) = spare.replaced_state(&versions.io, found).await?
+    {
+        if later.makes_up_for(&next.0)
+            && let Some(mut whole) = spare.parse(&versions.io.paths)
+        {
+            whole.kept.snapshots = next.0.kept.snapshots;
+            next = claim((whole, None)).await?;
+        }
+        later.keep_in(&mut next.0);
+    }
+    Ok(next)
+}
+
 fn set_aside(found: &Manifest, stored: &Object, lacked: &BTreeSet<SstId>) -> Arc<SetAside> {
     let mut ssts = Vec::from_iter(found.ssts().map(SstMeta::only_id));
     ssts.sort_by_key(|file| !lacked.contains(&file.id()));
@@ -294,14 +321,8 @@ async fn take_over(
         if !old.added.is_empty() && fence.stored.shows_restore(&old) && !may_claim() {
             return Err(Error::Superseded);
         }
-        let (old, missing, copies) = check_files(versions, (old, found.as_ref()), &fence).await?;
-        let number = old.version.saturating_add(1);
-        let mut own = claimed(versions, old, &fence, number);
-        if purpose == Purpose::Serve
-            && let Some(later) = spare.replaced_state(io, found.as_ref()).await?
-        {
-            later.keep_in(&mut own);
-        }
+        let (own, missing, copies) =
+            next_manifest(versions, (old, found.as_ref()), (&spare, &fence), purpose).await?;
         // A file that is open already keeps its bounds, whatever a forged manifest says of it.
         let mut version = Version::load(io, own);
         let mut manifest = version.to_manifest();

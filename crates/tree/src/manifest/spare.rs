@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_protocol::{Offset, SnapshotId};
+use tidemark_protocol::Offset;
 use tidemark_storage::{Object, Swap, Tag};
 
 use super::fetch::{fetch_spare, list_files};
@@ -15,7 +15,7 @@ use super::version_set::VersionSet;
 use crate::constants::NEXT_MANIFEST_BYTES;
 use crate::error::Error;
 use crate::format::{
-    Fence, Manifest, PartitionMeta, Paths, Predecessor, Replay, Snapshot, SstId, SstMeta, Stamp,
+    Fence, Manifest, PartitionMeta, Paths, Predecessor, Replay, SstId, SstMeta, Stamp,
 };
 use crate::resources::{Need, Priority};
 use crate::sst::PartitionIo;
@@ -133,9 +133,8 @@ impl Spare {
         }
         later.kept.predecessor.take_if(|it| !it.ssts().all(is_listed));
         let all = &later.kept.snapshots;
-        let spared = all.list().iter().map(|it| it.id).collect();
         later.kept.snapshots = all.filtered(|it| all.ssts_of(it).all(is_listed)).into();
-        Ok(Some(ReplacedState { later, listed, spared }))
+        Ok(Some(ReplacedState { later, listed }))
     }
 
     /// Copies a `manifest` that has just been written. Outlasts any outage. `Superseded` if the spare is of a
@@ -176,21 +175,26 @@ pub struct ReplacedState {
     later: Manifest,
     /// The files that storage has.
     listed: BTreeSet<SstId>,
-    /// All the snapshots of the spare.
-    spared: BTreeSet<SnapshotId>,
 }
 
 impl ReplacedState {
+    /// Whether `restored` lacks a file, while this has the same rows in others, as after a compaction.
+    pub fn makes_up_for(&self, restored: &Manifest) -> bool {
+        let both = restored.meta.as_ref().zip(self.later.kept.predecessor.as_ref());
+        let has_same_rows = both.is_some_and(|(meta, rows)| {
+            let place = |it: &PartitionMeta| (it.changelog.clone(), it.offset, it.without_log);
+            meta.exists() && !meta.without_log && place(meta) == place(&rows.meta)
+        });
+        has_same_rows && restored.ssts().any(|file| !self.listed.contains(&file.id()))
+    }
+
     /// Has `restored` keep its snapshots, and its rows until a replay has passed them, as `tidemark restore` does.
     ///
     /// `restored` may be a claim that did so long ago, and has landed on a second copy. What it kept may be deleted by now.
     pub fn keep_in(self, restored: &mut Manifest) {
-        let Self { later: Manifest { kept: later, corrupt_files, .. }, listed, spared } = self;
+        let Self { later: Manifest { kept: later, corrupt_files, .. }, listed } = self;
         let (meta, kept) = (restored.meta.get_or_insert_default(), &mut restored.kept);
         let is_listed = |file: &SstMeta| listed.contains(&file.id());
-        let all = &kept.snapshots;
-        let is_gone = |it: &Snapshot| !all.ssts_of(it).all(is_listed) && !spared.contains(&it.id);
-        kept.snapshots = all.filtered(|it| !is_gone(it)).into();
         let snapshots = kept.snapshots.followed_by(&later.snapshots);
         // Its owner might take one of them a second time.
         if meta.owned && snapshots.list().len() > kept.snapshots.list().len() {
