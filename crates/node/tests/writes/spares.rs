@@ -338,25 +338,31 @@ async fn a_copy_from_before_a_compaction_gives_way_to_the_later_files_if_it_lack
     let copy = loop {
         end += 1;
         assert!(end < 60, "each compaction was part of a flush");
-        // So large that a flush does not merge them all.
-        let keys = Vec::from_iter((0..100).map(|row| format!("{}-{row}", end % 5)));
+        // So much that does not compress that a flush does not merge it all.
+        let noise = || String::from_iter((0..500).map(|_| format!("{:x}", rig.env.random())));
+        let keys = Vec::from_iter((0..400).map(|_| noise()));
         let keys = Vec::from_iter(keys.iter().map(String::as_str));
         let epoch = rig.describe().await.unwrap().epoch;
-        assert_eq!(
-            rig.append(segment(epoch, (end - 1) * 100, end * 100, &keys, 30_000)).await,
-            None
-        );
-        rig.open(end + 1, end * 100).await;
+        let rows = segment(epoch, (end - 1) * 400, end * 400, &keys, 1);
+        assert_eq!(rig.append(wire::Append { flush: true, flush_next: true, ..rows }).await, None);
+        while rig.describe().await.unwrap().durable < end * 400 {
+            rig.env.sleep(upload_delay / 10).await;
+        }
         let copy = rig.storage.get(MANIFEST).await.unwrap().bytes;
-        rig.sleep(600).await;
+        rig.sleep(10).await;
         if copy != rig.storage.get(MANIFEST).await.unwrap().bytes {
             break copy;
         }
     };
+    rig.sleep(600).await;
     let keys = rig.keys_at(0).await.unwrap();
     rig.storage.put(MANIFEST, copy).await.unwrap();
     let rig = rig.crash().await;
-    assert_eq!(rig.keys_at(0).await.unwrap(), keys);
+    assert_eq!(rig.keys_at(0).await.as_ref(), Ok(&keys));
     rig.sleep(600).await;
-    assert_eq!(rig.crash().await.keys_at(0).await.unwrap(), keys);
+    let rig = rig.crash().await;
+    assert_eq!(
+        (rig.keys_at(0).await, rig.describe().await.unwrap().durable),
+        (Ok(keys), end * 400)
+    );
 }
