@@ -144,7 +144,12 @@ class OwnerFilterTest {
     awaitFilter();
     for (int count = 0; count < 20; count++) {
       var id = newId();
+      long asked = owner.partition.counters().misses.sum();
       check(id);
+      if (shape == Shape.PREFIX && owner.partition.counters().misses.sum() > asked) {
+        // The filter was wrong, and a node's answer to a get says nothing of the prefix.
+        assertTrue(owner.keys(Range.prefix(bytes(id + "\0\1"))).isEmpty());
+      }
       write(id);
       long before = owner.partition.counters().misses.sum();
       check(id);
