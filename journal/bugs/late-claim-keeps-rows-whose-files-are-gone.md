@@ -12,3 +12,4 @@ The oracle lets the late write itself name such files. It excuses no error for t
 **Test.** `what_a_late_claim_has_kept_gives_way_to_the_spare_once_its_files_are_gone`.
 
 **Cost.** Such a claim can bring a released snapshot back without its files. `verify` names them, and `snapshot delete` ends that.
+The oracle still wants such a snapshot gone at the next claim, so a seed that reaches this should fail. None of the CI's does.

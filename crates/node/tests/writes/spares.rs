@@ -366,3 +366,24 @@ async fn a_copy_from_before_a_compaction_gives_way_to_the_later_files_if_it_lack
         (Ok(keys), end * 400)
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn but_not_to_those_of_a_store_that_was_dropped_and_replayed_since() {
+    let rig = Rig::new().await;
+    rig.open(1, 0).await;
+    rig.save("a").await;
+    rig.open(5, 1).await;
+    let (copy, path) =
+        (rig.storage.get(MANIFEST).await.unwrap().bytes, rig.file_paths().await.remove(0));
+    let file = rig.storage.get(&path).await.unwrap().bytes;
+    rig.drop_store(rig.describe().await.unwrap().incarnation).await;
+    let epoch = rig.open(7, 0).await.epoch;
+    assert_eq!(rig.append(segment(epoch, 0, 1, &["z"], 1)).await, None);
+    rig.open(8, 1).await;
+    rig.sleep(600).await;
+    rig.storage.put(MANIFEST, copy).await.unwrap();
+    let rig = rig.crash().await;
+    assert_eq!(rig.keys_at(0).await, Err(Reason::Corrupt));
+    rig.storage.put(&path, file).await.unwrap();
+    assert_eq!(rig.crash().await.keys_at(0).await.unwrap(), "a");
+}

@@ -288,6 +288,8 @@ async fn next_manifest(
         if later.makes_up_for(&next.0)
             && let Some(mut whole) = spare.parse(&versions.io.paths)
         {
+            let partition = &versions.io.paths.partition;
+            tracing::warn!(%partition, "a copied manifest lacks a file; keeping the later files of its rows");
             whole.kept.snapshots = next.0.kept.snapshots;
             next = claim((whole, None)).await?;
         }

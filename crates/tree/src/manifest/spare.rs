@@ -181,11 +181,16 @@ impl ReplacedState {
     /// Whether `restored` lacks a file, while this has the same rows in others, as after a compaction.
     pub fn makes_up_for(&self, restored: &Manifest) -> bool {
         let both = restored.meta.as_ref().zip(self.later.kept.predecessor.as_ref());
+        // A store that was dropped and replayed may have fewer rows at the same offset.
         let has_same_rows = both.is_some_and(|(meta, rows)| {
-            let place = |it: &PartitionMeta| (it.changelog.clone(), it.offset, it.without_log);
+            let place = |it: &PartitionMeta| {
+                (it.changelog.clone(), it.incarnation, it.offset, it.without_log)
+            };
             meta.exists() && !meta.without_log && place(meta) == place(&rows.meta)
         });
-        has_same_rows && restored.ssts().any(|file| !self.listed.contains(&file.id()))
+        has_same_rows
+            && self.later.corrupt_files.is_empty()
+            && restored.ssts().any(|file| !self.listed.contains(&file.id()))
     }
 
     /// Has `restored` keep its snapshots, and its rows until a replay has passed them, as `tidemark restore` does.
