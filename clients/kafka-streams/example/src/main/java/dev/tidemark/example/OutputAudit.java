@@ -63,6 +63,9 @@ final class OutputAudit implements AutoCloseable {
   private static final String ON_ROCKSDB =
       "acceptable.recovery.lag=1000000000 state.cleanup.delay.ms=3000";
 
+  /** On RocksDB, Streams 3.9.0 purges repartition records whose commit a rebalance has put off. */
+  private static final String NO_PURGE = " repartition.purge.interval.ms=" + Long.MAX_VALUE;
+
   /** By then a row has expired, and so has the window that starts at its time. */
   private static final Duration TRIMMED_AFTER = BasketTopology.RETENTION.plusMinutes(1);
 
@@ -148,7 +151,7 @@ final class OutputAudit implements AutoCloseable {
     String own =
         inTidemark
             ? "--fail-one-commit-in " + options.number("fail-one-commit-in", 150)
-            : ON_ROCKSDB;
+            : ON_ROCKSDB + (kafkaVersion().equals("3.9.0") ? NO_PURGE : "");
     String words =
         "--topology %s %s %s %s topic.delete.retention.ms=%d num.stream.threads=%d %s %s"
             .formatted(

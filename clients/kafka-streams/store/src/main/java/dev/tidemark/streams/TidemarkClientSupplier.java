@@ -15,6 +15,7 @@ import dev.tidemark.streams.migration.BuiltStores;
 import dev.tidemark.streams.migration.CheckpointFiles;
 import dev.tidemark.streams.migration.StoreMoves;
 import dev.tidemark.streams.migration.UnloggedStores;
+import dev.tidemark.streams.thread.AdminWrapper;
 import dev.tidemark.streams.thread.ConsumerWrapper;
 import dev.tidemark.streams.thread.ProducerWrapper;
 import dev.tidemark.streams.thread.RestoreConsumerWrapper;
@@ -101,7 +102,7 @@ public final class TidemarkClientSupplier implements KafkaClientSupplier, Config
     CheckpointFiles.resetAll(settings, stores);
 
     adminConfig = props;
-    return clients.getAdmin(props);
+    return AdminWrapper.around(clients.getAdmin(props));
   }
 
   @Override

@@ -8,7 +8,9 @@ import dev.tidemark.streams.thread.ThreadContext;
 import dev.tidemark.streams.thread.WriteLimiter;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -94,10 +96,7 @@ class OlderStreamsFaultsTest {
         FullTails.awaitPolls(instance);
       }
       var topic = new TopicPartition(job + "-r-repartition", 0);
-      var start =
-          Broker.ADMIN.listOffsets(Map.of(topic, OffsetSpec.earliest())).partitionResult(topic);
-      var offsets = Broker.ADMIN.listConsumerGroupOffsets(job).partitionsToOffsetAndMetadata();
-      return "" + (start.get().offset() - offsets.get().get(topic).offset());
+      return "" + (startOffset(topic) - committedOffset(job, topic));
     }
   }
 
@@ -107,8 +106,117 @@ class OlderStreamsFaultsTest {
     assertTrue(lost <= 0, lost + " offsets");
   }
 
+  /**
+   * One thread keeps a rebalance waiting, while the other counts records of a repartition topic and
+   * then fails. Gives the records that the next instance's count lacks. Its argument is the engine.
+   */
+  public record PurgeInARebalance(List<String> args) implements Callable<String> {
+    private static final int UNCOMMITTED = 10;
+
+    @Override
+    public String call() throws Exception {
+      var job = DevCluster.newJob();
+      var out = job + "-out";
+      var topic = new TopicPartition(job + "-r-repartition", 0);
+      Broker.create(1, job, out);
+      var isStuck = new CompletableFuture<Void>();
+      var hasFailed = new CompletableFuture<Void>();
+      var seen = new AtomicInteger();
+      var builder = new StreamsBuilder();
+      builder.<String, String>stream(job)
+          .filter(
+              (key, value) -> {
+                isStuck.complete(null);
+                hasFailed.join();
+                return false;
+              })
+          .repartition(Repartitioned.as("r"))
+          .peek(
+              (key, value) -> {
+                if (value.equals("last") && hasFailed.complete(null)) {
+                  throw new IllegalStateException("on purpose");
+                }
+                seen.incrementAndGet();
+              })
+          .groupByKey()
+          .aggregate(() -> "", (key, value, all) -> all + (value.equals("last") ? "." : "x"))
+          .toStream()
+          .to(out);
+      var topology = builder.build();
+      int sent = 0;
+      try (var instance = new Instance(topology, settings(job))) {
+        try {
+          awaitTaskOnEachThread(instance);
+          do {
+            Broker.PRODUCER.send(new ProducerRecord<>(topic.topic(), "k", ""));
+            int wanted = ++sent;
+            instance.await("the record", () -> seen.get() >= wanted);
+            if (sent == 1) {
+              instance.await("its commit", () -> committedOffset(job, topic) == 1);
+              Broker.PRODUCER.send(new ProducerRecord<>(job, "k", ""));
+              instance.await("the other thread", isStuck::isDone);
+              instance.streams.addStreamThread();
+            }
+          } while (sent - committedOffset(job, topic) < UNCOMMITTED);
+          // Without a guard this has passed the committed offset long since.
+          instance.await("a purge", () -> startOffset(topic) >= committedOffset(job, topic));
+          Broker.PRODUCER.send(new ProducerRecord<>(topic.topic(), "k", "last"));
+          DevCluster.await("the failure", hasFailed::isDone);
+        } finally {
+          hasFailed.complete(null);
+        }
+      }
+      try (var instance = new Instance(topology, settings(job))) {
+        instance.await("the last record", () -> lastValue(out).endsWith("."));
+      }
+      return "" + (sent + 1 - lastValue(out).length());
+    }
+
+    private Properties settings(String job) {
+      Map<String, Object> more =
+          Map.of(
+              "num.stream.threads", 2,
+              "commit.interval.ms", 0,
+              "repartition.purge.interval.ms", 0,
+              "statestore.cache.max.bytes", 0);
+      return args.get(0).equals("RocksDB")
+          ? Instance.onRocksDb(job, more)
+          : Instance.onTidemark(job, more);
+    }
+
+    private static String lastValue(String topic) {
+      return Broker.committed(topic).stream().map(it -> it.value()).reduce("", (a, b) -> b);
+    }
+  }
+
+  @Test
+  void noRecordIsPurgedWhileARebalancePutsItsCommitOff() throws Exception {
+    assertEquals("0", OlderStreams.run("3.9.0", PurgeInARebalance.class, "Tidemark"));
+  }
+
+  @Test
+  void onRocksDbThoseRecordsAreLost() throws Exception {
+    long lost = Long.parseLong(OlderStreams.run("3.9.0", PurgeInARebalance.class, "RocksDB"));
+    assertTrue(lost > 0, lost + " records");
+  }
+
+  private static long startOffset(TopicPartition topic) throws Exception {
+    var starts = Broker.ADMIN.listOffsets(Map.of(topic, OffsetSpec.earliest()));
+    return starts.partitionResult(topic).get().offset();
+  }
+
+  private static long committedOffset(String job, TopicPartition topic) throws Exception {
+    var offsets = Broker.ADMIN.listConsumerGroupOffsets(job).partitionsToOffsetAndMetadata();
+    var committed = offsets.get().get(topic);
+    return committed == null ? 0 : committed.offset();
+  }
+
   private static void addThread(Instance instance) {
     instance.streams.addStreamThread();
+    awaitTaskOnEachThread(instance);
+  }
+
+  private static void awaitTaskOnEachThread(Instance instance) {
     instance.await(
         "a task on each thread",
         () ->

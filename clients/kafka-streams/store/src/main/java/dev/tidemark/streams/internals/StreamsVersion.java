@@ -41,6 +41,13 @@ public final class StreamsVersion {
     return FOUND.startsWith("3.9.0");
   }
 
+  /**
+   * It purges a repartition topic of all that was processed, though a rebalance put its commit off.
+   */
+  public static boolean purgesUncommittedInput() {
+    return FOUND.startsWith("3.9.0");
+  }
+
   /** A view without timestamps does not pass its isolation level on. */
   public static boolean hidesIsolationFromStores() {
     return hasQueryIsolation()
