@@ -195,7 +195,7 @@ known-54 of c591417b. The client of `746c8f0f` and the nodes of `e40e0249` ran t
   Every task went on committing, though some stood still for up to two minutes, probably while another on its thread worked off a fetch. So the outputs were not compared, and known-54 and known-55 still need quiet cores.
 - **An earlier start,** on `176b2071`, shared its cores with a build and a whole suite. Of six cells of 3.9.0, `compare` and `faults` with `at_least_once` did not catch up. In the second, each failed send cost about 3.5 s for a rejoin, which is known-36.
 
-On a slow broker the warning "No task of ... can start yet" also came for tasks that ran. We think that it takes the owner's own transaction for another's, if that commits during the check. It is not mended.
+On a slow broker the warning "No task of ... can start yet" also [came for tasks that ran](bugs/owner-warns-of-its-own-transaction.md).
 
 ## As a new user
 

@@ -20,6 +20,7 @@ import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.MockProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.record.TimestampType;
@@ -58,6 +59,12 @@ public final class MemoryChangelog implements Changelogs {
 
   /** Runs after each read. */
   volatile Runnable afterRead = () -> {};
+
+  /** Runs after each request for the written end, without the lock. */
+  volatile Runnable afterWrittenEnd = () -> {};
+
+  /** Of the brokers that have it, if there are several. None is a deposed leader. */
+  volatile List<String> replicas = List.of();
 
   /** Runs after each count. */
   volatile Runnable afterCount = () -> {};
@@ -238,7 +245,7 @@ public final class MemoryChangelog implements Changelogs {
 
   @Override
   public synchronized long decidedEnd(TopicPartition changelog) {
-    long end = Math.min(writtenEnd(changelog), hangsAt);
+    long end = Math.min(endAsAnswered(), hangsAt);
     return entries.stream().limit(end).takeWhile(entry -> entry.transaction.decided).count();
   }
 
@@ -252,7 +259,24 @@ public final class MemoryChangelog implements Changelogs {
   }
 
   @Override
-  public synchronized long writtenEnd(TopicPartition changelog) {
+  public long writtenEnd(TopicPartition changelog) {
+    long end = endAsAnswered();
+    afterWrittenEnd.run();
+    return end;
+  }
+
+  @Override
+  public List<String> replicas(TopicPartition changelog) {
+    return replicas;
+  }
+
+  @Override
+  public synchronized long endThrough(
+      String broker, TopicPartition changelog, IsolationLevel isolation) {
+    return entries.size();
+  }
+
+  private synchronized long endAsAnswered() {
     if (staleAnswers > 0) {
       staleAnswers--;
       return 0;

@@ -31,7 +31,7 @@ public final class GapCheck {
   private final Replay replay;
   private final DeleteRetention retention;
 
-  /** The last stable offset at the last look for markers. These two serve only a warning. */
+  /** Where the last look for markers met an open transaction. These two serve only a warning. */
   private volatile long lastDecided = -1;
 
   private volatile long quietUntil = System.nanoTime();
@@ -140,12 +140,15 @@ public final class GapCheck {
   void passMarkers() {
     long start = owned.committed();
     long now = System.currentTimeMillis();
+    boolean wasWriting = commits.hasOpenWrites();
     long decided = owned.log.decidedEnd(owned.changelog);
     boolean isAllDecided = owned.log.writtenEnd(owned.changelog) <= decided;
-    if (!isAllDecided && decided == lastDecided && !commits.hasOpenWrites()) {
+    // The owner's own transaction may begin or commit while Kafka is asked.
+    boolean isAnothers = !isAllDecided && !wasWriting && !commits.hasOpenWrites();
+    if (isAnothers && decided == lastDecided) {
       noteOpenTransaction(decided);
     }
-    lastDecided = decided;
+    lastDecided = isAnothers ? decided : -1;
     long end = owned.emptyUntil(Math.max(start, owned.opened.start()), decided);
     if (end > start && end >= decided && !replay.isComplete()) {
       retention.checkPaceAfterRead();

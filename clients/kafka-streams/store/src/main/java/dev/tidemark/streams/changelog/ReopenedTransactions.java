@@ -30,12 +30,17 @@ record ReopenedTransactions(KafkaChangelogs log, TopicPartition changelog) {
     if (start.isEmpty()) {
       return false;
     }
+    long end = log.writtenEnd(changelog);
+    // It is under way, and a follower still lacks its first record.
+    if (start.getAsLong() >= end) {
+      return false;
+    }
     long from = Math.max(start.getAsLong(), log.extent(changelog).start());
     var hasRecords =
         log.anyBatch(
             changelog,
             from,
-            log.writtenEnd(changelog),
+            end,
             batch -> batch.producer() == producer.producerId() && batch.records() > 0);
     return !hasRecords.orElse(true) && log.producers(changelog).contains(producer);
   }
