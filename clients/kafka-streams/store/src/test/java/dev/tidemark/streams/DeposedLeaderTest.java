@@ -3,6 +3,7 @@ package dev.tidemark.streams;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.tidemark.client.DevCluster;
+import dev.tidemark.streams.changelog.CommittedEnds;
 import dev.tidemark.streams.internals.ForwardingProxy;
 import dev.tidemark.streams.thread.ThreadContext;
 import java.lang.reflect.Method;
@@ -18,9 +19,11 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.common.test.KafkaClusterTestKit;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.image.MetadataDelta;
@@ -32,8 +35,11 @@ import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.Topology;
 import org.apache.kafka.streams.kstream.Materialized;
 import org.apache.kafka.streams.processor.internals.DefaultKafkaClientSupplier;
+import org.apache.kafka.streams.state.Stores;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A leader that is cut off from Kafka's controller goes on giving the end that it knew last. */
@@ -101,18 +107,27 @@ class DeposedLeaderTest {
     assertEquals("committed", Broker.committed(out).get(1).value());
   }
 
+  /** What the true leader answers in the deposed one's place. An admin client asks any broker. */
+  enum TrueLeader {
+    IS_NOT_ASKED,
+    DESCRIBES,
+    GIVES_THE_WRITTEN_END_TOO
+  }
+
   /** The two admin clients that an instance starts with happen to ask the deposed leader. */
   public static final class MeetsTheDeposed extends DefaultKafkaClientSupplier {
     static volatile String deposed;
     static volatile TopicPartition changelog;
 
-    /** Describes topics in their place, if it is set. Kafka's admin client asks any broker. */
+    /** It has connected to the true leader. */
     static volatile Admin describing;
 
-    /** It gives the written end too, so that only the last stable offset is old. */
+    static volatile TrueLeader trueLeader;
+
     private static boolean isForTheTrueLeader(String call, Object[] args) {
-      return call.equals("describeTopics")
-          || (call.equals("listOffsets")
+      return (trueLeader != TrueLeader.IS_NOT_ASKED && call.equals("describeTopics"))
+          || (trueLeader == TrueLeader.GIVES_THE_WRITTEN_END_TOO
+              && call.equals("listOffsets")
               && args.length > 1
               && ((ListOffsetsOptions) args[1]).isolationLevel()
                   == IsolationLevel.READ_UNCOMMITTED);
@@ -138,7 +153,7 @@ class DeposedLeaderTest {
         @Override
         public Object invoke(Object proxy, Method method, Object[] args) throws Throwable {
           boolean isOurs = config.get("client.id").toString().endsWith("tidemark");
-          return describing != null && isOurs && isForTheTrueLeader(method.getName(), args)
+          return isOurs && isForTheTrueLeader(method.getName(), args)
               ? method.invoke(describing, args)
               : forward(method, args);
         }
@@ -148,8 +163,9 @@ class DeposedLeaderTest {
 
   /** RocksDB commits no ends of changelogs. The second of two real brokers is cut off. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void soItDoesAfterAnOwnerOnRocksDb(boolean trueLeaderDescribes) throws Exception {
+  @EnumSource
+  void soItDoesAfterAnOwnerOnRocksDb(TrueLeader trueLeader) throws Exception {
+    MeetsTheDeposed.trueLeader = trueLeader;
     String job = DevCluster.newJob();
     var changelog = new TopicPartition(job + "-s-changelog", 0);
     var kafka = Broker.start(2, Map.of("controlled.shutdown.enable", "false"));
@@ -183,13 +199,39 @@ class DeposedLeaderTest {
       var joined = new CompletableFuture<String>();
       var topology = joining(job, () -> {}, joined::complete);
       try (var ofLeader = Admin.create(Map.of("bootstrap.servers", addresses.get(0)));
-          var instance = start(topology, job, settings, trueLeaderDescribes ? ofLeader : null)) {
+          var instance = start(topology, job, settings, ofLeader)) {
         instance.await("its output", joined::isDone);
       }
       assertEquals("committed", joined.join());
     } finally {
       isOver.complete(null);
       kafka.close();
+    }
+  }
+
+  /** The stores of two tasks have one topic id, and mostly one incarnation. */
+  @Test
+  void anotherTasksOffsetsDoNotSpareAnOpenTheQuestionToTheReplicas() {
+    var supplier = TidemarkStores.persistentKeyValueStore("s");
+    var stores = Stores.keyValueStoreBuilder(supplier, Serdes.String(), Serdes.String());
+    try (var first = new FakeStreamThread();
+        var next = first.next()) {
+      var log = first.log;
+      var store = first.start(stores.build());
+      var open = List.of(first.ownership().openFeeder());
+      var offset = CommittedEnds.addTo(new OffsetAndMetadata(1), open, Map.of(), List.of());
+      log.inputOffsets = Map.of(new TopicPartition("in", 1), offset);
+      store.close();
+      first.threadContext.worker.close();
+
+      var onRocksDb = log.new Writer();
+      onRocksDb.send(new ProducerRecord<>("t", 0, 0L, "k".getBytes(), "committed".getBytes()));
+      onRocksDb.commitTransaction();
+      log.replicas = List.of("the true leader");
+      log.setStaleAnswers(1);
+      store = stores.build();
+      next.init(store, FakeStreamThread.mockContext());
+      assertEquals("committed", store.get("k"));
     }
   }
 

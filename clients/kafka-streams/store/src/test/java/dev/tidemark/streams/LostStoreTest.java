@@ -2,6 +2,7 @@ package dev.tidemark.streams;
 
 import static java.time.Duration.ofMillis;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -116,17 +117,40 @@ class LostStoreTest {
     log.checkpoint = null;
   }
 
-  @Test
-  void withoutEitherItsInputOffsetsShowIt() {
+  /** Leaves Kafka with only an input offset of that task, which names the store. */
+  private void runAndKeepOffsetOf(int task) {
     var store = before.start(newStore());
     store.put("trimmed", "1");
     before.commit();
     var stores = List.of(before.ownership().openFeeder());
     var offset = CommittedEnds.addTo(new OffsetAndMetadata(1), stores, Map.of(), List.of());
-    log.inputOffsets = Map.of(new TopicPartition("in", 0), offset);
+    log.inputOffsets = Map.of(new TopicPartition("in", task), offset);
     store.close();
     forgetRecordsAndCheckpoint();
+  }
+
+  @Test
+  void withoutEitherItsInputOffsetsShowIt() {
+    runAndKeepOffsetOf(0);
     assertStops(newStore());
+  }
+
+  /** As in a rolling move from RocksDB. All partitions of a changelog have one topic id. */
+  @Test
+  void theOffsetsOfAnotherTaskDoNot() {
+    runAndKeepOffsetOf(1);
+    assertNull(after.start(newStore()).get("trimmed"));
+  }
+
+  /** The other owner's checkpoint comes after this open has found no store. */
+  @Test
+  void norDoesWhatAnotherOwnersFirstOpenHasJustSaved() {
+    logWindow(1000);
+    log.start = logWindow(1010);
+    try (var other = after.next()) {
+      log.afterConfirm = () -> other.start(newWindows());
+      assertEquals("1", after.start(newWindows()).fetch("k", 1010));
+    }
   }
 
   @Test

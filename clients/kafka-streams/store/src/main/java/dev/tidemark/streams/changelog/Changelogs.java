@@ -136,6 +136,14 @@ public interface Changelogs extends AutoCloseable {
     return Map.of();
   }
 
+  /** Those that may be of the task of {@code changelog}, whose inputs have its partition number. */
+  default List<OffsetAndMetadata> inputOffsets(TopicPartition changelog) {
+    return inputOffsets().entrySet().stream()
+        .filter(it -> it.getKey().partition() == changelog.partition() && it.getValue() != null)
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
   /** All that are kept, the last one last. */
   List<RetentionCheckpoint> checkpoints(TopicPartition changelog);
 

@@ -163,7 +163,10 @@ public final class CommittedEnds {
     return changelog.getLeastSignificantBits() ^ incarnation;
   }
 
-  /** Whether a task had {@code store} open when it committed any of these {@code offsets}. */
+  /**
+   * Whether a task had {@code store} open when it committed any of these {@code offsets}. Another
+   * task's partition of the store may have the same key.
+   */
   public static boolean names(Collection<OffsetAndMetadata> offsets, Wire.Description store) {
     var id = store.getChangelogId().asReadOnlyByteBuffer();
     return id.remaining() == 2 * Long.BYTES

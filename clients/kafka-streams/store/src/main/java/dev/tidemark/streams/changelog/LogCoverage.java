@@ -179,11 +179,8 @@ public record LogCoverage(
       return Long.MAX_VALUE;
     }
     // The DSL commits this with its input.
-    return access.log.inputOffsets().entrySet().stream()
-        .filter(
-            input ->
-                input.getKey().partition() == changelog.partition() && input.getValue() != null)
-        .map(input -> TopicPartitionMetadata.decode(input.getValue().metadata()))
+    return access.log.inputOffsets(changelog).stream()
+        .map(offset -> TopicPartitionMetadata.decode(offset.metadata()))
         .map(metadata -> metadata.processorMetadata().get(spec.name()))
         .filter(Objects::nonNull)
         .min(Long::compare)

@@ -31,6 +31,10 @@ record LostStore(ChangelogAccess access, StoreSpec spec, TopicPartition changelo
     if (!isWholeClone
         && (!access.log.hasRetention(changelog.topic()) || hasUsedTidemark(found, first))
         && !hasAnotherKind(id)) {
+      // Another owner's first open, or an import, would explain what Kafka has.
+      if (access.client.describeFromMemory(id).getIncarnation() > 0) {
+        throw new Failure(Kind.FENCED, "another owner has made it during this open");
+      }
       throw new Failure(
           Kind.CORRUPT,
           "this cluster never had the store, and %s has lost the records below offset %d. Check the nodes' addresses, or restore a backup. To begin with what is left, run `tidemark import %s --store %s`"
@@ -52,7 +56,7 @@ record LostStore(ChangelogAccess access, StoreSpec spec, TopicPartition changelo
     return found.getSnapshotCount() > 0
         || records.stream().anyMatch(it -> WriterHeader.ofAny(it, extent.id().hashCode()) != null)
         || !access.log.checkpoints(changelog).isEmpty()
-        || CommittedEnds.namesAnyStore(access.log.inputOffsets().values(), extent.id());
+        || CommittedEnds.namesAnyStore(access.log.inputOffsets(changelog), extent.id());
   }
 
   /** The first committed ones from there on. */

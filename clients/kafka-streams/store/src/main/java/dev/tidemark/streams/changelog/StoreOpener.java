@@ -71,7 +71,7 @@ public record StoreOpener(
     var replicas = access.log.replicas(changelog);
     if (replicas.isEmpty()
         || CommittedEnds.names(
-            access.log.inputOffsets().values(), access.client.describeFromMemory(id))) {
+            access.log.inputOffsets(changelog), access.client.describeFromMemory(id))) {
       return access.log.extent(changelog);
     }
     long written = highestEnd(replicas, IsolationLevel.READ_UNCOMMITTED);
