@@ -8,6 +8,7 @@
 //! | `needs/NAME/MARK-CHECKSUM` | the images and files of a backup. It is written first. |
 //! | `deleting/RANDOM` | the images and files that a deletion may remove, until none of its requests can land. |
 //!
+//! The name of a file or an image may end with the number of its [`Shelf`].
 //! Several clusters may share a bucket. So images and catalogs change only by compare-and-swap.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,7 +17,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidemark_client::Error;
 use tidemark_env::Env;
-use tidemark_protocol::{Name, PartitionId, SnapshotId};
+use tidemark_protocol::{Name, SnapshotId};
 use tidemark_storage::{Bucket, Error as StorageError, Object, Storage};
 use tidemark_tree::{ImageFile, SnapshotImage};
 
@@ -24,6 +25,7 @@ use crate::catalog::Catalog;
 use crate::constants::{DELETES_PER_REQUEST, MAX_UPDATE_ROUNDS};
 use crate::job_snapshot::for_all;
 use crate::link_window::LinkWindow;
+use crate::shelf::Shelf;
 
 /// A bucket that holds backups.
 #[derive(Clone)]
@@ -64,27 +66,20 @@ impl BackupBucket {
             let path = format!("{folder}/{name}");
             Ok((name, parse_catalog(&path, self.get(&path).await?)))
         };
-        let names = self.sizes(&folder).await?.into_keys();
+        let paths = self.list(&folder).await?.into_keys();
+        let names = paths.filter_map(|path| Some(path.rsplit_once('/')?.1.into()));
         Ok(for_all(names.map(read).collect()).await?.into_iter().collect())
     }
 
     pub(crate) async fn image(
         &self,
-        partition: &PartitionId,
+        shelf: &Shelf,
         id: SnapshotId,
     ) -> Result<SnapshotImage, Error> {
-        let path = image_path(partition, id);
+        let path = shelf.image_path(id);
         let bytes = self.get(&path).await?.ok_or("it is missing");
-        let image = bytes.and_then(|bytes| SnapshotImage::parse(partition, bytes));
+        let image = bytes.and_then(|bytes| SnapshotImage::parse(&shelf.partition, bytes));
         image.map_err(|problem| corrupt(&path, problem))
-    }
-
-    /// The size of each of the partition's files, by its name.
-    pub(crate) async fn files(
-        &self,
-        partition: &PartitionId,
-    ) -> Result<BTreeMap<String, u64>, Error> {
-        self.sizes(&folder("files", partition)).await
     }
 
     /// Empty if there is none.
@@ -105,12 +100,8 @@ impl BackupBucket {
     }
 
     /// Unchecked.
-    pub(crate) async fn get_file(
-        &self,
-        partition: &PartitionId,
-        file: &ImageFile,
-    ) -> Result<Bytes, Error> {
-        let path = file_path(partition, file);
+    pub(crate) async fn get_file(&self, shelf: &Shelf, file: &ImageFile) -> Result<Bytes, Error> {
+        let path = shelf.file_path(file);
         let _transfer = self.downloads.start(file.size_bytes()).await;
         // One byte more shows an object that is too long.
         let read = self.storage.get_range(&path, 0..file.size_bytes() + 1, || async { true });
@@ -120,12 +111,12 @@ impl BackupBucket {
     /// Awaits `read` only shortly before the link is free, so that the first files do not wait for later ones.
     pub(crate) async fn put_file(
         &self,
-        partition: &PartitionId,
+        shelf: &Shelf,
         file: &ImageFile,
         read: impl Future<Output = Result<Bytes, Error>>,
     ) -> Result<(), Error> {
         let ahead = self.read_ahead.start(file.size_bytes()).await;
-        let (path, bytes) = (file_path(partition, file), read.await?);
+        let (path, bytes) = (shelf.file_path(file), read.await?);
         let _transfer = self.uploads.start(file.size_bytes()).await;
         drop(ahead);
         self.storage.put(&path, bytes).await.map(drop).map_err(|error| failure(&path, error))
@@ -152,11 +143,6 @@ impl BackupBucket {
         Err(Error::Retry(format!("object {path} of the backup differs from what was written")))
     }
 
-    async fn sizes(&self, folder: &str) -> Result<BTreeMap<String, u64>, Error> {
-        let named = |(path, size): (String, _)| Some((path.rsplit_once('/')?.1.into(), size));
-        Ok(self.list(folder).await?.into_iter().filter_map(named).collect())
-    }
-
     /// The size of each object under `folder`, by its path.
     pub(crate) async fn list(&self, folder: &str) -> Result<BTreeMap<String, u64>, Error> {
         let listed = self.storage.list(folder).await.map_err(|error| failure(folder, error))?;
@@ -181,24 +167,12 @@ impl BackupBucket {
     }
 }
 
-pub(crate) fn file_path(partition: &PartitionId, file: &ImageFile) -> String {
-    format!("{}/{}", folder("files", partition), file.name())
-}
-
-pub(crate) fn image_path(partition: &PartitionId, id: SnapshotId) -> String {
-    format!("{}/{id}", folder("images", partition))
-}
-
 pub(crate) fn catalog_path(job: &Name, name: &Name) -> String {
     format!("{}/{name}", job_folder(job, "snapshots"))
 }
 
 pub(crate) fn job_folder(job: &Name, kind: &str) -> String {
     format!("backups/{job}/{kind}")
-}
-
-fn folder(kind: &str, PartitionId { task, store }: &PartitionId) -> String {
-    format!("{}/{store}/{}", job_folder(&task.job, kind), task.index)
 }
 
 pub(crate) fn parse_catalog(path: &str, stored: Option<Bytes>) -> Result<Catalog, Error> {

@@ -2,7 +2,8 @@
 //!
 //! Any command may pause at any step, and a DELETE may land late, so there is no lock and no timeout. As in Dekker's
 //! algorithm, each side writes its list before it reads the other's: a backup what it needs, and a deletion what it
-//! may delete. So the deletion spares those objects, or the backup stops. See journal/deleting-backups.md.
+//! may delete. So the deletion spares those objects, or the backup takes another
+//! [`Shelf`]. See journal/deleting-backups.md.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
@@ -13,10 +14,11 @@ use tidemark_env::Env;
 use tidemark_protocol::{Name, PartitionId};
 use tidemark_tree::SnapshotImage;
 
-use crate::bucket::{BackupBucket, catalog_path, file_path, image_path, job_folder, parse_catalog};
+use crate::bucket::{BackupBucket, catalog_path, job_folder, parse_catalog};
 use crate::catalog::Catalog;
 use crate::job_snapshot::for_all;
 use crate::object_list::ObjectList;
+use crate::shelf::Shelf;
 
 /// What a deletion has done.
 #[derive(Debug, Default)]
@@ -27,8 +29,6 @@ pub struct Deleted {
     pub size_bytes: u64,
     /// The backups that are being made, or were left unfinished. They keep their files.
     pub unfinished: BTreeSet<String>,
-    /// The object that lists those whose DELETE may yet land. No backup can need them while it is there.
-    pub kept_list: Option<String>,
 }
 
 /// What the backups of a job need, finished or not.
@@ -40,31 +40,44 @@ struct Needs {
     void_lists: Vec<String>,
 }
 
-fn objects_of(partition: &PartitionId, image: &SnapshotImage) -> Vec<String> {
-    let files = image.files().into_iter().map(|file| file_path(partition, &file));
-    files.chain([image_path(partition, image.snapshot().id)]).collect()
-}
-
 impl BackupBucket {
-    /// Keeps the `images` and their files from every deletion but that of `name`, whose catalog has had this `mark`.
+    /// Finds a shelf for each of the `images`, and keeps their objects there from every deletion but that of `name`,
+    /// which has had this `catalog`.
     pub(crate) async fn reserve(
         &self,
         (job, name): (&Name, &Name),
-        mark: u64,
+        catalog: &Catalog,
         images: &BTreeMap<PartitionId, SnapshotImage>,
-    ) -> Result<(), Error> {
-        let needed = ObjectList(images.iter().flat_map(|(at, it)| objects_of(at, it)).collect());
-        let path = format!("{}/{name}/{mark}-{:016x}", job_folder(job, "needs"), needed.checksum());
-        self.update(&path, |_| Ok(needed.bytes())).await?;
-        for path in self.list(&job_folder(job, "deleting")).await?.into_keys() {
-            if !ObjectList::read(self, &path).await?.0.is_disjoint(&needed.0) {
-                return Err(Error::Retry(format!(
-                    "another command is deleting objects that this backup needs. If that one has \
-                     ended, and no request of it can still land, remove {path} from the bucket"
-                )));
+    ) -> Result<BTreeMap<PartitionId, Shelf>, Error> {
+        let doomed = self.doomed(job).await?;
+        let (mut shelves, mut needed) = (BTreeMap::new(), ObjectList(BTreeSet::new()));
+        for (partition, image) in images {
+            let number = catalog.shelf_of(partition).unwrap_or(0);
+            let mut shelf = Shelf { partition: partition.clone(), number };
+            while shelf.objects(image).iter().any(|it| doomed.contains(it)) {
+                shelf.number += 1;
             }
+            needed.0.extend(shelf.objects(image));
+            shelves.insert(partition.clone(), shelf);
         }
-        Ok(())
+        let (folder, mark) = (job_folder(job, "needs"), catalog.mark);
+        let path = format!("{folder}/{name}/{mark}-{:016x}", needed.checksum());
+        self.update(&path, |_| Ok(needed.bytes())).await?;
+        match self.doomed(job).await?.is_disjoint(&needed.0) {
+            true => Ok(shelves),
+            false => Err(Error::Retry(
+                "another command has just begun to delete objects that this backup needs".into(),
+            )),
+        }
+    }
+
+    /// The objects that a deletion may yet remove, even if it has ended.
+    async fn doomed(&self, job: &Name) -> Result<BTreeSet<String>, Error> {
+        let mut doomed = BTreeSet::new();
+        for path in self.list(&job_folder(job, "deleting")).await?.into_keys() {
+            doomed.extend(ObjectList::read(self, &path).await?.0);
+        }
+        Ok(doomed)
     }
 
     /// How the bucket names a backup that is finished, unfinished or deleted. An id may lack its leading zeros.
@@ -105,13 +118,12 @@ impl BackupBucket {
         // A bucket that refuses deletes may still take this.
         self.update(&list, |_| Ok(doubted.bytes())).await?;
         let mut needs = needs?;
-        let kept_list = (!doubted.0.is_empty()).then(|| list.clone());
-        needs.void_lists.extend(kept_list.is_none().then_some(list));
+        needs.void_lists.extend(doubted.0.is_empty().then_some(list));
         // No path of these is ever used again.
         self.remove(&needs.void_lists, &mut BTreeSet::new()).await?;
         found.retain(|path, _| path.starts_with(&job_folder(job, "files")));
         let (files, size_bytes) = (found.len() as u64, found.values().sum());
-        Ok(Deleted { files, size_bytes, unfinished: needs.unfinished, kept_list })
+        Ok(Deleted { files, size_bytes, unfinished: needs.unfinished })
     }
 
     /// Empties a catalog. It is not removed, since a late DELETE could take a later backup of that name.
@@ -146,9 +158,8 @@ impl BackupBucket {
         // An earlier version's backups have no list.
         for (name, catalog) in catalogs {
             let (name, catalog) = (Name::new(&name)?, catalog?);
-            let read = async |(partition, id)| {
-                Ok(objects_of(&partition, &self.image(&partition, id).await?))
-            };
+            let read =
+                async |(shelf, id): (Shelf, _)| Ok(shelf.objects(&self.image(&shelf, id).await?));
             match for_all(catalog.images().map(read).collect()).await {
                 Ok(objects) => needs.objects.extend(objects.into_iter().flatten()),
                 // Another command has deleted it, and a later backup of that name has a list.

@@ -20,6 +20,7 @@ mod deletion;
 mod job_snapshot;
 mod link_window;
 mod object_list;
+mod shelf;
 mod source;
 mod target;
 

@@ -9,16 +9,17 @@ use tidemark_limits::ByteSemaphore;
 use tidemark_protocol::{Name, PartitionId, SNAPSHOT_PIECE_BYTES, SnapshotId, wire};
 use tidemark_tree::{ImageFile, SnapshotImage};
 
-use crate::bucket::{BackupBucket, corrupt, file_path};
+use crate::bucket::{BackupBucket, corrupt};
 use crate::constants::PIECES_IN_FLIGHT_BYTES;
 use crate::job_snapshot::{JobSnapshot, for_all};
+use crate::shelf::Shelf;
 use crate::target::Target;
 
 /// Where a snapshot is.
 pub(crate) enum Source {
     /// With the bound on the pieces that are under way.
     Cluster(Client, ByteSemaphore),
-    Backup(BackupBucket),
+    Backup(BackupBucket, BTreeMap<PartitionId, Shelf>),
 }
 
 /// A job's snapshot with the lists of its files, ready to be copied.
@@ -57,23 +58,24 @@ impl OpenSnapshot {
         target: &Target,
         name: &Name,
     ) -> Result<Option<Self>, Error> {
-        let read = async |(partition, id): (PartitionId, SnapshotId)| {
-            bucket.image(&partition, id).await.map(|image| (partition, image))
+        let read = async |(shelf, id): (Shelf, SnapshotId)| {
+            bucket.image(&shelf, id).await.map(|image| (shelf.partition, image))
         };
         let mut catalog = bucket.catalog(target.job(), name).await?;
         // An id may lack its leading zeros.
         if let (true, Ok(id)) = (catalog.is_empty(), name.as_str().parse::<SnapshotId>()) {
             catalog = bucket.catalog(target.job(), &Name::new(&id.to_string())?).await?;
         }
-        let wanted = catalog.images().filter(|(partition, _)| target.contains(partition));
+        let wanted = catalog.images().filter(|(shelf, _)| target.contains(&shelf.partition));
         let images = BTreeMap::from_iter(for_all(wanted.map(read).collect()).await?);
         let parts =
             images.iter().map(|(partition, it)| (partition.clone(), it.snapshot().to_wire()));
+        let shelves = catalog.images().map(|(it, _)| (it.partition.clone(), it)).collect();
         let lacking = catalog.ids.into_iter().filter(|(_, id)| id.is_none()).map(|(at, _)| at);
         let found = JobSnapshot::of(parts.collect(), lacking.collect())?;
         Ok(found.map_or(Ok(None), |it| it.within(target))?.map(|snapshot| Self {
             snapshot,
-            source: Source::Backup(bucket.clone()),
+            source: Source::Backup(bucket.clone(), shelves),
             images,
         }))
     }
@@ -108,7 +110,9 @@ impl OpenSnapshot {
     ) -> Result<Bytes, Error> {
         let (client, pieces) = match &self.source {
             Source::Cluster(client, pieces) => (client, pieces),
-            Source::Backup(bucket) => return bucket.get_file(partition, file).await,
+            Source::Backup(bucket, shelves) => {
+                return bucket.get_file(&shelves[partition], file).await;
+            }
         };
         let id = self.snapshot.parts[partition].id;
         let read = async |offset: u64| {
@@ -134,7 +138,7 @@ impl OpenSnapshot {
                 _ = client.check_file(partition, file.path(partition)).await;
                 Error::Corrupt(format!("object {} is corrupt: {problem}", file.path(partition)))
             }
-            Source::Backup(_) => corrupt(&file_path(partition, file), problem),
+            Source::Backup(_, shelves) => corrupt(&shelves[partition].file_path(file), problem),
         }
     }
 }

@@ -64,21 +64,15 @@ pub async fn delete(
     let effect = "They may have the only copy of some rows.";
     confirmation.ask(&format!("This deletes {count} of {job}. {effect}"), "delete")?;
     let spinner = waiting("deleting");
-    let Deleted { files, size_bytes, unfinished, kept_list } =
+    let Deleted { files, size_bytes, unfinished } =
         bucket.delete(&Env::system(), job, &names).await.map_err(copy_error)?;
     drop(spinner);
-    let facts = json!({"files": files, "deleted_bytes": size_bytes, "unfinished": unfinished, "kept_list": kept_list});
+    let facts = json!({"files": files, "deleted_bytes": size_bytes, "unfinished": unfinished});
     output.print(&facts, || {
         let kept = |name| format!("\nbackup {name} is not finished, and keeps its files");
         let (files, size) = (some(files, "file"), size(size_bytes));
         format!("deleted {count} of {job}, with {files} of {size}")
             + &String::from_iter(unfinished.iter().map(kept))
-            + &kept_list.as_ref().map_or(String::new(), |path| {
-                format!(
-                    "\na failed request may yet land, so no backup can have those files again until \
-                     you remove {path} from the bucket"
-                )
-            })
     })?;
     Ok(ExitCode::SUCCESS)
 }

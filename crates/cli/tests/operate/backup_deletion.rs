@@ -221,11 +221,10 @@ async fn nor_does_a_delete_that_lands_after_its_command_has_ended() {
     copy(source.clone(), "first", bucket.clone()).await.unwrap();
     let gate = Arc::new(Gate { late: Some(Mutex::default()), ..Gate::new(&cloud, usize::MAX) });
     delete_first(BackupBucket::new(&Env::system(), gate.clone())).await;
-    let made = copy(source, "same", bucket.clone()).await;
+    copy(source, "same", bucket.clone()).await.unwrap();
     let late = gate.late.as_ref().unwrap().lock().unwrap().clone();
     cloud.delete(&late).await.unwrap();
-    assert_eq!(copy(bucket, "same", in_memory().1).await, Ok(false), "{made:?}");
-    assert!(made.is_err_and(|it| it.to_string().contains("remove backups/pay/deleting/")));
+    assert_eq!(copy(bucket, "same", in_memory().1).await, Ok(true));
 }
 
 #[tokio::test]
@@ -244,14 +243,41 @@ async fn nor_does_a_slow_deletion_that_another_overtakes() {
     }
 }
 
-/// Expected to fail: see docs/known-issues.md.
+/// Each failed request, of whichever deletion, lands after each later backup.
 #[tokio::test]
-#[should_panic(expected = "another command is deleting")]
 async fn a_backup_can_follow_a_deletion_that_had_a_failed_request() {
-    let (source, (cloud, bucket)) = (two_backups().await, in_memory());
-    copy(source.clone(), "first", bucket.clone()).await.unwrap();
-    let gate = Gate { late: Some(Mutex::default()), ..Gate::new(&cloud, usize::MAX) };
-    delete_first(BackupBucket::new(&Env::system(), Arc::new(gate))).await;
+    let (source, (cloud, bucket), mut late) = (two_backups().await, in_memory(), Vec::new());
+    for _ in 0..3 {
+        copy(source.clone(), "first", bucket.clone()).await.unwrap();
+        cloud.delete(&late).await.unwrap();
+        assert_eq!(copy(bucket.clone(), "first", in_memory().1).await, Ok(true));
+        let gate = Arc::new(Gate { late: Some(Mutex::default()), ..Gate::new(&cloud, usize::MAX) });
+        delete_first(BackupBucket::new(&Env::system(), gate.clone())).await;
+        late.append(&mut gate.late.as_ref().unwrap().lock().unwrap());
+        assert!(cloud.list("backups/pay/files").await.unwrap().is_empty());
+    }
+    for name in ["first", "same", "same"] {
+        copy(source.clone(), name, bucket.clone()).await.unwrap();
+    }
+    assert_eq!(cloud.list("backups/pay/files").await.unwrap().len(), 1, "they share it");
     delete_first(bucket.clone()).await;
-    copy(source, "same", bucket).await.unwrap();
+    cloud.delete(&late).await.unwrap();
+    assert_eq!(copy(bucket, "same", in_memory().1).await, Ok(true));
+}
+
+/// It may also have been only paused, and go on after the backup.
+#[tokio::test]
+async fn or_one_that_was_killed_at_any_step() {
+    let source = two_backups().await;
+    for stop in 0.. {
+        let (cloud, bucket) = in_memory();
+        copy(source.clone(), "first", bucket.clone()).await.unwrap();
+        let deletion = Gate::new(&cloud, stop).start(delete_first).await;
+        copy(source.clone(), "same", bucket.clone()).await.unwrap();
+        let ((), was_stopped) = deletion.await;
+        assert_eq!(copy(bucket, "same", in_memory().1).await, Ok(true), "{stop}");
+        if !was_stopped {
+            break;
+        }
+    }
 }
