@@ -16,7 +16,7 @@ impl KafkaLog {
         &self,
         client: &Client,
         partition: &PartitionId,
-        store: &wire::Description,
+        (store, overdue): (&wire::Description, Offset),
     ) -> Result<(), Error> {
         let (now, written) = (SystemTime::now(), self.high_watermark(partition).await?);
         let seen = (now, written, self.delete_retention(partition).await?);
@@ -29,12 +29,14 @@ impl KafkaLog {
             let saved = self.checkpoints(partition).await?;
             if Checkpoint::find(&saved, seen.2, (store.into(), applied), now).is_none() {
                 let latest = client.describe_from_memory(partition).await?;
-                let lacks_nothing = store.applied + u64::from(store.expects_marker) >= written.0;
+                let lacks_nothing = store.applied + u64::from(store.expects_marker) >= overdue.0;
                 let has_owner = (latest.epoch, latest.applied) != (store.epoch, store.applied);
                 return if lacks_nothing || has_owner { Ok(()) } else { Err(forgotten()) };
             }
         }
-        let Some((import, extent)) = client.resume_import(partition, store, self).await? else {
+        let Some((import, extent)) =
+            client.resume_import(partition, (store, overdue), self).await?
+        else {
             return Ok(());
         };
         let open = OpenImport::resume((client, self), partition, import, &extent, seen).await?;

@@ -1,7 +1,7 @@
 //! What `restore` and `export` end with: the replay of the stores that no owner brings up to their logs.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tidemark_client::{Client, Error, PartitionId};
+use tidemark_client::{Client, Error, Offset, PartitionId};
 use tidemark_protocol::wire::Description;
 
 use crate::connect::Log;
@@ -19,10 +19,13 @@ pub async fn catch_up(
     }
     let described = stream::iter(partitions).map(|it| client.describe_from_memory(it));
     let stores: Vec<_> = described.buffered(CLONED_LOGS_AT_ONCE).try_collect().await?;
+    let ends = stream::iter(partitions).map(|it| written_end(log, it));
+    let ends: Vec<_> = ends.buffered(CLONED_LOGS_AT_ONCE).collect().await;
     let bar = progress("replaying", Some(partitions.len() as u64));
     tokio::time::sleep(OWNER_REPLAYS_WITHIN).await;
-    let replays = stream::iter(partitions.iter().zip(&stores)).map(async |(partition, store)| {
-        let outcome = replay(client, log, partition, store).await;
+    let seen = partitions.iter().zip(stores.iter().zip(ends));
+    let replays = stream::iter(seen).map(async |(partition, (store, end))| {
+        let outcome = async { replay(client, log, partition, (store, end?)).await }.await;
         bar.inc(1);
         match outcome {
             // By an owner, which replays the rest.
@@ -35,17 +38,27 @@ pub async fn catch_up(
     Ok(behind.into_iter().flatten().collect())
 }
 
+async fn written_end(log: &Log, partition: &PartitionId) -> Result<Offset, Error> {
+    Ok(match log {
+        // Kafka confirms a commit before it shows, as that of an export.
+        #[cfg(feature = "kafka")]
+        Log::Kafka(log) => log.high_watermark(partition).await?,
+        #[cfg(feature = "lab")]
+        Log::StandIn(_) => log.changelog().extent(partition).await?.end,
+    })
+}
+
 async fn replay(
     client: &Client,
     log: &Log,
     partition: &PartitionId,
-    store: &Description,
+    seen: (&Description, Offset),
 ) -> Result<(), Error> {
     match log {
         #[cfg(feature = "kafka")]
-        Log::Kafka(log) => log.catch_up(client, partition, store).await,
+        Log::Kafka(log) => log.catch_up(client, partition, seen).await,
         #[cfg(feature = "lab")]
-        Log::StandIn(log) => match client.resume_import(partition, store, log).await? {
+        Log::StandIn(log) => match client.resume_import(partition, seen, log).await? {
             Some((import, extent)) => {
                 import.replay(log, &extent).await?;
                 import.flush().await

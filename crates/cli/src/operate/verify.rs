@@ -18,6 +18,8 @@ use crate::connect::{Log, LogArgs, NodeArgs};
 use crate::console_io::{Output, progress};
 use crate::exit_code::{Exit, log_work_error};
 
+const NOT_STORED: &str = "it is not in the store";
+
 #[derive(clap::Args)]
 #[command(mut_group("changelog", |it| it.required(false)))]
 pub struct Args {
@@ -209,10 +211,14 @@ async fn partitions(
     let (mut found, absent) = match log {
         None => (Partitions::default(), format!("there is no {job}")),
         #[cfg(feature = "lab")]
-        Some(Log::StandIn(_)) => (
-            Partitions { paired: logged, ..Partitions::default() },
-            format!("the log knows no job named {job}"),
-        ),
+        Some(Log::StandIn(_)) => {
+            let is_dropped = |it: &mut _| with_snapshots.contains(it) && !existing.contains(it);
+            let unpaired = logged.extract_if(.., is_dropped).map(|it| (it, NOT_STORED)).collect();
+            (
+                Partitions { paired: logged, unpaired, ..Partitions::default() },
+                format!("the log knows no job named {job}"),
+            )
+        }
         #[cfg(feature = "kafka")]
         Some(Log::Kafka(log)) => (
             partitions_in_kafka(client, log, logged).await?,
@@ -268,7 +274,7 @@ async fn partitions_in_kafka(
     for partition in &absent {
         let name = StoreFormat::name_in_any_job(&partition.store);
         let why = if moved.contains(&partition.store) {
-            "it is not in the store"
+            NOT_STORED
         } else if !moved_topics.contains(name) && unmoved.insert((name, partition.task.index)) {
             "Tidemark has no partition of that store. If it stays local or is another job's, name \
              the others with --store"

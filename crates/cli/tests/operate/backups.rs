@@ -2,7 +2,8 @@
 
 use tidemark_backup::SnapshotTaker;
 use tidemark_client::{
-    Client, Error, PartitionId, SnapshotId, SnapshotUpdate, Store, StoreSpec, TaskId, Timestamp,
+    Changelog, Client, Config, Error, PartitionId, SnapshotId, SnapshotUpdate, Store, StoreSpec,
+    TaskId, Timestamp,
 };
 use tidemark_env::Env;
 use tidemark_harness::BUCKET;
@@ -491,6 +492,25 @@ async fn a_restore_that_is_given_the_log_replays_it_for_an_idle_owner() {
 }
 
 #[tokio::test]
+async fn its_replay_fences_no_owner_that_has_only_just_committed() {
+    let world = World::start(1, "").await;
+    let client = Client::new(Config { segment_delay: TIMEOUT, ..world.config() });
+    let (mut owner, cards) =
+        (world.open(&client, "pay", 0, &["cards"]).await, "pay/cards/0".parse().unwrap());
+    let log = LogClient::new([world.cluster.logs[0].address().to_string()]).with_timeout(TIMEOUT);
+    owner.put(Store(0), b"first", b"paid", Timestamp::ZERO).unwrap();
+    owner.commit(1).await.unwrap();
+    owner.flush().await.unwrap();
+    let (store, end) =
+        (client.describe(&cards).await.unwrap(), log.extent(&cards).await.unwrap().end);
+
+    owner.put(Store(0), b"second", b"paid", Timestamp::ZERO).unwrap();
+    owner.commit(2).await.unwrap();
+    assert!(client.resume_import(&cards, (&store, end), &log).await.unwrap().is_none());
+    owner.flush().await.unwrap();
+}
+
+#[tokio::test]
 async fn verify_checks_a_partition_that_has_only_snapshots_and_needs_no_log_for_that() {
     let world = World::start(1, "").await;
     let storage = world.cluster.storage();
@@ -505,6 +525,11 @@ async fn verify_checks_a_partition_that_has_only_snapshots_and_needs_no_log_for_
     world.run("verify bare").await.expect(5, &file.path);
     world.pay(1, "first").await;
     world.run("verify pay").await.expect(2, "give --kafka");
+
+    world.create("pay first").await.expect(0, "took");
+    world.run("drop pay/cards/0 --yes --snapshots keep").await.expect(0, "dropped");
+    let verify = format!("verify pay --logs {}", world.cluster.logs[0].address());
+    world.run(&verify).await.expect(8, "pay/cards/0 ok: it has only snapshots");
 }
 
 #[tokio::test]

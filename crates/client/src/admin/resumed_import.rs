@@ -13,11 +13,12 @@ use crate::{Changelog, Client, Error, Extent};
 
 impl Client {
     /// Opens a partition for an import up to the end of the extent, even if it has had an owner. `None` if it lacks
-    /// nothing, or was opened or written since `store` described it. An owner that has done neither is fenced.
+    /// nothing below `overdue`, or was opened or written since `store` described it. An owner that has done neither
+    /// is fenced. So `overdue` must be where the log ended a while ago: an owner may still be holding later commits.
     pub async fn resume_import(
         &self,
         partition: &PartitionId,
-        store: &wire::Description,
+        (store, overdue): (&wire::Description, Offset),
         log: &dyn Changelog,
     ) -> Result<Option<(Import, Extent)>, Error> {
         let now = self.describe_from_memory(partition).await?;
@@ -27,7 +28,8 @@ impl Client {
         let applied = Offset(store.applied);
         let extent = log.extent_with(partition, applied).await?;
         check_log(partition, store, applied, &extent)?;
-        if applied.0 + u64::from(store.expects_marker) >= extent.end.0 {
+        let overdue = overdue.min(extent.end);
+        if applied.0 + u64::from(store.expects_marker) >= overdue.0 {
             return Ok(None);
         }
         // This open would take it for an operator's word that what an earlier version has left out does not matter.
@@ -43,8 +45,8 @@ impl Client {
         }
         let mut from = applied;
         loop {
-            let segment = read_log(&self.0, log, (partition, None), from, extent.end).await?;
-            match (segment.records.is_empty(), segment.end < extent.end) {
+            let segment = read_log(&self.0, log, (partition, None), from, overdue).await?;
+            match (segment.records.is_empty(), segment.end < overdue) {
                 (false, _) => break,
                 (true, true) => from = segment.end,
                 (true, false) => return Ok(None),
