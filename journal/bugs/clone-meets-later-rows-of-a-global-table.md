@@ -10,6 +10,6 @@
 
 **Test.** `soIsALaterRecordOfAGlobalTableThatTheJobWrites`.
 
-**Cost.** Such a job cannot be rolled back past a write to that topic. A job on the earlier client declares no outputs, so nothing can tell that it has one.
+**Cost.** Such a job cannot be rolled back past a write to that topic. A job on the earlier client declares no outputs, so [its snapshots need a standstill](clone-of-an-undeclared-job-is-a-guess.md).
 
 The first fix of f11-5 refused every such clone: the cut's last step gave each input its topic's id, and cleared that of a global table. `CloneCutTest` showed it.

@@ -17,3 +17,7 @@ loss on the client of 0.1.0, and that mends it too. Until then neither RocksDB n
 
 **Still open** until that export: after a trim, `import` and the replay after a `drop` begin without those rows. On an empty cluster `rebuild` now refuses
 (`a_trimmed_changelog_is_not_rebuilt_into_an_empty_cluster`), and [an open stops](drop-before-a-restore-lets-a-job-start-empty.md) if Kafka still shows that the job has used Tidemark. The expected failure is `an_earlier_clone_without_rows_is_replayed_from_a_trimmed_changelog`.
+
+**Why no fix is possible for that.** The earlier release left two traces: the mark, which the trim has removed, and the snapshot `origin`, which an empty cluster lacks and a drop may delete. Without them Kafka and the cluster
+hold just what they would for any job whose changelog was trimmed. For such a job `drop` and `import` are the operator's word to begin with what is left, and the only way on without a backup. To stop wherever an `origin` was kept
+would take that way from every clone, and still miss the other cases. `rebuild` and an open, which have no such word, already refuse.

@@ -8,13 +8,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use rdkafka::TopicPartitionList;
 use tidemark_client::LogError;
 use tidemark_protocol::wire::InputOffset;
-use tidemark_protocol::{Name, Offset};
+use tidemark_protocol::{Name, Offset, PartitionId};
 
 use crate::KafkaLog;
 use crate::blocking_calls::{invalid, log_error};
 use crate::clone_inputs::{Comparison, Parts, cuts};
 use crate::clone_producer::CloneProducer;
-use crate::group_offsets::{Offsets, add_offset, place, topics_of};
+use crate::group_offsets::{Offsets, add_offset, by_place, place, topics_of};
 use crate::job_topology::{JobTopology, is_named_internal};
 
 pub(crate) struct CloneOffsets {
@@ -30,6 +30,23 @@ pub(crate) struct CloneOffsets {
     /// The job that is cloned, and what it had declared.
     job: Name,
     topology: Option<JobTopology>,
+    /// Where the snapshot has that job, if it had declared nothing and the operator has not answered for that.
+    must_stand_at: Option<JobPlace>,
+}
+
+/// How far a job has come.
+struct JobPlace {
+    inputs: Offsets,
+    changelogs: Vec<(PartitionId, Offset)>,
+}
+
+/// What becomes of a Kafka Streams job's snapshot that does not say which topics the job reads and writes.
+#[derive(Clone, Copy, PartialEq)]
+pub enum IfUndeclared {
+    /// It is cloned only if the job has stopped just there. The clone then begins as a restart of the job would.
+    RequireStandstill,
+    /// The operator knows that the snapshot names all inputs, and that the job writes no topic which it reads.
+    Accept,
 }
 
 /// Where the `clone` of `job` starts, for one `input` of a cut.
@@ -45,7 +62,12 @@ pub fn input_of_clone(input: &InputOffset, job: &Name, clone: &Name) -> InputOff
 }
 
 impl CloneOffsets {
-    pub(crate) async fn new(log: &KafkaLog, clone: &Name, parts: &Parts) -> Result<Self, LogError> {
+    pub(crate) async fn new(
+        log: &KafkaLog,
+        clone: &Name,
+        parts: &Parts,
+        if_undeclared: IfUndeclared,
+    ) -> Result<Self, LogError> {
         let (mut wanted, mut internal) = (Offsets::new(), BTreeMap::new());
         for (partition, cut) in cuts(parts) {
             for input in &cut.inputs {
@@ -65,6 +87,11 @@ impl CloneOffsets {
         let global = topology.as_ref().map(JobTopology::written_global_inputs).unwrap_or_default();
         let global_ends = wanted.extract_if(.., |(topic, _), _| global.contains(topic)).collect();
         let in_snapshot = wanted.keys().cloned().collect();
+        let is_unknown = topology.is_none() && if_undeclared == IfUndeclared::RequireStandstill;
+        let must_stand_at = is_unknown.then(|| JobPlace {
+            inputs: by_place(cuts(parts).flat_map(|(_, cut)| cut.inputs.clone()).collect()),
+            changelogs: parts.iter().map(|(at, it)| (at.clone(), Offset(it.offset))).collect(),
+        });
         let offsets = Self {
             wanted,
             in_snapshot,
@@ -73,6 +100,7 @@ impl CloneOffsets {
             internal,
             job,
             topology,
+            must_stand_at,
         };
         offsets.with_later_inputs(log).await?.with_new_partitions(log).await
     }
@@ -130,7 +158,7 @@ impl CloneOffsets {
                 )));
             }
         }
-        let Some(topology) = &self.topology else { return Ok(()) };
+        let Some(topology) = &self.topology else { return self.check_standstill(log).await };
         let internal = topology.topics(|it| &it.internal_inputs);
         let written = topology.subtopologies.iter().flat_map(|it| topology.inputs_written_by(it));
         let written = BTreeSet::from_iter(written.chain(topology.written_global_inputs()));
@@ -145,6 +173,37 @@ impl CloneOffsets {
             }
         }
         Ok(())
+    }
+
+    /// Kafka does not tell who has written a topic, who reads it into a global table, or who waits for its first record.
+    async fn check_standstill(&self, log: &KafkaLog) -> Result<(), LogError> {
+        let Self { job, must_stand_at: Some(taken), .. } = self else { return Ok(()) };
+        let offsets = log.group_offsets(job.as_str()).await?;
+        let is_as_taken = |it: &InputOffset| {
+            let known = taken.inputs.get(&place(it)).or(self.wanted.get(&place(it)));
+            known.is_some_and(|known| known.offset == it.offset)
+        };
+        let since = if offsets.is_empty() {
+            "Kafka no longer has its offsets"
+        } else if !offsets.values().all(is_as_taken)
+            || log.has_logged_from(&taken.changelogs).await?
+        {
+            "it has gone on since"
+        } else if log.has_members(job).await? {
+            "its consumer group has members"
+        } else {
+            return Ok(());
+        };
+        let mut inputs = topics_of(&self.wanted);
+        inputs.retain(|it| !self.internal.contains_key(it));
+        Err(invalid(format!(
+            "{job} had not declared its topics at the snapshot, and {since}. So its clone could skip an \
+             input, or read what {job} wrote later. If it reads only {} besides its internal topics and \
+             global tables, and writes neither to an input nor to a global table's topic, give \
+             --accept-undeclared. Otherwise take a snapshot once it runs with the present client, on a \
+             cluster of format 3",
+            Vec::from_iter(inputs).join(", ")
+        )))
     }
 
     pub(crate) async fn check_records(&self, log: &KafkaLog, clone: &Name) -> Result<(), LogError> {

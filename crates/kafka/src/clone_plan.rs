@@ -12,7 +12,7 @@ use tidemark_protocol::{CloneStage, Name, PartitionId, wire};
 
 use crate::blocking_calls::{invalid, retry_async};
 use crate::clone_inputs::CloneInputs;
-use crate::clone_offsets::CloneOffsets;
+use crate::clone_offsets::{CloneOffsets, IfUndeclared};
 use crate::clone_positions::ClonePositions;
 use crate::clone_producer::CloneProducer;
 use crate::clone_topics::{CloneLogs, ClonedLog, Found, not_of_this_clone};
@@ -35,6 +35,7 @@ impl KafkaLog {
         clone: &Name,
         parts: &BTreeMap<PartitionId, wire::Snapshot>,
         stage: CloneStage,
+        if_undeclared: IfUndeclared,
     ) -> Result<ClonePlan, LogError> {
         let mut changelogs = BTreeMap::new();
         for (partition, part) in parts {
@@ -52,7 +53,9 @@ impl KafkaLog {
         let largest = changelogs.values().map(|it| &it.model).max_by_key(|it| it.partitions);
         let inputs = match largest.filter(|it| it.format == StoreFormat::Plain) {
             Some(model) => CloneInputs::Rust(ClonePositions::new(parts, model)),
-            None => CloneInputs::Streams(CloneOffsets::new(self, clone, parts).await?),
+            None => {
+                CloneInputs::Streams(CloneOffsets::new(self, clone, parts, if_undeclared).await?)
+            }
         };
         let (log, clone) = (self.clone(), clone.clone());
         let mut plan = ClonePlan { log, clone, stage, changelogs, inputs };

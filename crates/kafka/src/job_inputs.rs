@@ -207,6 +207,20 @@ impl KafkaLog {
         .await
     }
 
+    /// Whether any of the changelogs has a record from its offset on, or may have had one.
+    pub(crate) async fn has_logged_from(
+        &self,
+        changelogs: &[(PartitionId, Offset)],
+    ) -> Result<bool, LogError> {
+        self.any(changelogs.to_vec(), |shared, (store, from)| {
+            let (topic, index) = (shared.topic(&store, false)?, store.task.index);
+            // A store's offset may be that of its last commit's marker.
+            let is_trimmed = shared.bounds(&topic, index)?.0 > from.next();
+            Ok(is_trimmed || shared.has_records_from(&topic, index, from)?)
+        })
+        .await
+    }
+
     /// The position of a job in a partition that has no record, whatever the job has read before.
     pub(crate) async fn start_if_empty(
         &self,

@@ -51,7 +51,7 @@ mod upgrade;
 mod zombie_records;
 
 pub use crate::changelog::KafkaLog;
-pub use crate::clone_offsets::input_of_clone;
+pub use crate::clone_offsets::{IfUndeclared, input_of_clone};
 pub use crate::clone_plan::ClonePlan;
 pub use crate::clone_topics::CloneLogs;
 pub use crate::config::KafkaConfig;

@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_backup::{CLONE_ORIGIN, Copier, JobSnapshot, LogStart, Target};
 use tidemark_client::{Client, Error};
 use tidemark_env::Env;
-use tidemark_kafka::{CloneLogs, KafkaLog, input_of_clone};
+use tidemark_kafka::{CloneLogs, IfUndeclared, KafkaLog, input_of_clone};
 use tidemark_protocol::{Name, PartitionId};
 
 use super::snapshot_copy::{TakenIn, copy, copy_error, open};
@@ -27,6 +27,11 @@ pub struct Args {
     /// The bucket that has the snapshot's backup [default: the snapshot is in the cluster]
     #[arg(long, value_name = "URL")]
     from: Option<String>,
+    // Off since nothing can check it. See journal/bugs/clone-of-an-undeclared-job-is-a-guess.md.
+    /// For a Kafka Streams job that had not declared its topics: you know that the snapshot has offsets
+    /// for all its inputs, and that it writes neither to an input nor to a global table's topic
+    #[arg(long)]
+    accept_undeclared: bool,
     #[command(flatten)]
     output: Output,
     #[command(flatten)]
@@ -37,7 +42,9 @@ pub struct Args {
 
 #[tokio::main]
 pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let Args { job, snapshot, clone, from, output, kafka, nodes } = args;
+    let Args { job, snapshot, clone, from, accept_undeclared, output, kafka, nodes } = args;
+    let if_undeclared =
+        if accept_undeclared { IfUndeclared::Accept } else { IfUndeclared::RequireStandstill };
     let (client, log) = (nodes.client()?, kafka.connect()?.expect("the parser requires --kafka"));
     let source = open(
         &client,
@@ -47,7 +54,9 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         TakenIn::default(),
     )
     .await?;
-    let logs = make_logs(&client, &log, source.snapshot(), &clone).await.map_err(copy_error)?;
+    let logs = make_logs(&client, &log, source.snapshot(), &clone, if_undeclared)
+        .await
+        .map_err(copy_error)?;
     let copier = Copier::new(&Env::system(), source);
     let starts = log_rows(&copier, (&client, &clone), &logs).await.map_err(copy_error)?;
     let mut source = copier.into_source();
@@ -74,10 +83,11 @@ async fn make_logs(
     log: &KafkaLog,
     snapshot: &JobSnapshot,
     clone: &Name,
+    if_undeclared: IfUndeclared,
 ) -> Result<CloneLogs, Error> {
     let _spinner = waiting("making the changelogs");
     let stage = snapshot.clone_stage(client, clone).await?;
-    let plan = log.plan_clone(clone, &snapshot.parts, stage).await?;
+    let plan = log.plan_clone(clone, &snapshot.parts, stage, if_undeclared).await?;
     snapshot.reserve_clone(client, clone).await?;
     Ok(plan.make().await?)
 }

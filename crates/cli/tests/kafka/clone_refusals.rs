@@ -345,6 +345,37 @@ pub async fn nor_one_for_whose_first_record_its_job_was_waiting(world: &World) {
     assert_eq!(inputs, [("in.waiting", 1), ("more.waiting", 0)]);
 }
 
+/// Each way in which it may have written a global table's topic, or waited for an input, since the snapshot.
+pub async fn a_job_that_has_declared_nothing_is_cloned_only_from_where_it_stands(world: &World) {
+    let check = async |(job, reason): (&str, &str)| {
+        let (input, options) = (format!("in.{job}"), AdminOptions::new());
+        regrouping_job(world, job).await;
+        world.succeed(&format!("clone {job} first {job}2"), "is ready").await;
+        let mut member = None;
+        match job {
+            "reading" => commit(world, job, &input, 2),
+            "punctuating" => {
+                world.writer("punctuating-counts-changelog").commit(&[("b", Some("1"))])
+            }
+            "running" => member = Some(join_group(world, job, &input).await),
+            _ => _ = world.admin.delete_groups(&[job], &options).await.unwrap().remove(0).unwrap(),
+        }
+        let command = format!("clone {job} first {job}3");
+        world.exit_with(1, &command, reason).await;
+        world.exit_with(1, &command, &format!("If it reads only {input} besides")).await;
+        assert_eq!(world.client.partitions(&format!("{job}3").parse().unwrap()).await, Ok(vec![]));
+        world.succeed(&format!("{command} --accept-undeclared"), "is ready").await;
+        block_in_place(|| drop(member));
+    };
+    let cases = [
+        ("reading", "it has gone on since"),
+        ("punctuating", "it has gone on since"),
+        ("running", "its consumer group has members"),
+        ("forgotten", "Kafka no longer has its offsets"),
+    ];
+    join_all(cases.map(check)).await;
+}
+
 pub async fn the_topics_of_a_job_with_a_longer_name_are_no_obstacle(world: &World) {
     regrouping_job(world, "elder").await;
     world.succeed("clone elder first elder-v2", "is ready").await;

@@ -16,7 +16,7 @@ use tidemark_backup::{Census, JobSnapshot, Target};
 use tidemark_client::{
     Changelog, Client, Error, PartitionId, Row, Store, StoreSpec, Task, TaskId, Timestamp,
 };
-use tidemark_kafka::{CloneLogs, KafkaLog};
+use tidemark_kafka::{CloneLogs, IfUndeclared, KafkaLog};
 use tokio::task::block_in_place;
 
 use crate::fixture::{TIMEOUT, World, Writer, eventually};
@@ -235,7 +235,8 @@ pub async fn make_logs_by(
 ) -> Result<CloneLogs, Error> {
     let clone = clone.parse()?;
     let stage = snapshot.clone_stage(client, &clone).await?;
-    let plan = log.plan_clone(&clone, &snapshot.parts, stage).await?;
+    let plan =
+        log.plan_clone(&clone, &snapshot.parts, stage, IfUndeclared::RequireStandstill).await?;
     snapshot.reserve_clone(client, &clone).await?;
     Ok(plan.make().await?)
 }
