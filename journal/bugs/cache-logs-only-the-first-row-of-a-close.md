@@ -1,6 +1,6 @@
 # Of the rows that a processor wrote in `close`, only the first was logged
 
-known-7 of c591417b. Found by the review of c591417b. Fixed, but for a cycle.
+known-7 of c591417b. Found by the review of c591417b. Fixed, but for a cycle that never ends.
 
 **How it showed.** A `close` wrote three rows to a store whose record cache forwards. The changelog got one with `at_least_once`, as on RocksDB.
 
@@ -19,12 +19,15 @@ So a processor of the job's that is connected to a table's store now closes befo
 
 A writer that is itself behind the table makes a cycle. Its rows come back to itself and to the processors above it, which must close first, since they may forward to it. No order serves both.
 
-**Fix.** With `exactly_once_v2`, a closed processor that gets such a row is replaced, once, by a new one from its supplier, which starts, takes the rows, and closes. If that `close` sends no more rows round, all commits.
+**Fix.** A closed processor that gets such a row is replaced, once, by a new one from its supplier, which starts, takes the rows, and closes. If that `close` sends no more rows round, nothing is lost.
 
-**Test.** `soTheyAreInACycleIfTheNextCloseHasNothingToSave`.
+At first only `exactly_once_v2` did so, for fear of a second `close` whose writes nothing could undo. But a move of the task repeats `init` and `close` too, so every job must bear that, and `at_least_once` now does the same.
+There a new processor that cannot start only misses the rows: an exception would make the cache forget the others.
 
-**Cost.** One more `init` and `close` of each processor in the cycle, where all of that close was lost.
+**Test.** `soTheyAreInACycleIfTheNextCloseHasNothingToSave`, `withoutTransactionsAllRowsAreLoggedThoughItsSuccessorCannotStart`.
+
+**Cost.** One more `init` and `close` of each processor in the cycle.
 
 **Left open, with no fix possible.** A processor whose every `close` writes rows that come back to it. It may get a record only between an `init` and a `close`, so no number of lives ends that. The attempt above runs on it, and fails.
-With `at_least_once` it is not tried, since nothing could undo the repeated writes of such a job. There the rows are logged, and only the closed processors miss them.
+With `exactly_once_v2` nothing of that close commits. With `at_least_once` the rows of both closes are logged, and the closed processors miss those of the second.
 `soTheyAreIfTheyComeBackToAProcessorAboveTheirWriter` is expected to fail.

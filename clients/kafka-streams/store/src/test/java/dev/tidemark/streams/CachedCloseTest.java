@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.DevCluster;
 import java.nio.ByteBuffer;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.Serdes;
@@ -31,6 +33,7 @@ import org.apache.kafka.streams.state.ValueAndTimestamp;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A {@code close} writes three rows to a record cache, which forwards to earlier processors. */
 class CachedCloseTest {
@@ -57,7 +60,7 @@ class CachedCloseTest {
     }
   }
 
-  private static final class FreesItsResources
+  private static class FreesItsResources
       extends ContextualProcessor<String, String, String, String> {
     private boolean isClosed;
 
@@ -117,6 +120,21 @@ class CachedCloseTest {
       if (args.get(2).matches("own|loop.*")) {
         counts = counts.process(FreesItsResources::new);
       }
+      if (args.contains("starts once")) {
+        var hasStarted = new AtomicBoolean();
+        counts =
+            counts.process(
+                () ->
+                    new FreesItsResources() {
+                      @Override
+                      public void init(ProcessorContext<String, String> context) {
+                        if (hasStarted.getAndSet(true)) {
+                          throw new IllegalStateException("on purpose");
+                        }
+                        super.init(context);
+                      }
+                    });
+      }
       if (args.contains("batches")) {
         counts = counts.processValues(ForwardsInClose::new);
       }
@@ -149,13 +167,17 @@ class CachedCloseTest {
     }
   }
 
+  static String[][] versionsAndGuarantees() {
+    return new String[][] {
+      {"built", "exactly_once_v2"},
+      {"built", "at_least_once"},
+      {"3.9.2", "exactly_once_v2"},
+      {"3.9.2", "at_least_once"}
+    };
+  }
+
   @ParameterizedTest
-  @CsvSource({
-    "built,exactly_once_v2",
-    "built,at_least_once",
-    "3.9.2,exactly_once_v2",
-    "3.9.2,at_least_once"
-  })
+  @MethodSource("versionsAndGuarantees")
   void allRowsOfACloseAreLoggedAndForwarded(String version, String guarantee) throws Exception {
     assertEquals(ALL_ROWS, OlderStreams.run(version, Story.class, "Tidemark", guarantee, "dsl"));
   }
@@ -174,30 +196,40 @@ class CachedCloseTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"built", "3.9.2"})
-  void soTheyAreInACycleIfTheNextCloseHasNothingToSave(String version) throws Exception {
-    var rows =
-        OlderStreams.run(version, Story.class, "Tidemark", "exactly_once_v2", "loop that ends");
+  @MethodSource("versionsAndGuarantees")
+  void soTheyAreInACycleIfTheNextCloseHasNothingToSave(String version, String guarantee)
+      throws Exception {
+    var rows = OlderStreams.run(version, Story.class, "Tidemark", guarantee, "loop that ends");
     assertEquals(ALL_ROWS, rows);
   }
 
   /** It keeps its batch after its close, as it may if Streams never starts it again. */
   @ParameterizedTest
-  @CsvSource({"built", "3.9.2"})
-  void aProcessorInThatCycleForwardsItsBatchOnce(String version) throws Exception {
+  @MethodSource("versionsAndGuarantees")
+  void aProcessorInThatCycleForwardsItsBatchOnce(String version, String guarantee)
+      throws Exception {
     var rows =
-        OlderStreams.run(
-            version, Story.class, "Tidemark", "exactly_once_v2", "loop that ends", "batches");
+        OlderStreams.run(version, Story.class, "Tidemark", guarantee, "loop that ends", "batches");
     assertEquals(ALL_ROWS, rows);
+  }
+
+  @Test
+  void withoutTransactionsAllRowsAreLoggedThoughItsSuccessorCannotStart() {
+    var story = new Story(List.of("Tidemark", "at_least_once", "loop that ends", "starts once"));
+    assertEquals("k1x2y3z4 k1", story.call());
   }
 
   /** Expected to fail: see docs/known-issues.md. A transaction takes all of a close or nothing. */
   @ParameterizedTest
-  @CsvSource({"exactly_once_v2,k1 k1", "at_least_once,k1x2y3z4 k1"})
+  @CsvSource({"exactly_once_v2,k1 k1", "at_least_once,k1x2y3z4x2y3z4 k1x2y3z4"})
   void soTheyAreIfTheyComeBackToAProcessorAboveTheirWriter(String guarantee, String left) {
     var rows = new Story(List.of("Tidemark", guarantee, "loop")).call();
-    var failure = assertThrows(AssertionError.class, () -> assertEquals(ALL_ROWS, rows));
-    UnsupportedSettingsTest.assertSays("but was: <" + left + ">", failure);
+    var allLoggedAndForwarded = "(k1x2y3z4.*) \\1";
+    var failure =
+        assertThrows(
+            AssertionError.class,
+            () -> assertTrue(rows.matches(allLoggedAndForwarded), "<" + rows + ">"));
+    UnsupportedSettingsTest.assertSays("<" + left + ">", failure);
   }
 
   private static final class ForwardsInClose

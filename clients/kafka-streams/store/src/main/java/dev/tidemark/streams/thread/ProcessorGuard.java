@@ -185,24 +185,20 @@ final class ProcessorGuard<K, V, L, W>
     if (isAbandoned) {
       throw new TaskMigratedException("Tidemark gave the task up while it was starting");
     }
-    if (takesNoRecords && store.threadContext.worker.settings.transactional()) {
-      startAgain();
-    }
-    if (takesNoRecords && !hasWarned) {
-      hasWarned = true;
-      LOG.warn(
-          "In task {}, {} has closed, and so misses the rows that a later close has written. They are logged all the same",
-          store.context.taskId(),
-          inner.getClass().getName());
+    if (takesNoRecords) {
+      try {
+        startAgain();
+      } catch (RuntimeException e) {
+        missRecord(e);
+      }
     }
     store.threadContext.emit(listener -> listener.processing(store));
     return !takesNoRecords;
   }
 
   /**
-   * In a cycle no order of closes will do, so a new processor takes its place. The old one may
-   * still have the batch that it has sent. Only a transaction can undo a second {@code close} that
-   * writes again.
+   * In a cycle no order of closes will do, so a new processor takes its place, as after a move. The
+   * old one may still have the batch that it has sent.
    */
   private void startAgain() {
     var init = restart;
@@ -212,12 +208,30 @@ final class ProcessorGuard<K, V, L, W>
       inner = TopologyInternals.newProcessor(store.context.currentNode().name());
     }
     if (!mayStart || !guard(init)) {
-      // The row must not commit without its consequences. No handler of the job's gets this one.
+      // No handler of the job's gets this one.
       throw new TaskMigratedException(
           inner.getClass().getName() + " has closed, and cannot take what a later close writes");
     }
     takesNoRecords = false;
     unclosed.add(this);
+  }
+
+  /**
+   * In a transaction a row must not commit without its consequences. Without one, an exception
+   * would undo nothing, and would have the record cache forget its other rows.
+   */
+  private void missRecord(RuntimeException cause) {
+    if (store.threadContext.worker.settings.transactional()) {
+      throw cause;
+    }
+    if (!hasWarned) {
+      hasWarned = true;
+      LOG.warn(
+          "In task {}, {} has closed, and so misses the rows that a later close has written. They are logged all the same",
+          store.context.taskId(),
+          inner.getClass().getName(),
+          cause);
+    }
   }
 
   /**
