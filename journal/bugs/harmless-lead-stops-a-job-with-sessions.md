@@ -9,6 +9,6 @@ f9-3, from [the fix of known-16](record-minutes-ahead-closes-current-windows.md)
 **Fix.** They are allowed their gap or width too, since a present record is late only beyond that. A join and its stores now have one limit.
 The same was tried for sliding windows, and lost a count: a record's own window ends at its time, so any lead beyond the grace closes it.
 
-**Test.** The wide cases of `itIsTakenIfItClosesNoneOrTheJobAllowsThat`.
+**Test.** The wide cases of `itIsRefusedOnlyIfItWouldCloseACurrentWindow`.
 
 **Cost.** Within that, an older session still ends early by the lead, as Streams defines it.

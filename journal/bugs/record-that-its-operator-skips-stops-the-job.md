@@ -8,6 +8,6 @@ t8-3, from [the refusal of such records](record-minutes-ahead-closes-current-win
 
 **Fix.** `WindowEnds.ignores` follows the operators: aggregations skip a null key, and sliding windows and inner joins a null value too. A left or outer join moves its stream time even then, so it still refuses.
 
-**Test.** `itIsNotRefusedIfItsOperatorTakesNoNoticeOfIt`.
+**Test.** `itIsRefusedOnlyIfItWouldCloseACurrentWindow`.
 
 **Cost.** None.

@@ -95,47 +95,37 @@ class RecordAheadTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "built,tumbling,default,refused",
-    "built,tumbling,skips,2",
-    "built,sliding,skips,2",
-    "built,sliding,wide,refused",
-    "built,sessions,skips,2",
-    "built,join,skips,4",
-    "3.9.2,tumbling,skips,2",
-    "3.9.2,sliding,skips,2",
-    "3.9.2,sessions,skips,2",
-    "3.9.2,join,skips,4"
-  })
-  void itIsRefusedBeforeItClosesACurrentWindow(
-      String version, String operator, String job, String last) throws Exception {
-    assertEquals(last, OlderStreams.run(version, Story.class, operator, job));
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "graceful,default,2",
-    "endless,default,2",
-    "tumbling,allows,1",
-    "sessions,wide,2",
-    "join,wide,4"
-  })
-  void itIsTakenIfItClosesNoneOrTheJobAllowsThat(String operator, String job, String last) {
-    assertEquals(last, new Story(List.of(operator, job)).call());
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "built,tumbling,no key,2",
-    "built,tumbling,no value,refused",
-    "built,sessions,no key,2",
-    "built,sliding,no value,2",
-    "built,join,no key,4",
-    "3.9.2,join,no value,4",
-    "built,outer,no key,refused"
-  })
-  void itIsNotRefusedIfItsOperatorTakesNoNoticeOfIt(
-      String version, String operator, String record, String last) throws Exception {
-    assertEquals(last, OlderStreams.run(version, Story.class, operator, record));
+  @CsvSource(
+      textBlock =
+          """
+          # It is refused before it closes a current window.
+          built, tumbling, default, refused
+          built, tumbling, skips, 2
+          built, sliding, skips, 2
+          built, sliding, wide, refused
+          built, sessions, skips, 2
+          built, join, skips, 4
+          3.9.2, tumbling, skips, 2
+          3.9.2, sliding, skips, 2
+          3.9.2, sessions, skips, 2
+          3.9.2, join, skips, 4
+          # It is taken if it closes none, or the job allows that.
+          built, graceful, default, 2
+          built, endless, default, 2
+          built, tumbling, allows, 1
+          built, sessions, wide, 2
+          built, join, wide, 4
+          # It is not refused if its operator takes no notice of it.
+          built, tumbling, no key, 2
+          built, tumbling, no value, refused
+          built, sessions, no key, 2
+          built, sliding, no value, 2
+          built, join, no key, 4
+          3.9.2, join, no value, 4
+          built, outer, no key, refused
+          """)
+  void itIsRefusedOnlyIfItWouldCloseACurrentWindow(
+      String version, String operator, String variant, String last) throws Exception {
+    assertEquals(last, OlderStreams.run(version, Story.class, operator, variant));
   }
 }

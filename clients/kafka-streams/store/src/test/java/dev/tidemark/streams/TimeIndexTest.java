@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.streams.state.Stores;
@@ -75,6 +76,19 @@ class TimeIndexTest {
         });
   }
 
+  /** One owner that keeps the index, and polls after each of its commits. */
+  private void commitAndFlush(int commits, ObjIntConsumer<FakeStreamThread> writeAndCommit) {
+    own(
+        ON_CLOSE,
+        thread -> {
+          for (int commit = 0; commit < commits; commit++) {
+            writeAndCommit.accept(thread, commit);
+            thread.admitsInput();
+          }
+          DevCluster.flushAndEvict(thread.partition());
+        });
+  }
+
   private void assertNextOwnerHasAllWindows(long indexedFrom) {
     own(
         ON_CLOSE,
@@ -106,15 +120,7 @@ class TimeIndexTest {
   void anOwnersCommitsAddTheEntriesOfEarlierRows(boolean transactional) {
     log = new MemoryChangelog(transactional);
     writeAndFlush(ON_UPDATE, 10, 11, 12, 13, 14, 15, 500);
-    own(
-        ON_CLOSE,
-        thread -> {
-          for (long time = 100; time < 110; time++) {
-            write(thread, time, 600, 601);
-            thread.admitsInput();
-          }
-          DevCluster.flushAndEvict(thread.partition());
-        });
+    commitAndFlush(10, (thread, commit) -> write(thread, 100 + commit, 600, 601));
     assertNextOwnerHasAllWindows(0);
   }
 
@@ -124,15 +130,7 @@ class TimeIndexTest {
     writeAndFlush(ON_UPDATE, 10, 11, 12, 13, 14, 15, 500);
     for (long time = 100; time < 108; time++) {
       long earlier = time;
-      own(
-          ON_CLOSE,
-          thread -> {
-            for (int commits = 0; commits < 3; commits++) {
-              write(thread, earlier, 600);
-              thread.admitsInput();
-            }
-            DevCluster.flushAndEvict(thread.partition());
-          });
+      commitAndFlush(3, (thread, commit) -> write(thread, earlier, 600));
     }
     assertNextOwnerHasAllWindows(0);
   }
@@ -140,19 +138,15 @@ class TimeIndexTest {
   @Test
   void aRowThatIsDeletedWhileItWaitsForItsEntryStaysDeleted() {
     writeAndFlush(ON_UPDATE, 10, 11, 12, 13, 14, 15, 500);
-    own(
-        ON_CLOSE,
-        thread -> {
-          for (int commits = 0; commits < 10; commits++) {
-            if (commits == 2) {
-              // Its key is the last.
-              store.put("k989", null, 10);
-              written.remove(10L);
-            }
-            write(thread, 600, 601);
-            thread.admitsInput();
+    commitAndFlush(
+        10,
+        (thread, commit) -> {
+          if (commit == 2) {
+            // Its key is the last.
+            store.put("k989", null, 10);
+            written.remove(10L);
           }
-          DevCluster.flushAndEvict(thread.partition());
+          write(thread, 600, 601);
         });
     assertNextOwnerHasAllWindows(0);
   }
@@ -160,15 +154,7 @@ class TimeIndexTest {
   @Test
   void theNextOwnerDoesNotTrustThoseUntilAllAreAdded() {
     writeAndFlush(ON_UPDATE, 10, 11, 12, 13, 14, 15, 500);
-    own(
-        ON_CLOSE,
-        thread -> {
-          for (int commits = 0; commits < 4; commits++) {
-            write(thread, 600, 601);
-            thread.admitsInput();
-          }
-          DevCluster.flushAndEvict(thread.partition());
-        });
+    commitAndFlush(4, (thread, commit) -> write(thread, 600, 601));
     assertNextOwnerHasAllWindows(501);
   }
 
