@@ -12,4 +12,4 @@ known-15 of c591417b. Found by the review of c591417b. Fixed.
 
 **Cost.** None.
 
-An operator that the job has wrapped is now found inside its wrapper too. The other half of known-15 is [a window that RocksDB has dropped](late-record-joins-a-window-that-rocksdb-has-dropped.md).
+An operator that the job has wrapped is now found inside its wrapper too, and that test has the case. The other half of known-15 is [a window that RocksDB has dropped](late-record-joins-a-window-that-rocksdb-has-dropped.md).

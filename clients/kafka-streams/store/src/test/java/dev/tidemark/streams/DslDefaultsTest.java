@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Properties;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -31,7 +32,9 @@ import org.apache.kafka.common.utils.Bytes;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.streams.KeyValue;
 import org.apache.kafka.streams.StreamsBuilder;
+import org.apache.kafka.streams.StreamsConfig;
 import org.apache.kafka.streams.Topology;
+import org.apache.kafka.streams.TopologyConfig;
 import org.apache.kafka.streams.kstream.EmitStrategy;
 import org.apache.kafka.streams.kstream.Grouped;
 import org.apache.kafka.streams.kstream.JoinWindows;
@@ -57,6 +60,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  * at most one emission a second. Each instance restarts in place, as RocksDB's files allow.
  */
 class DslDefaultsTest {
+  private static final String WRAPPER_CLASS = "processor.wrapper.class";
+
   private record Input(long time, String key, String value) {
     Input(long time, String key) {
       this(time, key, "v");
@@ -78,8 +83,12 @@ class DslDefaultsTest {
     Map<String, KStream<?, ?>> results(KStream<String, String> input);
   }
 
-  private static Topology topology(String job, Operators operators) {
-    var builder = new StreamsBuilder();
+  private static Topology topology(String job, Operators operators, Properties props) {
+    // Only such a builder wraps its processors.
+    var builder =
+        props.containsKey(WRAPPER_CLASS)
+            ? new StreamsBuilder(new TopologyConfig(new StreamsConfig(props)))
+            : new StreamsBuilder();
     KStream<String, String> input = builder.stream(job + "-in");
     input.to(job + "-seen");
     new TreeMap<>(operators.results(input))
@@ -106,14 +115,14 @@ class DslDefaultsTest {
       Runnable whileStopped) {
     Broker.create(1, job + "-in", job + "-seen", job + "-out");
     var props = isRemote ? Instance.onTidemark(job, settings) : Instance.onRocksDb(job, settings);
-    var instance = new Instance(topology(job, operators), props);
+    var instance = new Instance(topology(job, operators, props), props);
     try {
       int sent = 0;
       for (var burst : bursts) {
         if (burst.before == Before.RESTART) {
           instance.close();
           whileStopped.run();
-          instance = new Instance(topology(job, operators), props);
+          instance = new Instance(topology(job, operators, props), props);
         } else if (burst.before == Before.PAUSE) {
           Utils.sleep(1100);
         }
@@ -462,14 +471,17 @@ class DslDefaultsTest {
   }
 
   /** A replay would lose the open window. The late record is dropped, as with no restart. */
-  @Test
-  void aLateRecordResetsNoExpiredWindowOfAStoreThatCannotBeReplayed() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLateRecordResetsNoExpiredWindowOfAStoreThatCannotBeReplayed(boolean isWrapped) {
+    Map<String, Object> settings =
+        isWrapped ? Map.of(WRAPPER_CLASS, EmissionInBacklogTest.Wrapper.class) : Map.of();
     var job = DevCluster.newJob();
     Runnable trim = () -> trimCounts(job);
     var bursts =
         List.of(
             burst(Before.NOTHING, 10_000, 20_000, 245_000), burst(Before.RESTART, 59_000, 246_000));
-    var counts = run(job, true, Map.of(), inStoreOfAnEarlierBuild(), bursts, trim);
+    var counts = run(job, true, settings, inStoreOfAnEarlierBuild(), bursts, trim);
     assertEquals("2", counts.get("count [k@240000/360000]"));
     assertEquals(180_000, keptMs(job));
     assertEquals("2", counts.get("count [k@0/120000]"));
