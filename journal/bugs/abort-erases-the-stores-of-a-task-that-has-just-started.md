@@ -12,4 +12,4 @@ f13-2, a gap in [the fix of known-8](abort-erases-a-store-whose-loss-is-accepted
 
 **Cost.** None.
 
-**Not covered.** A task that is closed dirty before it has opened all its stores has no snapshot, so Streams' deletion stands. That takes the death of its thread, or a store that fails to open.
+A task that is closed before its stores have opened is [another bug](dying-thread-erases-the-stores-of-a-task-that-waits-to-start.md).

@@ -2,21 +2,27 @@ package dev.tidemark.streams;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.tidemark.client.DevCluster;
 import dev.tidemark.streams.internals.ForwardingProxy;
 import java.lang.reflect.Method;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.kafka.clients.admin.RemoveMembersFromConsumerGroupOptions;
+import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.errors.ProducerFencedException;
@@ -25,6 +31,8 @@ import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.common.utils.Bytes;
 import org.apache.kafka.streams.KafkaStreams;
 import org.apache.kafka.streams.Topology;
+import org.apache.kafka.streams.errors.StreamsUncaughtExceptionHandler.StreamThreadExceptionResponse;
+import org.apache.kafka.streams.errors.TaskCorruptedException;
 import org.apache.kafka.streams.errors.TaskMigratedException;
 import org.apache.kafka.streams.processor.PunctuationType;
 import org.apache.kafka.streams.processor.StateStore;
@@ -33,7 +41,9 @@ import org.apache.kafka.streams.processor.api.ContextualProcessor;
 import org.apache.kafka.streams.processor.api.ProcessorContext;
 import org.apache.kafka.streams.processor.api.Record;
 import org.apache.kafka.streams.processor.internals.DefaultKafkaClientSupplier;
+import org.apache.kafka.streams.processor.internals.StreamThread;
 import org.apache.kafka.streams.state.KeyValueStore;
+import org.apache.kafka.streams.state.StoreBuilder;
 import org.apache.kafka.streams.state.Stores;
 import org.apache.kafka.streams.state.WindowStore;
 import org.apache.kafka.streams.state.internals.InMemoryKeyValueBytesStoreSupplier;
@@ -57,7 +67,15 @@ class RolledBackStoresTest {
     COMMITS_UNHEARD,
     CLOSE_THROWS,
     /** In the other task, as both start between the same two polls. */
-    STORE_FAILS_TO_OPEN
+    STORE_FAILS_TO_OPEN,
+    /** In the task with the stores, after those have opened. */
+    OWN_STORE_FAILS_TO_OPEN,
+    /** The task puts its start off. */
+    OFFSETS_TIME_OUT,
+    POLL_THROWS,
+    /** Streams commits the other tasks, and revives this one. */
+    IS_CORRUPTED,
+    OTHER_TASK_IS_CORRUPTED
   }
 
   /** The faults to come, in their order. The tests of one class loader run one at a time. */
@@ -71,6 +89,22 @@ class RolledBackStoresTest {
   }
 
   public static final class Clients extends DefaultKafkaClientSupplier {
+    @Override
+    public Consumer<byte[], byte[]> getConsumer(Map<String, Object> config) {
+      return new ForwardingProxy<>(super.getConsumer(config)) {
+        @Override
+        public Object invoke(Object proxy, Method method, Object[] args) throws Throwable {
+          if (method.getName().equals("committed") && comes(Fault.OFFSETS_TIME_OUT)) {
+            throw new TimeoutException("on purpose");
+          }
+          if (method.getName().equals("poll") && comes(Fault.POLL_THROWS)) {
+            throw new IllegalStateException("on purpose");
+          }
+          return forward(method, args);
+        }
+      }.as(Consumer.class);
+    }
+
     @Override
     public Producer<byte[], byte[]> getProducer(Map<String, Object> config) {
       return new ForwardingProxy<>(super.getProducer(config)) {
@@ -95,8 +129,11 @@ class RolledBackStoresTest {
   }
 
   private static final class Fragile extends InMemoryKeyValueBytesStoreSupplier {
-    Fragile() {
-      super("fragile");
+    private final Fault fault;
+
+    Fragile(Fault fault) {
+      super(fault.name());
+      this.fault = fault;
     }
 
     @Override
@@ -104,7 +141,8 @@ class RolledBackStoresTest {
       return new InMemoryKeyValueStore(name()) {
         @Override
         public void init(StateStoreContext context, StateStore root) {
-          if (comes(Fault.STORE_FAILS_TO_OPEN)) {
+          // Since 4.3 an instance's start opens them too.
+          if (Thread.currentThread() instanceof StreamThread && comes(fault)) {
             throw new IllegalStateException("on purpose");
           }
           super.init(context, root);
@@ -145,7 +183,7 @@ class RolledBackStoresTest {
             ofMillis(10),
             PunctuationType.WALL_CLOCK_TIME,
             now -> {
-              if (punctuates.getAndSet(false)) {
+              if (context.taskId().subtopology() == 0 && punctuates.getAndSet(false)) {
                 process(new Record<>("k", "2", 2));
               }
             });
@@ -153,6 +191,10 @@ class RolledBackStoresTest {
 
       @Override
       public void process(Record<String, String> record) {
+        if (context().taskId().subtopology() == 1) {
+          failIfCorrupted(Fault.OTHER_TASK_IS_CORRUPTED);
+          return;
+        }
         KeyValueStore<String, String> rows = context().getStateStore("rows");
         WindowStore<String, String> windows = context().getStateStore("windows");
         KeyValueStore<String, String> logged = context().getStateStore("logged");
@@ -176,6 +218,13 @@ class RolledBackStoresTest {
           throw new TaskMigratedException("on purpose");
         } else if (comes(Fault.THROWS)) {
           throw new IllegalStateException("on purpose");
+        }
+        failIfCorrupted(Fault.IS_CORRUPTED);
+      }
+
+      private void failIfCorrupted(Fault fault) {
+        if (comes(fault)) {
+          throw new TaskCorruptedException(Set.of(context().taskId()));
         }
       }
 
@@ -208,11 +257,16 @@ class RolledBackStoresTest {
           .addStateStore(rows.withLoggingDisabled().withCachingEnabled(), "step")
           .addStateStore(windows.withLoggingDisabled(), "step")
           .addStateStore(logged, "step")
+          .addStateStore(fragile(Fault.OWN_STORE_FAILS_TO_OPEN), "step")
           .addSource("other", job + "-other")
           .addProcessor("idle", Step::new, "other")
-          .addStateStore(
-              Stores.keyValueStoreBuilder(new Fragile(), text, text).withLoggingDisabled(), "idle")
+          .addStateStore(fragile(Fault.STORE_FAILS_TO_OPEN), "idle")
           .addStateStore(moved, args.contains("apart") ? "idle" : "step");
+    }
+
+    private static StoreBuilder<?> fragile(Fault fault) {
+      var text = Serdes.String();
+      return Stores.keyValueStoreBuilder(new Fragile(fault), text, text).withLoggingDisabled();
     }
 
     private void send(int step) {
@@ -232,6 +286,9 @@ class RolledBackStoresTest {
     /** Gives the answers of the second step, which meets the faults, and of the third. */
     @Override
     public String call() {
+      if (args.contains("damaged")) {
+        return answerAfterDamage();
+      }
       try (var instance = new Instance(topology(), props)) {
         ask(instance, 1);
         DevCluster.await("the commit", () -> !HAS_WRITES.get());
@@ -249,17 +306,23 @@ class RolledBackStoresTest {
       }
     }
 
-    /** The second step is a punctuator's, in a task with no input, and only the stop commits it. */
-    String answerAfterFailedClose() {
+    /** The second step is a punctuator's, in a task with no input. No commit is due meanwhile. */
+    String answerAfterIdleStep(Fault next) {
       try (var instance = new Instance(topology(), props)) {
         ask(instance, 1);
       }
       props.put("commit.interval.ms", DevCluster.LIMIT.toMillis() / 2);
       try (var instance = new Instance(topology(), props)) {
         instance.await("the start", () -> instance.streams.state() == KafkaStreams.State.RUNNING);
+        FAULTS.add(next);
         punctuates.set(true);
         instance.await("the punctuator", () -> !punctuates.get());
-        FAULTS.add(Fault.CLOSE_THROWS);
+        if (next == Fault.OTHER_TASK_IS_CORRUPTED) {
+          Broker.PRODUCER.send(new ProducerRecord<>(job + "-other", "k", ""));
+        }
+        if (next != Fault.CLOSE_THROWS) {
+          answer(instance, 2);
+        }
       }
       assertEquals(List.of(), List.copyOf(FAULTS));
       props.remove("commit.interval.ms");
@@ -268,16 +331,47 @@ class RolledBackStoresTest {
       }
     }
 
-    String answerAfterFailedStart() {
+    /** A thread that dies stays in its group, where the next instance would wait 45 s for it. */
+    private void awaitDeath(Instance instance) {
+      DevCluster.await("the failure", () -> instance.streams.state().hasCompletedShutdown());
+      DevCluster.await(
+          "an empty group",
+          () -> {
+            var members =
+                Broker.ADMIN.describeConsumerGroups(List.of(job)).all().get().get(job).members();
+            if (!members.isEmpty()) {
+              Broker.ADMIN.removeMembersFromConsumerGroup(
+                  job, new RemoveMembersFromConsumerGroupOptions());
+            }
+            return members.isEmpty();
+          });
+    }
+
+    private void stopAfterTwoSteps() {
       try (var instance = new Instance(topology(), props)) {
         ask(instance, 1);
         ask(instance, 2);
       }
-      FAULTS.add(Fault.STORE_FAILS_TO_OPEN);
+    }
+
+    String answerAfterFailedStart(Fault... faults) {
+      stopAfterTwoSteps();
+      FAULTS.addAll(List.of(faults));
       try (var instance = new Instance(topology(), props)) {
-        DevCluster.await("the failure", () -> instance.streams.state().hasCompletedShutdown());
+        awaitDeath(instance);
       }
+      assertEquals(List.of(), List.copyOf(FAULTS));
       try (var instance = new Instance(topology(), props)) {
+        return ask(instance, 3);
+      }
+    }
+
+    private String answerAfterDamage() {
+      stopAfterTwoSteps();
+      var file = Path.of(props.getProperty("state.dir"), job, "0_0/rocksdb/logged/CURRENT");
+      assertDoesNotThrow(() -> Files.writeString(file, ""));
+      try (var instance =
+          new Instance(topology(), props, StreamThreadExceptionResponse.REPLACE_THREAD)) {
         return ask(instance, 3);
       }
     }
@@ -288,7 +382,7 @@ class RolledBackStoresTest {
         ask(instance, 1);
         FAULTS.add(Fault.THROWS);
         send(2);
-        DevCluster.await("the failure", () -> instance.streams.state().hasCompletedShutdown());
+        awaitDeath(instance);
       }
       if (hasRunElsewhere) {
         try (var instance = new Instance(topology(), settings())) {
@@ -323,12 +417,45 @@ class RolledBackStoresTest {
 
   @Test
   void aCloseThatThrowsCostsNothingOfTheStopsLastCommit() {
-    assertEquals(AFTER_TWO, new Story(List.of()).answerAfterFailedClose());
+    assertEquals(AFTER_TWO, new Story(List.of()).answerAfterIdleStep(Fault.CLOSE_THROWS));
   }
 
   @Test
   void aTaskThatHasJustOpenedItsStoresKeepsThemWhenAnotherFails() {
-    assertEquals(AFTER_TWO, new Story(List.of()).answerAfterFailedStart());
+    assertEquals(AFTER_TWO, new Story(List.of()).answerAfterFailedStart(Fault.STORE_FAILS_TO_OPEN));
+  }
+
+  @Test
+  void soDoesOneThatIsYetToOpenThemWhenItsThreadDies() {
+    var story = new Story(List.of());
+    assertEquals(
+        AFTER_TWO, story.answerAfterFailedStart(Fault.OFFSETS_TIME_OUT, Fault.POLL_THROWS));
+  }
+
+  /** Expected to fail: see docs/known-issues.md. */
+  @Test
+  void soDoesOneWhoseOwnStoreFailsToOpen() {
+    var answer = new Story(List.of()).answerAfterFailedStart(Fault.OWN_STORE_FAILS_TO_OPEN);
+    var failure = assertThrows(AssertionError.class, () -> assertEquals(AFTER_TWO, answer));
+    UnsupportedSettingsTest.assertSays("but was: <logged=12>", failure);
+  }
+
+  /** It takes Streams' deletion of the task's folder. Since 4.3 such an instance does not start. */
+  @Test
+  void aLoggedStoreWhoseFilesAreDamagedIsRestored() throws Exception {
+    assertEquals("logged=12", OlderStreams.run("3.9.2", Story.class, "damaged"));
+  }
+
+  @Test
+  void aTaskWithNoInputKeepsWhatItCommitsBeforeAnotherIsRevived() {
+    assertEquals(
+        AFTER_TWO, new Story(List.of()).answerAfterIdleStep(Fault.OTHER_TASK_IS_CORRUPTED));
+  }
+
+  /** Its record cache was not flushed for that commit. */
+  @Test
+  void butOneThatIsItselfRevivedGetsNoPartOfThat() {
+    assertEquals("logged=12", new Story(List.of()).answerAfterIdleStep(Fault.IS_CORRUPTED));
   }
 
   @Test

@@ -6,12 +6,14 @@ import static dev.tidemark.streams.internals.Members.get;
 import static dev.tidemark.streams.internals.Members.method;
 import static dev.tidemark.streams.internals.Members.set;
 
+import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.apache.kafka.streams.errors.LockException;
 import org.apache.kafka.streams.processor.StateStore;
 import org.apache.kafka.streams.processor.StateStoreContext;
 import org.apache.kafka.streams.processor.internals.InternalProcessorContext;
@@ -27,6 +29,9 @@ import org.apache.kafka.streams.processor.internals.TaskManager;
  */
 public final class StoreStarts {
   private static final Method ALL_TASKS = method(TaskManager.class, "allTasks");
+
+  /** While a task is yet to start, it only decides whether a dirty close deletes its folder. */
+  private static final Field WIPES = field(StreamTask.class, "eosEnabled");
 
   private StoreStarts() {}
 
@@ -73,14 +78,31 @@ public final class StoreStarts {
         .toList();
   }
 
-  /** They outlast a revival, and a time as a standby. */
+  /**
+   * They outlast a revival, and a time as a standby. Until the task first touches its folder, a
+   * dirty close leaves that as it is. If {@code before} throws {@link LockException}, it has
+   * touched nothing.
+   */
   public static void hook(
       TaskInternals task,
       Consumer<InternalProcessorContext<?, ?>> before,
       Consumer<InternalProcessorContext<?, ?>> after) {
+    var wipes = get(WIPES, task.task());
+    set(WIPES, task.task(), false);
+    Consumer<InternalProcessorContext<?, ?>> first =
+        context -> {
+          var wiped = get(WIPES, task.task());
+          set(WIPES, task.task(), wipes);
+          try {
+            before.accept(context);
+          } catch (LockException e) {
+            set(WIPES, task.task(), wiped);
+            throw e;
+          }
+        };
     var stores = new ArrayList<StateStore>();
     // No store's name has a space.
-    stores.add(new Hook("before the stores", before));
+    stores.add(new Hook("before the stores", first));
     stores.addAll(task.topology().stateStores());
     stores.add(new Hook("after the stores", after));
     set(field(ProcessorTopology.class, "stateStores"), task.topology(), List.copyOf(stores));

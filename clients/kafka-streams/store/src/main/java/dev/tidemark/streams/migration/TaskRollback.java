@@ -58,6 +58,9 @@ final class TaskRollback {
   /** One has been saved since then: a segment that has expired. */
   private boolean hasSaved;
 
+  /** Its last commit came before a revival, and it has yet to outlast that. */
+  private boolean mayHaveFailed;
+
   /**
    * Before the stores open, puts back what was saved, unless the task has committed since.
    *
@@ -111,6 +114,7 @@ final class TaskRollback {
 
   /** Between polls. {@code isIdle} if the thread has nothing to commit. */
   void review(boolean isIdle) {
+    mayHaveFailed = false;
     // Streams makes no transaction for a punctuator that has only written such a store.
     if (isIdle && inDoubt == null && task.isRunning() && !task.hasUncommittedWork()) {
       committing(Map.of());
@@ -137,9 +141,17 @@ final class TaskRollback {
         .anyMatch(it -> !last.points.containsKey(it) || last.points.get(it).isBehind());
   }
 
-  /** A commit may have some of its writes. Until the next one, no state is known to be right. */
-  void distrustWrites() {
-    hasFailed |= hasWrites();
+  /**
+   * Before a revival, for a task with no offset in the commit. If it has had no input, all its
+   * writes commit. If it has failed, some may, and Streams closes it before the next poll.
+   */
+  void committingUnlessFailed(Map<TopicPartition, OffsetAndMetadata> committed) {
+    if (inDoubt == null) {
+      mayHaveFailed = hasWrites();
+      committing(committed);
+    } else {
+      hasFailed |= hasWrites();
+    }
   }
 
   void committed() {
@@ -163,7 +175,7 @@ final class TaskRollback {
   private void closing(RocksDB database) {
     // The later one first, since each rollback changes the database.
     var commits = inDoubt == null ? List.of(last) : List.of(inDoubt, last);
-    boolean saves = isTrusted && !CallStack.isClosingCleanly();
+    boolean saves = isTrusted && !mayHaveFailed && !CallStack.isClosingCleanly();
     for (var commit : commits) {
       // It has no point if it was made since.
       try (var point = commit.points.remove(database)) {

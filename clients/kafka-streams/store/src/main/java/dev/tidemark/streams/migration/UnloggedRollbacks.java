@@ -119,8 +119,7 @@ public final class UnloggedRollbacks implements ThreadListener {
           rollback.committing(offsets);
         }
       } else if (hasFailedTasks && Collections.disjoint(inputs, committedByStreams)) {
-        // It has failed, or has had no input.
-        rollback.distrustWrites();
+        rollback.committingUnlessFailed(offsets);
       } else {
         rollback.committing(offsets);
       }
