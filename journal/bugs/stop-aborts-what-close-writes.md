@@ -26,3 +26,4 @@ On Streams 4 an emission on close has no offset to be noted in until its task ha
 When it did commit, that window was emitted twice. `soItIsIfTheTaskHasHadOnlyAPunctuationSinceItsStart` is expected to fail.
 
 **Later.** Both cases are fixed: a task commits after its `init`, and `CommitFence` notes an emission in an unmoved offset. See [weaker-modes-are-chosen](../weaker-modes-are-chosen.md).
+And the commit [no longer needs a remote store](stop-aborts-what-close-only-forwards.md).

@@ -11,6 +11,7 @@ import dev.tidemark.streams.prefetch.WorkerPrefetch;
 import dev.tidemark.streams.thread.EarlyEmissions;
 import dev.tidemark.streams.thread.InputGate;
 import dev.tidemark.streams.thread.InputTurns;
+import dev.tidemark.streams.thread.LateGuards;
 import dev.tidemark.streams.thread.TaskHolds;
 import dev.tidemark.streams.thread.ThreadContext;
 import dev.tidemark.streams.thread.WorkerContext;
@@ -34,7 +35,7 @@ final class StreamThreads {
     var writes = new WriteLimiter(thread, holds);
     thread.listeners.addAll(List.of(new InputGate(thread), writes, new ThreadPrefetch(prefetch)));
     thread.listeners.addAll(List.of(holds, new InputTurns(), new EarlyEmissions(thread)));
-    thread.listeners.add(new WantedSnapshots(thread));
+    thread.listeners.addAll(List.of(new LateGuards(thread), new WantedSnapshots(thread)));
     if (!worker.unloggedSubtopologies.isEmpty()) {
       thread.listeners.add(new UnloggedRollbacks(thread));
     }

@@ -12,6 +12,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RemoveMembersFromConsumerGroupOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -138,5 +139,26 @@ final class Broker {
       }
       return records;
     }
+  }
+
+  /** Removes the members of a group of the classic protocol. */
+  static void emptyGroup(String group) {
+    DevCluster.await(
+        "an empty group",
+        () -> {
+          if (!ADMIN
+              .describeConsumerGroups(List.of(group))
+              .all()
+              .get()
+              .get(group)
+              .members()
+              .isEmpty()) {
+            ADMIN
+                .removeMembersFromConsumerGroup(group, new RemoveMembersFromConsumerGroupOptions())
+                .all()
+                .get();
+          }
+          return true;
+        });
   }
 }

@@ -27,6 +27,7 @@ import org.apache.kafka.streams.processor.api.FixedKeyRecord;
 import org.apache.kafka.streams.processor.api.Processor;
 import org.apache.kafka.streams.processor.api.ProcessorContext;
 import org.apache.kafka.streams.processor.api.Record;
+import org.apache.kafka.streams.state.BuiltInDslStoreSuppliers;
 import org.apache.kafka.streams.state.Stores;
 import org.apache.kafka.streams.state.TimestampedKeyValueStore;
 import org.apache.kafka.streams.state.ValueAndTimestamp;
@@ -147,6 +148,9 @@ class CachedCloseTest {
           args.get(0).equals("RocksDB")
               ? Instance.onRocksDb(job, settings)
               : Instance.onTidemark(job, settings);
+      if (args.contains("local")) {
+        props.put("dsl.store.suppliers.class", BuiltInDslStoreSuppliers.ROCKS_DB.getClass());
+      }
       try (var instance = new Instance(builder.build(), props)) {
         Broker.PRODUCER.send(new ProducerRecord<>(job, "k", ""));
         var first = args.contains("batches") ? job + "-s-changelog" : out;
@@ -210,6 +214,15 @@ class CachedCloseTest {
       throws Exception {
     var rows =
         OlderStreams.run(version, Story.class, "Tidemark", guarantee, "loop that ends", "batches");
+    assertEquals(ALL_ROWS, rows);
+  }
+
+  @ParameterizedTest
+  @MethodSource("versionsAndGuarantees")
+  void soItDoesInATaskWithNoRemoteStore(String version, String guarantee) throws Exception {
+    var rows =
+        OlderStreams.run(
+            version, Story.class, "Tidemark", guarantee, "loop that ends", "batches", "local");
     assertEquals(ALL_ROWS, rows);
   }
 

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.apache.kafka.clients.admin.RemoveMembersFromConsumerGroupOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,10 +58,7 @@ class CommitFenceTest {
                     .isEmpty());
         return;
       }
-      var all = new RemoveMembersFromConsumerGroupOptions();
-      DevCluster.await(
-          "the eviction",
-          () -> Broker.ADMIN.removeMembersFromConsumerGroup(job, all).all().get() == null);
+      Broker.emptyGroup(job);
     }
 
     @Override

@@ -21,7 +21,6 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.apache.kafka.clients.admin.RemoveMembersFromConsumerGroupOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -334,17 +333,7 @@ class RolledBackStoresTest {
     /** A thread that dies stays in its group, where the next instance would wait 45 s for it. */
     private void awaitDeath(Instance instance) {
       DevCluster.await("the failure", () -> instance.streams.state().hasCompletedShutdown());
-      DevCluster.await(
-          "an empty group",
-          () -> {
-            var members =
-                Broker.ADMIN.describeConsumerGroups(List.of(job)).all().get().get(job).members();
-            if (!members.isEmpty()) {
-              Broker.ADMIN.removeMembersFromConsumerGroup(
-                  job, new RemoveMembersFromConsumerGroupOptions());
-            }
-            return members.isEmpty();
-          });
+      Broker.emptyGroup(job);
     }
 
     private void stopAfterTwoSteps() {

@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
  * <p>Each task's close is a transaction of its own. It commits just after the last processor has
  * closed, while the task still has its stores and its buffered input. So it is an ordinary commit
  * of Streams', with the records of {@code suppress} and the progress of an emission on close. It is
- * only made if a remote store has a record in it.
+ * only made if the task has sent something.
  *
  * <p>Streams erases the local stores of a task that meets any exception as it closes. So after a
  * failure here the stores stay usable, and the producer drops what it is given, which Streams would
@@ -56,7 +56,7 @@ final class CloseTransaction {
     // After each, since a record cache forwards to processors that are about to close.
     if (isWhole && succeeds(task, task.task()::flush)) {
       closing = task;
-      if (place.isLast() && fence.hasRunningWriter()) {
+      if (place.isLast() && thread.isInTransaction) {
         commit(task);
       }
     }
@@ -97,6 +97,7 @@ final class CloseTransaction {
   }
 
   private void commit(TaskInternals task) {
+    fence.noteClose(task);
     isCommitting = true;
     try {
       succeeds(task, task::commitAgain);

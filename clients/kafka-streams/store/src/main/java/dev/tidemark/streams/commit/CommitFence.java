@@ -31,30 +31,42 @@ final class CommitFence {
   /** Of each input since its task started. Streams may have buffered these records. */
   private final Map<TopicPartition, Long> firstPolled = new HashMap<>();
 
-  /** The stores that have a record in the open transaction, each with the task that wrote it. */
-  private final Map<StoreOwnership, TaskInternals> writers = new HashMap<>();
+  /** The stores that have a record in the open transaction. */
+  private final Set<StoreOwnership> stores = new HashSet<>();
+
+  /** Their tasks, and one that has sent anything as it closes. */
+  private final Set<TaskInternals> writers = new HashSet<>();
 
   /** The thread has stopped some tasks, and has not yet told the group. */
   private boolean isHandingOver;
 
   void noteSend(StoreOwnership store) {
-    writers.computeIfAbsent(store, it -> TaskInternals.of(it.context).orElse(null));
+    if (!stores.contains(store)) {
+      TaskInternals.of(store.context)
+          .ifPresent(
+              task -> {
+                stores.add(store);
+                writers.add(task);
+              });
+    }
+  }
+
+  /** The open transaction has what this task's processors have sent in {@code close}. */
+  void noteClose(TaskInternals task) {
+    writers.add(task);
   }
 
   boolean hasRecordOf(StoreOwnership store) {
-    return writers.containsKey(store);
-  }
-
-  boolean hasRunningWriter() {
-    return writers.values().stream().anyMatch(task -> !task.hasStopped());
+    return stores.contains(store);
   }
 
   private boolean hasStoppedWriter() {
-    return writers.values().stream().anyMatch(TaskInternals::hasStopped);
+    return writers.stream().anyMatch(TaskInternals::hasStopped);
   }
 
   /** The open transaction has committed, or is lost. */
   void noteEnd() {
+    stores.clear();
     writers.clear();
   }
 
@@ -101,7 +113,7 @@ final class CommitFence {
     }
     var inputs = new HashSet<TopicPartition>();
     var assigned = consumer.assignment();
-    for (var writer : writers.values()) {
+    for (var writer : writers) {
       var owned = writer.task().inputPartitions().stream().filter(assigned::contains).toList();
       if (owned.isEmpty() || (writer.hasStopped() && !isHandingOver)) {
         throw new ProducerFencedException(
@@ -112,7 +124,7 @@ final class CommitFence {
     // A record that is still in the producer could reach the log after the next owner's.
     producer.flush();
     try {
-      for (var writer : new HashSet<>(writers.values())) {
+      for (var writer : writers) {
         addProgress(writer, offsets, consumer);
       }
       if (offsets.isEmpty()) {

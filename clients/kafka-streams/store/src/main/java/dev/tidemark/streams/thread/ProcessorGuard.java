@@ -18,6 +18,7 @@ import org.apache.kafka.streams.processor.api.FixedKeyRecord;
 import org.apache.kafka.streams.processor.api.Processor;
 import org.apache.kafka.streams.processor.api.ProcessorContext;
 import org.apache.kafka.streams.processor.api.Record;
+import org.apache.kafka.streams.processor.internals.InternalProcessorContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,7 +37,10 @@ final class ProcessorGuard<K, V, L, W>
   /** Of the two kinds, the one that Streams calls this as. */
   private Object inner;
 
-  /** Any store of the task. It may have been closed since. */
+  private final ThreadContext thread;
+  private final InternalProcessorContext<?, ?> context;
+
+  /** Any remote store of the task, which may have been closed since. Null if it has none. */
   private final StoreOwnership store;
 
   /** See {@link WindowEnds#slackMs}. Null if any timestamp will do. */
@@ -61,11 +65,17 @@ final class ProcessorGuard<K, V, L, W>
   /** What its {@code close} has thrown, which may have been before Streams called it. Or null. */
   private RuntimeException failedClose;
 
-  private ProcessorGuard(Object inner, StoreOwnership store) {
+  private ProcessorGuard(
+      Object inner,
+      ThreadContext thread,
+      InternalProcessorContext<?, ?> context,
+      StoreOwnership store) {
     this.inner = inner;
+    this.thread = thread;
+    this.context = context;
     this.store = store;
-    slackMs =
-        store.threadContext.worker.settings.guardsWindows() ? WindowEnds.slackMs(inner) : null;
+    boolean guardsWindows = store != null && thread.worker.settings.guardsWindows();
+    slackMs = guardsWindows ? WindowEnds.slackMs(inner) : null;
   }
 
   /** Guards each processor of the store's task, unless that has been done. */
@@ -74,7 +84,30 @@ final class ProcessorGuard<K, V, L, W>
         .ifPresent(
             task ->
                 task.replaceProcessors(
-                    it -> it instanceof ProcessorGuard ? it : new ProcessorGuard<>(it, store)));
+                    it ->
+                        it instanceof ProcessorGuard
+                            ? it
+                            : new ProcessorGuard<>(it, store.threadContext, store.context, store)));
+  }
+
+  /** A running task with no guards has no remote store. It needs them only for a {@code close}. */
+  @SuppressWarnings("unchecked")
+  static void installLate(TaskInternals task, ThreadContext thread) {
+    var all = task.processors();
+    if (all.stream().anyMatch(ProcessorGuard.class::isInstance)
+        || all.stream().noneMatch(it -> ClosedProcessors.hasOwnClose(it, all.stream()))) {
+      return;
+    }
+    InternalProcessorContext<Object, Object> context = task.task().processorContext();
+    task.replaceProcessors(
+        it -> {
+          var guard = new ProcessorGuard<>(it, thread, context, null);
+          guard.restart =
+              it instanceof Processor
+                  ? () -> guard.plain().init(context)
+                  : () -> guard.fixedKey().init(context);
+          return guard;
+        });
   }
 
   static Object unwrap(Object processor) {
@@ -107,12 +140,14 @@ final class ProcessorGuard<K, V, L, W>
     failedClose = null;
     restart = init;
     isAbandoned = !guard(init);
-    store.threadContext.mustRejoin |= hasReadFailed();
+    thread.mustRejoin |= hasReadFailed();
     // Punctuators run before the next poll, and may count on what any init has loaded.
-    if (store.threadContext.mustRejoin) {
-      TaskInternals.of(store.context).ifPresent(TaskInternals::cancelPunctuators);
+    if (thread.mustRejoin) {
+      TaskInternals.of(context).ifPresent(TaskInternals::cancelPunctuators);
     }
-    store.threadContext.emit(listener -> listener.processorStarted(store.context));
+    if (store != null) {
+      thread.emit(listener -> listener.processorStarted(context));
+    }
   }
 
   @Override
@@ -134,7 +169,7 @@ final class ProcessorGuard<K, V, L, W>
   @Override
   public void close() {
     if (unclosed == null) {
-      closeAll(TaskInternals.of(store.context).orElseThrow());
+      closeAll(TaskInternals.of(context).orElseThrow());
     }
     if (failedClose != null) {
       throw failedClose;
@@ -175,7 +210,7 @@ final class ProcessorGuard<K, V, L, W>
                     inner, place.task().processors().stream().map(ProcessorGuard::unwrap));
           }
         };
-    for (var listener : store.threadContext.listeners) {
+    for (var listener : thread.listeners) {
       guarded = listener.closingProcessor(place, guarded);
     }
     guarded.run();
@@ -192,7 +227,9 @@ final class ProcessorGuard<K, V, L, W>
         missRecord(e);
       }
     }
-    store.threadContext.emit(listener -> listener.processing(store));
+    if (store != null) {
+      thread.emit(listener -> listener.processing(store));
+    }
     return !takesNoRecords;
   }
 
@@ -205,7 +242,7 @@ final class ProcessorGuard<K, V, L, W>
     restart = null;
     boolean mayStart = init != null && failedClose == null;
     if (mayStart) {
-      inner = TopologyInternals.newProcessor(store.context.currentNode().name());
+      inner = TopologyInternals.newProcessor(context.currentNode().name());
     }
     if (!mayStart || !guard(init)) {
       // No handler of the job's gets this one.
@@ -221,14 +258,14 @@ final class ProcessorGuard<K, V, L, W>
    * would undo nothing, and would have the record cache forget its other rows.
    */
   private void missRecord(RuntimeException cause) {
-    if (store.threadContext.worker.settings.transactional()) {
+    if (thread.worker.settings.transactional()) {
       throw cause;
     }
     if (!hasWarned) {
       hasWarned = true;
       LOG.warn(
           "In task {}, {} has closed, and so misses the rows that a later close has written. They are logged all the same",
-          store.context.taskId(),
+          context.taskId(),
           inner.getClass().getName(),
           cause);
     }
@@ -247,7 +284,7 @@ final class ProcessorGuard<K, V, L, W>
     try {
       FutureTimestampLimit.withSlack(slack).checkWrite(record.timestamp());
     } catch (Failure failure) {
-      throw StoreOwnership.forStreams(failure, store.context.currentNode().name());
+      throw StoreOwnership.forStreams(failure, context.currentNode().name());
     }
     checkedTime = record.timestamp();
   }
@@ -261,8 +298,8 @@ final class ProcessorGuard<K, V, L, W>
       if (!isMigration(e) && !hasReadFailed()) {
         throw e;
       }
-      LOG.warn("Task {} is given up in a processor's init or close", store.context.taskId(), e);
-      store.threadContext.mustRejoin = true;
+      LOG.warn("Task {} is given up in a processor's init or close", context.taskId(), e);
+      thread.mustRejoin = true;
       return false;
     }
   }
@@ -275,8 +312,8 @@ final class ProcessorGuard<K, V, L, W>
 
   /** The job's code may have caught a store's exception, or have thrown another in its place. */
   private boolean hasReadFailed() {
-    return store.threadContext.stores.all().stream()
-        .filter(other -> other.context == store.context)
+    return thread.stores.all().stream()
+        .filter(other -> other.context == context)
         .map(StoreOwnership::failedRead)
         .anyMatch(failure -> failure != null && !failure.isFatal());
   }

@@ -108,7 +108,7 @@ public interface ThreadListener {
     }
   }
 
-  /** Returns what to run in place of the processor's {@code close}. */
+  /** Returns what to run in place of the processor's {@code close}. Its task may have no store. */
   default Runnable closingProcessor(Closing place, Runnable close) {
     return close;
   }
