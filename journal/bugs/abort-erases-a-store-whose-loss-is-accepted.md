@@ -1,6 +1,6 @@
 # An abort erased a local store with logging off
 
-known-8 of c591417b. Found by the review of c591417b. Fixed, but for a commit in doubt that moves no offset.
+known-8 of c591417b. Found by the review of c591417b. Fixed, but for a commit in doubt that moves no offset, and [a store that fails to open](dying-thread-erases-the-stores-of-a-task-that-waits-to-start.md).
 
 **How it showed.** An outage of the nodes aborted a transaction, and a store in `tidemark.allow.unlogged.loss` started over.
 

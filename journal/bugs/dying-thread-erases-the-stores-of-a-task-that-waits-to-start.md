@@ -13,3 +13,6 @@ A rest of [known-8](abort-erases-a-store-whose-loss-is-accepted.md), and of [f13
 **Cost.** One more private field of Streams is used.
 
 **Left open.** One of the task's own stores fails to open. `soDoesOneWhoseOwnStoreFailsToOpen` is expected to fail.
+
+To spare the folder until all stores have opened was built and run. It passes that test, but the deletion is also Streams' only cure for damaged files: a job whose logged store had an empty `CURRENT` replaced its thread for three minutes, and never ran.
+We did not keep it, since that stops a job whose rows are all in Kafka, to save rows whose loss it has accepted. `aLoggedStoreWhoseFilesAreDamagedIsRestored` guards that cure.
