@@ -283,6 +283,32 @@ class AtLeastOnceTest {
     assertEquals("1", another().start(newStore()).get("k"));
   }
 
+  /** The verifier looks before the task first uses its store. */
+  @Test
+  void norIsAPausedClonesMarkThereTakenForAnotherOwners() {
+    store.close();
+    var mark = "tidemark-clone-origin";
+    var late = new ProducerRecord<>("t", 0, 1L, (mark + "\0".repeat(16)).getBytes(), new byte[0]);
+    late.headers().add(mark, new byte[0]);
+    var writer = log.new Writer();
+    for (String value : List.of("1", "2")) {
+      writer.send(new ProducerRecord<>("t", 0, 1L, "k".getBytes(), value.getBytes()));
+    }
+    writer.send(late);
+    writer.flush();
+    var owner = another();
+    var replayed = newStore();
+    owner.init(replayed, FakeStreamThread.mockContext());
+    owner.ownership().restoreStart();
+    var partition = owner.partition();
+    owner.restore(Long.MAX_VALUE);
+    owner.ownership().restoreEnded(3, 3);
+    DevCluster.await(
+        "the verifier", () -> partition.failure() != null || partition.offsets().committed() == 3);
+    assertNull(partition.failure());
+    assertEquals("2", replayed.get("k"));
+  }
+
   /** It has one record, and then a killed owner's transaction that is open. No verifier runs. */
   private FakeStreamThread takeOverFrom(MemoryChangelog.Writer killed) {
     killed.send(new ProducerRecord<>("t", 0, 1L, "k".getBytes(), "1".getBytes()));

@@ -178,7 +178,12 @@ public final class Replay {
       boolean isWhole = true;
       var records = new RecordPacker();
       for (var record : batch) {
-        if (record.offset() < start || record.key() == null || CloneMark.isLate(record)) {
+        if (record.offset() < start) {
+          continue;
+        }
+        // It is no row. But if the store stopped before it, it would look like another owner's.
+        if (record.key() == null || CloneMark.isLate(record)) {
+          end = record.offset() + 1;
           continue;
         }
         checkNotCloneMark(record);
