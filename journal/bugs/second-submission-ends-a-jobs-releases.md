@@ -6,7 +6,7 @@ flink-4 of c591417b. Found by the review of c591417b. Fixed.
 
 **Cause.** The JobManager kept one set of settings for each name, and each submission replaced it.
 
-**Fix.** Settings replace others only once their job begins a checkpoint. A release goes to the nodes of the job that took the snapshot, and of the last that ran under its name.
+**Fix.** Settings replace others only once their job begins a checkpoint. A release goes to the nodes of the job that took the snapshot, and of the last that ran under its name, [if they have an address in common](release-reaches-another-clusters-copy.md).
 
 **Test.** `aSecondSubmissionWithOtherNodesDoesNotEndTheFirstOnesReleases`.
 

@@ -1,5 +1,6 @@
 package dev.tidemark.flink.cluster;
 
+import dev.tidemark.client.ClientConfig;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -14,7 +15,8 @@ import org.apache.flink.runtime.state.StreamStateHandle;
 
 /**
  * Where a completed checkpoint is, and what else must happen when Flink discards it. With high
- * availability Flink stores these by Java's serialization, so their names and fields must stay.
+ * availability Flink stores these by Java's serialization, so their names and fields must stay. The
+ * {@code owner} is null in those of an earlier jar.
  */
 interface CompletedLocation extends CompletedCheckpointStorageLocation {
   CompletedCheckpointStorageLocation files();
@@ -32,7 +34,7 @@ interface CompletedLocation extends CompletedCheckpointStorageLocation {
   }
 
   /** One of the job's own checkpoints. */
-  record Own(CompletedCheckpointStorageLocation files, ReleaseMark mark)
+  record Own(CompletedCheckpointStorageLocation files, ReleaseMark mark, ReleaseTargets.Owner owner)
       implements CompletedLocation {
     @Override
     public void deleteMetadata() throws Exception {
@@ -46,6 +48,10 @@ interface CompletedLocation extends CompletedCheckpointStorageLocation {
 
     @Override
     public void disposeStorageLocation() throws IOException {
+      // The deletes of its paths could not tell whose copy they meant.
+      if (owner != null && ReleaseTargets.of(owner.name(), mark.id()).isEmpty()) {
+        Releases.releaseEverywhere(owner.presentSettings(), mark.id());
+      }
       mark.deleteAfterReleases();
       files.disposeStorageLocation();
     }
@@ -55,24 +61,32 @@ interface CompletedLocation extends CompletedCheckpointStorageLocation {
    * The one that the job was started from, which Flink discards only if the job claims it. Flink
    * drops the handles of operators that the job no longer has, so they are read again.
    */
-  record Restored(CompletedCheckpointStorageLocation files) implements CompletedLocation {
+  record Restored(CompletedCheckpointStorageLocation files, ReleaseTargets.Owner owner)
+      implements CompletedLocation {
     @Override
     public void deleteMetadata() throws Exception {
       List<SnapshotPath> snapshots;
       try {
-        snapshots = snapshots();
+        snapshots = snapshots(files);
       } finally {
         files.getMetadataHandle().discardState();
       }
-      snapshots.forEach(SnapshotFileSystem::discard);
+      snapshots.forEach(it -> SnapshotFileSystem.discard(it, targets(it)));
     }
 
-    List<SnapshotPath> snapshots() throws IOException {
+    private List<ClientConfig> targets(SnapshotPath snapshot) {
+      return owner == null
+          ? ReleaseTargets.of(snapshot.partition().getJob(), snapshot.id())
+          : List.of(ReleaseTargets.nodes(owner.presentSettings()));
+    }
+
+    static List<SnapshotPath> snapshots(CompletedCheckpointStorageLocation files)
+        throws IOException {
       var snapshots = new ArrayList<SnapshotPath>();
       try (var in = new DataInputStream(files.getMetadataHandle().openInputStream())) {
         var paths =
             Checkpoints.loadCheckpointMetadata(
-                    in, getClass().getClassLoader(), getExternalPointer())
+                    in, Restored.class.getClassLoader(), files.getExternalPointer())
                 .getOperatorStates()
                 .stream()
                 .flatMap(operator -> operator.getStates().stream())

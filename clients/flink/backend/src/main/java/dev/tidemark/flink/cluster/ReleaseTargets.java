@@ -3,10 +3,14 @@ package dev.tidemark.flink.cluster;
 import dev.tidemark.client.ClientConfig;
 import dev.tidemark.flink.config.Settings;
 import dev.tidemark.flink.config.TidemarkOptions;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.flink.configuration.IllegalConfigurationException;
 
@@ -14,12 +18,45 @@ import org.apache.flink.configuration.IllegalConfigurationException;
  * Which nodes get the release when Flink deletes a snapshot's path, which names none.
  *
  * <p>Several Flink jobs of a session cluster may give one name with different settings, by mistake
- * or for different Tidemark clusters. So a job's settings replace another's only once it runs.
+ * or for different Tidemark clusters. A restored backup has its original's path, so a release that
+ * reached the wrong cluster would destroy another checkpoint.
  */
 public final class ReleaseTargets {
   private record FlinkJob(String name, SnapshotIds ids) {}
 
+  /**
+   * A job as its checkpoints name it. High availability stores it with them, so that a JobManager
+   * that recovers one knows whose it is.
+   *
+   * @param restored the ids of the snapshots that the job was started from, in that checkpoint only
+   */
+  record Owner(int jobTag, Settings settings, Set<Long> restored) implements Serializable {
+    String name() {
+      return settings.get(TidemarkOptions.JOB);
+    }
+
+    private FlinkJob job() {
+      return new FlinkJob(name(), new SnapshotIds(jobTag));
+    }
+
+    /** Unlike {@code settings}, these are never older than the job's JobManager. */
+    Settings presentSettings() {
+      synchronized (ReleaseTargets.class) {
+        return BY_FLINK_JOB.get(job());
+      }
+    }
+
+    private Object readResolve() {
+      add(this);
+      return this;
+    }
+  }
+
   private static final Map<FlinkJob, Settings> BY_FLINK_JOB = new HashMap<>();
+  private static final Map<Long, Set<FlinkJob>> RESTORED_BY = new HashMap<>();
+  private static final Set<FlinkJob> HAVE_RUN = new HashSet<>();
+
+  /** A job's settings replace another's only once it runs. */
   private static final Map<String, Settings> BY_NAME = new HashMap<>();
 
   /** For a name that no job has had here. */
@@ -41,29 +78,62 @@ public final class ReleaseTargets {
     }
   }
 
+  static synchronized void addStarting(Owner owner) {
+    BY_FLINK_JOB.put(owner.job(), owner.settings);
+  }
+
+  static synchronized void add(Owner owner) {
+    BY_FLINK_JOB.putIfAbsent(owner.job(), owner.settings);
+    owner.restored.forEach(
+        id -> RESTORED_BY.computeIfAbsent(id, absent -> new HashSet<>()).add(owner.job()));
+  }
+
   /** For a job that begins a checkpoint, which Flink does only while all its tasks run. */
-  static synchronized void addRunning(Settings settings, SnapshotIds ids) {
-    var name = settings.get(TidemarkOptions.JOB);
-    BY_NAME.put(name, settings);
-    BY_FLINK_JOB.put(new FlinkJob(name, ids), settings);
+  static synchronized void addRunning(Owner owner) {
+    addStarting(owner);
+    BY_NAME.put(owner.name(), owner.settings);
+    HAVE_RUN.add(owner.job());
   }
 
   /**
-   * Those of the job that took the snapshot, and of the last with its name, whose addresses may be
-   * newer. A cluster that lacks the snapshot passes over its release.
+   * Those of the jobs that took or restored the snapshot, and of the last with its name, whose
+   * token or addresses may be newer. None if they may be of different clusters.
    */
-  static synchronized List<ClientConfig> of(SnapshotPath path) {
-    var name = path.partition().getJob();
+  static synchronized List<ClientConfig> of(String name, long id) {
     var latest = BY_NAME.getOrDefault(name, fallback);
-    if (latest == null) {
+    var users = users(name, id);
+    if (users.isEmpty() && latest == null) {
       throw new IllegalConfigurationException(
-          "to release %s, set tidemark.nodes in this process's config.yaml", path);
+          "to release snapshots of %s, set tidemark.nodes in this process's config.yaml", name);
     }
-    var taker = BY_FLINK_JOB.get(new FlinkJob(name, SnapshotIds.containing(path.id())));
-    return Stream.of(taker, latest)
-        .filter(Objects::nonNull)
-        .map(it -> it.client(Settings.MIN_MEMORY_BYTES))
-        .distinct()
-        .toList();
+    if (!users.stream().allMatch(it -> sharesANodeWithEach(it, users))) {
+      return List.of();
+    }
+    var newer =
+        Stream.ofNullable(latest)
+            .map(ReleaseTargets::nodes)
+            .filter(it -> sharesANodeWithEach(it, users));
+    return Stream.concat(users.stream(), newer).distinct().toList();
+  }
+
+  /** If no job here has taken or restored it, any that has run under its name may have a copy. */
+  private static List<ClientConfig> users(String name, long id) {
+    var jobs = new ArrayList<>(RESTORED_BY.getOrDefault(id, Set.of()));
+    var taker = new FlinkJob(name, SnapshotIds.containing(id));
+    if (BY_FLINK_JOB.containsKey(taker)) {
+      jobs.add(taker);
+    }
+    if (jobs.isEmpty()) {
+      HAVE_RUN.stream().filter(it -> it.name.equals(name)).forEach(jobs::add);
+    }
+    return jobs.stream().map(BY_FLINK_JOB::get).map(ReleaseTargets::nodes).distinct().toList();
+  }
+
+  static ClientConfig nodes(Settings settings) {
+    return settings.client(Settings.MIN_MEMORY_BYTES);
+  }
+
+  private static boolean sharesANodeWithEach(ClientConfig one, List<ClientConfig> others) {
+    return others.stream().noneMatch(it -> Collections.disjoint(it.seeds(), one.seeds()));
   }
 }

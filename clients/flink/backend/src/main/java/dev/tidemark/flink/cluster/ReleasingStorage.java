@@ -3,6 +3,8 @@ package dev.tidemark.flink.cluster;
 import dev.tidemark.flink.config.Settings;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.flink.api.common.JobID;
 import org.apache.flink.runtime.state.CheckpointMetadataOutputStream;
 import org.apache.flink.runtime.state.CheckpointStateOutputStream;
@@ -28,6 +30,7 @@ public final class ReleasingStorage implements CheckpointStorageAccess {
   private final CheckpointStorageAccess files;
   private final Settings settings;
   private final SnapshotIds ids;
+  private final ReleaseTargets.Owner owner;
   private final SnapshotSweeper sweeper;
   private final JobManagersRole role;
 
@@ -36,6 +39,8 @@ public final class ReleasingStorage implements CheckpointStorageAccess {
     this.files = files;
     this.settings = settings;
     ids = SnapshotIds.of(job, settings);
+    owner = new ReleaseTargets.Owner(ids.jobTag(), settings, Set.of());
+    ReleaseTargets.addStarting(owner);
     role = JobManagersRole.take(job, settings);
     sweeper = new SnapshotSweeper(settings, job, ids);
   }
@@ -43,7 +48,7 @@ public final class ReleasingStorage implements CheckpointStorageAccess {
   @Override
   public CheckpointStorageLocation initializeLocationForCheckpoint(long checkpoint)
       throws IOException {
-    ReleaseTargets.addRunning(settings, ids);
+    ReleaseTargets.addRunning(owner);
     var location = files.initializeLocationForCheckpoint(checkpoint);
     role.onCheckpoint(checkpoint, location);
     var folder = CheckpointFolder.of(location);
@@ -54,7 +59,7 @@ public final class ReleasingStorage implements CheckpointStorageAccess {
   @Override
   public CheckpointStorageLocation initializeLocationForSavepoint(long checkpoint, String folder)
       throws IOException {
-    ReleaseTargets.addRunning(settings, ids);
+    ReleaseTargets.addRunning(owner);
     var location = files.initializeLocationForSavepoint(checkpoint, folder);
     if (settings.savepointsAreCanonical()) {
       return new Location(location, SnapshotIds.temporary(), null, null);
@@ -90,9 +95,15 @@ public final class ReleasingStorage implements CheckpointStorageAccess {
 
   @Override
   public CompletedCheckpointStorageLocation resolveCheckpoint(String pointer) throws IOException {
-    var restored = new CompletedLocation.Restored(files.resolveCheckpoint(pointer));
-    sweeper.onRestore(restored);
-    return restored;
+    var location = files.resolveCheckpoint(pointer);
+    var snapshots =
+        CompletedLocation.Restored.snapshots(location).stream()
+            .map(SnapshotPath::id)
+            .collect(Collectors.toSet());
+    sweeper.onRestore(snapshots);
+    var restorer = new ReleaseTargets.Owner(ids.jobTag(), settings, snapshots);
+    ReleaseTargets.add(restorer);
+    return new CompletedLocation.Restored(location, restorer);
   }
 
   @Override
@@ -163,7 +174,7 @@ public final class ReleasingStorage implements CheckpointStorageAccess {
       }
       mark.withdraw();
       sweeper.onComplete(id);
-      return new CompletedLocation.Own(completed, mark);
+      return new CompletedLocation.Own(completed, mark, owner);
     }
 
     @Override

@@ -1,7 +1,9 @@
 package dev.tidemark.flink.cluster;
 
+import dev.tidemark.client.ClientConfig;
 import java.io.IOException;
 import java.net.URI;
+import java.util.List;
 import org.apache.flink.core.fs.BlockLocation;
 import org.apache.flink.core.fs.FSDataInputStream;
 import org.apache.flink.core.fs.FSDataOutputStream;
@@ -26,17 +28,22 @@ final class SnapshotFileSystem extends FileSystem {
 
   @Override
   public boolean delete(Path path, boolean recursive) throws IOException {
-    discard(SnapshotPath.parse(path.toString()));
+    var snapshot = SnapshotPath.parse(path.toString());
+    discard(snapshot, ReleaseTargets.of(snapshot.partition().getJob(), snapshot.id()));
     return true;
   }
 
   /** Flink lets users copy a savepoint, and nothing tells whether this was its last copy. */
-  static void discard(SnapshotPath snapshot) {
+  static void discard(SnapshotPath snapshot, List<ClientConfig> targets) {
     if (SnapshotIds.isOfSavepoint(snapshot.id())) {
       LOG.info(
           "Keeping {} for the savepoint's copies. `tidemark snapshot delete` frees it.", snapshot);
+    } else if (targets.isEmpty()) {
+      LOG.info(
+          "Jobs with different tidemark.nodes may each have a copy of {}. Unless one of them is discarding it, free it with `tidemark snapshot delete`.",
+          snapshot);
     } else {
-      ReleaseTargets.of(snapshot).forEach(nodes -> Releases.release(nodes, snapshot));
+      targets.forEach(nodes -> Releases.release(nodes, snapshot));
     }
   }
 

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.stream.Collectors;
 import org.apache.flink.api.common.JobID;
 import org.apache.flink.core.fs.Path;
 import org.apache.flink.util.function.RunnableWithException;
@@ -58,8 +57,8 @@ final class SnapshotSweeper {
     }
   }
 
-  void onRestore(CompletedLocation.Restored checkpoint) throws IOException {
-    restored = checkpoint.snapshots().stream().map(SnapshotPath::id).collect(Collectors.toSet());
+  void onRestore(Set<Long> snapshots) {
+    restored = snapshots;
   }
 
   /** Marks a checkpoint that begins. */
