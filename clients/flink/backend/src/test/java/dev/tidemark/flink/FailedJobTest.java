@@ -11,15 +11,20 @@ import dev.tidemark.client.JobLock;
 import dev.tidemark.flink.cluster.Releases;
 import dev.tidemark.flink.config.Settings;
 import dev.tidemark.flink.config.TidemarkOptions;
+import dev.tidemark.flink.internals.CallStack;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.apache.flink.api.common.JobID;
 import org.apache.flink.api.common.JobStatus;
 import org.apache.flink.api.common.typeinfo.Types;
@@ -32,6 +37,7 @@ import org.apache.flink.configuration.StateBackendOptions;
 import org.apache.flink.configuration.StateRecoveryOptions;
 import org.apache.flink.core.execution.RecoveryClaimMode;
 import org.apache.flink.core.execution.SavepointFormatType;
+import org.apache.flink.core.fs.FileSystem;
 import org.apache.flink.runtime.checkpoint.CheckpointProperties;
 import org.apache.flink.runtime.checkpoint.CheckpointRetentionPolicy;
 import org.apache.flink.runtime.checkpoint.CheckpointsCleaner;
@@ -43,11 +49,14 @@ import org.apache.flink.runtime.highavailability.HighAvailabilityServices;
 import org.apache.flink.runtime.highavailability.HighAvailabilityServicesFactory;
 import org.apache.flink.runtime.highavailability.nonha.embedded.EmbeddedHaServicesWithLeadershipControl;
 import org.apache.flink.runtime.minicluster.MiniCluster;
+import org.apache.flink.runtime.state.RetrievableStreamStateHandle;
 import org.apache.flink.runtime.state.filesystem.AbstractFsCheckpointStorageAccess;
+import org.apache.flink.runtime.state.memory.ByteStreamStateHandle;
 import org.apache.flink.runtime.testutils.CommonTestUtils;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.functions.sink.v2.DiscardingSink;
 import org.apache.flink.streaming.api.functions.source.legacy.SourceFunction;
+import org.apache.flink.util.InstantiationUtil;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -252,7 +261,7 @@ class FailedJobTest {
 
   /** Recovers one checkpoint for any job. */
   public static final class Recovery implements HighAvailabilityServicesFactory {
-    private static volatile CompletedCheckpoint stored;
+    private static volatile RetrievableStreamStateHandle<CompletedCheckpoint> stored;
 
     @Override
     public HighAvailabilityServices createHAServices(Configuration config, Executor executor) {
@@ -263,17 +272,18 @@ class FailedJobTest {
     private static CompletedCheckpointStore store() {
       var store = new StandaloneCompletedCheckpointStore(1);
       assertDoesNotThrow(
-          () -> store.addCheckpointAndSubsumeOldestOne(stored, new CheckpointsCleaner(), () -> {}));
+          () ->
+              store.addCheckpointAndSubsumeOldestOne(
+                  stored.retrieveState(), new CheckpointsCleaner(), () -> {}));
       return store;
     }
   }
 
   /** Starts a JobManager that recovers one with the usual retention, and returns its path. */
   private String recoverAnEarlierJarsCheckpoint(Configuration cluster) throws Exception {
-    var metadata =
-        Files.createFile(Files.createDirectory(folder.resolve("chk-1")).resolve("_metadata"));
+    var metadata = Files.createFile(Files.createTempDirectory(folder, "chk-").resolve("_metadata"));
     var pointer = metadata.getParent().toUri().toString();
-    Recovery.stored =
+    var checkpoint =
         new CompletedCheckpoint(
             new JobID(),
             1,
@@ -285,6 +295,9 @@ class FailedJobTest {
                 CheckpointRetentionPolicy.NEVER_RETAIN_AFTER_TERMINATION),
             AbstractFsCheckpointStorageAccess.resolveCheckpointPointer(pointer),
             null);
+    Recovery.stored =
+        new RetrievableStreamStateHandle<>(
+            new ByteStreamStateHandle("stored", InstantiationUtil.serializeObject(checkpoint)));
     flink.close();
     flink =
         TestFlink.start(
@@ -302,9 +315,8 @@ class FailedJobTest {
     assertTrue(exists(checkpoint));
   }
 
-  /** Expected to fail: see docs/known-issues.md. Flink has not loaded the backend by then. */
-  @Test
-  void butNotIfTheAdaptiveSchedulerFailsItBeforeItHasASlot() throws Exception {
+  /** Flink has not loaded the backend by then. Returns whether the checkpoint is still there. */
+  private boolean failARecoveredJobThatGetsNoSlot() throws Exception {
     var cluster =
         new Configuration()
             .set(JobManagerOptions.SCHEDULER, JobManagerOptions.SchedulerType.Adaptive)
@@ -314,6 +326,75 @@ class FailedJobTest {
     var checkpoint = recoverAnEarlierJarsCheckpoint(cluster);
     flink.terminateTaskManager(0).get();
     assertHasEnded(submit(config), JobStatus.FAILED);
-    assertFalse(exists(checkpoint));
+    return exists(checkpoint);
+  }
+
+  @Test
+  void soDoesOneThatTheAdaptiveSchedulerFailsBeforeItHasASlot() throws Exception {
+    runInANewProcess("no-slot", "java.util", "java.lang");
+  }
+
+  @Test
+  void aFailedJobKeepsItsCheckpointThoughJavaLangIsNotOpen() throws Exception {
+    runInANewProcess("closed", "java.util");
+  }
+
+  /** For what a process can do only at its start, or can never undo. */
+  private void runInANewProcess(String scenario, String... openPackages) throws Exception {
+    var command = new ArrayList<String>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(List.of("-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
+    Stream.of(openPackages)
+        .forEach(it -> command.add("--add-opens=java.base/" + it + "=ALL-UNNAMED"));
+    command.add("-Dtidemark.binary=" + DevCluster.binary());
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), getClass().getName()));
+    command.addAll(List.of(scenario, Files.createDirectory(folder.resolve(scenario)).toString()));
+    var output = folder.resolve("output");
+    var process =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(output.toFile())
+            .start();
+    try {
+      process.waitFor(DevCluster.LIMIT.toSeconds(), TimeUnit.SECONDS);
+      assertTrue(!process.isAlive() && process.exitValue() == 0, Files.readString(output));
+    } finally {
+      process.destroy();
+    }
+  }
+
+  /** Begins as a JobManager with high availability does. */
+  public static void main(String[] args) {
+    try {
+      FileSystem.initialize(
+          new Configuration().set(HighAvailabilityOptions.HA_MODE, Recovery.class.getName()), null);
+      var test = new FailedJobTest();
+      test.folder = Path.of(args[1]);
+      test.start();
+      test.runScenario(args[0]);
+      test.stop();
+      System.exit(0);
+    } catch (Throwable e) {
+      e.printStackTrace();
+      System.exit(1);
+    }
+  }
+
+  private void runScenario(String name) throws Exception {
+    if (name.equals("no-slot")) {
+      assertTrue(failARecoveredJobThatGetsNoSlot(), "the checkpoint is gone");
+      config.set(StateBackendOptions.STATE_BACKEND, "hashmap");
+      assertFalse(failARecoveredJobThatGetsNoSlot(), "another backend's checkpoint is kept");
+    } else {
+      assertEquals(Optional.empty(), CallStack.find(Object.class));
+      config.set(RestartStrategyOptions.RESTART_STRATEGY, "none");
+      var job = run(1);
+      var checkpoint = flink.triggerCheckpoint(job).get();
+      flink.terminateTaskManager(0).get();
+      assertHasEnded(job, JobStatus.FAILED);
+      assertTrue(exists(checkpoint), "the checkpoint is gone");
+      claim(checkpoint);
+      run(2);
+    }
   }
 }

@@ -3,13 +3,11 @@ package dev.tidemark.flink.cluster;
 import dev.tidemark.client.ClientConfig;
 import java.io.DataInputStream;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.apache.flink.core.fs.FSDataInputStream;
 import org.apache.flink.runtime.checkpoint.Checkpoints;
 import org.apache.flink.runtime.state.CompletedCheckpointStorageLocation;
-import org.apache.flink.runtime.state.IncrementalRemoteKeyedStateHandle;
 import org.apache.flink.runtime.state.PhysicalStateHandleID;
 import org.apache.flink.runtime.state.StreamStateHandle;
 
@@ -82,24 +80,12 @@ interface CompletedLocation extends CompletedCheckpointStorageLocation {
 
     static List<SnapshotPath> snapshots(CompletedCheckpointStorageLocation files)
         throws IOException {
-      var snapshots = new ArrayList<SnapshotPath>();
       try (var in = new DataInputStream(files.getMetadataHandle().openInputStream())) {
-        var paths =
+        var metadata =
             Checkpoints.loadCheckpointMetadata(
-                    in, Restored.class.getClassLoader(), files.getExternalPointer())
-                .getOperatorStates()
-                .stream()
-                .flatMap(operator -> operator.getStates().stream())
-                .flatMap(subtask -> subtask.getManagedKeyedState().stream())
-                .filter(IncrementalRemoteKeyedStateHandle.class::isInstance)
-                .flatMap(it -> ((IncrementalRemoteKeyedStateHandle) it).getPrivateState().stream())
-                .map(file -> file.getLocalPath())
-                .filter(path -> path.startsWith(SnapshotPath.SCHEME + ":"));
-        for (var path : paths.toList()) {
-          snapshots.add(SnapshotPath.parse(path));
-        }
+                in, Restored.class.getClassLoader(), files.getExternalPointer());
+        return SnapshotPath.allIn(metadata.getOperatorStates());
       }
-      return snapshots;
     }
 
     @Override

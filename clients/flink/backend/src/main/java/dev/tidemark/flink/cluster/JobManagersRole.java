@@ -1,13 +1,21 @@
 package dev.tidemark.flink.cluster;
 
 import dev.tidemark.flink.config.Settings;
+import dev.tidemark.flink.internals.CallStack;
+import dev.tidemark.flink.internals.CheckpointRecovery;
 import dev.tidemark.flink.internals.RetentionOnFailure;
 import dev.tidemark.flink.internals.StartingJob;
 import java.io.IOException;
 import org.apache.flink.api.common.JobID;
+import org.apache.flink.configuration.Configuration;
+import org.apache.flink.configuration.StateBackendOptions;
 import org.apache.flink.runtime.checkpoint.CheckpointCoordinator;
+import org.apache.flink.runtime.checkpoint.CompletedCheckpoint;
+import org.apache.flink.runtime.jobgraph.JobGraph;
+import org.apache.flink.runtime.jobmanager.HighAvailabilityMode;
 import org.apache.flink.runtime.state.CheckpointStorageLocation;
 import org.apache.flink.runtime.state.memory.NonPersistentMetadataCheckpointStorageLocation;
+import org.apache.flink.runtime.taskexecutor.TaskManagerRunner;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,6 +28,33 @@ final class JobManagersRole {
 
   private JobManagersRole(CheckpointCoordinator coordinator) {
     this.coordinator = coordinator;
+  }
+
+  /**
+   * Call it when the process starts. Flink may fail a recovered job without ever loading its
+   * backend, as the adaptive scheduler does if it gets no slot.
+   */
+  static void prepare(Configuration process) {
+    if (HighAvailabilityMode.isHighAvailabilityModeActivated(process)
+        && !CallStack.has(TaskManagerRunner.class)) {
+      CheckpointRecovery.watch(
+          checkpoint -> {
+            if (isOurs(checkpoint, process)) {
+              RetentionOnFailure.turnOn(checkpoint);
+            }
+          });
+    }
+  }
+
+  /** A claimed savepoint has no snapshots, and the cleanup after a failed job has no graph. */
+  private static boolean isOurs(CompletedCheckpoint recovered, Configuration process)
+      throws IOException {
+    var backend =
+        CallStack.find(JobGraph.class)
+            .flatMap(it -> it.getJobConfiguration().getOptional(StateBackendOptions.STATE_BACKEND))
+            .orElse(process.get(StateBackendOptions.STATE_BACKEND));
+    return backend.startsWith("dev.tidemark.")
+        || !SnapshotPath.allIn(recovered.getOperatorStates().values()).isEmpty();
   }
 
   /** Call it while Flink makes the job's checkpoint storage. It does nothing on a TaskManager. */

@@ -16,6 +16,7 @@ public final class SnapshotFileSystemFactory implements FileSystemFactory {
   @Override
   public void configure(Configuration config) {
     ReleaseTargets.addProcess(new Settings(config));
+    JobManagersRole.prepare(config);
   }
 
   @Override

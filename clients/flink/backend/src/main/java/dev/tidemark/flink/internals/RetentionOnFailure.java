@@ -30,11 +30,15 @@ public final class RetentionOnFailure {
 
   public static void turnOn(CheckpointCoordinator job) throws IOException {
     set(OF_JOB, job, false);
-    // Those that high availability has recovered have the retention of the jar that took them.
     for (var recovered : recovered(job)) {
-      if (!recovered.getExternalPointer().equals(EXTERNAL_POINTER)) {
-        set(OF_COMPLETED, recovered, false);
-      }
+      turnOn(recovered);
+    }
+  }
+
+  /** One that high availability has recovered has the retention of the jar that took it. */
+  public static void turnOn(CompletedCheckpoint recovered) throws IOException {
+    if (!recovered.getExternalPointer().equals(EXTERNAL_POINTER)) {
+      set(OF_COMPLETED, recovered, false);
     }
   }
 

@@ -1,9 +1,6 @@
 package dev.tidemark.flink.internals;
 
-import java.lang.reflect.InaccessibleObjectException;
-import java.lang.reflect.Method;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.apache.flink.runtime.checkpoint.CheckpointCoordinator;
 import org.apache.flink.runtime.checkpoint.CheckpointsCleaner;
 
@@ -20,34 +17,12 @@ public record StartingJob(CheckpointCoordinator coordinator) {
 
   /** False on a TaskManager. */
   public static boolean isOnStack() {
-    var coordinator = CheckpointCoordinator.class.getName();
-    return StackWalker.getInstance()
-        .walk(frames -> frames.anyMatch(it -> it.getClassName().equals(coordinator)));
+    return CallStack.has(CheckpointCoordinator.class);
   }
 
   /** Empty unless {@code java.lang} is open, as Flink's default options make it. */
   public static Optional<StartingJob> find() {
-    try {
-      var frame = Class.forName("java.lang.LiveStackFrame");
-      var walker = (StackWalker) open(frame, "getStackWalker").invoke(null);
-      var locals = open(frame, "getLocals");
-      for (var caller : walker.walk(Stream::toList)) {
-        for (var local : (Object[]) locals.invoke(caller)) {
-          if (local instanceof CheckpointCoordinator it) {
-            return Optional.of(new StartingJob(it));
-          }
-        }
-      }
-      return Optional.empty();
-    } catch (ReflectiveOperationException | InaccessibleObjectException e) {
-      return Optional.empty();
-    }
-  }
-
-  private static Method open(Class<?> owner, String name) throws NoSuchMethodException {
-    var method = owner.getMethod(name);
-    method.setAccessible(true);
-    return method;
+    return CallStack.find(CheckpointCoordinator.class).map(StartingJob::new);
   }
 
   public CheckpointsCleaner cleaner() {
