@@ -31,3 +31,21 @@ A job with a limited restart strategy still fails. We first thought that a backe
 A claimed savepoint gets the same object, and high availability stores it with each checkpoint, so both are covered.
 
 `LiveStackFrame` needs `java.lang` to be open, as Flink's default options make it. A JobManager without that warns and falls back on the shared object, since a leak is better than a loss.
+`aFailedJobKeepsItsCheckpointThoughJavaLangIsNotOpen` runs that in a process of its own.
+
+## Before the backend is loaded
+
+High availability stores each checkpoint with its retention, and c591417b's say to discard on failure. The adaptive scheduler can fail a recovered job before it loads the backend.
+Until then only one call reaches our jar: Flink configures the file system `tidemark` when the process starts.
+
+| option | against it |
+| --- | --- |
+| Keep the snapshots when Flink deletes their paths | Flink deletes `_metadata` and the operators' files at the same time, on other threads, so nothing could be restored. A cancel looks the same, and would leak. |
+| Make the scheduler wait for ever | It changes other backends' jobs, or overrides a user's setting. |
+| Rewrite the stored checkpoints at the start | It races with the recovery and with other JobManagers, and a torn write would lose the job. |
+| Name a wrapper of ours as the type of high availability | Flink's other parts look at that setting too. |
+| The process's deserialization filter | There is only one. A user's own would shut ours out, or fail if it is set later. |
+| **The JDK's factory of such filters** | More reflection. It sees each stream, and leaves the process's filter in force. It can be set only before anything is deserialized, so a job's code cannot be waiting to set it. |
+
+Only the last was built; the others were ruled out by reading Flink. For a stream of high availability, the factory adds a callback that runs once the checkpoint is read, and finds it on the stack.
+It changes the retention if the job names our backend or the checkpoint has a snapshot. No error in it fails a recovery.

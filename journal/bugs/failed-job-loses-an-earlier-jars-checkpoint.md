@@ -1,17 +1,13 @@
 # Just after the jar's upgrade, a job whose restarts ran out lost all its state
 
-t9-1, the rest of [an earlier fix](used-up-restarts-delete-a-flink-jobs-state.md). Found by an independent tester (a model). Fixed in part.
+t9-1 and f14-3, the rest of [an earlier fix](used-up-restarts-delete-a-flink-jobs-state.md). Found by two independent testers (models). Fixed.
 
-**How it showed.** With high availability, a job got the new jar while its nodes were away. It failed before its first new checkpoint, and Flink deleted the old one.
+**How it showed.** With high availability, a job got the new jar while its nodes were away. It failed before its first new checkpoint, and Flink deleted the old one. After the first fix it still did if the adaptive scheduler failed the job for want of a slot (f14-3).
 
-**Cause.** Each recovered checkpoint has its own copy of the retention, as c591417b's JobManager stored it.
+**Cause.** Each recovered checkpoint has its own copy of the retention, as c591417b's JobManager stored it. The adaptive scheduler loads no backend until it has slots.
 
-**Fix.** The JobManager changes those copies too, when it makes the job's storage.
+**Fix.** The JobManager changes those copies [as it reads them](../flink-failures.md#before-the-backend-is-loaded), and again when it makes the job's storage. We first held that no fix was possible, since the stored checkpoint has only Flink's classes.
 
-**Test.** `aFailedJobKeepsTheCheckpointThatAnEarlierJarTook`.
+**Test.** `aFailedJobKeepsTheCheckpointThatAnEarlierJarTook`, `soDoesOneThatTheAdaptiveSchedulerFailsBeforeItHasASlot`. With ZooKeeper and c591417b's jar, the kept checkpoint was then restored with no wrong read. The cleanup after a JobManager that crashed at the job's failure takes the same way, and was not run.
 
-**Cost.** None.
-
-**Left open.** The stored copy stays as it was, and Flink can discard by it without loading the backend. The adaptive scheduler does if the job fails before it has had a slot (f14-3, shown by another independent tester): `butNotIfTheAdaptiveSchedulerFailsItBeforeItHasASlot` is expected to fail. By reading, so does a JobManager that cleans up after one that crashed at the job's failure.
-
-We see no fix. What c591417b stored holds only Flink's classes, so recovering it runs no code of ours. Our first call is the delete of a snapshot's path, when `_metadata` and the operators' files are gone or going. To keep the snapshots then would restore nothing. The changelog's step is a savepoint before the upgrade.
+**Cost.** With high availability, a JobManager walks its stack at each Java deserialization. It needs `java.lang` to be open, as the manual asks. One that has its own `jdk.serialFilterFactory`, or an agent that has deserialized before Flink starts, gets only the second step and logs a warning. So the changelog still advises a savepoint before the upgrade.

@@ -10,4 +10,4 @@ flink-17 of c591417b. Found by the review of c591417b. Fixed.
 
 **Test.** `taskManagersThatSpellTheCheckpointFolderDifferentlyShareTheName`.
 
-**Cost.** Two jobs with one fixed id, whose own settings name no folder, count as one and fence each other.
+**Cost.** Two jobs with one fixed id, whose own settings name no folder, count as one, unless [their clusters differ](twin-submission-fences-a-flink-job.md).

@@ -136,10 +136,10 @@ final class SubtaskState<K> {
     boolean isCanonical = handles.stream().anyMatch(SavepointKeyedStateHandle.class::isInstance);
     var checkpoint = new CheckpointRestore<K>(isCanonical ? List.of() : handles, userCode);
     // Only what the JobManager sends is the same on all TaskManagers.
-    var ids =
-        SnapshotIds.ofSubmission(
-            parameters.getJobID(), new Settings(environment.getJobConfiguration()));
-    var lock = new NameLock(stores.config(), stores.names.job(), parameters.getJobID(), ids);
+    var submitted = environment.getJobConfiguration();
+    var ids = SnapshotIds.ofSubmission(parameters.getJobID(), new Settings(submitted));
+    var lock =
+        new NameLock(stores.config(), stores.names.job(), parameters.getJobID(), ids, submitted);
     boolean ownsState = settings.claimsSavepoint || checkpoint.wasTakenBy(ids);
     lock.acquire(
         environment.getTaskInfo().getAttemptNumber() > 0,

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.tidemark.client.Client;
 import dev.tidemark.client.DevCluster;
+import dev.tidemark.client.Failure;
 import dev.tidemark.client.JobLock;
 import dev.tidemark.flink.cluster.LastRefusal;
 import dev.tidemark.flink.cluster.NameLock;
@@ -13,11 +14,16 @@ import dev.tidemark.flink.config.TidemarkOptions;
 import java.util.concurrent.FutureTask;
 import org.apache.flink.api.common.JobID;
 import org.apache.flink.configuration.CheckpointingOptions;
+import org.apache.flink.configuration.HighAvailabilityOptions;
+import org.apache.flink.configuration.JobManagerOptions;
 import org.apache.flink.runtime.state.KeyedStateHandle;
+import org.apache.flink.util.ExceptionUtils;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Two Flink jobs with one {@code tidemark.job}. The tests mostly wait, so they run at once. */
 class NameLockTest {
@@ -42,6 +48,49 @@ class NameLockTest {
     var later = job.checkpoint(first, 2);
     job.end();
     assertEquals(expected, new Sample(job.sync(later)).read());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"none,jobmanager.rpc.address", "zookeeper,high-availability.cluster-id"})
+  @Execution(ExecutionMode.CONCURRENT)
+  void soIsTheSameSubmissionToAnotherFlinkCluster(String availability, String differing)
+      throws Exception {
+    job.submitted.set(HighAvailabilityOptions.HA_MODE, availability).setString(differing, "first");
+    var first = job.sync();
+    var sample = new Sample(first).write(1);
+    job.submitted.setString(differing, "second");
+    assertWaitsFor(job.id);
+
+    var expected = sample.write(2).read();
+    var checkpoint = job.checkpoint(first, 1);
+    job.submitted.setString(differing, "first");
+    assertEquals(expected, new Sample(job.sync(checkpoint)).read());
+  }
+
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
+  void withHighAvailabilityAJobKeepsItsNameAtANewAddress() throws Exception {
+    job.submitted
+        .set(HighAvailabilityOptions.HA_MODE, "zookeeper")
+        .set(JobManagerOptions.ADDRESS, "first");
+    var first = job.sync();
+    var expected = new Sample(first).write(1).read();
+    var checkpoint = job.checkpoint(first, 1);
+    job.submitted.set(JobManagerOptions.ADDRESS, "second");
+    assertEquals(expected, new Sample(job.sync(checkpoint)).read());
+  }
+
+  /** Expected to fail: see docs/known-issues.md. It looks like the first one's restart. */
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
+  void aTwinWithTheSameIdAndAddressesFencesTheFirstJob() throws Exception {
+    var first = job.sync();
+    new Sample(first).write(1);
+    job.sync();
+    var thrown = assertThrows(Exception.class, () -> job.checkpoint(first, 1));
+    assertEquals(
+        Failure.Kind.FENCED,
+        ExceptionUtils.findThrowable(thrown, Failure.class).orElseThrow().kind());
   }
 
   /** That it can be taken from a job without any process is in docs/known-issues.md. */

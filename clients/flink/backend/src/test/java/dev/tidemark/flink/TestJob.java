@@ -79,6 +79,9 @@ public final class TestJob implements AutoCloseable {
   private final MockEnvironment environment = Mockito.spy(MockEnvironment.builder().build());
   final Configuration taskManagerConfig = environment.getTaskManagerInfo().getConfiguration();
 
+  /** What the JobManager sends to each subtask. */
+  final Configuration submitted = environment.getJobConfiguration();
+
   /** Why the backend has failed tasks from outside their own code. */
   final List<Throwable> taskFailures = new CopyOnWriteArrayList<>();
 

@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.apache.flink.api.common.JobID;
+import org.apache.flink.configuration.Configuration;
 import org.apache.flink.util.UserCodeClassLoader;
 
 /**
@@ -39,8 +40,9 @@ public record NameLock(ClientConfig config, String name, String flinkJob) {
   private static final Map<NameLock, CountDownLatch> KEPT = new ConcurrentHashMap<>();
 
   /** Jobs of two Flink clusters may have one id, but then not one tag. */
-  public NameLock(ClientConfig config, String name, JobID job, SnapshotIds ids) {
-    this(config, name, "the Flink job " + job + " " + ids);
+  public NameLock(
+      ClientConfig config, String name, JobID job, SnapshotIds ids, Configuration submitted) {
+    this(config, name, "the Flink job " + job + " " + ids.onCluster(submitted));
   }
 
   /** Another job has the name, and is running. */

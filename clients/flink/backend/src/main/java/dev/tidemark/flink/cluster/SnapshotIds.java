@@ -5,7 +5,14 @@ import dev.tidemark.flink.config.Settings;
 import java.nio.charset.StandardCharsets;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.apache.flink.api.common.JobID;
+import org.apache.flink.configuration.ConfigOption;
+import org.apache.flink.configuration.Configuration;
+import org.apache.flink.configuration.HighAvailabilityOptions;
+import org.apache.flink.configuration.JobManagerOptions;
+import org.apache.flink.configuration.RestOptions;
+import org.apache.flink.runtime.jobmanager.HighAvailabilityMode;
 
 /**
  * The ids of one Flink job's checkpoints' snapshots. Each has the job's tag in its top 24 bits, and
@@ -30,6 +37,23 @@ public record SnapshotIds(int jobTag) {
   /** Also tells apart two submissions of one job from different savepoints. */
   public static SnapshotIds ofSubmission(JobID job, Settings settings) {
     return hash(job + " " + settings.checkpointFolder(job) + " " + settings.savepointPath);
+  }
+
+  /**
+   * For a lock's holder, which must differ between two Flink clusters that run one submission. With
+   * high availability a cluster's addresses change, and its id does not.
+   */
+  SnapshotIds onCluster(Configuration job) {
+    Stream<ConfigOption<?>> options =
+        HighAvailabilityMode.isHighAvailabilityModeActivated(job)
+            ? Stream.of(
+                HighAvailabilityOptions.HA_CLUSTER_ID, HighAvailabilityOptions.HA_STORAGE_PATH)
+            : Stream.of(
+                JobManagerOptions.ADDRESS,
+                JobManagerOptions.PORT,
+                RestOptions.ADDRESS,
+                RestOptions.PORT);
+    return hash(jobTag + " " + options.map(job::getValue).toList());
   }
 
   private static SnapshotIds hash(String identity) {
