@@ -73,6 +73,8 @@ pub(crate) struct ClusterState {
     pub cluster: Option<u64>,
     /// The member that it expects to found a cluster, while the placement is not its own.
     pub founder: Option<MemberId>,
+    /// While it is kept waiting: the members whose leases say that they cannot read the placement.
+    pub blind: Vec<MemberId>,
     pub lease_ends: LeaseTime,
     /// When every stripe had last taken a heartbeat, if storage has several.
     pub last_heartbeat: Option<Instant>,

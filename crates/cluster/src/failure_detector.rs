@@ -161,6 +161,13 @@ impl FailureDetector {
         troubled.map(|lease| (lease.address.clone(), lease.trouble())).collect()
     }
 
+    /// The live members whose leases say that they cannot read the placement.
+    pub fn blind(&self) -> Vec<MemberId> {
+        let live = self.entries.iter().filter(|(_, it)| !it.is_late() && !it.is_revoked());
+        let blind = live.filter(|(_, it)| it.lease.as_ref().is_some_and(|lease| lease.is_blind));
+        blind.map(|(&id, _)| id).collect()
+    }
+
     pub fn longest_lease(&self) -> Duration {
         self.entries.values().map(|entry| entry.duration).max().unwrap_or_default()
     }

@@ -122,6 +122,9 @@ pub(crate) struct Lease {
     /// It is `full`, but its standbys can give way to more primaries.
     #[prost(bool, tag = "29")]
     pub has_standbys_to_evict: bool,
+    /// It cannot read the placement, so it can admit no node.
+    #[prost(bool, tag = "30")]
+    pub is_blind: bool,
 }
 
 impl Lease {

@@ -91,16 +91,23 @@ impl Renewer<'_> {
         tracing::info!(member = %self.id, "gave up the lease");
     }
 
-    /// The member has been removed for good, or it has slots that it cannot serve, or it is draining and
+    /// The member has been removed for good, or it may have slots that it cannot serve, or it is draining and
     /// no slot needs it any more.
     fn is_over(&self, state: &ClusterState) -> bool {
         let placement = &state.placement;
         let is_needed = |member| placement.needs(member, state.drain_timed_out);
         let has_slots = |member| placement.slots.iter().any(|slot| slot.role(member) != Role::None);
         let is_failing = is_failure(self.shared.review.lock().verdict);
+        let may_have_slots = || state.index.is_some_and(has_slots) || self.is_blind();
         placement.is_barred(self.id)
-            || (is_failing && state.index.is_some_and(has_slots))
+            || (is_failing && may_have_slots())
             || (state.is_draining && !state.index.is_some_and(is_needed))
+    }
+
+    /// Whether it has waited for the placement for as long as a lease.
+    fn is_blind(&self) -> bool {
+        let Shared { env, config, review, .. } = self.shared;
+        review.lock().placement_reads.delay(env.now()) >= config.lease
     }
 
     fn next_lease(&mut self) -> Lease {
@@ -134,6 +141,7 @@ impl Renewer<'_> {
             trouble,
             is_unproven,
             reaches_a_peer,
+            is_blind: self.is_blind(),
             full: room.is_full,
             has_standbys_to_evict: room.has_standbys_to_evict,
             refused: BTreeSet::from_iter(refused).into_iter().collect(),

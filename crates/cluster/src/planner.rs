@@ -113,6 +113,7 @@ impl<'a> Planner<'a> {
         if duty != Duty::None || has_waited {
             self.read_leases(&placement, duty, latency).await;
         }
+        state.write().blind = if has_waited { self.detector.blind() } else { Vec::new() };
         if duty == Duty::None {
             return config.lease / 4;
         }

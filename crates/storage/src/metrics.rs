@@ -43,12 +43,15 @@ pub struct Uploads {
 /// Gives the account that a request for this path is charged to.
 type AccountOf = fn(&str) -> Option<&str>;
 
+/// Each upload is followed by a swap in the first of them, and may be by one in the second.
+type CommitFolders = [&'static str; 2];
+
 /// A [`Bucket`] that counts its requests and failures.
 pub struct MeteredBucket {
     env: Env,
     bucket: Arc<dyn Bucket>,
     account_of: AccountOf,
-    commit_folder: &'static str,
+    commit_folders: CommitFolders,
     state: Mutex<State>,
 }
 
@@ -60,7 +63,8 @@ struct State {
     writes: Silence,
     /// Also among the `writes`.
     uploads: UploadState,
-    commits: UploadState,
+    /// For each of the [`CommitFolders`].
+    commits: [UploadState; 2],
     /// When an upload of no account last succeeded.
     trial_succeeded: Option<Instant>,
     failed_reads: BTreeMap<String, Range<u64>>,
@@ -94,24 +98,24 @@ enum Kind {
     Get(u64, u64),
     Put,
     Upload,
-    Commit,
+    /// With the index of its folder.
+    Commit(usize),
     List,
 }
 
 impl Storage {
-    /// The same storage, with all its requests counted by the returned bucket. Each upload is followed by a swap in
-    /// `commit_folder`.
+    /// The same storage, with all its requests counted by the returned bucket.
     pub fn metered(
         self,
         account_of: AccountOf,
-        commit_folder: &'static str,
+        commit_folders: CommitFolders,
     ) -> (Self, Arc<MeteredBucket>) {
         let (env, bucket) = (self.env.clone(), self.bucket.clone());
         let metered = Arc::new(MeteredBucket {
             env,
             bucket,
             account_of,
-            commit_folder,
+            commit_folders,
             state: Mutex::default(),
         });
         (Self { bucket: metered.clone(), ..self }, metered)
@@ -133,10 +137,10 @@ impl MeteredBucket {
     /// As of now.
     pub fn uploads(&self) -> Uploads {
         let (now, state) = (self.env.now(), self.state.lock());
-        let kinds = [&state.uploads, &state.commits].into_iter();
+        let kinds = [&state.uploads].into_iter().chain(&state.commits);
         let worst = kinds.filter_map(|it| Some((it.failing_since(now)?, it.tried))).min();
-        let succeeded =
-            state.uploads.succeeded.map(|at| at.min(state.commits.succeeded.unwrap_or(at)));
+        let committed = state.commits.iter().filter_map(|it| it.succeeded);
+        let succeeded = state.uploads.succeeded.map(|at| committed.fold(at, Ord::min));
         Uploads {
             failing_for: worst.map_or(Duration::ZERO, |(since, _)| now - since),
             tried_ago: worst.map_or(Duration::ZERO, |(since, tried)| now - tried.max(since)),
@@ -146,6 +150,7 @@ impl MeteredBucket {
     }
 
     /// The paths and ranges of some of the GETs for an account that have failed since the last call.
+    /// Listings are among them, with the range `0..0`.
     pub fn take_failed_reads(&self) -> BTreeMap<String, Range<u64>> {
         std::mem::take(&mut self.state.lock().failed_reads)
     }
@@ -190,7 +195,7 @@ impl State {
     fn uploads(&mut self, kind: Kind) -> Option<&mut UploadState> {
         match kind {
             Kind::Upload => Some(&mut self.uploads),
-            Kind::Commit => Some(&mut self.commits),
+            Kind::Commit(folder) => Some(&mut self.commits[folder]),
             Kind::Get(..) | Kind::Put | Kind::List => None,
         }
     }
@@ -271,11 +276,14 @@ impl Drop for Attempt<'_> {
         if let Some(uploads) = state.uploads(self.kind) {
             uploads.end(self.began, now, outcome.as_ref().map(Result::is_ok));
         }
+        let is_told =
+            matches!(outcome, Some(Err(_))) && state.failed_reads.len() < MAX_FAILED_READS;
         match (self.kind, &outcome, self.account.is_empty()) {
-            (Kind::Get(start, end), Some(Err(_)), false)
-                if state.failed_reads.len() < MAX_FAILED_READS =>
-            {
+            (Kind::Get(start, end), _, false) if is_told => {
                 state.failed_reads.insert(self.path.into(), start..end);
+            }
+            (Kind::List, _, false) if is_told => {
+                _ = state.failed_reads.insert(self.path.into(), 0..0)
             }
             (Kind::Upload, Some(Ok(())), true) => state.trial_succeeded = Some(now),
             _ => {}
@@ -320,10 +328,10 @@ impl Bucket for MeteredBucket {
     }
 
     async fn put(&self, path: &str, bytes: Bytes, condition: Condition<'_>) -> Result<Tag, Error> {
+        let folder = self.commit_folders.iter().position(|it| path.starts_with(it));
         let kind = match condition {
             Condition::None if !bytes.is_empty() => Kind::Upload,
-            _ if path.starts_with(self.commit_folder) => Kind::Commit,
-            _ => Kind::Put,
+            _ => folder.map_or(Kind::Put, Kind::Commit),
         };
         self.count(kind, path, self.bucket.put(path, bytes, condition)).await
     }
@@ -362,7 +370,7 @@ mod tests {
     fn metered() -> (Storage, Arc<MeteredBucket>) {
         let env = Env::seeded(1);
         let storage = Storage::new(env.clone(), Arc::new(Cloud::in_memory(env)));
-        storage.metered(|path| Some(path.split_once('/')?.0), "manifests")
+        storage.metered(|path| Some(path.split_once('/')?.0), ["manifests", "spares"])
     }
 
     #[tokio::test]
@@ -406,14 +414,20 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn uploads_fail_while_their_commits_do_though_all_other_writes_work() {
-        let (storage, metered) = metered();
-        let hanging = metered.count::<()>(Kind::Commit, "manifests/1", std::future::pending());
-        metered.env.timeout(ATTEMPT_TIMEOUT, hanging).await.unwrap_err();
-        storage.put("files/1", "file".into()).await.unwrap();
-        storage.swap("fences/1", None, "fence".into()).await.unwrap();
-        assert_eq!(metered.uploads().failing_for, ATTEMPT_TIMEOUT);
-        storage.swap("manifests/1", None, "manifest".into()).await.unwrap();
-        assert_eq!(metered.uploads().failing_for, Duration::ZERO);
+        for (folder, [failing, other]) in
+            [["manifests/1", "spares/1"], ["spares/1", "manifests/1"]].into_iter().enumerate()
+        {
+            let (storage, metered) = metered();
+            let hanging =
+                metered.count::<()>(Kind::Commit(folder), failing, std::future::pending());
+            metered.env.timeout(ATTEMPT_TIMEOUT, hanging).await.unwrap_err();
+            storage.put("files/1", "file".into()).await.unwrap();
+            storage.swap("fences/1", None, "fence".into()).await.unwrap();
+            storage.swap(other, None, "manifest".into()).await.unwrap();
+            assert_eq!(metered.uploads().failing_for, ATTEMPT_TIMEOUT);
+            storage.swap(failing, None, "manifest".into()).await.unwrap();
+            assert_eq!(metered.uploads().failing_for, Duration::ZERO);
+        }
     }
 
     #[tokio::test(start_paused = true)]
@@ -432,7 +446,9 @@ mod tests {
             let hanging = metered.count::<()>(Kind::Get(3, 7), path, std::future::pending());
             metered.env.timeout(ATTEMPT_TIMEOUT, hanging).await.unwrap_err();
         }
-        let failed = [("files/1".into(), 3..7), ("files/2".into(), 3..7)];
+        let hanging = metered.count::<()>(Kind::List, "files/3", std::future::pending());
+        metered.env.timeout(ATTEMPT_TIMEOUT, hanging).await.unwrap_err();
+        let failed = [("files/1".into(), 3..7), ("files/2".into(), 3..7), ("files/3".into(), 0..0)];
         assert_eq!(metered.take_failed_reads(), failed.into());
         assert!(metered.take_failed_reads().is_empty());
     }

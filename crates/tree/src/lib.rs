@@ -44,8 +44,8 @@ pub use crate::constants::LATE_PUT_WINDOW;
 pub use crate::error::Error;
 pub use crate::forest::Forest;
 pub use crate::format::{
-    ImageFile, MANIFESTS, PartitionMeta, Replay, Row, Snapshot, SnapshotChanges, SnapshotImage,
-    job_of, manifest_path, partition_of,
+    COMMIT_FOLDERS, ImageFile, PartitionMeta, Replay, Row, Snapshot, SnapshotChanges,
+    SnapshotImage, job_of, manifest_path, partition_of,
 };
 pub use crate::inspect::{
     FileSummary, Garbage, ListPosition, ManifestSummary, PartitionList, StoredPartition,

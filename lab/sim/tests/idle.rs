@@ -45,7 +45,8 @@ async fn other_bytes(client: &Client, storage: &Storage) -> i64 {
 async fn an_idle_partition_makes_no_request_and_takes_under_64_kb() {
     let env = Env::seeded(1);
     let storage = Storage::new(env.clone(), Arc::new(Cloud::in_memory(env.clone())));
-    let (storage, meter) = storage.metered(|path| path.split('/').next(), "manifests");
+    let (storage, meter) =
+        storage.metered(|path| path.split('/').next(), tidemark_tree::COMMIT_FOLDERS);
     let network = PerfectNetwork::new(&env, 5040);
     for address in NODES {
         network.start(address, &storage).await;

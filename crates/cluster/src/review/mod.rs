@@ -153,10 +153,16 @@ async fn probe_loop(shared: &Shared, host: &dyn Host) {
 
 /// The members on either side of this node, or of the placement's end if it is no member. Those in trouble
 /// do not count toward their number, so that a node within a failing zone comes to hear from a sound one.
+///
+/// A node that has never been admitted may be on a copy of the bucket. It probes only the members that keep it
+/// waiting because they cannot read, to show them that storage works.
 fn neighbours(shared: &Shared) -> Vec<MemberEntry> {
     let in_trouble = shared.review.lock().members_in_trouble();
     let state = shared.state.read();
-    let Some(placement) = state.own_placement() else { return Vec::new() };
+    let Some(placement) = state.own_placement() else {
+        let members = state.placement.members.iter();
+        return members.filter(|it| state.blind.contains(&it.id)).cloned().collect();
+    };
     let (before, after) = placement.members.split_at(state.index.unwrap_or(0) as usize);
     let is_other = |it: &&MemberEntry| !["", &shared.config.address].contains(&&*it.address);
     let mut ring = after.iter().chain(before).filter(is_other);
@@ -177,7 +183,8 @@ fn neighbours(shared: &Shared) -> Vec<MemberEntry> {
 async fn probe(shared: &Shared, host: &dyn Host, peer: MemberEntry) {
     let (member, timeout) = (peer.id.random, Limits::of(peer.lease()).probe_timeout);
     let (sent, request) = (shared.env.now(), message(shared, member));
-    let outcome = host.probe(shared.cluster.get(), &peer.address, request, timeout).await;
+    let cluster = shared.state.read().placement.cluster;
+    let outcome = host.probe(cluster, &peer.address, request, timeout).await;
     let (now, mut review) = (shared.env.now(), shared.review.lock());
     let took = match outcome {
         // Another node may have been given the same address.

@@ -196,8 +196,8 @@ impl Review {
         let own = Probe { member: member.unwrap_or(u64::MAX), ..self.message(now, 0) };
         let is_member = |says: &Probe| members.iter().any(|it| it.id.random == says.member);
         let fresh = self.heard.iter().filter(|(_, (heard, _))| now - *heard < limits.heard_for);
-        let witnesses: Vec<_> = fresh
-            .filter(|(_, (_, says))| is_member(says) && !is_failure(says.trouble()))
+        let (witnesses, applicants) = fresh
+            .filter(|(_, (_, says))| !is_failure(says.trouble()))
             .map(|(peer, (heard, says))| Witness {
                 says,
                 heard_ago: now - *heard,
@@ -205,7 +205,7 @@ impl Review {
                     .max(Duration::from_micros(says.storage_peak_us)),
                 answers_in: self.watched.get(&says.member).map_or(Duration::MAX, RecentDelay::mean),
             })
-            .collect();
+            .partition(|it| is_member(it.says));
         let is_cut_off = self.is_cut_off
             && self.heard.is_empty()
             && self.watched.values().all(|delay| delay.mean() >= limits.no_answers);
@@ -215,6 +215,7 @@ impl Review {
             storage: self.storage.mean_within(limits.storage_timeout),
             storage_failing_for: self.storage_failing_for.unwrap_or_default(),
             witnesses,
+            applicants,
             is_cut_off,
             has_failed_alone: self.has_failed_alone,
             reads_fail_alone: self.reads_fail_alone,
@@ -235,6 +236,7 @@ impl Review {
     fn seems_to_serve(&self, says: &Probe, limits: Limits) -> bool {
         let answers = self.watched.get(&says.member).is_none_or(|it| it.mean() < limits.no_answers);
         answers
+            && (says.trouble() == Trouble::None || is_slowness(says.trouble()))
             && says.storage_peak_us < micros(limits.no_storage)
             && says.uploads_failing_us == 0
             && says.failed_read.is_none()

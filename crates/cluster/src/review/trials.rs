@@ -2,6 +2,7 @@
 //! tasks uploads nothing, and a warm one reads nothing.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use futures::future::{join_all, select_ok};
 use tidemark_protocol::wire::{FailedRead, Trouble};
@@ -99,7 +100,12 @@ pub(super) async fn peers_read_loop(shared: &Shared) {
 /// Whether storage answers in time, if only that the object is gone.
 async fn try_read(shared: &Shared, FailedRead { path, start, end }: &FailedRead) -> bool {
     let range = *start..start.saturating_add(TRIAL_READ_BYTES).min(*end);
-    let read = shared.storage.get_range(path, range, || async { true });
+    let read = async {
+        match end {
+            0 => shared.storage.walk(path, Arc::new(|_| {})).await,
+            _ => shared.storage.get_range(path, range, || async { true }).await.map(drop),
+        }
+    };
     let answer = shared.env.timeout(Limits::of(shared.config.lease).storage_timeout, read).await;
     answer.is_ok_and(|answer| !answer.is_err_and(|error| error.is_failure()))
 }

@@ -22,6 +22,8 @@ pub(super) struct Evidence<'a> {
     /// For how long each of its samples has been too slow for a lease.
     pub storage_failing_for: Duration,
     pub witnesses: Vec<Witness<'a>>,
+    /// Nodes that wait to be admitted. They have no vote, but can show that storage works.
+    pub applicants: Vec<Witness<'a>>,
     /// It hears from no peer, while the lease of one shows that the others reach each other.
     pub is_cut_off: bool,
     /// One of its uploads has failed before a peer's succeeded, and one that began afterwards.
@@ -121,7 +123,11 @@ impl Evidence<'_> {
             it.was_within(it.says.storage_worked_ago_us, self.storage_failing_for / 2)
         };
         self.most_say(|it| Some(is_faster(it)))
-            || self.witnesses.iter().any(|it| is_faster(it) && has_proof(it))
+            || self
+                .witnesses
+                .iter()
+                .chain(&self.applicants)
+                .any(|it| is_faster(it) && has_proof(it))
     }
 
     /// Uploads may be rare, so only a peer whose upload has succeeded since shows that they can.

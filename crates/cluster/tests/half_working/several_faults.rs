@@ -309,3 +309,60 @@ async fn a_long_probation_ends_when_the_only_other_node_fails() {
         assert_all_tasks_avoid(&world, &[0]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_joins_although_no_member_can_read() {
+    for (seed, members) in (0..8).zip([1, 2, 4, 7].into_iter().cycle()) {
+        let mut world = World::running(seed, members, 12).await;
+        world.set_faults(Faults { reads_fail: true, ..Faults::default() });
+        assert_nothing_moves(&mut world, 20).await;
+        world.start(1);
+        world.run(RECOVERY_S).await;
+        assert_all_tasks_avoid(&world, &Vec::from_iter(0..members));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_cannot_read_keeps_no_slot_that_it_has_not_heard_of() {
+    for seed in 0..8 {
+        let mut world = World::running(seed, 2, 12).await;
+        world.start(1);
+        while !world.nodes[2].member.is_admitted() {
+            world.tick().await;
+        }
+        world.nodes[2].link.faults.lock().reads_fail = true;
+        world.run(RECOVERY_S).await;
+        assert_eq!(world.nodes[0].member.status().members.len(), 2);
+        world.nodes.remove(0);
+        world.run(RECOVERY_S).await;
+        assert_eq!(world.primaries(), [12, 0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_cannot_list_a_folder_loses_its_tasks_only_if_others_can() {
+    let (mut world, faults) =
+        (World::running(1, 3, 12).await, Faults { file_listings_fail: true, ..Faults::default() });
+    world.set_faults(faults);
+    assert_nothing_moves(&mut world, 60).await;
+    world.set_faults(Faults::default());
+    assert_nothing_moves(&mut world, 20).await;
+    *world.nodes[0].link.faults.lock() = faults;
+    assert_loses_its_tasks(&mut world, 0, RECOVERY_S, Trouble::UploadsFail).await;
+    assert_comes_back(&mut world).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_nodes_do_not_keep_each_other_on_probation_when_the_third_fails() {
+    let mut world = World::running(1, 3, 12).await;
+    for well_s in [15, 25, 40, 70, 10] {
+        world.nodes[1..].iter().for_each(|node| *node.link.faults.lock() = slow_storage(1800));
+        world.run(12).await;
+        world.set_faults(Faults::default());
+        world.run(well_s).await;
+    }
+    assert_eq!(world.primaries(), [12, 0, 0]);
+    fail_uploads(&world, &[0]);
+    world.run(RECOVERY_S).await;
+    assert_all_tasks_avoid(&world, &[0]);
+}

@@ -29,6 +29,8 @@ pub struct Faults {
     pub uploads_fail: bool,
     pub reads_fail: bool,
     pub file_reads_fail: bool,
+    /// Its node keeps trying them.
+    pub file_listings_fail: bool,
     /// Every PUT under `files/`.
     pub file_writes_fail: bool,
     /// This many GETs in a hundred fail.
@@ -158,6 +160,9 @@ impl Bucket for Link {
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<Listed>, Error> {
+        if self.faults.lock().file_listings_fail && prefix.starts_with("files/") {
+            return Err(Error::Unavailable("listings of files fail".into()));
+        }
         let (prefix, delay) = (prefix.to_owned(), self.faults.lock().listing_delay);
         if !delay.is_zero() {
             self.env.sleep(delay).await;

@@ -96,7 +96,9 @@ impl Host for TestHost {
         let Ailments { reads_files, reads_bad_file, .. } = self.network.ailments(&self.address);
         let good = (reads_files && self.link.faults.lock().file_reads_fail).then_some("files/1");
         let paths = good.into_iter().chain(reads_bad_file.then_some(bucket::BAD_FILE));
-        paths.map(|path| (path.into(), 0..100)).collect()
+        let listing =
+            self.link.faults.lock().file_listings_fail.then(|| ("files/job".into(), 0..0));
+        paths.map(|path| (path.into(), 0..100)).chain(listing).collect()
     }
 
     fn probe<'a>(

@@ -12,6 +12,8 @@ use crate::error::{Error, Problem};
 pub const MANIFESTS: &str = "manifests";
 pub const FENCES: &str = "fences";
 const SPARES: &str = "spares";
+/// The folders that a commit writes to, in that order.
+pub const COMMIT_FOLDERS: [&str; 2] = [MANIFESTS, SPARES];
 
 /// Where one partition's manifest, spare, fence and files are.
 pub struct Paths {
