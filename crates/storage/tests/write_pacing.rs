@@ -48,7 +48,11 @@ impl Bucket for Limited {
 async fn gaps(work: impl AsyncFnOnce(&Env, Storage)) -> Vec<Duration> {
     let env = Env::seeded(1);
     let bucket = Arc::new(Limited(env.clone(), Mutex::default()));
-    work(&env, Storage::new(env.clone(), bucket.clone()).metered(|_| None, "manifests").0).await;
+    work(
+        &env,
+        Storage::new(env.clone(), bucket.clone()).metered(|_| None, ["manifests", "spares"]).0,
+    )
+    .await;
     bucket.1.lock().windows(2).map(|pair| pair[1] - pair[0]).collect()
 }
 
