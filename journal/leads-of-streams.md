@@ -8,8 +8,8 @@
 | The client needs `jdk.management` | A JVM without that module. | [It did](bugs/client-fails-on-a-trimmed-runtime.md). Fixed. |
 | The index by time may get the entry of a row that was deleted before its turn | `aRowThatIsDeletedWhileItWaitsForItsEntryStaysDeleted`. | It does, with no harm: an emission looks each entry's row up, finds none, and the entry expires. |
 | `memberTimeout` is the consumer's with `group.protocol=streams` | A frozen instance, and a session of 6 s on the broker. | [Its old row won](bugs/zombie-outlasts-the-brokers-session-timeout.md). Fixed. |
-| A saved checkpoint and a claimed producer identity can undo each other | Only read. | They can: both are one committed offset, and Kafka has no conditional commit. A checkpoint that stays is still true. An identity that is put back has the same producer id, unless that id has just changed, and the next owner derives the new id again unless all nodes have restarted too. What is left is one more way for [the broker's fence to lapse](../docs/known-issues.md#lost-data). Not changed. |
-| A thread dies with `group.protocol=streams` during an import (known-37) | Only read. | That thread ran on RocksDB, with no class of Tidemark's between Streams and its consumer. Ours makes a timeout of the same error. The rejoins on 4.2 were not repeated, so that version stays refused. |
+| A saved checkpoint and a claimed producer identity can undo each other | Only read. | They can: both are one committed offset, and Kafka has no conditional commit. A checkpoint that stays is still true. An identity that is put back has the same producer id, unless that id has just changed, and the next owner derives the new id again unless all nodes have restarted too. What is left is one more way for [the broker's fence to lapse](../docs/known-issues.md#lost-data). Not changed: only a second group would keep the two apart, and each job would need a new right for that. |
+| A thread dies with `group.protocol=streams` during an import (known-37) | `onRocksDbAThreadThatIsFencedAsItsTaskStartsJoinsAgain`, which is expected to fail. | **Open,** and no change of ours can reach it. That thread ran on RocksDB, with no class of Tidemark's between Streams and its consumer. Ours makes a timeout of the same error. The rejoins on 4.2 were not repeated, so that version stays refused. |
 
 ## Our consumer beside Kafka's
 

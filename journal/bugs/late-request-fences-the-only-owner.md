@@ -23,7 +23,7 @@ Each open now writes before it calls any node, so an outage of the nodes does no
 
 **Test.** `or_it_comes_from_an_earlier_open`.
 
-**Cost.** One more transaction in each open. A zombie whose successor stalls for 15 s before that write opens again, and fences it. That loses no commit. No rule can avoid it, since the broker has then seen just what it sees of a late request.
+**Cost.** One more transaction in each open. A zombie whose successor stalls for 15 s before that write opens again, and fences it. That loses no commit. No rule can avoid it, since the broker has then seen just what it sees of a late request. That stays **open**, and `a_zombie_is_fenced_though_its_successors_open_stalls` is expected to fail.
 
 ## Its own record was taken for a successor's
 

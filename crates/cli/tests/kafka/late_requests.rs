@@ -8,7 +8,7 @@ use rdkafka::ClientConfig;
 use rdkafka::admin::{NewTopic, TopicReplication};
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::message::{Header, OwnedHeaders};
-use rdkafka::producer::{BaseRecord, Producer as _};
+use rdkafka::producer::{BaseProducer, BaseRecord, Producer as _};
 use tidemark_client::{
     Changelog, Error, LogError, PartitionId, Producer, Store, StoreSpec, Timestamp,
 };
@@ -241,6 +241,23 @@ pub async fn or_it_comes_from_an_earlier_open(world: &World) {
     let outcome = producer.commit(1).await;
     assert!(matches!(outcome, Err(LogError::Unavailable(_))), "it has no newer owner: {outcome:?}");
     fence(&world.log, &cards).await.commit(1).await.unwrap();
+}
+
+/// Expected to fail: see docs/known-issues.md. The zombie is told to open again, since the broker has seen just
+/// what it has in the case above.
+pub async fn a_zombie_is_fenced_though_its_successors_open_stalls(world: &World) {
+    let (proxy, _) = Proxy::start(world).await;
+    let (log, cards) = proxy.job(world, "stalled").await;
+    let mut zombie = fence(&log, &cards).await;
+    zombie.commit(1).await.unwrap();
+    // It stands for an open that has got its epoch, and has yet to write.
+    let mut config = ClientConfig::new();
+    config.set("bootstrap.servers", world.broker.address().to_string());
+    config.set("transactional.id", "stalled-tidemark-0");
+    let successor: BaseProducer = config.create().unwrap();
+    block_in_place(|| successor.init_transactions(TIMEOUT)).unwrap();
+    let outcome = zombie.commit(2).await;
+    assert!(matches!(outcome, Err(LogError::Unavailable(_))), "it is mended: {outcome:?}");
 }
 
 /// To the producer this is what a deposed leader's answer to its open comes to.

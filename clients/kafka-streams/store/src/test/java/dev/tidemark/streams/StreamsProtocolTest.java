@@ -1,7 +1,9 @@
 package dev.tidemark.streams;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertSame;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidemark.client.DevCluster;
@@ -30,8 +32,10 @@ import org.apache.kafka.streams.processor.PunctuationType;
 import org.apache.kafka.streams.processor.api.ContextualProcessor;
 import org.apache.kafka.streams.processor.api.ProcessorContext;
 import org.apache.kafka.streams.processor.api.Record;
+import org.apache.kafka.streams.processor.internals.StreamThread;
 import org.apache.kafka.streams.state.Stores;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.platform.commons.support.HierarchyTraversalMode;
 import org.junit.platform.commons.support.ReflectionSupport;
 
@@ -161,6 +165,41 @@ class StreamsProtocolTest {
     public void close() {
       throw new TaskMigratedException("on purpose");
     }
+  }
+
+  /**
+   * Expected to fail: see docs/known-issues.md. No class of ours runs in this job. As its task
+   * starts, it asks for its offsets under an id that the group does not have.
+   */
+  @Test
+  void onRocksDbAThreadThatIsFencedAsItsTaskStartsJoinsAgain() {
+    assumeTrue(StreamsVersion.hasStableStreamsProtocol());
+    Broker.create(1, job, out);
+    Broker.PRODUCER.send(new ProducerRecord<>(job, "k", "v"));
+    var builder = new StreamsBuilder();
+    builder.<String, String>stream(job)
+        .process(
+            () -> {
+              if (Thread.currentThread() instanceof StreamThread) {
+                spoilIdForOffsets();
+              }
+              return new Quitter();
+            })
+        .to(out);
+    var props = Instance.onRocksDb(job, Map.of("group.protocol", "streams"));
+    try (var instance = new Instance(builder.build(), props)) {
+      Executable runs = () -> instance.await("the record", () -> rejoins.get() > 0);
+      UnsupportedSettingsTest.assertSays(
+          "The coordinator is not aware of this member", assertThrows(AssertionError.class, runs));
+    }
+  }
+
+  private static void spoilIdForOffsets() {
+    var path =
+        "mainConsumer applicationEventHandler networkThread requestManagers commitRequestManager";
+    var requests = ((Optional<?>) follow(path)).orElseThrow();
+    var member = assertDoesNotThrow(() -> field(requests, "memberInfo").get(requests));
+    assertDoesNotThrow(() -> field(member, "memberId").set(member, "fenced"));
   }
 
   /** The broker would take its record, since the successor is on RocksDB. */
