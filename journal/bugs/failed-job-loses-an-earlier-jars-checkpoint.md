@@ -8,6 +8,6 @@ t9-1 and f14-3, the rest of [an earlier fix](used-up-restarts-delete-a-flink-job
 
 **Fix.** The JobManager changes those copies [as it reads them](../flink-failures.md#before-the-backend-is-loaded), and again when it makes the job's storage. We first held that no fix was possible, since the stored checkpoint has only Flink's classes.
 
-**Test.** `aFailedJobKeepsTheCheckpointThatAnEarlierJarTook`, `soDoesOneThatTheAdaptiveSchedulerFailsBeforeItHasASlot`. With ZooKeeper and c591417b's jar, the kept checkpoint was then restored with no wrong read. The cleanup after a JobManager that crashed at the job's failure takes the same way, and was not run.
+**Test.** `aFailedJobKeepsTheCheckpointThatAnEarlierJarTook`, `soDoesOneThatTheAdaptiveSchedulerFailsBeforeItHasASlot`. With ZooKeeper and c591417b's jar, in session and application mode, the kept checkpoint was then restored with no wrong read. The cleanup after a JobManager that crashed at the job's failure reads it the same way; only that read is tested.
 
 **Cost.** With high availability, a JobManager walks its stack at each Java deserialization. It needs `java.lang` to be open, as the manual asks. One that has its own `jdk.serialFilterFactory`, or an agent that has deserialized before Flink starts, gets only the second step and logs a warning. So the changelog still advises a savepoint before the upgrade.

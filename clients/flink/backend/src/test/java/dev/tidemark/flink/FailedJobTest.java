@@ -3,6 +3,7 @@ package dev.tidemark.flink;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.Client;
@@ -12,6 +13,8 @@ import dev.tidemark.flink.cluster.Releases;
 import dev.tidemark.flink.config.Settings;
 import dev.tidemark.flink.config.TidemarkOptions;
 import dev.tidemark.flink.internals.CallStack;
+import java.io.InvalidClassException;
+import java.io.ObjectInputFilter;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -43,12 +47,18 @@ import org.apache.flink.runtime.checkpoint.CheckpointRetentionPolicy;
 import org.apache.flink.runtime.checkpoint.CheckpointsCleaner;
 import org.apache.flink.runtime.checkpoint.CompletedCheckpoint;
 import org.apache.flink.runtime.checkpoint.CompletedCheckpointStore;
+import org.apache.flink.runtime.checkpoint.OperatorState;
+import org.apache.flink.runtime.checkpoint.OperatorSubtaskState;
 import org.apache.flink.runtime.checkpoint.PerJobCheckpointRecoveryFactory;
 import org.apache.flink.runtime.checkpoint.StandaloneCompletedCheckpointStore;
 import org.apache.flink.runtime.highavailability.HighAvailabilityServices;
 import org.apache.flink.runtime.highavailability.HighAvailabilityServicesFactory;
 import org.apache.flink.runtime.highavailability.nonha.embedded.EmbeddedHaServicesWithLeadershipControl;
+import org.apache.flink.runtime.jobgraph.OperatorID;
 import org.apache.flink.runtime.minicluster.MiniCluster;
+import org.apache.flink.runtime.state.IncrementalKeyedStateHandle.HandleAndLocalPath;
+import org.apache.flink.runtime.state.IncrementalRemoteKeyedStateHandle;
+import org.apache.flink.runtime.state.KeyGroupRange;
 import org.apache.flink.runtime.state.RetrievableStreamStateHandle;
 import org.apache.flink.runtime.state.filesystem.AbstractFsCheckpointStorageAccess;
 import org.apache.flink.runtime.state.memory.ByteStreamStateHandle;
@@ -279,8 +289,9 @@ class FailedJobTest {
     }
   }
 
-  /** Starts a JobManager that recovers one with the usual retention, and returns its path. */
-  private String recoverAnEarlierJarsCheckpoint(Configuration cluster) throws Exception {
+  /** Stores one with the usual retention, and returns its path. */
+  private String storeAnEarlierJarsCheckpoint(Map<OperatorID, OperatorState> state)
+      throws Exception {
     var metadata = Files.createFile(Files.createTempDirectory(folder, "chk-").resolve("_metadata"));
     var pointer = metadata.getParent().toUri().toString();
     var checkpoint =
@@ -289,7 +300,7 @@ class FailedJobTest {
             1,
             0,
             0,
-            Map.of(),
+            state,
             null,
             CheckpointProperties.forCheckpoint(
                 CheckpointRetentionPolicy.NEVER_RETAIN_AFTER_TERMINATION),
@@ -298,6 +309,12 @@ class FailedJobTest {
     Recovery.stored =
         new RetrievableStreamStateHandle<>(
             new ByteStreamStateHandle("stored", InstantiationUtil.serializeObject(checkpoint)));
+    return pointer;
+  }
+
+  /** Also starts a JobManager that recovers it. */
+  private String recoverAnEarlierJarsCheckpoint(Configuration cluster) throws Exception {
+    var pointer = storeAnEarlierJarsCheckpoint(Map.of());
     flink.close();
     flink =
         TestFlink.start(
@@ -380,11 +397,30 @@ class FailedJobTest {
     }
   }
 
+  /** As the cleanup does that follows a JobManager's crash at its job's failure. */
+  private void recoverWithoutAJob() throws Exception {
+    var file = new ByteStreamStateHandle("file", new byte[0]);
+    var snapshot = HandleAndLocalPath.of(file, "tidemark://job/store/0/0123456789abcdef");
+    var handle =
+        new IncrementalRemoteKeyedStateHandle(
+            UUID.randomUUID(), KeyGroupRange.of(0, 0), 1, List.of(), List.of(snapshot), file);
+    var operator = new OperatorState(null, null, new OperatorID(), 1, 1);
+    operator.putState(0, OperatorSubtaskState.builder().setManagedKeyedState(handle).build());
+    storeAnEarlierJarsCheckpoint(Map.of(operator.getOperatorID(), operator));
+    assertFalse(Recovery.stored.retrieveState().shouldBeDiscardedOnShutdown(JobStatus.FAILED));
+
+    // The process's own filter stays in force.
+    ObjectInputFilter.Config.setSerialFilter(
+        ObjectInputFilter.Config.createFilter("!" + CompletedCheckpoint.class.getName()));
+    assertThrows(InvalidClassException.class, Recovery.stored::retrieveState);
+  }
+
   private void runScenario(String name) throws Exception {
     if (name.equals("no-slot")) {
       assertTrue(failARecoveredJobThatGetsNoSlot(), "the checkpoint is gone");
       config.set(StateBackendOptions.STATE_BACKEND, "hashmap");
       assertFalse(failARecoveredJobThatGetsNoSlot(), "another backend's checkpoint is kept");
+      recoverWithoutAJob();
     } else {
       assertEquals(Optional.empty(), CallStack.find(Object.class));
       config.set(RestartStrategyOptions.RESTART_STRATEGY, "none");
