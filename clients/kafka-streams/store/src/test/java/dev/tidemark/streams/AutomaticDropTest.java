@@ -11,6 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.google.protobuf.ByteString;
 import dev.tidemark.client.DevCluster;
 import dev.tidemark.client.Failure;
+import dev.tidemark.client.Partition;
 import dev.tidemark.client.PartitionCounters;
 import dev.tidemark.client.Wire;
 import dev.tidemark.streams.changelog.LogCoverage;
@@ -114,6 +115,26 @@ class AutomaticDropTest {
     assertEquals("1 unsent", kept.get("saved") + " " + kept.get("k"));
   }
 
+  private Partition beginImport(Wire.Partition id, Wire.Settings settings) {
+    var topic = ByteBuffer.allocate(2 * Long.BYTES);
+    topic.putLong(log.extent(CHANGELOG).id().getMostSignificantBits());
+    topic.putLong(log.extent(CHANGELOG).id().getLeastSignificantBits());
+    var open = Wire.Open.newBuilder().setPartition(id).setImport(Wire.Done.getDefaultInstance());
+    open.setChangelogId(ByteString.copyFrom(topic.array())).setLogEnd(log.extent(CHANGELOG).end());
+    open.setSettings(settings).setIsCompacted(true);
+    return first.threadContext.worker.client.open(open.build(), new PartitionCounters());
+  }
+
+  /** As a rebuild does after its drop, with the longer retention of an earlier import. */
+  @Test
+  void anOpenTakesTheStoreThatAnImportHasMadeSinceItLooked() {
+    var windows = id.toBuilder().setStore(RowLayout.WINDOW.storeName("w")).build();
+    var longer = Wire.Settings.newBuilder().setRetentionMs(DAY_MS).setEscapedPrefix(true).build();
+    log.afterConfirm = () -> beginImport(windows, longer).close();
+    assertNull(first.start(newWindows()).fetch("k", 1000));
+    assertEquals(DAY_MS, first.partition().retentionMs());
+  }
+
   /** As after a restore of too old a backup. The changelog has a record for each of its rows. */
   @Test
   void soIsAnImportThatLacksRecordsWhichItsChangelogHasLost() {
@@ -123,13 +144,7 @@ class AutomaticDropTest {
       writer.send(new ProducerRecord<>("t", 0, 1L, key.getBytes(), "1".getBytes()));
       writer.commitTransaction();
     }
-    var topic = ByteBuffer.allocate(2 * Long.BYTES);
-    topic.putLong(log.extent(CHANGELOG).id().getMostSignificantBits());
-    topic.putLong(log.extent(CHANGELOG).id().getLeastSignificantBits());
-    var open = Wire.Open.newBuilder().setPartition(id).setImport(Wire.Done.getDefaultInstance());
-    open.setChangelogId(ByteString.copyFrom(topic.array())).setLogEnd(log.extent(CHANGELOG).end());
-    open.setSettings(Wire.Settings.getDefaultInstance()).setIsCompacted(true);
-    var imported = first.threadContext.worker.client.open(open.build(), new PartitionCounters());
+    var imported = beginImport(id, Wire.Settings.getDefaultInstance());
     imported.skip(1);
     DevCluster.flushAndEvict(imported);
     imported.close();

@@ -142,7 +142,7 @@ public record StoreOpener(
     open.setTopology(access.topology.get());
     open.setChangelogId(changelogId).setAfterEpoch(found.getEpoch());
     open.setSettings(fits ? found.getSettings() : spec.settings());
-    var partition = access.client.open(open.build(), counters);
+    var partition = open(open.build(), found);
     try {
       long applied = partition.offsets().committed();
       var marker = found.getOwned() && access.transactional ? partition.marker() : Marker.NOT_DUE;
@@ -184,6 +184,22 @@ public record StoreOpener(
     }
     partition.close();
     return null;
+  }
+
+  /** An import or a restore may make the store with other settings, and raise no epoch for that. */
+  private Partition open(Wire.Open request, Wire.Description found) {
+    try {
+      return access.client.open(request, counters);
+    } catch (Failure failure) {
+      if (failure.kind() == Kind.CORRUPT) {
+        var now = access.client.describeFromMemory(id);
+        if (now.getExists() != found.getExists()
+            || now.getIncarnation() != found.getIncarnation()) {
+          throw new Failure(Kind.FENCED, "the store was made anew during this open");
+        }
+      }
+      throw failure;
+    }
   }
 
   /**
