@@ -1,6 +1,6 @@
 # A deposed leader let a task read old rows of a store that it does not write
 
-known-11 of c591417b. Found by the review of c591417b. Fixed after an owner on Tidemark that has had input.
+known-11 of c591417b. Found by the review of c591417b. Fixed, but for the cases of the last section.
 
 **How it showed.** With admin clients that get an old end, a join committed "absent" for a row that the last owner had committed and not yet sent. So it did with either guarantee.
 
@@ -22,8 +22,6 @@ known-11 of c591417b. Found by the review of c591417b. Fixed after an owner on T
 
 **Cost.** Each open makes one more request, and with several replicas three. A store's first open makes a consumer for each replica, and waits 3 s for one that is silent.
 
-**Left open.** A true leader that is silent for those 3 s, which `onBothEnginesATaskReadsOldRows` now stands for. And an offset with old ends, as that of an input which the last owner did not read.
-
 ## With two replicas
 
 Found as `soItDoesAfterAnOwnerOnRocksDb` failed once. The open asked no replica if only one was running, and the true leader does not count the deposed one as running. The next request could still go to that one.
@@ -33,3 +31,16 @@ Found as `soItDoesAfterAnOwnerOnRocksDb` failed once. The open asked no replica 
 That test failed once more. An end below the replicas' passed for an open transaction if the written end was right, but those two answers can come from different leaders, as while the admin client is replaced.
 
 **Fix.** The open then asks the replicas for the last stable offset too. **Test.** In that second case the true leader now gives the written end as well. **Cost.** One more consumer for each replica, at a first open that meets an open transaction.
+
+## A silent leader, and an offset that RocksDB left alone
+
+An open went on if only the deposed leader had answered within 3 s. And it asked no replica if any of its task's offsets had ends, though an owner on RocksDB might have moved only the others.
+
+**Fix.** It needs the answers of two replicas, or of the only one that runs, and waits longer each time for them (`ConfirmedExtent`). It is spared the question only if each committed offset of its task names the store.
+
+**Test.** `anOpenWaitsForATrueLeaderThatIsSilent`, `butNotForAThirdReplicaOrOneThatTheControllerHasDropped` and `norDoesAnOffsetThatRocksDbHasLeftAsItWas`. Their brokers are fakes.
+
+**Cost.** With two replicas, such an open waits until the controller has dropped a dead one, or for as long as a live one cannot be reached. A task asks at each open while one of its inputs has had no record since the move from RocksDB or an earlier release.
+
+**Left open.** An owner that has written and moved no offset, as by a punctuator, unless it committed new ends with one that stayed: `anOpenLearnsTheTrueEndAfterAnOwnerThatHasMovedNoOffset`. To ask at every open would cover that, and was not built:
+each failover after a broker's death would wait 3 s for each store. Nor can any question help if all the replicas that answer are cut off from the controller, which `onBothEnginesATaskReadsOldRows` stands for.

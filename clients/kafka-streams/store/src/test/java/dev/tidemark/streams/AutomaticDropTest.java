@@ -22,6 +22,7 @@ import dev.tidemark.streams.rows.StoreSpec;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -239,7 +240,14 @@ class AutomaticDropTest {
     var spec = new StoreSpec("s", RowLayout.KEY_VALUE, false, 0);
     var worker = another().threadContext.worker;
     var feeder =
-        new StoreOpener(worker.changelogs, spec, id, CHANGELOG, () -> true, new PartitionCounters())
+        new StoreOpener(
+                worker.changelogs,
+                spec,
+                id,
+                CHANGELOG,
+                Set.of(),
+                () -> true,
+                new PartitionCounters())
             .run();
     assertTrue(described().getHasPredecessor());
     feeder.replay.restore(log.read(CHANGELOG, log.start, log.start + replayed).records(), false);
@@ -270,7 +278,14 @@ class AutomaticDropTest {
     var spec = new StoreSpec("s", RowLayout.KEY_VALUE, false, 0);
     var worker = another().threadContext.worker;
     var feeder =
-        new StoreOpener(worker.changelogs, spec, id, CHANGELOG, () -> true, new PartitionCounters())
+        new StoreOpener(
+                worker.changelogs,
+                spec,
+                id,
+                CHANGELOG,
+                Set.of(),
+                () -> true,
+                new PartitionCounters())
             .run();
     log.keepsDeletesMs = 1;
     Thread.sleep(2 * REPLAY_SETTINGS_MS);
@@ -311,7 +326,14 @@ class AutomaticDropTest {
     var spec = new StoreSpec("s", RowLayout.KEY_VALUE, false, 0);
     var worker = another().threadContext.worker;
     var feeder =
-        new StoreOpener(worker.changelogs, spec, id, CHANGELOG, () -> true, new PartitionCounters())
+        new StoreOpener(
+                worker.changelogs,
+                spec,
+                id,
+                CHANGELOG,
+                Set.of(),
+                () -> true,
+                new PartitionCounters())
             .run();
     log.keepsDeletesMs = 1;
     Thread.sleep(2 * REPLAY_SETTINGS_MS);
@@ -333,7 +355,8 @@ class AutomaticDropTest {
     var worker = another().threadContext.worker;
     worker.client.dropAsOwner(id, epoch, 0);
     var spec = new StoreSpec("s", RowLayout.KEY_VALUE, false, 0);
-    new StoreOpener(worker.changelogs, spec, id, CHANGELOG, () -> true, new PartitionCounters())
+    new StoreOpener(
+            worker.changelogs, spec, id, CHANGELOG, Set.of(), () -> true, new PartitionCounters())
         .run()
         .partition
         .close();
@@ -411,6 +434,7 @@ class AutomaticDropTest {
             spec,
             id,
             CHANGELOG,
+            Set.of(),
             isOwner,
             new PartitionCounters());
     assertEquals(Failure.Kind.FENCED, assertThrows(Failure.class, zombie::run).kind());

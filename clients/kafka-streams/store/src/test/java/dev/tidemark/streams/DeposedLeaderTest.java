@@ -1,9 +1,14 @@
 package dev.tidemark.streams;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.tidemark.client.DevCluster;
+import dev.tidemark.client.Failure;
+import dev.tidemark.client.PartitionCounters;
+import dev.tidemark.client.Wire;
 import dev.tidemark.streams.changelog.CommittedEnds;
+import dev.tidemark.streams.changelog.StoreOpener;
 import dev.tidemark.streams.internals.ForwardingProxy;
 import dev.tidemark.streams.thread.ThreadContext;
 import java.lang.reflect.Method;
@@ -11,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -233,6 +239,99 @@ class DeposedLeaderTest {
       next.init(store, FakeStreamThread.mockContext());
       assertEquals("committed", store.get("k"));
     }
+  }
+
+  /**
+   * An owner on Tidemark commits the offsets of two inputs, and one on RocksDB then logs a row, and
+   * moves the offsets of {@code movedInputs}. Gives how far the next open takes the changelog to
+   * go.
+   */
+  private static long endAfterRocksDb(int movedInputs, Consumer<MemoryChangelog> brokers) {
+    var supplier = TidemarkStores.persistentKeyValueStore("s");
+    var inputs = List.of(new TopicPartition("a", 0), new TopicPartition("b", 0));
+    try (var thread = new FakeStreamThread()) {
+      var log = thread.log;
+      var store =
+          thread.start(
+              Stores.keyValueStoreBuilder(supplier, Serdes.String(), Serdes.String()).build());
+      var owner = thread.ownership();
+      var named =
+          CommittedEnds.addTo(
+              new OffsetAndMetadata(1), List.of(owner.openFeeder()), Map.of(), List.of());
+      store.close();
+      var onRocksDb = log.new Writer();
+      onRocksDb.send(new ProducerRecord<>("t", 0, 0L, "k".getBytes(), "committed".getBytes()));
+      onRocksDb.commitTransaction();
+      var offsets = new HashMap<>(Map.of(inputs.get(0), named, inputs.get(1), named));
+      inputs.subList(0, movedInputs).forEach(it -> offsets.put(it, new OffsetAndMetadata(2)));
+      log.inputOffsets = offsets;
+      log.replicas = List.of(MemoryChangelog.DEPOSED, "the true leader");
+      brokers.accept(log);
+      var id =
+          Wire.Partition.newBuilder().setJob(owner.context.applicationId()).setStore("s").build();
+      var opener =
+          new StoreOpener(
+              thread.threadContext.worker.changelogs,
+              owner.spec,
+              id,
+              owner.changelog,
+              Set.copyOf(inputs),
+              () -> true,
+              new PartitionCounters());
+      log.setStaleAnswers(1);
+      var feeder = opener.run();
+      feeder.partition.close();
+      return feeder.opened.end();
+    }
+  }
+
+  private static final long TRUE_END = 2;
+
+  @Test
+  void norDoesAnOffsetThatRocksDbHasLeftAsItWas() {
+    assertEquals(TRUE_END, endAfterRocksDb(1, log -> {}));
+  }
+
+  @Test
+  void anOpenWaitsForATrueLeaderThatIsSilent() {
+    var asked = new AtomicInteger();
+    assertEquals(
+        TRUE_END, endAfterRocksDb(2, log -> log.isSilent = broker -> asked.incrementAndGet() <= 2));
+    var failure =
+        assertThrows(Failure.class, () -> endAfterRocksDb(2, log -> log.isSilent = broker -> true));
+    assertEquals(Failure.Kind.RETRY, failure.kind());
+  }
+
+  @Test
+  void butNotForAThirdReplicaOrOneThatTheControllerHasDropped() {
+    assertEquals(
+        TRUE_END,
+        endAfterRocksDb(
+            2,
+            log -> {
+              log.replicas = List.of("dead", "the true leader", "a follower");
+              log.isSilent = "dead"::equals;
+            }));
+    assertEquals(
+        TRUE_END,
+        endAfterRocksDb(
+            2,
+            log -> {
+              log.replicas = List.of("dead", "the true leader");
+              log.isSilent =
+                  broker -> {
+                    log.replicas = List.of("the true leader");
+                    return broker.equals("dead");
+                  };
+            }));
+  }
+
+  /** Expected to fail: see docs/known-issues.md. Its punctuator has written the row. */
+  @Test
+  void anOpenLearnsTheTrueEndAfterAnOwnerThatHasMovedNoOffset() {
+    long end = endAfterRocksDb(0, log -> {});
+    var failure = assertThrows(AssertionError.class, () -> assertEquals(TRUE_END, end));
+    UnsupportedSettingsTest.assertSays("but was: <0>", failure);
   }
 
   private static Instance start(

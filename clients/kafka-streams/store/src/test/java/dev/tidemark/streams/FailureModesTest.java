@@ -322,6 +322,7 @@ class FailureModesTest {
             spec,
             id,
             null,
+            Set.of(),
             () -> log.hasMember(zombie.threadContext.member),
             new PartitionCounters());
     assertEquals(Failure.Kind.FENCED, assertThrows(Failure.class, opening::run).kind());

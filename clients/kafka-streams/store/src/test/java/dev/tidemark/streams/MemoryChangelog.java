@@ -4,15 +4,18 @@ import dev.tidemark.streams.changelog.Changelogs;
 import dev.tidemark.streams.changelog.Changelogs.Extent;
 import dev.tidemark.streams.changelog.RetentionCheckpoint;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Future;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -63,8 +66,13 @@ public final class MemoryChangelog implements Changelogs {
   /** Runs after each request for the written end, without the lock. */
   volatile Runnable afterWrittenEnd = () -> {};
 
-  /** Of the brokers that have it, if there are several. None is a deposed leader. */
+  /** Of the brokers that have it, if there are several. */
   volatile List<String> replicas = List.of();
+
+  /** The one among them that gives an old end. */
+  static final String DEPOSED = "the deposed leader";
+
+  volatile Predicate<String> isSilent = broker -> false;
 
   /** Runs after each count. */
   volatile Runnable afterCount = () -> {};
@@ -271,9 +279,12 @@ public final class MemoryChangelog implements Changelogs {
   }
 
   @Override
-  public synchronized long endThrough(
-      String broker, TopicPartition changelog, IsolationLevel isolation) {
-    return entries.size();
+  public synchronized OptionalLong endThrough(
+      String broker, TopicPartition changelog, IsolationLevel isolation, Duration limit) {
+    if (broker.equals(DEPOSED)) {
+      return OptionalLong.of(0);
+    }
+    return isSilent.test(broker) ? OptionalLong.empty() : OptionalLong.of(entries.size());
   }
 
   private synchronized long endAsAnswered() {

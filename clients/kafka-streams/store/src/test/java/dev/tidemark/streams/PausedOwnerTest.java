@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -85,7 +86,14 @@ class PausedOwnerTest {
     var spec = new StoreSpec("s", RowLayout.KEY_VALUE, false, 0);
     var id = Wire.Partition.newBuilder().setJob(first.job).setStore("s").build();
     var feeder =
-        new StoreOpener(worker.changelogs, spec, id, CHANGELOG, () -> true, new PartitionCounters())
+        new StoreOpener(
+                worker.changelogs,
+                spec,
+                id,
+                CHANGELOG,
+                Set.of(),
+                () -> true,
+                new PartitionCounters())
             .run();
     worker.changelogs.verifier.feeders.clear();
     return feeder;

@@ -1,8 +1,10 @@
 package dev.tidemark.streams.changelog;
 
 import dev.tidemark.streams.fencing.ProducerIdentity;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletionStage;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -82,9 +84,13 @@ public interface Changelogs extends AutoCloseable {
     return List.of();
   }
 
-  /** The end at the leader that {@code broker} names. 0 if that takes long. */
-  default long endThrough(String broker, TopicPartition changelog, IsolationLevel isolation) {
-    return writtenEnd(changelog);
+  /**
+   * The end at the leader that {@code broker} names. Empty if none comes in time, and 0 if this
+   * client cannot ask that broker at all.
+   */
+  default OptionalLong endThrough(
+      String broker, TopicPartition changelog, IsolationLevel isolation, Duration limit) {
+    return OptionalLong.of(writtenEnd(changelog));
   }
 
   /** Reads some way from {@code from} towards {@code until}, and at least one offset. */

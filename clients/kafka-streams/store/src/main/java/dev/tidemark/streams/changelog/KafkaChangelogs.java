@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
@@ -48,6 +49,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.utils.Utils;
@@ -258,7 +260,8 @@ public final class KafkaChangelogs implements Changelogs {
 
   /** A new consumer has its first metadata from its bootstrap server. */
   @Override
-  public long endThrough(String broker, TopicPartition changelog, IsolationLevel isolation) {
+  public OptionalLong endThrough(
+      String broker, TopicPartition changelog, IsolationLevel isolation, Duration limit) {
     Map<String, Object> config =
         Map.of(
             CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG,
@@ -267,10 +270,10 @@ public final class KafkaChangelogs implements Changelogs {
             isolation.toString());
     try (var asking = newUncommittedConsumer(config)) {
       asking.assign(List.of(changelog));
-      return asking.endOffsets(List.of(changelog), Constants.REPLICA_TIMEOUT).get(changelog);
+      return OptionalLong.of(asking.endOffsets(List.of(changelog), limit).get(changelog));
     } catch (KafkaException e) {
       LOG.info("{} gives no end of {}: {}", broker, changelog, e.toString());
-      return 0;
+      return e instanceof RetriableException ? OptionalLong.empty() : OptionalLong.of(0);
     }
   }
 

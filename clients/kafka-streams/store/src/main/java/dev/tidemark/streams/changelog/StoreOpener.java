@@ -17,12 +17,12 @@ import dev.tidemark.streams.rows.StoreSpec;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +33,7 @@ public record StoreOpener(
     StoreSpec spec,
     Wire.Partition id,
     TopicPartition changelog,
+    Set<TopicPartition> inputs,
     BooleanSupplier isOwner,
     PartitionCounters counters) {
   private static final Logger LOG = LoggerFactory.getLogger(StoreOpener.class);
@@ -40,7 +41,7 @@ public record StoreOpener(
   public SegmentFeeder run() {
     long deadline = System.nanoTime() + access.client.config().timeout().toNanos();
     for (var backoff = new Backoff(); ; backoff.pause()) {
-      var extent = confirmedExtent();
+      var extent = new ConfirmedExtent(access, id, changelog, inputs).find();
       var written = access.transactional ? null : access.log.producerEpochs(changelog);
       var found = access.client.describeFromMemory(id);
       checkOwner();
@@ -61,40 +62,6 @@ public record StoreOpener(
         }
       }
     }
-  }
-
-  /**
-   * A leader that is cut off from Kafka's controller gives an old end. Unless the {@link
-   * StartCheck} will show that, each replica is asked, since one of them knows that it leads now.
-   */
-  private Extent confirmedExtent() {
-    var replicas = access.log.replicas(changelog);
-    if (replicas.isEmpty()
-        || CommittedEnds.names(
-            access.log.inputOffsets(changelog), access.client.describeFromMemory(id))) {
-      return access.log.extent(changelog);
-    }
-    long written = highestEnd(replicas, IsolationLevel.READ_UNCOMMITTED);
-    var extent = access.log.extent(changelog);
-    if (extent.end() >= written) {
-      return extent;
-    }
-    // An open transaction may explain that. Each of the admin client's answers may be another
-    // leader's.
-    long decided = highestEnd(replicas, IsolationLevel.READ_COMMITTED);
-    extent = access.log.extent(changelog);
-    if (extent.end() < decided || access.log.writtenEnd(changelog) < written) {
-      access.log.forgetLeaders();
-      throw new Failure(Kind.RETRY, "a broker gave an old end of " + changelog);
-    }
-    return extent;
-  }
-
-  private long highestEnd(List<String> replicas, IsolationLevel isolation) {
-    return replicas.stream()
-        .mapToLong(it -> access.log.endThrough(it, changelog, isolation))
-        .max()
-        .orElseThrow();
   }
 
   private void checkOwner() {

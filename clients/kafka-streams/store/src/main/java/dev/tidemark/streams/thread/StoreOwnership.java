@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -206,8 +207,13 @@ public final class StoreOwnership {
             threadContext.worker.changelogs.log.hasMember(member)
                 && !attempt.isCompletedExceptionally()
                 && isActive();
+    var inputs =
+        TaskInternals.of(context)
+            .map(it -> Set.copyOf(it.task().inputPartitions()))
+            .orElse(Set.of());
     var plan =
-        new StoreOpener(threadContext.worker.changelogs, spec, id, changelog, isOwner, counters);
+        new StoreOpener(
+            threadContext.worker.changelogs, spec, id, changelog, inputs, isOwner, counters);
     openingSince = System.nanoTime();
     opening = attempt;
     threadContext.worker.opener.execute(() -> run(plan, member, catchUpTo, attempt));
