@@ -207,7 +207,9 @@ class RolledBackStoresTest {
         context().forward(record.withValue(String.join(" ", found)));
         int step = Integer.parseInt(record.value());
         rows.put("all", (rows.get("all") == null ? "" : rows.get("all")) + step);
-        logged.put("all", (logged.get("all") == null ? "" : logged.get("all")) + step);
+        if (!args.contains("logs nothing")) {
+          logged.put("all", (logged.get("all") == null ? "" : logged.get("all")) + step);
+        }
         rows.delete("k" + (step - 1));
         rows.put("k" + step, "" + step);
         // Each drops the segment of the one before.
@@ -365,6 +367,34 @@ class RolledBackStoresTest {
       }
     }
 
+    String answerAfterFailedPunctuator() {
+      try (var instance = new Instance(topology(), props)) {
+        ask(instance, 1);
+        DevCluster.await("the commit", () -> !HAS_WRITES.get());
+        FAULTS.add(Fault.FAILS_TO_COMMIT);
+        punctuates.set(true);
+        instance.await("the fault", FAULTS::isEmpty);
+        return ask(instance, 2);
+      }
+    }
+
+    /** The instance dies between two steps, and the second is a punctuator's on another. */
+    String answerAfterIdleStepElsewhere() {
+      try (var instance = new Instance(topology(), props)) {
+        ask(instance, 1);
+        DevCluster.await("the commit", () -> !HAS_WRITES.get());
+        FAULTS.add(Fault.POLL_THROWS);
+        awaitDeath(instance);
+      }
+      punctuates.set(true);
+      try (var instance = new Instance(topology(), settings())) {
+        answer(instance, 2);
+      }
+      try (var instance = new Instance(topology(), props)) {
+        return ask(instance, 3);
+      }
+    }
+
     /** The instance dies in the second step. */
     String answerAfterRestart(boolean hasRunElsewhere) {
       try (var instance = new Instance(topology(), props)) {
@@ -452,11 +482,32 @@ class RolledBackStoresTest {
     assertEquals("logged=12", new Story(List.of()).answerAfterRestart(true));
   }
 
-  /** Expected to fail: see docs/known-issues.md. No offset tells whether it has committed. */
+  @ParameterizedTest
+  @CsvSource({"together", "apart"})
+  void norIfItHasHadNoInputThere(String job) {
+    assertEquals("logged=12", new Story(List.of(job)).answerAfterIdleStepElsewhere());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"built, together", "3.9.2, apart"})
+  void aCommitInDoubtThatHasOnlyAPunctuatorsWritesIsKept(String version, String job)
+      throws Exception {
+    assertEquals(
+        RIGHT, OlderStreams.run(version, Story.class, "COMMITS_UNHEARD", "punctuator", job));
+  }
+
   @Test
-  void soDoesACommitInDoubtThatHasOnlyAPunctuatorsWrites() {
-    var answers = new Story(List.of("COMMITS_UNHEARD", "punctuator")).call();
-    var failure = assertThrows(AssertionError.class, () -> assertEquals(RIGHT, answers));
-    UnsupportedSettingsTest.assertSays(" | logged=12>", failure);
+  void orUndoneIfItHasFailed() {
+    var story = new Story(List.of());
+    assertEquals("all=1 k1=1 w1 logged=1", story.answerAfterFailedPunctuator());
+  }
+
+  /** Expected to fail: see docs/known-issues.md. Only the output tells whether it has committed. */
+  @Test
+  void soIsOneThatHasLoggedNothing() {
+    var answers = new Story(List.of("COMMITS_UNHEARD", "punctuator", "logs nothing")).call();
+    var right = RIGHT.replaceAll("logged=\\d+", "logged=null");
+    var failure = assertThrows(AssertionError.class, () -> assertEquals(right, answers));
+    UnsupportedSettingsTest.assertSays(" | logged=null>", failure);
   }
 }

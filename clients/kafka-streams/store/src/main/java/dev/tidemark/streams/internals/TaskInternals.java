@@ -51,6 +51,7 @@ public record TaskInternals(StreamTask task) {
   private static final Field CONSUMED = field(StreamTask.class, "consumedOffsets");
   private static final Field METADATA = field(AbstractProcessorContext.class, "processorMetadata");
   private static final Field PRODUCER = field(RecordCollectorImpl.class, "streamsProducer");
+  private static final Field ACKNOWLEDGED = field(RecordCollectorImpl.class, "offsets");
   private static final Field BUFFERS = field(StreamTask.class, "partitionGroup");
   private static final Method FIRST_BUFFERED =
       method(BUFFERS.getType(), "headRecordOffset", TopicPartition.class);
@@ -199,6 +200,21 @@ public record TaskInternals(StreamTask task) {
       }
     }
     return found;
+  }
+
+  /** Those that it writes. A table's input is none. */
+  public List<TopicPartition> changelogs() {
+    return topology().storeToChangelogTopic().values().stream()
+        .map(topic -> new TopicPartition(topic, task.id().partition()))
+        .filter(changelog -> !task.inputPartitions().contains(changelog))
+        .toList();
+  }
+
+  /** The offset after its last record there that Kafka has acknowledged since it started, or 0. */
+  public long acknowledgedEnd(TopicPartition changelog) {
+    // On 3.9 a copy of this map would race with the producer's thread.
+    var last = (Long) ((Map<?, ?>) get(ACKNOWLEDGED, collector())).get(changelog);
+    return last == null ? 0 : last + 1;
   }
 
   ProcessorTopology topology() {

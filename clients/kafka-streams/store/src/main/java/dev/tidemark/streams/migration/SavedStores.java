@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.utils.Utils;
@@ -16,13 +17,14 @@ import org.apache.kafka.streams.state.internals.OffsetCheckpoint;
 
 /**
  * Where a task's rolled-back databases wait while Streams deletes the task's folder. Each commit
- * has a folder, which is whole once it has a file with that commit's input offsets.
+ * has a folder, which is whole once it has a file with that commit's input offsets and {@link
+ * ChangelogEnds}.
  */
 final class SavedStores {
   /** Under {@code global}, so that {@code KafkaStreams.cleanUp} deletes it. */
   private static final String ALL_TASKS = "global/tidemark-rolled-back";
 
-  private static final String OFFSETS = "input-offsets";
+  private static final String OFFSETS = "offsets";
 
   /** For an input with no committed offset. Streams' files take no other number below 0. */
   static final long NO_OFFSET = OffsetCheckpoint.OFFSET_UNKNOWN;
@@ -60,6 +62,16 @@ final class SavedStores {
 
   void seal(long commit, Map<TopicPartition, Long> offsets) throws IOException {
     offsetsFile(Files.createDirectories(of(commit)).toFile()).write(offsets);
+  }
+
+  /** The offsets of each commit that is whole. */
+  List<Map<TopicPartition, Long>> sealed() throws IOException {
+    var sealed = new ArrayList<Map<TopicPartition, Long>>();
+    for (var commit : list(folder.toFile(), ".*")) {
+      sealed.add(offsetsFile(commit).read());
+    }
+    sealed.removeIf(Map::isEmpty);
+    return sealed;
   }
 
   boolean isEmpty() {

@@ -2,10 +2,12 @@ package dev.tidemark.streams.migration;
 
 import static dev.tidemark.streams.migration.SavedStores.NO_OFFSET;
 
+import dev.tidemark.client.Failure;
 import dev.tidemark.streams.internals.CallStack;
 import dev.tidemark.streams.internals.LocalDatabases;
 import dev.tidemark.streams.internals.StoreStarts;
 import dev.tidemark.streams.internals.TaskInternals;
+import dev.tidemark.streams.thread.StoreOwnership;
 import dev.tidemark.streams.thread.ThreadContext;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -32,9 +34,12 @@ import org.slf4j.LoggerFactory;
 final class TaskRollback {
   private static final Logger LOG = LoggerFactory.getLogger(TaskRollback.class);
 
-  /** The databases that were open at a commit, and the task's input offsets after it. */
+  /** The databases that were open at a commit, and the task's input offsets and ends after it. */
   private record Commit(
-      long number, Map<TopicPartition, Long> offsets, Map<RocksDB, RollbackPoint> points) {
+      long number,
+      Map<TopicPartition, Long> offsets,
+      Map<TopicPartition, Long> ends,
+      Map<RocksDB, RollbackPoint> points) {
     void release() {
       points.values().forEach(RollbackPoint::close);
       points.clear();
@@ -43,6 +48,7 @@ final class TaskRollback {
 
   final TaskInternals task;
   private final SavedStores saved;
+  private final ChangelogEnds changelogs;
   private List<LocalDatabases> stores = List.of();
   private Commit last;
 
@@ -70,15 +76,16 @@ final class TaskRollback {
     this.task = task;
     var id = task.task().id();
     saved = new SavedStores(thread.worker.settings.stateFolder(), id);
-    var offsets = new HashMap<TopicPartition, Long>();
-    task.task().inputPartitions().forEach(input -> offsets.put(input, NO_OFFSET));
+    changelogs = new ChangelogEnds(task, thread.worker.changelogs.log);
+    var none = new HashMap<TopicPartition, Long>();
+    task.task().inputPartitions().forEach(input -> none.put(input, NO_OFFSET));
     try {
       // Kafka answers only once their transactions are decided.
-      last =
-          new Commit(
-              0, after(offsets, thread.consumer.committed(offsets.keySet())), new HashMap<>());
+      var offsets = after(none, thread.consumer.committed(none.keySet()));
+      last = new Commit(0, offsets, changelogs.atStart(), new HashMap<>());
       var folder = task.task().processorContext().stateDir().toPath();
-      isTrusted = !areOpen && saved.moveTo(folder, last.offsets);
+      isTrusted =
+          !areOpen && saved.moveTo(folder, both(offsets, changelogs.committed(saved.sealed())));
       if (!isTrusted && !saved.isEmpty()) {
         LOG.warn("Task {} drops its saved stores with logging off: they may lack a commit", id);
       }
@@ -88,7 +95,18 @@ final class TaskRollback {
     } catch (TimeoutException | UnknownMemberIdException e) {
       // Only after this one does every version of Streams try again.
       throw new LockException("Cannot read the offsets of task " + id, e);
+    } catch (Failure failure) {
+      throw failure.kind() == Failure.Kind.RETRY
+          ? new LockException("Cannot read the changelogs of task " + id, failure)
+          : StoreOwnership.forStreams(failure, "task " + id);
     }
+  }
+
+  private static Map<TopicPartition, Long> both(
+      Map<TopicPartition, Long> offsets, Map<TopicPartition, Long> ends) {
+    var both = new HashMap<>(offsets);
+    both.putAll(ends);
+    return both;
   }
 
   private static Map<TopicPartition, Long> after(
@@ -125,13 +143,14 @@ final class TaskRollback {
   /** Kafka is about to be asked to commit all its writes, with these offsets. */
   void committing(Map<TopicPartition, OffsetAndMetadata> committed) {
     var offsets = after(last.offsets, committed);
+    var ends = changelogs.after(last.ends);
     if (inDoubt != null) {
       hasFailed = true;
       inDoubt.release();
       inDoubt = null;
     }
-    if (hasWrites() || !offsets.equals(last.offsets)) {
-      inDoubt = new Commit(last.number + 1, offsets, new HashMap<>());
+    if (hasWrites() || !offsets.equals(last.offsets) || !ends.equals(last.ends)) {
+      inDoubt = new Commit(last.number + 1, offsets, ends, new HashMap<>());
       open().forEach(database -> inDoubt.points.put(database, new RollbackPoint(database)));
     }
   }
@@ -199,7 +218,7 @@ final class TaskRollback {
   private void seal(List<Commit> commits) {
     try {
       for (var commit : commits) {
-        saved.seal(commit.number, commit.offsets);
+        saved.seal(commit.number, both(commit.offsets, commit.ends));
       }
     } catch (IOException e) {
       fail(e);
