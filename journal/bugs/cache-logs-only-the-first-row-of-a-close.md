@@ -24,7 +24,7 @@ A writer that is itself behind the table makes a cycle. Its rows come back to it
 At first only `exactly_once_v2` did so, for fear of a second `close` whose writes nothing could undo. But a move of the task repeats `init` and `close` too, so every job must bear that, and `at_least_once` now does the same.
 There a new processor that cannot start only misses the rows: an exception would make the cache forget the others.
 
-**Test.** `soTheyAreInACycleIfTheNextCloseHasNothingToSave`, `withoutTransactionsAllRowsAreLoggedThoughItsSuccessorCannotStart`.
+**Test.** `soTheyAreInACycleIfTheNextCloseHasNothingToSave`, `withoutTransactionsAllRowsAreLoggedThoughItsSuccessorCannotStart`. `andWithStandbysThatCostsTheTaskThatStaysNothing` has a cycle too: it wanted one `close`, and now wants two of the same task.
 
 **Cost.** One more `init` and `close` of each processor in the cycle.
 

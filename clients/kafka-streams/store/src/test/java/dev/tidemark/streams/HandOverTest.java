@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -28,6 +29,7 @@ import org.apache.kafka.streams.KafkaStreams;
 import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.Topology;
 import org.apache.kafka.streams.kstream.Materialized;
+import org.apache.kafka.streams.processor.TaskId;
 import org.apache.kafka.streams.processor.api.ContextualProcessor;
 import org.apache.kafka.streams.processor.api.ProcessorContext;
 import org.apache.kafka.streams.processor.api.Record;
@@ -378,14 +380,15 @@ class HandOverTest {
   void andWithStandbysThatCostsTheTaskThatStaysNothing() {
     var job = new Job("classic");
     job.settings.put("num.standby.replicas", 1);
-    var closes = new AtomicInteger();
+    var closed = new CopyOnWriteArrayList<TaskId>();
     var builder = new StreamsBuilder();
     var rows =
         builder.<String, String>stream(job.name + "-in").toTable(Materialized.as("t")).toStream();
     rows.to(job.name + "-out");
     Consumer<ProcessorContext<?, ?>> save =
         context -> {
-          if (closes.getAndIncrement() == 0) {
+          closed.add(context.taskId());
+          if (closed.size() == 1) {
             TimestampedKeyValueStore<String, String> table = context.getStateStore("t");
             table.put("saved", ValueAndTimestamp.make("1", 0));
           }
@@ -395,9 +398,10 @@ class HandOverTest {
     try (var first = new Instance(topology, Instance.onTidemark(job.name, job.settings))) {
       job.feed(first, "before");
       try (var second = new Instance(topology, Instance.onTidemark(job.name, job.settings))) {
-        first.await("a close", () -> closes.get() > 0);
+        first.await("a close", () -> !closed.isEmpty());
         job.feed(second, "after");
-        assertEquals(1, closes.get());
+        // The row comes back to its writer, whose successor takes it and closes too.
+        assertEquals(List.of(closed.get(0), closed.get(0)), closed);
       }
     }
   }
