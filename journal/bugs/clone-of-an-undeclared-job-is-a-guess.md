@@ -5,6 +5,9 @@ The rests of f4-5 and t6-1, both found by independent testers (models). See [the
 **How it showed.** `clone` said "is ready" for a snapshot of a Streams job on the earlier client, or on format 2, that wrote a block list and read it as a `GlobalKTable`. The clone's table had the job's later work.
 The same holds for an input that the job writes. And an input for which neither the offsets nor the group's assignment spoke got no position.
 
+Another such tester showed it on the present client too: after a rebuild or a restore on an empty cluster, which leave no declaration (t11-6), and for a job that had not reopened its stores since `raise-format` (t11-7).
+A backup's declaration is not taken over, since the replay may bring a later version's work.
+
 **Cause.** Without a declaration, the command took the job to write only its internal topics, and to read only those that Kafka showed. Both were guesses.
 
 **What Kafka can tell.** It keeps no trace of a global table's reader, which has no group, nor of who wrote a record without a transaction. Every job's outputs have later records, so those show nothing either.
@@ -20,7 +23,7 @@ But it can tell that the job is just where the snapshot has it. A clone then beg
 Only the last was built.
 
 **Fix.** Such a snapshot is cloned only if the job's group has no members, its offsets are the snapshot's, and no changelog has a later record. Otherwise `clone` changes nothing, lists the inputs that it knows, and asks
-for a new snapshot on the present client, or for `--accept-undeclared`. All other checks hold with that flag too.
+for a new snapshot on the present client, or for `--accept-undeclared`. All other checks hold with that flag too. `snapshot create` says so beforehand.
 
 **Test.** `a_job_that_has_declared_nothing_is_cloned_only_from_where_it_stands`.
 

@@ -8,6 +8,6 @@ A lead of an independent tester (a model), from the code of [that replay](restor
 
 **Fix.** It notes the log's end before it waits, and replays only if the store lacks a record below that.
 
-**Test.** `its_replay_fences_no_owner_that_has_only_just_committed`, which calls the client's part of that replay.
+**Test.** `its_replay_fences_an_owner_only_for_records_that_are_overdue`, which calls the client's part of that replay. Our first test passed without the fix too: its owner did not hold the commit.
 
 **Cost.** One more request to the log for each partition. An owner that opens while `restore` is at work, and keeps a record uncommitted for those 3 s, can still be fenced by it, as any owner may be by a restore.

@@ -63,7 +63,11 @@ impl Act {
 fn describe(request: &Body) -> Option<(&'static str, &Option<wire::Partition>, Option<String>)> {
     let snapshot = |id: u64| Some(format!("snapshot {id}"));
     Some(match request {
-        Body::DropStore(it) => ("drop", &it.partition, it.log_start.map(|_| "for a replay".into())),
+        Body::DropStore(it) => {
+            let with_snapshots = it.releases_snapshots.then_some("with its snapshots");
+            let detail = it.log_start.map(|_| "for a replay").or(with_snapshots);
+            ("drop", &it.partition, detail.map(String::from))
+        }
         Body::Open(it) => (open_act(it)?, &it.partition, None),
         Body::Relay(relay) if !relay.is_passed_on => match relay.body.as_ref()? {
             wire::relay::Body::Open(it) => (open_act(it)?, &it.partition, None),
@@ -104,6 +108,7 @@ fn describe(request: &Body) -> Option<(&'static str, &Option<wire::Partition>, O
 
 fn open_act(open: &wire::Open) -> Option<&'static str> {
     match open.proof.as_ref()? {
+        _ if open.renews_store_id => Some("keep-rows"),
         open::Proof::Import(_) => Some("import"),
         open::Proof::Accept(_) => Some("upgrade"),
         open::Proof::LogEpoch(_) | open::Proof::AfterEpoch(_) => None,
@@ -176,6 +181,15 @@ fn lines_for(place: &Option<Caller>) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_open_that_keeps_rows_is_an_act() {
+        let act = |renews_store_id| {
+            let proof = Some(open::Proof::AfterEpoch(1));
+            open_act(&wire::Open { proof, renews_store_id, ..Default::default() })
+        };
+        assert_eq!([act(false), act(true)], [None, Some("keep-rows")]);
+    }
 
     #[test]
     fn a_flood_of_refusals_gets_few_lines_and_every_one_is_counted() {

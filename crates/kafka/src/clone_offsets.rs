@@ -200,8 +200,8 @@ impl CloneOffsets {
             "{job} had not declared its topics at the snapshot, and {since}. So its clone could skip an \
              input, or read what {job} wrote later. If it reads only {} besides its internal topics and \
              global tables, and writes neither to an input nor to a global table's topic, give \
-             --accept-undeclared. Otherwise take a snapshot once it runs with the present client, on a \
-             cluster of format 3",
+             --accept-undeclared. Otherwise take a snapshot once it has been restarted with the present \
+             client, on a cluster of format 3",
             Vec::from_iter(inputs).join(", ")
         )))
     }

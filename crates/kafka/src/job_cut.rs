@@ -106,7 +106,7 @@ impl<'a> StreamsCut<'a> {
         }
         let advice = match self.topology.declarations {
             0 => {
-                ". That goes by the topics' names. A job tells which are its own once it runs with \
+                ". That goes by the topics' names. A job tells which are its own once it restarts with \
                  the present client, on a cluster of format 3"
             }
             1 => "",

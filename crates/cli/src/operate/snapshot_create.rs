@@ -63,10 +63,21 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     })?;
     taker.complete(&snapshot, expire_after).await.map_err(unfinished)?;
     let obstacle = snapshot.check_cut().err().map(|error| error.to_string());
-    let facts =
-        json!({"job": job, "snapshot": name, "partitions": partitions.len(), "obstacle": obstacle});
+    // Only a Kafka Streams job's cuts have inputs.
+    let undeclared = snapshot.parts.values().all(|it| it.topology.is_empty())
+        && snapshot.parts.values().any(|it| it.cut().is_some_and(|cut| !cut.inputs.is_empty()));
+    let facts = json!({
+        "job": job, "snapshot": name, "partitions": partitions.len(), "obstacle": obstacle, "undeclared": undeclared,
+    });
     output.print(&facts, || {
-        let remark = obstacle.as_ref().map_or(String::new(), |why| format!("\n{why}"));
+        let remark = match &obstacle {
+            Some(why) => format!("\n{why}"),
+            None if undeclared => format!(
+                "\n{job} has not declared its topics, so `clone` will not roll it back to here unless you \
+                 vouch for those. It declares them when it restarts with the present client, at format 3."
+            ),
+            None => String::new(),
+        };
         format!(
             "took snapshot {name} of {job} in {}{remark}",
             some(partitions.len() as u64, "partition")

@@ -350,6 +350,9 @@ pub async fn a_job_that_has_declared_nothing_is_cloned_only_from_where_it_stands
     let check = async |(job, reason): (&str, &str)| {
         let (input, options) = (format!("in.{job}"), AdminOptions::new());
         regrouping_job(world, job).await;
+        world
+            .succeed(&format!("snapshot create {job} second"), "has not declared its topics")
+            .await;
         world.succeed(&format!("clone {job} first {job}2"), "is ready").await;
         let mut member = None;
         match job {

@@ -34,7 +34,7 @@ async fn an_operators_delete_of_a_snapshot_without_a_log_has_a_line_and_a_jobs_r
     let (client, stores) = (Client::new(world.config()), [(StoreSpec::new("cards"), None)]);
     let partition: tidemark_client::PartitionId = "bare/cards/0".parse().unwrap();
     let mut task = client.open_without_log(partition.task.clone(), &stores).await.unwrap();
-    let ids = [1, 2].map(|number| SnapshotId::new(number).unwrap());
+    let ids = [1, 2, 3].map(|number| SnapshotId::new(number).unwrap());
     for id in ids {
         task.snapshot(0, id).await.unwrap();
     }
@@ -43,6 +43,8 @@ async fn an_operators_delete_of_a_snapshot_without_a_log_has_a_line_and_a_jobs_r
     assert_eq!(audit(&world, &[]), [""; 0]);
     world.run("snapshot delete bare 2 --yes").await.expect(0, "");
     assert_eq!(audit(&world, &["act", "detail"]), ["act delete-snapshots 1: [2]"]);
+    world.run("drop bare --yes --snapshots delete").await.expect(0, "");
+    assert_eq!(audit(&world, &["act", "detail"]).last().unwrap(), "act drop with its snapshots");
 }
 
 #[tokio::test]

@@ -2,8 +2,8 @@
 
 use tidemark_backup::SnapshotTaker;
 use tidemark_client::{
-    Changelog, Client, Config, Error, PartitionId, SnapshotId, SnapshotUpdate, Store, StoreSpec,
-    TaskId, Timestamp,
+    Changelog, Client, Error, PartitionId, SnapshotId, SnapshotUpdate, Store, StoreSpec, TaskId,
+    Timestamp,
 };
 use tidemark_env::Env;
 use tidemark_harness::BUCKET;
@@ -491,23 +491,23 @@ async fn a_restore_that_is_given_the_log_replays_it_for_an_idle_owner() {
     world.run("get pay/seen/0 third").await.expect(0, "paid");
 }
 
+/// An owner may be holding the others.
 #[tokio::test]
-async fn its_replay_fences_no_owner_that_has_only_just_committed() {
+async fn its_replay_fences_an_owner_only_for_records_that_are_overdue() {
     let world = World::start(1, "").await;
-    let client = Client::new(Config { segment_delay: TIMEOUT, ..world.config() });
-    let (mut owner, cards) =
-        (world.open(&client, "pay", 0, &["cards"]).await, "pay/cards/0".parse().unwrap());
+    let (client, cards) = (Client::new(world.config()), "pay/cards/0".parse().unwrap());
     let log = LogClient::new([world.cluster.logs[0].address().to_string()]).with_timeout(TIMEOUT);
-    owner.put(Store(0), b"first", b"paid", Timestamp::ZERO).unwrap();
-    owner.commit(1).await.unwrap();
-    owner.flush().await.unwrap();
-    let (store, end) =
-        (client.describe(&cards).await.unwrap(), log.extent(&cards).await.unwrap().end);
+    world.pay(1, "first").await;
+    world.create("pay first").await.expect(0, "took");
+    let before = log.extent(&cards).await.unwrap().end;
+    world.pay(2, "second").await;
+    world.run("restore pay first --yes").await.expect(0, "restored");
 
-    owner.put(Store(0), b"second", b"paid", Timestamp::ZERO).unwrap();
-    owner.commit(2).await.unwrap();
-    assert!(client.resume_import(&cards, (&store, end), &log).await.unwrap().is_none());
-    owner.flush().await.unwrap();
+    let store = client.describe(&cards).await.unwrap();
+    for (overdue, fences) in [(before, false), (log.extent(&cards).await.unwrap().end, true)] {
+        let import = client.resume_import(&cards, (&store, overdue), &log).await.unwrap();
+        assert_eq!(import.is_some(), fences);
+    }
 }
 
 #[tokio::test]
