@@ -19,10 +19,16 @@ public final class Failure extends RuntimeException {
   }
 
   private final Kind kind;
+  private final boolean isMismatch;
 
   public Failure(Kind kind, String message) {
+    this(kind, message, false);
+  }
+
+  public Failure(Kind kind, String message, boolean isMismatch) {
     super(message);
     this.kind = kind;
+    this.isMismatch = isMismatch;
   }
 
   public Kind kind() {
@@ -32,6 +38,11 @@ public final class Failure extends RuntimeException {
   /** Whether opening the partition again cannot help. */
   public boolean isFatal() {
     return kind == Kind.INVALID || kind == Kind.CORRUPT;
+  }
+
+  /** Whether a node has a store of that name, which does not fit the request. */
+  public boolean isMismatch() {
+    return isMismatch;
   }
 
   public static Failure malformed(String what) {

@@ -44,7 +44,7 @@ public final class Futures {
     } catch (ExecutionException e) {
       if (e.getCause() instanceof Failure failure) {
         // With the caller's stack.
-        throw new Failure(failure.kind(), failure.getMessage());
+        throw new Failure(failure.kind(), failure.getMessage(), failure.isMismatch());
       }
       throwIfUnchecked(e.getCause());
       throw new CompletionException(e.getCause());

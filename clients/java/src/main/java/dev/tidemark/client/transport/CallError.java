@@ -55,7 +55,7 @@ public final class CallError extends Exception {
   }
 
   public Failure failure() {
-    return new Failure(kind(), getMessage());
+    return new Failure(kind(), getMessage(), reason() == Reason.MISMATCH);
   }
 
   private Kind kind() {

@@ -153,17 +153,18 @@ public record StoreOpener(
     return null;
   }
 
-  /** An import or a restore may make the store with other settings, and raise no epoch for that. */
+  /**
+   * An import or a restore may have made the store since it was {@code found}, with other settings.
+   * That raises no epoch, and no description shows it until it is durable.
+   */
   private Partition open(Wire.Open request, Wire.Description found) {
     try {
       return access.client.open(request, counters);
     } catch (Failure failure) {
-      if (failure.kind() == Kind.CORRUPT) {
-        var now = access.client.describeFromMemory(id);
-        if (now.getExists() != found.getExists()
-            || now.getIncarnation() != found.getIncarnation()) {
-          throw new Failure(Kind.FENCED, "the store was made anew during this open");
-        }
+      if (failure.isMismatch()
+          && (!found.getExists()
+              || access.client.describeFromMemory(id).getEpoch() != found.getEpoch())) {
+        throw new Failure(Kind.FENCED, "the store was made anew during this open");
       }
       throw failure;
     }
