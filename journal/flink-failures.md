@@ -45,7 +45,7 @@ Until then only one call reaches our jar: Flink configures the file system `tide
 | Rewrite the stored checkpoints at the start | It races with the recovery and with other JobManagers, and a torn write would lose the job. |
 | Name a wrapper of ours as the type of high availability | Flink's other parts look at that setting too. |
 | The process's deserialization filter | There is only one. A user's own would shut ours out, or fail if it is set later. |
-| **The JDK's factory of such filters** | More reflection. It sees each stream, and leaves the process's filter in force. It can be set only before anything is deserialized, so a job's code cannot be waiting to set it. |
+| **The JDK's factory of such filters** | More reflection. It sees each stream, and leaves the process's filter in force. It can be set only before anything is deserialized, which in a JobManager is usually before a job's code runs. We first set it [in clients too](bugs/filter-factory-stops-flink-run.md). |
 
 Only the last was built; the others were ruled out by reading Flink. For a stream of high availability, the factory adds a callback that runs once the checkpoint is read, and finds it on the stack.
 It changes the retention if the job names our backend or the checkpoint has a snapshot. No error in it fails a recovery.

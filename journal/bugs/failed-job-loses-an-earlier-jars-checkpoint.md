@@ -1,6 +1,6 @@
 # Just after the jar's upgrade, a job whose restarts ran out lost all its state
 
-t9-1 and f14-3, the rest of [an earlier fix](used-up-restarts-delete-a-flink-jobs-state.md). Found by two independent testers (models). Fixed.
+t9-1 and f14-3, the rest of [an earlier fix](used-up-restarts-delete-a-flink-jobs-state.md). Found by two independent testers (models). Fixed with Flink's default options.
 
 **How it showed.** With high availability, a job got the new jar while its nodes were away. It failed before its first new checkpoint, and Flink deleted the old one. After the first fix it still did if the adaptive scheduler failed the job for want of a slot (f14-3).
 
@@ -10,4 +10,6 @@ t9-1 and f14-3, the rest of [an earlier fix](used-up-restarts-delete-a-flink-job
 
 **Test.** `aFailedJobKeepsTheCheckpointThatAnEarlierJarTook`, `soDoesOneThatTheAdaptiveSchedulerFailsBeforeItHasASlot`. With ZooKeeper and c591417b's jar, in session and application mode, the kept checkpoint was then restored with no wrong read. The cleanup after a JobManager that crashed at the job's failure reads it the same way; only that read is tested.
 
-**Cost.** With high availability, a JobManager walks its stack at each Java deserialization. It needs `java.lang` to be open, as the manual asks. One that has its own `jdk.serialFilterFactory`, or an agent that has deserialized before Flink starts, gets only the second step and logs a warning. So the changelog still advises a savepoint before the upgrade.
+**Cost.** With high availability, a JobManager walks its stack at each Java deserialization.
+
+**Left open.** A JobManager that has its own `jdk.serialFilterFactory`, or an agent that has deserialized before Flink starts, gets only the second step: `butNotIfItsJobManagerCannotWatchTheRecovery`. One without `java.lang` open gets neither. Each logs a warning, and the changelog still advises a savepoint before the upgrade.

@@ -4,12 +4,17 @@ import static dev.tidemark.flink.TestJob.snapshotsOf;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.tidemark.client.DevCluster;
+import dev.tidemark.flink.cluster.ReleaseTargets;
+import dev.tidemark.flink.cluster.SnapshotFileSystemFactory;
 import dev.tidemark.flink.config.TidemarkOptions;
+import dev.tidemark.flink.internals.PrivateField;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import org.apache.flink.api.common.JobID;
 import org.apache.flink.configuration.CheckpointingOptions;
+import org.apache.flink.configuration.Configuration;
 import org.apache.flink.runtime.checkpoint.CheckpointOptions;
 import org.apache.flink.runtime.checkpoint.CheckpointType;
 import org.apache.flink.runtime.checkpoint.Checkpoints;
@@ -18,9 +23,11 @@ import org.apache.flink.runtime.checkpoint.OperatorSubtaskState;
 import org.apache.flink.runtime.checkpoint.metadata.CheckpointMetadata;
 import org.apache.flink.runtime.jobgraph.OperatorID;
 import org.apache.flink.runtime.state.CheckpointStorageAccess;
+import org.apache.flink.runtime.state.CheckpointStorageLocationReference;
 import org.apache.flink.runtime.state.CompletedCheckpointStorageLocation;
 import org.apache.flink.runtime.state.KeyedStateHandle;
 import org.apache.flink.util.InstantiationUtil;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -44,17 +51,13 @@ class CopiedCheckpointTest {
   @BeforeEach
   void takeAndCopyACheckpoint() throws Exception {
     first.config.set(CheckpointingOptions.CHECKPOINTS_DIRECTORY, folder.toUri().toString());
+    first.submitted.addAll(first.config);
     second.config.addAll(first.config);
     second.config.set(TidemarkOptions.NODES, SECOND.nodes());
 
     var pending =
         first.backend().createCheckpointStorage(first.id).initializeLocationForCheckpoint(1);
-    var options = new CheckpointOptions(CheckpointType.CHECKPOINT, pending.getLocationReference());
-    for (var job : List.of(second, first)) {
-      var subtask = job.sync();
-      new Sample(subtask).write(1);
-      handle = TestJob.finish(subtask.snapshot(1, 0, TestJob.streams(), options));
-    }
+    takeInBothClusters(pending.getLocationReference());
     try (var out = pending.createMetadataOutputStream()) {
       var operator = new OperatorState(null, null, new OperatorID(), 1, TestJob.KEY_GROUPS);
       operator.putState(0, OperatorSubtaskState.builder().setManagedKeyedState(handle).build());
@@ -67,6 +70,15 @@ class CopiedCheckpointTest {
         Files.createDirectory(folder.resolve("copy")).resolve("_metadata"));
     secondsStorage = second.backend().createCheckpointStorage(second.id);
     secondsStorage.initializeLocationForCheckpoint(2);
+  }
+
+  private void takeInBothClusters(CheckpointStorageLocationReference reference) throws Exception {
+    var options = new CheckpointOptions(CheckpointType.CHECKPOINT, reference);
+    for (var job : List.of(second, first)) {
+      var subtask = job.sync();
+      new Sample(subtask).write(1);
+      handle = TestJob.finish(subtask.snapshot(1, 0, TestJob.streams(), options));
+    }
   }
 
   private CompletedCheckpointStorageLocation startTheSecondFromTheCopy() throws Exception {
@@ -105,11 +117,77 @@ class CopiedCheckpointTest {
     assertStored(snapshotsOf(handle), Set.of());
   }
 
+  /** Without an id from the JobManager, a subtask draws one as c591417b did. */
+  @Test
+  void aRecoveredCheckpointOfAnEarlierJarIsStillReleased() throws Exception {
+    var subtask = first.sync();
+    new Sample(subtask).write(1);
+    first.checkpoint(subtask, 2).discardState();
+    assertStored(snapshotsOf(handle), snapshotsOf(handle));
+  }
+
   /** {@code flink savepoint --dispose} deletes only the paths, which are the same in both. */
   @Test
   void aDisposalThatMayMeanEitherSparesBoth() throws Exception {
     startTheSecondFromTheCopy();
     handle.discardState();
     assertStored(snapshotsOf(handle), snapshotsOf(handle));
+  }
+
+  /** The barrier of a new job's first checkpoint. */
+  private CheckpointStorageLocationReference begin(Configuration job) throws Exception {
+    return new TidemarkStateBackend(job, getClass().getClassLoader())
+        .createCheckpointStorage(new JobID())
+        .initializeLocationForCheckpoint(1)
+        .getLocationReference();
+  }
+
+  /**
+   * Flink's paths alone, of a checkpoint in both clusters. Its name is new to the JobManager, until
+   * a job runs under it on the second.
+   */
+  private void disposeOfAnEarlierCheckpoint(TestJob configured) throws Exception {
+    var barrier = begin(first.config);
+    second.config.set(TidemarkOptions.JOB, DevCluster.newJob());
+    first.config.set(TidemarkOptions.JOB, second.config.get(TidemarkOptions.JOB));
+    takeInBothClusters(barrier);
+    begin(second.config);
+    new SnapshotFileSystemFactory().configure(configured.config);
+    handle.discardState();
+  }
+
+  @Test
+  void soDoesOneAfterARestartIfTheJobManagersOwnNodesAreNotItsJobs() throws Exception {
+    disposeOfAnEarlierCheckpoint(first);
+    assertStored(snapshotsOf(handle), snapshotsOf(handle));
+  }
+
+  /** Expected to fail: see docs/known-issues.md. It cannot tell that the original was meant. */
+  @Test
+  void aJobManagerThatKnowsOnlyTheSecondClusterDisposesOfTheCopy() throws Exception {
+    disposeOfAnEarlierCheckpoint(second);
+    assertStored(snapshotsOf(handle), Set.of());
+  }
+
+  /**
+   * Expected to fail: see docs/known-issues.md. It goes only to the addresses of the job that took
+   * it, since those of the name's last job might be another cluster's.
+   */
+  @Test
+  void aDisposalMissesNodesWhoseAddressesHaveAllChanged() throws Exception {
+    discard(original);
+    var atOldAddresses = new CheckpointOptions(CheckpointType.CHECKPOINT, begin(second.config));
+    var subtask = first.sync();
+    new Sample(subtask).write(1);
+    var retained = TestJob.finish(subtask.snapshot(1, 0, TestJob.streams(), atOldAddresses));
+    begin(first.config);
+    retained.discardState();
+    assertEquals(snapshotsOf(retained), first.storedSnapshots());
+  }
+
+  /** Other tests share this process. */
+  @AfterEach
+  void forgetTheJobManagersOwnNodes() {
+    new PrivateField(ReleaseTargets.class, "process").set(null, null);
   }
 }

@@ -3,6 +3,7 @@ package dev.tidemark.flink;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -42,6 +43,7 @@ import org.apache.flink.configuration.StateRecoveryOptions;
 import org.apache.flink.core.execution.RecoveryClaimMode;
 import org.apache.flink.core.execution.SavepointFormatType;
 import org.apache.flink.core.fs.FileSystem;
+import org.apache.flink.core.plugin.PluginManager;
 import org.apache.flink.runtime.checkpoint.CheckpointProperties;
 import org.apache.flink.runtime.checkpoint.CheckpointRetentionPolicy;
 import org.apache.flink.runtime.checkpoint.CheckpointsCleaner;
@@ -51,6 +53,7 @@ import org.apache.flink.runtime.checkpoint.OperatorState;
 import org.apache.flink.runtime.checkpoint.OperatorSubtaskState;
 import org.apache.flink.runtime.checkpoint.PerJobCheckpointRecoveryFactory;
 import org.apache.flink.runtime.checkpoint.StandaloneCompletedCheckpointStore;
+import org.apache.flink.runtime.entrypoint.StandaloneSessionClusterEntrypoint;
 import org.apache.flink.runtime.highavailability.HighAvailabilityServices;
 import org.apache.flink.runtime.highavailability.HighAvailabilityServicesFactory;
 import org.apache.flink.runtime.highavailability.nonha.embedded.EmbeddedHaServicesWithLeadershipControl;
@@ -351,6 +354,12 @@ class FailedJobTest {
     runInANewProcess("no-slot", "java.util", "java.lang");
   }
 
+  /** Expected to fail: see docs/known-issues.md. This process has no filter factory of ours. */
+  @Test
+  void butNotIfItsJobManagerCannotWatchTheRecovery() throws Exception {
+    assertFalse(failARecoveredJobThatGetsNoSlot());
+  }
+
   @Test
   void aFailedJobKeepsItsCheckpointThoughJavaLangIsNotOpen() throws Exception {
     runInANewProcess("closed", "java.util");
@@ -380,11 +389,28 @@ class FailedJobTest {
     }
   }
 
-  /** Begins as a JobManager with high availability does. */
+  /** Takes the first steps of a JobManager with high availability, which a MiniCluster does not. */
+  private static void beginAsAJobManager() {
+    var process =
+        new Configuration().set(HighAvailabilityOptions.HA_MODE, Recovery.class.getName());
+    // The command `flink` does only this, and its job's code may want to set a factory.
+    var factory = ObjectInputFilter.Config.getSerialFilterFactory();
+    FileSystem.initialize(process, null);
+    assertSame(factory, ObjectInputFilter.Config.getSerialFilterFactory());
+
+    var entrypoint =
+        new StandaloneSessionClusterEntrypoint(process) {
+          @Override
+          protected void initializeServices(Configuration config, PluginManager plugins) {
+            throw new IllegalStateException("far enough");
+          }
+        };
+    TestJob.assertFails("far enough", entrypoint::startCluster);
+  }
+
   public static void main(String[] args) {
     try {
-      FileSystem.initialize(
-          new Configuration().set(HighAvailabilityOptions.HA_MODE, Recovery.class.getName()), null);
+      beginAsAJobManager();
       var test = new FailedJobTest();
       test.folder = Path.of(args[1]);
       test.start();

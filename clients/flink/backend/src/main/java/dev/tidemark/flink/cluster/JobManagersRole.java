@@ -11,11 +11,11 @@ import org.apache.flink.configuration.Configuration;
 import org.apache.flink.configuration.StateBackendOptions;
 import org.apache.flink.runtime.checkpoint.CheckpointCoordinator;
 import org.apache.flink.runtime.checkpoint.CompletedCheckpoint;
+import org.apache.flink.runtime.entrypoint.ClusterEntrypoint;
 import org.apache.flink.runtime.jobgraph.JobGraph;
 import org.apache.flink.runtime.jobmanager.HighAvailabilityMode;
 import org.apache.flink.runtime.state.CheckpointStorageLocation;
 import org.apache.flink.runtime.state.memory.NonPersistentMetadataCheckpointStorageLocation;
-import org.apache.flink.runtime.taskexecutor.TaskManagerRunner;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,12 +31,12 @@ final class JobManagersRole {
   }
 
   /**
-   * Call it when the process starts. Flink may fail a recovered job without ever loading its
-   * backend, as the adaptive scheduler does if it gets no slot.
+   * Call it when any process starts. It acts only in a JobManager's. Flink may fail a recovered job
+   * without ever loading its backend, as the adaptive scheduler does if it gets no slot.
    */
   static void prepare(Configuration process) {
     if (HighAvailabilityMode.isHighAvailabilityModeActivated(process)
-        && !CallStack.has(TaskManagerRunner.class)) {
+        && CallStack.has(ClusterEntrypoint.class)) {
       CheckpointRecovery.watch(
           checkpoint -> {
             if (isOurs(checkpoint, process)) {

@@ -59,6 +59,9 @@ public final class ReleaseTargets {
   /** A job's settings replace another's only once it runs. */
   private static final Map<String, Settings> BY_NAME = new HashMap<>();
 
+  /** Null unless the process's own settings name nodes. */
+  private static Settings process;
+
   /** For a name that no job has had here. */
   private static Settings fallback;
 
@@ -66,6 +69,7 @@ public final class ReleaseTargets {
 
   static synchronized void addProcess(Settings settings) {
     if (settings.get(TidemarkOptions.NODES) != null) {
+      process = settings;
       fallback = settings;
     }
   }
@@ -116,17 +120,24 @@ public final class ReleaseTargets {
     return Stream.concat(users.stream(), newer).distinct().toList();
   }
 
-  /** If no job here has taken or restored it, any that has run under its name may have a copy. */
+  /** Empty if no job here knows of it or has run under its name. */
   private static List<ClientConfig> users(String name, long id) {
-    var jobs = new ArrayList<>(RESTORED_BY.getOrDefault(id, Set.of()));
-    var taker = new FlinkJob(name, SnapshotIds.containing(id));
-    if (BY_FLINK_JOB.containsKey(taker)) {
-      jobs.add(taker);
+    var users = new ArrayList<Settings>();
+    RESTORED_BY.getOrDefault(id, Set.of()).forEach(it -> users.add(BY_FLINK_JOB.get(it)));
+    var taker = BY_FLINK_JOB.get(new FlinkJob(name, SnapshotIds.containing(id)));
+    if (taker != null) {
+      users.add(taker);
+    } else {
+      // It was taken before this process began, on any of the clusters that it knows.
+      HAVE_RUN.stream()
+          .filter(it -> it.name.equals(name))
+          .map(BY_FLINK_JOB::get)
+          .forEach(users::add);
+      if (!users.isEmpty() && process != null) {
+        users.add(process);
+      }
     }
-    if (jobs.isEmpty()) {
-      HAVE_RUN.stream().filter(it -> it.name.equals(name)).forEach(jobs::add);
-    }
-    return jobs.stream().map(BY_FLINK_JOB::get).map(ReleaseTargets::nodes).distinct().toList();
+    return users.stream().map(ReleaseTargets::nodes).distinct().toList();
   }
 
   static ClientConfig nodes(Settings settings) {

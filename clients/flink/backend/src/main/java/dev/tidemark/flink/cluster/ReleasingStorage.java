@@ -41,6 +41,9 @@ public final class ReleasingStorage implements CheckpointStorageAccess {
     ids = SnapshotIds.of(job, settings);
     owner = new ReleaseTargets.Owner(ids.jobTag(), settings, Set.of());
     ReleaseTargets.addStarting(owner);
+    // The tag in the checkpoints of c591417b, which high availability may have recovered.
+    int earlierTag = SnapshotIds.ofSubmission(job, settings).jobTag();
+    ReleaseTargets.addStarting(new ReleaseTargets.Owner(earlierTag, settings, Set.of()));
     role = JobManagersRole.take(job, settings);
     sweeper = new SnapshotSweeper(settings, job, ids);
   }
