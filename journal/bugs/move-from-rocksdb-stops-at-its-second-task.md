@@ -14,4 +14,4 @@ t12-1, a regression of fa130652 that was never released. Found by an independent
 
 **Tests.** `theOffsetsOfAnotherTaskDoNot`, `anotherTasksOffsetsDoNotSpareAnOpenTheQuestionToTheReplicas` and `norDoesWhatAnotherOwnersFirstOpenHasJustSaved`.
 
-**Cost.** In a move, each task's first open asks the replicas, as was meant. An offset shows only 14 bits of a changelog's id to one who lacks the store. So in a move, one pair of stores in 16,000 is mistaken, and the job then needs the `import` that the error names.
+**Cost.** In a move, each task's first open asks the replicas, as was meant. The check also [mistook one pair of stores in 16,000](two-changelog-ids-that-begin-alike-stop-a-move.md).

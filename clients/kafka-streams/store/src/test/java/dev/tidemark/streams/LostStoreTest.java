@@ -17,6 +17,7 @@ import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.streams.errors.StreamsException;
 import org.apache.kafka.streams.processor.StateStore;
@@ -139,6 +140,14 @@ class LostStoreTest {
   @Test
   void theOffsetsOfAnotherTaskDoNot() {
     runAndKeepOffsetOf(1);
+    assertNull(after.start(newStore()).get("trimmed"));
+  }
+
+  /** Another subtopology's task has the same partition number. */
+  @Test
+  void norDoThoseOfAChangelogWhoseIdBeginsAlike() {
+    runAndKeepOffsetOf(0);
+    log.id = new Uuid(1, log.id.getLeastSignificantBits() ^ 1L << 32);
     assertNull(after.start(newStore()).get("trimmed"));
   }
 
