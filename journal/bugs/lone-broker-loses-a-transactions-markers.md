@@ -15,7 +15,13 @@ With the changelog's part aborted by hand, a job counted two records as 1.
 | The offsets are aborted, and the rows committed. | [It stops](torn-transaction-counts-input-twice.md). |
 | The rows are aborted, and the offsets committed. | It now stops too, unless its store has those rows. The end that the offsets name follows an aborted record. |
 
-To refuse topics with one replica would also stop every job in development, so that was not built.
+The review had proposed three other things. None was built, since none can end the bug:
+
+| proposal | why not |
+| --- | --- |
+| Warn of a topic with one replica | It prevents nothing. |
+| Refuse it | That stops every job on one broker, as in development, and makes none of them right. |
+| Look for two epochs of a producer with no marker between | Without transaction version 2, transactions share their epoch. With it, the log shows that a marker is missing, but not which: a lost commit and a lost abort leave the same batches, and only one of them is harmful. The table's checks know that from the offsets. For an output nothing does, and its readers have had the records by then. |
 
 **Test.** `TornTransactionTest.aTaskStopsIfKafkaHasAbortedTheRowsOfInputThatItHasCommitted`. It has a real broker write the wrong marker. No broker is restarted, since that loses one in a thousand.
 

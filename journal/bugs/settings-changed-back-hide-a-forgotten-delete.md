@@ -68,3 +68,7 @@ Neither of Kafka's clients shows markers. Java reads the batches' headers from i
 
 **Left open.** A trimmed log, where no rule can be right, as shown above: `aDeletedRowIsBackIfATrimmedTopicsSettingsAreChangedAndChangedBack`. A clone's changelog counts as one.
 A replay of over ten million offsets is not checked when it resumes, or it might never end. Nor is a job whose wrapper hides Kafka's consumer.
+
+**The stop on a trimmed log was then built and run,** as the review had proposed: the open compared keys after a hole there too, and stopped if a row had no record. The deleted row no longer came back.
+But the same open stopped a healthy job, whose lacking records had only been overwritten and compacted as usual: `aRowWhoseRecordWasTrimmedOutlastsTheUsualLogCompaction`. A backup that is restored over a trimmed, compacted changelog is in just that state.
+The only way on would be `rebuild --keep-rows`, which keeps the deleted row too, and an operator who is asked at each restore learns nothing from the question. We did not keep it.

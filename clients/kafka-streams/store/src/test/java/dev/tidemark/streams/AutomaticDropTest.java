@@ -186,6 +186,24 @@ class AutomaticDropTest {
     assertEquals("expected: <null> but was: <1>", failure.getMessage());
   }
 
+  /** Its store and its changelog look just as they do there, so that open cannot stop either. */
+  @Test
+  void aRowWhoseRecordWasTrimmedOutlastsTheUsualLogCompaction() {
+    log.keepsDeletesMs = DAY_MS;
+    var store = first.start(newStore());
+    store.put("trimmed", "1");
+    save();
+    store.close();
+    log.start = 1;
+    var writer = log.new Writer();
+    for (var key : List.of("before", "after", "after")) {
+      writer.send(new ProducerRecord<>("t", 0, 1L, key.getBytes(), "1".getBytes()));
+    }
+    writer.commitTransaction();
+    log.compact();
+    assertEquals("1", another().start(newStore()).get("trimmed"));
+  }
+
   private String rowAfterHurriedCompaction(long keepsDeletesMs, long logStart) {
     log.keepsDeletesMs = keepsDeletesMs;
     var store = first.start(newStore());
