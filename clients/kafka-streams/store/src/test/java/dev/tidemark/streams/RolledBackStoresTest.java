@@ -157,9 +157,14 @@ class RolledBackStoresTest {
     private final AtomicBoolean punctuates = new AtomicBoolean();
     private final Properties props;
 
+    /** The steps go to the last of these partitions. */
+    private final int inputs;
+
     public Story(List<String> args) {
       this.args = args;
-      Broker.create(1, job + "-in", job + "-other", job + "-out");
+      inputs = args.contains("wider") ? 2 : 1;
+      Broker.create(inputs, job + "-in");
+      Broker.create(1, job + "-other", job + "-out");
       props = settings();
     }
 
@@ -271,7 +276,7 @@ class RolledBackStoresTest {
     }
 
     private void send(int step) {
-      Broker.PRODUCER.send(new ProducerRecord<>(job + "-in", "k", "" + step));
+      Broker.PRODUCER.send(new ProducerRecord<>(job + "-in", inputs - 1, "k", "" + step));
     }
 
     private String answer(Instance instance, int step) {
@@ -427,6 +432,12 @@ class RolledBackStoresTest {
   })
   void anAbortCostsOnlyItsOwnWrites(String version, String faults, String job) throws Exception {
     assertEquals(RIGHT, OlderStreams.run(version, Story.class, faults, job));
+  }
+
+  /** The other subtopology has a changelog, with no partition of this task's number. */
+  @Test
+  void soItDoesBesideASubtopologyWithFewerTasks() {
+    assertEquals(RIGHT, new Story(List.of("GIVES_UP", "apart", "wider")).call());
   }
 
   @Test

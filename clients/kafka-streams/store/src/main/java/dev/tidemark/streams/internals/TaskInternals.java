@@ -204,7 +204,10 @@ public record TaskInternals(StreamTask task) {
 
   /** Those that it writes. A table's input is none. */
   public List<TopicPartition> changelogs() {
-    return topology().storeToChangelogTopic().values().stream()
+    // That map has the stores of the whole job.
+    return topology().stateStores().stream()
+        .map(store -> topology().storeToChangelogTopic().get(store.name()))
+        .filter(Objects::nonNull)
         .map(topic -> new TopicPartition(topic, task.id().partition()))
         .filter(changelog -> !task.inputPartitions().contains(changelog))
         .toList();
