@@ -35,6 +35,7 @@ The review of c591417b ended two reports with leads that it had not shown.
 | `export` has no margin before `retention.ms`. | Its records must now last an hour, or a tenth of that: `or_where_they_would_last_only_for_minutes`. |
 | A Flink partition that has released a savepoint and all later checkpoints is excused by another's mark. | Not if its last snapshot is a later one that others still have. Once none has, it looks like one that its job had left before. |
 | A job with a `TopicNameExtractor` is refused a clone for a later record in a global table. | It stays so: nothing shows that the job did not write that record. |
+| Just after a `drop`, `snapshot create` and `backup` succeed without that partition. | Only read. It has no rows then, and the command says that no clone can be made. A restore leaves it alone, and its open replays the log, or stops if that is trimmed. |
 
 ## Random sequences of commands
 

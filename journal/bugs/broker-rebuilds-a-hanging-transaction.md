@@ -22,4 +22,4 @@ An owner that waits for an open transaction now looks for such a one, and aborts
 
 **Cost.** A task that waits for a dead owner's transaction makes a few more requests and one consumer.
 
-**Left open.** The abort needs `ClusterAction`. A job without that right waits, and logs the exact command: that part of the test is expected to fail. Not tried: to take over the transaction's id, and abort a record of its own there. So does a Rust task wait, since librdkafka has no such request.
+**Left open.** The abort needs `ClusterAction`. A job without that right waits, and logs the exact command: that part of the test is expected to fail. Not tried: to take over the transaction's id, and abort a record of its own there. So does a Rust task wait, since librdkafka has no such request. That half has no expected failure of its own: only the Java test can bring a broker to that state.

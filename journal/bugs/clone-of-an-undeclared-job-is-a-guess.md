@@ -27,4 +27,4 @@ for a new snapshot on the present client, or for `--accept-undeclared`. All othe
 
 **Test.** `a_job_that_has_declared_nothing_is_cloned_only_from_where_it_stands`.
 
-**Cost.** A rollback to a snapshot of c591417b needs the flag, and a job that does write what it reads cannot be rolled back to one. librdkafka shows no members in a group of `group.protocol=streams`, so such a job counts as stopped while it is idle.
+**Cost.** A rollback to a snapshot of c591417b needs the flag, and a job that does write what it reads cannot be rolled back to one. librdkafka shows no members in a group of `group.protocol=streams`, so [such a job counts as stopped](clone-does-not-see-a-running-streams-group.md) while it is idle.

@@ -186,6 +186,34 @@ class CloneCutTest {
     assertRefused("clone global before global3", "blocked was made anew");
   }
 
+  /** Expected to fail with the second protocol: see docs/known-issues.md. */
+  @ParameterizedTest
+  @ValueSource(strings = {"classic", "streams"})
+  void norIsSuchAJobClonedWhileItRuns(String protocol) throws Exception {
+    String id = "running." + protocol;
+    Shape shape =
+        builder -> {
+          builder.globalTable("blocked." + id);
+          var counts = count(builder, "in." + id);
+          counts.mapValues(count -> "" + count).to("blocked." + id);
+          return counts;
+        };
+    create("blocked." + id);
+    create("in." + id, "card");
+    try (var job = start(id, shape, Map.of("group.protocol", protocol))) {
+      cluster.await(id, 1);
+      assertEquals("", obstacle(id, "before"));
+      String command = "clone %s before clone.%<s".formatted(id);
+      if (protocol.equals("streams")) {
+        String said = cluster.operate(command).result();
+        assertTrue(said.contains("is ready to start"), said);
+      } else {
+        String said = cluster.operate(command + " --timeout 10s").resultAllowing(4);
+        assertTrue(said.contains("may still write"), said);
+      }
+    }
+  }
+
   @Test
   void neitherARestoreNorARebuildChangesWhatAJobHasDeclared() throws Exception {
     cluster.create("in.mended", 2, Map.of());
