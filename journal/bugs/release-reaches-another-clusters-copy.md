@@ -10,7 +10,7 @@ A lead of an independent tester (a model), which we then showed on real processe
 
 **Test.** `CopiedCheckpointTest`. That a recovered claim is still known was checked only on real processes, with a JobManager's kill.
 
-**Cost.** `flink savepoint --dispose` tells us only the paths. If jobs with disjoint addresses have used that checkpoint on this JobManager, its snapshots stay and the log says to use `tidemark snapshot delete`. That holds too if the addresses were one cluster's. A job with mistyped nodes that claims a checkpoint and is cancelled leaves its snapshots. Each checkpoint's entry in high availability has the job's `tidemark.*` settings, which hold no secret.
+**Cost.** `flink savepoint --dispose` tells us only the paths. If jobs with disjoint addresses have used that checkpoint on this JobManager, its snapshots stay and the log says to use `tidemark snapshot delete`. That holds too if the addresses were one cluster's, and after a restart for a job whose nodes are not those of `config.yaml`, even with no copy. A job with mistyped nodes that claims a checkpoint and is cancelled leaves its snapshots. Each checkpoint's entry in high availability has the job's `tidemark.*` settings, which hold no secret.
 
 **Left open.** Both need `--dispose`, whose paths are the same for an original and its copy.
 
