@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.DevCluster;
 import java.nio.ByteBuffer;
@@ -237,12 +236,10 @@ class CachedCloseTest {
   @CsvSource({"exactly_once_v2,k1 k1", "at_least_once,k1x2y3z4x2y3z4 k1x2y3z4"})
   void soTheyAreIfTheyComeBackToAProcessorAboveTheirWriter(String guarantee, String left) {
     var rows = new Story(List.of("Tidemark", guarantee, "loop")).call();
-    var allLoggedAndForwarded = "(k1x2y3z4.*) \\1";
-    var failure =
-        assertThrows(
-            AssertionError.class,
-            () -> assertTrue(rows.matches(allLoggedAndForwarded), "<" + rows + ">"));
-    UnsupportedSettingsTest.assertSays("<" + left + ">", failure);
+    // Without transactions, each of the writer's two lives logs its rows.
+    var right = guarantee.equals("at_least_once") ? "k1x2y3z4x2y3z4 k1x2y3z4x2y3z4" : ALL_ROWS;
+    var failure = assertThrows(AssertionError.class, () -> assertEquals(right, rows));
+    UnsupportedSettingsTest.assertSays("but was: <" + left + ">", failure);
   }
 
   private static final class ForwardsInClose
