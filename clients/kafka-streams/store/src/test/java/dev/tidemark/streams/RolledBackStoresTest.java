@@ -20,10 +20,14 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource.Type;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.Serdes;
@@ -383,20 +387,45 @@ class RolledBackStoresTest {
       }
     }
 
-    /** The instance dies between two steps, and the second is a punctuator's on another. */
-    String answerAfterIdleStepElsewhere() {
+    private void dieAfterOneStep() {
       try (var instance = new Instance(topology(), props)) {
         ask(instance, 1);
         DevCluster.await("the commit", () -> !HAS_WRITES.get());
         FAULTS.add(Fault.POLL_THROWS);
         awaitDeath(instance);
       }
+    }
+
+    /** The second step is a punctuator's, on another instance. */
+    String answerAfterIdleStepElsewhere() {
+      dieAfterOneStep();
       punctuates.set(true);
       try (var instance = new Instance(topology(), settings())) {
         answer(instance, 2);
       }
       try (var instance = new Instance(topology(), props)) {
         return ask(instance, 3);
+      }
+    }
+
+    /** The instance dies after the first step, and its changelog is then trimmed to its end. */
+    String answerAfterTrim() throws Exception {
+      dieAfterOneStep();
+      var changelog = new TopicPartition(job + "-logged-changelog", 0);
+      Broker.set(Type.TOPIC, changelog.topic(), "cleanup.policy", "delete");
+      DevCluster.await(
+          "the trim",
+          () -> {
+            try {
+              var trim =
+                  Broker.ADMIN.deleteRecords(Map.of(changelog, RecordsToDelete.beforeOffset(2)));
+              return trim.all().get() == null;
+            } catch (ExecutionException settingOrMarkerIsLate) {
+              return false;
+            }
+          });
+      try (var instance = new Instance(topology(), props)) {
+        return ask(instance, 2);
       }
     }
 
@@ -443,6 +472,11 @@ class RolledBackStoresTest {
   @Test
   void soDoesAFailureThatStopsTheInstance() {
     assertEquals(AFTER_TWO, new Story(List.of()).answerAfterRestart(false));
+  }
+
+  @Test
+  void evenIfATrimHasTakenTheLastCommitsMarker() throws Exception {
+    assertEquals("all=1 k1=1 w1 logged=null", new Story(List.of()).answerAfterTrim());
   }
 
   @Test

@@ -53,21 +53,31 @@ record ChangelogEnds(TaskInternals task, Changelogs log) {
     if (log.decidedEnd(changelog) < until) {
       throw new Failure(Failure.Kind.RETRY, changelog + " has an open transaction");
     }
-    long end = until < lowest ? UNKNOWN : lowest;
-    try {
-      for (long from = lowest; from < until && end <= highest; ) {
-        var batch = log.read(changelog, from, until);
-        for (var record : batch.records()) {
-          end = record.offset() + 1;
-        }
-        from = batch.end();
-      }
-    } catch (Failure failure) {
-      if (failure.kind() != Failure.Kind.REOPEN) {
-        throw failure;
-      }
-      // It was trimmed.
+    if (until < lowest) {
       return UNKNOWN;
+    }
+    // A trim may have taken the marker that follows the last record, but nothing more.
+    for (long from : List.of(lowest, lowest + 1)) {
+      try {
+        return Math.max(lowest, lastEnd(changelog, from, until, highest));
+      } catch (Failure failure) {
+        if (failure.kind() != Failure.Kind.REOPEN) {
+          throw failure;
+        }
+      }
+    }
+    return UNKNOWN;
+  }
+
+  /** After the last committed record in that range, or 0. It reads little beyond {@code enough}. */
+  private long lastEnd(TopicPartition changelog, long from, long until, long enough) {
+    long end = 0;
+    while (from < until && end <= enough) {
+      var batch = log.read(changelog, from, until);
+      for (var record : batch.records()) {
+        end = record.offset() + 1;
+      }
+      from = batch.end();
     }
     return end;
   }
