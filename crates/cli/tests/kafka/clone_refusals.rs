@@ -347,7 +347,8 @@ pub async fn nor_one_for_whose_first_record_its_job_was_waiting(world: &World) {
 
 /// Each way in which it may have written a global table's topic, or waited for an input, since the snapshot.
 pub async fn a_job_that_has_declared_nothing_is_cloned_only_from_where_it_stands(world: &World) {
-    let check = async |(job, reason): (&str, &str)| {
+    let check = async |(case, reason): (&str, &str)| {
+        let job = &format!("undeclared.{case}");
         let (input, options) = (format!("in.{job}"), AdminOptions::new());
         regrouping_job(world, job).await;
         world
@@ -355,10 +356,10 @@ pub async fn a_job_that_has_declared_nothing_is_cloned_only_from_where_it_stands
             .await;
         world.succeed(&format!("clone {job} first {job}2"), "is ready").await;
         let mut member = None;
-        match job {
+        match case {
             "reading" => commit(world, job, &input, 2),
             "punctuating" => {
-                world.writer("punctuating-counts-changelog").commit(&[("b", Some("1"))])
+                world.writer(&format!("{job}-counts-changelog")).commit(&[("b", Some("1"))])
             }
             "running" => member = Some(join_group(world, job, &input).await),
             _ => _ = world.admin.delete_groups(&[job], &options).await.unwrap().remove(0).unwrap(),
