@@ -6,8 +6,8 @@ f17-1, the rest of t12-1. Found by an independent tester (a model). Fixed.
 
 **Cause.** An offset's entry has the changelog's id mixed with the store's incarnation. The check for a lost store knows no incarnation, and allowed 48 bits for it.
 
-**Fix.** An incarnation is at most the number of a partition's opens, so 32 bits are plenty. That leaves 30 to compare.
+**Fix.** An offset of another task's input must agree in 30 bits. At first all had to, which was [a loss](restored-store-is-not-missed-on-an-empty-cluster.md).
 
 **Test.** `norDoThoseOfAChangelogWhoseIdBeginsAlike`.
 
-**Cost.** None. One pair in a billion is still mistaken, and then needs the `import` that the error names.
+**Cost.** None. One pair in a billion is still mistaken, or one in 16,384 of a task that moves store by store. The job then needs the `import` that the error names.

@@ -7,8 +7,14 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tidemark.client.DevCluster;
+import dev.tidemark.client.Failure;
+import dev.tidemark.client.PartitionCounters;
+import dev.tidemark.client.Wire;
 import dev.tidemark.streams.changelog.CommittedEnds;
+import dev.tidemark.streams.changelog.StoreOpener;
 import dev.tidemark.streams.changelog.TopicSettings;
+import dev.tidemark.streams.rows.RowLayout;
+import dev.tidemark.streams.rows.StoreSpec;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -134,6 +140,27 @@ class LostStoreTest {
   void withoutEitherItsInputOffsetsShowIt() {
     runAndKeepOffsetOf(0);
     assertStops(newStore());
+  }
+
+  /**
+   * A restore sets high bits of the incarnation, which changes the offset's key as this id does.
+   */
+  @Test
+  void soTheyDoIfItsStoreHadBeenRestored() {
+    runAndKeepOffsetOf(0);
+    log.id = new Uuid(1, log.id.getLeastSignificantBits() ^ 1L << 38);
+    var id = Wire.Partition.newBuilder().setJob(DevCluster.newJob()).setStore("s").build();
+    var opener =
+        new StoreOpener(
+            after.threadContext.worker.changelogs,
+            new StoreSpec("s", RowLayout.KEY_VALUE, false, 0),
+            id,
+            new TopicPartition("t", 0),
+            log.inputOffsets.keySet(),
+            () -> true,
+            new PartitionCounters());
+    UnsupportedSettingsTest.assertSays(
+        "never had the store", assertThrows(Failure.class, opener::run));
   }
 
   /** As in a rolling move from RocksDB. All partitions of a changelog have one topic id. */

@@ -179,12 +179,9 @@ public final class CommittedEnds {
     return offset != null && find(List.of(offset), store).isPresent();
   }
 
-  /**
-   * The same of any store of that changelog. An incarnation is at most the number of its
-   * partition's opens, so it leaves a key's upper half alone.
-   */
-  static boolean namesAnyStore(Collection<OffsetAndMetadata> offsets, Uuid changelog) {
-    LongPredicate isOfIt = key -> (key ^ key(changelog, 0)) >>> Integer.SIZE == 0;
+  /** The same of any store of that changelog whose incarnation has at most so many {@code bits}. */
+  static boolean namesAnyStore(Collection<OffsetAndMetadata> offsets, Uuid changelog, int bits) {
+    LongPredicate isOfIt = key -> (key ^ key(changelog, 0)) >>> bits == 0;
     return offsets.stream().flatMapToLong(offset -> findAll(offset, isOfIt)).count() > 0;
   }
 

@@ -8,6 +8,8 @@ import dev.tidemark.streams.fencing.WriterHeader;
 import dev.tidemark.streams.rows.RowLayout;
 import dev.tidemark.streams.rows.StoreSpec;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -16,7 +18,15 @@ import org.apache.kafka.common.TopicPartition;
  * Stops a job that comes up on an empty cluster before its restore. Its log may have been trimmed
  * up to the offset of the store that it had, and a replay would begin without that store's rows.
  */
-record LostStore(ChangelogAccess access, StoreSpec spec, TopicPartition changelog, Extent extent) {
+record LostStore(
+    ChangelogAccess access,
+    StoreSpec spec,
+    TopicPartition changelog,
+    Set<TopicPartition> inputs,
+    Extent extent) {
+  /** A restore raises an incarnation by 2^38. */
+  private static final int INCARNATION_BITS = 48;
+
   /**
    * An operator's drop or import lets a store begin with what is left. Timestamps cannot show that
    * only expired rows were trimmed, since the first record that is left may be a late one.
@@ -56,7 +66,15 @@ record LostStore(ChangelogAccess access, StoreSpec spec, TopicPartition changelo
     return found.getSnapshotCount() > 0
         || records.stream().anyMatch(it -> WriterHeader.ofAny(it, extent.id().hashCode()) != null)
         || !access.log.checkpoints(changelog).isEmpty()
-        || CommittedEnds.namesAnyStore(access.log.inputOffsets(changelog), extent.id());
+        || isNamedByAnOffset();
+  }
+
+  /** Another task's offset must agree in more bits, or one store in 16,384 would pass for this. */
+  private boolean isNamedByAnOffset() {
+    var own = inputs.stream().map(access.log.inputOffsets()::get).filter(Objects::nonNull).toList();
+    return CommittedEnds.namesAnyStore(own, extent.id(), INCARNATION_BITS)
+        || CommittedEnds.namesAnyStore(
+            access.log.inputOffsets(changelog), extent.id(), Integer.SIZE);
   }
 
   /** The first committed ones from there on. */

@@ -101,7 +101,7 @@ public record StoreOpener(
     if (imported && !canResumeImport(found, extent)) {
       return null;
     }
-    new LostStore(access, spec, changelog, extent).check(id, found);
+    new LostStore(access, spec, changelog, inputs, extent).check(id, found);
     boolean fits = found.getExists() && spec.accepts(found.getSettings());
     var open = Wire.Open.newBuilder().setPartition(id);
     open.setLogStart(extent.start()).setLogEnd(extent.end());
