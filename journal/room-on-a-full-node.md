@@ -18,7 +18,7 @@ Before the fix it never got that far, since the full node refused or cut off a w
 | 160 MiB | 87 MiB | 143 MiB | 2 of 80 |
 
 It is `large_rows_and_floods_neither_take_the_smallest_node_past_its_memory_nor_stop_a_writer`, and replaces two expected failures that set the ledger by hand to a state which the limits now rule out.
-Two older tests that need 1,000 partitions now run on 160 MiB.
+Two older tests that need 1,000 partitions now run on 160 MiB, and with the lower counts on 128.
 
 **The cost.** A node of 128 MiB keeps 307 replicas and 7,000 files. One of 1 GiB loses 3% of both.
 

@@ -6,8 +6,9 @@ It has no id. Found by the CI.
 
 **Cause.** The test was wrong. With 3,000 ids it failed four times, each alike: the filter took a new id for a known one, a get asked the node, and the later read was of the whole prefix, which that get had not covered.
 
-**Fix.** In that case the test reads the prefix before its write. It still asserts the same for each id.
+**Fix.** After a get that has asked the node, and only then, the later read is a get too. It still asserts for each id that no node is asked.
+A first fix read the prefix once more after any read that had asked, and so would have missed a prefix that was read and then forgotten.
 
-**Test.** That one, which then passed with 6,000 ids of each shape.
+**Test.** That one.
 
 **Cost.** None.

@@ -360,7 +360,17 @@ async fn very_many_small_reads_keep_a_node_within_its_memory() {
 
 #[tokio::test]
 async fn a_node_refuses_more_partitions_before_they_pass_its_memory() {
-    let siege = Siege::start(Transport::Frames, THOUSAND_REPLICAS_BYTES, WITH_DISK).await;
+    flood_with_partitions(THOUSAND_REPLICAS_BYTES, 400).await;
+}
+
+#[tokio::test]
+async fn so_does_the_smallest_node() {
+    flood_with_partitions(LEAST_MEMORY_BYTES, 120).await;
+}
+
+/// Another job's `share` is two fifths of the replicas that the node keeps.
+async fn flood_with_partitions(memory_bytes: u64, share: u32) {
+    let siege = Siege::start(Transport::Frames, memory_bytes, WITH_DISK).await;
     let (peers, address) = (peers(&siege.hostile), siege.world.address());
     for first in (0..).step_by(2000) {
         let open = |task| peers.call(&address, Lane::Bulk, open(task), TIMEOUT);
@@ -370,11 +380,11 @@ async fn a_node_refuses_more_partitions_before_they_pass_its_memory() {
             break;
         }
     }
-    another_job_gets_its_share(&siege).await;
+    another_job_gets_its_share(&siege, share).await;
 }
 
 /// Of a node that is full of the hostile job's partitions, while that job goes on opening more.
-async fn another_job_gets_its_share(siege: &Siege) {
+async fn another_job_gets_its_share(siege: &Siege, share: u32) {
     let (hostile, address) = (peers(&siege.hostile), siege.world.address());
     let open_more = async |first: u32| {
         let open = |task| hostile.call(&address, Lane::Bulk, open(task), TIMEOUT);
@@ -401,8 +411,8 @@ async fn another_job_gets_its_share(siege: &Siege) {
     let peers = Arc::new(peers(&siege.honest));
     let open_honestly = |task| siege.writer(peers.clone(), "honest", task);
     let honest = async {
-        for first in (0..400).step_by(100) {
-            join_all((first..first + 100).map(open_honestly)).await;
+        for first in (0..share).step_by(100) {
+            join_all((first..share.min(first + 100)).map(open_honestly)).await;
         }
     };
     tokio::select! {
@@ -439,12 +449,21 @@ async fn ranges_of_the_largest_rows_keep_a_node_that_is_full_of_partitions_withi
     siege.expect_within_memory("ranges on a full node");
 }
 
-/// Everything that can be neither evicted nor flushed is at its limit, and a replay keeps a second list of files.
 #[tokio::test]
 async fn ranges_of_the_largest_rows_are_right_and_within_memory_on_a_node_that_is_full_of_files() {
+    scan_a_node_full_of_files(THOUSAND_REPLICAS_BYTES, 1000, 5000).await;
+}
+
+#[tokio::test]
+async fn so_they_are_on_the_smallest_node() {
+    scan_a_node_full_of_files(LEAST_MEMORY_BYTES, 300, 2500).await;
+}
+
+/// Everything that can be neither evicted nor flushed is at its limit, and a replay keeps a second list of files.
+async fn scan_a_node_full_of_files(memory_bytes: u64, partitions: u32, least_files: u32) {
     let args = "--file-size 4KiB --storage-get-rate 20000";
-    let siege = Siege::start(Transport::Frames, THOUSAND_REPLICAS_BYTES, args).await;
-    let mut writers = siege.writers(1000).await;
+    let siege = Siege::start(Transport::Frames, memory_bytes, args).await;
+    let mut writers = siege.writers(partitions).await;
     for key in 0..4 {
         writers[0].flush(&records([(&[key][..], &noise(key.into(), MAX_VALUE_BYTES)[..])])).await;
     }
@@ -468,7 +487,7 @@ async fn ranges_of_the_largest_rows_are_right_and_within_memory_on_a_node_that_i
         files += 250;
         assert!(files < 20_000, "writes are never refused");
     }
-    assert!(files >= 5000, "it takes only {files} files");
+    assert!(files >= least_files, "it takes only {files} files");
 
     let (partition, log_end) = (Some(rows_of(1)), large.applied);
     let drop = wire::DropStore {

@@ -82,9 +82,17 @@ class OwnerFilterTest {
     writtenAt.put(id, time);
   }
 
+  private boolean drawsPrefixRead() {
+    return shape == Shape.PREFIX && random.nextBoolean();
+  }
+
   private void check(String id) {
+    check(id, drawsPrefixRead());
+  }
+
+  private void check(String id, boolean readsPrefix) {
     boolean isFound =
-        shape == Shape.PREFIX && random.nextBoolean()
+        readsPrefix
             ? !owner.keys(Range.prefix(bytes(id + "\0\1"))).isEmpty()
             : owner.get(shape.key.formatted(id)) != null;
     var at = writtenAt.get(id);
@@ -145,14 +153,13 @@ class OwnerFilterTest {
     for (int count = 0; count < 20; count++) {
       var id = newId();
       long asked = owner.partition.counters().misses.sum();
-      check(id);
-      if (shape == Shape.PREFIX && owner.partition.counters().misses.sum() > asked) {
-        // The filter was wrong, and a node's answer to a get says nothing of the prefix.
-        assertTrue(owner.keys(Range.prefix(bytes(id + "\0\1"))).isEmpty());
-      }
+      boolean beganWithGet = !drawsPrefixRead();
+      check(id, !beganWithGet);
+      boolean askedForGet = beganWithGet && owner.partition.counters().misses.sum() > asked;
       write(id);
       long before = owner.partition.counters().misses.sum();
-      check(id);
+      // If the filter was wrong, a node's answer to a get says nothing of the rest of its prefix.
+      check(id, drawsPrefixRead() && !askedForGet);
       assertEquals(before, owner.partition.counters().misses.sum());
     }
   }
