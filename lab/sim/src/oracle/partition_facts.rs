@@ -20,6 +20,8 @@ pub(crate) struct PartitionFacts {
     /// The last manifest that was written as a spare, and those that may yet be.
     pub(super) spare: Option<Manifest>,
     pub(super) without_spare: Vec<Manifest>,
+    /// Every file that a spare has named.
+    pub(super) spared_files: BTreeSet<String>,
     /// Every offset that a manifest has had.
     pub(super) durable_offsets: BTreeSet<Offset>,
     /// What each node process has been asked.

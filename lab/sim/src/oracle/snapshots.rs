@@ -2,6 +2,7 @@
 //!
 //! An owner tells the rows that it has written before it asks for a snapshot. Whenever a manifest is written,
 //! each new snapshot must have just those, and every other must be as it was, unless its release was asked for.
+//! Only a file that a fault has damaged may be replaced, and the snapshot's rows are then compared again.
 //! A named snapshot must have the rows of the commits up to its input position.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -126,6 +127,14 @@ impl Stored {
     pub(super) fn into_files(self) -> Vec<String> {
         self.files
     }
+
+    /// With the files that `new` has in place of its `damaged` ones, as when a backup mends them.
+    fn mended(&self, new: &Self, damaged: &[String]) -> Self {
+        let mut files = self.files.clone();
+        let replaced = files.iter_mut().zip(&new.files).filter(|(old, _)| damaged.contains(old));
+        replaced.for_each(|(old, new)| old.clone_from(new));
+        Self { files, ..self.clone() }
+    }
 }
 
 /// Checks an object that has just been written, by a node whose wall clock showed `sent_ms`.
@@ -144,13 +153,18 @@ pub(crate) fn written(world: &World, sent_ms: u64, path: &str) {
         Err(error) => return world.violate("unreadable manifest", error.to_string()),
     };
     let is_excused = was_tampered_with(world, &partition);
+    let damaged = partition_of(world, path).map(|it| world.facts.of(it).corrupt.clone());
     let mut facts = world.snapshots.of(&partition);
     facts.latest_clock_ms = facts.latest_clock_ms.max(sent_ms);
     stored.iter().for_each(|snapshot| note_label(world, &mut facts, path, snapshot));
-    if let Some((kind, id)) = first_wrong_change(&facts, &stored).filter(|_| !is_excused) {
+    let wrong = first_wrong_change(&facts, &stored, &damaged.unwrap_or_default());
+    if let Some((kind, id)) = wrong.filter(|_| !is_excused) {
         world.violate(kind, format!("{id} of {partition}"));
     }
-    let is_due = |it: &&Stored| facts.stored(it.id).is_none() || world.rng.one_in(AUDIT_ONE_IN);
+    let is_due = |it: &&Stored| match facts.stored(it.id) {
+        Some(old) => world.rng.one_in(AUDIT_ONE_IN) || old.files != it.files,
+        None => true,
+    };
     let to_audit = Vec::from_iter(stored.iter().filter(is_due).map(|snapshot| snapshot.id));
     let old = std::mem::replace(&mut facts.stored, stored);
     let gone = Vec::from_iter(old.iter().map(|it| it.id).filter(|&id| facts.stored(id).is_none()));
@@ -207,7 +221,11 @@ fn note_label(world: &World, facts: &mut SnapshotFacts, path: &str, snapshot: &S
     });
 }
 
-fn first_wrong_change(facts: &SnapshotFacts, new: &[Stored]) -> Option<(&'static str, SnapshotId)> {
+fn first_wrong_change(
+    facts: &SnapshotFacts,
+    new: &[Stored],
+    damaged: &[String],
+) -> Option<(&'static str, SnapshotId)> {
     let is_lost =
         |old: &&Stored| !new.iter().any(|it| it.id == old.id) && !facts.may_be_released(old.id);
     let wrong = |new: &Stored| {
@@ -218,7 +236,7 @@ fn first_wrong_change(facts: &SnapshotFacts, new: &[Stored]) -> Option<(&'static
                     != (Stored {
                         is_complete: old.is_complete || new.is_complete,
                         label: if old.label.is_some() { new.label.clone() } else { None },
-                        ..old.clone()
+                        ..old.mended(new, damaged)
                     }) =>
             {
                 "snapshot changed"

@@ -30,6 +30,8 @@ pub(super) fn written(world: &World, partition: Partition, path: &str) {
     let mut facts = world.facts.of(partition);
     let index = facts.without_spare.iter().position(|manifest| manifest.bytes == bytes);
     facts.spare = index.map(|index| facts.without_spare.swap_remove(index));
+    let files = Vec::from_iter(facts.spare.iter().flat_map(Manifest::paths).cloned());
+    facts.spared_files.extend(files);
     let was_restored = facts.was_restored();
     let Some(manifest) = facts.manifest.as_mut().filter(|it| it.bytes == bytes) else { return };
     let Some(offset) = offset_to_trim_to(world, partition, manifest) else { return };
