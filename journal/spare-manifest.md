@@ -8,8 +8,8 @@ and an older manifest that was [copied back](bugs/manifest-copied-back-by-hand-l
 | the claim finds | it does |
 | --- | --- |
 | a corrupt or missing manifest | claims the spare in its place |
-| a manifest older than the spare | keeps the spare's snapshots, and its rows as a predecessor, as `restore` does. It leaves out what lacks a file |
-| one that is also of another changelog, or that lacks a file at the spare's offset | claims the spare in its place |
+| a manifest older than the spare | keeps the spare's snapshots, and its rows as a predecessor, as `restore` does. It leaves out what lacks a file that the manifest does not name |
+| one that is also of another changelog, or lacks the rows of a later ceiling, or that lacks a file at the spare's offset | claims the spare in its place |
 | a later spare, once it has written its own manifest | gives up |
 
 Snapshots, releases, drops, deletes of files and offsets to trim to all wait for the spare. A flush and an open do not: the log and the fence have what they add.

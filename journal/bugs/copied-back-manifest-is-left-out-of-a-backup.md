@@ -12,4 +12,6 @@ Found by an independent tester (a model), as t9-5.
 
 **Cost.** A command that reads a snapshot has nodes load those partitions.
 
-**What is left.** Below format 3, or if the spare is lost too, the later snapshots are gone, and nothing that the census sees tells that partition from one that was left behind. That was only read.
+**Open.** Below format 3, or if the spare is lost too, the later snapshots are gone, and nothing that the census sees tells that partition from one that was left behind.
+No fix is possible there: that format has no place to keep them, or to note that they were lost. `tidemark raise-format` ends it.
+`without_spares_no_backup_passes_over_a_manifest_that_was_copied_back` is expected to fail.

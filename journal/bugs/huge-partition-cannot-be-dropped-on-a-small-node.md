@@ -15,5 +15,4 @@ That of the job ended with "the node has no memory to spare for the result", and
 
 **Open.** Snapshots share the lists of the runs, so to list or keep them the node decodes all. A tombstone that keeps them would be as large. `so_is_one_that_has_a_snapshot` is expected to fail.
 
-**Open too: f16-3,** found by an independent tester (a model), and new with [the listings that read the spare](listing-disagrees-with-the-spare.md). If a manifest of 30,000 files is copied back on a node of 128 MiB,
-`stores`, `snapshot list` and `drop` exit with 4, since the primary cannot load it to settle it with the spare. No fix was tried, and it has no test. A drop that ignored the spare could lose later snapshots. The change stays, since a backup could lack a partition without it.
+**Open too.** If its manifest was [copied back](copied-huge-partition-stops-listings.md) and its spare has snapshots, they are not listed until a primary has loaded it or it is dropped. `and_they_are_listed_before_that_drop` is expected to fail.

@@ -21,6 +21,9 @@ To raise that at the open would lock readers out of sound rows if the owner then
 
 **Test.** `so_they_do_once_any_other_replay_has_begun_even_on_another_primary`.
 
-**Cost.** Readers and snapshots wait for such a replay once it has begun, and for the next owner if it is cut short. Formats 1 and 2 keep the bug.
+**Cost.** Readers and snapshots wait for such a replay once it has begun, and for the next owner if it is cut short.
+
+**Open.** Formats 1 and 2 have no field for that note, and keep the bug until `tidemark raise-format`. Neither of the two ways above was built for them.
+The first would also refuse `snapshot create` for a job whose open has stopped, which is when an operator needs it. `readers_wait_for_any_replay_of_a_compacted_log_below_format_3_too` is expected to fail.
 
 **Beside c591417b.** `scripts/upgrade` with its binary checked 2.1 million operations of its client, on nodes of both versions and then in format 3, with no violation.

@@ -11,7 +11,7 @@ use tidemark_env::{CpuAccount, Env, Instant, Pool, Spawned};
 use tidemark_protocol::wire::{self, Activity, reply, request};
 use tidemark_protocol::{Format, PartitionId, Reason, Refusal, TaskId};
 use tidemark_rpc::{Binding, PendingAnswer, TaskRead};
-use tidemark_tree::{Forest, manifest_path};
+use tidemark_tree::{Forest, Unsettled, manifest_path};
 
 use crate::constants::{PROBE_READ_TIMEOUT, RAISE_FORMAT_TIMEOUT};
 use crate::counters::Counter;
@@ -224,23 +224,24 @@ impl tidemark_rpc::Session for Session {
 async fn peek(node: Arc<Handlers>, peek: wire::Peek) -> Result<wire::Description, Refusal> {
     let partition = PartitionId::from_wire(peek.partition.as_ref())?;
     let look = || node.lister.peek(partition.clone(), peek.snapshots);
-    let (found, trouble) = match look().await {
-        Ok((description, false)) => return Ok(description),
-        Ok((description, true)) => {
-            (Ok(description), format!("the manifest of {partition} differs from its spare"))
+    let found = look().await;
+    let trouble = match &found {
+        Ok((_, Unsettled::Rows | Unsettled::Entries)) => {
+            format!("the manifest of {partition} differs from its spare")
         }
-        Err(refusal) if refusal.reason() == Reason::Corrupt => {
-            (Err(refusal.clone()), refusal.to_string())
-        }
-        Err(refusal) => return Err(refusal),
+        Err(refusal) if refusal.reason() == Reason::Corrupt => refusal.to_string(),
+        _ => return Ok(found?.0),
     };
+    let omits_nothing = matches!(found, Ok((_, Unsettled::Rows)));
     match Box::pin(node.verifier.report(&partition, &manifest_path(&partition))).await {
         Ok(()) => Ok(look().await?.0),
+        // Its primary may never have the memory to load it, and it must still be listed to be dropped.
+        Err(other) if other.reason() == Reason::Busy && omits_nothing => Ok(found?.0),
         Err(other) if is_transient(&other) => {
             let why = format!("{trouble}, and its primary has yet to look for a spare: {other}");
             Err(Refusal::new(Reason::Unavailable, why))
         }
-        Err(_) => found,
+        Err(_) => Ok(found?.0),
     }
 }
 

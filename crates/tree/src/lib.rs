@@ -48,7 +48,7 @@ pub use crate::format::{
     SnapshotImage, job_of, manifest_path, partition_of,
 };
 pub use crate::inspect::{
-    FileSummary, Garbage, ListPosition, ManifestSummary, PartitionList, StoredPartition,
+    FileSummary, Garbage, ListPosition, ManifestSummary, PartitionList, StoredPartition, Unsettled,
 };
 pub use crate::manifest::ManifestUpdate;
 pub use crate::read::{

@@ -3,8 +3,8 @@
 //! A file that comes in gets a new name of this primary's generation, and is an upload like any other: it is
 //! deleted unless a commit comes to name it. So a copy that is given up, or loses its primary, leaves nothing.
 //!
-//! The partition's own snapshots may have some of the same files. Those are checked, and a copy replaces each that is damaged.
-//! So it does in the present rows of a store without a log, which no restore replaces.
+//! The partition may have some of the same files, in its snapshots, its present rows or its predecessor. Those are
+//! checked, and a copy replaces each that is damaged. A restore alone would not do: a trim puts the later rows back.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
@@ -20,7 +20,8 @@ use crate::constants::{
 };
 use crate::error::Error;
 use crate::format::{
-    PartitionMeta, RunInfo, SnapshotChanges, SnapshotImage, SstId, SstMeta, verify_file,
+    PartitionMeta, Predecessor, RunInfo, SnapshotChanges, SnapshotImage, SstId, SstMeta,
+    verify_file,
 };
 use crate::manifest::{ManifestWriter, uncancelled};
 use crate::resources::{FileListCharge, Grant, Priority};
@@ -135,7 +136,8 @@ impl SnapshotCopier {
         if let Some(predecessor) = kept.predecessor.filter(|_| with_predecessor) {
             files.extend(predecessor.ssts().cloned());
         }
-        self.checks.poll(&self.manifest.io, files, RESTORE_CHECK_WAIT).await
+        let key = (None, files.iter().map(SstMeta::id).collect());
+        self.checks.poll(&self.manifest.io, key, files, RESTORE_CHECK_WAIT).await
     }
 
     /// If the partition has a snapshot of this id, that must be the same one.
@@ -144,7 +146,7 @@ impl SnapshotCopier {
         let files = Vec::from_iter(offer.image.runs().into_iter().flat_map(|run| run.files));
         let incoming = match self.incoming(offer.id).filter(|it| it.files == files) {
             Some(incoming) => incoming,
-            None => match self.find_damaged(&files).await? {
+            None => match self.find_damaged(offer.id, &files).await? {
                 Some(damaged) => self.begin(offer.id, files, damaged)?,
                 None => return Ok(Offered::Checking),
             },
@@ -172,7 +174,11 @@ impl SnapshotCopier {
     }
 
     /// See [`Incoming::damaged`]. `None` while the check goes on.
-    async fn find_damaged(&self, files: &[SstMeta]) -> Result<Option<BTreeMap<SstId, u32>>, Error> {
+    async fn find_damaged(
+        &self,
+        id: SnapshotId,
+        files: &[SstMeta],
+    ) -> Result<Option<BTreeMap<SstId, u32>>, Error> {
         let by_seed: BTreeMap<_, u32> = files.iter().map(|it| it.id().seed(0)).zip(0..).collect();
         let index_of = |own: &SstMeta| {
             let index = *by_seed.get(&own.id().seed(0))?;
@@ -181,8 +187,9 @@ impl SnapshotCopier {
         let (mut own, mut indexes) = (Vec::new(), BTreeMap::new());
         {
             let version = self.manifest.version();
-            let present = version.files().filter(|_| has_no_log(&version)).map(|file| &file.meta);
-            for file in version.kept.snapshots.ssts().iter().chain(present) {
+            let earlier = version.kept.predecessor.iter().flat_map(|it| it.ssts());
+            let rows = version.files().map(|file| &file.meta).chain(earlier);
+            for file in version.kept.snapshots.ssts().iter().chain(rows) {
                 if let Some((id, index)) = index_of(file)
                     && indexes.insert(id, index).is_none()
                 {
@@ -190,8 +197,11 @@ impl SnapshotCopier {
                 }
             }
         }
-        let checked = self.checks.poll(&self.manifest.io, own, OFFER_CHECK_WAIT).await?;
-        Ok(checked.map(|it| it.into_damage().into_keys().map(|id| (id, indexes[&id])).collect()))
+        // It goes by the offer, or each compaction of a running job would start the check over.
+        let key = (Some(id), files.iter().map(SstMeta::id).collect());
+        let checked = self.checks.poll(&self.manifest.io, key, own, OFFER_CHECK_WAIT).await?;
+        let still_named = |id| Some((id, *indexes.get(&id)?));
+        Ok(checked.map(|it| it.into_damage().into_keys().filter_map(still_named).collect()))
     }
 
     /// Takes in a piece of a file of the last offer, and stores the file after its last piece. An empty piece
@@ -347,23 +357,34 @@ impl WholeCopy {
         // Only a manifest with metadata has a view.
         let mut next = base.next(Some(base.meta.clone().unwrap_or_default()), base.runs.clone());
         next.kept.snapshots = snapshots.into();
-        if has_no_log(base) && base.files().any(|file| self.copy_of(file).is_some()) {
+        if let Some(predecessor) = &mut next.kept.predecessor {
+            self.mend_predecessor(predecessor);
+        }
+        if base.files().any(|file| self.copy_of(&file.meta).is_some()) {
             self.manifest.give_up_after_this_commit();
             next.runs = base.runs.iter().map(|run| self.mended(run)).collect();
         }
         Some(next)
     }
 
-    fn copy_of(&self, file: &Sst) -> Option<&Arc<Sst>> {
-        self.damaged.get(&file.meta.id()).map(|index| &self.uploads[index])
+    fn mend_predecessor(&self, predecessor: &mut Arc<Predecessor>) {
+        if predecessor.ssts().any(|file| self.copy_of(file).is_some()) {
+            let (meta, mut runs) = (predecessor.meta.clone(), predecessor.runs.clone());
+            for file in runs.iter_mut().flat_map(|run| &mut run.files) {
+                if let Some(copy) = self.copy_of(file) {
+                    *file = copy.meta.clone();
+                }
+            }
+            *predecessor = Arc::new(Predecessor { meta, runs });
+        }
+    }
+
+    fn copy_of(&self, file: &SstMeta) -> Option<&Arc<Sst>> {
+        self.damaged.get(&file.id()).map(|index| &self.uploads[index])
     }
 
     fn mended(&self, run: &Run) -> Arc<Run> {
-        let files = run.files.iter().map(|file| self.copy_of(file).unwrap_or(file).clone());
+        let files = run.files.iter().map(|file| self.copy_of(&file.meta).unwrap_or(file).clone());
         Arc::new(Run { files: files.collect(), ..*run })
     }
-}
-
-fn has_no_log(version: &Version) -> bool {
-    version.meta.as_ref().is_some_and(|meta| meta.without_log)
 }

@@ -1,6 +1,6 @@
 //! How a restore changes a partition's metadata. No I/O.
 
-use tidemark_protocol::{Ceiling, Epoch, Offset, Reason, Refusal, Timestamp};
+use tidemark_protocol::{Epoch, Offset, Reason, Refusal};
 use tidemark_tree::{PartitionMeta, Replay, Snapshot};
 
 use super::open_rules::{has_no_log, next_incarnation};
@@ -26,7 +26,7 @@ pub(super) fn restored(
                    to give the present rows up, stop the job and drop the store first";
         return Err(Refusal::new(Reason::Mismatch, why));
     }
-    if present().any(|it| it.ceiling.is_some_and(|ceiling| !obeys(rows, ceiling, it.stream_time))) {
+    if !present().all(|it| rows.obeys_ceiling_of(it)) {
         let why = "the snapshot is from before the store got its timestamp ceiling, and lacks the rows \
                    that this has brought back; use a later one, or stop the job and drop the store to give those up";
         return Err(Refusal::new(Reason::Mismatch, why));
@@ -56,31 +56,4 @@ pub(super) fn restored(
         meta.compacted_until = meta.compacted_until.max(before.compacted_until);
     }
     Ok(meta)
-}
-
-/// Whether a replay under `ceiling` gives these rows: it changes the same of their records as their own did, if any.
-/// A lower one of their own may have dated rows too early, and nothing shows whether it did. That no longer matters
-/// once `now`, the store's stream time, has expired all rows from below the ceiling.
-fn obeys(rows: &PartitionMeta, ceiling: Ceiling, now: Timestamp) -> bool {
-    let is_as_high =
-        rows.ceiling.is_none_or(|own| own.max >= ceiling.max && own.end <= ceiling.end);
-    rows.ceiling == Some(ceiling)
-        || rows.stream_time <= ceiling.max
-            && (is_as_high || rows.settings.expired(ceiling.max, now))
-}
-
-#[cfg(test)]
-mod tests {
-    use tidemark_protocol::Settings;
-
-    use super::*;
-
-    #[test]
-    fn a_lower_ceiling_does_no_harm_once_the_rows_that_it_has_dated_are_expired_anyway() {
-        let ceiling = |max| Ceiling { max: Timestamp(max), end: Offset(1) };
-        let settings = Settings { retention_ms: 10, ..Settings::default() };
-        let rows = PartitionMeta { ceiling: Some(ceiling(5)), settings, ..Default::default() };
-        assert!(!obeys(&rows, ceiling(20), Timestamp(29)));
-        assert!(obeys(&rows, ceiling(20), Timestamp(31)));
-    }
 }

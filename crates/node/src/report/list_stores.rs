@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::TryFutureExt;
 use tidemark_env::Env;
 use tidemark_protocol::{Invalid, Name, PartitionId, Refusal, SnapshotId, wire};
-use tidemark_tree::{Forest, StoredPartition};
+use tidemark_tree::{Forest, StoredPartition, Unsettled};
 use tokio::sync::Mutex;
 
 use crate::constants::LIST_TIMEOUT;
@@ -44,15 +44,14 @@ impl StoreLister {
         Ok(wire::Listing { stores: stores.collect() })
     }
 
-    /// Also tells whether it [awaits its primary](StoredPartition::awaits_primary).
+    /// Also tells what its primary has yet to settle.
     pub async fn peek(
         &self,
         partition: PartitionId,
         with_snapshots: bool,
-    ) -> Result<(wire::Description, bool), Refusal> {
+    ) -> Result<(wire::Description, Unsettled), Refusal> {
         let (mut description, stored) = self.read(partition.clone(), with_snapshots).await?;
-        let (awaits_primary, reported) =
-            (stored.awaits_primary, self.corruption.objects_of(&partition));
+        let (unsettled, reported) = (stored.unsettled, self.corruption.objects_of(&partition));
         let finding = self.forest.find_damaged_file(partition, stored, reported).map_err(refusal);
         // The log may be trimmed up to this offset, and has the only copy of a damaged file's rows.
         if description.durable > 0
@@ -60,7 +59,7 @@ impl StoreLister {
         {
             (description.durable, description.damaged_file) = (0, path);
         }
-        Ok((description, awaits_primary))
+        Ok((description, unsettled))
     }
 
     /// What the manifest says, whether or not its files are there.

@@ -17,17 +17,17 @@ use super::manifests::{checksummed, field, leave_free, manifest};
 use crate::{NoNetwork, Rig, partition, reason, segment};
 
 /// Writes then stop at about 900 files, and loads at about 1,200.
-const SMALL_LIMIT_BYTES: u64 = 2 << 20;
+pub(super) const SMALL_LIMIT_BYTES: u64 = 2 << 20;
 /// More than any segment of [`changes`] has records.
 const SEGMENT_OFFSETS: u64 = 1000;
 
-fn empty_storage() -> (Env, Storage) {
+pub(super) fn empty_storage() -> (Env, Storage) {
     let env = Env::seeded(1);
     (env.clone(), Storage::new(env.clone(), Arc::new(Cloud::in_memory(env))))
 }
 
 /// A node that writes tiny files.
-async fn start((env, storage): (Env, Storage), address: &str, limit_bytes: u64) -> Rig {
+pub(super) async fn start((env, storage): (Env, Storage), address: &str, limit_bytes: u64) -> Rig {
     let mut config = Config::new(address.into());
     (config.tree.memory_bytes, config.tree.file_bytes) = (32 << 20, 4 << 10);
     config.tree.file_list_bytes = limit_bytes;
@@ -44,7 +44,7 @@ async fn start_and_open(limit_bytes: u64) -> Rig {
     rig
 }
 
-async fn wait(rig: &Rig, seconds: u64) {
+pub(super) async fn wait(rig: &Rig, seconds: u64) {
     rig.env.sleep(Duration::from_secs(seconds)).await;
 }
 
@@ -398,50 +398,6 @@ async fn write_during_flood(free_bytes: u64) {
 #[tokio::test(start_paused = true)]
 async fn a_large_partition_is_written_while_other_callers_buffers_have_the_free_memory() {
     write_during_flood(32 << 20).await;
-}
-
-/// On a node that has room for its manifest's bytes, but not to decode them.
-async fn list_and_drop(manifest: Vec<u8>) -> Option<Reason> {
-    let rig = start(empty_storage(), "node", SMALL_LIMIT_BYTES).await;
-    wait(&rig, 10).await;
-    for folder in ["manifests", "spares"] {
-        rig.storage.put(&format!("{folder}/job/store/0"), manifest.clone().into()).await.unwrap();
-    }
-    leave_free(&rig, 50 << 20);
-    for snapshots in [false, true] {
-        let peek = wire::Peek { partition: partition(), snapshots };
-        match rig.description(request::Body::Peek(peek)).await {
-            Ok(listed) => assert_eq!((listed.exists, listed.runs), (true, 1)),
-            refused => return reason(refused),
-        }
-    }
-    let describe = wire::Describe { partition: partition(), refresh: true, from_memory: false };
-    let found = rig.description(request::Body::Describe(describe)).await.unwrap();
-    let (incarnation, generation) = (found.incarnation, Some(found.generation));
-    let drop =
-        wire::DropStore { partition: partition(), incarnation, generation, ..Default::default() };
-    rig.call(request::Body::DropStore(drop)).await.unwrap();
-    assert!(!rig.describe().await.unwrap().exists);
-    None
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_partition_is_listed_and_dropped_though_its_files_are_too_many_to_decode() {
-    assert_eq!(list_and_drop(manifest("job/store/0", 76_000, 64)).await, None);
-}
-
-/// See journal/bugs/huge-partition-cannot-be-dropped-on-a-small-node.md.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "76000 files cannot be listed")]
-async fn so_is_one_that_has_a_snapshot() {
-    for files in [1000, 76_000] {
-        let mut stored = manifest("job/store/0", files, 64);
-        stored.truncate(stored.len() - 4);
-        let (id, meta) = ([&[9][..], &1_u64.to_le_bytes()].concat(), field(4, vec![8, 1]));
-        stored.extend(field(16, field(2, [id, meta].concat())));
-        let refused = list_and_drop(checksummed(stored, b"mani")).await;
-        assert_eq!(refused, None, "{files} files cannot be listed");
-    }
 }
 
 async fn open_without_log(rig: &Rig) {

@@ -5,6 +5,7 @@ mod backlog;
 mod cold;
 mod dead_rows;
 mod floods;
+mod huge_partitions;
 mod manifests;
 mod many_files;
 mod memory;

@@ -7,7 +7,7 @@ use tidemark_protocol::wire::{self, request};
 use tidemark_protocol::{Reason, Refusal};
 
 use super::named_snapshots::ID;
-use super::snapshots::EMPTY;
+use super::snapshots::{EMPTY, of_format_1};
 use crate::{Rig, partition, reason, segment};
 
 impl Rig {
@@ -22,7 +22,7 @@ impl Rig {
     }
 
     /// Makes the store anew, with a durable record for each of `keys`, in files that no snapshot has. Gives its epoch.
-    async fn rebuild(&self, keys: &[&str], ceiling: Option<wire::Ceiling>) -> u64 {
+    pub(super) async fn rebuild(&self, keys: &[&str], ceiling: Option<wire::Ceiling>) -> u64 {
         self.drop_store(self.describe().await.unwrap().incarnation).await;
         let log_end = keys.len() as u64;
         let opened = self.open_with(2, wire::Open { log_end, ceiling, ..Default::default() }).await;
@@ -168,20 +168,32 @@ async fn readers_wait_for_the_replay_after_a_restore_if_the_log_is_compacted() {
     }
 }
 
+/// How a reader is refused in the middle of a replay that another primary's open has begun.
+async fn read_during_replay(rig: Rig, is_compacted: bool) -> Option<Reason> {
+    rig.append(segment(rig.open(1, 0).await.epoch, 0, 1, &["a"], 1)).await;
+    let open = wire::Open { is_compacted: Some(is_compacted), log_end: 3, ..Default::default() };
+    let epoch = rig.open_with(2, open).await.unwrap().epoch;
+    let rig = rig.crash().await;
+    assert_eq!(reason(rig.read_at(1).await), None);
+    assert_eq!(rig.append(segment(epoch, 1, 2, &[], 0)).await, None);
+    let refusal = reason(rig.read_at(2).await);
+    assert_eq!(rig.append(segment(epoch, 2, 3, &["a"], 1)).await, None);
+    assert_eq!(reason(rig.read_at(2).await), None);
+    refusal
+}
+
 #[tokio::test(start_paused = true)]
 async fn so_they_do_once_any_other_replay_has_begun_even_on_another_primary() {
-    for (is_compacted, refusal) in [(Some(true), Some(Reason::Behind)), (Some(false), None)] {
-        let rig = Rig::new().await;
-        rig.append(segment(rig.open(1, 0).await.epoch, 0, 1, &["a"], 1)).await;
-        let open = wire::Open { is_compacted, log_end: 3, ..Default::default() };
-        let epoch = rig.open_with(2, open).await.unwrap().epoch;
-        let rig = rig.crash().await;
-        assert_eq!(reason(rig.read_at(1).await), None);
-        assert_eq!(rig.append(segment(epoch, 1, 2, &[], 0)).await, None);
-        assert_eq!(reason(rig.read_at(2).await), refusal);
-        assert_eq!(rig.append(segment(epoch, 2, 3, &["a"], 1)).await, None);
-        assert_eq!(reason(rig.read_at(2).await), None);
-    }
+    assert_eq!(read_during_replay(Rig::new().await, true).await, Some(Reason::Behind));
+    assert_eq!(read_during_replay(Rig::new().await, false).await, None);
+}
+
+/// See journal/bugs/reader-sees-a-state-that-never-existed-after-a-restore.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a reader sees a state that never existed")]
+async fn readers_wait_for_any_replay_of_a_compacted_log_below_format_3_too() {
+    let refusal = read_during_replay(of_format_1().await, true).await;
+    assert_eq!(refusal, Some(Reason::Behind), "a reader sees a state that never existed");
 }
 
 #[tokio::test(start_paused = true)]

@@ -6,8 +6,9 @@ use tidemark_protocol::wire::open::Start;
 use tidemark_protocol::wire::{self, reply, request};
 use tidemark_protocol::{MAX_SNAPSHOTS, Reason};
 
+use super::named_snapshots::ID;
 use super::snapshots::EMPTY;
-use crate::{Rig, partition};
+use crate::{Rig, partition, reason, segment};
 
 /// Of a snapshot with one file.
 struct Backup {
@@ -139,6 +140,35 @@ async fn a_copy_mends_the_rows_of_a_running_job_without_a_log_and_so_its_next_sn
         let rig = rig.crash().await;
         assert_eq!(rig.keys_at(2).await.as_deref(), Ok("a"));
         assert_eq!(rig.file_paths().await.len(), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_mends_the_later_rows_that_a_restore_keeps_in_case_the_log_is_trimmed() {
+    for (is_deleted, was_restored) in [(false, false), (true, false), (false, true), (true, true)] {
+        let rig = Rig::new().await.with_named_snapshot(0).await;
+        let (mut backup, path) = (rig.back_up(ID).await, rig.file_paths().await.remove(0));
+        backup.offer.label =
+            Some(wire::SnapshotLabel { name: "being-restored".into(), ..Default::default() });
+        assert_eq!(rig.append(segment(1, 1, 2, &["b"], 1)).await, None);
+        let epoch = rig.open(2, 2).await.epoch;
+        if was_restored {
+            assert_eq!(rig.restore(ID, epoch).await, None);
+        }
+        rig.release(ID, true).await;
+        rig.damage(&path, is_deleted).await;
+        let rig = rig.crash().await;
+        assert_eq!(rig.copy_in(5000, &backup).await, Ok(1));
+        rig.sleep(1).await;
+        let describe = wire::Describe { partition: partition(), refresh: true, from_memory: false };
+        let epoch = rig.description(request::Body::Describe(describe)).await.unwrap().epoch;
+        assert_eq!(rig.restore(5000, epoch).await, None);
+        rig.release(5000, true).await;
+        let trimmed = wire::Open { log_start: 2, log_end: 2, ..Default::default() };
+        assert_eq!(reason(rig.open_with(3, trimmed).await), Some(Reason::Unavailable));
+        rig.sleep(600).await;
+        assert!(!rig.file_paths().await.contains(&path));
+        assert_eq!(rig.crash().await.keys_at(0).await.as_deref(), Ok("ab"));
     }
 }
 

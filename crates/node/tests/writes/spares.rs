@@ -88,6 +88,34 @@ async fn it_keeps_the_later_rows_through_a_second_copy_unless_they_lack_a_file()
 }
 
 #[tokio::test(start_paused = true)]
+async fn but_a_file_that_the_copy_needs_too_may_be_put_back_after_it() {
+    let mut rig = Rig::new().await;
+    rig.open(1, 0).await;
+    rig.save("a").await;
+    let (copy, path) =
+        (rig.storage.get(MANIFEST).await.unwrap().bytes, rig.file_paths().await.remove(0));
+    let file = rig.storage.get(&path).await.unwrap().bytes;
+    rig.save("b").await;
+    let epoch = rig.describe().await.unwrap().epoch;
+    let snapshot = wire::Append { snapshot: 1, ..segment(epoch, 2, 2, &[], 0) };
+    assert_eq!(rig.append(snapshot).await, None);
+    rig.sleep(1).await;
+    rig.damage(&path, true).await;
+    for _ in 0..2 {
+        rig.storage.put(MANIFEST, copy.clone()).await.unwrap();
+        rig = rig.crash().await;
+        assert_eq!(rig.keys_at(0).await, Err(Reason::Corrupt));
+        rig.sleep(600).await;
+    }
+    rig.storage.put(&path, file).await.unwrap();
+    assert_eq!(rig.stored_ids().await, [1]);
+    let trimmed = wire::Open { log_start: 2, log_end: 2, ..Default::default() };
+    assert_eq!(reason(rig.open_with(9, trimmed).await), Some(Reason::Unavailable));
+    rig.sleep(1).await;
+    assert_eq!(rig.crash().await.keys_at(0).await.as_deref(), Ok("ab"));
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_log_may_be_trimmed_only_as_far_as_the_spare_has_come() {
     let rig = Rig::new().await;
     rig.open(1, 0).await;
@@ -223,6 +251,27 @@ async fn but_after_a_drop_that_copy_stands() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_copy_from_before_a_ceiling_gets_it_or_is_undone() {
+    // The copy's one record has timestamp 1.
+    for (max_timestamp_ms, keys) in [(0, "bc"), (1, "a")] {
+        let rig = Rig::new().await;
+        rig.append(segment(rig.open(1, 0).await.epoch, 0, 1, &["a"], 1)).await;
+        rig.sleep(600).await;
+        let (copy, path) =
+            (rig.storage.get(MANIFEST).await.unwrap().bytes, rig.file_paths().await.remove(0));
+        let file = rig.storage.get(&path).await.unwrap().bytes;
+        let ceiling = Some(wire::Ceiling { max_timestamp_ms, end: 2 });
+        rig.rebuild(&["b", "c"], ceiling).await;
+        rig.sleep(600).await;
+        rig.storage.put(&path, file).await.unwrap();
+        rig.storage.put(MANIFEST, copy).await.unwrap();
+        let rig = rig.crash().await;
+        assert_eq!(rig.keys_at(0).await.unwrap(), keys);
+        assert_eq!(rig.describe().await.unwrap().ceiling, ceiling);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_later_snapshot_is_listed_right_after_a_copy() {
     let rig = Rig::new().await;
     let mut owner = rig.open_at(EMPTY, 0).await.unwrap();
@@ -276,9 +325,9 @@ async fn a_listing_does_not_call_a_late_write_durable_before_a_claim_has_copied_
     assert_eq!(rig.offsets_to_trim_to().await, [2, 2]);
 }
 
-/// A claim of a copy can land on a second one at any time, just as if it were copied back itself.
-#[tokio::test(start_paused = true)]
-async fn what_a_late_claim_has_kept_gives_way_to_the_spare_once_its_files_are_gone() {
+/// A claim of a copy can land on a second one at any time, just as if it were copied back itself. This one has kept
+/// rows and a snapshot whose files are gone by then. Gives the files from before it landed.
+async fn after_a_late_claim() -> (Rig, Vec<String>) {
     let rig = Rig::new().await;
     rig.open(1, 0).await;
     rig.save("a").await;
@@ -304,8 +353,21 @@ async fn what_a_late_claim_has_kept_gives_way_to_the_spare_once_its_files_are_go
     rig.storage.put(MANIFEST, claim).await.unwrap();
     let rig = rig.crash().await;
     rig.sleep(600).await;
-    assert_eq!(rig.file_paths().await, now, "the later rows are deleted");
-    assert_eq!(rig.stored_ids().await, [1], "an operator may yet put its file back");
+    (rig, now)
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_a_late_claim_has_kept_gives_way_to_the_spare_once_its_files_are_gone() {
+    let (rig, files) = after_a_late_claim().await;
+    assert_eq!(rig.file_paths().await, files, "the later rows are deleted");
+}
+
+/// See journal/bugs/released-snapshot-is-back-after-a-manifest-is-copied.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the released snapshot is back")]
+async fn and_a_snapshot_that_was_released_since_stays_away() {
+    let (rig, _) = after_a_late_claim().await;
+    assert!(rig.stored_ids().await.is_empty(), "the released snapshot is back");
 }
 
 #[tokio::test(start_paused = true)]

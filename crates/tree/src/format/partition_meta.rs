@@ -168,6 +168,18 @@ impl PartitionMeta {
         self.covered_from.unwrap_or(self.log_start)
     }
 
+    /// Whether a replay under the ceiling of the `present` store gives these rows: it changes the same of their records
+    /// as their own did, if any. A lower one of their own may have dated rows too early, and nothing shows whether it
+    /// did. That no longer matters once the present stream time has expired all rows from below the ceiling.
+    pub fn obeys_ceiling_of(&self, present: &Self) -> bool {
+        let Some(ceiling) = present.ceiling else { return true };
+        let is_as_high =
+            self.ceiling.is_none_or(|own| own.max >= ceiling.max && own.end <= ceiling.end);
+        self.ceiling == Some(ceiling)
+            || self.stream_time <= ceiling.max
+                && (is_as_high || self.settings.expired(ceiling.max, present.stream_time))
+    }
+
     /// How far its log may be trimmed. The rows of an unfinished replay do not count, since another drop gives them up.
     pub fn trim_limit(&self) -> Offset {
         self.replay
@@ -177,5 +189,22 @@ impl PartitionMeta {
     /// Whether the partition was opened, and not dropped since.
     pub fn exists(&self) -> bool {
         self.incarnation != Incarnation::ZERO && !self.dropped
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lower_ceiling_does_no_harm_once_the_rows_that_it_has_dated_are_expired_anyway() {
+        let meta = |max, now| PartitionMeta {
+            ceiling: Some(Ceiling { max: Timestamp(max), end: Offset(1) }),
+            settings: Settings { retention_ms: 10, ..Settings::default() },
+            stream_time: Timestamp(now),
+            ..PartitionMeta::default()
+        };
+        assert!(!meta(5, 0).obeys_ceiling_of(&meta(20, 29)));
+        assert!(meta(5, 0).obeys_ceiling_of(&meta(20, 31)));
     }
 }

@@ -32,10 +32,21 @@ pub struct StoredPartition {
     pub trim_limit: Offset,
     /// The path of a file of its runs that is marked as corrupt.
     pub corrupt_file: Option<String>,
-    /// Its spare has what this lacks: the manifest was copied back by hand, or the release of a snapshot
-    /// that was asked for is not confirmed yet.
-    pub awaits_primary: bool,
+    /// What its primary has yet to settle with its spare.
+    pub unsettled: Unsettled,
     ssts: Vec<SstId>,
+}
+
+/// What a spare has that its manifest lacks: that was copied back by hand, or has a release that is not confirmed yet.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Unsettled {
+    /// A listing can go by the manifest.
+    #[default]
+    Nothing,
+    /// Later rows of a store that the listing shows anyway.
+    Rows,
+    /// Snapshots that were asked for, or the store itself. A listing would leave them out.
+    Entries,
 }
 
 /// See [`Forest::describe`](crate::Forest::describe).
@@ -61,14 +72,10 @@ pub async fn describe(
         true => summarize_snapshots(&paths.parse_manifest(&object.bytes)?),
         false => Vec::new(),
     };
-    let has_more = |spare: &Outline| {
-        spare.stamp.is_later_than(own.stamp)
-            || with_snapshots && spare.snapshot_ids.iter().any(|id| !own.snapshot_ids.contains(id))
-    };
     let corrupt = own.ssts.iter().find(|id| own.head.corrupt_files.contains(&id.nonce));
     Ok(StoredPartition {
         trim_limit: fence.map_or(Offset::ZERO, |it| trim_limit(&own, spare.as_ref(), &it)),
-        awaits_primary: spare.as_ref().is_some_and(has_more),
+        unsettled: spare.map(|it| unsettled(&own, &it, with_snapshots)).unwrap_or_default(),
         corrupt_file: corrupt.map(|&id| paths.file(id)),
         generation: own.head.generation,
         meta: own.head.meta.unwrap_or_default(),
@@ -78,6 +85,16 @@ pub async fn describe(
         snapshots,
         ssts: own.ssts,
     })
+}
+
+fn unsettled(manifest: &Outline, spare: &Outline, with_snapshots: bool) -> Unsettled {
+    let spared = if with_snapshots { &spare.snapshot_ids[..] } else { &[] };
+    let exists = manifest.head.meta.as_ref().is_some_and(PartitionMeta::exists);
+    match spare.stamp.is_later_than(manifest.stamp) {
+        true if exists && spared.is_empty() => Unsettled::Rows,
+        false if spared.iter().all(|id| manifest.snapshot_ids.contains(id)) => Unsettled::Nothing,
+        _ => Unsettled::Entries,
+    }
 }
 
 fn trim_limit(manifest: &Outline, spare: Option<&Outline>, fence: &Fence) -> Offset {

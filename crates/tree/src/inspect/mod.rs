@@ -8,7 +8,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tidemark_protocol::{Generation, Name, PartitionId, TaskId, Timestamp, wire};
 
-pub use self::listing::{StoredPartition, describe, find_damaged_file};
+pub use self::listing::{StoredPartition, Unsettled, describe, find_damaged_file};
 use crate::constants::{LISTED_BYTES, PARTITION_LIST_BYTES};
 use crate::error::Error;
 use crate::format::{

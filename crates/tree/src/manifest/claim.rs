@@ -38,7 +38,16 @@ pub struct Claimed {
 #[derive(Clone, Copy, PartialEq)]
 enum Purpose {
     Serve,
+    /// A drop that keeps the snapshots.
+    DropRows,
     Drop,
+}
+
+impl Purpose {
+    /// Whether it keeps anything of this `spare`, should that be later than the manifest.
+    fn needs(self, spare: &Spare) -> bool {
+        self == Self::Serve || self == Self::DropRows && spare.has_snapshots()
+    }
 }
 
 /// Before the compare-and-swap it awaits `warm`, with the manifest that it has found.
@@ -81,7 +90,7 @@ pub async fn claim<F: Future<Output = ()>>(
     let spare = join(Spare::fetch(versions, found.as_ref(), priority), warmed).await.0?;
     take_over(versions, (found, spare, fence), may_claim, Purpose::Serve, |found, spare, fence| {
         match parse(found) {
-            Ok(manifest) => spare.unless_of_earlier_log(versions, manifest),
+            Ok(manifest) => spare.unless_it_loses_rows(versions, manifest),
             Err(error) => spare.stand_in(versions, fence, error),
         }
     })
@@ -142,14 +151,17 @@ pub async fn drop_unloaded(
     may_claim: MayClaim<'_>,
 ) -> Result<Claimed, Error> {
     let (io, limit) = (&versions.io, (&versions.io.resources.manifests.first_loads, 0));
-    let decoding = if releases_snapshots { Decoding::Outline } else { Decoding::Snapshots };
+    let (purpose, decoding) = match releases_snapshots {
+        true => (Purpose::Drop, Decoding::Outline),
+        false => (Purpose::DropRows, Decoding::Snapshots),
+    };
     let (found, _charge) =
         fetch_manifest(&io.resources, &io.paths, Priority::Read, limit, decoding).await?.unzip();
     let fence = FenceWriter::fetch(io).await?;
     // A restore brings a manifest back, but leaves the fence as it is.
     let (fenced, tag) = (fence.stored.generation, found.as_ref().map(|it| it.tag.clone()));
     let spare = Spare::fetch(versions, found.as_ref(), Priority::Read).await?;
-    take_over(versions, (found, spare, fence), may_claim, Purpose::Drop, |found, _, _| {
+    take_over(versions, (found, spare, fence), may_claim, purpose, |found, _, _| {
         let found = found.filter(|it| Some(&it.tag) == tag.as_ref()).ok_or(Error::TooManyFiles)?;
         let Manifest { generation, version, lineage, meta, purged, kept, .. } =
             match decoding.is_whole(&found.bytes) {
@@ -282,9 +294,13 @@ async fn next_manifest(
         Ok::<_, Error>((claimed(versions, old, fence, number), missing, copies))
     };
     let mut next = claim((old, found)).await?;
-    if purpose == Purpose::Serve
-        && let Some(later) = spare.replaced_state(&versions.io, found).await?
+    if purpose.needs(spare)
+        && let Some(later) = spare.replaced_state(&versions.io, found, &next.0).await?
     {
+        if purpose == Purpose::DropRows {
+            later.keep_snapshots_in(&mut next.0);
+            return Ok(next);
+        }
         if later.makes_up_for(&next.0)
             && let Some(mut whole) = spare.parse(&versions.io.paths)
         {
@@ -317,6 +333,10 @@ async fn take_over(
 ) -> Result<Claimed, Error> {
     let (io, resources) = (&versions.io, &versions.io.resources);
     loop {
+        let _decoding = match purpose.needs(&spare) {
+            true => spare.charge_decoding(io, found.as_ref()).await?,
+            false => None,
+        };
         let old = read(found.as_ref(), &spare, &fence.stored)?;
         // A node that has slept between its reads sees a restore too. Its copies would be of a generation
         // above the primary's, and make that one step down.

@@ -30,11 +30,20 @@ impl Decoding {
         }
     }
 
-    fn memory_bytes(self, manifest: &[u8]) -> u64 {
+    /// The memory that it takes, unless that is little.
+    pub(super) async fn charge(
+        self,
+        resources: &Resources,
+        manifest: &[u8],
+    ) -> Result<Option<Charge>, Error> {
         let entries = Manifest::count_entries(manifest).unwrap_or(0);
-        match self.is_whole(manifest) {
+        let bytes = match self.is_whole(manifest) {
             true => decoded_bytes(entries, manifest),
             false => entries as u64 * OUTLINED_ENTRY_BYTES + manifest.len() as u64,
+        };
+        match bytes {
+            ..=SMALL_UPDATE_BYTES => Ok(None),
+            bytes => resources.manifests.charge(bytes, true).await.map(Some),
         }
     }
 }
@@ -142,10 +151,7 @@ async fn get_within_limit(
         limit.note_size(object.bytes.len() as u64);
         drop(charge);
         // Still within the turn. Otherwise any number could be waiting for memory, or for a core.
-        let charge = match decoding.memory_bytes(&object.bytes) {
-            ..=SMALL_UPDATE_BYTES => None,
-            bytes => Some(resources.manifests.charge(bytes, true).await?),
-        };
+        let charge = decoding.charge(resources, &object.bytes).await?;
         return Ok(Ok((object, charge)));
     }
 }

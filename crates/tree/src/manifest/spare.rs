@@ -10,14 +10,14 @@ use bytes::Bytes;
 use tidemark_protocol::Offset;
 use tidemark_storage::{Object, Swap, Tag};
 
-use super::fetch::{fetch_spare, list_files};
+use super::fetch::{Decoding, fetch_spare, list_files};
 use super::version_set::VersionSet;
 use crate::constants::NEXT_MANIFEST_BYTES;
 use crate::error::Error;
 use crate::format::{
-    Fence, Manifest, PartitionMeta, Paths, Predecessor, Replay, SstId, SstMeta, Stamp,
+    Fence, Manifest, PartitionMeta, Paths, Predecessor, Replay, SstId, SstMeta, Stamp, live_files,
 };
-use crate::resources::{Need, Priority};
+use crate::resources::{Charge, Need, Priority};
 use crate::sst::PartitionIo;
 
 /// What is known of the spare in storage. One that is corrupt counts as the oldest, and is replaced.
@@ -58,6 +58,30 @@ impl Spare {
         Self { stamp, tag: Some(object.tag.clone()), bytes: None }
     }
 
+    /// The memory to decode it, if a claim of `found` will: when that is corrupt, missing or older.
+    pub async fn charge_decoding(
+        &self,
+        io: &PartitionIo,
+        found: Option<&Object>,
+    ) -> Result<Option<Charge>, Error> {
+        match &self.bytes {
+            Some(bytes) if self.is_later_than(io, found) != Some(false) => {
+                Decoding::Whole.charge(&io.resources, bytes).await
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// `None` if either is corrupt or missing.
+    fn is_later_than(&self, io: &PartitionIo, found: Option<&Object>) -> Option<bool> {
+        Some(self.stamp?.is_later_than(Stamp::parse(&found?.bytes, &io.paths.partition)?))
+    }
+
+    /// False if it is the same as the manifest that was found.
+    pub fn has_snapshots(&self) -> bool {
+        self.bytes.as_deref().is_some_and(Manifest::has_snapshots)
+    }
+
     /// The manifest to claim in place of one that has this `error`.
     pub fn stand_in(
         &self,
@@ -79,9 +103,10 @@ impl Spare {
         }
     }
 
-    /// The manifest to claim if that was `found`. A copy from an earlier changelog cannot be replayed up to the
-    /// present rows, and so must not replace them. `tidemark restore` has the same rule.
-    pub fn unless_of_earlier_log(
+    /// The manifest to claim if that was `found`. A copy from an earlier changelog, or with rows that a later timestamp
+    /// ceiling has changed, cannot be replayed up to the present rows, and so must not replace them. `tidemark restore`
+    /// has the same rules.
+    pub fn unless_it_loses_rows(
         &self,
         versions: &VersionSet,
         found: Manifest,
@@ -91,16 +116,16 @@ impl Spare {
             self.stamp.filter(|&it| is_later(it)).and_then(|_| self.parse(&versions.io.paths));
         let has_other_rows = |later: &Manifest| {
             let is_logged = |it: &&PartitionMeta| it.offset > Offset::ZERO && !it.without_log;
-            let copied = stores_of(&found).next();
+            let Some(copied) = stores_of(&found).next() else { return false };
             let rows = stores_of(later).find(is_logged);
-            copied.zip(rows).is_some_and(|(copied, rows)| copied.changelog != rows.changelog)
+            rows.is_some_and(|it| copied.changelog != it.changelog || !copied.obeys_ceiling_of(it))
         };
         let Some(later) = later.filter(has_other_rows) else { return Ok(found) };
         versions.make_room_for(&later, Need::Serving)?;
         tracing::error!(
             partition = %versions.io.paths.partition,
-            "undoing the copy of a manifest that is of another changelog than the store; \
-             to give the present rows up, drop the store first"
+            "undoing the copy of a manifest that is of another changelog than the store, or from \
+             before its timestamp ceiling; to give the present rows up, drop the store first"
         );
         Ok(later)
     }
@@ -110,31 +135,38 @@ impl Spare {
         paths.parse_manifest(self.bytes.as_ref()?).ok()
     }
 
-    /// The later state that `found` has replaced, if it was copied back by hand. Without the parts that lack a file.
+    /// The later state that `found` has replaced, if it was copied back by hand. Without the parts that lack a file,
+    /// unless the `restored` manifest names that too: then the operator has yet to put it back.
     pub async fn replaced_state(
         &self,
         io: &PartitionIo,
         found: Option<&Object>,
+        restored: &Manifest,
     ) -> Result<Option<ReplacedState>, Error> {
-        let is_later = |spare: Stamp| {
-            let found = found.and_then(|it| Stamp::parse(&it.bytes, &io.paths.partition));
-            found.is_some_and(|found| spare.is_later_than(found))
-        };
-        if self.bytes.is_none() || !self.stamp.is_some_and(is_later) {
+        if self.bytes.is_none() || self.is_later_than(io, found) != Some(true) {
             return Ok(None);
         }
         let listed = BTreeSet::from_iter(list_files(&io.resources, &io.paths).await?);
-        let is_listed = |file: &SstMeta| listed.contains(&file.id());
+        let awaited = live_files(restored);
+        let counts = |file: &SstMeta| listed.contains(&file.id()) || awaited.contains(&file.id());
         let Some(mut later) = self.parse(&io.paths) else { return Ok(None) };
+        let meta = later.meta.clone().unwrap_or_default();
         // A part of a replay must not be put back as if it were whole.
         if let Some(meta) = later.meta.take().filter(|meta| meta.replay.is_none()) {
             let runs = std::mem::take(&mut later.runs);
             later.kept.predecessor = Some(Arc::new(Predecessor { meta, runs }));
         }
-        later.kept.predecessor.take_if(|it| !it.ssts().all(is_listed));
+        if let Some(file) = later.kept.ssts().find(|file| !counts(file)) {
+            let file = io.paths.file(file.id());
+            tracing::warn!(
+                file,
+                "a copied manifest keeps no later rows or snapshots that need this missing file"
+            );
+        }
+        later.kept.predecessor.take_if(|it| !it.ssts().all(counts));
         let all = &later.kept.snapshots;
-        later.kept.snapshots = all.filtered(|it| all.ssts_of(it).all(is_listed)).into();
-        Ok(Some(ReplacedState { later, listed }))
+        later.kept.snapshots = all.filtered(|it| all.ssts_of(it).all(counts)).into();
+        Ok(Some(ReplacedState { meta, later, listed }))
     }
 
     /// Copies a `manifest` that has just been written. Outlasts any outage. `Superseded` if the spare is of a
@@ -171,6 +203,8 @@ fn stores_of(manifest: &Manifest) -> impl Iterator<Item = &PartitionMeta> {
 }
 
 pub struct ReplacedState {
+    /// As the spare has it.
+    meta: PartitionMeta,
     /// Its rows are its predecessor.
     later: Manifest,
     /// The files that storage has.
@@ -188,26 +222,38 @@ impl ReplacedState {
             };
             meta.exists() && !meta.without_log && place(meta) == place(&rows.meta)
         });
+        let needed = both.iter().flat_map(|(_, rows)| rows.ssts()).map(SstMeta::id);
+        let needed = BTreeSet::from_iter(needed);
+        let is_replaced = |id: SstId| !self.listed.contains(&id) && !needed.contains(&id);
         has_same_rows
             && self.later.corrupt_files.is_empty()
-            && restored.ssts().any(|file| !self.listed.contains(&file.id()))
+            && restored.ssts().map(SstMeta::id).any(is_replaced)
+    }
+
+    /// Has `restored` keep its snapshots.
+    pub fn keep_snapshots_in(&self, restored: &mut Manifest) {
+        let (meta, kept) = (restored.meta.get_or_insert_default(), &mut restored.kept);
+        let snapshots = kept.snapshots.followed_by(&self.later.kept.snapshots);
+        // Its owner might take one of them a second time.
+        if meta.owned && snapshots.list().len() > kept.snapshots.list().len() {
+            meta.epoch = meta.epoch.next();
+        }
+        kept.snapshots = snapshots.into();
+        restored.corrupt_files.extend(&self.later.corrupt_files);
     }
 
     /// Has `restored` keep its snapshots, and its rows until a replay has passed them, as `tidemark restore` does.
     ///
     /// `restored` may be a claim that did so long ago, and has landed on a second copy. What it kept may be deleted by now.
     pub fn keep_in(self, restored: &mut Manifest) {
-        let Self { later: Manifest { kept: later, corrupt_files, .. }, listed } = self;
+        self.keep_snapshots_in(restored);
+        let Self { meta: present, later: Manifest { kept: later, .. }, listed } = self;
         let (meta, kept) = (restored.meta.get_or_insert_default(), &mut restored.kept);
-        let is_listed = |file: &SstMeta| listed.contains(&file.id());
-        let snapshots = kept.snapshots.followed_by(&later.snapshots);
-        // Its owner might take one of them a second time.
-        if meta.owned && snapshots.list().len() > kept.snapshots.list().len() {
-            meta.epoch = meta.epoch.next();
+        // Its replay must not expire the rows that a later ceiling has brought back.
+        if meta.changelog == present.changelog && meta.obeys_ceiling_of(&present) {
+            meta.ceiling = present.ceiling.or(meta.ceiling);
         }
-        kept.snapshots = snapshots.into();
-        restored.corrupt_files.extend(corrupt_files);
-
+        let is_listed = |file: &SstMeta| listed.contains(&file.id());
         let whole = kept.predecessor.iter().filter(|it| it.ssts().all(is_listed));
         let own = whole.map(|it| it.meta.offset).fold(meta.offset, Ord::max);
         let Some(rows) = later.predecessor.filter(|it| {

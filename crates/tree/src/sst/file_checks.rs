@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tidemark_env::{Pool, Spawned};
+use tidemark_protocol::SnapshotId;
 use tokio::sync::watch;
 
 use super::{PartitionIo, Sst};
@@ -17,9 +18,12 @@ use crate::format::{SstId, SstMeta};
 /// The files that are corrupt or missing, and what is wrong with each.
 type Damage = BTreeMap<SstId, Error>;
 
+/// What a request that comes again names too: the copy that it offers, if any, and its files.
+pub type CheckKey = (Option<SnapshotId>, Vec<SstId>);
+
 /// The checks of one primary that are under way, or whose outcome nobody has taken.
 #[derive(Default)]
-pub struct FileChecks(Mutex<BTreeMap<Vec<SstId>, Check>>);
+pub struct FileChecks(Mutex<BTreeMap<CheckKey, Check>>);
 
 struct Check {
     /// It is closed once the outcome is too old to be used.
@@ -38,19 +42,20 @@ enum Stage {
 /// A check that has ended. Until its outcome is taken, a request that comes again finds it too.
 pub struct CheckedFiles<'a> {
     checks: &'a FileChecks,
-    ids: Vec<SstId>,
+    key: CheckKey,
     damage: Damage,
 }
 
 impl FileChecks {
-    /// Begins to check `files`, unless that is under way, and waits for `wait` at most. `None` if it goes on: ask again.
+    /// Begins to check `files`, unless a check of this `key` is under way, and waits for `wait` at most. `None` if it goes on: ask again.
     pub async fn poll(
         &self,
         io: &Arc<PartitionIo>,
+        key: CheckKey,
         files: Vec<SstMeta>,
         wait: Duration,
     ) -> Result<Option<CheckedFiles<'_>>, Error> {
-        let (env, ids) = (&io.resources.env, Vec::from_iter(files.iter().map(SstMeta::id)));
+        let env = &io.resources.env;
         let mut stage = {
             let mut checks = self.0.lock();
             checks.retain(|_, check| check.stage.has_changed().is_ok());
@@ -61,14 +66,14 @@ impl FileChecks {
                     _task: io.spawn_on(Pool::Compaction, run(io.clone(), files, sender)),
                 }
             };
-            checks.entry(ids.clone()).or_insert_with(begin).stage.clone()
+            checks.entry(key.clone()).or_insert_with(begin).stage.clone()
         };
         let done = async { _ = stage.wait_for(|it| matches!(it, Stage::Done(_))).await };
         _ = env.timeout(wait, done).await;
         match stage.borrow().clone() {
             Stage::Reading => Ok(None),
             Stage::Stalled(error) => Err(error),
-            Stage::Done(damage) => Ok(Some(CheckedFiles { checks: self, ids, damage })),
+            Stage::Done(damage) => Ok(Some(CheckedFiles { checks: self, key, damage })),
         }
     }
 
@@ -85,7 +90,7 @@ impl CheckedFiles<'_> {
 
     /// Takes the outcome.
     pub(crate) fn into_damage(self) -> Damage {
-        self.checks.0.lock().remove(&self.ids);
+        self.checks.0.lock().remove(&self.key);
         self.damage
     }
 }
