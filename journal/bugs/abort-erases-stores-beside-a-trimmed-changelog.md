@@ -10,4 +10,4 @@ f17-4, from [the fix of t12-3](rolled-back-store-is-stale-after-a-punctuator-els
 
 **Test.** `evenIfATrimHasTakenTheLastCommitsMarker`.
 
-**Cost.** None.
+**Cost.** If the task had not written that changelog, the offset may have been the only record of another owner. A trim that ends just between that record and its marker then goes unseen.

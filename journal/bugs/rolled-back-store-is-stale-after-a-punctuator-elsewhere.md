@@ -11,4 +11,4 @@ That also decides a commit in doubt that has logged anything, which was an expec
 
 **Test.** `norIfItHasHadNoInputThere`, `aCommitInDoubtThatHasOnlyAPunctuatorsWritesIsKept` and `orUndoneIfItHasFailed`.
 
-**Cost.** A task with such stores asks for each changelog's end at its start. After an abort it waits for that to be decided, and reads the aborted records. If a changelog was trimmed past a saved commit's marker, the stores start empty.
+**Cost.** A task with such stores asks for each changelog's end at its start, and its thread waits for a broker that is slow to answer. After an abort it waits for that to be decided, and reads the aborted records. If a changelog was trimmed past a saved commit's marker, the stores start empty.

@@ -83,6 +83,14 @@ class UnloggedStoresTest {
     assertEquals("v vv v", OlderStreams.run("4.2.2", Crash.class));
   }
 
+  /** Expected to fail: see docs/known-issues.md. The store has the rows of its last clean close. */
+  @Test
+  void aCrashLeavesNoStaleRows() throws Exception {
+    var answers = new Crash(List.of()).call();
+    var failure = assertThrows(AssertionError.class, () -> assertEquals("v vv v", answers));
+    UnsupportedSettingsTest.assertSays("but was: <v vv vv>", failure);
+  }
+
   /** Since 4.3 Streams wipes a task's folder if one of its stores has no RocksDB there. */
   @ParameterizedTest
   @CsvSource({
