@@ -17,4 +17,4 @@ Any rule that tells the two apart by the bucket has that fault, and a snapshot t
 **Test.** `and_a_snapshot_that_was_released_since_stays_away` is expected to fail.
 
 **The oracle** wanted such a snapshot gone at the next claim. Now it counts its missing files as lost, as it has always done for a late flush. They must be files that a spare has had, and that the present spare has given up.
-It had also begun to excuse any missing file of a late claim that kept something. That has ended.
+It had also begun to excuse any missing file of a late claim that kept something. That has ended. No seed is known that has such a snapshot today, so that branch is untested.
