@@ -197,6 +197,28 @@ known-54 of c591417b. The client of `746c8f0f` and the nodes of `e40e0249` ran t
 
 On a slow broker the warning "No task of ... can start yet" also [came for tasks that ran](bugs/owner-warns-of-its-own-transaction.md).
 
+### The cells that had no verdict
+
+They ran on nine cores that builds and tests shared, with the nodes of `3e935fd2` but for `library`, which had an earlier build. The comparisons had `PROPERTIES="--rate 150"`, **a quarter of their input.**
+
+| cell | client | load | result |
+| --- | --- | --- | --- |
+| 4.4.0 `library` | `3e935fd2` | 30 to 130 | passed |
+| 4.4.0 `faults`, `at_least_once`, streams | `3e935fd2` | 130 to 245 | The job caught up after every fault. The reference on RocksDB did not. |
+| the same | `d54e7262` | 65 to 85 | passed |
+| 3.9.0 and 4.4.0 `compare`, classic | `feddefb0` | 120 to 245 | Did not catch up. 3.9.0 committed under 60 events a second, on RocksDB too. |
+| 4.4.0 `compare`, streams | `feddefb0` | 85 to 150 | passed; a thread died on RocksDB |
+| 3.9.0 `compare` | `9b50bc4b` | 65 to 110 | passed |
+| the same at its full rate | `9b50bc4b` | 30 to 65 | Stopped for time after its last faults, before the comparison. |
+| 4.4.0 `compare`, classic | `9b50bc4b` | 30 to 70 | Passed on three brokers. **On one, a task stopped for an operator.** |
+
+**That stop is not explained.** After the second move to Tidemark, each open of `sprees.session/3` said that it had been behind for too long, and had rows which its trimmed changelog lacked. The other tasks kept up.
+It had been on RocksDB for two minutes, and that broker forgets deletes after 30 s, so this looks like [the known stop after a long downtime](../docs/known-issues.md#stops-and-delays). Our guess is that at this rate stream time was too slow to expire those rows. We did not check that, nor repeat the run.
+
+**known-55.** `compare --seed 12534 --seconds 40 --on rocksdb,tidemark`, at the full rate on `d54e7262`, caught up and equalled RocksDB: 104,280 events, in four minutes in all. The first run's other options are not recorded, and the two old commits were not compared.
+
+An earlier `compare` of 3.9.0 had found [other sums than RocksDB's](bugs/regrouped-sums-differ-from-rocksdb.md).
+
 ## As a new user
 
 Two fresh projects followed the guide. One was a fat jar with protobuf 3.21, gRPC 1.53, a global table, a versioned store and `suppress()`: on 3.9.2 with
