@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -73,10 +74,24 @@ class HalfWorkingTest {
     return node.reads.get() - before;
   }
 
+  /** The primary may hear of its standby an eighth of a lease after the client has. */
+  private void awaitAStandbyThatAnswers() {
+    var lastRead = new AtomicReference<Wire.Request>();
+    primary.gate =
+        request -> {
+          lastRead.updateAndGet(last -> request.hasRead() ? request : last);
+          return NodeProxies.AT_ONCE.apply(request);
+        };
+    readsInARound(primary);
+    DevCluster.await(
+        "a standby that answers",
+        () -> !standby.listener.handler.apply(lastRead.get()).join().hasRefusal());
+  }
+
   /** It answers probes at once, as a node with a slow disk does. */
   @Test
   void readsLeaveAPrimaryThatIsMuchSlowerAndReturnWhenItRecovers() {
-    readsInARound(primary);
+    awaitAStandbyThatAnswers();
     var delay = Duration.ofMillis(200);
     primary.gate = request -> Clock.SYSTEM.after(request.hasRead() ? delay.toNanos() : 0);
     int slowReads = 0;

@@ -1,0 +1,13 @@
+# The test of a slow primary began before its standby could answer
+
+It has no id. Found by CI, on a busy machine.
+
+**How it showed.** `readsLeaveAPrimaryThatIsMuchSlowerAndReturnWhenItRecovers` counted 102 to 127 reads at the slow primary, where it allows 99. So it did with the nodes of 3e935fd2.
+
+**Cause.** The test's. It slowed the primary down as soon as the route named a standby, which then refused reads as behind or cold for some seconds. Those refusals count against a standby, so reads rightly stayed on the primary.
+
+**Fix.** The test first waits until the standby answers a read. Its limit, delay and workload are the same.
+
+**Test.** That test.
+
+**Cost.** None.
