@@ -3,7 +3,7 @@
 #[expect(dead_code, reason = "the faults are for other tests")]
 mod world;
 
-use world::World;
+use world::{Faults, World};
 
 /// Two nodes on the copy, which is still empty.
 fn copy_of(original: &World) -> World {
@@ -94,5 +94,22 @@ async fn a_node_that_waits_to_join_the_original_is_not_admitted_to_the_copy() {
         }
         run(&mut original, &copy, 1500).await;
         assert!(copy.nodes.iter().all(|node| node.member.status().members.len() == 2));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the original's members have given up")]
+async fn a_node_on_a_synced_copy_stops_no_original_in_an_outage_of_reads() {
+    let mut original = World::running(1, 2, 6).await;
+    let mut copy = World::new(0);
+    (copy.env, copy.network) = (original.env.clone(), original.network.clone());
+    copy.start_at("copy".into());
+    for second in 0..40 {
+        sync(&original, &copy, |_| true);
+        original.set_faults(Faults { reads_fail: second >= 20, ..Faults::default() });
+        original.run(1).await;
+        let are_members = original.nodes.iter().all(|node| node.member.is_admitted());
+        assert!(are_members || second >= 20, "they left before the outage");
+        assert!(are_members, "the original's members have given up");
     }
 }

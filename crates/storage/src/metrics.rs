@@ -430,6 +430,20 @@ mod tests {
         }
     }
 
+    /// A peer takes a success between two of its own failures for proof that the fault is its own.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "it dates a success within the outage")]
+    async fn no_flush_is_said_to_have_worked_while_spares_failed() {
+        let (storage, metered) = metered();
+        storage.put("files/1", "file".into()).await.unwrap();
+        storage.swap("manifests/1", None, "manifest".into()).await.unwrap();
+        let hanging = metered.count::<()>(Kind::Commit(1), "spares/1", std::future::pending());
+        metered.env.timeout(ATTEMPT_TIMEOUT, hanging).await.unwrap_err();
+        storage.swap("spares/1", None, "manifest".into()).await.unwrap();
+        let ago = metered.uploads().succeeded_ago;
+        assert_eq!(ago, Some(Duration::ZERO), "it dates a success within the outage");
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_trial_shows_that_uploads_work_long_after_the_last_commit() {
         let (storage, metered) = metered();

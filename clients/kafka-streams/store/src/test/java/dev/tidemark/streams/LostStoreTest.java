@@ -142,25 +142,35 @@ class LostStoreTest {
     assertStops(newStore());
   }
 
-  /**
-   * A restore sets high bits of the incarnation, which changes the offset's key as this id does.
-   */
+  /** Of a job whose store had that bit set in its incarnation, which changes the offset's key. */
+  private StoreOpener openerAfterAnIncarnationWith(int bit) {
+    runAndKeepOffsetOf(0);
+    log.id = new Uuid(1, log.id.getLeastSignificantBits() ^ 1L << bit);
+    var id = Wire.Partition.newBuilder().setJob(DevCluster.newJob()).setStore("s").build();
+    return new StoreOpener(
+        after.threadContext.worker.changelogs,
+        new StoreSpec("s", RowLayout.KEY_VALUE, false, 0),
+        id,
+        new TopicPartition("t", 0),
+        log.inputOffsets.keySet(),
+        () -> true,
+        new PartitionCounters());
+  }
+
   @Test
   void soTheyDoIfItsStoreHadBeenRestored() {
-    runAndKeepOffsetOf(0);
-    log.id = new Uuid(1, log.id.getLeastSignificantBits() ^ 1L << 38);
-    var id = Wire.Partition.newBuilder().setJob(DevCluster.newJob()).setStore("s").build();
-    var opener =
-        new StoreOpener(
-            after.threadContext.worker.changelogs,
-            new StoreSpec("s", RowLayout.KEY_VALUE, false, 0),
-            id,
-            new TopicPartition("t", 0),
-            log.inputOffsets.keySet(),
-            () -> true,
-            new PartitionCounters());
+    var opener = openerAfterAnIncarnationWith(38);
     UnsupportedSettingsTest.assertSays(
         "never had the store", assertThrows(Failure.class, opener::run));
+  }
+
+  /** Expected to fail: see docs/known-issues.md. */
+  @Test
+  void andIfItHadBeenDroppedAsCorruptInAnOldCluster() {
+    var opener = openerAfterAnIncarnationWith(48);
+    var failure =
+        assertThrows(AssertionError.class, () -> assertThrows(Failure.class, opener::run));
+    assertTrue(failure.getMessage().endsWith("but nothing was thrown."), failure.getMessage());
   }
 
   /** As in a rolling move from RocksDB. All partitions of a changelog have one topic id. */
