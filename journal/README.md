@@ -22,7 +22,7 @@ either what was chosen or a target that was missed.
 [early-measurements](early-measurements.md) keeps the figures that the manual no longer gives, and [before-the-first-release](before-the-first-release.md) its notes on unreleased builds.
 
 **Bugs** that the reviews of `c677d2f` and `c591417b` found, and those found while they were fixed, have a file each in [bugs](bugs), named by the symptom.
-[cost-of-the-fixes](cost-of-the-fixes.md) adds up those of the first. Every author, reviewer and tester that an entry speaks of was a model.
+[cost-of-the-fixes](cost-of-the-fixes.md) adds up those of the first, and [cost-of-the-second-fixes](cost-of-the-second-fixes.md) those of the second. Every author, reviewer and tester that an entry speaks of was a model.
 
 ## The design
 
