@@ -1,6 +1,6 @@
 # With transactions, what a processor wrote in `close` was gone after a clean stop
 
-Found by a developer while fixing [a zombie's `close`](zombies-close-commits-after-its-task-has-moved.md). Fixed, but for the two cases at the end.
+Found by a developer while fixing [a zombie's `close`](zombies-close-commits-after-its-task-has-moved.md). Fixed.
 
 **How it showed.** A processor saved a row in `close`, and its instance was stopped and started. The row was not there. RocksDB has it, until that store is next restored.
 
