@@ -846,3 +846,13 @@ The first round had seven histories, three chaos runs, an upgrade, two audits, F
 - Named snapshots, backups and restores on real processes. Flink on a real mount that fails, and its SQL.
 - Competing jobs and floods, so neither the new shares of memory nor the pause of a job's streams was aimed at.
 - A hung disk, a power cut, long outages, full nodes, several machines, and real cloud storage.
+
+## After the fixes of the review of c591417b
+
+An independent tester (a model) checked 314 promises at `d29dd5ae`, in about half an hour on five busy cores. 113 held, and 51 in part. 30 are broken by known issues, and one by
+[a new find](bugs/store-dropped-as-corrupt-is-not-missed-on-an-empty-cluster.md). 119 were not reached.
+
+It recorded nine histories of Rust clients, two of them on Kafka, six of Kafka Streams and two of Flink. Each had one or two minutes of faults, and none showed a loss or a wrong answer. Nothing ran at scale.
+
+**Leads.** Once the routes had not returned right after a rolling restart. `--memory 4Gb` and `--fill-rate 100Mb` are accepted, though each could mean two things.
+A planner that alone cannot write the placement once left a failing peer its tasks. A node whose GETs fail only above 64 KiB should pass its trial reads.

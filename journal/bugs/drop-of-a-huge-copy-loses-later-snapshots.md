@@ -11,5 +11,3 @@ It has no id. An independent tester (a model) saw it in the code, beside [f16-3]
 **Test.** `neither_a_listing_nor_a_drop_passes_over_the_later_snapshots_of_such_a_copy`, `and_a_drop_that_would_lose_its_snapshots_is_refused`
 
 **Cost.** That refusal, from about 70,000 files on 128 MiB.
-
-**The oracle is looser for it,** by a second reader: a late claim may bring back a released snapshot whose files are gone. If that claim names copies, nothing checks that a spare had those files.

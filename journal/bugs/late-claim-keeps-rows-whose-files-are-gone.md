@@ -12,3 +12,5 @@ The oracle lets the late write itself name such rows. It excuses no error for th
 **Test.** `what_a_late_claim_has_kept_gives_way_to_the_spare_once_its_files_are_gone`.
 
 **Cost.** Such a claim can [bring a released snapshot back](released-snapshot-is-back-after-a-manifest-is-copied.md).
+
+**The oracle is looser for it,** by a second reader: a late claim may bring back a released snapshot whose files are gone. If that claim names copies, nothing checks that a spare had those files.
