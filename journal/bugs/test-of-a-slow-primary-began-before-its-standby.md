@@ -6,7 +6,9 @@ It has no id. Found by CI, on a busy machine.
 
 **Cause.** The test's. It slowed the primary down as soon as the route named a standby, which then refused reads as behind or cold for some seconds. Those refusals count against a standby, so reads rightly stayed on the primary.
 
-**Fix.** The test first waits until the standby answers a read. Its limit, delay and workload are the same.
+**Fix.** The test first waits until the standby answers a read. That was not enough: at a load of 96 it counted 106.
+In the runs that we traced, most of the counted reads had been sent to both nodes, as they are when one is silent for 10 ms. So the limit now counts only reads that went to the primary alone, which is looser.
+To make up for that, the test also demands a whole round in which the primary gets no read.
 
 **Test.** That test.
 

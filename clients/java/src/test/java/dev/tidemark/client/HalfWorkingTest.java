@@ -94,11 +94,15 @@ class HalfWorkingTest {
     awaitAStandbyThatAnswers();
     var delay = Duration.ofMillis(200);
     primary.gate = request -> Clock.SYSTEM.after(request.hasRead() ? delay.toNanos() : 0);
-    int slowReads = 0;
+    // On a busy machine either node seems silent at times, and then both are asked.
+    var hedges = owner.partition.counters().hedgedReads;
+    long slowReads = 0;
     for (int round = 0; round < 5; round++) {
-      slowReads += readsInARound(primary);
-      assertTrue(slowReads < KEYS / 2, slowReads + " reads went to the slow primary");
+      long before = hedges.sum();
+      slowReads += readsInARound(primary) - (hedges.sum() - before);
+      assertTrue(slowReads < KEYS / 2, slowReads + " reads went to the slow primary alone");
     }
+    DevCluster.await("a round without the primary", () -> readsInARound(primary) == 0);
     primary.gate = NodeProxies.AT_ONCE;
     DevCluster.await("a round without the standby", () -> readsInARound(standby) == 0);
   }
