@@ -54,12 +54,22 @@ async fn tasks(
     tasks
 }
 
+/// A cork only holds wakes back, so a connection that is still running would send a part early.
+fn wait_until_all_workers_are_parked() {
+    let metrics = tokio::runtime::Handle::current().metrics();
+    let is_parked = |worker| metrics.worker_park_unpark_count(worker) % 2 == 1;
+    while !(0..metrics.num_workers()).all(is_parked) {
+        std::thread::yield_now();
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn read_all_sends_one_message_though_the_connection_runs_on_another_thread() {
     let env = Env::system();
     let (nodes, messages) = (Nodes::new(env.clone()), Arc::<AtomicUsize>::default());
     let mut tasks = tasks(&env, Counted(nodes.clone(), messages.clone()), &nodes, 20).await;
     for tick in 1..=50 {
+        wait_until_all_workers_are_parked();
         let outcomes: Vec<_> = read_all(&mut tasks, |(task, batch)| (task, batch)).collect().await;
         assert_eq!((outcomes.len(), messages.load(Relaxed)), (20, tick));
         assert!(outcomes.iter().all(|((_, batch), it)| it.is_ok() && batch.is_answered(89)));
