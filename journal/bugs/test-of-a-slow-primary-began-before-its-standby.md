@@ -8,7 +8,7 @@ It has no id. Found by CI, on a busy machine.
 
 **Fix.** The test first waits until the standby answers a read. That was not enough: at a load of 96 it counted 106.
 In the runs that we traced, most of the counted reads had been sent to both nodes, as they are when one is silent for 10 ms. So the limit now counts only reads that went to the primary alone, which is looser.
-To make up for that, the test also demands a whole round in which the primary gets no read.
+To make up for that, the test also demands a whole round in which the primary gets no read. A client that never leaves a slow primary fails on that demand, and not on the limit.
 
 **Test.** That test.
 
