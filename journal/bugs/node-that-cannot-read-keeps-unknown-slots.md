@@ -10,4 +10,6 @@ t11-2. Found by an independent tester (a model).
 
 **Test.** `a_node_that_cannot_read_keeps_no_slot_that_it_has_not_heard_of`.
 
+**A wrong first fix** also counted the last read's time, after that read had worked. A node that had just recovered then gave up its new lease and paused, and two fault tests failed in about half of their runs. Now they pass 28 of 28.
+
 **Cost.** None.

@@ -104,10 +104,10 @@ impl Renewer<'_> {
             || (state.is_draining && !state.index.is_some_and(is_needed))
     }
 
-    /// Whether it has waited for the placement for as long as a lease.
+    /// Whether it is waiting for the placement, and has been for as long as a lease.
     fn is_blind(&self) -> bool {
         let Shared { env, config, review, .. } = self.shared;
-        review.lock().placement_reads.delay(env.now()) >= config.lease
+        review.lock().placement_reads.waited(env.now()) >= config.lease
     }
 
     fn next_lease(&mut self) -> Lease {

@@ -63,6 +63,11 @@ impl RequestTimer {
 
     /// How long the last request took, or the oldest has waited, whichever is longer.
     pub fn delay(&self, now: Instant) -> Duration {
-        self.waiting.first().map_or(Duration::ZERO, |&began| now - began).max(self.last_took)
+        self.waited(now).max(self.last_took)
+    }
+
+    /// How long the oldest request that is under way has waited.
+    pub fn waited(&self, now: Instant) -> Duration {
+        self.waiting.first().map_or(Duration::ZERO, |&began| now - began)
     }
 }
