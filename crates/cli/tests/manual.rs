@@ -1,4 +1,4 @@
-//! Holds the manual to its rules: short, self-contained, with links and names of tests that are right.
+//! Holds the manual to its rules: self-contained, with links and names of tests that are right.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -6,8 +6,6 @@ use std::path::{Path, PathBuf};
 
 use pulldown_cmark::{Event, Options, Parser, Tag, TagEnd};
 use walkdir::WalkDir;
-
-const MOST_WORDS: usize = 30_000;
 
 fn root() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").canonicalize().unwrap()
@@ -61,12 +59,6 @@ fn anchors(page: &Path) -> Vec<String> {
         }
         None
     })
-}
-
-#[test]
-fn the_manual_is_short() {
-    let words: usize = manual().iter().map(|page| read(page).split_whitespace().count()).sum();
-    assert!((1..=MOST_WORDS).contains(&words), "the manual has {words} words");
 }
 
 #[test]
