@@ -8,6 +8,10 @@ use bytesize::ByteSize;
 
 /// The customer's limit for reads.
 pub(crate) const STEADY_READ_P99_MS: f64 = 10.0;
+/// A read that takes this long from when its payment was due has missed that limit.
+pub(crate) const LATE_READ: Duration = Duration::from_millis(STEADY_READ_P99_MS as u64);
+/// A task that is this far behind its input at the end of a run has not kept up.
+pub(crate) const BEHIND: Duration = Duration::from_secs(1);
 /// From due to committed. `bench shapes` adds the commit interval.
 pub(crate) const STEADY_COMMIT_P99_MS: f64 = 250.0;
 /// The most runs that a tree may have.

@@ -25,6 +25,7 @@ use crate::placement_watcher::PlacementWatcher;
 use crate::progress::{Progress, ProgressSink};
 use crate::report::{Outcome, Report};
 use crate::sampler::Sampler;
+use crate::task_work::TaskWork;
 use crate::timeline::{EventSpan, Second, Timeline};
 use crate::worker_pool::WorkerPool;
 use crate::{Scenario, machine_memory, stores};
@@ -148,7 +149,8 @@ impl<'a> Run<'a> {
         let pool = WorkerPool::start(workers, run_config, checks.reads(), on_progress).await?;
         let warm_up_s = scenario.warm_up.as_secs() as usize;
         let seconds = vec![Second::default(); warm_up_s + scenario.duration.as_secs() as usize];
-        let timeline = Timeline { seconds, warm_up_s, ..Timeline::default() };
+        let busy = vec![TaskWork::default(); scenario.workload.busy_tasks() as usize];
+        let timeline = Timeline { seconds, warm_up_s, tasks: busy, ..Timeline::default() };
         let preload = Duration::ZERO;
         Ok(Self {
             faults: FaultInjector::new(scenario, client.clone(), tasks[0].clone(), on_progress),
@@ -283,7 +285,7 @@ impl<'a> Run<'a> {
                 self.pool.pause_workers(share, duration).await
             }
             Action::StartJob(job) => {
-                let end = origin + Duration::from_secs(self.timeline.seconds.len() as u64);
+                let end = origin + self.timeline.end();
                 self.second_jobs.spawn(job.run(self.client.clone(), self.log.clone(), end));
                 Ok(())
             }

@@ -8,7 +8,7 @@ use bytesize::ByteSize;
 use futures::future::{join_all, try_join_all};
 use tempfile::TempDir;
 use tidemark_client::Credentials;
-use tidemark_harness::{Cluster, ClusterSpec, Process, ProcessSpec};
+use tidemark_harness::{Cluster, ClusterSpec, Process, ProcessSpec, allowed_cores};
 use tidemark_peers::Setup;
 use tidemark_s3::{Control, Faults, Outage};
 use tokio::net::TcpListener;
@@ -96,6 +96,8 @@ pub(crate) struct Processes {
     pub down: Vec<SocketAddr>,
     /// An event has killed some workers. The coordinator hears of any other that ends by its connection.
     pub has_lost_workers: bool,
+    /// Empty if the nodes may use all.
+    pub node_cores: Vec<usize>,
     // Last, so that nothing is still writing when they go.
     pub folders: Folders,
 }
@@ -221,6 +223,7 @@ impl Deployment {
 impl Processes {
     async fn start(local: &Local, scenario: &Scenario, coordinator: SocketAddr) -> Result<Self> {
         let folders = Folders::make(local, scenario)?;
+        let (node_cores, worker_cores) = split_cores(scenario)?;
         let rate = scenario.workload.payments_per_s as f64 * scenario.load.max(1.0);
         let stand_ins = (rate / PAYMENTS_PER_S_PER_STAND_IN).ceil().min(32.0) as usize;
         let spec = ClusterSpec {
@@ -229,16 +232,26 @@ impl Processes {
             ..local.cluster_spec(&folders)?
         };
         let mut cluster = Cluster::start(spec).await?;
-        let nodes = (0..scenario.node_count() as usize)
-            .map(|index| Process::start(node_spec(&cluster, &folders, scenario, index)));
+        let nodes = (0..scenario.node_count() as usize).map(|index| {
+            Process::start(node_spec(&cluster, &folders, scenario, &node_cores, index))
+        });
         cluster.nodes = try_join_all(nodes).await?;
         let workers = (0..scenario.workers.count).map(|index| {
             let args = ["bench-worker", &coordinator.to_string()];
-            Process::start(cluster.spec.process(&format!("worker-{index}"), args))
+            let worker = cluster.spec.process(&format!("worker-{index}"), args);
+            Process::start(ProcessSpec { cores: worker_cores.clone(), ..worker })
         });
         let workers = try_join_all(workers).await?;
         let echo = control::start_echo(&cluster).await?;
-        Ok(Self { cluster, workers, echo, down: Vec::new(), has_lost_workers: false, folders })
+        Ok(Self {
+            cluster,
+            workers,
+            echo,
+            down: Vec::new(),
+            has_lost_workers: false,
+            node_cores,
+            folders,
+        })
     }
 
     /// The nodes that no event has ended.
@@ -263,6 +276,18 @@ impl Processes {
         let stand_ins = self.cluster.s3.iter().chain(&self.cluster.logs).chain([&self.echo]);
         stand_ins.map(|process| process.usage().cpu_seconds).sum()
     }
+}
+
+/// The nodes' cores, and the workers'. Both are empty if the scenario does not keep them apart.
+fn split_cores(scenario: &Scenario) -> Result<(Vec<usize>, Vec<usize>)> {
+    let Some(count) = scenario.nodes.cores else { return Ok(Default::default()) };
+    let mut cores = allowed_cores().context("cannot keep the nodes to their cores")?;
+    let all = cores.len();
+    ensure!(
+        count.get() < all,
+        "the nodes take {count} of {all} cores, which leaves none for the workers"
+    );
+    Ok((cores.split_off(all - count.get()), cores))
 }
 
 /// Waits for workers that are exiting, and then stops the nodes. A process of an instrumented build
@@ -296,13 +321,14 @@ pub(crate) fn node_spec(
     cluster: &Cluster,
     folders: &Folders,
     scenario: &Scenario,
+    cores: &[usize],
     index: usize,
 ) -> ProcessSpec {
     let mut node = cluster.spec.node(index, &cluster.storage_url());
     node.args.extend(node_args(scenario, &folders.cache_of(&node)));
     let zone = scenario.zones.of_node(index);
     node.args.extend((!zone.is_empty()).then(|| format!("--zone={zone}")));
-    node
+    ProcessSpec { cores: cores.into(), ..node }
 }
 
 /// What the scenario asks of each node.

@@ -159,10 +159,10 @@ impl<'a> FaultInjector<'a> {
                 stop(self.busiest_node(processes).await?, duration).boxed()
             }
             Action::JoinNode | Action::DoubleNodes => {
-                let Processes { cluster, folders, .. } = &*processes;
+                let Processes { cluster, folders, node_cores, .. } = &*processes;
                 let count =
                     if action == Action::JoinNode { 1 } else { processes.live_nodes().len() };
-                let spec = |index| node_spec(cluster, folders, self.scenario, index);
+                let spec = |index| node_spec(cluster, folders, self.scenario, node_cores, index);
                 let specs = (cluster.nodes.len()..).take(count).map(spec);
                 let joined = |joined| FaultResult { joined, ..FaultResult::default() };
                 try_join_all(specs.map(Process::start)).map_ok(joined).boxed()

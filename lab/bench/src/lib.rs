@@ -30,6 +30,7 @@ mod shapes;
 mod slow_reads;
 mod steal_time;
 mod stores;
+mod task_work;
 mod timeline;
 mod transport;
 mod worker;

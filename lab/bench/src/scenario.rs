@@ -25,6 +25,10 @@ const BUILT_IN: &[(&str, &str)] = &[
     ("outage", include_str!("../scenarios/outage.toml")),
     ("compaction-debt", include_str!("../scenarios/compaction-debt.toml")),
     ("deep", include_str!("../scenarios/deep.toml")),
+    ("twentieth", include_str!("../scenarios/twentieth.toml")),
+    ("twentieth-flat", include_str!("../scenarios/twentieth-flat.toml")),
+    ("twentieth-long", include_str!("../scenarios/twentieth-long.toml")),
+    ("hot-task", include_str!("../scenarios/hot-task.toml")),
     ("defaults", include_str!("../scenarios/defaults.toml")),
     ("cold-cache", include_str!("../scenarios/cold-cache.toml")),
     ("cold-cache-with-room", include_str!("../scenarios/cold-cache-with-room.toml")),
@@ -33,6 +37,7 @@ const BUILT_IN: &[(&str, &str)] = &[
     ("many", include_str!("../scenarios/many.toml")),
     ("scale-out", include_str!("../scenarios/scale-out.toml")),
     ("overload", include_str!("../scenarios/overload.toml")),
+    ("overload-with-standbys", include_str!("../scenarios/overload-with-standbys.toml")),
     ("terabyte", include_str!("../scenarios/terabyte.toml")),
     ("demo", include_str!("../scenarios/demo.toml")),
 ];
@@ -121,6 +126,8 @@ pub(crate) struct Nodes {
     /// is the point, as in `spread`. See journal/frames.md.
     #[serde(default)]
     pub keep_count: bool,
+    /// All nodes share this many cores, at any scale, and the workers keep to the others.
+    pub cores: Option<NonZero<usize>>,
     /// Of all nodes together.
     pub memory: ByteSize,
     /// What each node gets on top, at any scale, for the program itself.

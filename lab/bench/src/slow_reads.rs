@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::constants::STEADY_READ_P99_MS;
+use crate::constants::LATE_READ;
 
 /// The report's field for each part of a slow round trip, and the client's counter of it.
 const PARTS: [(&str, &str); 4] = [
@@ -35,7 +35,7 @@ pub(crate) struct LateReads {
 impl LateReads {
     /// Counts a payment if it was late.
     pub fn record(&mut self, before_issue: Duration, after_issue: Duration) {
-        if before_issue + after_issue >= Duration::from_millis(STEADY_READ_P99_MS as u64) {
+        if before_issue + after_issue >= LATE_READ {
             self.add(&Self { count: 1, before_issue, after_issue });
         }
     }

@@ -11,6 +11,7 @@ use crate::event::Action;
 use crate::latencies::Latencies;
 use crate::slow_reads::LateReads;
 use crate::steal_time::CpuTicks;
+use crate::task_work::TaskWork;
 
 /// Counters and gauges by name, over several processes.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -48,6 +49,8 @@ pub(crate) struct Work {
     /// The longest of `reads`, among the tasks that have stayed on their first worker.
     pub longest_unmoved_read: Duration,
     pub late_reads: LateReads,
+    /// By number. Only a worker's own report has these: the coordinator adds them to [`Timeline::tasks`].
+    pub tasks: BTreeMap<u32, TaskWork>,
     /// For each payment, from when it was due until its commit was confirmed.
     pub commits: Latencies,
     /// Committed.
@@ -117,7 +120,7 @@ pub(crate) struct Second {
 }
 
 impl Second {
-    pub fn add_worker(&mut self, work: &Work) {
+    fn add_worker(&mut self, work: &Work) {
         self.workers += 1;
         self.work.add(work);
         self.work.rss_bytes += work.rss_bytes;
@@ -163,6 +166,8 @@ pub(crate) struct EventSpan {
 pub(crate) struct Timeline {
     pub seconds: Vec<Second>,
     pub warm_up_s: usize,
+    /// What each task that is not idle did after the warm-up, the busiest first.
+    pub tasks: Vec<TaskWork>,
     pub events: Vec<EventSpan>,
     /// For each move, from the order until the first commit.
     pub moves: Latencies,
@@ -175,6 +180,21 @@ pub(crate) struct Timeline {
 }
 
 impl Timeline {
+    /// Adds what one worker did in the second at `index`.
+    pub fn add_worker(&mut self, index: usize, work: &Work) {
+        let Some(second) = self.seconds.get_mut(index) else { return };
+        second.add_worker(work);
+        for (&task, work) in &work.tasks {
+            let unmeasured = TaskWork { next_due: work.next_due, ..TaskWork::default() };
+            self.tasks[task as usize].add(if index < self.warm_up_s { &unmeasured } else { work });
+        }
+    }
+
+    /// From the start of the warm-up.
+    pub fn end(&self) -> Duration {
+        Duration::from_secs(self.seconds.len() as u64)
+    }
+
     pub fn measured(&self) -> &[Second] {
         &self.seconds[self.warm_up_s..]
     }

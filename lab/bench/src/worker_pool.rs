@@ -234,9 +234,7 @@ impl<'a> WorkerPool<'a> {
             WorkerMessage::Finished { task, position } if owns(task) => {
                 self.tasks[task as usize].final_position = Some(position);
             }
-            WorkerMessage::Second { index, work } => {
-                timeline.seconds.get_mut(index).into_iter().for_each(|one| one.add_worker(&work));
-            }
+            WorkerMessage::Second { index, work } => timeline.add_worker(index, &work),
             WorkerMessage::Paused => {
                 for task in 0..self.tasks.len() {
                     if self.tasks[task].worker == worker {

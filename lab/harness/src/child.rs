@@ -11,7 +11,7 @@ use rustix::io::retry_on_intr;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use tokio::sync::SetOnce;
 
-use crate::Usage;
+use crate::{Usage, cores};
 
 const PARENT_VARIABLE: &str = "TIDEMARK_PARENT";
 
@@ -54,10 +54,13 @@ impl Child {
     ///
     /// Linux sends the death signal when the *thread* that started a child ends. So each child has
     /// a thread of its own, which starts it and waits for it.
-    pub fn spawn(mut command: Command) -> io::Result<(Arc<Self>, Stdio)> {
+    pub fn spawn(mut command: Command, cores: &[usize]) -> io::Result<(Arc<Self>, Stdio)> {
         command.process_group(0).env(PARENT_VARIABLE, std::process::id().to_string());
         let (started, start) = mpsc::sync_channel(1);
-        thread::Builder::new().name("parent".into()).spawn(move || match command.spawn() {
+        let cores = cores.to_vec();
+        // A child inherits the cores of the thread that starts it.
+        let mut spawn = move || cores::confine_this_thread(&cores).and_then(|()| command.spawn());
+        thread::Builder::new().name("parent".into()).spawn(move || match spawn() {
             Err(error) => drop(started.send(Err(error))),
             Ok(mut process) => {
                 let child = Arc::new(Self {

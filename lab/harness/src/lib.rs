@@ -5,6 +5,7 @@
 
 mod child;
 mod cluster;
+mod cores;
 mod port;
 mod process;
 mod secrets;
@@ -12,6 +13,7 @@ mod usage;
 
 pub use crate::child::die_with_parent;
 pub use crate::cluster::{BUCKET, Cluster, ClusterSpec};
+pub use crate::cores::allowed_cores;
 pub use crate::port::Port;
 pub use crate::process::{Pipes, Process, ProcessSpec};
 pub use crate::secrets::{Secrets, variables};

@@ -39,6 +39,8 @@ pub struct ProcessSpec {
     pub server: bool,
     /// Keeps its stdin and stdout for [`Process::take_pipes`].
     pub piped: bool,
+    /// The cores that it may run on, by number. If there are none, it has those of its parent.
+    pub cores: Vec<usize>,
 }
 
 /// The ends of a process's stdin and stdout.
@@ -202,7 +204,7 @@ fn is_setting(name: &OsStr) -> bool {
 
 impl Life {
     async fn begin(spec: &ProcessSpec, port: Option<&Port>) -> Result<Self> {
-        let spawned = spec.command(port).and_then(Child::spawn);
+        let spawned = spec.command(port).and_then(|command| Child::spawn(command, &spec.cores));
         let (child, (stdin, stdout)) = spawned.with_context(|| {
             format!("cannot start {} from {}", spec.name, spec.binary.display())
         })?;

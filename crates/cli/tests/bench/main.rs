@@ -102,6 +102,11 @@ async fn a_run_checks_everything_and_a_missed_target_is_no_error() {
     // Every card, and two rows for each of the 1,800 payments within retention that is no repeat.
     assert!((2000 + 3300..2000 + 3600).contains(&rows), "{rows}");
     assert!(ended.number("control_p99_ms").is_some() && ended.number("control_cores") > Some(0.0));
+    let by_payment = ["lookups_per_payment", "written_bytes_per_payment"];
+    for field in by_payment.into_iter().chain(["lookups_received_over_asked", "worst_task_lag_s"]) {
+        assert!(ended.number(field) > Some(0.0), "{field}");
+    }
+    assert!(ended.number("disk_reads_per_payment").and(ended.number("light_late_share")).is_some());
     assert_eq!(ended.file("report.html").matches("<g ").count(), 7);
 }
 
@@ -110,6 +115,7 @@ async fn cpu_is_compared_with_a_baseline_only_at_the_same_rate() {
     let run = async |offered: u64| {
         let file = tempfile::NamedTempFile::new().unwrap();
         let baseline = serde_json::json!({
+            "payments_per_s": 0.125,
             "payments_per_core_s": 0.5,
             "offered_payments_per_s": offered,
             "applied_per_node_per_s": 0.25,
@@ -122,6 +128,7 @@ async fn cpu_is_compared_with_a_baseline_only_at_the_same_rate() {
     let ratio = |ended: &Ended, name, of| Some((ended.number(name)? / ended.number(of)?).round());
     assert_eq!(ratio(&same, "baseline_ratio", "payments_per_core_s"), Some(2.0));
     assert_eq!(ratio(&other, "applied_per_node_ratio", "applied_per_node_per_s"), Some(4.0));
+    assert_eq!(ratio(&same, "goodput_ratio", "payments_per_s"), Some(8.0));
     assert_eq!(other.number("baseline_ratio"), None);
 }
 
@@ -235,6 +242,36 @@ async fn an_interrupted_run_leaves_no_process_and_no_file() {
     kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::INT).unwrap();
     assert!(!bench.end().await.success);
     assert!(!children.iter().any(|child| child.exists()) && !log.parent().unwrap().exists());
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn nodes_keep_to_their_cores_and_workers_to_the_others() {
+    let scenario = TINY.replace("[nodes]", "[nodes]\ncores = 1");
+    let mut bench = Bench::start(&scenario, &["--seconds=600"]);
+    bench.says("Running").await;
+    let pid = bench.child.id().unwrap();
+    let cores_of = |command: &str| {
+        let runs_it = |child: &PathBuf| {
+            let line = std::fs::read_to_string(child.join("cmdline")).unwrap();
+            line.split('\0').nth(1) == Some(command)
+        };
+        let cores = |child: PathBuf| {
+            let pid = Pid::from_raw(child.file_name().unwrap().to_str().unwrap().parse().unwrap());
+            rustix::thread::sched_getaffinity(pid).unwrap()
+        };
+        children(pid).into_iter().filter(runs_it).map(cores).collect::<Vec<_>>()
+    };
+    let all = tidemark_harness::allowed_cores().unwrap();
+    let (last, count) = (all[all.len() - 1], all.len() as u32);
+    let seen =
+        |command| Vec::from_iter(cores_of(command).iter().map(|it| (it.count(), it.is_set(last))));
+    assert_eq!(
+        (seen("node"), seen("bench-worker")),
+        (vec![(1, true); 2], vec![(count - 1, false); 2])
+    );
+    kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::INT).unwrap();
+    bench.end().await;
 }
 
 #[cfg(target_os = "linux")]

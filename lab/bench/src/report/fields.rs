@@ -5,12 +5,12 @@ use std::time::Duration;
 use serde_json::{Map, Value};
 use tidemark_s3::Counts;
 
-use super::{Outcome, fill, recovery};
+use super::{Outcome, fill, recovery, tasks};
 use crate::checker::Checked;
 use crate::constants::{DEBT_WINDOW_S, SETTLING_S, WORST_WINDOW_S};
 use crate::latencies::Latencies;
 use crate::slow_reads;
-use crate::timeline::{Sample, Second, Timeline, Work};
+use crate::timeline::{Metrics, Sample, Second, Timeline, Work};
 use crate::zones::cross_zone_share;
 
 const GET_USD: f64 = 0.40 / 1e6;
@@ -29,12 +29,20 @@ struct Span<'a> {
     work: Work,
     start: &'a Sample,
     end: &'a Sample,
+    /// As of the warm-up's last second.
+    clients_before: Option<&'a Metrics>,
 }
 
 impl Span<'_> {
     /// How far a counter of the nodes rose.
     fn rise(&self, name: &str) -> f64 {
         self.end.counters.get(name).saturating_sub(self.start.counters.get(name)) as f64
+    }
+
+    /// The same for the clients, which count at the end of each second.
+    fn client_rise(&self, name: &str) -> u64 {
+        let last = self.peak(|second| second.work.client.get(name)).unwrap_or(0);
+        last.saturating_sub(self.clients_before.map_or(0, |counters| counters.get(name)))
     }
 
     fn peak(&self, of: impl Fn(&Second) -> u64) -> Option<u64> {
@@ -44,19 +52,21 @@ impl Span<'_> {
 
 impl Fields {
     pub fn measure(outcome: &Outcome<'_>) -> Self {
-        let seconds = outcome.timeline.measured();
+        let (timeline, seconds) = (outcome.timeline, outcome.timeline.measured());
         let span = Span {
             seconds,
             len_s: seconds.len() as f64,
             work: Work::total(seconds),
             start: &seconds[0].start,
             end: &seconds[seconds.len() - 1].end,
+            clients_before: timeline.seconds[..timeline.warm_up_s].last().map(|it| &it.work.client),
         };
         let mut fields = Self::default();
         fields.set_up(outcome);
         fields.speed(outcome, &span);
         fields.worst_seconds(seconds);
-        fields.slow_reads(outcome.timeline, &span);
+        fields.slow_reads(&span);
+        tasks::measure(&mut fields, outcome);
         fields.cpu(&span);
         if outcome.deployment.local.is_some() {
             fields.steal_time(seconds);
@@ -67,6 +77,9 @@ impl Fields {
             false => outcome.scenario.state_bytes(),
         };
         fields.trees(state_bytes, &span);
+        if outcome.scenario.embedding.is_none() {
+            fields.work_per_payment(&span);
+        }
         fields.storage(&span);
         fields.strain(outcome, &span);
         fill::measure(&mut fields, outcome.scenario, outcome.timeline);
@@ -75,7 +88,6 @@ impl Fields {
             fields.set("row_cache_share", embedding.row_cache_share);
             fields.peer_writes(&span);
         }
-        let timeline = outcome.timeline;
         fields.set("moves", Some(timeline.moves.count()).filter(|&moves| moves > 0));
         fields.set("move_p99_s", timeline.moves.ms(0.99).map(|ms| ms / 1000.0));
         fields.set("stale_tried", timeline.stale.map(|(tried, _)| tried));
@@ -175,18 +187,13 @@ impl Fields {
         self.set("worst_5s_miss_gets_per_read", most);
     }
 
-    /// Workers count at the end of each second.
-    fn slow_reads(&mut self, timeline: &Timeline, span: &Span<'_>) {
+    fn slow_reads(&mut self, span: &Span<'_>) {
         let late = span.work.late_reads;
         let mean_ms = |time: Duration| time.as_secs_f64() * 1000.0 / late.count as f64;
         self.set("late_reads", late.count);
         self.set("late_read_before_issue_ms", mean_ms(late.before_issue));
         self.set("late_read_after_issue_ms", mean_ms(late.after_issue));
-        let before = timeline.seconds[..timeline.warm_up_s].last().map(|it| &it.work.client);
-        let rise = |name: &str| {
-            let last = span.peak(|second| second.work.client.get(name)).unwrap_or(0);
-            last.saturating_sub(before.map_or(0, |counters| counters.get(name)))
-        };
+        let rise = |name: &str| span.client_rise(name);
         self.set("slow_reads", rise("slow_reads"));
         slow_reads::mean_parts(rise).for_each(|(name, ms)| self.set(name, ms));
     }
@@ -294,6 +301,16 @@ impl Fields {
         for name in ["miss_gets", "hot_sets_saved", "hot_sets_loaded"] {
             self.set(name, span.rise(name) as u64);
         }
+    }
+
+    /// What the nodes did for each committed payment.
+    fn work_per_payment(&mut self, span: &Span<'_>) {
+        let (payments, lookups) = (span.work.commits.count() as f64, span.rise("reads"));
+        self.set("lookups_per_payment", lookups / payments);
+        self.set("lookups_received_over_asked", lookups / span.client_rise("node_reads") as f64);
+        self.set("disk_reads_per_payment", span.rise("disk_hits") / payments);
+        let written_bytes = span.rise("flushed_bytes") + span.rise("compacted_bytes");
+        self.set("written_bytes_per_payment", written_bytes / payments);
     }
 
     fn zones(&mut self, Timeline { seconds, warm_up_s, events, .. }: &Timeline) {

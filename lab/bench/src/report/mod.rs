@@ -8,6 +8,7 @@ mod peer_rounds;
 mod plot;
 mod recovery;
 mod summary;
+mod tasks;
 mod time_series;
 
 use std::time::Duration;

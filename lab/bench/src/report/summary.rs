@@ -37,6 +37,14 @@ const DETAIL: &[Line] = &[
         "{worst_5s_rate_held} of the rate; read p99 {worst_5s_read_p99_ms} ms, commit p99 {worst_5s_commit_p99_ms} ms",
     ),
     (
+        "tasks",
+        "the slowest was {worst_task_lag_s} s behind its input; {tasks_behind} were 1 s behind or more at the end",
+    ),
+    (
+        "light",
+        "{light_late_share} of the reads of the lighter half of the tasks took 10 ms or more",
+    ),
+    (
         "late",
         "{late_reads} reads took 10 ms or more: on average {late_read_before_issue_ms} ms until they were issued, and {late_read_after_issue_ms} after",
     ),
@@ -58,6 +66,10 @@ const DETAIL: &[Line] = &[
         "{payments_per_core_s} payments a core-second; {net_payments_per_core_s} without input and read digests",
     ),
     ("cores", "nodes {node_cores}, workers {worker_cores} (input and read digests {rig_cores})"),
+    (
+        "a payment",
+        "{lookups_per_payment} lookups on nodes ({lookups_received_over_asked} times what tasks asked for), {disk_reads_per_payment} disk reads, {written_bytes_per_payment} bytes written",
+    ),
     ("applied", "{applied_per_s} updates/s, {applied_per_node_per_s} for each node"),
     (
         "refill",

@@ -17,6 +17,7 @@ use crate::constants::{
 };
 use crate::message::WorkerMessage;
 use crate::schedule::{Arrivals, Ticker};
+use crate::task_work::TaskWork;
 
 pub(super) struct TaskLoop<S> {
     shared: Rc<Shared>,
@@ -227,8 +228,10 @@ impl<S: ReadAll> TaskLoop<S> {
             let longest = now.saturating_sub(self.arrivals.due_at(self.answered));
             work.longest_unmoved_read = work.longest_unmoved_read.max(longest);
         }
+        let mut own = TaskWork::default();
         for position in self.answered..end {
             let latency = now.saturating_sub(self.arrivals.due_at(position));
+            own.record(latency);
             work.reads.record(latency);
             work.late_reads.record(latency.saturating_sub(now - issued), now - issued);
             if reached_node {
@@ -236,6 +239,8 @@ impl<S: ReadAll> TaskLoop<S> {
             }
         }
         self.answered = self.answered.max(end);
+        own.next_due = self.arrivals.due_at(self.answered);
+        work.tasks.entry(self.task).or_default().add(&own);
     }
 
     /// Gives the time.
