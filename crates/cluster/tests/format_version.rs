@@ -41,7 +41,7 @@ fn assert_format(world: &World, format: Format) {
 }
 
 async fn raise(world: &World) -> Result<(), Refusal> {
-    world.nodes[0].member.raise_format(Format::V3).await
+    world.nodes[0].member.raise_format(Format::V4).await
 }
 
 /// Pauses the node, and removes the last fields of its lease, which release 0.1.0 does not write.
@@ -52,7 +52,7 @@ async fn make_old(world: &mut World, node: usize) {
     let mut store = world.store.lock();
     let lease = &mut store.objects.get_mut(&path).unwrap().bytes;
     let fields = &lease[..lease.len() - 8];
-    let older = &fields[..fields.windows(3).rposition(|field| field == [0x98, 1, 3]).unwrap()];
+    let older = &fields[..fields.windows(3).rposition(|field| field == [0x98, 1, 4]).unwrap()];
     *lease = [older, &xxh3_64(older).to_le_bytes()].concat().into();
 }
 
@@ -91,7 +91,7 @@ async fn a_raise_reaches_every_node_and_moves_no_task() {
     for _ in 0..2 {
         assert_eq!(raise(&world).await, Ok(()));
         world.run(2).await;
-        assert_format(&world, Format::V3);
+        assert_format(&world, Format::V4);
     }
     assert!(world.tasks.iter().all(|task| task.writers.len() == 1));
     assert_eq!(world.longest_stall(), stall);
@@ -102,7 +102,7 @@ async fn the_format_is_not_raised_until_an_older_member_has_left() {
     let mut world = of_format_1(1).await;
     make_old(&mut world, 2).await;
     let refusal = raise(&world).await.unwrap_err();
-    assert!(refusal.message.ends_with("format 3: node-3"), "{refusal}");
+    assert!(refusal.message.ends_with("format 4: node-3"), "{refusal}");
     world.nodes.pop();
     world.run(10).await;
     assert_format(&world, Format::V1);
@@ -125,11 +125,11 @@ async fn a_raised_format_outlives_a_placement_that_is_lost_reset_or_put_back() {
         } else if seed % 3 == 2 {
             let Ok(Stored::Lost(loss)) = examine_placement(&storage).await else { panic!() };
             loss.reset(&world.env, &storage, &Config::new(String::new())).await.unwrap();
-            assert_eq!(world.store.lock().objects[PLACEMENT].bytes[0], 3);
+            assert_eq!(world.store.lock().objects[PLACEMENT].bytes[0], 4);
         }
         world.start(2);
         world.run(20).await;
-        assert_format(&world, Format::V3);
+        assert_format(&world, Format::V4);
     }
 }
 
@@ -139,7 +139,7 @@ async fn no_node_uses_a_format_that_a_lost_placement_would_take_back() {
     for ticks in (0..150).step_by(3) {
         let mut raised = of_format_1(ticks).await;
         let member = raised.nodes[0].member.clone();
-        let raising = raised.env.spawn(async move { member.raise_format(Format::V3).await });
+        let raising = raised.env.spawn(async move { member.raise_format(Format::V4).await });
         let mut new = World::new(ticks);
         new.start(3);
         for _ in 0..ticks {
@@ -149,11 +149,11 @@ async fn no_node_uses_a_format_that_a_lost_placement_would_take_back() {
         new.nodes.retain(|node| !node.member.status().planner);
         for world in [&mut raised, &mut new] {
             world.run(15).await;
-            let is_used = world.nodes.iter().any(|node| node.member.format() == Format::V3);
-            assert!(!is_used || world.store.lock().objects.contains_key("formats/3"), "{ticks}");
+            let is_used = world.nodes.iter().any(|node| node.member.format() == Format::V4);
+            assert!(!is_used || world.store.lock().objects.contains_key("formats/4"), "{ticks}");
         }
         assert_eq!(raise(&raised).await, Ok(()));
-        assert_eq!(raised.nodes[0].member.format(), Format::V3);
+        assert_eq!(raised.nodes[0].member.format(), Format::V4);
     }
 }
 

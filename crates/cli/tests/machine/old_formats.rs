@@ -2,7 +2,8 @@
 //! set and a disk cache. Each folder under `tests/fixtures` is one such version's, and never changes:
 //! `0.1` is of a build before the first release, and `format-1` of release 0.1.0. `format-2-named` also has a zone,
 //! a packed placement, a named snapshot and its backup. So has `format-2-released`, which is of the last release with format 2.
-//! `format-3-without-spares` is of a build that had format 3, and wrote no spares yet.
+//! `format-3-without-spares` is of a build that had format 3, and wrote no spares yet. `format-3` is of the
+//! last release with that format.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -118,7 +119,8 @@ async fn a_node_takes_over_the_bucket_of_each_earlier_version() {
 
 #[tokio::test]
 async fn a_node_keeps_the_tombstone_and_the_rows_from_before_a_drop_of_each_release() {
-    let names = ["format-1", "format-2", "format-2-released", "format-3-without-spares"];
+    let names =
+        ["format-1", "format-2", "format-2-released", "format-3-without-spares", "format-3"];
     for fixture in names.map(|name| fixtures().join(name)) {
         let dir = TempDir::new().unwrap();
         let mut cluster = restore(&fixture, &dir).await;
@@ -137,7 +139,7 @@ async fn a_node_keeps_the_tombstone_and_the_rows_from_before_a_drop_of_each_rele
 
 #[tokio::test]
 async fn a_node_reads_and_opens_the_snapshots_of_format_2() {
-    for fixture in ["format-2", "format-2-released", "format-3-without-spares"] {
+    for fixture in ["format-2", "format-2-released", "format-3-without-spares", "format-3"] {
         read_and_open_snapshots(fixture).await;
     }
 }
@@ -163,7 +165,7 @@ async fn read_and_open_snapshots(fixture: &str) {
 
 #[tokio::test]
 async fn a_named_snapshot_of_format_2_and_its_backup_keep_their_rows_and_their_position() {
-    for fixture in ["format-2-named", "format-2-released", "format-3-without-spares"] {
+    for fixture in ["format-2-named", "format-2-released", "format-3-without-spares", "format-3"] {
         restore_named_snapshot(fixture).await;
     }
 }
@@ -186,6 +188,18 @@ async fn restore_named_snapshot(fixture: &str) {
 }
 
 #[tokio::test]
+async fn the_spares_of_format_3_replace_corrupt_manifests() {
+    let dir = TempDir::new().unwrap();
+    let mut cluster = restore(&fixtures().join("format-3"), &dir).await;
+    for manifest in [MANIFEST, "manifests/named/cards/0"] {
+        cluster.storage().put(manifest, Bytes::from_static(b"corrupt")).await.unwrap();
+    }
+    let address = cluster.add_node().await.unwrap().address().to_string();
+    job::check(&address, Offset(0), ROWS).await;
+    assert!(client(&address).snapshots(&named()).await.unwrap()[0].is_named("first"));
+}
+
+#[tokio::test]
 async fn a_bucket_keeps_its_format_until_an_operator_raises_it() {
     let dir = TempDir::new().unwrap();
     let mut cluster = restore(&fixtures().join("format-1"), &dir).await;
@@ -195,11 +209,11 @@ async fn a_bucket_keeps_its_format_until_an_operator_raises_it() {
         String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
     };
     assert!(run(&["raise-format"]).contains("nothing was changed"));
-    assert!(run(&["status"]).contains("format 1. `tidemark raise-format` raises it to 3.\n"));
-    assert_eq!(run(&["raise-format", "--yes"]), "the cluster's format is now 3\n");
+    assert!(run(&["status"]).contains("format 1. `tidemark raise-format` raises it to 4.\n"));
+    assert_eq!(run(&["raise-format", "--yes"]), "the cluster's format is now 4\n");
     cluster.storage().get("spares/job/rows/0").await.expect("an idle partition has no spare");
-    assert_eq!(run(&["raise-format"]), "the cluster's format is 3 already\n");
-    assert!(run(&["status"]).contains("The cluster has format 3.\n"));
+    assert_eq!(run(&["raise-format"]), "the cluster's format is 4 already\n");
+    assert!(run(&["status"]).contains("The cluster has format 4.\n"));
     job::check(&address, Offset(0), ROWS).await;
 }
 
@@ -214,7 +228,7 @@ async fn every_node_knows_the_format_once_the_raise_has_ended() {
     let raise = ["raise-format", "--yes", "--nodes", &addresses.join(",")];
     assert!(Command::new(BINARY).args(raise).output().unwrap().status.success());
     for address in &addresses {
-        assert_eq!(client(address).status(address).await.unwrap().format, 3);
+        assert_eq!(client(address).status(address).await.unwrap().format, 4);
     }
 }
 

@@ -109,9 +109,14 @@ pub struct Resources {
 }
 
 impl Resources {
+    /// Whether every node of the cluster can read what needs this format.
+    pub fn has_format(&self, needed: Format) -> bool {
+        self.format.get().map_or_else(Format::default, |format| format()) >= needed
+    }
+
     /// A node of an earlier format would let spares fall behind their manifests.
     pub fn keeps_spares(&self) -> bool {
-        self.format.get().is_some_and(|format| format() >= Format::V3)
+        self.has_format(Format::V3)
     }
 
     pub fn new(
