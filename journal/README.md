@@ -193,6 +193,7 @@ either what was chosen or a target that was missed.
 | [leads-of-flink](leads-of-flink.md) | What came of the leads on Flink? |
 | [leads-of-streams](leads-of-streams.md) | What came of the leads on Kafka Streams? |
 | [flink-release-marks](flink-release-marks.md) | What proves that a Flink checkpoint is gone? |
+| [flink-versions](flink-versions.md) | How does one backend stay right on three releases of Flink? | Shared sources with four small classes for each line, a list of all inherited methods, and a refusal of untested releases. |
 | [flink-stream-time](flink-stream-time.md) | What moves the stream time of a Flink state with a TTL? |
 | [several-faults](several-faults.md) | Who decides that a node is failing, when several are? |
 
@@ -218,6 +219,7 @@ either what was chosen or a target that was missed.
 | [baseline](baseline.md) | What did the first complete version do? | 7,500 payments a core-second on a real disk. Later versions are measured against it. |
 | [benchmark-checks](benchmark-checks.md) | How is every answer checked without spoiling the measurement? | Workers send hashes to a model in another process. |
 | [a-terabyte](a-terabyte.md) | Do loading, recovery and the planner keep their proportions at 1 TB in three zones? | Every answer was right, and a death or a lost zone kept the rate. The planner moved too much: a wipe took 1.58 times its download, and no rolling restart was finished. Both are mended in a model of that cluster. |
+| [full-rate](full-rate.md) | Where does the time go at the full rate, on separate machines with real disks? | The cluster stops at 5.4M updates a second, waiting for disks with half its CPU idle. The slowest tasks fall behind long before. |
 | [peers](peers.md) | How fast can RocksDB and SlateDB be made to go? | No compression, and fewer hand-overs between threads. A row cache in the job gains 30% more. |
 | [shapes](shapes.md) | How is the next cliff found before a user finds it? | By random workloads that are data, checked against a model and run on RocksDB too. |
 | [kafka-matrix](kafka-matrix.md) | Does the Streams client hold on every version, guarantee and protocol, while brokers fail? | One command runs every cell. The results are there. |

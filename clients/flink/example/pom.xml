@@ -34,28 +34,23 @@
     <dependency>
       <groupId>org.apache.flink</groupId>
       <artifactId>flink-statebackend-rocksdb</artifactId>
-      <version>${flink.runtime.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.flink</groupId>
-      <artifactId>flink-statebackend-forst</artifactId>
-      <version>${flink.runtime.version}</version>
+      <version>${flink.runtime.libraries.version}</version>
     </dependency>
     <dependency>
       <groupId>org.apache.flink</groupId>
       <artifactId>flink-table-api-java-bridge</artifactId>
-      <version>${flink.runtime.version}</version>
+      <version>${flink.runtime.libraries.version}</version>
     </dependency>
     <dependency>
       <groupId>org.apache.flink</groupId>
       <artifactId>flink-table-planner-loader</artifactId>
-      <version>${flink.runtime.version}</version>
+      <version>${flink.runtime.libraries.version}</version>
       <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>org.apache.flink</groupId>
       <artifactId>flink-table-runtime</artifactId>
-      <version>${flink.runtime.version}</version>
+      <version>${flink.runtime.libraries.version}</version>
       <scope>runtime</scope>
     </dependency>
     <dependency>
@@ -67,8 +62,10 @@
   </dependencies>
 
   <properties>
-    <!-- The Flink that the example runs on. The backend's jar is the same for all. -->
+    <!-- The Flink that the example runs on, which may be older than the jar's. -->
     <flink.runtime.version>${flink.version}</flink.runtime.version>
+    <flink.runtime.libraries.version>${flink.libraries.version}</flink.runtime.libraries.version>
+    <flink.plugins.version>${flink.runtime.libraries.version}</flink.plugins.version>
   </properties>
 
   <build>
@@ -85,13 +82,13 @@
             <artifactItem>
               <groupId>org.apache.flink</groupId>
               <artifactId>flink-s3-fs-hadoop</artifactId>
-              <version>${flink.runtime.version}</version>
+              <version>${flink.plugins.version}</version>
               <outputDirectory>${project.build.directory}/plugins/s3</outputDirectory>
             </artifactItem>
             <artifactItem>
               <groupId>org.apache.flink</groupId>
               <artifactId>flink-s3-fs-presto</artifactId>
-              <version>${flink.runtime.version}</version>
+              <version>${flink.plugins.version}</version>
               <outputDirectory>${project.build.directory}/plugins/s3p</outputDirectory>
             </artifactItem>
           </artifactItems>
@@ -110,4 +107,26 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <profile>
+      <id>flink-2</id>
+      <activation>
+        <activeByDefault>true</activeByDefault>
+      </activation>
+      <dependencies>
+        <dependency>
+          <groupId>org.apache.flink</groupId>
+          <artifactId>flink-statebackend-forst</artifactId>
+          <version>${flink.runtime.libraries.version}</version>
+        </dependency>
+      </dependencies>
+    </profile>
+    <profile>
+      <id>flink-1.20</id>
+      <properties>
+        <flink.plugins.version>1.20.0</flink.plugins.version>
+      </properties>
+    </profile>
+  </profiles>
 </project>

@@ -80,3 +80,8 @@ jobmanager.adaptive-scheduler.executing.cooldown-after-rescaling: 0s
 jobmanager.adaptive-scheduler.executing.resource-stabilization-timeout: 2s
 jobmanager.adaptive-scheduler.submission.resource-stabilization-timeout: 2s
 jobmanager.adaptive-scheduler.rescale-trigger.max-delay: 0s
+
+# The same, as Flink 1.20 names it.
+jobmanager.adaptive-scheduler.scaling-interval.min: 0s
+jobmanager.adaptive-scheduler.resource-stabilization-timeout: 2s
+jobmanager.adaptive-scheduler.max-delay-for-scale-trigger: 0s

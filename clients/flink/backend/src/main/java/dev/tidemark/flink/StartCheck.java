@@ -1,6 +1,7 @@
 package dev.tidemark.flink;
 
 import dev.tidemark.flink.config.Settings;
+import dev.tidemark.flink.internals.FlinkVersion;
 import java.io.Serializable;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ record StartCheck(IllegalConfigurationException refusal) implements Serializable
   /** Throws if the settings are bad, and this is certainly the job's first start. */
   static StartCheck run(ReadableConfig config, Settings settings) {
     try {
+      FlinkVersion.check();
       settings.check();
       checkFlink(config);
       ACCEPTED.add(settings.toMap());

@@ -69,8 +69,9 @@ final class SubtaskState<K> {
       Settings settings, StateBackend.KeyedStateBackendParameters<K> parameters)
       throws IOException {
     var resources = new CloseableRegistry();
-    try (var untilRestored =
-        parameters.getCancelStreamRegistry().registerCloseableTemporarily(resources)) {
+    var cancellation = parameters.getCancelStreamRegistry();
+    try {
+      cancellation.registerCloseable(resources);
       var names =
           StoreNames.of(settings.get(TidemarkOptions.JOB), parameters.getOperatorIdentifier());
       var layout =
@@ -96,6 +97,8 @@ final class SubtaskState<K> {
       // Restarts are never suppressed, even for a bad setting. Flink would discard the checkpoints
       // of a job that has failed for good, and a subtask cannot tell whether its job has any.
       throw new BackendBuildingException(e.getMessage(), e);
+    } finally {
+      cancellation.unregisterCloseable(resources);
     }
   }
 

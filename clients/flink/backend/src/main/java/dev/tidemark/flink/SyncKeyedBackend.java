@@ -21,9 +21,7 @@ import org.apache.flink.api.common.state.StateDescriptor;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.api.java.tuple.Tuple2;
 import org.apache.flink.runtime.checkpoint.CheckpointOptions;
-import org.apache.flink.runtime.state.AbstractKeyedStateBackend;
 import org.apache.flink.runtime.state.CheckpointStreamFactory;
-import org.apache.flink.runtime.state.InternalKeyContextImpl;
 import org.apache.flink.runtime.state.KeyGroupedInternalPriorityQueue;
 import org.apache.flink.runtime.state.Keyed;
 import org.apache.flink.runtime.state.KeyedStateHandle;
@@ -34,12 +32,10 @@ import org.apache.flink.runtime.state.SnapshotResult;
 import org.apache.flink.runtime.state.StateBackend;
 import org.apache.flink.runtime.state.StateSnapshotTransformer;
 import org.apache.flink.runtime.state.heap.HeapPriorityQueueElement;
-import org.apache.flink.runtime.state.metrics.LatencyTrackingStateConfig;
-import org.apache.flink.runtime.state.metrics.SizeTrackingStateConfig;
 import org.apache.flink.util.StateMigrationException;
 
 /** A subtask's backend for Flink's synchronous state API. */
-final class SyncKeyedBackend<K> extends AbstractKeyedStateBackend<K> {
+final class SyncKeyedBackend<K> extends VersionedKeyedBackend<K> {
   private final SubtaskState<K> subtask;
   private final Prefetcher<K> prefetcher;
   private final SyncContext<K> context;
@@ -51,18 +47,8 @@ final class SyncKeyedBackend<K> extends AbstractKeyedStateBackend<K> {
   SyncKeyedBackend(
       SubtaskState<K> subtask,
       StateBackend.KeyedStateBackendParameters<K> parameters,
-      LatencyTrackingStateConfig latencies,
-      SizeTrackingStateConfig sizes) {
-    super(
-        parameters.getKvStateRegistry(),
-        subtask.keys,
-        parameters.getEnv().getUserCodeClassLoader().asClassLoader(),
-        parameters.getEnv().getExecutionConfig(),
-        parameters.getTtlTimeProvider(),
-        latencies,
-        sizes,
-        subtask.resources,
-        new InternalKeyContextImpl<>(subtask.keyGroups, parameters.getNumberOfKeyGroups()));
+      Tracking tracking) {
+    super(subtask, parameters, tracking);
     this.subtask = subtask;
     prefetcher = new Prefetcher<>(parameters, subtask.stores, keySerializer);
     context = new SyncContext<>(keySerializer, numberOfKeyGroups, () -> currentKey, prefetcher);
@@ -71,7 +57,7 @@ final class SyncKeyedBackend<K> extends AbstractKeyedStateBackend<K> {
   @Override
   public void setCurrentKey(K key) {
     super.setCurrentKey(key);
-    currentKey = serialize(key);
+    onKeyChange();
     if (prefetcher.onRecord(currentKey)
         && !Arrays.equals(serialize(key).bytes(), currentKey.bytes())) {
       // The selector reuses one object, which now holds a later record's key.
@@ -80,9 +66,8 @@ final class SyncKeyedBackend<K> extends AbstractKeyedStateBackend<K> {
   }
 
   @Override
-  public void setCurrentKeyAndKeyGroup(K key, int keyGroup) {
-    super.setCurrentKeyAndKeyGroup(key, keyGroup);
-    currentKey = serialize(key);
+  void onKeyChange() {
+    currentKey = serialize(getCurrentKey());
   }
 
   private SerializedKey serialize(K key) {
@@ -120,15 +105,20 @@ final class SyncKeyedBackend<K> extends AbstractKeyedStateBackend<K> {
     return getKeys(List.of(state), namespace);
   }
 
-  @Override
+  /** Flink 2 has this method. */
   public <N> Stream<K> getKeys(List<String> names, N namespace) {
+    return getKeysAndKeyGroups(names, namespace).map(it -> it.f0);
+  }
+
+  /** Flink has this method from 2.4 on. A key comes with the key group that it is stored in. */
+  public <N> Stream<Tuple2<K, Integer>> getKeysAndKeyGroups(List<String> names, N namespace) {
     var schemas = names.stream().flatMap(name -> subtask.catalog.schemas(name).stream()).toList();
     return keyGroups()
         .flatMap(
             keyGroup ->
                 keysIn(keyGroup, schemas)
                     .filter(it -> namespace.equals(it.f1))
-                    .map(it -> it.f0)
+                    .map(it -> Tuple2.of(it.f0, keyGroup))
                     .distinct());
   }
 
@@ -192,10 +182,5 @@ final class SyncKeyedBackend<K> extends AbstractKeyedStateBackend<K> {
   @Override
   public boolean isSafeToReuseKVState() {
     return true;
-  }
-
-  @Override
-  public String getBackendTypeIdentifier() {
-    return TidemarkStateBackend.NAME;
   }
 }

@@ -13,7 +13,6 @@ import org.apache.flink.configuration.StateBackendOptions;
 import org.apache.flink.core.execution.SavepointFormatType;
 import org.apache.flink.runtime.state.AbstractKeyedStateBackend;
 import org.apache.flink.runtime.state.AbstractStateBackend;
-import org.apache.flink.runtime.state.AsyncKeyedStateBackend;
 import org.apache.flink.runtime.state.CheckpointStorage;
 import org.apache.flink.runtime.state.CheckpointStorageAccess;
 import org.apache.flink.runtime.state.CheckpointStorageLoader;
@@ -30,7 +29,7 @@ import org.apache.flink.util.DynamicCodeLoadingException;
  * <p>Flink uses a backend that is also a checkpoint storage in place of the configured one. This
  * one wraps that, in a {@link ReleasingStorage}.
  */
-public final class TidemarkStateBackend extends AbstractStateBackend implements CheckpointStorage {
+public final class TidemarkStateBackend extends VersionedStateBackend implements CheckpointStorage {
   private static final long serialVersionUID = 1;
 
   static final String NAME = "tidemark";
@@ -44,11 +43,9 @@ public final class TidemarkStateBackend extends AbstractStateBackend implements 
 
   /** Bad settings give an {@link IllegalConfigurationException}, here or in each task. */
   public TidemarkStateBackend(ReadableConfig config, ClassLoader classLoader) {
+    super(config);
     settings = new Settings(config);
     startCheck = StartCheck.run(config, settings);
-
-    latencyTrackingConfigBuilder = latencyTrackingConfigBuilder.configure(config);
-    sizeTrackingConfigBuilder = sizeTrackingConfigBuilder.configure(config);
     boolean usesRocksDb =
         startCheck.hasPassed()
             && settings.get(TidemarkOptions.SYNC) == TidemarkOptions.SyncState.ROCKSDB;
@@ -81,23 +78,19 @@ public final class TidemarkStateBackend extends AbstractStateBackend implements 
   @Override
   public <K> AbstractKeyedStateBackend<K> createKeyedStateBackend(
       StateBackend.KeyedStateBackendParameters<K> parameters) throws IOException {
-    startCheck.admitTask();
     if (rocksDb != null) {
-      var backend = ((AbstractStateBackend) rocksDb).createKeyedStateBackend(parameters);
-      return settings.savepointsAreCanonical() ? new RocksDbKeyedBackend<>(backend) : backend;
+      return besideAsyncState(
+          ((AbstractStateBackend) rocksDb).createKeyedStateBackend(parameters), settings);
     }
-    var metrics = parameters.getMetricGroup();
-    var latencies = latencyTrackingConfigBuilder.setMetricGroup(metrics).build();
-    var sizes = sizeTrackingConfigBuilder.setMetricGroup(metrics).build();
-    return new SyncKeyedBackend<>(
-        SubtaskState.open(settings, parameters), parameters, latencies, sizes);
+    var tracking = tracking(parameters);
+    return new SyncKeyedBackend<>(open(parameters), parameters, tracking);
   }
 
   @Override
-  public <K> AsyncKeyedStateBackend<K> createAsyncKeyedStateBackend(
-      StateBackend.KeyedStateBackendParameters<K> parameters) throws IOException {
+  <K> SubtaskState<K> open(StateBackend.KeyedStateBackendParameters<K> parameters)
+      throws IOException {
     startCheck.admitTask();
-    return new AsyncKeyedBackend<>(SubtaskState.open(settings, parameters), parameters);
+    return SubtaskState.open(settings, parameters);
   }
 
   @Override
@@ -115,11 +108,6 @@ public final class TidemarkStateBackend extends AbstractStateBackend implements 
   @Override
   public CompletedCheckpointStorageLocation resolveCheckpoint(String pointer) throws IOException {
     return storage.resolveCheckpoint(pointer);
-  }
-
-  @Override
-  public boolean supportsAsyncKeyedStateBackend() {
-    return true;
   }
 
   @Override

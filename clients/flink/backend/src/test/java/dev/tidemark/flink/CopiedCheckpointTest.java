@@ -18,10 +18,8 @@ import org.apache.flink.configuration.Configuration;
 import org.apache.flink.runtime.checkpoint.CheckpointOptions;
 import org.apache.flink.runtime.checkpoint.CheckpointType;
 import org.apache.flink.runtime.checkpoint.Checkpoints;
-import org.apache.flink.runtime.checkpoint.OperatorState;
 import org.apache.flink.runtime.checkpoint.OperatorSubtaskState;
 import org.apache.flink.runtime.checkpoint.metadata.CheckpointMetadata;
-import org.apache.flink.runtime.jobgraph.OperatorID;
 import org.apache.flink.runtime.state.CheckpointStorageAccess;
 import org.apache.flink.runtime.state.CheckpointStorageLocationReference;
 import org.apache.flink.runtime.state.CompletedCheckpointStorageLocation;
@@ -59,7 +57,7 @@ class CopiedCheckpointTest {
         first.backend().createCheckpointStorage(first.id).initializeLocationForCheckpoint(1);
     takeInBothClusters(pending.getLocationReference());
     try (var out = pending.createMetadataOutputStream()) {
-      var operator = new OperatorState(null, null, new OperatorID(), 1, TestJob.KEY_GROUPS);
+      var operator = TestJob.operatorState(TestJob.KEY_GROUPS);
       operator.putState(0, OperatorSubtaskState.builder().setManagedKeyedState(handle).build());
       Checkpoints.storeCheckpointMetadata(
           new CheckpointMetadata(1, List.of(operator), List.of()), out);

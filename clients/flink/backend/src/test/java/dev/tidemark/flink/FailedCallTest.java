@@ -3,6 +3,7 @@ package dev.tidemark.flink;
 import static dev.tidemark.flink.TestJob.assertFails;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidemark.client.DevCluster;
 import dev.tidemark.client.Failure;
@@ -36,6 +37,7 @@ class FailedCallTest {
   @ParameterizedTest
   @ValueSource(strings = {"plain list", "expiring list"})
   void anOutageFailsTheTaskAndAllLaterCallsAndCheckpoints(String state) throws Exception {
+    assumeTrue(TestJob.MIGRATES_TTL || state.startsWith("plain"));
     job.config.set(TidemarkOptions.NODES, DEV.nodes()).set(TidemarkOptions.SHARDS, 1);
     var first = job.sync();
     var expected = new Sample(first).write(1).read();

@@ -40,7 +40,6 @@ import org.apache.flink.configuration.JobManagerOptions;
 import org.apache.flink.configuration.RestartStrategyOptions;
 import org.apache.flink.configuration.StateBackendOptions;
 import org.apache.flink.configuration.StateRecoveryOptions;
-import org.apache.flink.core.execution.RecoveryClaimMode;
 import org.apache.flink.core.execution.SavepointFormatType;
 import org.apache.flink.core.fs.FileSystem;
 import org.apache.flink.core.plugin.PluginManager;
@@ -68,7 +67,6 @@ import org.apache.flink.runtime.state.memory.ByteStreamStateHandle;
 import org.apache.flink.runtime.testutils.CommonTestUtils;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.functions.sink.v2.DiscardingSink;
-import org.apache.flink.streaming.api.functions.source.legacy.SourceFunction;
 import org.apache.flink.util.InstantiationUtil;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -88,7 +86,7 @@ class FailedJobTest {
 
   /** Sends one record in each run. */
   @SuppressWarnings("deprecation")
-  private record Runs() implements SourceFunction<Long> {
+  private record Runs() implements TestSource<Long> {
     @Override
     public void run(SourceContext<Long> out) throws InterruptedException {
       synchronized (out.getCheckpointLock()) {
@@ -166,7 +164,7 @@ class FailedJobTest {
 
   private void claim(String checkpoint) {
     config.set(StateRecoveryOptions.SAVEPOINT_PATH, checkpoint);
-    config.set(StateRecoveryOptions.RESTORE_MODE, RecoveryClaimMode.CLAIM);
+    config.setString(StateRecoveryOptions.RESTORE_MODE.key(), "CLAIM");
   }
 
   @Test
@@ -339,10 +337,9 @@ class FailedJobTest {
   private boolean failARecoveredJobThatGetsNoSlot() throws Exception {
     var cluster =
         new Configuration()
-            .set(JobManagerOptions.SCHEDULER, JobManagerOptions.SchedulerType.Adaptive)
-            .set(
-                JobManagerOptions.SCHEDULER_SUBMISSION_RESOURCE_WAIT_TIMEOUT,
-                Duration.ofSeconds(1));
+            .set(JobManagerOptions.SCHEDULER, JobManagerOptions.SchedulerType.Adaptive);
+    // Flink 1.20 knows the setting only by this, its older name.
+    cluster.setString("jobmanager.adaptive-scheduler.resource-wait-timeout", "1s");
     var checkpoint = recoverAnEarlierJarsCheckpoint(cluster);
     flink.terminateTaskManager(0).get();
     assertHasEnded(submit(config), JobStatus.FAILED);
@@ -430,7 +427,7 @@ class FailedJobTest {
     var handle =
         new IncrementalRemoteKeyedStateHandle(
             UUID.randomUUID(), KeyGroupRange.of(0, 0), 1, List.of(), List.of(snapshot), file);
-    var operator = new OperatorState(null, null, new OperatorID(), 1, 1);
+    var operator = TestJob.operatorState(1);
     operator.putState(0, OperatorSubtaskState.builder().setManagedKeyedState(handle).build());
     storeAnEarlierJarsCheckpoint(Map.of(operator.getOperatorID(), operator));
     assertFalse(Recovery.stored.retrieveState().shouldBeDiscardedOnShutdown(JobStatus.FAILED));

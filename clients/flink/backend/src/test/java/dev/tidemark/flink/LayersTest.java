@@ -19,6 +19,10 @@ class LayersTest {
           List.of(".checkpoint", ".savepoint", ".sync", ".async", ".timers"),
           List.of(""));
 
+  private static boolean isLeftOut(String name) {
+    return name.endsWith(".async") && !TestJob.HAS_ASYNC_STATE;
+  }
+
   @Test
   void aPackageUsesOnlyTheRowsAboveIt() {
     var layers = Architectures.layeredArchitecture().consideringOnlyDependenciesInLayers();
@@ -26,7 +30,10 @@ class LayersTest {
     for (var row : ROWS) {
       var packages = row.stream().map(ROOT::concat).toList();
       for (var name : packages) {
-        var layer = layers.layer(name).definedBy(name).whereLayer(name);
+        var layer =
+            (isLeftOut(name) ? layers.optionalLayer(name) : layers.layer(name))
+                .definedBy(name)
+                .whereLayer(name);
         layers =
             above.isEmpty()
                 ? layer.mayNotAccessAnyLayer()

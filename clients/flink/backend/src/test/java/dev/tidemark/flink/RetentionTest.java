@@ -1,6 +1,7 @@
 package dev.tidemark.flink;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidemark.flink.cluster.Releases;
 import dev.tidemark.flink.config.TidemarkOptions;
@@ -84,6 +85,7 @@ class RetentionTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void removingATtlKeepsRowsThatPassedItWhileTheJobWasDown(int newShards) throws Exception {
+    assumeTrue(TestJob.MIGRATES_TTL);
     var subtask = job.sync();
     for (int key = 0; key < 50; key++) {
       list(subtask, key, ttl(1)).addAll(List.of(key, -key));
@@ -117,6 +119,7 @@ class RetentionTest {
 
   @Test
   void aStateThatOnlyOneSubtaskHasMigratedSurvivesAScaleIn() throws Exception {
+    assumeTrue(TestJob.MIGRATES_TTL);
     job.config.set(TidemarkOptions.SHARDS, 2);
     var whole = job.sync();
     for (int key = 0; key < 50; key++) {

@@ -4,6 +4,7 @@ import static dev.tidemark.flink.TestJob.assertFails;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertIterableEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidemark.flink.config.TidemarkOptions;
 import dev.tidemark.flink.internals.PrivateField;
@@ -241,6 +242,7 @@ class SchemaChangeTest {
 
   @Test
   void aMapKeepsItsNullsWhenATtlIsAddedAndRemoved() throws Exception {
+    assumeTrue(TestJob.MIGRATES_TTL);
     var plain = new MapStateDescriptor<>("seen", Long.class, Void.class);
     var subtask = job.sync();
     state(subtask, 1, plain).put(5L, null);
@@ -253,6 +255,7 @@ class SchemaChangeTest {
 
   @Test
   void aValueThatIsAListGainsAndLosesATtl() throws Exception {
+    assumeTrue(TestJob.MIGRATES_TTL);
     var plain = new ValueStateDescriptor<>("days", new ListSerializer<>(earlierDays()));
     var subtask = job.sync();
     state(subtask, 1, plain).update(List.of(DayOfWeek.MONDAY));
@@ -270,6 +273,7 @@ class SchemaChangeTest {
 
   @Test
   void aTtlIsRefusedForANullThatCannotBeWrittenWithIt() throws Exception {
+    assumeTrue(TestJob.MIGRATES_TTL);
     var plain = new MapStateDescriptor<>("seen", Long.class, Long.class);
     var subtask = job.sync();
     state(subtask, 1, plain).put(5L, null);
@@ -284,6 +288,7 @@ class SchemaChangeTest {
 
   @Test
   void aMapsKeysKeepTheirMeaningWhenItsValuesMigrate() throws Exception {
+    assumeTrue(TestJob.MIGRATES_TTL);
     var subtask = job.sync();
     state(subtask, 1, new MapStateDescriptor<>("sums", earlierDays(), IntSerializer.INSTANCE))
         .put(DayOfWeek.MONDAY, 5);

@@ -96,6 +96,13 @@ class SettingsTest {
     assertFails("needs tidemark.shards", () -> Shards.of(null, 2048, 0, KeyGroupRange.of(0, 2047)));
   }
 
+  /** SQL makes one for an aggregate without a key. */
+  @Test
+  void aGlobalOperatorHasOneShardWhateverTheSetting() {
+    var only = KeyGroupRange.of(0, 0);
+    assertEquals(List.of(new Shards.Part(0, only)), Shards.of(4, 1, 0, only).parts());
+  }
+
   @Test
   void syncOperatorsMayStayOnRocksDb() throws Exception {
     job.config.setString("tidemark.sync", "rocksdb");

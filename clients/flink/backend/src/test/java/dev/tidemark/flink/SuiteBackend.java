@@ -79,9 +79,11 @@ public final class SuiteBackend extends AbstractStateBackend implements Configur
     return backend.createKeyedStateBackend(named(parameters));
   }
 
+  /** The type has no parameter in Flink 1.20. */
   @Override
-  public <K> AsyncKeyedStateBackend<K> createAsyncKeyedStateBackend(
-      StateBackend.KeyedStateBackendParameters<K> parameters) throws IOException {
+  @SuppressWarnings({"rawtypes", "unchecked"})
+  public <K> AsyncKeyedStateBackend createAsyncKeyedStateBackend(
+      StateBackend.KeyedStateBackendParameters<K> parameters) throws Exception {
     return backend.createAsyncKeyedStateBackend(named(parameters));
   }
 

@@ -24,12 +24,10 @@ import org.apache.flink.core.execution.SavepointFormatType;
 import org.apache.flink.runtime.checkpoint.CheckpointOptions;
 import org.apache.flink.runtime.checkpoint.CheckpointType;
 import org.apache.flink.runtime.checkpoint.Checkpoints;
-import org.apache.flink.runtime.checkpoint.OperatorState;
 import org.apache.flink.runtime.checkpoint.OperatorSubtaskState;
 import org.apache.flink.runtime.checkpoint.SavepointType;
 import org.apache.flink.runtime.checkpoint.SnapshotType;
 import org.apache.flink.runtime.checkpoint.metadata.CheckpointMetadata;
-import org.apache.flink.runtime.jobgraph.OperatorID;
 import org.apache.flink.runtime.state.AbstractKeyedStateBackend;
 import org.apache.flink.runtime.state.CheckpointStorageAccess;
 import org.apache.flink.runtime.state.CheckpointStorageLocation;
@@ -114,7 +112,7 @@ class SweepTest {
     var handle = unreported();
     CompletedCheckpointStorageLocation location;
     try (var out = pending.createMetadataOutputStream()) {
-      var operator = new OperatorState(null, null, new OperatorID(), 1, TestJob.KEY_GROUPS);
+      var operator = TestJob.operatorState(TestJob.KEY_GROUPS);
       operator.putState(0, OperatorSubtaskState.builder().setManagedKeyedState(handle).build());
       Checkpoints.storeCheckpointMetadata(
           new CheckpointMetadata(number, List.of(operator), List.of()), out);

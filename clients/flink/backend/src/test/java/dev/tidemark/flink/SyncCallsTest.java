@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.FutureTask;
@@ -12,6 +13,7 @@ import org.apache.flink.api.common.state.MapState;
 import org.apache.flink.api.common.state.MapStateDescriptor;
 import org.apache.flink.api.common.typeutils.base.IntSerializer;
 import org.apache.flink.api.common.typeutils.base.StringSerializer;
+import org.apache.flink.api.java.tuple.Tuple2;
 import org.apache.flink.runtime.state.AbstractKeyedStateBackend;
 import org.apache.flink.streaming.api.operators.TimerHeapInternalTimer;
 import org.apache.flink.streaming.api.operators.TimerSerializer;
@@ -51,6 +53,14 @@ class SyncCallsTest {
     var entries = new TreeMap<>(Map.of("short", "", "x", "x".repeat(9 << 20)));
     TestJob.assertFails("the state map", () -> map.putAll(entries));
     assertTrue(map.isEmpty());
+  }
+
+  @Test
+  void aKeyIsListedOnceWithTheKeyGroupThatItIsStoredIn() throws Exception {
+    map.put("one", "");
+    map.put("other", "");
+    var keys = ((SyncKeyedBackend<Integer>) subtask).getKeysAndKeyGroups(List.of("map"), "");
+    assertEquals(List.of(Tuple2.of(1, subtask.getCurrentKeyGroupIndex())), keys.toList());
   }
 
   /** As in PyFlink. */

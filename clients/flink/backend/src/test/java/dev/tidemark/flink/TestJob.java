@@ -67,7 +67,7 @@ import org.junit.jupiter.api.function.Executable;
 import org.mockito.Mockito;
 
 /** Opens one operator's subtasks, with keys of type Integer, and plays the JobManager for them. */
-public final class TestJob implements AutoCloseable {
+public final class TestJob extends VersionedTestJob implements AutoCloseable {
   static final int KEY_GROUPS = 12;
 
   final Configuration config = SuiteBackend.newJob();
@@ -100,7 +100,9 @@ public final class TestJob implements AutoCloseable {
             .setRegisterReleaseHookConsumer(releaseHooks::putIfAbsent)
             .build();
     Mockito.doReturn(userCode).when(environment).getUserCodeClassLoader();
-    environment.setExternalFailureCauseConsumer(taskFailures::add);
+    Mockito.doAnswer(call -> taskFailures.add(call.getArgument(0)))
+        .when(environment)
+        .failExternally(Mockito.any());
   }
 
   private final class Gauges extends UnregisteredMetricsGroup {
@@ -184,11 +186,6 @@ public final class TestJob implements AutoCloseable {
     }
   }
 
-  AsyncSubtask async(KeyedStateHandle... handles) throws IOException {
-    return new AsyncSubtask(
-        disposedAtEnd(backend().createAsyncKeyedStateBackend(parameters(0, 1, handles))));
-  }
-
   /** Ends all subtasks so far. Later ones are of the Flink job {@code next}, which it returns. */
   JobID replaceWith(JobID next) throws Exception {
     end();
@@ -206,7 +203,7 @@ public final class TestJob implements AutoCloseable {
     releaseHooks.clear();
   }
 
-  private <T extends Disposable> T disposedAtEnd(T backend) {
+  <T extends Disposable> T disposedAtEnd(T backend) {
     backends.add(backend);
     return backend;
   }

@@ -1,6 +1,8 @@
 package dev.tidemark.flink.cluster;
 
+import dev.tidemark.flink.internals.VersionedCalls;
 import java.io.IOException;
+import org.apache.flink.core.fs.Path;
 import org.apache.flink.runtime.state.CheckpointMetadataOutputStream;
 import org.apache.flink.runtime.state.CompletedCheckpointStorageLocation;
 import org.apache.flink.util.function.SupplierWithException;
@@ -21,6 +23,14 @@ final class CheckpointCompletion extends CheckpointMetadataOutputStream {
   @Override
   public CompletedCheckpointStorageLocation closeAndFinalizeCheckpoint() throws IOException {
     return finish.get();
+  }
+
+  /**
+   * Flink has this method from 2.2.2 and 2.3.1 on. With it, the metadata names a file that is in
+   * another folder by its whole path.
+   */
+  public Path getExclusiveCheckpointDir() {
+    return VersionedCalls.exclusiveDirectory(metadata);
   }
 
   @Override

@@ -130,7 +130,7 @@ public final class ReleaseTargets {
     } else {
       // It was taken before this process began, on any of the clusters that it knows.
       HAVE_RUN.stream()
-          .filter(it -> it.name.equals(name))
+          .filter(it -> name.equals(it.name))
           .map(BY_FLINK_JOB::get)
           .forEach(users::add);
       if (!users.isEmpty() && process != null) {

@@ -1,6 +1,7 @@
 package dev.tidemark.flink.cluster;
 
 import dev.tidemark.flink.config.Settings;
+import dev.tidemark.flink.internals.VersionedCalls;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -72,7 +73,7 @@ public final class ReleasingStorage implements CheckpointStorageAccess {
         files instanceof FsCheckpointStorageAccess own
                 && location instanceof FsCheckpointStorageLocation target
             ? sweeper.onBegin(
-                new CheckpointFolder(own.getCheckpointsDirectory()),
+                new CheckpointFolder(VersionedCalls.checkpointsDirectory(own)),
                 id,
                 target.getMetadataFilePath())
             : null;
@@ -113,7 +114,7 @@ public final class ReleasingStorage implements CheckpointStorageAccess {
   public void initializeBaseLocationsForCheckpoint() throws IOException {
     files.initializeBaseLocationsForCheckpoint();
     if (files instanceof FsCheckpointStorageAccess own) {
-      sweeper.onStart(new CheckpointFolder(own.getCheckpointsDirectory()));
+      sweeper.onStart(new CheckpointFolder(VersionedCalls.checkpointsDirectory(own)));
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.tidemark.flink.cluster;
 
 import dev.tidemark.client.ClientConfig;
+import dev.tidemark.flink.internals.VersionedFileSystem;
 import java.io.IOException;
 import java.net.URI;
 import java.util.List;
@@ -17,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * Turns Flink's delete of a checkpoint's file into the release of a snapshot. Flink's metadata can
  * hold only its own kinds of handle, so each snapshot poses as a file. It has no bytes to read.
  */
-final class SnapshotFileSystem extends FileSystem {
+final class SnapshotFileSystem extends VersionedFileSystem {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotFileSystem.class);
 
   private final URI root;

@@ -18,7 +18,6 @@ import org.apache.flink.configuration.IllegalConfigurationException;
 import org.apache.flink.configuration.MemorySize;
 import org.apache.flink.configuration.ReadableConfig;
 import org.apache.flink.configuration.StateRecoveryOptions;
-import org.apache.flink.core.execution.RecoveryClaimMode;
 
 /** The {@link TidemarkOptions} of a job or a process. */
 public final class Settings implements Serializable {
@@ -40,9 +39,10 @@ public final class Settings implements Serializable {
 
   public Settings(ReadableConfig config) {
     savepointPath = config.get(StateRecoveryOptions.SAVEPOINT_PATH);
+    // By name, since the enum has another name in Flink 1.20.
     claimsSavepoint =
         savepointPath != null
-            && config.get(StateRecoveryOptions.RESTORE_MODE) == RecoveryClaimMode.CLAIM;
+            && config.get(StateRecoveryOptions.RESTORE_MODE).name().equals("CLAIM");
     checkpointDirectory = config.get(CheckpointingOptions.CHECKPOINTS_DIRECTORY);
     hasFolderForEachJob = config.get(CheckpointingOptions.CREATE_CHECKPOINT_SUB_DIR);
     config

@@ -28,7 +28,8 @@ public record Shards(KeyGroupRange keyGroups, int groupsPerShard, int spareParti
           "a maximum parallelism above %d needs tidemark.shards. For %d, set it to one of %s that the parallelism divides",
           MAX_DEFAULT_SHARDS, maxParallelism, divisors(maxParallelism));
     }
-    int shards = count == null ? maxParallelism : count;
+    // SQL gives a global operator one key group, whatever the job's maximum parallelism.
+    int shards = count == null || maxParallelism == 1 ? maxParallelism : count;
     if (maxParallelism % shards != 0) {
       throw new IllegalConfigurationException(
           "tidemark.shards is %d, which does not divide the maximum parallelism of %d. These do: %s",

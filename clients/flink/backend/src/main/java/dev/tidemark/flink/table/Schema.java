@@ -1,18 +1,16 @@
 package dev.tidemark.flink.table;
 
+import dev.tidemark.flink.internals.VersionedCalls;
 import dev.tidemark.flink.rows.RowKeys;
 import dev.tidemark.flink.rows.Shape;
 import dev.tidemark.flink.store.StoreNames;
+import org.apache.flink.api.common.typeutils.CompositeTypeSerializerSnapshot;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.api.common.typeutils.TypeSerializerSchemaCompatibility;
 import org.apache.flink.api.common.typeutils.TypeSerializerSnapshot;
-import org.apache.flink.api.common.typeutils.base.ListSerializerSnapshot;
-import org.apache.flink.api.common.typeutils.base.MapSerializerSnapshot;
 import org.apache.flink.runtime.state.KeyGroupRange;
 import org.apache.flink.runtime.state.RegisteredKeyValueStateBackendMetaInfo;
 import org.apache.flink.runtime.state.metainfo.StateMetaInfoSnapshot;
-import org.apache.flink.runtime.state.ttl.TtlAwareSerializerSnapshot;
-import org.apache.flink.runtime.state.ttl.TtlAwareSerializerSnapshotWrapper;
 import org.apache.flink.runtime.state.ttl.TtlStateFactory;
 
 /**
@@ -29,13 +27,13 @@ public record Schema(
     var state = stateSerializer(meta);
     TypeSerializerSnapshot<?> row =
         switch (Shape.of(meta)) {
-          case LIST -> ((ListSerializerSnapshot<?>) state).getElementSerializerSnapshot();
-          case MAP -> ((MapSerializerSnapshot<?, ?>) state).getValueSerializerSnapshot();
+          case LIST -> nested(state, 0);
+          case MAP -> nested(state, 1);
           default -> state;
         };
     boolean hasTtl =
         row instanceof TtlStateFactory.TtlSerializerSnapshot
-            || (row instanceof TtlAwareSerializerSnapshot<?> aware && aware.isTtlEnabled());
+            || VersionedCalls.isWrapperWithTtl(row);
     return new Schema(keyGroups, meta, hasTtl, false);
   }
 
@@ -71,21 +69,14 @@ public record Schema(
           .updateStateSerializer(wanted);
     }
     // Flink would take a value that is a list or a map for a state with a TTL in each element.
-    return withoutTtl(wanted.snapshotConfiguration())
-            .resolveSchemaCompatibility(withoutTtl(values()))
-            .isIncompatible()
-        ? TypeSerializerSchemaCompatibility.incompatible()
-        : TypeSerializerSchemaCompatibility.compatibleAfterMigration();
+    return VersionedCalls.fitAcrossTtl(wanted.snapshotConfiguration(), values());
   }
 
-  /** In Flink's wrapper, which a stored one may have already. */
-  @SuppressWarnings("unchecked")
-  private static TypeSerializerSnapshot<Object> withoutTtl(TypeSerializerSnapshot<?> value) {
-    if (value instanceof TtlStateFactory.TtlSerializerSnapshot<?> timeAndValue) {
-      return withoutTtl(timeAndValue.getNestedSerializerSnapshots()[1]);
-    }
-    return new TtlAwareSerializerSnapshotWrapper<>((TypeSerializerSnapshot<Object>) value)
-        .getTtlAwareSerializerSnapshot();
+  /**
+   * A list has its elements' serializer; a map its keys' and values'; a TTL its time's and value's.
+   */
+  private static TypeSerializerSnapshot<?> nested(TypeSerializerSnapshot<?> outer, int index) {
+    return ((CompositeTypeSerializerSnapshot<?, ?>) outer).getNestedSerializerSnapshots()[index];
   }
 
   /** Null for a queue. */
@@ -98,7 +89,7 @@ public record Schema(
 
   @SuppressWarnings("unchecked")
   TypeSerializerSnapshot<Object> mapKeys() {
-    return ((MapSerializerSnapshot<Object, ?>) stateSerializer(meta)).getKeySerializerSnapshot();
+    return (TypeSerializerSnapshot<Object>) nested(stateSerializer(meta), 0);
   }
 
   /**

@@ -1,8 +1,8 @@
 package dev.tidemark.flink.comparison;
 
+import dev.tidemark.flink.TestSource;
 import java.util.SplittableRandom;
 import java.util.concurrent.Semaphore;
-import org.apache.flink.streaming.api.functions.source.legacy.SourceFunction;
 import org.apache.flink.streaming.api.watermark.Watermark;
 
 /**
@@ -10,7 +10,7 @@ import org.apache.flink.streaming.api.watermark.Watermark;
  * part that is not the last stays open, so that the job can take a checkpoint.
  */
 @SuppressWarnings("deprecation")
-record Payments(long from, long until, boolean isLast) implements SourceFunction<Long> {
+record Payments(long from, long until, boolean isLast) implements TestSource<Long> {
   /** Gets a permit when a part that stays open has been sent. */
   static final Semaphore SENT = new Semaphore(0);
 

@@ -13,7 +13,6 @@ import org.apache.flink.api.common.eventtime.WatermarkGenerator;
 import org.apache.flink.api.common.eventtime.WatermarkOutput;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.common.state.StateTtlConfig;
-import org.apache.flink.api.common.state.ValueStateDescriptor;
 import org.apache.flink.api.common.typeinfo.TypeInformation;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.api.java.functions.KeySelector;
@@ -43,7 +42,7 @@ import org.apache.flink.util.Collector;
  * @param hasTtl whether the counts have a TTL, which never ends
  * @param version that of the counts' serializer
  */
-record Pipelines(boolean isAsync, boolean hasTtl, int version) implements Serializable {
+record Pipelines(StateApi api, boolean hasTtl, int version) implements Serializable {
   /** How often each row was emitted, less its retractions. Each starts with its pipeline's name. */
   static final Map<String, Long> OUTPUT = new ConcurrentHashMap<>();
 
@@ -76,12 +75,8 @@ record Pipelines(boolean isAsync, boolean hasTtl, int version) implements Serial
     addQueries(payments);
   }
 
-  private <T, K> KeyedStream<T, K> inApi(KeyedStream<T, K> keyed) {
-    return isAsync ? keyed.enableAsyncState() : keyed;
-  }
-
   private KeyedStream<Long, Long> byCard(DataStream<Long> payments) {
-    return inApi(payments.keyBy(Payments::card, Types.LONG));
+    return api.enable(payments.keyBy(Payments::card, Types.LONG));
   }
 
   private void addWindows(DataStream<Long> payments) {
@@ -103,7 +98,7 @@ record Pipelines(boolean isAsync, boolean hasTtl, int version) implements Serial
         byCard(payments.assignTimestampsAndWatermarks(everyThirdIsLate))
             .window(sliding)
             .allowedLateness(WINDOW)
-            .reduce(Long::sum, new Correct(isAsync), Types.ROW(Types.STRING)));
+            .reduce(Long::sum, new Correct(api), Types.ROW(Types.STRING)));
   }
 
   private void addFunctions(DataStream<Long> payments) {
@@ -120,19 +115,20 @@ record Pipelines(boolean isAsync, boolean hasTtl, int version) implements Serial
           return REUSED_KEY.get();
         };
     collect(
-        "reused-key", inApi(payments.keyBy(reusing, BOXED_KEY)).process(new Count(this, false)));
+        "reused-key",
+        api.enable(payments.keyBy(reusing, BOXED_KEY)).process(new Count(this, false)));
     // On async state, Flink itself fails a job that changes its key.
     collect(
         "changed-key",
-        inApi(payments.keyBy(it -> Tuple1.of(Payments.card(it)), BOXED_KEY))
-            .process(new Count(this, !isAsync)));
+        api.enable(payments.keyBy(it -> Tuple1.of(Payments.card(it)), BOXED_KEY))
+            .process(new Count(this, !api.isAsync())));
   }
 
   private void addQueries(DataStream<Long> payments) {
     var tables = StreamTableEnvironment.create(payments.getExecutionEnvironment());
     tables
         .getConfig()
-        .set("table.exec.async-state.enabled", String.valueOf(isAsync))
+        .set("table.exec.async-state.enabled", String.valueOf(api.isAsync()))
         .set("table.optimizer.agg-phase-strategy", "ONE_PHASE")
         .set("table.exec.rank.topn-cache-size", "2");
     var schema =
@@ -189,24 +185,8 @@ record Pipelines(boolean isAsync, boolean hasTtl, int version) implements Serial
             }
             return count == null ? 1 : count + 1;
           };
-      var counts = new CountSerializer(job.version);
-      var ttl = StateTtlConfig.newBuilder(Duration.ofDays(1)).build();
-      if (job.isAsync) {
-        var descriptor =
-            new org.apache.flink.api.common.state.v2.ValueStateDescriptor<>("count", counts);
-        if (job.hasTtl) {
-          descriptor.enableTimeToLive(ttl);
-        }
-        var count = getRuntimeContext().getState(descriptor);
-        count.asyncValue().thenAccept(old -> count.asyncUpdate(next.apply(old)));
-      } else {
-        var descriptor = new ValueStateDescriptor<>("count", counts);
-        if (job.hasTtl) {
-          descriptor.enableTimeToLive(ttl);
-        }
-        var count = getRuntimeContext().getState(descriptor);
-        count.update(next.apply(count.value()));
-      }
+      var ttl = job.hasTtl ? StateTtlConfig.newBuilder(Duration.ofDays(1)).build() : null;
+      job.api.updateCount(getRuntimeContext(), new CountSerializer(job.version), ttl, next);
     }
   }
 
@@ -269,31 +249,17 @@ record Pipelines(boolean isAsync, boolean hasTtl, int version) implements Serial
   /** Takes back a window's last result, which it keeps in that window's own state. */
   private static final class Correct extends ProcessWindowFunction<Long, Row, Long, TimeWindow> {
     private static final long serialVersionUID = 1;
-    private final boolean isAsync;
+    private final StateApi api;
 
-    Correct(boolean isAsync) {
-      this.isAsync = isAsync;
+    Correct(StateApi api) {
+      this.api = api;
     }
 
     @Override
     public void process(Long card, Context context, Iterable<Long> sum, Collector<Row> out)
         throws Exception {
       var result = card + " " + context.window() + " " + sum.iterator().next();
-      String before;
-      if (isAsync) {
-        var last =
-            context
-                .windowState()
-                .getValueState(
-                    new org.apache.flink.api.common.state.v2.ValueStateDescriptor<>(
-                        "last", Types.STRING));
-        before = last.value();
-        last.update(result);
-      } else {
-        var last = context.windowState().getState(new ValueStateDescriptor<>("last", Types.STRING));
-        before = last.value();
-        last.update(result);
-      }
+      var before = api.replaceLast(context.windowState(), result);
       if (before != null) {
         out.collect(Row.ofKind(RowKind.DELETE, before));
       }

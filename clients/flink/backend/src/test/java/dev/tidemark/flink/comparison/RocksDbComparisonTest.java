@@ -6,6 +6,7 @@ import dev.tidemark.client.DevCluster;
 import dev.tidemark.flink.FlushesReleases;
 import dev.tidemark.flink.SuiteBackend;
 import dev.tidemark.flink.TestFlink;
+import dev.tidemark.flink.TestJob;
 import dev.tidemark.flink.TidemarkStateBackendFactory;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,7 +30,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * A real job's output equals RocksDB's, though it is restored again and again, so that its caches
@@ -50,7 +51,7 @@ class RocksDbComparisonTest implements FlushesReleases {
     flink = TestFlink.start(new Configuration(), 3);
     var rocksDb = new Configuration().set(StateBackendOptions.STATE_BACKEND, "rocksdb");
     var all = new Payments(0, PARTS * PART_PAYMENTS, true);
-    flink.executeJobBlocking(graph(rocksDb, 1, all, new Pipelines(false, false, 0)));
+    flink.executeJobBlocking(graph(rocksDb, 1, all, new Pipelines(new StateApi(), false, 0)));
     expected = Map.copyOf(Pipelines.OUTPUT);
   }
 
@@ -64,8 +65,8 @@ class RocksDbComparisonTest implements FlushesReleases {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void theOutputEqualsRocksDbsThroughRandomRestores(boolean isAsync, @TempDir Path folder)
+  @MethodSource("dev.tidemark.flink.comparison.StateApis#all")
+  void theOutputEqualsRocksDbsThroughRandomRestores(StateApi api, @TempDir Path folder)
       throws Exception {
     var config =
         SuiteBackend.newJob()
@@ -85,11 +86,11 @@ class RocksDbComparisonTest implements FlushesReleases {
       if (part == lostPart) {
         // It migrates and writes all the rest, and leaves no checkpoint that is used.
         var before = Map.copyOf(Pipelines.OUTPUT);
-        run(config, new Payments(from, PARTS * PART_PAYMENTS, true), isAsync, random);
+        run(config, new Payments(from, PARTS * PART_PAYMENTS, true), api, random);
         Pipelines.OUTPUT.clear();
         Pipelines.OUTPUT.putAll(before);
       }
-      run(config, new Payments(from, until, part == PARTS), isAsync, random);
+      run(config, new Payments(from, until, part == PARTS), api, random);
       from = until;
     }
     assertEquals(Map.of(), wrongRowsByPipeline(), "with the seed " + SEED);
@@ -97,9 +98,10 @@ class RocksDbComparisonTest implements FlushesReleases {
 
   /** Unless the input is the last, {@code config} then names the job's checkpoint. */
   private static void run(
-      Configuration config, Payments input, boolean isAsync, SplittableRandom random)
+      Configuration config, Payments input, StateApi api, SplittableRandom random)
       throws Exception {
-    var pipelines = new Pipelines(isAsync, random.nextBoolean(), random.nextInt(3));
+    var pipelines =
+        new Pipelines(api, random.nextBoolean() || !TestJob.MIGRATES_TTL, random.nextInt(3));
     // With one subtask Flink would chain other operators, and so give them other ids.
     var graph = graph(config, random.nextInt(2, 4), input, pipelines);
     if (input.isLast()) {

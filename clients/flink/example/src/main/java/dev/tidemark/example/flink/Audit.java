@@ -25,7 +25,6 @@ import org.apache.flink.configuration.CheckpointingOptions;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.configuration.PipelineOptions;
 import org.apache.flink.configuration.StateRecoveryOptions;
-import org.apache.flink.core.execution.RecoveryClaimMode;
 import org.apache.flink.core.execution.SavepointFormatType;
 import org.apache.flink.runtime.execution.ExecutionState;
 import org.apache.flink.util.function.ThrowingRunnable;
@@ -84,7 +83,7 @@ final class Audit {
   /** The ids that savepoints name. They must stay, since a savepoint may have copies. */
   private final Set<String> ofSavepoints = new HashSet<>();
 
-  private Backend backend = Backend.TIDEMARK;
+  private Backend backend = Backend.preferred();
   private int parallelism = 4;
   private FlinkJob job;
 
@@ -211,9 +210,10 @@ final class Audit {
         .matcher(Files.readString(metadata, StandardCharsets.ISO_8859_1))
         .results()
         .forEach(it -> ofSavepoints.add(it.group(1)));
-    return new Configuration()
-        .set(StateRecoveryOptions.SAVEPOINT_PATH, savepoint)
-        .set(StateRecoveryOptions.RESTORE_MODE, RecoveryClaimMode.CLAIM);
+    var config = new Configuration().set(StateRecoveryOptions.SAVEPOINT_PATH, savepoint);
+    // By name, since the enum has another name in Flink 1.20.
+    config.setString(StateRecoveryOptions.RESTORE_MODE.key(), "CLAIM");
+    return config;
   }
 
   private void submit(Configuration config, boolean closes) throws Exception {
@@ -272,7 +272,7 @@ final class Audit {
       }
       case SAVEPOINT ->
           move(
-              backend.isAsync ? Backend.TIDEMARK_SYNC : Backend.TIDEMARK,
+              backend.isAsync ? Backend.TIDEMARK_SYNC : Backend.preferred(),
               from(job.stop(SavepointFormatType.NATIVE)));
       case ROCKSDB -> visitRocksDb();
     }

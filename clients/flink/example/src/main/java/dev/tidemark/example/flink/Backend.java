@@ -1,5 +1,9 @@
 package dev.tidemark.example.flink;
 
+import dev.tidemark.example.flink.payments.AsyncApi;
+import java.util.List;
+import java.util.stream.Stream;
+
 /** A state backend, and the state API that a job uses it through. */
 enum Backend {
   ROCKSDB("rocksdb", false),
@@ -15,6 +19,16 @@ enum Backend {
   Backend(String type, boolean isAsync) {
     this.type = type;
     this.isAsync = isAsync;
+  }
+
+  /** Those that this version of Flink has. */
+  static List<Backend> available() {
+    return Stream.of(values()).filter(it -> AsyncApi.EXISTS || !it.isAsync).toList();
+  }
+
+  /** Tidemark, on async state where Flink has that. */
+  static Backend preferred() {
+    return AsyncApi.EXISTS ? TIDEMARK : TIDEMARK_SYNC;
   }
 
   /**

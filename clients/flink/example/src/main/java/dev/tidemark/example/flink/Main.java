@@ -41,8 +41,8 @@ public final class Main {
     int status = 0;
     try {
       switch (command) {
-        case "run" -> PaymentsBenchmark.run(List.of(rest), List.of(Backend.TIDEMARK), 1);
-        case "compare" -> PaymentsBenchmark.run(List.of(rest), List.of(Backend.values()), 3);
+        case "run" -> PaymentsBenchmark.run(List.of(rest), List.of(Backend.preferred()), 1);
+        case "compare" -> PaymentsBenchmark.run(List.of(rest), Backend.available(), 3);
         case "sql" -> SqlComparison.run(List.of(rest));
         case "audit" -> Audit.run(List.of(rest));
         case "zookeeper" -> ZooKeeperServerMain.main(rest);

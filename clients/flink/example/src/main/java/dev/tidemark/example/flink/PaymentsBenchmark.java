@@ -78,7 +78,7 @@ final class PaymentsBenchmark {
   }
 
   private static void printRatios(Map<Backend, List<Result>> results) {
-    var own = results.remove(Backend.TIDEMARK);
+    var own = results.remove(Backend.preferred());
     if (own != null) {
       results.forEach(
           (other, its) ->

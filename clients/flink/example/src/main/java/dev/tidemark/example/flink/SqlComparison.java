@@ -29,7 +29,7 @@ final class SqlComparison {
 
   static void run(List<String> words, IntFunction<FlinkCluster.Plan> plans) throws Exception {
     var options = new Options(words, "on", "queries", "events", "memory-mib", "kills", "dir");
-    var backends = Names.list(options, "on", Backend.class, List.of(Backend.values()));
+    var backends = Names.list(options, "on", Backend.class, Backend.available());
     var queries = Names.list(options, "queries", Query.class, List.of(Query.values()));
     var plan =
         options.number("kills", 0) > 0

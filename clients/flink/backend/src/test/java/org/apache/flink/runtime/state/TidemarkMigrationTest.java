@@ -4,6 +4,7 @@ import dev.tidemark.flink.FlushesReleases;
 import dev.tidemark.flink.SuiteBackend;
 import java.util.Collections;
 import java.util.List;
+import org.apache.flink.runtime.state.storage.JobManagerCheckpointStorage;
 import org.apache.flink.testutils.junit.extensions.parameterized.ParameterizedTestExtension;
 import org.apache.flink.testutils.junit.extensions.parameterized.Parameters;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -22,5 +23,10 @@ class TidemarkMigrationTest extends StateBackendMigrationTestBase<SuiteBackend>
   @Override
   protected SuiteBackend getStateBackend() {
     return backend;
+  }
+
+  @Override
+  protected CheckpointStorage getCheckpointStorage() {
+    return new JobManagerCheckpointStorage();
   }
 }

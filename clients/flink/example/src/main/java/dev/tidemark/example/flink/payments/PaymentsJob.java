@@ -28,10 +28,7 @@ public final class PaymentsJob {
         env.fromSource(source, WatermarkStrategy.noWatermarks(), "payments")
             .uid("payments")
             .keyBy(Payment::card);
-    var scored =
-        isAsync
-            ? byCard.enableAsyncState().process(new AsyncScorer())
-            : byCard.process(new SyncScorer());
+    var scored = isAsync ? AsyncApi.score(byCard) : byCard.process(new SyncScorer());
     scored.uid("score");
     var last = settles ? scored.keyBy(Payment::card).process(new Settler()).uid("settle") : scored;
     last.map(new Meter()).sinkTo(new DiscardingSink<>());

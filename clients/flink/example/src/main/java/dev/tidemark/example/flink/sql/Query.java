@@ -6,6 +6,7 @@ public enum Query {
   OUTER_JOIN(
       "SELECT a.id, b.id AS bid FROM auctions a LEFT JOIN (SELECT * FROM bids WHERE price > 9000) b ON b.auction = a.id"),
   AGGREGATE("SELECT bidder, COUNT(*), SUM(price), MAX(note) FROM bids GROUP BY bidder"),
+  TOTAL("SELECT COUNT(*), MAX(price) FROM bids"),
   DISTINCT("SELECT auction, COUNT(DISTINCT bidder) FROM bids GROUP BY auction"),
   TOP_THREE(first(3, "auction", "price DESC, id")),
   LAST_BID(first(1, "bidder", "ts DESC")),

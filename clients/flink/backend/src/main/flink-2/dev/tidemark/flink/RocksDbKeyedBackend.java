@@ -62,6 +62,11 @@ final class RocksDbKeyedBackend<K> extends AbstractKeyedStateBackend<K> {
   }
 
   @Override
+  public void setCurrentKeyForStateAccess(K key) {
+    rocksDb.setCurrentKeyForStateAccess(key);
+  }
+
+  @Override
   public void setCurrentKeyAndKeyGroup(K key, int keyGroup) {
     rocksDb.setCurrentKeyAndKeyGroup(key, keyGroup);
   }
