@@ -78,9 +78,6 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- So that -Dtest can name a test of a module that is built after this one. -->
-          <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
-          <forkCount>3</forkCount>
           <argLine>-Xmx1g -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=256m -XX:+UseSerialGC</argLine>
         </configuration>
       </plugin>

@@ -17,6 +17,8 @@
     <tidemark.binary>${tidemark.root}/target/debug/tidemark</tidemark.binary>
     <!-- Builds that may run at once, and share modules, each name a folder of their own. -->
     <tidemark.target>target</tidemark.target>
+    <!-- How many test classes run at once. Most of them wait more than they compute. -->
+    <tidemark.forks>2</tidemark.forks>
   </properties>
 
   <dependencyManagement>
@@ -131,10 +133,14 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
+          <forkCount>${tidemark.forks}</forkCount>
+          <!-- So that -Dtest can name a test of any one module. -->
+          <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <systemPropertyVariables>
             <tidemark.root>${tidemark.root}</tidemark.root>
             <tidemark.binary>${tidemark.binary}</tidemark.binary>
+            <tidemark.target>${tidemark.target}</tidemark.target>
           </systemPropertyVariables>
         </configuration>
       </plugin>

@@ -14,7 +14,6 @@
     <!-- Too old for the library, as a job's own may be. So every test shows that they do not clash. -->
     <protobuf.version>3.21.12</protobuf.version>
     <grpc.version>1.53.0</grpc.version>
-    <tidemark.example.forks>2</tidemark.example.forks>
   </properties>
 
   <dependencies>
@@ -71,13 +70,6 @@
         <!-- The audit reads the stores with a client of its own. -->
         <groupId>io.github.ascopes</groupId>
         <artifactId>protobuf-maven-plugin</artifactId>
-      </plugin>
-      <plugin>
-        <!-- They mostly wait, so they run side by side where there are cores for it. -->
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <forkCount>${tidemark.example.forks}</forkCount>
-        </configuration>
       </plugin>
       <plugin>
         <!-- For scripts/kafka-example. -->

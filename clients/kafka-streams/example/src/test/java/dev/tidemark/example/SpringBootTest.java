@@ -17,7 +17,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs the module {@code spring-example}, on the Kafka Streams that Spring Boot brings. */
 class SpringBootTest {
   private static final String MAIN = "dev.tidemark.example.spring.CountingJob";
-  private static final Path BUILD = Path.of("..", "spring-example", "target");
+  private static final Path BUILD =
+      Path.of("..", "spring-example", System.getProperty("tidemark.target", "target"));
 
   /** A file that lists the job's jars. scripts/kafka-matrix has one for each version. */
   private static final Path JARS =
