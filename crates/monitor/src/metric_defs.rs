@@ -100,7 +100,7 @@ const COUNTERS: &[(&str, &str)] = &[
     ("late_probes", "Times that a primary's heartbeat reached this standby late."),
     ("compaction_stages", "Times that a long compaction committed a part of its output."),
     ("compacted_bytes", "Bytes written by compactions."),
-    ("index_filter_evictions", "SSTs of primary partitions whose index and filters were evicted from memory."),
+    ("index_filter_evictions", "SSTs of primary partitions whose filters were cut or evicted for want of memory."),
     ("miss_gets", "GETs that a read waited for."),
     ("opens", "Partitions opened by their owners."),
     ("spilled_bytes", "Bytes written to the disk cache because memory had no room for unflushed segments."),

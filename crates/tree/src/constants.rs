@@ -106,6 +106,16 @@ pub const HOT_SET_OUTGROWN_RATIO: u64 = 4;
 
 // Reads
 
+/// Beside a disk cache, all filters of a tree together let about one in 2^this absent keys pass. Each costs a disk read.
+pub const FILTER_BITS_WITH_DISK: u8 = 8;
+/// Without one, each costs a GET, of which a node has a hundred times fewer.
+pub const FILTER_BITS_WITHOUT_DISK: u8 = 12;
+/// A smaller tree gets the bits that its runs would have in one of this size. It is likely to grow.
+pub const MIN_FILTERED_TREE_BYTES: u64 = 16 << 20;
+/// Spare filters of keys are needed once more than one in this many of the gets' blocks lacks its key.
+pub const VAIN_GET_PART: u32 = 8;
+/// It takes at least this many such blocks.
+pub const MIN_VAIN_GETS: u32 = 16;
 /// This many lookups go through the filters together. The cache lines of more would push each
 /// other out of the processor's first cache.
 pub const STAGED_LOOKUPS: usize = 32;

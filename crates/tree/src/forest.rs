@@ -265,7 +265,6 @@ impl Forest {
         let served_bytes = served.clone().flat_map(|it| &it.runs).map(|run| run.shape.bytes).sum();
         let files = served.flat_map(|version| version.files());
         let (fill_done_bytes, fill_bytes_per_s) = self.fill_budget.progress();
-        let unfiltered = files.filter(|file| file.has_index_filter() && !file.has_filters());
         let gauges = [
             ("max_runs", max_runs as u64),
             ("runs", runs().count() as u64),
@@ -275,10 +274,7 @@ impl Forest {
             ("compaction_pace_bytes_per_s", resources.pacer.bytes_per_s()),
             ("running_compactions", resources.compactions.running.value()),
             ("index_filter_bytes", resources.memory.used_bytes(Purpose::IndexFilter)),
-            (
-                "evicted_filter_bytes",
-                unfiltered.map(|file| u64::from(file.meta.index_filter_bytes)).sum(),
-            ),
+            ("evicted_filter_bytes", files.map(|file| file.evicted_filter_bytes()).sum()),
             ("file_list_bytes", resources.file_lists.used_bytes()),
             ("undeleted_files", self.deletions.undeleted_files()),
             ("disk_wanted_bytes", resources.open_file_bytes.value()),

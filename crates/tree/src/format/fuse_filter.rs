@@ -1,4 +1,7 @@
 //! Binary fuse filters (Graf and Lemire, 2022) over hashes of keys or prefixes. Their layout is part of the protocol.
+//!
+//! A hash passes if the XOR of three slots is its fingerprint. XOR carries nothing over, so the low bits of all
+//! slots are a filter of the same hashes. Each bit takes about 0.14 bytes a hash, and halves the absent hashes that pass.
 
 use std::sync::Arc;
 
@@ -10,20 +13,25 @@ use crate::error::Problem;
 /// About one seed in twenty fails. After this many the filter is left open.
 const SEEDS: u64 = 100;
 
+/// A slot is read as a word of four bytes, so the last one needs this many behind its first.
+const PADDING_BYTES: usize = 3;
+
 /// Says that a hash is certainly absent, or that it may be present. Cloning shares the fingerprints.
 #[derive(Clone, Default)]
 pub struct Filter {
-    /// Without any, as by default, everything passes.
+    /// Packed from the lowest bit on, and padded.
     fingerprints: Arc<[u8]>,
     layout: FilterLayout,
-    /// One byte lets 1 in 256 absent hashes pass, for about 1.2 bytes each. Two let 1 in 65,536 pass,
-    /// for about 2.3.
-    fingerprint_bytes: u8,
+    /// Of each slot. With none, as by default, everything passes.
+    bits: u8,
+    /// What it had before it was [cut](Filter::cut).
+    stored_bits: u8,
 }
 
 /// A filter as it is stored. The default is the open one.
 #[derive(prost::Message)]
 pub struct StoredFilter {
+    /// Below format 4 it is 0, 8 or 16.
     #[prost(uint32, tag = 1)]
     bits: u32,
     #[prost(fixed64, tag = 2)]
@@ -34,16 +42,40 @@ pub struct StoredFilter {
     fingerprints: bytes::Bytes,
 }
 
+/// The low `bits` of each of `prints`, side by side. It has room for the padding.
+fn pack(prints: impl ExactSizeIterator<Item = u16>, bits: u8) -> Vec<u8> {
+    let size_bytes = packed_bytes(prints.len(), bits);
+    let mut packed = Vec::with_capacity(size_bytes + size_of::<u32>());
+    let (mut pending, mut pending_bits) = (0u64, 0);
+    for print in prints {
+        pending |= u64::from(print & mask(bits)) << pending_bits;
+        pending_bits += u32::from(bits);
+        if pending_bits >= u32::BITS {
+            packed.extend_from_slice(&(pending as u32).to_le_bytes());
+            (pending, pending_bits) = (pending >> u32::BITS, pending_bits - u32::BITS);
+        }
+    }
+    packed.extend_from_slice(&(pending as u32).to_le_bytes());
+    packed.truncate(size_bytes);
+    packed
+}
+
+fn packed_bytes(slots: usize, bits: u8) -> usize {
+    (slots * usize::from(bits)).div_ceil(8)
+}
+
+fn padded(packed: &[u8]) -> Arc<[u8]> {
+    packed.iter().copied().chain([0; PADDING_BYTES]).collect()
+}
+
+#[inline]
+fn mask(bits: u8) -> u16 {
+    ((1u32 << bits) - 1) as u16
+}
+
 impl StoredFilter {
-    pub fn coarse(hashes: Vec<u64>) -> Self {
-        Self::build::<1>(hashes)
-    }
-
-    pub fn fine(hashes: Vec<u64>) -> Self {
-        Self::build::<2>(hashes)
-    }
-
-    fn build<const BYTES: usize>(mut hashes: Vec<u64>) -> Self {
+    /// With between [`Filter::MIN_STORED_BITS`] and [`Filter::MAX_BITS`] in each slot.
+    pub fn new(mut hashes: Vec<u64>, bits: u8) -> Self {
         for attempt in 0..if hashes.is_empty() { 0 } else { SEEDS } {
             let layout = Filter::layout_for(hashes.len(), attempt);
             let Some(peeled) = Filter::peel(layout, &hashes) else {
@@ -58,78 +90,90 @@ impl StoredFilter {
                 prints[own] =
                     others.into_iter().fold(FilterLayout::fingerprint(mixed), |sum, it| sum ^ it);
             }
-            let mut bytes = vec![0; BYTES * prints.len()];
-            for (stored, print) in bytes.as_chunks_mut::<BYTES>().0.iter_mut().zip(prints) {
-                stored.copy_from_slice(&print.to_le_bytes()[..BYTES]);
-            }
             let (seed, segment_length) = (layout.seed(), layout.segment_length());
-            return Self {
-                bits: 8 * BYTES as u32,
-                seed,
-                segment_length,
-                fingerprints: bytes.into(),
-            };
+            let fingerprints = pack(prints.into_iter(), bits).into();
+            return Self { bits: bits.into(), seed, segment_length, fingerprints };
         }
         Self::default()
     }
 
     pub fn parse(&self) -> Result<Filter, Problem> {
-        let fingerprint_bytes = match self.bits {
-            0 => return Ok(Filter::default()),
-            8 => 1,
-            16 => 2,
+        let bits = match self.bits.try_into() {
+            Ok(0) => return Ok(Filter::default()),
+            Ok(bits @ Filter::MIN_STORED_BITS..=Filter::MAX_BITS) => bits,
             _ => return Err("a filter is of an unknown kind"),
         };
-        let slots = (self.fingerprints.len() / usize::from(fingerprint_bytes)) as u32;
+        let slots = (8 * self.fingerprints.len() / usize::from(bits)) as u32;
         let layout = FilterLayout::new(self.seed, self.segment_length, slots)
             .ok_or("a filter is malformed")?;
-        Ok(Filter { fingerprints: self.fingerprints[..].into(), layout, fingerprint_bytes })
+        Ok(Filter { fingerprints: padded(&self.fingerprints), layout, bits, stored_bits: bits })
     }
 }
 
 impl Filter {
+    /// An owner's copy has this many bits in each slot, so a file has no fewer.
+    pub const MIN_STORED_BITS: u8 = 8;
+    pub const MAX_BITS: u8 = 16;
+
     #[inline]
     pub fn may_hold(&self, hash: u64) -> bool {
-        let bytes = &*self.fingerprints;
-        match self.fingerprint_bytes {
-            0 => true,
-            1 => self.layout.may_hold(bytes, hash),
-            _ => {
-                let (mixed, positions) = self.positions(hash);
-                let wanted = FilterLayout::fingerprint(mixed);
-                let pair = |at: usize| u16::from_le_bytes([bytes[at], bytes[at + 1]]);
-                positions.iter().fold(wanted, |sum, &at| sum ^ pair(at)) == 0
-            }
+        if self.bits == 0 {
+            return true;
         }
+        let mixed = self.layout.mix(hash);
+        let (slots, wanted) = (self.layout.slots_of(mixed), FilterLayout::fingerprint(mixed));
+        slots.iter().fold(wanted, |sum, &slot| sum ^ self.bits_from(slot)) & mask(self.bits) == 0
+    }
+
+    /// The bits of `slot`, under some of the next.
+    #[inline]
+    fn bits_from(&self, slot: usize) -> u16 {
+        let start = slot * usize::from(self.bits);
+        let word = self.fingerprints[start / 8..].first_chunk().expect("the slots are padded");
+        (u32::from_le_bytes(*word) >> (start % 8)) as u16
     }
 
     /// Prefetches the three cache lines that [`Filter::may_hold`] will read.
     #[inline]
     pub fn prefetch(&self, hash: u64, hints: &mut Prefetches) {
-        for position in self.positions(hash).1 {
+        for slot in self.layout.slots_of(self.layout.mix(hash)) {
+            let position = slot * usize::from(self.bits) / 8;
             hints.add_bytes(self.fingerprints.as_ptr().wrapping_add(position), 1);
         }
-    }
-
-    /// The hash under this filter's seed, and where its three fingerprints start.
-    #[inline]
-    fn positions(&self, hash: u64) -> (u64, [usize; 3]) {
-        let mixed = self.layout.mix(hash);
-        (mixed, self.layout.slots_of(mixed).map(|slot| slot * usize::from(self.fingerprint_bytes)))
     }
 
     pub fn layout(&self) -> FilterLayout {
         self.layout
     }
 
-    /// The low byte of up to `count` slots from `start` on. XOR carries nothing over, so those of all slots
-    /// are a filter of the same hashes.
-    pub fn low_bytes(&self, start: usize, count: usize) -> Vec<u8> {
-        let slots = self.fingerprints.iter().step_by(self.fingerprint_bytes.max(1).into());
-        slots.skip(start).take(count).copied().collect()
+    /// The same with `cut_bits` fewer in each slot than are stored, unless it has fewer already.
+    pub fn cut(&self, cut_bits: u8) -> Self {
+        let bits = self.stored_bits.saturating_sub(cut_bits).min(self.bits);
+        let fingerprints = match bits {
+            _ if bits == self.bits => self.fingerprints.clone(),
+            0 => Arc::default(),
+            _ => padded(&pack((0..self.slots()).map(|slot| self.bits_from(slot)), bits)),
+        };
+        Self { fingerprints, bits, ..*self }
     }
 
-    /// Somewhat more than the hashes that it was built of, or 0 if it lets everything pass.
+    /// The size of the stored filter once it is [cut](Filter::cut).
+    pub fn cut_bytes(&self, cut_bits: u8) -> usize {
+        packed_bytes(self.slots(), self.stored_bits.saturating_sub(cut_bits))
+    }
+
+    /// Whether it has enough bits for [`Filter::low_bytes`].
+    pub fn has_low_bytes(&self) -> bool {
+        self.bits >= Self::MIN_STORED_BITS.min(self.stored_bits)
+    }
+
+    /// The low byte of up to `count` slots from `start` on.
+    pub fn low_bytes(&self, start: usize, count: usize) -> Vec<u8> {
+        assert!(self.has_low_bytes(), "an owner would take keys for absent that are there");
+        (start..self.slots()).take(count).map(|slot| self.bits_from(slot) as u8).collect()
+    }
+
+    /// Somewhat more than the hashes that it was built of, or 0 if the file has no such filter.
     pub fn slots(&self) -> usize {
         self.layout.slots()
     }
@@ -184,19 +228,18 @@ impl Filter {
         (peeled.len() == hashes.len()).then_some(peeled)
     }
 
+    /// One that has too few bits to be stored becomes the open one.
     pub fn to_stored(&self) -> StoredFilter {
-        let (seed, segment_length) = (self.layout.seed(), self.layout.segment_length());
-        let fingerprints = bytes::Bytes::copy_from_slice(&self.fingerprints);
-        StoredFilter {
-            bits: 8 * u32::from(self.fingerprint_bytes),
-            seed,
-            segment_length,
-            fingerprints,
+        if self.bits < Self::MIN_STORED_BITS {
+            return StoredFilter::default();
         }
+        let (seed, segment_length) = (self.layout.seed(), self.layout.segment_length());
+        let fingerprints = bytes::Bytes::copy_from_slice(&self.fingerprints[..self.size_bytes()]);
+        StoredFilter { bits: self.bits.into(), seed, segment_length, fingerprints }
     }
 
     pub fn size_bytes(&self) -> usize {
-        self.fingerprints.len()
+        packed_bytes(self.slots(), self.bits)
     }
 }
 
@@ -205,13 +248,16 @@ mod tests {
     use super::*;
     use crate::format::abbreviated_key::hash;
 
+    fn hashes(range: std::ops::Range<u64>) -> impl Iterator<Item = u64> {
+        range.map(|n| hash(&n.to_le_bytes()))
+    }
+
     #[test]
     fn a_filter_of_any_size_holds_its_hashes_and_few_others_even_if_they_repeat() {
         for count in (1..300u64).chain([5000]) {
-            let hashes = |range: std::ops::Range<u64>| range.map(|n| hash(&n.to_le_bytes()));
             let twice: Vec<_> = hashes(0..count).chain(hashes(0..count)).collect();
-            let (coarse, fine) = (StoredFilter::coarse(twice.clone()), StoredFilter::fine(twice));
-            for (stored, most_passed) in [(coarse, 20), (fine, 2)] {
+            for (bits, most_passed) in [(8, 20), (9 + count as u8 % 7, 12), (16, 2)] {
+                let stored = StoredFilter::new(twice.clone(), bits).parse().unwrap().to_stored();
                 let filter = stored.parse().unwrap();
                 assert!(hashes(0..count).all(|hash| filter.may_hold(hash)));
                 let low_bytes = [filter.low_bytes(0, 5), filter.low_bytes(5, usize::MAX)].concat();
@@ -219,6 +265,21 @@ mod tests {
                 let passed = hashes(count..count + 1000).filter(|&hash| filter.may_hold(hash));
                 assert!(passed.count() <= most_passed);
             }
+        }
+    }
+
+    #[test]
+    fn each_bit_that_is_cut_doubles_the_absent_hashes_that_pass_and_loses_no_hash() {
+        const ABSENT: u64 = 100_000;
+        let mut filter = StoredFilter::new(hashes(0..5001).collect(), 11).parse().unwrap();
+        for cut_bits in 1..=12 {
+            filter = filter.cut(cut_bits);
+            assert!(hashes(0..5001).all(|hash| filter.may_hold(hash)));
+            assert_eq!(filter.size_bytes(), filter.cut_bytes(cut_bits));
+            assert_eq!(filter.has_low_bytes(), cut_bits <= 3);
+            let passed = hashes(ABSENT..2 * ABSENT).filter(|&hash| filter.may_hold(hash)).count();
+            let expected = ABSENT as usize >> 11u8.saturating_sub(cut_bits);
+            assert!(passed.abs_diff(expected) < expected / 3, "{passed} with {cut_bits} bits cut");
         }
     }
 }

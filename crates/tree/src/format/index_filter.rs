@@ -32,6 +32,9 @@ pub struct StoredIndexFilter {
     /// Only in a hot set's copy: the file has a filter of keys, which was left out.
     #[prost(bool, tag = 7)]
     pub lacks_keys: bool,
+    /// The reads of the tree that wrote it did well with the filter of prefixes alone.
+    #[prost(bool, tag = 8)]
+    pub keys_are_spare: bool,
 }
 
 impl StoredIndexFilter {
@@ -43,12 +46,15 @@ impl StoredIndexFilter {
 }
 
 /// An SST's index and filters, parsed.
+#[derive(Clone)]
 pub struct IndexFilter {
     pub index: Index,
     pub keys: Filter,
     pub prefixes: Filter,
     /// The file's filter of keys was dropped, so `keys` lets everything pass.
     pub lacks_keys: bool,
+    /// `keys` is worth its memory only in a tree whose gets have shown that they need it.
+    pub keys_are_spare: bool,
     /// Whole, unlike the bounds in the manifest.
     first_key: Vec<u8>,
     last_key: Vec<u8>,
@@ -69,6 +75,7 @@ impl IndexFilter {
             keys: stored.keys.parse()?,
             prefixes: stored.prefixes.parse()?,
             lacks_keys: stored.lacks_keys,
+            keys_are_spare: stored.keys_are_spare,
             first_key: stored.first_key,
             last_key: stored.last_key,
         })
@@ -89,33 +96,36 @@ impl IndexFilter {
             keys: self.keys.to_stored(),
             prefixes: self.prefixes.to_stored(),
             lacks_keys: self.lacks_keys,
+            keys_are_spare: self.keys_are_spare,
         };
         let mut piece = Vec::with_capacity(meta.index_filter_bytes as usize);
         stored.append(&mut piece, meta.id().seed(meta.blocks_bytes));
         piece.into()
     }
 
-    /// The same, but its filters let everything pass.
-    pub fn without_filters(&self) -> Self {
-        Self { prefixes: Filter::default(), ..self.without_keys() }
-    }
-
-    /// The same with only its filter of prefixes, which is all that ranges need.
-    pub fn without_keys(&self) -> Self {
+    /// The same with its filters [cut](Filter::cut), and with that of keys only if it `keeps_keys`.
+    pub fn cut(self, cut_bits: u8, keeps_keys: bool) -> Self {
         Self {
-            index: self.index.clone(),
-            keys: Filter::default(),
-            prefixes: self.prefixes.clone(),
-            lacks_keys: true,
-            first_key: self.first_key.clone(),
-            last_key: self.last_key.clone(),
+            keys: self.keys.cut(if keeps_keys { cut_bits } else { Filter::MAX_BITS }),
+            prefixes: self.prefixes.cut(cut_bits),
+            lacks_keys: self.lacks_keys || !keeps_keys,
+            ..self
         }
     }
 
+    /// What the file's filters take after [`IndexFilter::cut`], however many bits they have here.
+    pub fn cut_filter_bytes(&self, cut_bits: u8, keeps_keys: bool) -> u64 {
+        let key_bytes = if keeps_keys { self.keys.cut_bytes(cut_bits) } else { 0 };
+        (key_bytes + self.prefixes.cut_bytes(cut_bits)) as u64
+    }
+
+    pub fn filter_bytes(&self) -> u64 {
+        (self.keys.size_bytes() + self.prefixes.size_bytes()) as u64
+    }
+
     pub fn size_bytes(&self) -> u64 {
-        let filters = self.keys.size_bytes() + self.prefixes.size_bytes();
         let bounds = self.first_key.len() + self.last_key.len();
-        (size_of::<Self>() + self.index.size_bytes() + filters + bounds) as u64
+        (size_of::<Self>() + self.index.size_bytes() + bounds) as u64 + self.filter_bytes()
     }
 
     /// The block to look in for `key`, whose hash is `hash`, unless a filter rules it out.

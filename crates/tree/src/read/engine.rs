@@ -100,6 +100,7 @@ impl<'a> Engine<'a> {
                 }
                 QueryRef::Range(_, range) => {
                     source.version.rows.note_page();
+                    source.version.io.stats.key_filters.note_range();
                     Query::Range(RangeQuery::new(source, range, self.page_bytes))
                 }
             });

@@ -50,13 +50,19 @@ impl View {
         let Some(file) = self.version.files().find(|file| id_of(&file.meta) == id) else {
             return Ok(None);
         };
+        if !of_prefixes {
+            file.io.stats.key_filters.set_needed();
+        }
         if !file.has_filters()
             && file.has_room_for_filters()
             && let Err(error) = file.load_filters(Priority::Background).await
         {
             return Err(self.explain(error).await);
         }
-        let cached = file.with_filters().filter(|it| of_prefixes || !it.lacks_keys);
+        let cached = file.loaded_index().filter(|it| match of_prefixes {
+            true => it.prefixes.has_low_bytes(),
+            false => it.keys.has_low_bytes() && !it.lacks_keys,
+        });
         // The loan must not wait for object storage, since reads need that memory.
         if cached.is_none() && !file.has_index_on_disk() {
             return Err(Error::NoRoom);

@@ -124,12 +124,17 @@ impl<'a> Get<'a> {
             let loaded = self.loaded.take();
             if let Some((block, loan)) =
                 loaded.map_or_else(|| self.block(file), |it| Ok(Some(it)))?
-                && let Some(entry) = block.find(self.query.key)
             {
-                offer(entry);
-                sink.put(self.query.source, Some(entry), block.bytes().shared());
-                sink.output.keep(loan);
-                return Ok(true);
+                let found = block.find(self.query.key);
+                if file.loaded().is_some_and(|it| it.index_filter.lacks_keys) {
+                    file.sst.note_unfiltered_get(found.is_some());
+                }
+                if let Some(entry) = found {
+                    offer(entry);
+                    sink.put(self.query.source, Some(entry), block.bytes().shared());
+                    sink.output.keep(loan);
+                    return Ok(true);
+                }
             }
             self.files += 1;
         }

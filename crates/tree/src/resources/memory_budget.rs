@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
 
 use foldhash::fast::FixedState;
 use parking_lot::Mutex;
@@ -111,6 +111,8 @@ pub struct MemoryBudget {
     pub(super) room_changed: Notify,
     pub(super) ledger: MemoryLedger,
     index_filter_shares: [f64; 2],
+    /// How many bits every filter that reads use must go without, for all to fit in their share.
+    pub filter_cut_bits: AtomicU8,
     unflushed_eighths: (u64, u64),
     has_disk: bool,
     row_eighths: u64,
@@ -148,6 +150,7 @@ impl MemoryBudget {
             writers_go_first: AtomicBool::default(),
             room_changed: Notify::new(),
             ledger,
+            filter_cut_bits: AtomicU8::default(),
             index_filter_shares: if has_disk {
                 INDEX_FILTER_SHARES_WITH_DISK
             } else {

@@ -15,6 +15,7 @@ mod disk_demand;
 mod file_list_budget;
 mod get_scheduler;
 mod hedge_policy;
+mod key_filter_demand;
 mod manifest_limiter;
 mod memory_budget;
 mod metrics;

@@ -90,8 +90,6 @@ impl RowCache {
     pub fn note_get(&self) {
         if !self.has_gets() {
             self.io.stats.has_gets.store(true, Relaxed);
-            // Filters of keys may have been dropped.
-            self.all.memory.index_filter_crowded.notify_one();
         }
     }
 

@@ -1,8 +1,9 @@
 //! Evicts filters and indexes when they exceed their share of memory.
 //!
-//! Filters are nine tenths of it. Without them a read only makes needless block reads, which costs
-//! far less than reloading them for each read. So filters go before indexes, and a standby's before
-//! a primary's. They are reloaded only into free memory.
+//! Filters are most of it. Without them a read only makes needless block reads, which costs
+//! far less than reloading them for each read. So filters go before indexes: first a standby's, and then those
+//! that no read has used lately. Those in use all lose the same number of bits. Each bit frees about a tenth of
+//! them and doubles the needless reads, which start at one in 256. Filters are reloaded only into free memory.
 
 use std::cmp::Reverse;
 use std::sync::atomic::Ordering::Relaxed;
@@ -10,10 +11,11 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt};
-use tidemark_env::{Env, Spawned};
+use tidemark_env::{Env, Spawned, yield_now};
 
 use super::Sst;
 use super::partition_io::OpenSsts;
+use crate::format::Filter;
 use crate::resources::{MemoryBudget, Priority, Purpose};
 
 /// Eviction of filters goes on until this part of their share is free, and loading stops there.
@@ -42,14 +44,17 @@ pub(super) fn excess_bytes(memory: &MemoryBudget, is_needed: bool, more_bytes: u
     used_bytes.saturating_sub(load_limit_bytes(memory, is_needed))
 }
 
-/// Makes a pass whenever they exceed what standbys may take, or a read meets an SST without filters.
+/// Makes a pass whenever they exceed what standbys may take, or a read meets an SST without filters. While bits
+/// are cut, it also looks for room to give them back.
 ///
 /// One round of reloads runs at a time. Reads that still lack filters after it ask for them again.
 pub async fn index_eviction_loop(env: Env, memory: Arc<MemoryBudget>, ssts: Arc<OpenSsts>) {
     let mut reloads = None::<Spawned<()>>;
     loop {
-        memory.index_filter_crowded.notified().await;
-        let wanted = eviction_pass(&memory, &ssts);
+        if memory.filter_cut_bits.load(Relaxed) == 0 {
+            memory.index_filter_crowded.notified().await;
+        }
+        let wanted = eviction_pass(&memory, &ssts).await;
         reloads.take_if(|round| round.now_or_never().is_some());
         if reloads.is_none() && !wanted.is_empty() {
             let wanted = futures::stream::iter(wanted);
@@ -73,40 +78,63 @@ async fn reload(handle: Weak<Sst>) {
 }
 
 /// Returns the SSTs that reads have met without their filters since the last pass.
-fn eviction_pass(memory: &MemoryBudget, ssts: &OpenSsts) -> Vec<Weak<Sst>> {
+async fn eviction_pass(memory: &MemoryBudget, ssts: &OpenSsts) -> Vec<Weak<Sst>> {
     let is_over = |is_needed| {
         memory.used_bytes(Purpose::IndexFilter) > memory.index_filter_room_bytes(is_needed)
     };
-    let (mut spare, mut needed, mut wanted) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut spare, mut stale, mut in_use) = (Vec::new(), Vec::new(), Vec::new());
     for file in ssts.all().into_iter().filter(|file| file.has_index_filter()) {
         let (is_needed, idle) = (file.is_needed(), &file.index_slot.idle_passes);
         let idle = idle.swap(idle.load(Relaxed).saturating_add(1), Relaxed);
         if idle == 0 {
             file.io.drop_tables();
         }
-        match (file.has_filters(), is_needed) {
-            (true, true) => needed.push((idle, file)),
-            (true, false) => spare.push((idle, file)),
-            (false, _) if idle == 0 => wanted.push(file),
-            (false, _) => {}
+        match is_needed {
+            true if idle < STALE_FILTER_PASSES => in_use.push((idle, file)),
+            _ if file.loaded_filter_bytes() == 0 => {}
+            true => stale.push((idle, file)),
+            false => spare.push((idle, file)),
         }
     }
-    let wanted_bytes = wanted.iter().map(|file| u64::from(file.meta.index_filter_bytes)).sum();
-    if is_over(false) {
-        evict(spare, excess_bytes(memory, false, 0));
+    let filters = spare.iter().chain(&stale).chain(&in_use);
+    let filter_bytes = filters.map(|(_, file)| file.loaded_filter_bytes()).sum();
+    let index_bytes = memory.used_bytes(Purpose::IndexFilter).saturating_sub(filter_bytes);
+    let cut_bits = fitting_cut(memory, index_bytes, &in_use);
+    memory.filter_cut_bits.store(cut_bits, Relaxed);
+    for (_, file) in &in_use {
+        if file.cut_filters(cut_bits) > 0 {
+            yield_now().await;
+        }
     }
-    if is_over(true) {
-        evict(needed, excess_bytes(memory, true, 0));
-    } else if wanted_bytes > 0 {
-        needed.retain(|(idle, _)| *idle >= STALE_FILTER_PASSES);
-        evict(needed, excess_bytes(memory, true, wanted_bytes));
+    in_use.retain(|(idle, file)| *idle == 0 && !file.has_filters());
+    let wanted_bytes = in_use.iter().map(|(_, file)| file.missing_filter_bytes()).sum();
+    if is_over(false) || wanted_bytes > 0 {
+        evict(spare, excess_bytes(memory, false, wanted_bytes));
     }
-    if is_over(true) {
+    if is_over(true) || wanted_bytes > 0 {
+        evict(stale, excess_bytes(memory, true, wanted_bytes));
+    }
+    if is_over(true) && cut_bits == Filter::MAX_BITS {
         let files = ssts.all().into_iter();
         let files = files.map(|file| (file.index_slot.idle_passes.load(Relaxed), file));
         evict(files.collect(), excess_bytes(memory, true, 0));
     }
-    wanted.iter().map(Arc::downgrade).collect()
+    in_use.iter().map(|(_, file)| Arc::downgrade(file)).collect()
+}
+
+/// The fewest bits that the filters `in_use` must lose, to fit beside `index_bytes`. Giving bits back means
+/// reloading them all, so that waits until there is room to spare.
+fn fitting_cut(memory: &MemoryBudget, index_bytes: u64, in_use: &[(u8, Arc<Sst>)]) -> u8 {
+    let present_bits = memory.filter_cut_bits.load(Relaxed);
+    let fits = |&cut_bits: &u8| {
+        let filter_bytes: u64 = in_use.iter().map(|(_, it)| it.wanted_filter_bytes(cut_bits)).sum();
+        let room_bytes = match cut_bits < present_bits {
+            true => load_limit_bytes(memory, true),
+            false => memory.index_filter_room_bytes(true),
+        };
+        index_bytes + filter_bytes <= room_bytes
+    };
+    (0..Filter::MAX_BITS).find(fits).unwrap_or(Filter::MAX_BITS)
 }
 
 /// The longest unused go first, and of those the largest: a small file is a young run's, which

@@ -1,5 +1,5 @@
-//! Loads and caches an SST's index and filters. Where the filters do not fit, it keeps only the
-//! index.
+//! Loads and caches an SST's index and filters. Where the filters do not fit, it keeps fewer of their
+//! bits, or only the index.
 
 use std::ops::Deref;
 use std::sync::Arc;
@@ -13,14 +13,14 @@ use tokio::sync::Notify;
 use super::Sst;
 use super::index_eviction::excess_bytes;
 use crate::error::Error;
-use crate::format::IndexFilter;
+use crate::format::{Filter, IndexFilter};
 use crate::resources::{Charge, Counter, Priority, Purpose};
 
 /// An index with its filters, and their charge to the memory budget.
 pub struct LoadedIndex {
     index_filter: IndexFilter,
-    /// Otherwise it is only the index.
-    has_filters: bool,
+    /// How many bits its filters lack. With [`Filter::MAX_BITS`] it is only the index.
+    cut_bits: u8,
     _charge: Charge,
 }
 
@@ -56,24 +56,60 @@ impl Sst {
         self.index_slot.loaded.load().is_some()
     }
 
-    /// Its index and filters, if both are in memory. This counts as no use.
-    pub fn with_filters(&self) -> Option<Arc<LoadedIndex>> {
-        self.index_slot.loaded.load_full().filter(|loaded| loaded.has_filters)
+    /// Its index, with as much of its filters as is in memory. This counts as no use.
+    pub fn loaded_index(&self) -> Option<Arc<LoadedIndex>> {
+        self.index_slot.loaded.load_full()
     }
 
-    /// Whether it has those that its tree's reads need.
+    /// The same, if no bits have been cut.
+    pub fn with_filters(&self) -> Option<Arc<LoadedIndex>> {
+        self.loaded_index().filter(|loaded| loaded.cut_bits == 0)
+    }
+
+    /// Whether it has those that its tree's reads need, with as many bits as memory allows.
     pub fn has_filters(&self) -> bool {
         self.index_slot.loaded.load().as_ref().is_some_and(|loaded| {
-            loaded.has_filters && !(loaded.lacks_keys && self.io.stats.has_gets.load(Relaxed))
+            loaded.cut_bits <= self.cut_bits() && !(loaded.lacks_keys && self.keeps_keys(loaded))
         })
     }
 
-    /// For a tree that is read only by ranges. The first get has the filter reloaded.
-    pub fn drop_key_filter(&self) {
-        let is_spare = |it: &Arc<LoadedIndex>| it.keys.slots() > 0 && it.prefixes.slots() > 0;
-        if let Some(loaded) = self.with_filters().filter(is_spare) {
-            self.cache(loaded.without_keys(), true);
+    fn cut_bits(&self) -> u8 {
+        self.io.resources.memory.filter_cut_bits.load(Relaxed)
+    }
+
+    fn keeps_keys(&self, index_filter: &IndexFilter) -> bool {
+        !index_filter.keys_are_spare || self.io.stats.key_filters.are_needed()
+    }
+
+    /// A get has searched one of its blocks, without having had its filter of keys.
+    #[inline]
+    pub fn note_unfiltered_get(&self, has_key: bool) {
+        if self.io.stats.key_filters.note_block(has_key) {
+            self.io.resources.memory.index_filter_crowded.notify_one();
         }
+    }
+
+    /// What the filters that its tree's reads need would take without `cut_bits`. 0 unless its index is in memory.
+    pub(super) fn wanted_filter_bytes(&self, cut_bits: u8) -> u64 {
+        let loaded = self.index_slot.loaded.load();
+        loaded.as_ref().map_or(0, |it| it.cut_filter_bytes(cut_bits, self.keeps_keys(it)))
+    }
+
+    pub(super) fn loaded_filter_bytes(&self) -> u64 {
+        self.index_slot.loaded.load().as_ref().map_or(0, |it| it.filter_bytes())
+    }
+
+    /// How much of those filters is not in memory.
+    pub fn evicted_filter_bytes(&self) -> u64 {
+        self.wanted_filter_bytes(0).saturating_sub(self.loaded_filter_bytes())
+    }
+
+    /// What it would take to load its filters.
+    pub(super) fn missing_filter_bytes(&self) -> u64 {
+        if !self.has_index_filter() {
+            return self.meta.index_filter_bytes.into();
+        }
+        self.wanted_filter_bytes(self.cut_bits()).saturating_sub(self.loaded_filter_bytes())
     }
 
     /// Whether its index has been unused since the last eviction pass.
@@ -180,8 +216,15 @@ impl Sst {
     }
 
     pub fn has_room_for_filters(&self) -> bool {
-        let size_bytes = self.meta.index_filter_bytes.into();
-        excess_bytes(&self.io.resources.memory, self.is_needed(), size_bytes) == 0
+        let (memory, size_bytes) = (&self.io.resources.memory, self.missing_filter_bytes());
+        match self.is_needed() {
+            // The cut was chosen so that these fit in all of the share.
+            true if self.has_index_filter() => {
+                memory.used_bytes(Purpose::IndexFilter) + size_bytes
+                    <= memory.index_filter_room_bytes(true)
+            }
+            is_needed => excess_bytes(memory, is_needed, size_bytes) == 0,
+        }
     }
 
     /// Any index, even a standby's, may use the share of memory that is for a primary's filters.
@@ -201,26 +244,27 @@ impl Sst {
         }
     }
 
-    /// Caches them even without room, which the next eviction pass makes. A new SST's filters are
-    /// worth most.
+    /// Caches them even without room, which the next eviction pass makes.
     pub fn cache_index_filter(&self, index_filter: IndexFilter) {
-        self.cache(index_filter, true);
+        self.cache(index_filter, self.cut_bits());
     }
 
     fn cache_what_fits(&self, index_filter: IndexFilter) -> Arc<LoadedIndex> {
         if self.has_room_for_filters() {
-            return self.cache(index_filter, true);
+            return self.cache(index_filter, self.cut_bits());
         }
         self.note_shortage();
-        self.cache(index_filter.without_filters(), false)
+        self.cache(index_filter, Filter::MAX_BITS)
     }
 
-    fn cache(&self, index_filter: IndexFilter, has_filters: bool) -> Arc<LoadedIndex> {
+    fn cache(&self, index_filter: IndexFilter, cut_bits: u8) -> Arc<LoadedIndex> {
+        let keeps_keys = self.keeps_keys(&index_filter);
+        let index_filter = index_filter.cut(cut_bits, keeps_keys);
         let charge =
             self.io.resources.memory.charge(Purpose::IndexFilter, index_filter.size_bytes());
         let words = index_filter.index.blocks().div_ceil(u64::BITS);
         self.cached.get_or_init(|| (0..words).map(|_| Default::default()).collect());
-        let loaded = Arc::new(LoadedIndex { index_filter, has_filters, _charge: charge });
+        let loaded = Arc::new(LoadedIndex { index_filter, cut_bits, _charge: charge });
         if self.index_slot.loaded.swap(Some(loaded.clone())).is_some() {
             self.io.drop_tables();
         }
@@ -228,16 +272,25 @@ impl Sst {
         loaded
     }
 
+    /// Takes bits off its filters until they lack `cut_bits`. Returns how much that frees.
+    pub(super) fn cut_filters(&self, cut_bits: u8) -> u64 {
+        let Some(loaded) = self.loaded_index().filter(|it| it.cut_bits < cut_bits) else {
+            return 0;
+        };
+        self.note_shortage();
+        loaded.size_bytes() - self.cache(loaded.index_filter.clone(), cut_bits).size_bytes()
+    }
+
     /// Drops its filters, or else its index. Returns how much that frees.
     pub(super) fn evict(&self) -> u64 {
-        let Some(loaded) = self.index_slot.loaded.load_full() else { return 0 };
-        self.note_shortage();
-        if !loaded.has_filters {
-            self.index_slot.loaded.store(None);
-            self.io.drop_tables();
-            return loaded.size_bytes();
+        let Some(loaded) = self.loaded_index() else { return 0 };
+        if loaded.cut_bits < Filter::MAX_BITS {
+            return self.cut_filters(Filter::MAX_BITS);
         }
-        loaded.size_bytes() - self.cache(loaded.without_filters(), false).size_bytes()
+        self.note_shortage();
+        self.index_slot.loaded.store(None);
+        self.io.drop_tables();
+        loaded.size_bytes()
     }
 
     fn note_shortage(&self) {

@@ -12,6 +12,7 @@ mod known_ranges;
 mod late_filters;
 mod late_uploads;
 mod late_writes;
+mod lean_filters;
 mod memory;
 mod model;
 mod multi_reads;

@@ -218,7 +218,7 @@ async fn a_run_that_ranges_keep_missing_is_read_whole_while_blocks_have_room() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_tree_of_ranges_gives_up_its_filters_of_keys_until_a_get_comes_to_any_replica() {
+async fn a_tree_of_ranges_goes_without_its_filters_of_keys_until_gets_need_them_on_any_replica() {
     let (world, prefix) = (World::new(1), Prefix::Bytes(1));
     let config = Config { gets_per_s: 100_000, ..small() };
     let row = events(&world, 0).await;
@@ -227,7 +227,7 @@ async fn a_tree_of_ranges_gives_up_its_filters_of_keys_until_a_get_comes_to_any_
         let (view, range) = (writer.view().unwrap(), KeyRange::prefix(&[entity]));
         view.page(&range, Direction::Forward, 200, usize::MAX).await.unwrap();
     }
-    let whole_bytes = node.metric("index_filter_bytes");
+    let whole_bytes = writer.view().unwrap().index_filter_bytes();
     publish(&writer, prefix, [(row(0, 240), Some(value(0)), 0)]).await;
     assert!(node.metric("index_filter_bytes") < whole_bytes / 2);
     world.env.sleep(config.hot_set_age * 2).await;
@@ -239,6 +239,8 @@ async fn a_tree_of_ranges_gives_up_its_filters_of_keys_until_a_get_comes_to_any_
         for entity in 0..100 {
             let found = writer.view().unwrap().get(&row(entity, 220).into()).await.unwrap();
             assert_eq!(found.unwrap().value, value(220));
+            let absent = [row(entity, 220), vec![0]].concat();
+            assert_eq!(writer.view().unwrap().get(&absent.into()).await, Ok(None));
         }
         world.settle().await;
         let size_bytes = node.metric("index_filter_bytes");

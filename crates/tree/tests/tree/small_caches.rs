@@ -66,7 +66,7 @@ async fn a_standbys_filters_yield_to_a_primarys_and_come_back_from_disk_when_it_
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_primary_without_room_for_its_filters_says_so_and_reads_blocks_instead() {
+async fn a_primary_without_room_for_its_filters_says_so_and_reads_a_few_blocks_more() {
     let world = World::new(1);
     let _old = primaries::<1>(&world).await;
     let node = world.node(&config(METADATA_BYTES * 3 / 4), Some(Disk::new(1 << 30)));
@@ -79,7 +79,10 @@ async fn a_primary_without_room_for_its_filters_says_so_and_reads_blocks_instead
         let (disk_hits, blocks) = (node.metric("disk_hits"), blocks_in_vain(&node, &view).await);
         world.env.sleep(Duration::from_secs(1)).await;
         // Nothing but those blocks is read: no filter evicts another.
-        assert!((300..700).contains(&blocks) && node.metric("disk_hits") - disk_hits <= blocks);
+        assert!(
+            (1..50).contains(&blocks) && node.metric("disk_hits") - disk_hits <= blocks,
+            "{blocks}"
+        );
     }
     assert!(node.metric("evicted_filter_bytes") > 0 && node.metric("index_filter_evictions") > 0);
     assert_eq!(node.requests(), requests);
