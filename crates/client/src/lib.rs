@@ -44,7 +44,7 @@ mod zone_traffic;
 pub use tidemark_access::{ClientTls, Credentials, Identity, Token};
 pub use tidemark_protocol::{
     Ceiling, Direction, Epoch, KeyRange, Offset, PartitionId, Prefix, Settings, SnapshotId, TaskId,
-    Timestamp,
+    Timestamp, Wait, Waits,
 };
 
 pub use crate::admin::{SnapshotUpdate, Verified};

@@ -8,7 +8,7 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use tidemark_env::Spawned;
 use tidemark_protocol::{
-    Epoch, Format, Invalid, QueryRef, Record, SnapshotId, TARGET_MESSAGE_BYTES, Timestamp,
+    Epoch, Format, Invalid, QueryRef, Record, SnapshotId, TARGET_MESSAGE_BYTES, Timestamp, Waits,
     check_bound, check_key,
 };
 use tokio::sync::{mpsc, oneshot, watch};
@@ -19,6 +19,7 @@ use crate::owner::{Command, Ending, OpenTask};
 use crate::owner_state::{Owner, State};
 use crate::partition::Partition;
 use crate::read::{Read, announce, has_first_page, start_filter_loaders};
+use crate::route::{Call, Waiting};
 use crate::{Answer, Error, Offsets, Query, Range, ReadBatch, Row, Rows, Store};
 
 /// A commit that the log has not confirmed yet. It goes on whether or not it is awaited.
@@ -91,6 +92,12 @@ impl Task {
     /// How many of this task's queries so far have needed a node's answer, prefetched or not.
     pub fn node_reads(&self) -> u64 {
         self.node_reads
+    }
+
+    /// For how long this task has had a read under way, or has waited for a commit or for room, since the client
+    /// first opened it. Subtract an earlier value with [`Waits::since`].
+    pub fn waits(&self) -> Waits {
+        self.owner.router.waits()
     }
 
     /// The size of the open transaction's records. A job that writes fast should commit by this as
@@ -299,7 +306,9 @@ impl Task {
     /// Commits the open transaction with the input position. Once this returns, it is saved.
     /// Blocks first while the tail is full.
     pub async fn commit(&mut self, position: u64) -> Result<(), Error> {
-        self.start_commit(position).await?.await
+        let committed = self.start_commit(position).await?;
+        let _waiting = self.wait_for_log();
+        committed.await
     }
 
     /// As [`Task::commit`], but the task can go on to its next transaction while the log syncs.
@@ -389,7 +398,13 @@ impl Task {
         outcome.map(move |outcome| outcome.unwrap_or_else(stopped)).boxed()
     }
 
+    fn wait_for_log(&self) -> Waiting<'_> {
+        Waiting::begin(&self.owner.router, Call::Commit, self.owner.client.env.now())
+    }
+
     async fn settled(&self) -> Result<(), Error> {
+        let is_settled = self.owner.state().unanswered == 0;
+        let _waiting = (!is_settled).then(|| self.wait_for_log());
         self.owner.until(|state| state.unanswered == 0).await
     }
 

@@ -36,7 +36,11 @@ pub(crate) const SLOW_READ_SHARE: f64 = 0.01;
 pub(crate) const MIN_SLOW_READS: u64 = 10;
 /// A job is named as a likely cause of slow reads if it takes this many cores of a node, and more than all others.
 pub(crate) const NOISY_CORES: f64 = 0.5;
-/// Only this many are shown, the worst first.
+/// A task is listed as slow if it waits for the store for this share of the time.
+pub(crate) const SLOW_TASK_SHARE: f64 = 0.25;
+/// Only this many of those are listed.
+pub(crate) const MAX_SLOWEST_TASKS: usize = 8;
+/// Only this many findings are shown, the worst first.
 pub(crate) const MAX_FINDINGS: usize = 20;
 /// A finding lists this many nodes or jobs, and counts the rest.
 pub(crate) const NAMES_SHOWN: usize = 3;

@@ -21,6 +21,7 @@ mod overview;
 mod raise_format;
 mod rates;
 mod slow_reads;
+mod slow_tasks;
 mod troubles;
 mod zones;
 
@@ -33,3 +34,4 @@ pub use crate::list_stores::StoreSummary;
 pub use crate::node_state::NodeState;
 pub use crate::overview::{Detail, Figures, JobSummary, NodeSummary, Overview, PartitionSummary};
 pub use crate::rates::Rates;
+pub use crate::slow_tasks::TaskSummary;

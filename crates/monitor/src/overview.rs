@@ -9,7 +9,7 @@ use tidemark_protocol::{Format, Name};
 use crate::collect_reports::ClusterReports;
 use crate::findings::{Finding, findings, trouble};
 use crate::raise_format::newest_format;
-use crate::{NodeState, Rates, Severity};
+use crate::{NodeState, Rates, Severity, TaskSummary, slow_tasks};
 
 /// What an overview should hold.
 #[derive(Clone, Debug, Default)]
@@ -37,6 +37,8 @@ pub struct Overview {
     pub nodes: Vec<NodeSummary>,
     /// By name. A job none of whose partitions any node has loaded is not among them.
     pub jobs: Vec<JobSummary>,
+    /// The few tasks that wait longest for the store, the worst first.
+    pub slowest_tasks: Vec<TaskSummary>,
     /// By job, task and store.
     pub partitions: Vec<PartitionSummary>,
     /// Oldest first. It is what the nodes that answered remember, so it lacks the activity of dead
@@ -159,6 +161,7 @@ impl Overview {
             },
             nodes,
             jobs: jobs.filter(|job| job.figures.health.partitions > 0).collect(),
+            slowest_tasks: slow_tasks::slowest(reports()),
             partitions: partitions(collected, detail.partitions),
             history: history(collected),
         }

@@ -23,6 +23,7 @@ mod store_settings;
 mod streams_rows;
 mod timestamp_ceiling;
 mod trouble;
+mod waits;
 
 pub use crate::clone_stage::CloneStage;
 pub use crate::format_version::Format;
@@ -45,6 +46,7 @@ pub use crate::snapshot_id::SnapshotId;
 pub use crate::store_settings::Settings;
 pub use crate::streams_rows::{JobRow, StreamsStore};
 pub use crate::timestamp_ceiling::Ceiling;
+pub use crate::waits::{Wait, Waits};
 
 /// The messages and the service of `proto/tidemark/v1/tidemark.proto`.
 #[allow(missing_docs, clippy::all, clippy::pedantic)]

@@ -93,6 +93,7 @@ fn report(report: &NodeReport) -> usize {
         + list(&report.jobs, 3)
         + list(&report.partitions, 3)
         + list(&report.store_misses, 2)
+        + list(&report.slowest_tasks, 2)
         + report.history.iter().map(activity).sum::<usize>()
         + usages.map(usage).sum::<usize>()
 }

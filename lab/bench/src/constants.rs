@@ -12,6 +12,8 @@ pub(crate) const STEADY_READ_P99_MS: f64 = 10.0;
 pub(crate) const LATE_READ: Duration = Duration::from_millis(STEADY_READ_P99_MS as u64);
 /// A task that is this far behind its input at the end of a run has not kept up.
 pub(crate) const BEHIND: Duration = Duration::from_secs(1);
+/// The report names this many of the tasks that were furthest behind.
+pub(crate) const SLOWEST_TASKS_SHOWN: usize = 5;
 /// From due to committed. `bench shapes` adds the commit interval.
 pub(crate) const STEADY_COMMIT_P99_MS: f64 = 250.0;
 /// The most runs that a tree may have.

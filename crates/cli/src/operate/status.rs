@@ -3,9 +3,9 @@
 use std::process::ExitCode;
 
 use tidemark_monitor::{
-    Detail, Figures, JobSummary, NodeState, NodeSummary, Overview, PartitionSummary,
+    Detail, Figures, JobSummary, NodeState, NodeSummary, Overview, PartitionSummary, TaskSummary,
 };
-use tidemark_protocol::Name;
+use tidemark_protocol::{Name, Wait};
 
 use crate::connect::NodeArgs;
 use crate::console_io::{Output, age, size, some, table};
@@ -48,6 +48,9 @@ fn text(overview: &Overview) -> String {
         ([], Some(job)) => format!("No partition of job {job} is loaded."),
         (all, _) => [loads(all), jobs(all)].join("\n\n"),
     });
+    if !overview.slowest_tasks.is_empty() {
+        parts.push(slowest_tasks(&overview.slowest_tasks));
+    }
     let mut lines = vec![format!(
         "{} of {}. Requests to object storage cost {} a month.",
         some(total.health.partitions.into(), "partition"),
@@ -144,6 +147,30 @@ fn jobs(jobs: &[JobSummary]) -> String {
         ]
     };
     table(heads, 1, jobs.iter().map(row))
+}
+
+/// The shares of each task's time.
+fn slowest_tasks(tasks: &[TaskSummary]) -> String {
+    let heads = [
+        "slowest task",
+        "waiting",
+        "transit",
+        "node",
+        "disk",
+        "storage",
+        "unanswered",
+        "commit",
+        "full tail",
+    ];
+    let percent = |share: f64| format!("{:.0}%", share * 100.0);
+    let row = |it: &TaskSummary| {
+        std::array::from_fn(|column| match column {
+            0 => format!("{}/{}", it.job, it.task),
+            1 => percent(it.waiting),
+            _ => percent(it.waiting_for[Wait::ALL[column - 2].name()]),
+        })
+    };
+    table(heads, 1, tasks.iter().map(row))
 }
 
 fn partitions(partitions: &[PartitionSummary]) -> String {

@@ -80,7 +80,7 @@ fn requests(job: &str, store: &str) -> Vec<(request::Body, &'static str)> {
         (Report(wire::Report { job: job.into(), ..none() }), ANYONE),
         (Open(wire::Open { partition: partition(), proof, ..none() }), WRITERS),
         (Append(wire::Append { partition: partition(), ..none() }), WRITERS),
-        (ReportReads(wire::ReportReads { job: job.into(), times: None }), WRITERS),
+        (ReportReads(wire::ReportReads { job: job.into(), ..Default::default() }), WRITERS),
         (LockJob(wire::LockJob { job: job.into(), ..none() }), WRITERS),
         (Watch(wire::Watch { partition: partition(), ..none() }), WRITERS),
         (WatchReaders(wire::WatchReaders { partition: partition(), ..none() }), WRITERS),

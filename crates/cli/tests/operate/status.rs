@@ -278,6 +278,12 @@ async fn reads_that_are_slow_only_on_their_way_to_the_worker_are_reported() {
         assert_eq!(world.until_status(warning).await.code, 7);
         assert!(world.json("status").await["jobs"][0]["worker_read_p99_ms"].as_f64() > Some(16.0));
         world.metrics("tidemark_job_slow_worker_reads_total{stream_job=\"fraud\"}").await;
+        world.until_status("fraud/0 * * * * * * 0% 0%").await.expect(7, "SLOWEST TASK");
+        let slowest = &world.json("status").await["slowest_tasks"][0];
+        let in_transit = slowest["waiting_for"]["transit"].as_f64();
+        assert!(in_transit > slowest["waiting"].as_f64().map(|all| all / 2.0), "{slowest}");
+        let labels = r#"stream_job="fraud",task="0",reason="transit""#;
+        world.metrics(&format!("tidemark_task_wait_share{{{labels}}}")).await;
     };
     tokio::select! {
         () = told => {}

@@ -23,7 +23,7 @@ use self::wanted_snapshots::WantedSnapshots;
 use crate::cache::{Budget, Swept};
 use crate::constants::{BLOCKED_TICK, RETRIES};
 use crate::partition::Partition;
-use crate::route::{Node, Router};
+use crate::route::{Call, Node, Router, Waiting};
 use crate::shared::Shared;
 use crate::{Checkpoint, Error, StoreIdentity};
 
@@ -291,6 +291,7 @@ impl Owner {
             return Ok(());
         }
         let (since, mut counted_ms, mut said) = (env.now(), 0, false);
+        let _waiting = Waiting::begin(&self.router, Call::FullTail, since);
         loop {
             let outcome = env.timeout(BLOCKED_TICK, self.until(has_room)).await;
             let blocked_ms = (env.now() - since).as_millis() as u64;

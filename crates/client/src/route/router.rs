@@ -9,10 +9,11 @@ use parking_lot::Mutex;
 use tidemark_env::{Backoff, Env, Instant};
 use tidemark_limits::SingleFlight;
 use tidemark_protocol::wire::{self, reply, request};
-use tidemark_protocol::{Reason, TaskId};
+use tidemark_protocol::{Reason, TaskId, Waits};
 use tidemark_rpc::{CallError, Lane};
 
 use super::nodes::{Node, Nodes};
+use super::wait_clock::WaitClock;
 use super::{AdaptiveTimeout, ReadReporter, ReadTimes, Side};
 use crate::constants::{READ_ATTEMPT_TIMEOUT, RELOCATE_AFTER, RETRIES};
 use crate::error::{is_final, reason};
@@ -51,6 +52,7 @@ pub(crate) struct Router {
     /// For an attempt at a read, by lane. They outlast an owner that a slow read has failed.
     pub(crate) read_timeouts: [AdaptiveTimeout; 2],
     pub(crate) read_reporter: Arc<ReadReporter>,
+    pub(super) wait_clock: Mutex<WaitClock>,
     route: Mutex<Arc<Route>>,
     locating: SingleFlight<Result<(), CallError>>,
     next_background_refresh: Mutex<Instant>,
@@ -63,6 +65,7 @@ impl Router {
             nodes,
             read_timeouts: [READ_ATTEMPT_TIMEOUT; 2].map(AdaptiveTimeout::new),
             read_reporter,
+            wait_clock: Mutex::default(),
             route: Mutex::default(),
             locating: SingleFlight::default(),
             next_background_refresh: Mutex::default(),
@@ -71,6 +74,10 @@ impl Router {
 
     pub(crate) fn env(&self) -> &Env {
         &self.nodes.env
+    }
+
+    pub(crate) fn waits(&self) -> Waits {
+        self.wait_clock.lock().total()
     }
 
     pub(crate) fn route(&self) -> Arc<Route> {

@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use tidemark_env::{Env, Instant};
-use tidemark_protocol::Name;
 use tidemark_protocol::wire::Activity;
+use tidemark_protocol::{Name, Waits};
 use tidemark_storage::{MeteredBucket, Requests};
 use tidemark_tree::JobTotals;
 
+use super::ranking::{Ranking, Scores};
 use super::read_times::ReadTimes;
-use super::store_misses::{MissesByStore, StoreMisses};
 use crate::constants::HISTORY_S;
 use crate::membership::Membership;
 use crate::registry::Registry;
@@ -29,7 +29,9 @@ pub(crate) struct Past {
     pub second: u64,
     pub node: Series,
     pub jobs: BTreeMap<Name, Series>,
-    pub store_misses: StoreMisses,
+    /// GETs that reads waited for, by store.
+    pub store_misses: Ranking<Name, u64>,
+    pub task_waits: Ranking<u32, Waits>,
 }
 
 #[derive(Default)]
@@ -102,7 +104,7 @@ impl Sampler {
 
     fn sample(&self, second: u64) {
         let mut jobs = BTreeMap::<Name, (Activity, JobTotals)>::new();
-        let mut store_misses = MissesByStore::new();
+        let (mut store_misses, mut task_waits) = (Scores::new(), Scores::new());
         for replica in self.registry.all() {
             // A request can name any job, so only those with a manifest get a history.
             if replica.tree.view().is_none() {
@@ -125,7 +127,11 @@ impl Sampler {
         past.jobs.retain(|job, _| jobs.contains_key(job));
         let mut all = Activity::default();
         for (job, (mut activity, totals)) in jobs {
-            activity += &read_times.remove(&job).unwrap_or_default();
+            let (times, slowest) = read_times.remove(&job).unwrap_or_default();
+            for (task, waits) in slowest {
+                *task_waits.entry((job.clone(), task)).or_default() += waits;
+            }
+            activity += &times;
             activity += &storage_activity(requests.remove(job.as_str()).unwrap_or_default());
             let series = past.jobs.entry(job).or_default();
             let before = std::mem::replace(&mut series.sampled, totals);
@@ -138,9 +144,10 @@ impl Sampler {
             series.push(second, activity);
         }
         requests.into_values().for_each(|requests| all += &storage_activity(requests));
-        read_times.values().for_each(|times| all += times);
+        read_times.values().for_each(|(times, _)| all += times);
         past.node.push(second, all);
         past.store_misses.push(second, store_misses);
+        past.task_waits.push(second, task_waits);
         past.second = second;
     }
 }

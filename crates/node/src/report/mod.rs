@@ -1,14 +1,14 @@
 //! What a node tells an operator.
 //!
 //! The `reporter` joins each partition's health to the node's `metrics` and the `history` of its
-//! activity, with each job's `read_times` and the worst `store_misses`. `list_stores` tells what is in the bucket.
+//! activity, with each job's `read_times` and a `ranking` of the worst stores and tasks. `list_stores` tells what is in the bucket.
 
 mod history;
 mod list_stores;
 mod metrics;
+mod ranking;
 mod read_times;
 mod reporter;
-mod store_misses;
 
 pub(crate) use self::history::{History, Sampler};
 pub(crate) use self::list_stores::StoreLister;

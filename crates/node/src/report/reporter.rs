@@ -10,12 +10,14 @@ use tidemark_storage::MeteredBucket;
 use tidemark_tree::{Forest, job_of, partition_of};
 use tokio::sync::Mutex;
 
-use super::history::Series;
+use super::history::{Past, Series};
+use super::ranking::Limits;
 use super::{History, Metrics};
 use crate::Config;
 use crate::constants::{
-    HISTORY_S, MAX_REPORTED_JOBS, MAX_REPORTED_PARTITIONS, RECENT_S, RELAYED_OWNER_TTL,
-    REPORT_PLACEMENT_TIMEOUT,
+    HISTORY_S, MAX_MISSING_STORES, MAX_MISSING_STORES_PER_JOB, MAX_REPORTED_JOBS,
+    MAX_REPORTED_PARTITIONS, MAX_SLOWEST_TASKS, MAX_SLOWEST_TASKS_PER_JOB, RECENT_S,
+    RELAYED_OWNER_TTL, REPORT_PLACEMENT_TIMEOUT,
 };
 use crate::corruption_log::CorruptionLog;
 use crate::membership::Membership;
@@ -139,7 +141,7 @@ impl Reporter {
         };
         report.jobs = jobs.into_iter().take(MAX_REPORTED_JOBS).map(job).collect();
         (report.uptime_s, report.recent_s, report.kept_s) = (past.second, recent_s, kept_s);
-        report.store_misses = past.store_misses.worst(|job| ["", job].contains(&&*request.job));
+        add_worst(&past, &request.job, report);
         let series = match request.job.as_str() {
             "" => Some(&past.node),
             job => past.jobs.get(job),
@@ -148,5 +150,20 @@ impl Reporter {
         if let Some(series) = series.filter(|_| request.history) {
             report.history = series.seconds(past.second);
         }
+    }
+}
+
+/// Names the worst stores and tasks of this job, or of all if it is empty.
+fn add_worst(past: &Past, asked: &str, report: &mut wire::NodeReport) {
+    let is_asked = |job: &str| ["", job].contains(&asked);
+    let limits = Limits { all: MAX_MISSING_STORES, of_one_job: MAX_MISSING_STORES_PER_JOB };
+    for ((job, store), misses) in past.store_misses.worst(limits, is_asked) {
+        let (job, store) = (job.to_string(), store.to_string());
+        report.store_misses.push(wire::StoreMisses { job, store, misses });
+    }
+    let limits = Limits { all: MAX_SLOWEST_TASKS, of_one_job: MAX_SLOWEST_TASKS_PER_JOB };
+    for (&(ref job, task), waits) in past.task_waits.worst(limits, is_asked) {
+        let (job, waits_us) = (job.to_string(), waits.micros().into());
+        report.slowest_tasks.push(wire::TaskWaits { job, task, waits_us });
     }
 }

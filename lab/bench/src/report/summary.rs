@@ -4,7 +4,7 @@ use std::fmt;
 
 use bytesize::ByteSize;
 
-use super::{Judgement, Report};
+use super::{Judgement, Report, tasks};
 use crate::scenario::Target;
 
 /// A label, and a sentence with the names of fields in braces. It is left out if one is missing.
@@ -130,6 +130,7 @@ impl Report {
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}\n{}{}", self.title(), self.brief(), self.lines(DETAIL))?;
+        f.write_str(&tasks::text(&self.fields))?;
         f.write_str(&self.rounds)?;
         if !self.judgements.is_empty() {
             writeln!(f, "targets")?;

@@ -17,7 +17,7 @@ use crate::constants::{
 };
 use crate::message::WorkerMessage;
 use crate::schedule::{Arrivals, Ticker};
-use crate::task_work::TaskWork;
+use crate::task_work::LagWatch;
 
 pub(super) struct TaskLoop<S> {
     shared: Rc<Shared>,
@@ -46,6 +46,7 @@ pub(super) struct TaskLoop<S> {
     answered: u64,
     prefetched: u64,
     last_read: Duration,
+    lag_watch: LagWatch,
     confirming: Option<JoinHandle<Result<(), Error>>>,
 }
 
@@ -54,6 +55,7 @@ impl<S: ReadAll> TaskLoop<S> {
         Self {
             task,
             input: input.clone(),
+            lag_watch: LagWatch::new(state.waits()),
             state,
             ticker: shared.ticker(shared.run_config.workers.tick),
             polled: (Duration::ZERO, u64::MAX),
@@ -228,7 +230,8 @@ impl<S: ReadAll> TaskLoop<S> {
             let longest = now.saturating_sub(self.arrivals.due_at(self.answered));
             work.longest_unmoved_read = work.longest_unmoved_read.max(longest);
         }
-        let mut own = TaskWork::default();
+        let first_due = self.arrivals.due_at(self.answered);
+        let mut own = self.lag_watch.answered(first_due, now, self.state.waits());
         for position in self.answered..end {
             let latency = now.saturating_sub(self.arrivals.due_at(position));
             own.record(latency);

@@ -8,7 +8,7 @@ use std::pin::pin;
 use std::rc::Rc;
 
 use futures::{Stream, StreamExt, future};
-use tidemark_client::Error;
+use tidemark_client::{Error, Waits};
 use tidemark_payments::{Payment, State};
 use tokio::sync::{Notify, oneshot};
 use tokio::task::spawn_local;
@@ -27,6 +27,11 @@ pub(super) trait ReadAll: State<Error = Error> + Sized + 'static {
     fn read_all(
         tasks: Vec<Joined<Self>>,
     ) -> impl Stream<Item = (Joined<Self>, Outcome<Self>)> + Unpin + 'static;
+
+    /// What the task has waited for so far. An embedded store does not say.
+    fn waits(&self) -> Waits {
+        Waits::default()
+    }
 }
 
 pub(super) struct Ticks<S: ReadAll> {

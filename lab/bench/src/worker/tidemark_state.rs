@@ -4,7 +4,9 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use futures::{Stream, StreamExt};
-use tidemark_client::{Direction, Error, PendingCommit, ReadBatch, Task, Timestamp, read_all};
+use tidemark_client::{
+    Direction, Error, PendingCommit, ReadBatch, Task, Timestamp, Waits, read_all,
+};
 use tidemark_payments::{Answers, HISTORY_ROWS, Payment, State, Table};
 
 use super::ticks::{Joined, Outcome, ReadAll};
@@ -71,6 +73,10 @@ impl State for TidemarkState {
 }
 
 impl ReadAll for TidemarkState {
+    fn waits(&self) -> Waits {
+        self.0.waits()
+    }
+
     fn read_all(
         tasks: Vec<Joined<Self>>,
     ) -> impl Stream<Item = (Joined<Self>, Outcome<Self>)> + Unpin + 'static {
