@@ -4,6 +4,7 @@ import static dev.tidemark.client.TestOwner.bytes;
 import static dev.tidemark.client.route.Constants.READ_REPORT_EVERY_NANOS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import dev.tidemark.client.transport.PackedAnswer;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -43,6 +44,28 @@ class ReadReportsTest {
       times.setBuckets(0, 1).setBuckets(1, 1).setBuckets(10, 2);
       var report = Wire.ReportReads.newBuilder().setJob("job").setTimes(times).build();
       assertEquals(List.of(report), node.readReports);
+    }
+  }
+
+  @Test
+  void aTaskWhoseReadHangsIsNamedEachSecondAndThenWithWhatItWaitedFor() {
+    var clock = new ManualClock();
+    try (var owner = owner(clock)) {
+      var read = new CompletableFuture<PackedAnswer>();
+      owner.partition.router.reportTime(read, clock.nanos());
+      clock.advance(Duration.ofNanos(READ_REPORT_EVERY_NANOS));
+      DevCluster.await("a report", () -> node.readReports.size() == 1);
+      clock.advance(Duration.ofMillis(250));
+      var times = new PackedAnswer.NodeTimes(1_000_000, 625_000, 0);
+      read.complete(new PackedAnswer(0, 0, 0, times, List.of()));
+      clock.advance(Duration.ofMillis(750));
+      DevCluster.await("another", () -> node.readReports.size() == 2);
+      assertEquals(List.of(0), node.readReports.get(0).getSlowestTasksList());
+      assertEquals(
+          List.of(
+              List.of(0L, 0L, 0L, 0L, 1_000_000L, 0L, 0L),
+              List.of(50_000L, 75_000L, 125_000L, 0L, 0L, 0L, 0L)),
+          node.readReports.stream().map(Wire.ReportReads::getWaitsUsList).toList());
     }
   }
 

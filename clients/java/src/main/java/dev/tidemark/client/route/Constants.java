@@ -67,5 +67,8 @@ public final class Constants {
   /** How often a worker tells a node how long a job's reads have taken. */
   public static final long READ_REPORT_EVERY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** A task whose reads have had no answer for this long is reported as waiting for one. */
+  static final long UNANSWERED_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private Constants() {}
 }

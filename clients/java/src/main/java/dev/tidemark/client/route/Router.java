@@ -19,6 +19,7 @@ import dev.tidemark.client.transport.CallError;
 import dev.tidemark.client.transport.Node;
 import dev.tidemark.client.transport.Node.Lane;
 import dev.tidemark.client.transport.Outbox;
+import dev.tidemark.client.transport.PackedAnswer;
 import dev.tidemark.client.transport.PackedRead;
 import java.time.Duration;
 import java.util.Map;
@@ -37,9 +38,10 @@ public final class Router {
 
   final Clock clock;
   final Ticker ticker;
+  final Locate task;
+  final WaitClock waitClock;
 
   private final NodeDirectory nodes;
-  private final Locate task;
   private final ReadReporter readReporter;
   private final AdaptiveTimeout quickReads = new AdaptiveTimeout(READ_ATTEMPT_NANOS);
   private final AdaptiveTimeout bulkReads = new AdaptiveTimeout(READ_ATTEMPT_NANOS);
@@ -53,6 +55,7 @@ public final class Router {
     this.task = task;
     clock = nodes.clock;
     ticker = nodes.ticker;
+    waitClock = new WaitClock(clock.nanos());
     readReporter = nodes.readReporter(task.getJob());
     nextBackgroundRefresh = clock.nanos();
   }
@@ -138,10 +141,24 @@ public final class Router {
     }
   }
 
-  /** Reports a round trip's time for operators, once it has ended in any way. */
-  public void reportTime(CompletableFuture<?> roundTrip, long startedNanos) {
+  /** Reports a round trip's time for operators, and that the task waits until it has ended. */
+  public void reportTime(CompletableFuture<PackedAnswer> roundTrip, long startedNanos) {
+    if (waitClock.beginRead(startedNanos)) {
+      readReporter.list(this);
+    }
     roundTrip.whenComplete(
-        (answer, thrown) -> readReporter.note(this, clock.nanos() - startedNanos));
+        (answer, thrown) -> {
+          long now = clock.nanos();
+          readReporter.note(now - startedNanos);
+          waitClock.endRead(now, now - startedNanos, answer == null ? null : answer.times());
+        });
+  }
+
+  /** Reports that the task waits for room, for as long as the tails {@code areFull}. */
+  public void reportTails(BooleanSupplier areFull) {
+    if (waitClock.watchTails(clock.nanos(), areFull)) {
+      readReporter.list(this);
+    }
   }
 
   /** Sends one attempt at a read, to the primary or the standby. */

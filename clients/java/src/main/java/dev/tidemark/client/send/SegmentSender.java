@@ -229,6 +229,7 @@ public final class SegmentSender {
       backlog.setCommitted(tail.committed);
     }
     backlog.setBlocked(owner.memory.isFull());
+    router.reportTails(owner.memory::isFull);
     return backlog.getCommitted() > end || backlog.getBlocked()
         ? Optional.of(backlog.build())
         : Optional.empty();

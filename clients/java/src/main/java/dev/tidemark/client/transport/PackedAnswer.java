@@ -15,9 +15,10 @@ import java.util.List;
  *
  * @param results in any order, and perhaps not for all queries
  */
-public record PackedAnswer(long id, long offset, long epoch, List<Result> results) {
-  /** Where the node's time went. */
-  private static final int TIMES_BYTES = 3 * Integer.BYTES;
+public record PackedAnswer(
+    long id, long offset, long epoch, NodeTimes times, List<Result> results) {
+  /** The read's time in the node, and within that its waits for the disk and for object storage. */
+  public record NodeTimes(long nodeMicros, long diskMicros, long storageMicros) {}
 
   /**
    * The rows for the query at that position. With {@code more}, its range may have further ones.
@@ -41,8 +42,9 @@ public record PackedAnswer(long id, long offset, long epoch, List<Result> result
       throw new ProtocolException("it answered for other stores than were read");
     }
     int resultBytes = input.readFixed32();
-    input.skipRawBytes(TIMES_BYTES);
-    var answer = new PackedAnswer(id, input.readFixed64(), input.readFixed64(), new ArrayList<>());
+    var times = new NodeTimes(readMicros(input), readMicros(input), readMicros(input));
+    var answer =
+        new PackedAnswer(id, input.readFixed64(), input.readFixed64(), times, new ArrayList<>());
     int frameLimit = input.pushLimit(resultBytes);
     while (!input.isAtEnd()) {
       int query = input.readFixed32();
@@ -53,6 +55,10 @@ public record PackedAnswer(long id, long offset, long epoch, List<Result> result
     }
     input.popLimit(frameLimit);
     return answer;
+  }
+
+  private static long readMicros(CodedInputStream input) throws IOException {
+    return Integer.toUnsignedLong(input.readFixed32());
   }
 
   /** Throws unless it has some results, each for another of so many {@code queries}. */
